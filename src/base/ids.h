@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+namespace clustermap {
+
+// Number of a published map, from 1. 0 means "no map yet".
+using Epoch = uint64_t;
+// Ordinal of a command in the log, from 1, independent of batching. The REST API calls it `log_index`.
+using CommandIndex = uint64_t;
+// From 1, never reused. 0 means "none".
+using MemberId = uint32_t;
+using DaemonId = uint32_t;
+// From 1, never reused.
+using PoolId = uint32_t;
+
+// Principals without a token. A token name cannot contain '@'.
+inline constexpr std::string_view kControllerPrincipal = "@controller";
+// A caller on a member's local socket; has the admin role.
+inline constexpr std::string_view kLocalPrincipal = "@local";
+
+}  // namespace clustermap

@@ -1,0 +1,61 @@
+#include "map/keys.h"
+
+#include <initializer_list>
+
+#include "base/encoding.h"
+
+namespace clustermap::map {
+namespace {
+
+std::string join_parts(std::initializer_list<std::string_view> parts) {
+  size_t size = 0;
+  for (const std::string_view part : parts) size += part.size();
+  std::string key;
+  key.reserve(size);
+  for (const std::string_view part : parts) key += part;
+  return key;
+}
+
+}  // namespace
+
+std::string format_key_number(uint32_t number) {
+  std::string digits(10, '0');
+  for (auto digit = digits.rbegin(); number > 0; number /= 10) *digit++ = static_cast<char>('0' + number % 10);
+  return digits;
+}
+
+std::string make_daemon_key(DaemonId id) { return join_parts({kDaemonPrefix, format_key_number(id)}); }
+
+std::string make_flag_key(std::string_view flag, std::string_view scope) {
+  return join_parts({kFlagPrefix, flag, "/", scope});
+}
+
+std::string make_member_key(MemberId id) { return join_parts({kMemberPrefix, format_key_number(id)}); }
+
+std::string make_relay_key(std::string_view name) { return join_parts({kRelayPrefix, name}); }
+
+std::string make_pool_key(PoolId id) { return join_parts({kPoolPrefix, format_key_number(id)}); }
+
+std::string make_override_prefix(PoolId pool_id) {
+  return join_parts({kOverridePrefix, format_key_number(pool_id), "/"});
+}
+
+std::string make_override_key(PoolId pool_id, uint32_t pg) {
+  return make_override_prefix(pool_id) + format_key_number(pg);
+}
+
+std::string make_client_key(std::string_view name) { return join_parts({kClientPrefix, name}); }
+
+std::string make_address_blocklist_key(std::string_view canonical_address) {
+  return join_parts({kBlocklistPrefix, "ip/", canonical_address});
+}
+
+std::string make_instance_blocklist_key(std::string_view client, std::string_view instance_id) {
+  return join_parts({kBlocklistPrefix, "instance/", client, "/", instance_id});
+}
+
+std::string make_token_key(std::string_view token_sha256) {
+  return join_parts({kTokenPrefix, encode_hex(token_sha256)});
+}
+
+}  // namespace clustermap::map

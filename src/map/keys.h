@@ -1,0 +1,36 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+
+// Record keys. Numbers are zero-padded decimals, so key order is numeric order.
+namespace clustermap::map {
+
+inline constexpr std::string_view kDaemonPrefix = "t/daemon/";
+inline constexpr std::string_view kFlagPrefix = "t/flag/";
+inline constexpr std::string_view kMemberPrefix = "t/member/";
+inline constexpr std::string_view kRelayPrefix = "t/relay/";
+inline constexpr std::string_view kPoolPrefix = "p/pool/";
+inline constexpr std::string_view kOverridePrefix = "p/override/";
+inline constexpr std::string_view kClientPrefix = "a/client/";
+inline constexpr std::string_view kBlocklistPrefix = "a/block/";
+// A token is keyed by its hash, so authentication is one lookup.
+inline constexpr std::string_view kTokenPrefix = "s/token/";
+
+std::string format_key_number(uint32_t number);
+std::string make_daemon_key(DaemonId id);
+std::string make_flag_key(std::string_view flag, std::string_view scope);
+std::string make_member_key(MemberId id);
+std::string make_relay_key(std::string_view name);
+std::string make_pool_key(PoolId id);
+std::string make_override_prefix(PoolId pool_id);
+std::string make_override_key(PoolId pool_id, uint32_t pg);
+std::string make_client_key(std::string_view name);
+std::string make_address_blocklist_key(std::string_view canonical_address);
+std::string make_instance_blocklist_key(std::string_view client, std::string_view instance_id);
+// `token_sha256` is the 32-byte digest.
+std::string make_token_key(std::string_view token_sha256);
+
+}  // namespace clustermap::map

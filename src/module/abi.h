@@ -1,0 +1,101 @@
+#pragma once
+
+#include <cstdint>
+
+// The interface between the module and its host. A fresh instance handles exactly one call of module_invoke.
+// A later host must keep running every released module, so a released version never changes, fuel charges included.
+namespace clustermap::abi {
+
+inline constexpr uint32_t kVersion = 1;
+
+enum class Operation : uint32_t {
+  kAdmit,     // Validates the command, then runs its handler. The host discards the writes.
+  kPreview,   // As kAdmit, and responds with {"changes": [...], "moved_pg_count": N}.
+  kApply,     // Validates and applies a committed command.
+  kQuery,     // The body is an HTTP request target, such as "/v1/pools?limit=5". Responds with a JSON object.
+  kCheckMap,  // Checks every record and invariant, before this module is activated.
+};
+
+// The host attributes a trap to the stage that the module entered last. The first is kApply under Operation::kApply,
+// kQuery under kQuery, kCheckMap under kCheckMap, and otherwise kValidate.
+enum class Stage : uint32_t { kValidate, kDryRun, kApply, kQuery, kCheckMap };
+
+// The return value of module_invoke. The host keeps writes only after kOk.
+enum class Verdict : uint32_t {
+  kOk,
+  kMalformed,   // Syntax error, or a bad query parameter.
+  kInvalid,     // Violates the schema or a range, whatever the map holds.
+  kForbidden,   // The principal's token is unknown, or its role does not permit the request.
+  kNotFound,    // A query names a route or a record that does not exist.
+  kConflict,    // A command is valid, but not on this map.
+  kInvalidMap,  // The writes violate an invariant. The host reports the fault `invalid_map`.
+};
+
+enum class Channel : uint32_t {
+  kResponse,
+  kErrorCode,
+  kErrorMessage,
+  kErrorField,
+  kErrorCommandIndex,  // Decimal index in a batch.
+  kFaultDetail,        // Exception or assertion text, written before a trap.
+};
+
+// The input is this header, then the principal, the credential and the body.
+struct InputHeader {
+  uint64_t command_index;
+  uint64_t epoch;  // The earliest epoch that can hold the writes; exact for the controller's commands.
+  int64_t timestamp_ms;
+  Operation operation;
+  uint32_t principal_size;
+  uint32_t credential_size;  // SHA-256 of the caller's token; empty for a principal that starts with '@'.
+  uint32_t body_size;
+};
+
+// Host limits. Exceeding one is a trap, so a handler returns an error before a valid command can reach it.
+inline constexpr uint32_t kMaxKeyBytes = 1024;
+inline constexpr uint32_t kMaxValueBytes = 64 << 10;
+inline constexpr uint32_t kMaxWriteSetBytes = 4 << 20;  // Keys and values of one command.
+inline constexpr uint32_t kMaxResponseBytes = 8 << 20;
+inline constexpr uint32_t kMaxMemoryBytes = 64 << 20;
+inline constexpr uint32_t kMaxErrorBytes = 1024;  // For each other channel. The host drops the excess without a trap.
+
+// One unit of fuel is one function call or loop iteration. Host calls are charged by size.
+inline constexpr uint64_t kBaseFuel = 100'000;
+inline constexpr uint64_t kFuelPerBodyByte = 200;
+inline constexpr uint64_t kMaxFuel = 2'000'000'000;
+
+}  // namespace clustermap::abi
+
+#ifdef __wasm__
+#define CLUSTERMAP_IMPORT(name) __attribute__((import_module("host_v1"), import_name(name)))
+#define CLUSTERMAP_EXPORT(name) __attribute__((export_name(name)))
+#else
+#define CLUSTERMAP_IMPORT(name)
+#define CLUSTERMAP_EXPORT(name)
+#endif
+
+extern "C" {
+
+// Returns a Verdict.
+CLUSTERMAP_EXPORT("invoke") uint32_t module_invoke(uint32_t input_size);
+
+// Copies the `input_size` bytes of input to `buffer`.
+CLUSTERMAP_IMPORT("read_input") void host_read_input(char* buffer);
+// Returns the size of the value, or -1 if it is absent, and copies the value if it fits. Sees this call's writes.
+CLUSTERMAP_IMPORT("get_record")
+int32_t host_get_record(const char* key, uint32_t key_size, char* value, uint32_t capacity);
+// Copies the least key that is not less than `key` to `found_key`, which holds kMaxKeyBytes, and returns its size.
+// Returns -1 if there is none. Sees this call's writes.
+CLUSTERMAP_IMPORT("seek_key") int32_t host_seek_key(const char* key, uint32_t key_size, char* found_key);
+CLUSTERMAP_IMPORT("put_record")
+void host_put_record(const char* key, uint32_t key_size, const char* value, uint32_t value_size);
+CLUSTERMAP_IMPORT("delete_record") void host_delete_record(const char* key, uint32_t key_size);
+// Appends to a Channel.
+CLUSTERMAP_IMPORT("write_output") void host_write_output(uint32_t channel, const char* data, uint32_t size);
+CLUSTERMAP_IMPORT("enter_stage") void host_enter_stage(uint32_t stage);
+// Raises the fuel limit by `fuel`, to at most kMaxFuel. Only the first call has an effect.
+CLUSTERMAP_IMPORT("add_fuel") void host_add_fuel(uint64_t fuel);
+// Only test builds import these host bugs: a segmentation fault, and a value that differs between processes.
+CLUSTERMAP_IMPORT("crash_worker") void host_crash_worker();
+CLUSTERMAP_IMPORT("get_process_random") uint64_t host_get_process_random();
+}

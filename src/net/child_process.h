@@ -1,0 +1,35 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "net/event_loop.h"
+
+namespace clustermap::net {
+
+// Another process of the running executable, even if its file has been replaced. The child is killed when this object
+// is destroyed or this process ends.
+class ChildProcess {
+ public:
+  static constexpr int kInheritedDescriptor = 3;
+  using ExitHandler = std::function<void(int wait_status)>;
+
+  // `arguments` follow the program name. `descriptor`, unless -1, becomes the child's kInheritedDescriptor and stays
+  // open in this process.
+  ChildProcess(EventLoop& loop, const std::vector<std::string>& arguments, int descriptor, ExitHandler on_exit);
+  ChildProcess(const ChildProcess&) = delete;
+  ~ChildProcess();
+
+  void send_signal(int signal_number) const;
+
+ private:
+  pid_t process_id_ = -1;
+  int process_descriptor_ = -1;
+  std::optional<ReadWatcher> exit_watcher_;
+};
+
+}  // namespace clustermap::net

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <google/protobuf/message_lite.h>
+
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "net/endpoint.h"
+#include "net/event_loop.h"
+#include "net/tls_context.h"
+
+namespace clustermap::net {
+
+// A stream of frames between two of clustermap's own processes. Destroying it closes the socket and drops unsent data.
+// Handlers run from the event loop, never from inside a call on the connection.
+class Connection {
+ public:
+  struct Handlers {
+    std::function<void(std::string_view payload)> on_frame;
+    std::function<void(const std::string& reason)> on_close;  // Once; also if connecting fails.
+    Callback on_open = [] {};                                 // Connected, and the TLS handshake is complete.
+  };
+
+  virtual ~Connection() = default;
+  virtual void start(Handlers handlers) = 0;
+  // Queues a frame, also before the connection is open. The frames of one loop iteration leave in one write.
+  // The queue is unbounded: the caller limits it with get_queued_bytes().
+  virtual void send_message(const google::protobuf::MessageLite& message) = 0;
+  virtual size_t get_queued_bytes() const = 0;
+  // The common name of the peer's verified certificate; empty without TLS.
+  virtual std::string get_peer_name() const = 0;
+};
+
+using ConnectionPtr = std::unique_ptr<Connection>;
+
+// Takes ownership of a connected Unix stream socket.
+ConnectionPtr adopt_unix_socket(EventLoop& loop, int descriptor);
+ConnectionPtr connect_unix(EventLoop& loop, const std::filesystem::path& socket_path);
+// Closes unless it is open within 2 s, and later if sent data stays unacknowledged for 3 s.
+ConnectionPtr connect_tls(EventLoop& loop, TlsContext& context, const Endpoint& endpoint);
+
+// Accepts connections until it is destroyed.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+};
+
+// Receives a connection that is not started yet.
+using AcceptHandler = std::function<void(ConnectionPtr)>;
+
+// These throw std::runtime_error if the address cannot be bound.
+std::unique_ptr<Listener> listen_unix(EventLoop& loop, const std::filesystem::path& socket_path, AcceptHandler handler);
+std::unique_ptr<Listener> listen_tls(EventLoop& loop, TlsContext& context, const Endpoint& endpoint,
+                                     AcceptHandler handler);
+// Returns a non-blocking listening TCP socket whose connections have TCP_NODELAY. `share_port` sets SO_REUSEPORT.
+int open_tcp_listener(const Endpoint& endpoint, bool share_port);
+
+}  // namespace clustermap::net

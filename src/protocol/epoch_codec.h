@@ -1,0 +1,55 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/result.h"
+#include "protocol/epoch.pb.h"
+#include "records/epoch_state.h"
+
+namespace clustermap {
+
+using Writes = google::protobuf::RepeatedPtrField<pb::Write>;
+
+void apply_writes(RecordSet& records, const Writes& writes);
+
+// Advances `state` by one epoch. Leaves it unchanged and returns `epoch_gap` unless `delta` has the next number, or
+// `hash_mismatch` unless its parent hash and its hash match the contents.
+Status apply_delta(EpochState& state, const pb::EpochDelta& delta);
+
+// Returns the part of `delta` for a receiver of `sections`. `digests` are those of the epoch that `delta` produces.
+pb::EpochDelta filter_delta(const pb::EpochDelta& delta, const SectionDigests& digests, SectionMask sections);
+
+// Encodes `sections` of `state` one chunk at a time, about a millisecond each, so an event loop can interleave work.
+class SnapshotEncoder {
+ public:
+  SnapshotEncoder(EpochState state, SectionMask sections) : state_(std::move(state)), sections_(sections) {}
+
+  bool is_done() const { return is_done_; }
+  pb::SnapshotChunk encode_next_chunk();
+
+ private:
+  EpochState state_;
+  SectionMask sections_;
+  std::string next_key_;
+  uint32_t chunk_index_ = 0;
+  bool is_done_ = false;
+};
+
+class SnapshotDecoder {
+ public:
+  // A worker's records include unsealed writes, which no epoch hash covers; it passes false for `verify_hash`.
+  explicit SnapshotDecoder(SectionMask sections, bool verify_hash = true)
+      : sections_(sections), verify_hash_(verify_hash) {}
+
+  // Returns the state after the last chunk and nullopt before it. Errors: `malformed_snapshot`, `hash_mismatch`.
+  Result<std::optional<EpochState>> add_chunk(const pb::SnapshotChunk& chunk);
+
+ private:
+  SectionMask sections_;
+  bool verify_hash_;
+  RecordSet records_;
+  uint32_t next_chunk_index_ = 0;
+};
+
+}  // namespace clustermap

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <string>
+
+#include "base/ids.h"
+#include "records/record_set.h"
+
+namespace clustermap {
+
+using SectionDigests = std::array<Digest, kPublishedSectionCount>;
+
+// The records of some sections as of one epoch. A copy takes constant time.
+struct EpochState {
+  Epoch epoch = 0;
+  std::string hash;  // 32 bytes; empty in epoch 0.
+  std::string parent_hash;
+  SectionMask sections = kPublishedSections;
+  SectionDigests digests{};  // Of every published section, also those that `sections` omits.
+  RecordSet records;
+};
+
+SectionDigests get_published_digests(const RecordSet& records);
+
+// SHA-256(epoch as little-endian uint64 | topology digest | pools digest | access digest).
+std::string compute_epoch_hash(Epoch epoch, const SectionDigests& digests);
+
+}  // namespace clustermap

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "config/config.h"
+
+namespace clustermap::relay {
+
+// The number of relay processes that share the node's port.
+// Throws std::runtime_error if [relay] has an unknown or out-of-range setting.
+int get_process_count(const NodeConfig& config);
+
+// Runs one relay process until SIGTERM and returns the exit status.
+int run_relay(const NodeConfig& config);
+
+}  // namespace clustermap::relay

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <unordered_map>
+#include <vector>
+
+#include "config/config.h"
+#include "net/connection.h"
+#include "protocol/epoch_codec.h"
+#include "protocol/local.pb.h"
+
+namespace clustermap {
+
+// A role's connection to a replica, with a verified copy of the sealed records, whose epoch never decreases.
+// A member's role uses its own replica. A relay on a machine of its own uses any member, and moves to another when
+// that member is silent or has no quorum. Reconnects indefinitely. Handlers run only from the event loop.
+class ReplicaClient {
+ public:
+  struct Handlers {
+    // get_state() was replaced and may have skipped epochs.
+    net::Callback on_snapshot = [] {};
+    // get_state() now includes `update`.
+    std::function<void(const pb::StateUpdate& update)> on_update = [](const auto&) {};
+    // get_status() or is_stale() may have changed.
+    net::Callback on_status = [] {};
+    std::function<void(const pb::RoutedMessage&)> on_routed_message = [](const auto&) {};
+  };
+  // Called exactly once. Besides the replica's errors, the event may hold the error `not_connected` (the request was
+  // not sent) or `connection_lost` (it may have been executed).
+  using ReplyHandler = std::function<void(pb::ReplicaEvent& reply)>;
+  using BarrierHandler = std::function<void(bool is_current)>;
+
+  // With `sections` 0 there is no feed.
+  ReplicaClient(net::EventLoop& loop, const NodeConfig& config, pb::Role role, SectionMask sections, Handlers handlers);
+
+  // Epoch 0 until the first snapshot of a bootstrapped cluster.
+  const EpochState& get_state() const { return state_; }
+  // The latest status. While the replica is disconnected or silent, `quorum` is false and `leader_id` is 0.
+  const pb::ReplicaStatus& get_status() const { return status_; }
+  // True without quorum, and while get_state() is catching up after a connection.
+  bool is_stale() const;
+
+  void send_request(pb::ReplicaRequest request, ReplyHandler on_reply);
+  // Passes true once get_state() includes every command acknowledged before this call, or false without quorum.
+  // Concurrent calls share requests.
+  void wait_for_read_barrier(BarrierHandler handler);
+  // Dropped while disconnected.
+  void send_routed_message(pb::RoutedMessage message);
+
+ private:
+  EpochState state_;
+  pb::ReplicaStatus status_;
+};
+
+}  // namespace clustermap

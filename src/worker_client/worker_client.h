@@ -1,0 +1,48 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+
+#include "net/event_loop.h"
+#include "protocol/epoch_codec.h"
+#include "protocol/worker.pb.h"
+
+namespace clustermap {
+
+// Owns one worker process (`clustermapd worker --module-directory D`), keeps its records current, and replaces it when
+// it exits or stops making progress. Never blocks the event loop, and calls handlers only from it. Requests take effect
+// in call order and are queued while a replacement starts.
+class WorkerClient {
+ public:
+  enum class Loss {
+    kFaulted,      // The process itself faulted (SIGSEGV, SIGSYS, ...) during the oldest unanswered invocation.
+    kInterrupted,  // It was killed, stopped or too slow, which says nothing about any invocation.
+  };
+  struct Handlers {
+    // Returns all records installed so far, for a new process.
+    std::function<RecordSet()> get_records;
+    // Answers the oldest unanswered invocation.
+    std::function<void(pb::InvocationResult)> on_result;
+    // Unanswered invocations and speculative writes are lost. The handler may invoke again at once.
+    std::function<void(Loss)> on_loss;
+  };
+
+  WorkerClient(net::EventLoop& loop, std::filesystem::path module_directory, Handlers handlers);
+  ~WorkerClient();
+
+  void invoke(pb::Invocation invocation);
+  // Applies committed writes and drops the worker's speculative writes up to `command_index`.
+  void install_writes(CommandIndex command_index, const Writes& writes);
+  // Drops all speculative writes. Unanswered invocations get no result and cause no kFaulted.
+  void discard_speculative_writes();
+  // As discard_speculative_writes(), and replaces the worker's records with get_records().
+  void reload_records();
+  uint32_t get_restart_count() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace clustermap
