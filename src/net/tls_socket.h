@@ -1,0 +1,51 @@
+#pragma once
+
+#include <openssl/types.h>
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace clustermap::net {
+
+// A TLS 1.3 stream over a non-blocking TCP descriptor, for a process that serves many connections with level-triggered
+// epoll. Call read_available() on EPOLLIN, EPOLLERR or EPOLLHUP, and flush_output() on EPOLLOUT while needs_flush().
+// An idle socket holds no buffer. Errors are `connection_closed` and `tls_error`; after one, destroy the socket.
+// Different threads may use different sockets.
+class TlsSocket {
+ public:
+  // The server side. Takes ownership of `descriptor`.
+  TlsSocket(SSL_CTX* context, int descriptor);
+  // The client side, whose connect() may be in progress. The first flush_output() starts the handshake, which fails
+  // unless the peer's certificate is for `peer_host`.
+  TlsSocket(SSL_CTX* context, int descriptor, const std::string& peer_host);
+  TlsSocket(const TlsSocket&) = delete;
+  ~TlsSocket();
+
+  int get_descriptor() const { return descriptor_; }
+  bool is_established() const { return is_established_; }
+  // Each of the three calls below may change this.
+  bool needs_flush() const { return is_connecting_ || !unsent_.empty(); }
+  size_t get_unsent_bytes() const { return unsent_.size(); }
+
+  // Receives once, at most 64 KiB, advances the handshake and appends the decrypted bytes, if any, to `plaintext`.
+  Status read_available(std::string& plaintext);
+  // Encrypts all of `plaintext`, sends what the kernel accepts and keeps the rest, which the caller bounds with
+  // get_unsent_bytes(). Requires is_established().
+  Status write_bytes(std::string_view plaintext);
+  Status flush_output();
+
+ private:
+  Status process_input(std::string_view ciphertext, std::string& plaintext);
+  Status send_ciphertext(std::string_view ciphertext);
+
+  int descriptor_;
+  bool is_connecting_ = false;
+  bool is_established_ = false;
+  std::unique_ptr<SSL, void (*)(SSL*)> session_;
+  std::string unsent_;
+};
+
+}  // namespace clustermap::net
