@@ -1,0 +1,29 @@
+#pragma once
+
+#include <string_view>
+
+#include "base/ids.h"
+#include "base/record_reader.h"
+#include "map/address.h"
+
+// Access decisions. A malformed record denies the access that depends on it, and no other.
+// `records` must include the access section, or the topology section for is_daemon_key.
+namespace clustermap::map {
+
+// The bits of fb::Grant::access.
+inline constexpr uint32_t kReadAccess = 1;
+inline constexpr uint32_t kWriteAccess = 2;
+inline constexpr size_t kPublicKeySize = 32;
+
+// Takes one lookup per prefix length, for any number of entries.
+bool is_address_blocklisted(const RecordReader& records, const IpAddress& address);
+bool is_instance_blocklisted(const RecordReader& records, std::string_view client_name, std::string_view instance_id);
+
+// `public_key` is a raw Ed25519 key.
+bool is_client_key(const RecordReader& records, std::string_view client_name, std::string_view public_key);
+bool is_daemon_key(const RecordReader& records, DaemonId daemon_id, std::string_view public_key);
+
+// Returns the access bits that the client has for the pool, or 0 without a grant.
+uint32_t get_pool_access(const RecordReader& records, std::string_view client_name, PoolId pool_id);
+
+}  // namespace clustermap::map
