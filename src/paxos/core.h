@@ -1,0 +1,81 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "paxos/types.h"
+
+namespace clustermap::paxos {
+
+// One member's Multi-Paxos state machine. It does no I/O and reads no clock. Not thread-safe.
+// The host calls any number of input methods, then take_effects(); all inputs in between share one write and one
+// message per peer.
+class Core {
+ public:
+  // Starts in Role::kRecovering. Throws std::runtime_error if `stored` has a gap or a wrong chain hash, or does not
+  // contain options.applied_index.
+  Core(const StartOptions& options, StoredState stored);
+  ~Core();
+
+  // `sender_id` must be authenticated, but need not be among get_peers(): this member's configuration may be old.
+  void handle_message(MemberId sender_id, pb::PaxosMessage message);
+  // Call about every 10 ms. At most one heartbeat interval counts per call, so the time for which this process was
+  // descheduled is not taken for a peer's silence.
+  void advance_time(Duration elapsed_time);
+  // All writes up to `sequence` are durable.
+  void report_synced(WriteSequence sequence);
+  // The connection from `peer_id` closed. If that is the leader, a pre-vote starts without the election timeout.
+  void report_disconnected(MemberId peer_id);
+
+  // Appends an entry. It is chosen if chosen_entries later has the returned index with the current get_ballot().
+  // An added member is a learner until it has caught up; the leader then promotes it with an entry of its own.
+  // Errors, after which nothing is appended: not_leader, overloaded and those of check_membership_change().
+  Result<LogIndex> propose(std::string payload, const std::optional<MembershipChange>& change = std::nullopt);
+  // Errors: not_leader, change_in_progress, invalid_argument, already_exists, not_found, would_lose_quorum.
+  Status check_membership_change(const MembershipChange& change) const;
+  // Refuses proposals until `target_id` (0: the most advanced follower) leads or the attempt times out.
+  // Errors: not_leader, not_found, unavailable.
+  Status transfer_leadership(MemberId target_id = 0);
+  // Starts a linearizable read on any member. Tickets increase. The core retries until there is a quorum, in constant
+  // memory; the host applies its own timeout.
+  ReadTicket request_read();
+
+  // The host has queued the writes that make the chosen entries up to `index` unnecessary for its restart.
+  void release_entries(LogIndex index);
+  // Describes a snapshot of the host's state at `index`, which is delivered and not below the released index.
+  pb::PaxosCheckpoint make_checkpoint(LogIndex index) const;
+  // Call when a whole snapshot has arrived. If true, the host calls take_effects() at once and replaces its state
+  // atomically with that write; chosen_entries continues after the checkpoint. If false, it discards the snapshot.
+  [[nodiscard]] bool install_snapshot(const pb::PaxosCheckpoint& checkpoint);
+
+  [[nodiscard]] Effects take_effects();
+
+  Role get_role() const;
+  // 0 unless this member leads, or has heard from the leader within the election timeout.
+  MemberId get_leader_id() const;
+  // The promised ballot; the leader's ballot if get_leader_id() is not 0.
+  Ballot get_ballot() const;
+  // There is a leader, and this member has delivered an entry of that leader's ballot and is not catching up.
+  bool has_quorum() const;
+  // The disk may have lost synced writes and recovery has not finished: the host must serve nothing.
+  bool is_suspect() const;
+  // Why the role is kHalted.
+  const std::string& get_halt_reason() const;
+
+  LogIndex get_commit_index() const;
+  LogIndex get_last_index() const;
+  // Null if trimmed or beyond the last index. An entry after the commit index is accepted but not chosen, and
+  // Write::truncate_from announces its removal. Equal hashes mean equal logs up to that entry.
+  EntryPointer get_entry(LogIndex index) const;
+
+  // The latest configuration in the log, chosen or not.
+  const pb::PaxosConfiguration& get_configuration() const;
+  // The other members to keep connections to.
+  std::vector<pb::PaxosMember> get_peers() const;
+  PeerStatus get_peer_status(MemberId peer_id) const;
+};
+
+}  // namespace clustermap::paxos

@@ -1,0 +1,110 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "protocol/paxos.pb.h"
+
+namespace clustermap::paxos {
+
+// Position of an entry in the log, from 1.
+using LogIndex = uint64_t;
+// round * (kMaxMemberId + 1) + the proposer's id, so that no two members use the same ballot.
+using Ballot = uint64_t;
+using WriteSequence = uint64_t;
+using ReadTicket = uint64_t;
+using Duration = std::chrono::microseconds;
+using EntryPointer = std::shared_ptr<const pb::PaxosEntry>;
+
+inline constexpr MemberId kMaxMemberId = 65535;
+
+struct Settings {
+  Duration heartbeat_interval = std::chrono::milliseconds(50);
+  Duration election_timeout = std::chrono::milliseconds(400);
+  // How long a starting member waits for all peers before it settles for a bare majority.
+  Duration recovery_timeout = std::chrono::milliseconds(2000);
+  // Each byte limit may be exceeded by one entry.
+  size_t max_message_bytes = 1 << 20;
+  size_t max_in_flight_bytes = 8 << 20;  // Sent to one follower and not yet synced there.
+  size_t max_unchosen_bytes = 32 << 20;
+  size_t max_unsynced_bytes = 128 << 20;  // A leader whose own disk lags by more transfers leadership.
+  // Released entries kept, in memory and on disk, so that a lagging member needs no snapshot.
+  size_t retained_bytes = 32 << 20;
+};
+
+// What the host has stored: the outcome of a prefix of all Writes. Default-constructed for an empty disk.
+struct StoredState {
+  pb::PaxosState state;
+  pb::PaxosCheckpoint checkpoint;
+  std::vector<EntryPointer> entries;  // Consecutive, from checkpoint.position().index() + 1.
+};
+
+struct StartOptions {
+  MemberId member_id = 0;
+  // The members of a new cluster, or the members to recover from. The log's configuration takes precedence.
+  pb::PaxosConfiguration seed_configuration;
+  // Effects::chosen_entries continues after this index. At least the index of the stored checkpoint.
+  LogIndex applied_index = 0;
+  // The host found the disk to be a copy, or behind a PaxosState::mark that it recorded elsewhere.
+  bool is_suspect = false;
+  uint64_t random_seed = 0;  // Must differ at every start.
+  Settings settings;
+};
+
+// One atomic update of the StoredState, in the order of the fields.
+struct Write {
+  WriteSequence sequence = 0;
+  std::optional<LogIndex> truncate_from;          // Delete the entries at and after this index.
+  std::optional<pb::PaxosCheckpoint> checkpoint;  // Store it, and delete the entries at and before its index.
+  std::vector<EntryPointer> entries;
+  pb::PaxosState state;
+};
+
+struct OutgoingMessage {
+  MemberId receiver_id = 0;
+  pb::PaxosMessage message;
+};
+
+// The host handles the fields in order, and never waits for the disk in between.
+struct Effects {
+  // Send at once. Messages may be lost, duplicated or reordered.
+  std::vector<OutgoingMessage> messages;
+  // Queue for the disk, and call report_synced() when it is durable. Writes, including the host's own writes for
+  // chosen entries, must become durable in order: a crash may lose only a suffix.
+  std::optional<Write> write;
+  // Consecutive, each delivered once. They may be chosen before the local disk has them.
+  std::vector<EntryPointer> chosen_entries;
+  // For every ticket up to this one, all entries chosen before its request_read() have now been delivered.
+  std::optional<ReadTicket> confirmed_read_ticket;
+  // These peers need a snapshot from this member, which need not be the leader. Repeated about once a second while
+  // the need lasts; ignore it during a transfer.
+  std::vector<MemberId> snapshot_receiver_ids;
+};
+
+struct MembershipChange {
+  enum class Kind { kAdd, kRemove };
+  Kind kind = Kind::kAdd;
+  MemberId member_id = 0;
+  std::string address{};  // For kAdd.
+};
+
+enum class Role {
+  kRecovering,  // Neither promises nor accepts.
+  kFollower,
+  kCandidate,
+  kLeader,
+  kHalted,  // A peer has chosen a different history. The core ignores all further input and overwrites nothing.
+};
+
+struct PeerStatus {
+  bool is_reachable = false;  // Sent a message within the election timeout. Followers hear only from the leader.
+  bool is_recovering = false;
+  LogIndex last_index = 0;
+};
+
+}  // namespace clustermap::paxos
