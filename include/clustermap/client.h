@@ -1,0 +1,108 @@
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "clustermap/cluster_map.h"
+#include "clustermap/error.h"
+#include "clustermap/private_key.h"
+
+namespace clustermap::inline v1 {
+
+class Client;
+
+struct MapSections {
+  bool topology = true;  // Daemons and flags. A daemon needs it.
+  bool pools = true;     // Pools and overrides. Placement needs it and the topology.
+  bool access = true;    // Clients and the blocklist, for authorize_client().
+};
+
+struct EpochUpdate {
+  ClusterMap map;
+  ClusterMap previous_map;  // That of the previous update; epoch 0 in the first.
+  // Epochs may have been skipped and any record may have changed. The fields below are then not set.
+  bool has_gap = false;
+  std::vector<DaemonId> changed_daemon_ids{};
+  std::vector<PoolId> changed_pool_ids{};  // Includes pools whose overrides changed.
+  bool has_access_changes = false;
+};
+
+struct ClientStatus {
+  bool is_connected = false;
+  // The map may be out of date: the client is disconnected or catching up, or its relay has no quorum.
+  bool is_stale = true;
+  // The cluster refused this identity, and has not accepted it since. The client keeps retrying.
+  bool is_denied = false;
+  // Why the client is disconnected. With `is_denied`, the code is `revoked`, `blocklisted` or `unauthenticated`.
+  std::string error_code{};
+  std::string error_message{};
+  // Why the cache is not being written; empty if it is. Epochs still arrive.
+  std::string cache_error{};
+
+  bool operator==(const ClientStatus&) const = default;
+};
+
+struct ClientOptions {
+  std::filesystem::path config_file{};  // client.toml
+  // The identity: set exactly one.
+  std::optional<DaemonId> daemon_id{};
+  std::string client_name{};
+  // Identifies this process, so that it can be fenced alone. Must not be reused. Random by default.
+  std::string instance_id{};
+  // Keeps the map across restarts. One client at a time may use a directory. Empty for no cache.
+  std::filesystem::path cache_directory{};
+  MapSections sections{};
+  // Callbacks run one at a time on a thread of their own. They may call the client, but must not throw or destroy it.
+  // `on_epoch` sees strictly increasing epochs; if it falls 1,024 epochs behind, it gets a gap.
+  std::function<void(Client&, const EpochUpdate&)> on_epoch{};
+  std::function<void(Client&, const ClientStatus&)> on_status_change{};
+};
+
+// A subscription to the map. A background thread connects, verifies each epoch and reconnects. Thread-safe.
+// A function with a timeout throws `timeout`, or the code of a denial that arrives while it waits.
+class Client {
+ public:
+  using Timeout = std::chrono::milliseconds;
+  static constexpr Timeout kDefaultTimeout = std::chrono::seconds(30);
+
+  // Loads the cache and returns without waiting for a connection.
+  // Throws `invalid_argument`, `io_error` or `cache_locked`.
+  Client(ClientOptions options, const PrivateKey& key);
+  // Waits for a running callback, in which a waiting function throws `cancelled`.
+  ~Client();
+
+  // The newest map; epoch 0 before the first. With a cache, the epoch does not decrease across restarts either.
+  ClusterMap get_map() const;
+  ClientStatus get_status() const;
+  const std::string& get_instance_id() const;
+
+  // Returns the newest map once its epoch is at least `epoch`.
+  ClusterMap wait_for_epoch(Epoch epoch, Timeout timeout = kDefaultTimeout);
+  // Returns the newest map once it is not stale.
+  ClusterMap wait_until_fresh(Timeout timeout = kDefaultTimeout);
+  // Returns the map of exactly `epoch`, by applying the cluster's retained deltas to the newest earlier map among
+  // `base_map` and a few that the client keeps. Throws `not_found` if one of those deltas is no longer retained.
+  ClusterMap fetch_past_map(Epoch epoch, const ClusterMap& base_map = {}, Timeout timeout = kDefaultTimeout);
+
+  // The remaining functions are for daemons, and throw `forbidden` for a client.
+
+  // Returns the map that shows this process as up at `addresses` (IP:PORT). The boot continues after a timeout, and
+  // is repeated if the daemon is marked down while it runs.
+  ClusterMap boot_daemon(const std::vector<std::string>& addresses, Timeout timeout = kDefaultTimeout);
+  // Asks to be marked down, and returns the map that no longer shows this process as up.
+  ClusterMap shut_down_daemon(Timeout timeout = kDefaultTimeout);
+  // Reports the current boot of `target_id` until it is marked down or the report is withdrawn.
+  void report_failure(DaemonId target_id);
+  void withdraw_failure_report(DaemonId target_id);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace clustermap::inline v1

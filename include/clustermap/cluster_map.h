@@ -1,0 +1,109 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "clustermap/error.h"
+
+namespace clustermap::inline v1 {
+
+using Epoch = uint64_t;
+using DaemonId = uint32_t;
+using PoolId = uint32_t;
+
+struct DaemonInfo {
+  DaemonId id = 0;
+  std::string host;
+  std::string rack;
+  std::string device_class;
+  double weight_tib = 0;
+  bool is_up = false;
+  bool is_in = false;
+  std::vector<std::string> addresses;  // IP:PORT of the latest boot.
+  Epoch up_from_epoch = 0;             // Identifies the latest boot.
+};
+
+struct PoolInfo {
+  PoolId id = 0;  // Survives a rename and is never reused.
+  std::string name;
+  uint32_t pg_count = 0;
+  uint32_t size = 0;  // The replica count, or erasure_k + erasure_m.
+  uint32_t min_size = 0;
+  uint32_t erasure_k = 0;  // 0 in a replicated pool.
+  uint32_t erasure_m = 0;
+  std::string failure_domain;  // "host" or "rack".
+  std::string device_class;    // Empty for every class.
+  uint64_t quota_bytes = 0;    // 0 for no quota.
+};
+
+struct Location {
+  PoolId pool_id = 0;
+  uint32_t pg = 0;
+  // Where the data belongs. With too few failure domains, a replicated pool's list is shorter than the pool's size.
+  // In an erasure pool, element N holds shard N and is nullopt if that shard has no daemon.
+  std::vector<std::optional<DaemonId>> daemons;
+  std::vector<std::optional<DaemonId>> up;  // `daemons`, with nullopt for each daemon that is down.
+  std::optional<DaemonId> primary;          // The first daemon in `up`.
+};
+
+// A client process, as a daemon has identified it on a connection.
+struct ClientCredentials {
+  std::string name;
+  std::string instance_id;
+  std::string public_key;  // Base64. The daemon must have verified that the peer holds the private key.
+  std::string address;     // IP or IP:PORT.
+};
+
+enum class Access { kRead = 1, kWrite = 2, kReadWrite = 3 };
+
+enum class AccessDecision {
+  kAllowed,
+  kUnauthenticated,  // The map has no such client, or the key is not one of its keys.
+  kBlocklisted,      // The address or the instance is fenced.
+  kForbidden,        // The client's grant does not cover this pool and access.
+};
+
+// One verified epoch of the map. It is immutable and thread-safe, and a copy takes constant time.
+// A function that needs a section that ClientOptions::sections omits throws `missing_section`. A function that depends
+// on a malformed record throws `malformed_record`, except that lists skip it and authorization denies access.
+class ClusterMap {
+ public:
+  struct State;
+
+  // The empty map of epoch 0.
+  ClusterMap();
+
+  Epoch get_epoch() const;
+  // In hexadecimal, as in the REST API.
+  std::string get_hash() const;
+
+  std::optional<DaemonInfo> find_daemon(DaemonId daemon_id) const;
+  std::vector<DaemonInfo> list_daemons() const;
+  std::optional<PoolInfo> find_pool(PoolId pool_id) const;
+  std::optional<PoolInfo> find_pool(std::string_view pool_name) const;
+  std::vector<PoolInfo> list_pools() const;
+  // `scope` is "cluster", "rack:NAME" or "host:NAME", and must match exactly.
+  bool has_flag(std::string_view flag, std::string_view scope = "cluster") const;
+
+  // These throw `not_found` for an unknown pool, `invalid_argument` for an unknown PG, and `unsupported_version` for
+  // a pool whose placement function is newer than this library.
+  Location locate_object(std::string_view pool_name, std::string_view object_name) const;
+  Location locate_object(PoolId pool_id, std::string_view object_name) const;
+  Location locate_pg(PoolId pool_id, uint32_t pg) const;
+
+  // Throws `invalid_argument` if `client.address` is malformed.
+  [[nodiscard]] AccessDecision authorize_client(const ClientCredentials& client, PoolId pool_id, Access access) const;
+
+  // For the library's own use.
+  explicit ClusterMap(std::shared_ptr<const State> state) : state_(std::move(state)) {}
+  const State& get_state() const { return *state_; }
+
+ private:
+  std::shared_ptr<const State> state_;
+};
+
+}  // namespace clustermap::inline v1
