@@ -46,7 +46,7 @@ struct StoredState {
 
 struct StartOptions {
   MemberId member_id = 0;
-  // The members of a new cluster, or the members to recover from. The log's configuration takes precedence.
+  // The members of a new cluster, or all members to recover from. The log's configuration takes precedence.
   pb::PaxosConfiguration seed_configuration;
   // Effects::chosen_entries continues after this index. At least the index of the stored checkpoint.
   LogIndex applied_index = 0;
@@ -81,9 +81,9 @@ struct Effects {
   std::vector<EntryPointer> chosen_entries;
   // For every ticket up to this one, all entries chosen before its request_read() have now been delivered.
   std::optional<ReadTicket> confirmed_read_ticket;
-  // These peers need a snapshot from this member, which need not be the leader. Repeated about once a second while
-  // the need lasts; ignore it during a transfer.
-  std::vector<MemberId> snapshot_receiver_ids;
+  // Fetch a snapshot from this peer, which need not be the leader. Repeated while the need lasts; ignore it during a
+  // transfer.
+  std::optional<MemberId> snapshot_source_id;
 };
 
 struct MembershipChange {
