@@ -12,7 +12,8 @@
 namespace clustermap::net {
 
 // Another process of the running executable, even if its file has been replaced. The child is killed when this object
-// is destroyed or this process ends.
+// is destroyed or this process ends. The destructor waits for a live child; to avoid that, send SIGKILL and wait for
+// `on_exit`.
 class ChildProcess {
  public:
   static constexpr int kInheritedDescriptor = 3;

@@ -12,6 +12,8 @@ namespace clustermap {
 using Writes = google::protobuf::RepeatedPtrField<pb::Write>;
 
 void apply_writes(RecordSet& records, const Writes& writes);
+// Appends a put, or a deletion if `value` is nullopt.
+void add_write(Writes& writes, std::string_view key, std::optional<std::string_view> value);
 
 // Advances `state` by one epoch. Leaves it unchanged and returns `epoch_gap` unless `delta` has the next number, or
 // `hash_mismatch` unless its parent hash and its hash match the contents.

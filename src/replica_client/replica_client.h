@@ -27,7 +27,7 @@ class ReplicaClient {
     std::function<void(const pb::RoutedMessage&)> on_routed_message = [](const auto&) {};
   };
   // Called exactly once. Besides the replica's errors, the event may hold the error `not_connected` (the request was
-  // not sent) or `connection_lost` (it may have been executed).
+  // not sent, as before the first on_status) or `connection_lost` (it may have been executed).
   using ReplyHandler = std::function<void(pb::ReplicaEvent& reply)>;
   using BarrierHandler = std::function<void(bool is_current)>;
 
@@ -49,8 +49,47 @@ class ReplicaClient {
   void send_routed_message(pb::RoutedMessage message);
 
  private:
+  void connect_to_replica();
+  void handle_disconnect(const std::string& reason);
+  Status handle_event(pb::ReplicaEvent& event);
+  void handle_status(pb::ReplicaStatus& status);
+  Status handle_snapshot_chunk(const pb::SnapshotChunk& chunk);
+  Status handle_update(const pb::StateUpdate& update);
+  void check_liveness();
+  void clear_quorum();
+  void send_read_barrier();
+  void fail_pending_requests(const std::string& reason);
+
+  net::EventLoop& loop_;
+  NodeConfig config_;
+  pb::Role role_;
+  SectionMask sections_;
+  Handlers handlers_;
+  // Only a relay on a machine of its own has these.
+  std::optional<net::TlsContext> tls_context_;
+  std::vector<net::Endpoint> member_endpoints_;
+  size_t member_index_;
+
+  net::ConnectionPtr connection_;
+  net::Timer reconnect_timer_;
+  net::Timer liveness_timer_;
+  net::Timer barrier_timer_;
+  // Counted in timer ticks, so that a pause of this process does not count against the replica.
+  int silent_tick_count_ = 0;
+  int stale_tick_count_ = 0;
+  std::string last_disconnect_reason_;
+
+  SnapshotDecoder snapshot_decoder_;
+  // Follows the connected replica, which may be behind state_.
+  EpochState feed_state_;
   EpochState state_;
   pb::ReplicaStatus status_;
+  // The replica's epoch when it last gained quorum. Earlier epochs are stale.
+  Epoch quorum_epoch_ = 0;
+
+  uint64_t next_tag_ = 1;
+  std::unordered_map<uint64_t, ReplyHandler> reply_handlers_;
+  std::vector<BarrierHandler> barrier_handlers_;
 };
 
 }  // namespace clustermap

@@ -1,0 +1,1 @@
+add_clustermap_library(config USES net LINKS tomlplusplus::tomlplusplus)

@@ -1,0 +1,66 @@
+#include "net/files.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <system_error>
+
+namespace clustermap::net {
+namespace {
+
+class File {
+ public:
+  File(std::filesystem::path path, int flags, mode_t permissions = 0)
+      : path_(std::move(path)), descriptor_(open(path_.c_str(), flags | O_CLOEXEC, permissions)) {
+    check_result(descriptor_, "cannot open ");
+  }
+  File(const File&) = delete;
+  ~File() { close(descriptor_); }
+
+  std::string read_all() const {
+    std::string contents;
+    char buffer[64 << 10];
+    while (const size_t size = check_result(read(descriptor_, buffer, sizeof buffer), "cannot read ")) {
+      contents.append(buffer, size);
+    }
+    return contents;
+  }
+
+  void write_all(std::string_view contents) const {
+    while (!contents.empty()) {
+      contents.remove_prefix(check_result(write(descriptor_, contents.data(), contents.size()), "cannot write "));
+    }
+  }
+
+  void sync_to_disk() const { check_result(fsync(descriptor_), "cannot sync "); }
+
+ private:
+  size_t check_result(ssize_t result, const char* action) const {
+    if (result < 0) throw std::system_error(errno, std::generic_category(), action + path_.string());
+    return result;
+  }
+
+  std::filesystem::path path_;
+  int descriptor_;
+};
+
+}  // namespace
+
+std::string read_file(const std::filesystem::path& path) { return File(path, O_RDONLY).read_all(); }
+
+void write_file(const std::filesystem::path& path, std::string_view contents, mode_t permissions) {
+  const std::string temporary_path = path.string() + ".tmp" + std::to_string(gettid());
+  try {
+    const File file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC, permissions);
+    file.write_all(contents);
+    file.sync_to_disk();
+    std::filesystem::rename(temporary_path, path);
+  } catch (const std::system_error&) {
+    unlink(temporary_path.c_str());
+    throw;
+  }
+  File(std::filesystem::absolute(path).parent_path(), O_RDONLY | O_DIRECTORY).sync_to_disk();
+}
+
+}  // namespace clustermap::net

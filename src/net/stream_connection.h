@@ -1,0 +1,140 @@
+#pragma once
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/write.hpp>
+
+#include "net/connection.h"
+#include "protocol/framing.h"
+
+// The parts of Connection and Listener that Unix and TLS streams share. Private to this directory.
+namespace clustermap::net {
+
+// Pending Asio operations keep the stream alive after its Connection is destroyed.
+template <typename Socket>
+class FrameStream : public std::enable_shared_from_this<FrameStream<Socket>> {
+ public:
+  explicit FrameStream(Socket socket) : socket_(std::move(socket)) {}
+  virtual ~FrameStream() = default;
+
+  void start_stream(Connection::Handlers handlers) {
+    handlers_ = std::move(handlers);
+    post_step([this] { open_socket(); });
+  }
+
+  void send_message(const google::protobuf::MessageLite& message) {
+    if (is_closed_) return;
+    append_frame(queued_output_, message);
+    if (std::exchange(is_writer_idle_, false)) post_step([this] { write_output(); });
+  }
+
+  void close_stream() noexcept {
+    is_closed_ = true;
+    boost::system::error_code error;
+    error = socket_.lowest_layer().close(error);
+  }
+
+  size_t get_queued_bytes() const { return queued_output_.size() + active_output_.size(); }
+  const std::string& get_peer_name() const { return peer_name_; }
+
+ protected:
+  // Leads to a call of finish_opening() or fail_stream().
+  virtual void open_socket() = 0;
+
+  Socket& get_socket() { return socket_; }
+
+  // Returns an Asio completion handler that passes the operation's results to `step` if the stream is still usable.
+  auto make_handler(auto step) {
+    return [self = this->shared_from_this(), step](boost::system::error_code error, const auto&... results) {
+      if (error) self->fail_stream(error.message());
+      if (!self->is_closed_) step(results...);
+    };
+  }
+
+  void finish_opening(std::string peer_name) {
+    peer_name_ = std::move(peer_name);
+    write_output();
+    read_input();
+    handlers_.on_open();
+  }
+
+  void fail_stream(const std::string& reason) {
+    if (is_closed_) return;
+    close_stream();
+    handlers_.on_close(reason);
+  }
+
+ private:
+  static constexpr size_t kReadBufferBytes = 128 << 10;
+
+  void post_step(auto step) {
+    boost::asio::post(socket_.get_executor(), [handler = make_handler(step)] { handler({}); });
+  }
+
+  void write_output() {
+    active_output_.clear();
+    if (active_output_.capacity() > kReadBufferBytes) active_output_.shrink_to_fit();
+    active_output_.swap(queued_output_);
+    is_writer_idle_ = active_output_.empty();
+    if (is_writer_idle_) return;
+    // The pending read reports a broken socket, after it has delivered the frames that arrived before the break.
+    boost::asio::async_write(socket_, boost::asio::buffer(active_output_),
+                             [self = this->shared_from_this()](boost::system::error_code error, size_t) {
+                               if (!error && !self->is_closed_) self->write_output();
+                             });
+  }
+
+  void read_input() {
+    if (input_size_ == input_.size()) input_.resize(2 * input_.size());
+    if (input_size_ == 0 && input_.size() > kReadBufferBytes) input_ = std::vector<char>(kReadBufferBytes);
+    socket_.async_read_some(boost::asio::buffer(input_) + input_size_, make_handler([this](size_t size) {
+                              input_size_ += size;
+                              deliver_frames();
+                            }));
+  }
+
+  void deliver_frames() {
+    std::string_view unread(input_.data(), input_size_);
+    while (true) {
+      const auto frame = take_frame(unread);
+      if (!frame) return fail_stream(frame.error().message);
+      if (!*frame) break;
+      handlers_.on_frame(**frame);
+      if (is_closed_) return;
+    }
+    if (unread.size() < input_size_) std::ranges::copy(unread, input_.begin());
+    input_size_ = unread.size();
+    read_input();
+  }
+
+  Socket socket_;
+  Connection::Handlers handlers_;
+  std::string peer_name_;
+  std::vector<char> input_ = std::vector<char>(kReadBufferBytes);
+  size_t input_size_ = 0;
+  std::string queued_output_;
+  std::string active_output_;
+  bool is_writer_idle_ = false;
+  bool is_closed_ = false;
+};
+
+template <typename Stream>
+class StreamConnection final : public Connection {
+ public:
+  template <typename... Arguments>
+  explicit StreamConnection(std::in_place_t, Arguments&&... arguments)
+      : stream_(std::make_shared<Stream>(std::forward<Arguments>(arguments)...)) {}
+  ~StreamConnection() override { stream_->close_stream(); }
+
+  void start(Handlers handlers) override { stream_->start_stream(std::move(handlers)); }
+  void send_message(const google::protobuf::MessageLite& message) override { stream_->send_message(message); }
+  size_t get_queued_bytes() const override { return stream_->get_queued_bytes(); }
+  std::string get_peer_name() const override { return stream_->get_peer_name(); }
+
+ private:
+  std::shared_ptr<Stream> stream_;
+};
+
+// Takes ownership of the non-blocking listening socket `descriptor` and passes each accepted socket to `handler`.
+std::unique_ptr<Listener> make_listener(EventLoop& loop, int descriptor, std::function<void(int)> handler);
+
+}  // namespace clustermap::net

@@ -1,0 +1,152 @@
+#include "protocol/epoch_codec.h"
+
+#include <fmt/core.h>
+#include <zstd.h>
+
+#include "protocol/framing.h"
+
+namespace clustermap {
+namespace {
+
+constexpr size_t kTargetChunkBytes = 256 << 10;
+constexpr int kCompressionLevel = 1;
+
+using DigestList = google::protobuf::RepeatedPtrField<std::string>;
+
+bool is_omitted(SectionMask sections, size_t section_index) {
+  return (sections & to_mask(static_cast<Section>(section_index))) == 0;
+}
+
+void add_omitted_digests(const SectionDigests& digests, SectionMask sections, DigestList& output) {
+  for (size_t index = 0; index < digests.size(); ++index) {
+    if (is_omitted(sections, index)) output.Add(std::string(to_view(digests[index])));
+  }
+}
+
+// Returns the state that `header`, an EpochDelta or a SnapshotChunk, claims for `records`.
+EpochState make_state(const auto& header, SectionMask sections, RecordSet records) {
+  SectionDigests digests = get_published_digests(records);
+  auto omitted_digest = header.omitted_digests().begin();
+  for (size_t index = 0; index < digests.size() && omitted_digest != header.omitted_digests().end(); ++index) {
+    if (is_omitted(sections, index)) (omitted_digest++)->copy(digests[index].data(), digests[index].size());
+  }
+  return {header.epoch(), header.hash(), header.parent_hash(), sections, digests, std::move(records)};
+}
+
+Status verify_hash(const EpochState& state) {
+  if (compute_epoch_hash(state.epoch, state.digests) == state.hash) return {};
+  if (state.epoch == 0 && state.hash.empty() && state.records.get_record_count() == 0) return {};
+  return Error{"hash_mismatch", fmt::format("the contents of epoch {} do not match its hash", state.epoch)};
+}
+
+bool decompress_writes(const std::string& compressed, pb::WriteSet& write_set) {
+  // The error values of ZSTD_getFrameContentSize exceed the limit too.
+  const auto size = ZSTD_getFrameContentSize(compressed.data(), compressed.size());
+  if (size > kMaxFrameBytes) return false;
+  std::string encoded(size, '\0');
+  return ZSTD_decompress(encoded.data(), size, compressed.data(), compressed.size()) == size &&
+         write_set.ParseFromString(encoded);
+}
+
+}  // namespace
+
+void apply_writes(RecordSet& records, const Writes& writes) {
+  for (const pb::Write& write : writes) {
+    if (write.has_value()) {
+      records.put_record(write.key(), write.value());
+    } else {
+      records.delete_record(write.key());
+    }
+  }
+}
+
+void add_write(Writes& writes, std::string_view key, std::optional<std::string_view> value) {
+  pb::Write& write = *writes.Add();
+  write.set_key(key.data(), key.size());
+  if (value) write.set_value(value->data(), value->size());
+}
+
+Status apply_delta(EpochState& state, const pb::EpochDelta& delta) {
+  if (delta.epoch() != state.epoch + 1) {
+    return Error{"epoch_gap", fmt::format("epoch {} does not follow epoch {}", delta.epoch(), state.epoch)};
+  }
+  if (delta.parent_hash() != state.hash) {
+    return Error{"hash_mismatch",
+                 fmt::format("parent_hash of epoch {} is not the hash of epoch {}", delta.epoch(), state.epoch)};
+  }
+  RecordSet records = state.records;
+  apply_writes(records, delta.writes());
+  EpochState next_state = make_state(delta, state.sections, std::move(records));
+  Status status = verify_hash(next_state);
+  if (status) state = std::move(next_state);
+  return status;
+}
+
+pb::EpochDelta filter_delta(const pb::EpochDelta& delta, const SectionDigests& digests, SectionMask sections) {
+  pb::EpochDelta filtered;
+  filtered.set_epoch(delta.epoch());
+  filtered.set_hash(delta.hash());
+  filtered.set_parent_hash(delta.parent_hash());
+  for (const pb::Write& write : delta.writes()) {
+    if (contains_key(sections, write.key())) *filtered.add_writes() = write;
+  }
+  add_omitted_digests(digests, sections, *filtered.mutable_omitted_digests());
+  return filtered;
+}
+
+pb::SnapshotChunk SnapshotEncoder::encode_next_chunk() {
+  google::protobuf::Arena arena;
+  auto& write_set = *google::protobuf::Arena::CreateMessage<pb::WriteSet>(&arena);
+  size_t scanned_bytes = 0;
+  is_done_ = true;
+  state_.records.scan_records("", std::string(next_key_), [&](std::string_view key, std::string_view value) {
+    if (scanned_bytes >= kTargetChunkBytes) {
+      next_key_ = key;
+      is_done_ = false;
+      return false;
+    }
+    scanned_bytes += key.size() + value.size();
+    if (contains_key(sections_, key)) add_write(*write_set.mutable_writes(), key, value);
+    return true;
+  });
+
+  pb::SnapshotChunk chunk;
+  chunk.set_epoch(state_.epoch);
+  chunk.set_hash(state_.hash);
+  chunk.set_parent_hash(state_.parent_hash);
+  chunk.set_chunk_index(chunk_index_++);
+  chunk.set_is_last(is_done_);
+  add_omitted_digests(state_.digests, sections_, *chunk.mutable_omitted_digests());
+  const std::string encoded = write_set.SerializeAsString();
+  std::string& compressed = *chunk.mutable_compressed_records();
+  compressed.resize(ZSTD_compressBound(encoded.size()));
+  compressed.resize(
+      ZSTD_compress(compressed.data(), compressed.size(), encoded.data(), encoded.size(), kCompressionLevel));
+  return chunk;
+}
+
+Result<std::optional<EpochState>> SnapshotDecoder::add_chunk(const pb::SnapshotChunk& chunk) {
+  if (chunk.chunk_index() == 0) {
+    records_ = {};
+    next_chunk_index_ = 0;
+  }
+  if (chunk.chunk_index() != next_chunk_index_) {
+    return Error{"malformed_snapshot",
+                 fmt::format("chunk_index is {}, expected {}", chunk.chunk_index(), next_chunk_index_)};
+  }
+  google::protobuf::Arena arena;
+  auto& write_set = *google::protobuf::Arena::CreateMessage<pb::WriteSet>(&arena);
+  if (!decompress_writes(chunk.compressed_records(), write_set)) {
+    return Error{"malformed_snapshot", fmt::format("chunk {} is not a compressed write set", chunk.chunk_index())};
+  }
+  apply_writes(records_, write_set.writes());
+  ++next_chunk_index_;
+  if (!chunk.is_last()) return {std::nullopt};
+
+  next_chunk_index_ = 0;
+  EpochState state = make_state(chunk, sections_, std::exchange(records_, {}));
+  if (const Status status = verify_hash(state); verify_hash_ && !status) return status.error();
+  return {std::move(state)};
+}
+
+}  // namespace clustermap

@@ -1,0 +1,1 @@
+add_clustermap_library(records USES base LINKS OpenSSL::Crypto)

@@ -1,0 +1,218 @@
+#include "replica_client/replica_client.h"
+
+#include <spdlog/spdlog.h>
+
+#include <random>
+
+#include "protocol/framing.h"
+
+namespace clustermap {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint32_t kLocalProtocolVersion = 1;
+constexpr auto kReconnectDelay = 20ms;
+constexpr auto kTickInterval = 100ms;
+constexpr int kStaleAfterSilentTicks = 1500ms / kTickInterval;
+constexpr int kDisconnectAfterSilentTicks = 10s / kTickInterval;
+constexpr int kChangeMemberAfterStaleTicks = 2s / kTickInterval;
+
+pb::ReplicaEvent make_error_event(const std::string& code, const std::string& message) {
+  pb::ReplicaEvent event;
+  event.mutable_error()->set_code(code);
+  event.mutable_error()->set_message(message);
+  event.mutable_error()->set_retryable(true);
+  return event;
+}
+
+}  // namespace
+
+ReplicaClient::ReplicaClient(net::EventLoop& loop, const NodeConfig& config, pb::Role role, SectionMask sections,
+                             Handlers handlers)
+    : loop_(loop),
+      config_(config),
+      role_(role),
+      sections_(sections),
+      handlers_(std::move(handlers)),
+      member_index_(std::random_device()()),
+      reconnect_timer_(loop),
+      liveness_timer_(loop),
+      barrier_timer_(loop),
+      snapshot_decoder_(sections),
+      state_{.sections = sections} {
+  if (config.member_id == 0) {
+    tls_context_.emplace(config.tls, net::TlsContext::Mode::kVerifyPeer);
+    for (const auto& [id, endpoint] : config.members) member_endpoints_.push_back(endpoint);
+  }
+  connect_to_replica();
+}
+
+bool ReplicaClient::is_stale() const {
+  return !status_.quorum() ||
+         (sections_ != 0 && (state_.epoch < std::max<Epoch>(quorum_epoch_, 1) || state_.hash != feed_state_.hash));
+}
+
+void ReplicaClient::send_request(pb::ReplicaRequest request, ReplyHandler on_reply) {
+  if (!connection_ || silent_tick_count_ >= kStaleAfterSilentTicks) {
+    return loop_.post([on_reply = std::move(on_reply)] {
+      pb::ReplicaEvent reply = make_error_event("not_connected", "the replica process does not answer");
+      on_reply(reply);
+    });
+  }
+  request.set_tag(next_tag_++);
+  reply_handlers_.emplace(request.tag(), std::move(on_reply));
+  connection_->send_message(request);
+}
+
+void ReplicaClient::wait_for_read_barrier(BarrierHandler handler) {
+  if (barrier_handlers_.empty()) barrier_timer_.start_once(0ms, [this] { send_read_barrier(); });
+  barrier_handlers_.push_back(std::move(handler));
+}
+
+void ReplicaClient::send_read_barrier() {
+  pb::ReplicaRequest request;
+  request.set_read_barrier(true);
+  send_request(std::move(request), [this, handlers = std::exchange(barrier_handlers_, {})](pb::ReplicaEvent& reply) {
+    const bool is_current = reply.read_barrier_passed() && state_.hash == feed_state_.hash;
+    for (const BarrierHandler& handler : handlers) handler(is_current);
+  });
+}
+
+void ReplicaClient::send_routed_message(pb::RoutedMessage message) {
+  if (!connection_ || silent_tick_count_ >= kStaleAfterSilentTicks) return;
+  pb::ReplicaRequest request;
+  *request.mutable_routed_message() = std::move(message);
+  connection_->send_message(request);
+}
+
+void ReplicaClient::connect_to_replica() {
+  connection_ = tls_context_ ? net::connect_tls(loop_, *tls_context_,
+                                                member_endpoints_[++member_index_ % member_endpoints_.size()])
+                             : net::connect_unix(loop_, config_.replica_socket);
+  connection_->start({
+      .on_frame =
+          [this](std::string_view payload) {
+            silent_tick_count_ = 0;
+            pb::ReplicaEvent event;
+            if (!parse_message(payload, event)) return handle_disconnect("malformed ReplicaEvent");
+            if (const Status status = handle_event(event); !status) handle_disconnect(status.error().message);
+          },
+      .on_close = [this](const std::string& reason) { handle_disconnect(reason); },
+  });
+  // A replica counts as silent until its first frame.
+  silent_tick_count_ = kStaleAfterSilentTicks;
+  stale_tick_count_ = 0;
+  liveness_timer_.start_periodic(kTickInterval, [this] { check_liveness(); });
+
+  pb::Hello hello;
+  hello.set_protocol_version(kLocalProtocolVersion);
+  hello.set_cluster_id(config_.cluster_id);
+  hello.set_role(role_);
+  connection_->send_message(hello);
+  if (sections_ == 0) return;
+  feed_state_ = state_;
+  pb::ReplicaRequest request;
+  request.mutable_subscribe()->set_sections(sections_);
+  request.mutable_subscribe()->set_epoch(state_.epoch);
+  request.mutable_subscribe()->set_hash(state_.hash);
+  connection_->send_message(request);
+}
+
+void ReplicaClient::handle_disconnect(const std::string& reason) {
+  // A local socket that does not exist yet is the normal state while a member starts.
+  const bool is_starting = !tls_context_ && status_.member_id() == 0;
+  if (!is_starting && std::exchange(last_disconnect_reason_, reason) != reason) {
+    spdlog::warn("replica_disconnected reason={}", reason);
+  }
+  connection_.reset();
+  liveness_timer_.cancel();
+  reconnect_timer_.start_once(kReconnectDelay, [this] { connect_to_replica(); });
+  clear_quorum();
+  fail_pending_requests(reason);
+}
+
+Status ReplicaClient::handle_event(pb::ReplicaEvent& event) {
+  if (event.tag() != 0) {
+    if (const auto handler = reply_handlers_.extract(event.tag())) handler.mapped()(event);
+    return {};
+  }
+  if (event.has_error()) return Error{event.error().code(), event.error().message()};
+  const bool was_stale = is_stale();
+  Status status;
+  if (event.has_status()) handle_status(*event.mutable_status());
+  if (event.has_snapshot_chunk()) status = handle_snapshot_chunk(event.snapshot_chunk());
+  if (event.has_update()) status = handle_update(event.update());
+  if (event.has_routed_message()) handlers_.on_routed_message(event.routed_message());
+  if (event.has_status() || is_stale() != was_stale) handlers_.on_status();
+  return status;
+}
+
+void ReplicaClient::handle_status(pb::ReplicaStatus& status) {
+  if (!status_.quorum()) quorum_epoch_ = status.epoch();
+  status_ = std::move(status);
+  if (!status_.quorum()) return;
+  last_disconnect_reason_.clear();
+  if (!tls_context_) return;
+  std::vector<net::Endpoint> endpoints;
+  for (const auto& member : status_.members()) {
+    if (auto endpoint = net::parse_endpoint(member.address())) endpoints.push_back(*std::move(endpoint));
+  }
+  if (!endpoints.empty()) member_endpoints_ = std::move(endpoints);
+}
+
+Status ReplicaClient::handle_snapshot_chunk(const pb::SnapshotChunk& chunk) {
+  // A transfer in progress is no reason to change member.
+  stale_tick_count_ = 0;
+  auto snapshot = snapshot_decoder_.add_chunk(chunk);
+  if (!snapshot) return snapshot.error();
+  if (!*snapshot) return {};
+  feed_state_ = **std::move(snapshot);
+  if (feed_state_.epoch > state_.epoch || feed_state_.hash == state_.hash) {
+    state_ = feed_state_;
+    handlers_.on_snapshot();
+  }
+  return {};
+}
+
+Status ReplicaClient::handle_update(const pb::StateUpdate& update) {
+  const bool was_following = feed_state_.hash == state_.hash;
+  if (update.has_delta()) {
+    if (Status status = apply_delta(feed_state_, update.delta()); !status) return status;
+  }
+  apply_writes(feed_state_.records, update.system_writes());
+  if (was_following) {
+    state_ = feed_state_;
+    handlers_.on_update(update);
+  } else if (feed_state_.hash == state_.hash) {
+    state_ = feed_state_;
+    handlers_.on_snapshot();
+  }
+  return {};
+}
+
+void ReplicaClient::check_liveness() {
+  if (++silent_tick_count_ == kStaleAfterSilentTicks) {
+    clear_quorum();
+    fail_pending_requests("the replica process stopped answering");
+  }
+  stale_tick_count_ = is_stale() ? stale_tick_count_ + 1 : 0;
+  if (silent_tick_count_ >= kDisconnectAfterSilentTicks) return handle_disconnect("the replica is silent");
+  if (tls_context_ && stale_tick_count_ >= kChangeMemberAfterStaleTicks) handle_disconnect("the member has no quorum");
+}
+
+void ReplicaClient::clear_quorum() {
+  if (!status_.quorum() && status_.leader_id() == 0) return;
+  status_.set_quorum(false);
+  status_.set_leader_id(0);
+  handlers_.on_status();
+}
+
+void ReplicaClient::fail_pending_requests(const std::string& reason) {
+  for (const auto& [tag, handler] : std::exchange(reply_handlers_, {})) {
+    pb::ReplicaEvent reply = make_error_event("connection_lost", "lost the connection to the replica: " + reason);
+    handler(reply);
+  }
+}
+
+}  // namespace clustermap
