@@ -1,0 +1,87 @@
+#include "relay/admission.h"
+
+#include <fmt/format.h>
+#include <openssl/rand.h>
+
+#include <algorithm>
+#include <stdexcept>
+
+#include "map/access.h"
+#include "net/ed25519.h"
+
+namespace clustermap::relay {
+namespace {
+
+constexpr uint32_t kProtocolVersion = 1;
+constexpr int kChallengeBytes = 32;
+constexpr size_t kMaxInstanceIdBytes = 64;
+
+// blocklist.add must accept every instance id that is admitted; otherwise that instance could not be fenced.
+bool is_valid_instance_id(std::string_view instance_id) {
+  return !instance_id.empty() && instance_id.size() <= kMaxInstanceIdBytes &&
+         std::ranges::all_of(instance_id, [](unsigned char character) {
+           return std::isalnum(character) != 0 || character == '.' || character == '_' || character == ':' ||
+                  character == '-';
+         });
+}
+
+std::string describe_identity(const Identity& identity) {
+  return identity.daemon_id ? fmt::format("daemon {}", *identity.daemon_id)
+                            : fmt::format("client {:?}", identity.client_name);
+}
+
+}  // namespace
+
+std::string create_challenge() {
+  std::string challenge(kChallengeBytes, '\0');
+  if (RAND_bytes(reinterpret_cast<unsigned char*>(challenge.data()), kChallengeBytes) != 1) {
+    throw std::runtime_error("the random number generator failed");
+  }
+  return challenge;
+}
+
+Status authenticate_hello(const pb::SubscriberHello& hello, const std::string& cluster_id, std::string_view challenge) {
+  if (hello.protocol_version() != kProtocolVersion) {
+    return Error{"unsupported_version", fmt::format("protocol_version is {}, but this relay supports only {}",
+                                                    hello.protocol_version(), kProtocolVersion)};
+  }
+  if (hello.cluster_id() != cluster_id) {
+    return Error{"wrong_cluster",
+                 fmt::format("cluster_id is {:?}, but this relay belongs to {:?}", hello.cluster_id(), cluster_id)};
+  }
+  if (hello.identity_case() == pb::SubscriberHello::IDENTITY_NOT_SET) {
+    return Error{"malformed", "the hello has neither daemon_id nor client_name"};
+  }
+  if (!is_valid_instance_id(hello.instance_id())) {
+    return Error{"malformed",
+                 fmt::format("instance_id must have 1 to {} characters of A-Z a-z 0-9 . _ : -", kMaxInstanceIdBytes)};
+  }
+  if ((hello.sections() & ~kPublishedSections) != 0) {
+    return Error{"forbidden", fmt::format("sections {:#b} includes a section that is not published", hello.sections())};
+  }
+  const std::string message = fmt::format("clustermap subscriber v1{}{}", cluster_id, challenge);
+  if (!net::verify_signature(hello.public_key(), message, hello.signature())) {
+    return Error{"unauthenticated", "signature does not verify with public_key"};
+  }
+  return {};
+}
+
+Status authorize_identity(const RecordReader& records, const Identity& identity) {
+  const bool is_known_key = identity.daemon_id ? map::is_daemon_key(records, *identity.daemon_id, identity.public_key)
+                                               : map::is_client_key(records, identity.client_name, identity.public_key);
+  if (!is_known_key) {
+    return Error{"unauthenticated",
+                 fmt::format("the map does not list this public_key for {}", describe_identity(identity))};
+  }
+  if (!identity.daemon_id && map::is_instance_blocklisted(records, identity.client_name, identity.instance_id)) {
+    return Error{"blocklisted",
+                 fmt::format("instance {} of {} is blocklisted", identity.instance_id, describe_identity(identity))};
+  }
+  if (map::is_address_blocklisted(records, identity.address.ip)) {
+    return Error{"blocklisted", fmt::format("address {} of {} is blocklisted",
+                                            map::format_ip_address(identity.address.ip), describe_identity(identity))};
+  }
+  return {};
+}
+
+}  // namespace clustermap::relay

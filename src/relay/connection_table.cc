@@ -1,0 +1,257 @@
+#include "relay/connection_table.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstring>
+#include <system_error>
+
+#include "net/connection.h"
+
+namespace clustermap::relay {
+namespace {
+
+using namespace std::chrono_literals;
+using Phase = Subscriber::Phase;
+
+constexpr size_t kMaxRequestBytes = 4096;
+constexpr int kMaxKernelUnsentBytes = 32 << 10;
+constexpr auto kPollBudget = 500us;
+constexpr auto kTimeoutCheckInterval = 100ms;
+constexpr auto kClosingTimeout = 2s;
+// While other connections wait to be accepted, the handshake timeout is this many times shorter.
+constexpr int kCongestedTimeoutDivisor = 4;
+
+void set_tcp_option(int descriptor, int option, int value) {
+  if (::setsockopt(descriptor, IPPROTO_TCP, option, &value, sizeof(value)) != 0) {
+    throw std::system_error(errno, std::system_category(), fmt::format("cannot set TCP option {}", option));
+  }
+}
+
+// Accepted sockets inherit the options.
+int open_listener(const NodeConfig& config, const Settings& settings) {
+  const net::Endpoint endpoint = config.member_id == 0 ? config.listen : net::get_subscriber_endpoint(config.listen);
+  const int descriptor = net::open_tcp_listener(endpoint, /*share_port=*/true);
+  set_tcp_option(descriptor, TCP_NOTSENT_LOWAT, kMaxKernelUnsentBytes);
+  set_tcp_option(descriptor, TCP_USER_TIMEOUT, static_cast<int>(settings.stall_timeout.count()));
+  return descriptor;
+}
+
+map::SocketAddress to_socket_address(const sockaddr_storage& storage) {
+  map::SocketAddress address;
+  if (storage.ss_family == AF_INET) {
+    const auto& ipv4 = reinterpret_cast<const sockaddr_in&>(storage);
+    std::memcpy(address.ip.bytes.data(), &ipv4.sin_addr, sizeof(ipv4.sin_addr));
+    address.port = ntohs(ipv4.sin_port);
+    return address;
+  }
+  const auto& ipv6 = reinterpret_cast<const sockaddr_in6&>(storage);
+  address.ip.is_ipv6 = !IN6_IS_ADDR_V4MAPPED(&ipv6.sin6_addr);
+  const size_t size = address.ip.get_bit_count() / 8;
+  std::memcpy(address.ip.bytes.data(), std::end(ipv6.sin6_addr.s6_addr) - size, size);
+  address.port = ntohs(ipv6.sin6_port);
+  return address;
+}
+
+template <typename Queue>
+void start_timeout(Queue& queue, Subscriber& subscriber) {
+  subscriber.timeout_start_time = net::Clock::now();
+  queue.push_back(subscriber);
+}
+
+}  // namespace
+
+ConnectionTable::ConnectionTable(net::EventLoop& loop, const NodeConfig& config, const Settings& settings,
+                                 Counters& counters, Handlers handlers)
+    : settings_(settings),
+      counters_(counters),
+      handlers_(std::move(handlers)),
+      tls_context_(config.tls, net::TlsContext::Mode::kServer),
+      listener_descriptor_(open_listener(config, settings)),
+      epoll_descriptor_(::epoll_create1(EPOLL_CLOEXEC)),
+      timeout_timer_(loop),
+      deletion_timer_(loop) {
+  watch_descriptor(EPOLL_CTL_ADD, listener_descriptor_, 0, nullptr);
+  epoll_watcher_.emplace(loop, epoll_descriptor_, [this] { poll_sockets(); });
+  timeout_timer_.start_periodic(kTimeoutCheckInterval, [this] { enforce_timeouts(); });
+}
+
+ConnectionTable::~ConnectionTable() {
+  epoll_watcher_.reset();
+  ::close(listener_descriptor_);
+  ::close(epoll_descriptor_);
+}
+
+void ConnectionTable::start_accepting() {
+  is_started_ = true;
+  update_listener();
+}
+
+Subscriber* ConnectionTable::find_subscriber(SubscriberId id) const {
+  const auto entry = subscribers_.find(id);
+  return entry == subscribers_.end() ? nullptr : entry->second.get();
+}
+
+void ConnectionTable::mark_admitted(Subscriber& subscriber) { set_phase(subscriber, Phase::kAdmitted); }
+
+void ConnectionTable::mark_closing(Subscriber& subscriber) {
+  set_phase(subscriber, Phase::kClosing);
+  start_timeout(closing_, subscriber);
+}
+
+bool ConnectionTable::write_bytes(Subscriber& subscriber, std::string_view bytes) {
+  ++counters_.write_count;
+  counters_.sent_bytes += bytes.size();
+  if (!subscriber.socket.write_bytes(bytes)) {
+    close_connection(subscriber);
+    return false;
+  }
+  update_blocked_state(subscriber);
+  return !subscriber.is_blocked;
+}
+
+void ConnectionTable::poll_sockets() {
+  const TimePoint deadline = net::Clock::now() + kPollBudget;
+  std::array<epoll_event, 4> events{};
+  int event_count = 0;
+  do {
+    event_count = ::epoll_wait(epoll_descriptor_, events.data(), events.size(), 0);
+    for (int index = 0; index < event_count; ++index) handle_event(events[index]);
+  } while (event_count > 0 && net::Clock::now() < deadline);
+}
+
+void ConnectionTable::handle_event(const epoll_event& event) {
+  auto* subscriber = static_cast<Subscriber*>(event.data.ptr);
+  if (subscriber == nullptr) return accept_connection();
+  if (subscriber->phase == Phase::kClosed) return;
+  if ((event.events & EPOLLOUT) != 0) {
+    if (!subscriber->socket.flush_output()) return close_connection(*subscriber);
+    update_blocked_state(*subscriber);
+  }
+  if (event.events != EPOLLOUT) read_requests(*subscriber);
+}
+
+void ConnectionTable::accept_connection() {
+  sockaddr_storage address{};
+  socklen_t address_size = sizeof(address);
+  const int descriptor = ::accept4(listener_descriptor_, reinterpret_cast<sockaddr*>(&address), &address_size,
+                                   SOCK_NONBLOCK | SOCK_CLOEXEC);
+  if (descriptor >= 0) {
+    auto subscriber = std::make_unique<Subscriber>(next_id_, tls_context_.get_current(), descriptor);
+    subscriber->identity.address = to_socket_address(address);
+    subscriber->connected_at_ms = net::get_unix_time_ms();
+    watch_descriptor(EPOLL_CTL_ADD, descriptor, EPOLLIN, subscriber.get());
+    start_timeout(handshaking_, *subscriber);
+    subscribers_.emplace(next_id_++, std::move(subscriber));
+  } else if (errno != EAGAIN && errno != ECONNABORTED) {
+    spdlog::warn("accept_failed error={}", std::system_category().message(errno));
+    has_accept_failed_ = true;
+  }
+  update_listener();
+}
+
+void ConnectionTable::read_requests(Subscriber& subscriber) {
+  input_buffer_.assign(subscriber.partial_request);
+  if (const Status status = subscriber.socket.read_available(input_buffer_); !status) {
+    spdlog::debug("subscriber_closed address={} reason={}", map::format_socket_address(subscriber.identity.address),
+                  status.error().message);
+    return close_connection(subscriber);
+  }
+  update_blocked_state(subscriber);
+  if (subscriber.phase == Phase::kHandshaking && subscriber.socket.is_established()) {
+    subscriber.phase = Phase::kAwaitingHello;
+    handlers_.on_established(subscriber);
+  }
+  std::string_view input = input_buffer_;
+  if (const Status status = dispatch_requests(subscriber, input); !status) {
+    handlers_.on_invalid_input(subscriber, status.error());
+  }
+  subscriber.partial_request = subscriber.phase < Phase::kClosing ? input : std::string_view();
+}
+
+Status ConnectionTable::dispatch_requests(Subscriber& subscriber, std::string_view& input) {
+  pb::SubscriberRequest request;
+  while (subscriber.phase < Phase::kClosing) {
+    const auto payload = take_frame(input, kMaxRequestBytes);
+    if (!payload) return Error{"malformed", payload.error().message};
+    if (!*payload) break;
+    if (!parse_message(**payload, request)) return Error{"malformed", "a frame is not a SubscriberRequest"};
+    if (!subscriber.request_bucket.try_take_tokens(1, net::Clock::now())) {
+      return Error{"overloaded", "the connection exceeds the request rate limit"};
+    }
+    if (Status status = handlers_.on_request(subscriber, request); !status) return status;
+  }
+  return {};
+}
+
+void ConnectionTable::update_blocked_state(Subscriber& subscriber) {
+  if (subscriber.is_blocked == subscriber.socket.needs_flush()) return;
+  subscriber.is_blocked = !subscriber.is_blocked;
+  watch_descriptor(EPOLL_CTL_MOD, subscriber.socket.get_descriptor(),
+                   subscriber.is_blocked ? EPOLLIN | EPOLLOUT : EPOLLIN, &subscriber);
+  if (subscriber.phase == Phase::kAdmitted) {
+    subscriber.timeout_hook.unlink();
+    if (subscriber.is_blocked) start_timeout(blocked_, subscriber);
+  }
+  if (!subscriber.is_blocked) handlers_.on_unblocked(subscriber);
+}
+
+void ConnectionTable::update_listener() {
+  const bool should_accept = is_started_ && !has_accept_failed_ && !is_handshake_limit_reached();
+  if (std::exchange(is_accepting_, should_accept) == should_accept) return;
+  watch_descriptor(EPOLL_CTL_MOD, listener_descriptor_, should_accept ? uint32_t{EPOLLIN} : 0, nullptr);
+}
+
+void ConnectionTable::watch_descriptor(int operation, int descriptor, uint32_t events, Subscriber* subscriber) const {
+  epoll_event event{.events = events, .data = {.ptr = subscriber}};
+  if (::epoll_ctl(epoll_descriptor_, operation, descriptor, &event) != 0) {
+    throw std::system_error(errno, std::system_category(), "epoll_ctl failed");
+  }
+}
+
+void ConnectionTable::enforce_timeouts() {
+  close_expired(handshaking_,
+                settings_.handshake_timeout / (is_handshake_limit_reached() ? kCongestedTimeoutDivisor : 1));
+  close_expired(blocked_, settings_.stall_timeout);
+  close_expired(closing_, kClosingTimeout);
+  has_accept_failed_ = false;
+  update_listener();
+}
+
+void ConnectionTable::close_expired(TimeoutQueue& queue, net::Clock::duration timeout) {
+  const TimePoint now = net::Clock::now();
+  while (!queue.empty() && queue.front().timeout_start_time + timeout <= now) {
+    ++counters_.timeout_count;
+    close_connection(queue.front());
+  }
+}
+
+void ConnectionTable::close_connection(Subscriber& subscriber) {
+  closed_subscribers_.push_back(std::move(subscribers_.extract(subscriber.id).mapped()));
+  set_phase(subscriber, Phase::kClosed);
+  subscriber.send_hook.unlink();
+  subscriber.snapshot_hook.unlink();
+  watch_descriptor(EPOLL_CTL_DEL, subscriber.socket.get_descriptor(), 0, nullptr);
+  if (closed_subscribers_.size() == 1) deletion_timer_.start_once(0s, [this] { closed_subscribers_.clear(); });
+}
+
+void ConnectionTable::set_phase(Subscriber& subscriber, Phase phase) {
+  if (std::exchange(subscriber.phase, phase) == Phase::kAdmitted) {
+    --admitted_count_;
+    handlers_.on_feed_end(subscriber);
+  }
+  if (phase == Phase::kAdmitted) ++admitted_count_;
+  subscriber.timeout_hook.unlink();
+  update_listener();
+}
+
+// Closing connections count too, which bounds the number of descriptors.
+bool ConnectionTable::is_handshake_limit_reached() const {
+  return subscribers_.size() - admitted_count_ >= settings_.max_handshakes;
+}
+
+}  // namespace clustermap::relay

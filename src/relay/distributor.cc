@@ -1,0 +1,266 @@
+#include "relay/distributor.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+
+namespace clustermap::relay {
+namespace {
+
+using namespace std::chrono_literals;
+using Phase = Subscriber::Phase;
+
+constexpr size_t kMaxWriteBytes = 64 << 10;
+constexpr size_t kWritesPerSlice = 64;
+// The remainder of a slice keeps clients from starving on a relay that its daemons saturate.
+constexpr size_t kDaemonWritesPerSlice = 56;
+constexpr size_t kBacklogBytesPerSlice = 8 * kMaxWriteBytes;
+constexpr size_t kMaxSnapshotTransfers = 16;
+// A transfer that takes longer continues without counting towards the limit, so slow readers cannot block others.
+constexpr auto kSnapshotSlotDuration = 250ms;
+constexpr auto kHeartbeatInterval = 2s;
+// A subscriber that is served without receiving anything moves to the end of the heartbeat order. This bounds the
+// delay.
+constexpr auto kMaxHeartbeatDelay = 250ms;
+constexpr auto kIntervalCheckPeriod = 50ms;
+
+}  // namespace
+
+Distributor::Distributor(net::EventLoop& loop, const Settings& settings, Counters& counters,
+                         ConnectionTable& connections, EpochHistory& history, SnapshotCache& snapshots)
+    : counters_(counters),
+      connections_(connections),
+      history_(history),
+      snapshots_(snapshots),
+      backlog_bucket_(settings.catch_up_bytes_per_second, kBacklogBytesPerSlice),
+      slice_timer_(loop),
+      interval_timer_(loop) {
+  interval_timer_.start_periodic(kIntervalCheckPeriod, [this] { check_intervals(); });
+}
+
+void Distributor::start_feed(Subscriber& subscriber) {
+  connections_.mark_admitted(subscriber);
+  send_frame(subscriber, take_heartbeat(subscriber));
+}
+
+void Distributor::publish_epoch() {
+  heartbeat_.reset();
+  for (Tier* tier : {&daemons_, &clients_}) tier->pending.splice(tier->pending.end(), tier->idle);
+  schedule_slice();
+}
+
+void Distributor::set_stale(bool is_stale) {
+  if (std::exchange(is_stale_, is_stale) != is_stale) publish_epoch();
+}
+
+void Distributor::set_history_loading(bool is_loading) {
+  is_history_loading_ = is_loading;
+  schedule_slice();
+}
+
+void Distributor::send_frame(Subscriber& subscriber, Frame frame) {
+  subscriber.control_frames.push_back(std::move(frame));
+  serve_subscriber(subscriber, net::Clock::now());
+  schedule_slice();
+}
+
+void Distributor::resume_feed(Subscriber& subscriber) {
+  subscriber.send_hook.unlink();
+  backlogged_.push_back(subscriber);
+  schedule_slice();
+}
+
+void Distributor::request_held_epoch(Subscriber& daemon) {
+  daemon.needs_held_epoch_request = true;
+  daemons_.pending.splice(daemons_.pending.end(), daemons_.idle);
+  schedule_slice();
+}
+
+void Distributor::disconnect_subscriber(Subscriber& subscriber, const Error& reason) {
+  if (subscriber.phase < Phase::kClosing) send_frame(subscriber, start_disconnect(subscriber, reason));
+}
+
+void Distributor::schedule_slice() {
+  const TimePoint now = net::Clock::now();
+  TimePoint due_time = TimePoint::max();
+  if (!backlogged_.empty()) due_time = std::max(now, backlog_bucket_.get_ready_time(kMaxWriteBytes));
+  if (!daemons_.pending.empty() || !clients_.pending.empty() || can_start_snapshot_transfer()) due_time = now;
+  if (due_time >= slice_time_) return;
+  slice_time_ = due_time;
+  slice_timer_.start_once(due_time - now, [this] { run_slice(); });
+}
+
+void Distributor::run_slice() {
+  slice_time_ = TimePoint::max();
+  serve_tier(clients_, kWritesPerSlice - serve_tier(daemons_, kDaemonWritesPerSlice));
+  if (can_start_snapshot_transfer()) start_snapshot_transfer();
+  serve_backlogs();
+  schedule_slice();
+}
+
+size_t Distributor::serve_tier(Tier& tier, size_t max_count) {
+  const TimePoint now = net::Clock::now();
+  size_t count = 0;
+  for (; count < max_count && !tier.pending.empty(); ++count) serve_subscriber(tier.pending.front(), now);
+  return count;
+}
+
+void Distributor::serve_backlogs() {
+  const TimePoint now = net::Clock::now();
+  for (size_t count = 0; count < kWritesPerSlice; ++count) {
+    if (backlogged_.empty() || backlog_bucket_.get_ready_time(kMaxWriteBytes) > now) return;
+    serve_subscriber(backlogged_.front(), now);
+    backlog_bucket_.take_tokens(static_cast<double>(buffer_.size()), now);
+  }
+}
+
+bool Distributor::can_start_snapshot_transfer() const {
+  return !awaiting_snapshot_.empty() && !is_history_loading_ && snapshot_transfers_.size() < kMaxSnapshotTransfers;
+}
+
+void Distributor::start_snapshot_transfer() {
+  Subscriber& subscriber = awaiting_snapshot_.front();
+  if (find_next_delta(subscriber) == nullptr) {
+    subscriber.snapshot_start_time = net::Clock::now();
+    subscriber.snapshot_chunk_index = 0;
+    subscriber.snapshot = snapshots_.poll_snapshot(subscriber.sections, subscriber.snapshot_start_time);
+    if (!subscriber.snapshot) return;
+  }
+  subscriber.snapshot_hook.unlink();
+  if (subscriber.snapshot) snapshot_transfers_.push_back(subscriber);
+  resume_feed(subscriber);
+}
+
+void Distributor::check_intervals() {
+  const TimePoint now = net::Clock::now();
+  for (Tier* tier : {&daemons_, &clients_}) {
+    while (!tier->idle.empty() && now - tier->idle.front().service_time >= kHeartbeatInterval) {
+      tier->pending.splice(tier->pending.end(), tier->idle, tier->idle.begin());
+    }
+  }
+  snapshot_transfers_.remove_if(
+      [&](const Subscriber& subscriber) { return now - subscriber.snapshot_start_time >= kSnapshotSlotDuration; });
+  schedule_slice();
+}
+
+void Distributor::serve_subscriber(Subscriber& subscriber, TimePoint now) {
+  subscriber.send_hook.unlink();
+  buffer_.clear();
+  if (subscriber.is_blocked) return;
+  const bool is_complete = fill_buffer(subscriber);
+  if (buffer_.empty() && subscriber.phase == Phase::kAdmitted && now - subscriber.write_time >= kMaxHeartbeatDelay) {
+    buffer_ = *take_heartbeat(subscriber);
+  }
+  subscriber.service_time = now;
+  if (!buffer_.empty()) {
+    subscriber.write_time = now;
+    if (!connections_.write_bytes(subscriber, buffer_)) return;
+  }
+  if (!is_complete) {
+    backlogged_.push_back(subscriber);
+  } else if (subscriber.phase == Phase::kAdmitted) {
+    (subscriber.is_daemon ? daemons_ : clients_).idle.push_back(subscriber);
+  } else if (subscriber.phase == Phase::kClosing) {
+    ::shutdown(subscriber.socket.get_descriptor(), SHUT_WR);
+  }
+}
+
+bool Distributor::fill_buffer(Subscriber& subscriber) {
+  while (buffer_.size() < kMaxWriteBytes) {
+    if (!subscriber.partial_frame) {
+      subscriber.partial_frame = take_next_frame(subscriber);
+      subscriber.partial_frame_offset = 0;
+      if (!subscriber.partial_frame) return true;
+    }
+    const std::string_view frame = *subscriber.partial_frame;
+    const std::string_view part = frame.substr(subscriber.partial_frame_offset, kMaxWriteBytes - buffer_.size());
+    buffer_.append(part);
+    subscriber.partial_frame_offset += part.size();
+    if (subscriber.partial_frame_offset == frame.size()) subscriber.partial_frame.reset();
+  }
+  return false;
+}
+
+// A subscriber learns that it is stale before its backlog, and that it is no longer stale after it.
+Frame Distributor::take_next_frame(Subscriber& subscriber) {
+  if (!subscriber.control_frames.empty()) {
+    Frame frame = std::move(subscriber.control_frames.front());
+    subscriber.control_frames.erase(subscriber.control_frames.begin());
+    return frame;
+  }
+  if (subscriber.phase != Phase::kAdmitted) return nullptr;
+  if (is_stale_ && !subscriber.was_told_stale) return take_heartbeat(subscriber);
+  if (subscriber.snapshot) return take_snapshot_chunk(subscriber);
+  if (subscriber.needs_hash_check && !check_cached_hash(subscriber)) {
+    return start_disconnect(
+        subscriber,
+        {"hash_mismatch", fmt::format("the cached hash of epoch {} is not the cluster's", subscriber.sent_epoch)});
+  }
+  if (subscriber.sent_epoch < history_.get_newest_epoch()) return take_delta(subscriber);
+  if (subscriber.was_told_stale != is_stale_) return take_heartbeat(subscriber);
+  if (!std::exchange(subscriber.needs_held_epoch_request, false)) return nullptr;
+  pb::RelayEvent event;
+  event.set_report_held_epoch(true);
+  return encode_event(event);
+}
+
+Frame Distributor::take_heartbeat(Subscriber& subscriber) {
+  if (!heartbeat_) {
+    pb::RelayEvent event;
+    event.mutable_heartbeat()->set_epoch(history_.get_newest_epoch());
+    event.mutable_heartbeat()->set_stale(is_stale_);
+    heartbeat_ = encode_event(event);
+  }
+  subscriber.was_told_stale = is_stale_;
+  return heartbeat_;
+}
+
+Frame Distributor::take_snapshot_chunk(Subscriber& subscriber) {
+  Frame chunk = subscriber.snapshot->chunks[subscriber.snapshot_chunk_index++];
+  if (subscriber.snapshot_chunk_index == subscriber.snapshot->chunks.size()) {
+    subscriber.sent_epoch = subscriber.snapshot->epoch;
+    subscriber.needs_hash_check = false;
+    subscriber.snapshot.reset();
+    subscriber.snapshot_hook.unlink();
+    ++counters_.sent_snapshot_count;
+  }
+  return chunk;
+}
+
+Frame Distributor::take_delta(Subscriber& subscriber) {
+  if (subscriber.snapshot_hook.is_linked()) return nullptr;
+  if (const Frame* frame = find_next_delta(subscriber)) {
+    ++subscriber.sent_epoch;
+    return *frame;
+  }
+  awaiting_snapshot_.insert(subscriber.is_daemon ? awaiting_snapshot_.begin() : awaiting_snapshot_.end(), subscriber);
+  return nullptr;
+}
+
+Frame Distributor::start_disconnect(Subscriber& subscriber, const Error& reason) {
+  if (log_bucket_.try_take_tokens(1, net::Clock::now())) {
+    spdlog::info("subscriber_disconnected address={} code={} reason={}",
+                 map::format_socket_address(subscriber.identity.address), reason.code, reason.message);
+  }
+  ++counters_.disconnect_count;
+  connections_.mark_closing(subscriber);
+  subscriber.control_frames.clear();
+  subscriber.snapshot_hook.unlink();
+  pb::RelayEvent event;
+  event.mutable_disconnect()->set_code(reason.code);
+  event.mutable_disconnect()->set_message(reason.message);
+  event.mutable_disconnect()->set_epoch(history_.get_newest_epoch());
+  return encode_event(event);
+}
+
+// The check is deferred while the cached epoch is outside the history.
+bool Distributor::check_cached_hash(Subscriber& subscriber) const {
+  const std::string* hash = history_.find_hash(subscriber.sent_epoch);
+  subscriber.needs_hash_check = hash == nullptr;
+  return hash == nullptr || *hash == subscriber.cached_hash;
+}
+
+const Frame* Distributor::find_next_delta(const Subscriber& subscriber) {
+  return subscriber.sent_epoch == 0 ? nullptr : history_.find_frame(subscriber.sent_epoch + 1, subscriber.sections);
+}
+
+}  // namespace clustermap::relay

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <array>
+#include <string>
+
+#include "relay/connection_table.h"
+#include "relay/epoch_history.h"
+#include "relay/snapshot_cache.h"
+
+namespace clustermap::relay {
+
+// Decides which subscriber is written to next, and what. A write carries everything that the subscriber lacks, up to a
+// size limit, so overload raises the number of epochs per write and never the memory in use.
+// Work is done in short slices between loop iterations: daemons, then clients, then snapshots and long backlogs.
+class Distributor {
+ public:
+  Distributor(net::EventLoop& loop, const Settings& settings, Counters& counters, ConnectionTable& connections,
+              EpochHistory& history, SnapshotCache& snapshots);
+
+  // Accepts a hello and starts the feed after the subscriber's cached epoch.
+  void start_feed(Subscriber& subscriber);
+  // Call after the history has a new newest epoch.
+  void publish_epoch();
+  void set_stale(bool is_stale);
+  // No snapshot starts while the history is being extended backwards, which may make it unnecessary.
+  void set_history_loading(bool is_loading);
+  void send_frame(Subscriber& subscriber, Frame frame);
+  // Continues the feed of a subscriber that was blocked.
+  void resume_feed(Subscriber& subscriber);
+  // The request follows the deltas that the daemon lacks.
+  void request_held_epoch(Subscriber& daemon);
+  // Sends the reason and no further epoch, then closes. Does nothing if the subscriber is closing already.
+  void disconnect_subscriber(Subscriber& subscriber, const Error& reason);
+
+ private:
+  using SendQueue = SubscriberQueue<&Subscriber::send_hook>;
+  using SnapshotQueue = SubscriberQueue<&Subscriber::snapshot_hook>;
+
+  // Subscribers of one priority. Both queues are ordered by service_time, and `pending` precedes `idle`.
+  struct Tier {
+    SendQueue pending;
+    SendQueue idle;
+  };
+
+  void schedule_slice();
+  void run_slice();
+  // Returns the number of subscribers served.
+  size_t serve_tier(Tier& tier, size_t max_count);
+  void serve_backlogs();
+  void start_snapshot_transfer();
+  bool can_start_snapshot_transfer() const;
+  void check_intervals();
+
+  void serve_subscriber(Subscriber& subscriber, TimePoint now);
+  // Returns true if the buffer holds everything that the subscriber lacks.
+  bool fill_buffer(Subscriber& subscriber);
+  Frame take_next_frame(Subscriber& subscriber);
+  Frame take_heartbeat(Subscriber& subscriber);
+  Frame take_snapshot_chunk(Subscriber& subscriber);
+  Frame take_delta(Subscriber& subscriber);
+  Frame start_disconnect(Subscriber& subscriber, const Error& reason);
+  bool check_cached_hash(Subscriber& subscriber) const;
+  const Frame* find_next_delta(const Subscriber& subscriber);
+
+  Counters& counters_;
+  ConnectionTable& connections_;
+  EpochHistory& history_;
+  SnapshotCache& snapshots_;
+  bool is_stale_ = true;
+  bool is_history_loading_ = false;
+  Tier daemons_;
+  Tier clients_;
+  SendQueue backlogged_;  // Subscribers that lack more than one write can carry.
+  SnapshotQueue awaiting_snapshot_;
+  SnapshotQueue snapshot_transfers_;
+  net::TokenBucket backlog_bucket_;
+  net::TokenBucket log_bucket_{10, 100};
+  Frame heartbeat_;
+  std::string buffer_;
+  TimePoint slice_time_ = TimePoint::max();
+  net::Timer slice_timer_;
+  net::Timer interval_timer_;
+};
+
+}  // namespace clustermap::relay

@@ -1,0 +1,65 @@
+#include "relay/subscriber_index.h"
+
+#include "map/keys.h"
+
+namespace clustermap::relay {
+namespace {
+
+std::string make_identity_key(const Identity& identity) {
+  return identity.daemon_id ? map::make_daemon_key(*identity.daemon_id) : map::make_client_key(identity.client_name);
+}
+
+std::string make_instance_key(const Identity& identity) {
+  return map::make_instance_blocklist_key(identity.client_name, identity.instance_id);
+}
+
+// The addresses of a CIDR range have adjacent keys.
+std::string make_address_key(const map::IpAddress& address) {
+  std::string key(1, address.is_ipv6 ? '6' : '4');
+  return key.append(reinterpret_cast<const char*>(address.bytes.data()), address.get_bit_count() / 8);
+}
+
+}  // namespace
+
+void SubscriberIndex::add_subscriber(Subscriber& subscriber) {
+  const Identity& identity = subscriber.identity;
+  by_identity_key_.emplace(make_identity_key(identity), &subscriber);
+  if (!identity.daemon_id) by_instance_key_.emplace(make_instance_key(identity), &subscriber);
+  by_address_.emplace(make_address_key(identity.address.ip), &subscriber);
+}
+
+void SubscriberIndex::remove_subscriber(Subscriber& subscriber) {
+  const Identity& identity = subscriber.identity;
+  by_identity_key_.erase({make_identity_key(identity), &subscriber});
+  by_instance_key_.erase({make_instance_key(identity), &subscriber});
+  by_address_.erase({make_address_key(identity.address.ip), &subscriber});
+}
+
+std::vector<Subscriber*> SubscriberIndex::find_affected(std::string_view key) const {
+  static const std::string address_prefix = map::make_address_blocklist_key("");
+  if (!key.starts_with(address_prefix)) {
+    return collect_range(key.starts_with(map::kBlocklistPrefix) ? by_instance_key_ : by_identity_key_, key,
+                         [&](const auto& entry) { return entry.first == key; });
+  }
+  const auto range = map::parse_address_range(key.substr(address_prefix.size()));
+  if (!range) return {};
+  return collect_range(by_address_, make_address_key(range->network), [&](const auto& entry) {
+    return map::contains_address(*range, entry.second->identity.address.ip);
+  });
+}
+
+std::vector<Subscriber*> SubscriberIndex::find_by_key_prefix(std::string_view key_prefix, size_t limit) const {
+  size_t count = 0;
+  return collect_range(by_identity_key_, key_prefix,
+                       [&](const auto& entry) { return entry.first.starts_with(key_prefix) && count++ < limit; });
+}
+
+std::vector<Subscriber*> SubscriberIndex::collect_range(const Index& index, std::string_view first_key,
+                                                        const std::function<bool(const Index::value_type&)>& matches) {
+  std::vector<Subscriber*> subscribers;
+  auto entry = index.lower_bound({std::string(first_key), nullptr});
+  for (; entry != index.end() && matches(*entry); ++entry) subscribers.push_back(entry->second);
+  return subscribers;
+}
+
+}  // namespace clustermap::relay
