@@ -1,0 +1,138 @@
+#include "controller/controller.h"
+
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+#include <random>
+
+#include "controller/batch_schedule.h"
+#include "controller/blocklist_expiry.h"
+#include "replica_client/replica_client.h"
+
+namespace clustermap::controller {
+namespace {
+
+constexpr ServiceTime kTickInterval{20};
+constexpr ServiceTime kScanInterval{1000};
+// A longer tick means that this process was paused, and notices may be waiting.
+constexpr std::chrono::milliseconds kMaxTickDuration{200};
+constexpr int64_t kMaxSettingSeconds = 30 * 24 * 3600;
+
+LivenessSettings read_settings(const NodeConfig& config) {
+  RoleSettings source = config.controller;
+  LivenessSettings settings;
+  const auto take_seconds = [&](const std::string& name, std::chrono::seconds& value, int64_t minimum) {
+    value = std::chrono::seconds(source.take_integer(name, value.count(), minimum, kMaxSettingSeconds));
+  };
+  take_seconds("report_lifetime_seconds", settings.report_lifetime, 3);
+  take_seconds("beacon_timeout_seconds", settings.beacon_timeout, 25);
+  take_seconds("down_out_seconds", settings.down_out_interval, 1);
+  take_seconds("flap_delay_seconds", settings.flap_delay, 0);
+  source.reject_unknown_settings();
+  return settings;
+}
+
+void log_unapplied_commands(const pb::ReplicaEvent& reply) {
+  size_t unapplied_count = 0;
+  const pb::CommandError* error = reply.has_error() ? &reply.error() : nullptr;
+  for (const pb::SubmitAnswer& answer : reply.submit_reply().answers()) {
+    if (answer.has_result() && !answer.result().has_error()) continue;
+    ++unapplied_count;
+    error = &answer.result().error();
+    if (answer.has_refused()) error = &answer.refused();
+    if (answer.has_unknown()) error = &answer.unknown();
+  }
+  if (error != nullptr) {
+    spdlog::warn("internal_commands_not_applied count={} last_code={} last_message={}", unapplied_count, error->code(),
+                 error->message());
+  }
+}
+
+class Controller {
+ public:
+  Controller(net::EventLoop& loop, const NodeConfig& config)
+      : replica_(loop, config, pb::ROLE_CONTROLLER, to_mask(Section::kTopology) | to_mask(Section::kAccess),
+                 {.on_routed_message = [this](const pb::RoutedMessage& message) { add_notices(message); }}),
+        tracker_(replica_.get_state().records, read_settings(config)),
+        tick_timer_(loop) {
+    tick_timer_.start_periodic(kTickInterval, [this] { handle_tick(); });
+  }
+
+ private:
+  // Each kind of command has its own pipeline, so that no kind delays another.
+  struct Pipeline {
+    BatchSchedule schedule;
+    bool is_waiting_for_reply = false;
+  };
+
+  ServiceTime get_service_time() const { return std::chrono::duration_cast<ServiceTime>(service_time_); }
+
+  void add_notices(const pb::RoutedMessage& message) {
+    pb::DaemonNoticeBatch batch;
+    if (!batch.ParseFromString(message.payload())) return;
+    for (const auto& entry : batch.entries()) tracker_.add_notice(entry, get_service_time());
+  }
+
+  void handle_tick() {
+    const auto tick_time = net::Clock::now();
+    const auto tick_duration = tick_time - std::exchange(last_tick_time_, tick_time);
+    if (!replica_.is_stale()) service_time_ += std::min<net::Clock::duration>(tick_duration, kMaxTickDuration);
+    const ServiceTime now = get_service_time();
+    const bool is_leader =
+        !replica_.is_stale() && replica_.get_status().leader_id() == replica_.get_status().member_id();
+    if (!is_leader) tracker_.clear_notices(now);
+    const bool is_scan_due = now >= next_scan_time_;
+    if (is_scan_due) {
+      next_scan_time_ = now + kScanInterval;
+      tracker_.scan_daemons(now);
+    }
+    if (!is_leader) return;
+    submit_due_commands(failures_, tracker_.list_failures(now));
+    submit_due_commands(boots_, tracker_.list_boots(now));
+    if (!is_scan_due) return;
+    submit_due_commands(mark_outs_, tracker_.list_mark_outs(now));
+    submit_due_commands(expiries_, list_blocklist_expiries(replica_.get_state().records, net::get_unix_time_ms()));
+  }
+
+  void submit_due_commands(Pipeline& pipeline, const CommandBodies& pending) {
+    if (pipeline.is_waiting_for_reply) return;
+    pb::ReplicaRequest request;
+    for (std::string& body : pipeline.schedule.select_batch(pending, get_service_time())) {
+      pb::Command& command = *request.mutable_submit()->add_commands();
+      command.set_principal(std::string(kControllerPrincipal));
+      command.set_request_id(fmt::format("{:016x}", next_request_number_++));
+      command.set_body(std::move(body));
+    }
+    if (!request.has_submit()) return;
+    request.mutable_submit()->set_single_epoch(true);
+    pipeline.is_waiting_for_reply = true;
+    replica_.send_request(std::move(request), [&pipeline](const pb::ReplicaEvent& reply) {
+      pipeline.is_waiting_for_reply = false;
+      log_unapplied_commands(reply);
+    });
+  }
+
+  ReplicaClient replica_;
+  LivenessTracker tracker_;
+  Pipeline failures_, boots_, mark_outs_, expiries_;
+  net::Timer tick_timer_;
+  net::Clock::time_point last_tick_time_ = net::Clock::now();
+  net::Clock::duration service_time_{};
+  ServiceTime next_scan_time_{};
+  // All controllers share one principal, so each starts its request ids at a random number.
+  uint64_t next_request_number_ = uint64_t{std::random_device()()} << 32 | std::random_device()();
+};
+
+}  // namespace
+
+void check_settings(const NodeConfig& config) { read_settings(config); }
+
+int run_controller(const NodeConfig& config) {
+  net::EventLoop loop;
+  loop.handle_signal(SIGTERM, [&loop] { loop.stop(); });
+  Controller controller(loop, config);
+  loop.run();
+  return 0;
+}
+
+}  // namespace clustermap::controller

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "map/keys.h"
+#include "map/record_codec.h"
+
+namespace clustermap::map {
+
+// Whether `flag` is set for the cluster, for `rack` or for `host`.
+inline bool is_flag_set(const RecordReader& records, std::string_view flag, std::string_view host,
+                        std::string_view rack) {
+  return records.find_record(make_flag_key(flag, "cluster")) ||
+         records.find_record(make_flag_key(flag, "rack:").append(rack)) ||
+         records.find_record(make_flag_key(flag, "host:").append(host));
+}
+
+}  // namespace clustermap::map
