@@ -1,5 +1,6 @@
 #include "net/endpoint.h"
 
+#include <arpa/inet.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -46,6 +47,15 @@ Result<Endpoint> parse_member_endpoint(std::string_view text) {
 std::string format_endpoint(const Endpoint& endpoint) {
   if (endpoint.host.find(':') != std::string::npos) return fmt::format("[{}]:{}", endpoint.host, endpoint.port);
   return fmt::format("{}:{}", endpoint.host, endpoint.port);
+}
+
+bool is_ip_address(const std::string& host) {
+  in6_addr address{};
+  return inet_pton(AF_INET, host.c_str(), &address) == 1 || inet_pton(AF_INET6, host.c_str(), &address) == 1;
+}
+
+bool is_loopback_host(const std::string& host) {
+  return host == "localhost" || host == "::1" || (is_ip_address(host) && host.starts_with("127."));
 }
 
 Endpoint get_https_endpoint(const Endpoint& member) {

@@ -21,6 +21,9 @@ Result<Endpoint> parse_endpoint(std::string_view text);
 Result<Endpoint> parse_member_endpoint(std::string_view text);
 std::string format_endpoint(const Endpoint& endpoint);
 
+bool is_ip_address(const std::string& host);
+bool is_loopback_host(const std::string& host);
+
 Endpoint get_https_endpoint(const Endpoint& member);
 Endpoint get_subscriber_endpoint(const Endpoint& member);
 

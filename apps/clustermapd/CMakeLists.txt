@@ -1,0 +1,22 @@
+foreach(target replica sandbox gateway relay embedded_module)
+  if(NOT TARGET clustermap_${target})
+    return()
+  endif()
+endforeach()
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+add_library(clustermapd_objects OBJECT ${sources})
+target_compile_definitions(clustermapd_objects PRIVATE CLUSTERMAP_VERSION="${PROJECT_VERSION}")
+target_link_libraries(clustermapd_objects PUBLIC clustermap_replica clustermap_sandbox clustermap_gateway
+                      clustermap_relay clustermap_controller absl::strings CLI11::CLI11)
+
+function(add_server_program name embedded_module)
+  add_executable(${name})
+  target_link_libraries(${name} PRIVATE clustermapd_objects ${embedded_module})
+endfunction()
+
+add_server_program(clustermapd clustermap_embedded_module)
+install(TARGETS clustermapd)
+if(BUILD_TESTING)
+  add_server_program(clustermapd-faults clustermap_embedded_module_faults)
+  add_server_program(clustermapd-next clustermap_embedded_module_next)
+endif()

@@ -1,0 +1,205 @@
+#include "cluster_directory.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/core.h>
+#include <toml++/toml.h>
+
+#include <regex>
+#include <sstream>
+
+#include "base/encoding.h"
+#include "certificates.h"
+#include "config/config.h"
+#include "net/files.h"
+#include "records/sha256.h"
+
+namespace clustermap::server {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kMaxMemberCount = 9;
+constexpr int kMemberPortCount = 3;
+constexpr mode_t kPublicFileMode = 0644;
+// Records every node's address, since node directories move to their machines.
+constexpr std::string_view kInventoryFile = "nodes.toml";
+
+std::string make_member_name(std::string_view member_id) { return fmt::format("member-{}", member_id); }
+
+net::Endpoint get_or_throw(Result<net::Endpoint> endpoint) {
+  if (!endpoint) throw std::runtime_error(endpoint.error().message);
+  return *std::move(endpoint);
+}
+
+void write_toml(const fs::path& file, const toml::table& table) {
+  std::ostringstream text;
+  text << toml::toml_formatter(table, toml::format_flags::indent_array_elements) << '\n';
+  net::write_file(file, text.str(), kPublicFileMode);
+}
+
+class ClusterDirectory {
+ public:
+  ClusterDirectory(fs::path directory, const std::string& cluster_id)
+      : directory_(std::move(directory)),
+        inventory_{{"cluster_id", cluster_id}, {"members", toml::table{}}, {"relays", toml::table{}}},
+        authority_(create_authority(cluster_id)) {}
+
+  explicit ClusterDirectory(fs::path directory)
+      : directory_(std::move(directory)),
+        inventory_(toml::parse(net::read_file(directory_ / kInventoryFile))),
+        authority_{net::read_file(directory_ / "ca.pem"), net::read_file(directory_ / "ca.key")} {
+    if (!inventory_["cluster_id"].is_string() || !inventory_["members"].is_table() ||
+        !inventory_["relays"].is_table()) {
+      throw std::runtime_error(fmt::format("{} lacks cluster_id, [members] or [relays]", kInventoryFile));
+    }
+  }
+
+  toml::table& get_members() { return *inventory_["members"].as_table(); }
+  toml::table& get_relays() { return *inventory_["relays"].as_table(); }
+
+  void write_authority() const {
+    net::write_file(directory_ / "ca.pem", authority_.certificate, kPublicFileMode);
+    net::write_file(directory_ / "ca.key", authority_.private_key);
+  }
+
+  fs::path write_identity(const std::string& node_name, int validity_days) {
+    const CertifiedKey identity = issue_certificate(authority_, node_name, find_address(node_name).host, validity_days);
+    fs::create_directory(directory_ / node_name);
+    fs::permissions(directory_ / node_name, fs::perms::owner_all);
+    fs::path file = directory_ / node_name / "identity.pem";
+    net::write_file(file, identity.certificate + identity.private_key);
+    return file;
+  }
+
+  // `config` holds the keys that are particular to the kind of node.
+  fs::path write_node(const std::string& node_name, toml::table config) {
+    fs::path node_directory = directory_ / node_name;
+    if (fs::exists(node_directory)) throw std::runtime_error(node_directory.string() + " already exists");
+    write_identity(node_name, kDefaultCertificateDays);
+    net::write_file(node_directory / "ca.pem", authority_.certificate, kPublicFileMode);
+    // Debian resolves a machine's own name to a loopback address, which no other machine could reach.
+    net::Endpoint listen = find_address(node_name);
+    if (!net::is_ip_address(listen.host) && !net::is_loopback_host(listen.host)) listen.host = "0.0.0.0";
+    config.insert("cluster_id", inventory_["cluster_id"]);
+    config.insert("listen", net::format_endpoint(listen));
+    config.insert("ca_file", "ca.pem");
+    config.insert("identity_file", "identity.pem");
+    config.insert("members", get_members());
+    write_toml(node_directory / "config.toml", config);
+    return node_directory;
+  }
+
+  void write_inventory() {
+    toml::array addresses;
+    for (const auto& [id, address] : get_members()) addresses.push_back(address);
+    write_toml(directory_ / "client.toml", toml::table{{"cluster_id", inventory_["cluster_id"].value_or("")},
+                                                       {"members", addresses},
+                                                       {"ca_file", "ca.pem"},
+                                                       {"token_file", "admin.token"}});
+    write_toml(directory_ / kInventoryFile, inventory_);
+  }
+
+ private:
+  net::Endpoint find_address(const std::string& node_name) {
+    const std::string key = std::regex_replace(node_name, std::regex("^(member|relay)-"), "$1s.");
+    const auto address = inventory_.at_path(key).value<std::string>();
+    if (key == node_name || !address) {
+      throw std::runtime_error(fmt::format("{} lists no node '{}'; expected member-ID or relay-NAME",
+                                           (directory_ / kInventoryFile).string(), node_name));
+    }
+    return get_or_throw(net::parse_endpoint(*address));
+  }
+
+  fs::path directory_;
+  toml::table inventory_;
+  CertifiedKey authority_;
+};
+
+std::vector<net::Endpoint> parse_member_addresses(const std::vector<std::string>& addresses) {
+  if (addresses.empty() || addresses.size() > kMaxMemberCount) {
+    throw std::runtime_error(
+        fmt::format("--members has {} addresses; expected 1 to {}", addresses.size(), kMaxMemberCount));
+  }
+  std::vector<net::Endpoint> endpoints;
+  for (const std::string& address : addresses) {
+    const auto endpoint = get_or_throw(net::parse_member_endpoint(std::string(absl::StripAsciiWhitespace(address))));
+    for (const net::Endpoint& other : endpoints) {
+      if (other.host == endpoint.host && std::abs(other.port - endpoint.port) < kMemberPortCount) {
+        throw std::runtime_error(fmt::format("members {} and {} overlap: each uses PORT, PORT+1 and PORT+2",
+                                             net::format_endpoint(other), net::format_endpoint(endpoint)));
+      }
+    }
+    endpoints.push_back(endpoint);
+  }
+  return endpoints;
+}
+
+}  // namespace
+
+bool is_cluster_directory(const fs::path& directory) {
+  return std::ranges::any_of(std::array<std::string_view, 4>{kInventoryFile, "ca.pem", "ca.key", "admin.token"},
+                             [&](std::string_view name) { return fs::exists(directory / name); });
+}
+
+void create_cluster_directory(const fs::path& directory, const std::vector<std::string>& member_addresses) {
+  if (is_cluster_directory(directory)) throw std::runtime_error(directory.string() + " already holds a cluster");
+  ClusterDirectory cluster(directory, generate_random_hex(16));
+  toml::table& members = cluster.get_members();
+  for (const net::Endpoint& endpoint : parse_member_addresses(member_addresses)) {
+    members.insert(std::to_string(members.size() + 1), net::format_endpoint(endpoint));
+  }
+  const std::string admin_token = generate_random_hex(32);
+  const std::string admin_token_sha256 = encode_hex(to_view(compute_sha256({admin_token})));
+  fs::create_directories(directory);
+  for (int64_t id = 1; id <= std::ssize(members); ++id) {
+    cluster.write_node(make_member_name(std::to_string(id)),
+                       toml::table{{"member_id", id}, {"admin_token_sha256", admin_token_sha256}});
+  }
+  cluster.write_authority();
+  net::write_file(directory / "admin.token", admin_token + "\n");
+  cluster.write_inventory();
+}
+
+std::vector<fs::path> list_member_configs(const fs::path& directory) {
+  std::vector<fs::path> files;
+  for (const fs::path& entry : fs::directory_iterator(directory)) {
+    if (entry.filename().string().starts_with("member-") && fs::exists(entry / "config.toml"))
+      files.push_back(entry / "config.toml");
+  }
+  std::ranges::sort(files);
+  return files;
+}
+
+fs::path create_joining_member(const fs::path& directory, MemberId member_id, const std::string& address) {
+  ClusterDirectory cluster(directory);
+  toml::table& members = cluster.get_members();
+  if (member_id == 0) {
+    for (const auto& [id, value] : members)
+      member_id = std::max<MemberId>(member_id, std::stoul(std::string(id.str())) + 1);
+  }
+  const std::string id = std::to_string(member_id);
+  if (!members.insert(id, net::format_endpoint(get_or_throw(net::parse_member_endpoint(address)))).second) {
+    throw std::runtime_error(fmt::format("member id {} is taken; ids are never reused", id));
+  }
+  fs::path member_directory =
+      cluster.write_node(make_member_name(id), toml::table{{"member_id", member_id}, {"joins_cluster", true}});
+  cluster.write_inventory();
+  return member_directory;
+}
+
+fs::path create_relay_directory(const fs::path& directory, const std::string& name, const std::string& address) {
+  if (!std::regex_match(name, std::regex("[A-Za-z0-9_-]{1,50}"))) {
+    throw std::runtime_error(fmt::format("relay name '{}' is not 1 to 50 letters, digits, '_' or '-'", name));
+  }
+  ClusterDirectory cluster(directory);
+  cluster.get_relays().insert_or_assign(name, net::format_endpoint(get_or_throw(net::parse_endpoint(address))));
+  fs::path relay_directory = cluster.write_node("relay-" + name, {});
+  cluster.write_inventory();
+  return relay_directory;
+}
+
+fs::path renew_certificate(const fs::path& directory, const std::string& node_name, int validity_days) {
+  return ClusterDirectory(directory).write_identity(node_name, validity_days);
+}
+
+}  // namespace clustermap::server

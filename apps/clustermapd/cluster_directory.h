@@ -1,0 +1,33 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+
+// The operator's directory: the CA, the first admin token, client.toml, and one self-contained directory per node.
+// These functions throw std::runtime_error.
+namespace clustermap::server {
+
+inline constexpr int kDefaultCertificateDays = 5 * 365;
+
+bool is_cluster_directory(const std::filesystem::path& directory);
+
+// Member N gets member_addresses[N - 1]. Refuses to overwrite a cluster.
+void create_cluster_directory(const std::filesystem::path& directory, const std::vector<std::string>& member_addresses);
+
+// Returns the config.toml of every member in `directory`.
+std::vector<std::filesystem::path> list_member_configs(const std::filesystem::path& directory);
+
+// Each returns the node's directory. `member_id` 0 selects the next unused id.
+std::filesystem::path create_joining_member(const std::filesystem::path& directory, MemberId member_id,
+                                            const std::string& address);
+std::filesystem::path create_relay_directory(const std::filesystem::path& directory, const std::string& name,
+                                             const std::string& address);
+
+// Replaces the key and certificate of `node_name`, such as "member-1", and returns their file.
+std::filesystem::path renew_certificate(const std::filesystem::path& directory, const std::string& node_name,
+                                        int validity_days);
+
+}  // namespace clustermap::server

@@ -1,0 +1,92 @@
+#include "local_admin.h"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/encoding.h"
+#include "certificates.h"
+#include "replica_client/replica_client.h"
+
+namespace clustermap::server {
+namespace {
+
+constexpr std::chrono::seconds kConnectTimeout{2};
+
+pb::ReplicaEvent send_local_request(const NodeConfig& config, const pb::ReplicaRequest& request) {
+  net::EventLoop loop;
+  net::Timer connect_timer(loop);
+  connect_timer.start_once(kConnectTimeout, [&] {
+    throw std::runtime_error(fmt::format("no answer on {}: is the member running?", config.replica_socket.string()));
+  });
+  const auto stop_on_first_status = [&] {
+    if (connect_timer.is_pending()) loop.stop();
+    connect_timer.cancel();
+  };
+  ReplicaClient client(loop, config, pb::ROLE_ADMIN, 0, {.on_status = stop_on_first_status});
+  loop.run();
+
+  pb::ReplicaEvent reply;
+  client.send_request(request, [&](pb::ReplicaEvent& event) {
+    reply = std::move(event);
+    loop.stop();
+  });
+  loop.run();
+  return reply;
+}
+
+Epoch apply_command(const NodeConfig& config, pb::Command command) {
+  command.set_principal(std::string(kLocalPrincipal));
+  command.set_request_id(generate_random_hex(16));
+  pb::ReplicaRequest request;
+  *request.mutable_submit()->add_commands() = std::move(command);
+  const pb::ReplicaEvent reply = send_local_request(config, request);
+  if (reply.has_error()) throw std::runtime_error(reply.error().message());
+  const pb::SubmitAnswer& answer = reply.submit_reply().answers().at(0);
+  if (answer.has_refused()) throw std::runtime_error("refused: " + answer.refused().message());
+  if (answer.has_unknown()) throw std::runtime_error("unknown outcome: " + answer.unknown().message());
+  if (answer.result().has_error()) throw std::runtime_error("rejected: " + answer.result().error().message());
+  return answer.result().epoch();
+}
+
+}  // namespace
+
+std::string create_admin_token(const NodeConfig& config, const std::string& name) {
+  std::string token = generate_random_hex(32);
+  const nlohmann::json body{{"type", "token.create"},
+                            {"name", name},
+                            {"role", "admin"},
+                            {"token_sha256", encode_hex(to_view(compute_sha256({token})))}};
+  pb::Command command;
+  command.set_body(body.dump());
+  apply_command(config, std::move(command));
+  return token;
+}
+
+Epoch repair_records(const NodeConfig& config, const std::vector<std::string>& assignments,
+                     const std::vector<std::string>& deleted_keys) {
+  std::map<std::string, std::optional<std::string>> values;
+  for (const std::string& key : deleted_keys) values[key] = std::nullopt;
+  for (const std::string& assignment : assignments) {
+    const size_t separator_index = assignment.find('=');
+    const auto value = decode_base64(assignment.substr(separator_index + 1));
+    if (separator_index == std::string::npos || !value)
+      throw std::runtime_error(fmt::format("--put '{}' is not KEY=BASE64", assignment));
+    values[assignment.substr(0, separator_index)] = value;
+  }
+  if (values.empty()) throw std::runtime_error("expected at least one --put or --delete");
+
+  pb::WriteSet write_set;
+  nlohmann::json description{{"type", "repair"}};
+  for (const auto& [key, value] : values) {
+    add_write(*write_set.mutable_writes(), key, value);
+    description[value ? "put" : "delete"].push_back(key);
+  }
+  pb::Command command;
+  command.set_kind(pb::Command::REPAIR);
+  command.set_body(write_set.SerializeAsString());
+  command.set_description(description.dump());
+  return apply_command(config, std::move(command));
+}
+
+}  // namespace clustermap::server

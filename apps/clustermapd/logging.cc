@@ -1,0 +1,35 @@
+#include "logging.h"
+
+#include <spdlog/cfg/helpers.h>
+#include <spdlog/pattern_formatter.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <nlohmann/json.hpp>
+
+namespace clustermap::server {
+namespace {
+
+class JsonMessageFlag final : public spdlog::custom_flag_formatter {
+ public:
+  void format(const spdlog::details::log_msg& message, const std::tm&, spdlog::memory_buf_t& output) override {
+    const nlohmann::json text = std::string(message.payload.begin(), message.payload.end());
+    output.append(text.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace));
+  }
+
+  std::unique_ptr<custom_flag_formatter> clone() const override { return std::make_unique<JsonMessageFlag>(); }
+};
+
+}  // namespace
+
+void configure_logging(const std::string& role, MemberId member_id) {
+  const std::string member_field = member_id == 0 ? "" : fmt::format(R"("member_id":{},)", member_id);
+  auto formatter = std::make_unique<spdlog::pattern_formatter>(spdlog::pattern_time_type::utc);
+  formatter->add_flag<JsonMessageFlag>('*').set_pattern(fmt::format(
+      R"({{"time":"%Y-%m-%dT%H:%M:%S.%eZ","level":"%l",{}"role":"{}","pid":%P,"message":%*}})", member_field, role));
+  spdlog::set_default_logger(spdlog::stderr_logger_mt(role));
+  spdlog::set_formatter(std::move(formatter));
+  if (const char* level = std::getenv("CLUSTERMAP_LOG_LEVEL")) spdlog::cfg::helpers::load_levels(level);
+}
+
+}  // namespace clustermap::server

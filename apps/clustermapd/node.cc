@@ -1,0 +1,140 @@
+#include "node.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "cluster_directory.h"
+#include "controller/controller.h"
+#include "gateway/gateway.h"
+#include "initial_records.h"
+#include "logging.h"
+#include "net/connection.h"
+#include "relay/relay.h"
+#include "replica/replica.h"
+#include "sandbox/embedded_module.h"
+#include "supervisor.h"
+
+namespace clustermap::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The processes of a node that was just killed hold its lock and ports until they have exited.
+constexpr auto kReleaseTimeout = 3s;
+constexpr int kDevelopmentMemberCount = 5;
+constexpr int kDevelopmentPortStep = 10;
+constexpr uint16_t kFirstDevelopmentPort = 7100;
+
+void retry_until_released(const std::function<void()>& acquire) {
+  const auto deadline = net::Clock::now() + kReleaseTimeout;
+  while (true) {
+    try {
+      return acquire();
+    } catch (const std::runtime_error&) {
+      if (net::Clock::now() >= deadline) throw;
+      std::this_thread::sleep_for(10ms);
+    }
+  }
+}
+
+// Relays bind with SO_REUSEPORT, so without this check they would silently share a port with another node.
+void check_ports_unused(const net::Endpoint& listen, bool is_member) {
+  close(net::open_tcp_listener(listen, false));
+  if (!is_member) return;
+  close(net::open_tcp_listener(net::get_https_endpoint(listen), false));
+  close(net::open_tcp_listener(net::get_subscriber_endpoint(listen), false));
+}
+
+void raise_open_file_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+// Also checks each role's settings, so that a mistake ends the node and not only a child.
+std::vector<std::string> list_roles(const NodeConfig& config) {
+  std::vector<std::string> roles;
+  if (config.member_id != 0) {
+    replica::check_settings(config);
+    gateway::check_settings(config);
+    controller::check_settings(config);
+    roles = {"replica", "gateway", "controller"};
+  }
+  roles.insert(roles.end(), relay::get_process_count(config), "relay");
+  return roles;
+}
+
+std::vector<std::string> select_development_addresses(uint16_t base_port) {
+  std::vector<std::string> addresses;
+  for (int port = base_port != 0 ? base_port : kFirstDevelopmentPort; addresses.size() < kDevelopmentMemberCount;
+       port += kDevelopmentPortStep) {
+    const net::Endpoint endpoint{"127.0.0.1", static_cast<uint16_t>(port)};
+    try {
+      check_ports_unused(endpoint, true);
+      addresses.push_back(net::format_endpoint(endpoint));
+    } catch (const std::runtime_error&) {
+      if (base_port != 0 || port > INT16_MAX) throw;
+    }
+  }
+  return addresses;
+}
+
+}  // namespace
+
+void lock_node(const NodeConfig& config) {
+  const std::filesystem::path directory = config.file.parent_path();
+  const int descriptor = open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  retry_until_released([&] {
+    if (flock(descriptor, LOCK_EX | LOCK_NB) != 0) {
+      throw std::runtime_error(fmt::format("cannot lock {}: this node is already running", directory.string()));
+    }
+  });
+}
+
+void run_node(const NodeConfig& config) {
+  configure_logging("supervisor", config.member_id);
+  std::vector<ChildSpecification> children;
+  for (const std::string& role : list_roles(config))
+    children.push_back({role, {"role", role, "--config", config.file}});
+  // Reports an unusable certificate before any child starts.
+  const net::TlsContext tls_context(config.tls, net::TlsContext::Mode::kVerifyPeer);
+  lock_node(config);
+  retry_until_released([&] { check_ports_unused(config.listen, config.member_id != 0); });
+  std::filesystem::create_directory(config.run_directory);
+  std::filesystem::permissions(config.run_directory, std::filesystem::perms::owner_all);
+  raise_open_file_limit();
+  spdlog::info("starting listen={} module={}", net::format_endpoint(config.listen), get_embedded_module_hash());
+  supervise_children(children, config.restart_counts_file);
+}
+
+int run_role(const NodeConfig& config, const std::string& role) {
+  if (role == "replica") return replica::run_replica(config, get_embedded_module_hash(), make_bootstrap_writes(config));
+  if (role == "gateway") return gateway::run_gateway(config, sandbox::get_embedded_module().wasm);
+  if (role == "controller") return controller::run_controller(config);
+  return relay::run_relay(config);
+}
+
+void run_development_cluster(const std::filesystem::path& directory, uint16_t base_port) {
+  configure_logging("dev", 0);
+  if (!is_cluster_directory(directory)) create_cluster_directory(directory, select_development_addresses(base_port));
+  std::vector<ChildSpecification> children;
+  for (const std::filesystem::path& file : list_member_configs(directory)) {
+    const NodeConfig config = load_node_config(file);
+    retry_until_released([&] { check_ports_unused(config.listen, true); });
+    fmt::print("member {}: https://{}/\n", config.member_id,
+               net::format_endpoint(net::get_https_endpoint(config.listen)));
+    children.push_back({fmt::format("member-{}", config.member_id), {"run", "--config", config.file}});
+  }
+  if (children.empty()) throw std::runtime_error(directory.string() + " has no member-N directory");
+  fmt::print("export CLUSTERMAP_CONFIG={}\n", std::filesystem::absolute(directory / "client.toml").string());
+  std::fflush(stdout);
+  supervise_children(children, "");
+}
+
+}  // namespace clustermap::server

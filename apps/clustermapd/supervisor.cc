@@ -1,0 +1,115 @@
+#include "supervisor.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <list>
+#include <nlohmann/json.hpp>
+
+#include "net/child_process.h"
+#include "net/files.h"
+
+namespace clustermap::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::chrono::milliseconds kFirstRestartDelay = 20ms;
+constexpr std::chrono::milliseconds kMaxRestartDelay = 2s;
+// A child that has run this long restarts with kFirstRestartDelay again.
+constexpr auto kStableRunTime = 10s;
+constexpr auto kShutdownTimeout = 5s;
+
+std::string describe_exit(int wait_status) {
+  if (WIFSIGNALED(wait_status)) return fmt::format("signal={}", WTERMSIG(wait_status));
+  return fmt::format("exit_status={}", WEXITSTATUS(wait_status));
+}
+
+class Supervisor {
+ public:
+  explicit Supervisor(std::filesystem::path restart_counts_file)
+      : restart_counts_file_(std::move(restart_counts_file)) {}
+
+  void run_children(const std::vector<ChildSpecification>& specifications) {
+    for (const int signal_number : {SIGINT, SIGTERM}) loop_.handle_signal(signal_number, [this] { begin_shutdown(); });
+    for (const ChildSpecification& specification : specifications) {
+      restart_counts_[specification.role] = 0;
+      children_.emplace_back(specification, loop_);
+    }
+    write_restart_counts();
+    for (Child& child : children_) start_child(child);
+    loop_.run();
+  }
+
+ private:
+  struct Child {
+    Child(ChildSpecification child_specification, net::EventLoop& loop)
+        : specification(std::move(child_specification)), restart_timer(loop) {}
+
+    ChildSpecification specification;
+    std::optional<net::ChildProcess> process;
+    net::Timer restart_timer;
+    net::Clock::time_point start_time;
+    std::chrono::milliseconds restart_delay = kFirstRestartDelay;
+  };
+
+  void start_child(Child& child) {
+    child.start_time = net::Clock::now();
+    try {
+      child.process.emplace(loop_, child.specification.arguments, -1,
+                            [this, &child](int wait_status) { handle_exit(child, describe_exit(wait_status)); });
+    } catch (const std::system_error& error) {
+      handle_exit(child, fmt::format("error={}", error.what()));
+    }
+  }
+
+  void handle_exit(Child& child, const std::string& cause) {
+    child.process.reset();
+    if (shutdown_timer_.is_pending()) return stop_if_all_exited();
+    if (net::Clock::now() - child.start_time >= kStableRunTime) child.restart_delay = kFirstRestartDelay;
+    spdlog::error("role_exited role={} {} restart_delay_ms={}", child.specification.role, cause,
+                  child.restart_delay.count());
+    child.restart_timer.start_once(child.restart_delay, [this, &child] { start_child(child); });
+    child.restart_delay = std::min(2 * child.restart_delay, kMaxRestartDelay);
+    ++restart_counts_[child.specification.role];
+    write_restart_counts();
+  }
+
+  void write_restart_counts() const try {
+    if (!restart_counts_file_.empty()) net::write_file(restart_counts_file_, nlohmann::json(restart_counts_).dump());
+  } catch (const std::system_error& error) {
+    // A full disk must not end the roles that can still serve.
+    spdlog::warn("restart_counts_not_written error={}", error.what());
+  }
+
+  void begin_shutdown() {
+    if (shutdown_timer_.is_pending()) return;
+    spdlog::info("stopping");
+    shutdown_timer_.start_once(kShutdownTimeout, [this] { loop_.stop(); });
+    for (Child& child : children_) {
+      child.restart_timer.cancel();
+      if (child.process) child.process->send_signal(SIGTERM);
+    }
+    stop_if_all_exited();
+  }
+
+  void stop_if_all_exited() {
+    if (std::ranges::none_of(children_, [](const Child& child) { return child.process.has_value(); })) loop_.stop();
+  }
+
+  std::filesystem::path restart_counts_file_;
+  net::EventLoop loop_;
+  net::Timer shutdown_timer_{loop_};
+  std::list<Child> children_;
+  std::map<std::string, uint64_t> restart_counts_;
+};
+
+}  // namespace
+
+void supervise_children(const std::vector<ChildSpecification>& specifications,
+                        const std::filesystem::path& restart_counts_file) {
+  Supervisor(restart_counts_file).run_children(specifications);
+}
+
+}  // namespace clustermap::server

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+namespace clustermap::server {
+
+struct ChildSpecification {
+  std::string role;
+  std::vector<std::string> arguments;
+};
+
+// Runs each child, and restarts it with capped backoff whenever it exits, until SIGINT or SIGTERM.
+// Keeps the number of restarts by role in `restart_counts_file`, unless that is empty.
+void supervise_children(const std::vector<ChildSpecification>& specifications,
+                        const std::filesystem::path& restart_counts_file);
+
+}  // namespace clustermap::server
