@@ -1,0 +1,63 @@
+#include "controller/batch_schedule.h"
+
+#include <gmock/gmock.h>
+
+namespace clustermap::controller {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+struct Submission {
+  ServiceTime time;
+  CommandBodies bodies;
+};
+
+// Each body becomes pending at its time, and stays pending until it is submitted; "faulty" stays pending forever.
+std::vector<Submission> run_schedule(std::multimap<ServiceTime, std::string> arrivals) {
+  BatchSchedule schedule;
+  std::vector<Submission> submissions;
+  CommandBodies pending;
+  for (ServiceTime now = 0ms; now < 20s; now += 10ms) {
+    while (!arrivals.empty() && arrivals.begin()->first <= now)
+      pending.push_back(arrivals.extract(arrivals.begin()).mapped());
+    const CommandBodies batch = schedule.select_batch(pending, now);
+    std::erase_if(pending,
+                  [&](const std::string& body) { return body != "faulty" && std::ranges::count(batch, body) > 0; });
+    if (!batch.empty()) submissions.push_back({now, batch});
+  }
+  return submissions;
+}
+
+std::multimap<ServiceTime, std::string> make_arrivals(int count, ServiceTime interval) {
+  std::multimap<ServiceTime, std::string> arrivals;
+  for (int index = 0; index < count; ++index) arrivals.emplace(index * interval, std::to_string(index));
+  return arrivals;
+}
+
+TEST(BatchSchedule, GroupsTwoSecondsOfCommandsIntoFourBatches) {
+  const auto submissions = run_schedule(make_arrivals(201, 10ms));
+  ASSERT_EQ(submissions.size(), 4);
+  EXPECT_EQ(submissions.front().time, 250ms);
+  EXPECT_EQ(submissions.back().time, 2500ms);
+  EXPECT_EQ(submissions.back().bodies.back(), "200");
+}
+
+TEST(BatchSchedule, SendsTheRestOfAnOversizedBatchAtOnce) {
+  const auto submissions = run_schedule(make_arrivals(2001, 0ms));
+  ASSERT_EQ(submissions.size(), 3);
+  EXPECT_EQ(submissions.back().time, 270ms);
+  EXPECT_THAT(submissions.back().bodies, ElementsAre("2000"));
+}
+
+TEST(BatchSchedule, RetriesAFaultyCommandWithBackoffAndDelaysNoOther) {
+  std::map<std::string, std::vector<ServiceTime>> times;
+  for (const Submission& submission : run_schedule({{0ms, "faulty"}, {1300ms, "valid"}})) {
+    for (const std::string& body : submission.bodies) times[body].push_back(submission.time);
+  }
+  EXPECT_THAT(times["faulty"], ElementsAre(250ms, 1250ms, 3250ms, 7250ms, 15250ms));
+  EXPECT_THAT(times["valid"], ElementsAre(1550ms));
+}
+
+}  // namespace
+}  // namespace clustermap::controller

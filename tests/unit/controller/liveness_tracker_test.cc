@@ -1,0 +1,216 @@
+#include "controller/liveness_tracker.h"
+
+#include <gmock/gmock.h>
+
+#include "controller/blocklist_expiry.h"
+#include "map/keys.h"
+#include "records/record_set.h"
+
+namespace clustermap::controller {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr Epoch kBootEpoch = 5;
+
+// Twelve up daemons: two per host, four per rack.
+class Liveness : public testing::Test {
+ protected:
+  Liveness() {
+    for (DaemonId id = 0; id < daemons.size(); ++id) {
+      fb::DaemonT& daemon = daemons[id];
+      daemon.id = id;
+      daemon.host = "host" + std::to_string(id / 2);
+      daemon.rack = "rack" + std::to_string(id / 4);
+      daemon.is_in = true;
+      daemon.up_from_epoch = kBootEpoch;
+      daemon.instance_id = "instance";
+      set_up_state(id, true);
+    }
+  }
+
+  void set_up_state(DaemonId id, bool is_up) {
+    daemons[id].up = is_up;
+    records.put_record(map::make_daemon_key(id), map::encode_record(daemons[id]));
+  }
+
+  static pb::DaemonNoticeBatch::Entry make_entry(DaemonId id) {
+    pb::DaemonNoticeBatch::Entry entry;
+    entry.set_daemon_id(id);
+    entry.set_instance_id("instance");
+    return entry;
+  }
+
+  // The target is daemon 0.
+  void send_reports(std::initializer_list<DaemonId> reporter_ids, Epoch up_from_epoch = kBootEpoch,
+                    bool withdrawn = false) {
+    for (const DaemonId id : reporter_ids) {
+      auto entry = make_entry(id);
+      entry.mutable_notice()->mutable_failure_report()->set_target_up_from_epoch(up_from_epoch);
+      entry.mutable_notice()->mutable_failure_report()->set_withdrawn(withdrawn);
+      tracker.add_notice(entry, now);
+    }
+  }
+
+  void send_boot(DaemonId id, Epoch previous_up_from_epoch = kBootEpoch) {
+    auto entry = make_entry(id);
+    entry.mutable_notice()->mutable_boot()->set_previous_up_from_epoch(previous_up_from_epoch);
+    tracker.add_notice(entry, now);
+  }
+
+  // Daemons from `first_beacon_sender` send beacons.
+  void advance_time(std::chrono::seconds duration, DaemonId first_beacon_sender = 0) {
+    for (const ServiceTime end = now + duration; now < end; now += 1s) {
+      for (DaemonId id = first_beacon_sender; id < daemons.size(); ++id) {
+        auto entry = make_entry(id);
+        entry.mutable_notice()->set_beacon(true);
+        tracker.add_notice(entry, now);
+      }
+      tracker.scan_daemons(now);
+    }
+  }
+
+  std::array<fb::DaemonT, 12> daemons;
+  RecordSet records;
+  LivenessTracker tracker{records, {}};
+  ServiceTime now{};
+};
+
+TEST_F(Liveness, FailureNeedsReportersOnTwoHosts) {
+  send_reports({0, 2, 3});
+  EXPECT_THAT(tracker.list_failures(now), IsEmpty());
+  send_reports({4});
+  EXPECT_THAT(tracker.list_failures(now),
+              ElementsAre(R"({"id":0,"reason":"reports","type":"daemon.fail","up_from_epoch":5})"));
+  set_up_state(0, false);
+  EXPECT_THAT(tracker.list_failures(now), IsEmpty());
+}
+
+TEST_F(Liveness, ReportExpires) {
+  send_reports({2});
+  advance_time(10s);
+  send_reports({4});
+  EXPECT_THAT(tracker.list_failures(now), IsEmpty());
+}
+
+TEST_F(Liveness, ReportCanBeWithdrawn) {
+  send_reports({2, 4});
+  send_reports({2}, kBootEpoch, true);
+  EXPECT_THAT(tracker.list_failures(now), IsEmpty());
+}
+
+TEST_F(Liveness, IgnoresReportsAboutAnEarlierBoot) {
+  send_reports({2, 4}, kBootEpoch - 1);
+  EXPECT_THAT(tracker.list_failures(now), IsEmpty());
+  send_reports({2, 4});
+  ++daemons[0].up_from_epoch;
+  set_up_state(0, true);
+  EXPECT_THAT(tracker.list_failures(now), IsEmpty());
+}
+
+TEST_F(Liveness, IgnoresReportsFromDownOrReplacedProcesses) {
+  set_up_state(6, false);
+  daemons[8].instance_id = "restarted";
+  set_up_state(8, true);
+  send_reports({2, 4, 6, 8});
+  set_up_state(2, false);
+  EXPECT_THAT(tracker.list_failures(now), IsEmpty());
+}
+
+TEST_F(Liveness, NodownBlocksReportsButNotShutdown) {
+  records.put_record(map::make_flag_key("nodown", "rack:rack0"), "");
+  send_reports({2, 4});
+  EXPECT_THAT(tracker.list_failures(now), IsEmpty());
+  auto entry = make_entry(0);
+  entry.mutable_notice()->set_shutdown(true);
+  tracker.add_notice(entry, now);
+  EXPECT_THAT(tracker.list_failures(now), ElementsAre(HasSubstr("shutdown")));
+}
+
+TEST_F(Liveness, SilentDaemonFailsAfterTheBeaconTimeout) {
+  advance_time(299s, 1);
+  EXPECT_THAT(tracker.list_failures(now), IsEmpty());
+  advance_time(2s, 1);
+  EXPECT_THAT(tracker.list_failures(now), ElementsAre(HasSubstr("beacon_timeout")));
+}
+
+TEST_F(Liveness, SilenceOfManyDaemonsMarksNobodyDown) {
+  advance_time(1000s, 6);
+  EXPECT_THAT(tracker.list_failures(now), IsEmpty());
+}
+
+TEST_F(Liveness, NewLeaderRestartsBeaconTimeouts) {
+  advance_time(299s, 1);
+  tracker.clear_notices(now);
+  advance_time(299s, 1);
+  EXPECT_THAT(tracker.list_failures(now), IsEmpty());
+}
+
+TEST_F(Liveness, DownBecomesOutAfterTenMinutesUnlessNooutIsSet) {
+  set_up_state(0, false);
+  advance_time(599s);
+  EXPECT_THAT(tracker.list_mark_outs(now), IsEmpty());
+  advance_time(1s);
+  EXPECT_THAT(tracker.list_mark_outs(now), ElementsAre(R"({"id":0,"type":"daemon.auto_out","up_from_epoch":5})"));
+  records.put_record(map::make_flag_key("noout", "host:host0"), "");
+  EXPECT_THAT(tracker.list_mark_outs(now), IsEmpty());
+}
+
+TEST_F(Liveness, WholeRackStaysInAndItsReturnRestartsTheInterval) {
+  for (DaemonId id = 0; id < 4; ++id) set_up_state(id, false);
+  advance_time(2000s);
+  set_up_state(0, true);
+  advance_time(590s);
+  EXPECT_THAT(tracker.list_mark_outs(now), IsEmpty());
+  advance_time(10s);
+  EXPECT_THAT(tracker.list_mark_outs(now), SizeIs(3));
+}
+
+TEST_F(Liveness, BootIsListedUnlessOutdatedOrNoupIsSet) {
+  set_up_state(0, false);
+  send_boot(0, kBootEpoch - 1);
+  EXPECT_THAT(tracker.list_boots(now), IsEmpty());
+  send_boot(0);
+  send_boot(1);
+  EXPECT_THAT(tracker.list_boots(now), ElementsAre(HasSubstr(R"("id":0)")));
+  records.put_record(map::make_flag_key("noup", "cluster"), "");
+  EXPECT_THAT(tracker.list_boots(now), IsEmpty());
+}
+
+TEST_F(Liveness, FlappingDelaysTheBoot) {
+  daemons[0].recent_down_count = 4;
+  set_up_state(0, false);
+  advance_time(19s);
+  send_boot(0);
+  EXPECT_THAT(tracker.list_boots(now), IsEmpty());
+  advance_time(1s);
+  EXPECT_THAT(tracker.list_boots(now), SizeIs(1));
+}
+
+TEST_F(Liveness, MalformedRecordAffectsNoOtherDaemon) {
+  records.put_record(map::make_daemon_key(1), "malformed");
+  advance_time(1s);
+  send_reports({1, 2, 4});
+  EXPECT_THAT(tracker.list_failures(now), SizeIs(1));
+}
+
+TEST(BlocklistExpiry, ListsOnlyExpiredEntries) {
+  RecordSet records;
+  records.put_record(map::make_address_blocklist_key("0"), "malformed");
+  for (const int expires_at_ms : {0, 100, 101}) {
+    fb::BlocklistEntryT entry;
+    entry.version = 9;
+    entry.address = "192.0.2." + std::to_string(expires_at_ms);
+    entry.expires_at_ms = expires_at_ms;
+    records.put_record(map::make_address_blocklist_key(entry.address), map::encode_record(entry));
+  }
+  EXPECT_THAT(list_blocklist_expiries(records, 100),
+              ElementsAre(R"({"address":"192.0.2.100","if_version":9,"type":"blocklist.expire"})"));
+}
+
+}  // namespace
+}  // namespace clustermap::controller

@@ -1,0 +1,1 @@
+add_clustermap_test(records clustermap_records)
