@@ -1,11 +1,15 @@
 #pragma once
 
-#include <memory>
 #include <optional>
 #include <string>
+#include <variant>
 #include <vector>
 
 #include "base/result.h"
+#include "paxos/follower.h"
+#include "paxos/leader.h"
+#include "paxos/log_fetcher.h"
+#include "paxos/recovery.h"
 #include "paxos/types.h"
 
 namespace clustermap::paxos {
@@ -18,7 +22,8 @@ class Core {
   // Starts in Role::kRecovering. Throws std::runtime_error if `stored` has a gap or a wrong chain hash, or does not
   // contain options.applied_index.
   Core(const StartOptions& options, StoredState stored);
-  ~Core();
+  Core(const Core&) = delete;
+  Core& operator=(const Core&) = delete;
 
   // `sender_id` must be authenticated, but need not be among get_peers(): this member's configuration may be old.
   void handle_message(MemberId sender_id, pb::PaxosMessage message);
@@ -26,7 +31,7 @@ class Core {
   // descheduled is not taken for a peer's silence.
   void advance_time(Duration elapsed_time);
   // All writes up to `sequence` are durable.
-  void report_synced(WriteSequence sequence);
+  void report_synced(WriteSequence sequence) { context_.acceptor.report_synced(sequence); }
   // The connection from `peer_id` closed. If that is the leader, a pre-vote starts without the election timeout.
   void report_disconnected(MemberId peer_id);
 
@@ -41,7 +46,7 @@ class Core {
   Status transfer_leadership(MemberId target_id = 0);
   // Starts a linearizable read on any member. Tickets increase. The core retries until there is a quorum, in constant
   // memory; the host applies its own timeout.
-  ReadTicket request_read();
+  ReadTicket request_read() { return read_tracker_.request_read(); }
 
   // The host has queued the writes that make the chosen entries up to `index` unnecessary for its restart.
   void release_entries(LogIndex index);
@@ -53,29 +58,59 @@ class Core {
 
   [[nodiscard]] Effects take_effects();
 
-  Role get_role() const;
+  Role get_role() const { return static_cast<Role>(role_.index()); }
   // 0 unless this member leads, or has heard from the leader within the election timeout.
   MemberId get_leader_id() const;
   // The promised ballot; the leader's ballot if get_leader_id() is not 0.
-  Ballot get_ballot() const;
+  Ballot get_ballot() const { return context_.acceptor.get_promised_ballot(); }
   // There is a leader, and this member has delivered an entry of that leader's ballot and is not catching up.
   bool has_quorum() const;
   // The disk may have lost synced writes and recovery has not finished: the host must serve nothing.
-  bool is_suspect() const;
+  bool is_suspect() const { return !context_.acceptor.is_intact(); }
   // Why the role is kHalted.
-  const std::string& get_halt_reason() const;
+  const std::string& get_halt_reason() const { return halt_reason_; }
 
-  LogIndex get_commit_index() const;
-  LogIndex get_last_index() const;
+  LogIndex get_commit_index() const { return context_.acceptor.get_commit_index(); }
+  LogIndex get_last_index() const { return context_.get_log().get_last_index(); }
   // Null if trimmed or beyond the last index. An entry after the commit index is accepted but not chosen, and
   // Write::truncate_from announces its removal. Equal hashes mean equal logs up to that entry.
   EntryPointer get_entry(LogIndex index) const;
 
   // The latest configuration in the log, chosen or not.
-  const pb::PaxosConfiguration& get_configuration() const;
+  const pb::PaxosConfiguration& get_configuration() const { return context_.get_configuration(); }
   // The other members to keep connections to.
-  std::vector<pb::PaxosMember> get_peers() const;
+  std::vector<pb::PaxosMember> get_peers() const { return context_.get_peers(); }
   PeerStatus get_peer_status(MemberId peer_id) const;
+
+ private:
+  struct Halted {};
+
+  // Returns false if the sender has chosen other entries than this member.
+  bool check_history(MemberId sender_id, const pb::PaxosMessage& message);
+  // Returns false if the message comes from a voided incarnation.
+  bool merge_marks(MemberId sender_id, pb::PaxosMessage& message);
+  void void_votes(MemberId peer_id);
+  void adopt_promise(Ballot ballot);
+  // Handles the messages that are valid in any ballot.
+  void dispatch_message(MemberId sender_id, pb::PaxosMessage& message);
+  // Handles the messages of the promised ballot.
+  void dispatch_ballot_message(MemberId sender_id, pb::PaxosMessage& message);
+  void answer_recover(MemberId sender_id, uint64_t nonce);
+  void answer_pre_vote(MemberId sender_id, const pb::PaxosMessage& message);
+  void start_phase_one();
+  void halt(MemberId peer_id);
+  // Sends the role's due messages and makes the transitions that have become possible.
+  void advance_role();
+  void send_read_request();
+  Error make_not_leader_error() const;
+
+  Context context_;
+  LogFetcher log_fetcher_{context_};
+  ReadTracker read_tracker_{context_};
+  uint64_t run_id_;
+  LogIndex delivered_index_;
+  std::variant<Recovery, Follower, Candidate, Leader, Halted> role_;  // In the order of Role.
+  std::string halt_reason_;
 };
 
 }  // namespace clustermap::paxos

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "paxos/log.h"
+
+namespace clustermap::paxos {
+
+bool is_ahead(const pb::ProgressMark& left, const pb::ProgressMark& right);
+
+// All state that survives a restart: the promise, the log and the progress marks. Changes take effect in memory at
+// once and are collected into the next Write; a vote may rely only on what is durable.
+class Acceptor {
+ public:
+  enum class MergeResult { kMerged, kMismatch, kContradictsChosenEntry };
+
+  Acceptor(const StartOptions& options, StoredState stored);
+
+  const Log& get_log() const { return log_; }
+  Ballot get_promised_ballot() const { return state_.promised_ballot(); }
+  LogIndex get_commit_index() const { return state_.commit_index(); }
+  bool is_intact() const { return state_.intact(); }
+  // The highest known mark of this member or a peer.
+  const pb::ProgressMark& get_mark(MemberId member_id) const;
+  // Whether another entry than the one at `position` is known to be chosen.
+  bool contradicts_chosen_entry(const pb::PaxosPosition& position) const;
+
+  bool is_promise_durable() const { return durable_.ballot == get_promised_ballot(); }
+  LogIndex get_durable_index() const { return durable_.last_index; }
+  bool are_incarnations_durable() const { return durable_.incarnation_version == incarnation_version_; }
+  size_t get_unsynced_bytes() const { return appended_bytes_ - durable_.appended_bytes; }
+  // Fills the fields that describe the sender, except `recovering`.
+  void fill_header(pb::PaxosMessage& message) const;
+
+  void raise_promise(Ballot ballot);
+  void advance_commit_index(LogIndex index);
+  // Appends an entry in the promised ballot.
+  LogIndex append_entry(std::string payload, const pb::PaxosConfiguration* configuration);
+  // Makes the log equal to the sender's up to the end of `segment`, whose entries are moved out. Later entries are
+  // removed only if they follow a replaced entry. Changes nothing unless it returns kMerged.
+  MergeResult merge_segment(pb::PaxosMessage::Segment& segment);
+  void trim_log(LogIndex index);
+  // Replaces the whole log.
+  void reset_log(const pb::PaxosCheckpoint& checkpoint);
+
+  void set_intact(bool is_intact);
+  void start_incarnation();
+  // A peer has seen this member reach `mark`, which is ahead of its disk.
+  void record_rollback(const pb::ProgressMark& mark);
+  // `mark` is ahead of the known one. Returns whether the peer's incarnation increased.
+  bool record_peer_mark(const pb::ProgressMark& mark);
+
+  std::optional<Write> take_write();
+  void report_synced(WriteSequence sequence);
+
+ private:
+  // What the disk holds after one Write.
+  struct WriteSummary {
+    WriteSequence sequence = 0;
+    Ballot ballot = 0;
+    LogIndex last_index = 0;  // Lowered by truncation, so that the disk equals `log_` up to here.
+    uint64_t incarnation_version = 0;
+    size_t appended_bytes = 0;
+    pb::ProgressMark mark;
+  };
+
+  Write& schedule_write();
+  WriteSummary summarize_state() const;
+  void append(pb::PaxosEntry entry);
+  void truncate_from(LogIndex index);
+
+  Log log_;
+  pb::PaxosState state_;
+  // Until start_incarnation(), the own mark stays as stored, so that writes do not hide a rollback.
+  bool has_new_incarnation_ = false;
+  uint64_t incarnation_version_ = 0;  // Counts changes of any member's incarnation.
+  size_t appended_bytes_ = 0;
+  WriteSequence write_sequence_ = 0;
+  LogIndex written_index_ = 0;  // Earlier Writes hold the entries up to here.
+  std::optional<Write> pending_write_;
+  std::deque<WriteSummary> unsynced_writes_;
+  WriteSummary durable_;
+};
+
+}  // namespace clustermap::paxos

@@ -1,0 +1,67 @@
+#include "paxos/context.h"
+
+#include <algorithm>
+
+namespace clustermap::paxos {
+
+Context::Context(const StartOptions& options, StoredState stored)
+    : member_id(options.member_id),
+      settings(options.settings),
+      seed_configuration(options.seed_configuration),
+      random(options.random_seed),
+      acceptor(options, std::move(stored)) {}
+
+const pb::PaxosConfiguration& Context::get_configuration() const {
+  const pb::PaxosConfiguration& configuration = get_log().get_configuration(get_log().get_last_index());
+  return configuration.members().empty() ? seed_configuration : configuration;
+}
+
+std::vector<pb::PaxosMember> Context::get_peers() const {
+  std::vector<pb::PaxosMember> members;
+  const auto add_members = [&](const pb::PaxosConfiguration& configuration) {
+    for (const pb::PaxosMember& member : configuration.members()) {
+      if (member.id() != member_id && std::ranges::count(members, member.id(), &pb::PaxosMember::id) == 0) {
+        members.push_back(member);
+      }
+    }
+  };
+  members.reserve(get_configuration().members_size());
+  add_members(get_configuration());
+  add_members(get_log().get_configuration(acceptor.get_commit_index()));
+  // A partly copied log may end in an old configuration whose members no longer exist.
+  if (is_recovering) add_members(seed_configuration);
+  return members;
+}
+
+bool Context::poll_heartbeat(Duration& last_time) const {
+  if (now - last_time < settings.heartbeat_interval) return false;
+  last_time = now;
+  return true;
+}
+
+bool Context::is_reachable(MemberId peer_id) const {
+  const auto peer = peers.find(peer_id);
+  return peer_id == member_id || (peer != peers.end() && is_recent(peer->second.contact_time));
+}
+
+LogIndex Context::find_common_index(const pb::PaxosMessage& message) const {
+  const pb::PaxosPosition& last = message.last_position();
+  if (get_log().contains(last.index(), last.hash())) return last.index();
+  return std::min(message.commit_position().index(), get_log().get_last_index());
+}
+
+pb::PaxosMessage& Context::queue_message(MemberId receiver_id) {
+  OutgoingMessage& outgoing = effects.messages.emplace_back();
+  outgoing.receiver_id = receiver_id;
+  outgoing.message.set_recovering(is_recovering);
+  acceptor.fill_header(outgoing.message);
+  return outgoing.message;
+}
+
+void Context::request_snapshot(MemberId source_id, const pb::PaxosMessage::Segment& segment) {
+  if (segment.needs_snapshot() && segment.previous_index() > acceptor.get_commit_index()) {
+    effects.snapshot_source_id = source_id;
+  }
+}
+
+}  // namespace clustermap::paxos

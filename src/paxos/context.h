@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <random>
+#include <vector>
+
+#include "paxos/acceptor.h"
+#include "paxos/configuration.h"
+
+namespace clustermap::paxos {
+
+// A time before any timeout, for events that have not happened.
+inline constexpr Duration kDistantPast = -std::chrono::hours(24);
+
+// What the last message from a peer said about it.
+struct PeerState {
+  Duration contact_time = kDistantPast;
+  bool is_recovering = false;
+  bool has_conflicting_history = false;
+  pb::PaxosPosition last_position;
+};
+
+// The state that all roles of one member share.
+struct Context {
+  Context(const StartOptions& options, StoredState stored);
+
+  const Log& get_log() const { return acceptor.get_log(); }
+  // The latest configuration in the log, or the seed configuration if the log has none.
+  const pb::PaxosConfiguration& get_configuration() const;
+  std::vector<pb::PaxosMember> get_peers() const;
+  // Whether `time` is less than one election timeout ago.
+  bool is_recent(Duration time) const { return now - time < settings.election_timeout; }
+  // Returns true, and sets `last_time` to now, if it is at least one heartbeat interval ago.
+  bool poll_heartbeat(Duration& last_time) const;
+  bool is_reachable(MemberId peer_id) const;
+  // An index up to which the log of the sender of `message` equals this one, if the two histories agree.
+  LogIndex find_common_index(const pb::PaxosMessage& message) const;
+  // Queues a message that describes the current state. The caller sets the body before it queues another.
+  pb::PaxosMessage& queue_message(MemberId receiver_id);
+  // Asks the host for a snapshot if `segment`, which could not be merged, calls for one.
+  void request_snapshot(MemberId source_id, const pb::PaxosMessage::Segment& segment);
+
+  const MemberId member_id;
+  const Settings settings;
+  const pb::PaxosConfiguration seed_configuration;
+  std::mt19937_64 random;
+  Duration now{};  // The sum of the ticks.
+  bool is_recovering = true;
+  Acceptor acceptor;
+  std::map<MemberId, PeerState> peers;
+  Effects effects;
+};
+
+}  // namespace clustermap::paxos

@@ -1,0 +1,278 @@
+#include "paxos/core.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace clustermap::paxos {
+
+Core::Core(const StartOptions& options, StoredState stored)
+    : context_(options, std::move(stored)),
+      run_id_(context_.random()),
+      delivered_index_(options.applied_index),
+      role_(std::in_place_type<Recovery>, context_) {}
+
+void Core::handle_message(MemberId sender_id, pb::PaxosMessage message) {
+  if (get_role() == Role::kHalted || sender_id == context_.member_id) return;
+  if (!check_history(sender_id, message) || !merge_marks(sender_id, message)) return;
+  context_.peers[sender_id] = {
+      .contact_time = context_.now, .is_recovering = message.recovering(), .last_position = message.last_position()};
+  adopt_promise(message.promised_ballot());
+  if (context_.get_log().contains(message.commit_position().index(), message.commit_position().hash())) {
+    context_.acceptor.advance_commit_index(message.commit_position().index());
+  }
+  dispatch_message(sender_id, message);
+  if (message.promised_ballot() == get_ballot()) dispatch_ballot_message(sender_id, message);
+}
+
+bool Core::check_history(MemberId sender_id, const pb::PaxosMessage& message) {
+  if (!message.has_conflict() && !context_.acceptor.contradicts_chosen_entry(message.commit_position())) return true;
+  context_.peers[sender_id] = {.has_conflicting_history = true};
+  // The side that has a leader keeps serving; the other halts with its data untouched.
+  if (!message.has_conflict()) context_.queue_message(sender_id).mutable_conflict()->set_has_leader(has_quorum());
+  if (!has_quorum() && (message.has_accept() || message.conflict().has_leader())) halt(sender_id);
+  return false;
+}
+
+void Core::halt(MemberId peer_id) {
+  halt_reason_ = fmt::format("member {} has a different history of chosen entries at or before log index {}", peer_id,
+                             get_commit_index());
+  role_.emplace<Halted>();
+}
+
+bool Core::merge_marks(MemberId sender_id, pb::PaxosMessage& message) {
+  bool is_sender_current = true;
+  for (const pb::ProgressMark& mark : message.marks()) {
+    const pb::ProgressMark& known_mark = context_.acceptor.get_mark(mark.member_id());
+    if (mark.member_id() == sender_id) is_sender_current = mark.incarnation() >= known_mark.incarnation();
+    if (!is_ahead(mark, known_mark)) continue;
+    if (mark.member_id() == context_.member_id) {
+      context_.acceptor.record_rollback(mark);
+      context_.is_recovering = true;
+      role_.emplace<Recovery>(context_);
+    } else if (context_.acceptor.record_peer_mark(mark)) {
+      void_votes(mark.member_id());
+    }
+  }
+  if (is_sender_current) return true;
+  // A recovering sender casts no vote, and may not know its incarnation yet.
+  if (message.has_recover_reply()) message.mutable_recover_reply()->set_intact(false);
+  if (message.recovering()) return true;
+  // The marks in this answer tell a sender that is still running that its disk is out of date.
+  if (!message.has_recover_reply()) context_.queue_message(sender_id).mutable_recover_reply();
+  return false;
+}
+
+void Core::void_votes(MemberId peer_id) {
+  if (auto* leader = std::get_if<Leader>(&role_)) leader->void_votes(peer_id);
+  if (auto* candidate = std::get_if<Candidate>(&role_)) candidate->void_votes(peer_id);
+  if (auto* recovery = std::get_if<Recovery>(&role_)) recovery->void_votes(peer_id);
+}
+
+void Core::adopt_promise(Ballot ballot) {
+  if (ballot <= get_ballot()) return;
+  context_.acceptor.raise_promise(ballot);
+  // The ballot may belong to a failed candidate, so its proposer gets less than the election timeout to appear.
+  if (get_role() != Role::kRecovering) role_.emplace<Follower>(context_, 2 * context_.settings.heartbeat_interval);
+}
+
+void Core::dispatch_message(MemberId sender_id, pb::PaxosMessage& message) {
+  auto* follower = std::get_if<Follower>(&role_);
+  switch (message.body_case()) {
+    case pb::PaxosMessage::kRecover:
+      answer_recover(sender_id, message.recover().nonce());
+      break;
+    case pb::PaxosMessage::kRecoverReply:
+      if (auto* recovery = std::get_if<Recovery>(&role_)) recovery->handle_reply(sender_id, message);
+      break;
+    case pb::PaxosMessage::kPreVote:
+      answer_pre_vote(sender_id, message);
+      break;
+    case pb::PaxosMessage::kPreVoteReply:
+      if (follower != nullptr) follower->handle_pre_vote_reply(sender_id, message);
+      break;
+    case pb::PaxosMessage::kFetch:
+      log_fetcher_.handle_fetch(sender_id, message);
+      break;
+    case pb::PaxosMessage::kFetchReply:
+      if (get_leader_id() == 0 && log_fetcher_.handle_fetch_reply(sender_id, message) && follower != nullptr) {
+        follower->reset_match_index();
+      }
+      break;
+    case pb::PaxosMessage::kReadReply:
+      read_tracker_.handle_reply(message.read_reply());
+      break;
+    default:
+      break;
+  }
+}
+
+void Core::dispatch_ballot_message(MemberId sender_id, pb::PaxosMessage& message) {
+  if (auto* leader = std::get_if<Leader>(&role_)) {
+    if (message.has_accepted()) leader->handle_accepted(sender_id, message);
+    if (message.has_read_request()) leader->handle_read_request(sender_id, message.read_request().ticket());
+  } else if (auto* candidate = std::get_if<Candidate>(&role_)) {
+    if (message.has_promise()) candidate->handle_promise(sender_id, message);
+  } else if (auto* follower = std::get_if<Follower>(&role_)) {
+    if (message.has_prepare()) follower->handle_prepare();
+    if (message.has_accept() && !follower->handle_accept(message)) halt(sender_id);
+    if (message.has_transfer()) start_phase_one();
+  }
+}
+
+void Core::answer_recover(MemberId sender_id, uint64_t nonce) {
+  pb::PaxosMessage::RecoverReply& reply = *context_.queue_message(sender_id).mutable_recover_reply();
+  reply.set_nonce(nonce);
+  reply.set_intact(context_.acceptor.is_intact());
+  reply.set_durable(context_.acceptor.are_incarnations_durable());
+  reply.set_run_id(run_id_);
+  reply.set_reaches_majority(
+      has_majority(get_configuration(), [&](MemberId voter_id) { return context_.is_reachable(voter_id); }));
+}
+
+void Core::answer_pre_vote(MemberId sender_id, const pb::PaxosMessage& message) {
+  auto* follower = std::get_if<Follower>(&role_);
+  // A proposer that asks for a pre-vote has stepped down.
+  if (follower != nullptr && message.promised_ballot() == get_ballot()) follower->handle_peer_loss(sender_id);
+  pb::PaxosMessage::PreVoteReply& reply = *context_.queue_message(sender_id).mutable_pre_vote_reply();
+  reply.set_nonce(message.pre_vote().nonce());
+  reply.set_granted(follower != nullptr && follower->can_grant_pre_vote());
+}
+
+void Core::start_phase_one() {
+  const uint64_t round = get_ballot() / (kMaxMemberId + 1) + 1;
+  context_.acceptor.raise_promise(round * (kMaxMemberId + 1) + context_.member_id);
+  role_.emplace<Candidate>(context_);
+}
+
+void Core::advance_time(Duration elapsed_time) {
+  context_.now += std::clamp(elapsed_time, Duration::zero(), context_.settings.heartbeat_interval);
+}
+
+void Core::report_disconnected(MemberId peer_id) {
+  context_.peers[peer_id].contact_time = kDistantPast;
+  if (auto* follower = std::get_if<Follower>(&role_)) follower->handle_peer_loss(peer_id);
+}
+
+Error Core::make_not_leader_error() const {
+  return {"not_leader", fmt::format("member {} is not the leader", context_.member_id)};
+}
+
+Result<LogIndex> Core::propose(std::string payload, const std::optional<MembershipChange>& change) {
+  if (auto* leader = std::get_if<Leader>(&role_)) return leader->propose(std::move(payload), change);
+  return make_not_leader_error();
+}
+
+Status Core::check_membership_change(const MembershipChange& change) const {
+  const auto* leader = std::get_if<Leader>(&role_);
+  if (leader == nullptr) return make_not_leader_error();
+  const Result<pb::PaxosConfiguration> configuration = leader->plan_membership_change(change);
+  return configuration ? Status{} : configuration.error();
+}
+
+Status Core::transfer_leadership(MemberId target_id) {
+  if (auto* leader = std::get_if<Leader>(&role_)) return leader->transfer_leadership(target_id);
+  return make_not_leader_error();
+}
+
+void Core::release_entries(LogIndex index) {
+  const Log& log = context_.get_log();
+  const size_t retained_bytes = context_.settings.retained_bytes;
+  index = std::min(index, delivered_index_);
+  // The slack amortizes one checkpoint over many entries.
+  if (log.count_bytes(log.get_base_index(), index) <= retained_bytes + retained_bytes / 32) return;
+  LogIndex trim_index = log.get_base_index();
+  while (log.count_bytes(trim_index, index) > retained_bytes) ++trim_index;
+  context_.acceptor.trim_log(trim_index);
+}
+
+pb::PaxosCheckpoint Core::make_checkpoint(LogIndex index) const {
+  return context_.get_log().make_checkpoint(index, get_ballot());
+}
+
+bool Core::install_snapshot(const pb::PaxosCheckpoint& checkpoint) {
+  const pb::PaxosPosition& position = checkpoint.position();
+  if (get_role() == Role::kHalted || position.index() <= get_commit_index()) return false;
+  if (Log(checkpoint, {}).contradicts(context_.get_log().get_position(get_commit_index()))) return false;
+  adopt_promise(checkpoint.promised_ballot());
+  // Entries after the checkpoint may have been acknowledged, so a log that contains it is kept.
+  if (context_.get_log().contains(position.index(), position.hash())) {
+    context_.acceptor.advance_commit_index(position.index());
+    return false;
+  }
+  context_.acceptor.reset_log(checkpoint);
+  delivered_index_ = position.index();
+  return true;
+}
+
+void Core::advance_role() {
+  if (auto* recovery = std::get_if<Recovery>(&role_); recovery != nullptr && recovery->advance_rounds()) {
+    context_.acceptor.set_intact(true);
+    context_.is_recovering = false;
+    role_.emplace<Follower>(context_, Duration::zero());
+  }
+  if (auto* follower = std::get_if<Follower>(&role_)) {
+    follower->send_messages();
+    if (follower->has_won_pre_vote()) start_phase_one();
+  }
+  if (auto* candidate = std::get_if<Candidate>(&role_)) {
+    if (candidate->has_succeeded()) {
+      role_.emplace<Leader>(context_, read_tracker_);
+    } else if (candidate->reaches_majority()) {
+      candidate->send_requests();
+    } else {
+      role_.emplace<Follower>(context_, Duration::zero());
+    }
+  }
+  if (auto* leader = std::get_if<Leader>(&role_)) {
+    leader->send_messages();
+    if (leader->must_step_down()) role_.emplace<Follower>(context_, Duration::zero());
+  }
+}
+
+void Core::send_read_request() {
+  const std::optional<uint64_t> ticket = read_tracker_.poll_request();
+  if (!ticket) return;
+  if (auto* leader = std::get_if<Leader>(&role_)) {
+    leader->handle_read_request(context_.member_id, *ticket);
+  } else {
+    context_.queue_message(get_leader_id()).mutable_read_request()->set_ticket(*ticket);
+  }
+}
+
+Effects Core::take_effects() {
+  if (get_leader_id() != 0) send_read_request();
+  advance_role();
+  if (get_leader_id() == 0 && get_role() != Role::kHalted) log_fetcher_.request_segment();
+  Effects effects = std::exchange(context_.effects, {});
+  effects.write = context_.acceptor.take_write();
+  while (delivered_index_ < get_commit_index()) effects.chosen_entries.push_back(get_entry(++delivered_index_));
+  effects.confirmed_read_ticket = read_tracker_.take_confirmed_ticket();
+  return effects;
+}
+
+MemberId Core::get_leader_id() const {
+  if (const auto* follower = std::get_if<Follower>(&role_)) return follower->get_leader_id();
+  return get_role() == Role::kLeader ? context_.member_id : 0;
+}
+
+bool Core::has_quorum() const {
+  const auto* follower = std::get_if<Follower>(&role_);
+  return get_leader_id() != 0 && context_.get_log().get_position(delivered_index_).ballot() == get_ballot() &&
+         (follower == nullptr || follower->is_caught_up());
+}
+
+EntryPointer Core::get_entry(LogIndex index) const {
+  const Log& log = context_.get_log();
+  return index > log.get_base_index() && index <= log.get_last_index() ? log.get_entry(index) : nullptr;
+}
+
+PeerStatus Core::get_peer_status(MemberId peer_id) const {
+  const auto peer = context_.peers.find(peer_id);
+  if (peer == context_.peers.end()) return {};
+  return {context_.is_reachable(peer_id), peer->second.is_recovering, peer->second.has_conflicting_history,
+          peer->second.last_position.index()};
+}
+
+}  // namespace clustermap::paxos

@@ -1,0 +1,89 @@
+#include "paxos/follower.h"
+
+#include <algorithm>
+
+namespace clustermap::paxos {
+
+Follower::Follower(Context& context, Duration timeout) : context_(context) { schedule_pre_vote(timeout); }
+
+MemberId Follower::get_proposer_id() const { return context_.acceptor.get_promised_ballot() % (kMaxMemberId + 1); }
+
+MemberId Follower::get_leader_id() const {
+  return has_leader_ && context_.is_recent(contact_time_) ? get_proposer_id() : 0;
+}
+
+bool Follower::can_grant_pre_vote() const {
+  // The last heartbeat may have reached this member but not the one that asks.
+  return !context_.is_recent(contact_time_ - 2 * context_.settings.heartbeat_interval);
+}
+
+void Follower::schedule_pre_vote(Duration timeout) {
+  // Members start in the order of their ids, so that there is usually one candidate.
+  const auto rank = std::ranges::count_if(context_.get_configuration().members(), [&](const pb::PaxosMember& member) {
+    return member.id() < context_.member_id && member.id() != get_proposer_id();
+  });
+  pre_vote_time_ = context_.now + timeout + rank * context_.settings.heartbeat_interval / 2;
+}
+
+void Follower::record_proposer_contact() {
+  contact_time_ = context_.now;
+  pre_vote_.reset();
+  schedule_pre_vote(context_.settings.election_timeout);
+}
+
+void Follower::handle_peer_loss(MemberId peer_id) {
+  if (peer_id != get_proposer_id() || !context_.is_recent(contact_time_)) return;
+  contact_time_ = kDistantPast;
+  schedule_pre_vote(Duration::zero());
+}
+
+void Follower::handle_prepare() {
+  record_proposer_contact();
+  is_promise_due_ = true;
+  if (!context_.acceptor.is_promise_durable()) context_.queue_message(get_proposer_id()).mutable_promise();
+}
+
+bool Follower::handle_accept(pb::PaxosMessage& message) {
+  record_proposer_contact();
+  has_leader_ = true;
+  pb::PaxosMessage::Accept& accept = *message.mutable_accept();
+  pb::PaxosMessage::Segment& segment = *accept.mutable_segment();
+  // Rewinds and leader changes reopen the leader's window, so it alone does not bound the queue of a stalled disk.
+  if (context_.acceptor.get_unsynced_bytes() >= context_.settings.max_unsynced_bytes) segment.clear_entries();
+  const Acceptor::MergeResult result = context_.acceptor.merge_segment(segment);
+  if (result == Acceptor::MergeResult::kContradictsChosenEntry) return false;
+  if (result == Acceptor::MergeResult::kMerged) {
+    match_index_ = std::max(match_index_, segment.previous_index() + segment.entries_size());
+    context_.acceptor.advance_commit_index(std::min(match_index_, message.commit_position().index()));
+  } else {
+    context_.request_snapshot(get_proposer_id(), segment);
+  }
+  if (context_.acceptor.get_commit_index() >= message.commit_position().index()) caught_up_time_ = context_.now;
+
+  reply_.set_generation(accept.generation());
+  reply_.set_mismatch(result == Acceptor::MergeResult::kMismatch);
+  is_reply_due_ = is_reply_due_ || reply_.mismatch() || accept.heartbeat_round() > reply_.heartbeat_round();
+  reply_.set_heartbeat_round(std::max(reply_.heartbeat_round(), accept.heartbeat_round()));
+  return true;
+}
+
+void Follower::handle_pre_vote_reply(MemberId sender_id, const pb::PaxosMessage& message) {
+  if (pre_vote_) pre_vote_->handle_reply(sender_id, message);
+}
+
+void Follower::send_messages() {
+  if (is_promise_due_ && context_.acceptor.is_promise_durable()) {
+    is_promise_due_ = false;
+    context_.queue_message(get_proposer_id()).mutable_promise()->set_durable(true);
+  }
+  const LogIndex durable_index = std::min(match_index_, context_.acceptor.get_durable_index());
+  if (is_reply_due_ || durable_index > reply_.durable_index()) {
+    is_reply_due_ = false;
+    reply_.set_durable_index(durable_index);
+    *context_.queue_message(get_proposer_id()).mutable_accepted() = reply_;
+  }
+  if (!pre_vote_ && context_.now >= pre_vote_time_) pre_vote_.emplace(context_);
+  if (pre_vote_) pre_vote_->send_requests();
+}
+
+}  // namespace clustermap::paxos

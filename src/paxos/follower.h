@@ -1,0 +1,49 @@
+#pragma once
+
+#include <optional>
+
+#include "paxos/election.h"
+
+namespace clustermap::paxos {
+
+// Answers the proposer of the promised ballot, and starts a pre-vote when there is none. Lives for one ballot.
+class Follower {
+ public:
+  // Without a message from the proposer, the pre-vote starts after `timeout`.
+  Follower(Context& context, Duration timeout);
+
+  MemberId get_leader_id() const;
+  // Whether the commit index has recently been level with the leader's.
+  bool is_caught_up() const { return context_.is_recent(caught_up_time_); }
+  bool can_grant_pre_vote() const;
+  bool has_won_pre_vote() const { return pre_vote_ && pre_vote_->has_succeeded(); }
+
+  void handle_prepare();
+  // Returns false if the leader tried to replace a chosen entry.
+  [[nodiscard]] bool handle_accept(pb::PaxosMessage& message);
+  void handle_pre_vote_reply(MemberId sender_id, const pb::PaxosMessage& message);
+  // Skips the election timeout if `peer_id` is the proposer.
+  void handle_peer_loss(MemberId peer_id);
+  // The log changed other than through handle_accept().
+  void reset_match_index() { match_index_ = 0; }
+  void send_messages();
+
+ private:
+  MemberId get_proposer_id() const;
+  void schedule_pre_vote(Duration timeout);
+  void record_proposer_contact();
+
+  Context& context_;
+  Duration contact_time_ = kDistantPast;
+  Duration caught_up_time_ = kDistantPast;
+  Duration pre_vote_time_{};
+  std::optional<PreVote> pre_vote_;
+
+  bool is_promise_due_ = false;  // A Prepare awaits the durable promise.
+  bool has_leader_ = false;      // The proposer has finished phase 1.
+  LogIndex match_index_ = 0;     // The log in memory equals the leader's up to here.
+  bool is_reply_due_ = false;
+  pb::PaxosMessage::Accepted reply_;
+};
+
+}  // namespace clustermap::paxos

@@ -1,0 +1,262 @@
+#include "paxos/leader.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace clustermap::paxos {
+namespace {
+
+Result<pb::PaxosConfiguration> apply_change(pb::PaxosConfiguration configuration, const MembershipChange& change) {
+  auto& members = *configuration.mutable_members();
+  const auto existing = std::ranges::find(members, change.member_id, &pb::PaxosMember::id);
+  if (change.kind == MembershipChange::Kind::kRemove) {
+    if (existing == members.end()) return Error{"not_found", fmt::format("member {} does not exist", change.member_id)};
+    members.erase(existing);
+    return configuration;
+  }
+  if (change.member_id == 0 || change.member_id > kMaxMemberId) {
+    return Error{"invalid_argument", fmt::format("member id {} is outside [1, {}]", change.member_id, kMaxMemberId)};
+  }
+  for (const pb::PaxosMember& member : members) {
+    if (member.id() == change.member_id || member.address() == change.address) {
+      return Error{"already_exists", fmt::format("member {} already exists at {}", member.id(), member.address())};
+    }
+  }
+  pb::PaxosMember& member = *members.Add();
+  member.set_id(change.member_id);
+  member.set_address(change.address);
+  member.set_learner(true);
+  return configuration;
+}
+
+}  // namespace
+
+Leader::Leader(Context& context, ReadTracker& read_tracker)
+    : context_(context),
+      read_tracker_(read_tracker),
+      start_time_(context.now),
+      first_index_(context.get_log().get_last_index() + 1) {
+  const bool has_logged_configuration = !context_.get_log().get_configuration(first_index_ - 1).members().empty();
+  context_.acceptor.append_entry({}, has_logged_configuration ? nullptr : &context_.seed_configuration);
+  update_followers();
+}
+
+void Leader::update_followers() {
+  std::map<MemberId, Progress> followers;
+  const LogIndex previous_index = context_.get_log().get_last_index() - 1;
+  for (const pb::PaxosMember& peer : context_.get_peers()) {
+    const Progress initial_progress{.sent_index = previous_index, .window_index = previous_index};
+    followers[peer.id()] = followers_.try_emplace(peer.id(), initial_progress).first->second;
+  }
+  followers_ = std::move(followers);
+}
+
+LogIndex Leader::append_configuration(std::string payload, const pb::PaxosConfiguration& configuration) {
+  const LogIndex index = context_.acceptor.append_entry(std::move(payload), &configuration);
+  update_followers();
+  return index;
+}
+
+Result<LogIndex> Leader::propose(std::string payload, const std::optional<MembershipChange>& change) {
+  if (transfer_) return Error{"not_leader", fmt::format("leadership is moving to member {}", transfer_->target_id)};
+  const Log& log = context_.get_log();
+  const size_t unchosen_bytes = log.count_bytes(context_.acceptor.get_commit_index(), log.get_last_index());
+  const size_t unsynced_bytes = context_.acceptor.get_unsynced_bytes();
+  if (unchosen_bytes >= context_.settings.max_unchosen_bytes ||
+      unsynced_bytes >= context_.settings.max_unsynced_bytes) {
+    return Error{"overloaded",
+                 fmt::format("the leader's log has {} unchosen and {} unsynced bytes", unchosen_bytes, unsynced_bytes)};
+  }
+  if (!change) return context_.acceptor.append_entry(std::move(payload), nullptr);
+  const Result<pb::PaxosConfiguration> configuration = plan_membership_change(*change);
+  if (!configuration) return configuration.error();
+  return append_configuration(std::move(payload), *configuration);
+}
+
+bool Leader::is_responsive(MemberId member_id) const {
+  const auto follower = followers_.find(member_id);
+  return member_id == context_.member_id ||
+         (follower != followers_.end() && context_.is_recent(follower->second.reply_time) &&
+          context_.is_reachable(member_id));
+}
+
+bool Leader::has_responsive_majority(const pb::PaxosConfiguration& configuration) const {
+  return has_majority(configuration, [&](MemberId voter_id) { return is_responsive(voter_id); });
+}
+
+bool Leader::is_change_in_progress() const {
+  // Until this ballot has chosen an entry, an earlier leader's change may still be chosen instead.
+  return context_.acceptor.get_commit_index() <
+         std::max(first_index_, context_.get_log().get_last_configuration_index());
+}
+
+Result<pb::PaxosConfiguration> Leader::plan_membership_change(const MembershipChange& change) const {
+  if (is_change_in_progress()) {
+    return Error{"change_in_progress", "the previous membership change or election is not committed yet"};
+  }
+  Result<pb::PaxosConfiguration> configuration = apply_change(context_.get_configuration(), change);
+  if (configuration && !has_responsive_majority(*configuration)) {
+    return Error{
+        "would_lose_quorum",
+        fmt::format("after the change of member {}, the responsive voters would not be a majority", change.member_id)};
+  }
+  return configuration;
+}
+
+void Leader::promote_learner() {
+  const auto& members = context_.get_configuration().members();
+  const auto learner = std::ranges::find_if(members, [&](const pb::PaxosMember& member) {
+    if (!member.learner() || member.id() == context_.member_id || !is_responsive(member.id())) return false;
+    const LogIndex durable_index = followers_.at(member.id()).durable_index;
+    return durable_index >= context_.get_log().get_last_configuration_index() &&
+           context_.get_log().count_bytes(durable_index, context_.acceptor.get_commit_index()) <=
+               context_.settings.max_message_bytes;
+  });
+  if (learner == members.end() || is_change_in_progress() || transfer_) return;
+  pb::PaxosConfiguration configuration = context_.get_configuration();
+  configuration.mutable_members(static_cast<int>(learner - members.begin()))->set_learner(false);
+  if (has_responsive_majority(configuration)) append_configuration({}, configuration);
+}
+
+void Leader::handle_accepted(MemberId sender_id, const pb::PaxosMessage& message) {
+  const auto follower = followers_.find(sender_id);
+  if (follower == followers_.end()) return;
+  Progress& progress = follower->second;
+  const pb::PaxosMessage::Accepted& accepted = message.accepted();
+  progress.reply_time = context_.now;
+  progress.acknowledged_round = std::max(progress.acknowledged_round, accepted.heartbeat_round());
+  progress.durable_index = std::max(progress.durable_index, accepted.durable_index());
+  progress.window_index = std::max(progress.window_index, accepted.durable_index());
+  progress.sent_index = std::max(progress.sent_index, accepted.durable_index());
+  if (accepted.mismatch() && accepted.generation() == progress.generation) {
+    ++progress.generation;
+    progress.window_index = progress.sent_index = context_.find_common_index(message);
+  }
+}
+
+void Leader::void_votes(MemberId peer_id) {
+  const auto follower = followers_.find(peer_id);
+  if (follower == followers_.end()) return;
+  follower->second.durable_index = 0;
+  follower->second.acknowledged_round = 0;
+}
+
+void Leader::advance_commit_index() {
+  const auto get_durable_index = [&](MemberId member_id) {
+    return member_id == context_.member_id ? context_.acceptor.get_durable_index()
+                                           : followers_.at(member_id).durable_index;
+  };
+  const bool was_change_in_progress = is_change_in_progress();
+  const pb::PaxosConfiguration& configuration = context_.get_configuration();
+  for (const pb::PaxosMember& member : configuration.members()) {
+    const LogIndex index = get_durable_index(member.id());
+    // A log that ends before first_index_ has not been accepted in this ballot.
+    if (index >= first_index_ && index > context_.acceptor.get_commit_index() &&
+        has_majority(configuration, [&](MemberId voter_id) { return get_durable_index(voter_id) >= index; })) {
+      context_.acceptor.advance_commit_index(index);
+    }
+  }
+  if (was_change_in_progress && !is_change_in_progress()) update_followers();
+}
+
+void Leader::confirm_reads() {
+  while (!confirming_reads_.tickets.empty() || !waiting_reads_.empty()) {
+    if (confirming_reads_.tickets.empty()) {
+      confirming_reads_ = {std::exchange(waiting_reads_, {}),
+                           std::max(first_index_, context_.acceptor.get_commit_index()), ++heartbeat_round_};
+    }
+    const bool is_confirmed = has_majority(context_.get_configuration(), [&](MemberId voter_id) {
+      return voter_id == context_.member_id ||
+             followers_.at(voter_id).acknowledged_round >= confirming_reads_.heartbeat_round;
+    });
+    if (!is_confirmed) return;
+    for (const auto& [reader_id, ticket] : std::exchange(confirming_reads_.tickets, {})) {
+      pb::PaxosMessage::ReadReply reply;
+      reply.set_ticket(ticket);
+      reply.set_read_index(confirming_reads_.read_index);
+      if (reader_id == context_.member_id) {
+        read_tracker_.handle_reply(reply);
+      } else {
+        *context_.queue_message(reader_id).mutable_read_reply() = reply;
+      }
+    }
+  }
+}
+
+void Leader::send_accepts(MemberId follower_id, Progress& progress) {
+  const Log& log = context_.get_log();
+  const auto can_send_entries = [&] {
+    return progress.sent_index >= log.get_base_index() && progress.sent_index < log.get_last_index() &&
+           log.count_bytes(progress.window_index, progress.sent_index) < context_.settings.max_in_flight_bytes &&
+           (is_responsive(follower_id) || context_.is_recent(start_time_));
+  };
+  const LogIndex commit_index = context_.acceptor.get_commit_index();
+  while (can_send_entries() || progress.sent_round < heartbeat_round_ ||
+         progress.sent_commit_index < std::min(commit_index, progress.sent_index)) {
+    pb::PaxosMessage::Accept& accept = *context_.queue_message(follower_id).mutable_accept();
+    *accept.mutable_segment() =
+        log.make_segment(progress.sent_index, can_send_entries() ? context_.settings.max_message_bytes : 0);
+    accept.set_generation(progress.generation);
+    accept.set_heartbeat_round(heartbeat_round_);
+    progress.sent_index += accept.segment().entries_size();
+    progress.sent_round = heartbeat_round_;
+    progress.sent_commit_index = commit_index;
+  }
+}
+
+MemberId Leader::find_successor() const {
+  std::pair<LogIndex, MemberId> best{};
+  for (const auto& [follower_id, progress] : followers_) {
+    if (is_voter(context_.get_configuration(), follower_id) && is_responsive(follower_id)) {
+      best = std::max(best, std::pair(progress.durable_index, follower_id));
+    }
+  }
+  return best.second;
+}
+
+Status Leader::transfer_leadership(MemberId target_id) {
+  if (target_id == 0) target_id = find_successor();
+  if (target_id == 0) return Error{"unavailable", "no other voter is responsive"};
+  if (!is_voter(context_.get_configuration(), target_id)) {
+    return Error{"not_found", fmt::format("member {} is not a voter", target_id)};
+  }
+  if (!is_responsive(target_id)) return Error{"unavailable", fmt::format("member {} is not responsive", target_id)};
+  if (target_id != context_.member_id) {
+    transfer_ = Transfer{.target_id = target_id, .deadline = context_.now + context_.settings.election_timeout};
+  }
+  return {};
+}
+
+bool Leader::is_removed() const {
+  return !is_voter(context_.get_configuration(), context_.member_id) && !is_change_in_progress();
+}
+
+void Leader::advance_transfer() {
+  const bool must_transfer =
+      is_removed() || context_.acceptor.get_unsynced_bytes() >= context_.settings.max_unsynced_bytes;
+  if (!transfer_ && !(must_transfer && transfer_leadership(0))) return;
+  if (context_.now >= transfer_->deadline) {
+    transfer_.reset();
+  } else if (!is_ahead(context_.get_log().get_last_position(), context_.peers[transfer_->target_id].last_position) &&
+             context_.poll_heartbeat(transfer_->request_time)) {
+    context_.queue_message(transfer_->target_id).mutable_transfer();
+  }
+}
+
+void Leader::send_messages() {
+  advance_commit_index();
+  promote_learner();
+  confirm_reads();
+  if (context_.poll_heartbeat(heartbeat_time_)) ++heartbeat_round_;
+  for (auto& [follower_id, progress] : followers_) send_accepts(follower_id, progress);
+  advance_transfer();
+}
+
+bool Leader::must_step_down() const {
+  if (is_removed() && !transfer_) return true;
+  return !context_.is_recent(start_time_) && !has_responsive_majority(context_.get_configuration());
+}
+
+}  // namespace clustermap::paxos

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "base/result.h"
+#include "paxos/read_tracker.h"
+
+namespace clustermap::paxos {
+
+// Phase 2 for the promised ballot: replication, commit, read confirmation, membership change and leadership transfer.
+// Core documents the methods that it forwards.
+class Leader {
+ public:
+  // Appends the ballot's first entry. Whoever accepts it accepts the whole adopted log in this ballot.
+  Leader(Context& context, ReadTracker& read_tracker);
+
+  Result<LogIndex> propose(std::string payload, const std::optional<MembershipChange>& change);
+  // The configuration after `change`.
+  Result<pb::PaxosConfiguration> plan_membership_change(const MembershipChange& change) const;
+  Status transfer_leadership(MemberId target_id);
+
+  void handle_accepted(MemberId sender_id, const pb::PaxosMessage& message);
+  void handle_read_request(MemberId sender_id, uint64_t ticket) { waiting_reads_[sender_id] = ticket; }
+  // Discards the acceptances of an earlier incarnation of `peer_id`.
+  void void_votes(MemberId peer_id);
+  void send_messages();
+  // A majority has stopped answering, or this member has been removed.
+  bool must_step_down() const;
+
+ private:
+  struct Progress {
+    LogIndex sent_index = 0;
+    LogIndex durable_index = 0;
+    LogIndex window_index = 0;  // The entries in (window_index, sent_index] are in flight.
+    LogIndex sent_commit_index = 0;
+    uint64_t generation = 0;
+    uint64_t sent_round = 0;
+    uint64_t acknowledged_round = 0;
+    Duration reply_time = kDistantPast;
+  };
+
+  struct ReadBatch {
+    std::map<MemberId, uint64_t> tickets;
+    LogIndex read_index = 0;
+    uint64_t heartbeat_round = 0;
+  };
+
+  struct Transfer {
+    MemberId target_id = 0;
+    Duration deadline{};
+    Duration request_time = kDistantPast;
+  };
+
+  LogIndex append_configuration(std::string payload, const pb::PaxosConfiguration& configuration);
+  void update_followers();
+  // Whether `member_id` is this member or has recently answered an Accept.
+  bool is_responsive(MemberId member_id) const;
+  bool is_change_in_progress() const;
+  bool has_responsive_majority(const pb::PaxosConfiguration& configuration) const;
+  bool is_removed() const;
+  MemberId find_successor() const;
+
+  void advance_commit_index();
+  void promote_learner();
+  void confirm_reads();
+  void send_accepts(MemberId follower_id, Progress& progress);
+  void advance_transfer();
+
+  Context& context_;
+  ReadTracker& read_tracker_;
+  Duration start_time_;
+  LogIndex first_index_;  // Of this ballot.
+  std::map<MemberId, Progress> followers_;
+  uint64_t heartbeat_round_ = 0;
+  Duration heartbeat_time_ = kDistantPast;
+  std::map<MemberId, uint64_t> waiting_reads_;
+  ReadBatch confirming_reads_;
+  std::optional<Transfer> transfer_;
+};
+
+}  // namespace clustermap::paxos

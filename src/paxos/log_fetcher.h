@@ -1,0 +1,28 @@
+#pragma once
+
+#include "paxos/context.h"
+
+namespace clustermap::paxos {
+
+// Adopts the most advanced log among the reachable peers, one bounded segment at a time. Phase 1 and recovery both
+// obtain accepted values this way. Adoption needs no quorum: a log that is ahead of this one contains every entry that
+// this member's acceptance has helped, or can help, to choose.
+class LogFetcher {
+ public:
+  explicit LogFetcher(Context& context) : context_(context) {}
+
+  // Sends a Fetch if a reachable peer is ahead and no request is outstanding.
+  void request_segment();
+  void handle_fetch(MemberId sender_id, const pb::PaxosMessage& message);
+  // Returns whether the segment was merged into the log.
+  bool handle_fetch_reply(MemberId sender_id, pb::PaxosMessage& message);
+
+ private:
+  Context& context_;
+  MemberId source_id_ = 0;
+  Duration request_time_ = kDistantPast;
+  uint64_t nonce_ = 0;  // Changes with every merged segment, so that a duplicate reply causes no further request.
+  pb::PaxosPosition cursor_;
+};
+
+}  // namespace clustermap::paxos

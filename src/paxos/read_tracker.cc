@@ -1,0 +1,27 @@
+#include "paxos/read_tracker.h"
+
+namespace clustermap::paxos {
+
+std::optional<uint64_t> ReadTracker::poll_request() {
+  if (newest_grant_.ticket == last_ticket_) return std::nullopt;
+  if (!context_.poll_heartbeat(request_time_) && requested_ticket_ == last_ticket_) return std::nullopt;
+  requested_ticket_ = last_ticket_;
+  return requested_ticket_ + ticket_offset_;
+}
+
+void ReadTracker::handle_reply(const pb::PaxosMessage::ReadReply& reply) {
+  const ReadTicket ticket = reply.ticket() - ticket_offset_;
+  if (ticket > newest_grant_.ticket && ticket <= last_ticket_) newest_grant_ = {ticket, reply.read_index()};
+}
+
+std::optional<ReadTicket> ReadTracker::take_confirmed_ticket() {
+  const LogIndex commit_index = context_.acceptor.get_commit_index();
+  std::optional<ReadTicket> ticket;
+  for (const Grant& grant : {oldest_grant_, newest_grant_}) {
+    if (grant.ticket > confirmed_ticket_ && grant.read_index <= commit_index) ticket = confirmed_ticket_ = grant.ticket;
+  }
+  if (oldest_grant_.ticket <= confirmed_ticket_) oldest_grant_ = newest_grant_;
+  return ticket;
+}
+
+}  // namespace clustermap::paxos

@@ -1,0 +1,105 @@
+#include "paxos/recovery.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace clustermap::paxos {
+
+Recovery::Recovery(Context& context) : context_(context) { start_round(); }
+
+void Recovery::start_round() {
+  nonce_ = context_.random();
+  request_time_ = kDistantPast;
+  previous_replies_ = std::exchange(replies_, {});
+}
+
+void Recovery::send_requests() {
+  if (!context_.poll_heartbeat(request_time_)) return;
+  for (const pb::PaxosMember& peer : context_.get_peers()) {
+    context_.queue_message(peer.id()).mutable_recover()->set_nonce(nonce_);
+  }
+}
+
+void Recovery::handle_reply(MemberId sender_id, const pb::PaxosMessage& message) {
+  const pb::PaxosMessage::RecoverReply& body = message.recover_reply();
+  if (body.nonce() != nonce_ || (phase_ == Phase::kAnnouncing && !body.durable())) return;
+  Reply reply{body.run_id(), body.intact(), !message.recovering(), body.reaches_majority(), message.last_position()};
+  const auto earlier = replies_.find(sender_id);
+  if (earlier != replies_.end() && earlier->second.is_voting == reply.is_voting &&
+      earlier->second.run_id == reply.run_id && is_ahead(reply.last_position, earlier->second.last_position)) {
+    reply.last_position = earlier->second.last_position;
+  }
+  replies_[sender_id] = std::move(reply);
+}
+
+const Recovery::Reply* Recovery::find_adopted_reply(MemberId peer_id) const {
+  const auto reply = replies_.find(peer_id);
+  if (reply == replies_.end()) return nullptr;
+  return is_ahead(reply->second.last_position, context_.get_log().get_last_position()) ? nullptr : &reply->second;
+}
+
+bool Recovery::has_voting_majority() const {
+  return has_majority(context_.get_configuration(), [&](MemberId member_id) {
+    const Reply* reply = find_adopted_reply(member_id);
+    return reply != nullptr && reply->is_voting;
+  });
+}
+
+bool Recovery::have_all_members_replied() const {
+  return std::ranges::all_of(context_.get_configuration().members(), [&](const pb::PaxosMember& member) {
+    return member.id() == context_.member_id || find_adopted_reply(member.id()) != nullptr;
+  });
+}
+
+bool Recovery::has_peer_restarted() const {
+  return std::ranges::any_of(replies_, [&](const auto& reply) {
+    const auto previous = previous_replies_.find(reply.first);
+    return find_member(context_.get_configuration(), reply.first) != nullptr &&
+           (previous == previous_replies_.end() || previous->second.run_id != reply.second.run_id);
+  });
+}
+
+bool Recovery::has_bare_majority() const {
+  if (!context_.acceptor.is_intact()) return false;
+  // Under a partial partition, a single peer may be this member's only link to a majority.
+  const bool has_indirect_majority = std::ranges::any_of(
+      replies_, [](const auto& reply) { return reply.second.is_voting && reply.second.reaches_majority; });
+  return has_indirect_majority || has_majority(context_.get_configuration(), [&](MemberId member_id) {
+           const auto reply = replies_.find(member_id);
+           return member_id == context_.member_id || (reply != replies_.end() && reply->second.is_intact);
+         });
+}
+
+bool Recovery::poll_bare_majority() {
+  if (!has_bare_majority()) return false;
+  if (!bare_majority_time_) bare_majority_time_ = context_.now;
+  return context_.now - *bare_majority_time_ >= context_.settings.recovery_timeout &&
+         std::ranges::all_of(replies_, [&](const auto& reply) { return find_adopted_reply(reply.first) != nullptr; });
+}
+
+bool Recovery::advance_rounds() {
+  // The log of an unreachable peer cannot be adopted.
+  std::erase_if(replies_, [&](const auto& reply) {
+    return !context_.is_reachable(reply.first) && find_adopted_reply(reply.first) == nullptr;
+  });
+  if (phase_ == Phase::kProbing && (has_voting_majority() || have_all_members_replied() || poll_bare_majority())) {
+    context_.acceptor.start_incarnation();
+    phase_ = Phase::kSyncingIncarnation;
+  }
+  if (phase_ == Phase::kSyncingIncarnation && context_.acceptor.are_incarnations_durable()) {
+    phase_ = Phase::kAnnouncing;
+    start_round();
+  }
+  if (phase_ == Phase::kAnnouncing) {
+    if (has_voting_majority() || poll_bare_majority()) return true;
+    // Replies from suspect members are complete only if no member lost its disk while the round collected them.
+    if (have_all_members_replied()) {
+      if (!has_peer_restarted()) return true;
+      start_round();
+    }
+  }
+  send_requests();
+  return false;
+}
+
+}  // namespace clustermap::paxos

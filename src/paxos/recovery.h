@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "paxos/context.h"
+
+namespace clustermap::paxos {
+
+// What a member does before it votes. The first round of questions finds its highest incarnation and shows whether its
+// disk was rolled back. The second announces a new incarnation, which voids its earlier votes. A reply counts only once
+// the log of its sender has been adopted; Core adopts the promise and the marks of every message.
+class Recovery {
+ public:
+  explicit Recovery(Context& context);
+
+  void handle_reply(MemberId sender_id, const pb::PaxosMessage& message);
+  // Discards the reply from an earlier incarnation of `peer_id`.
+  void void_votes(MemberId peer_id) { replies_.erase(peer_id); }
+  // Sends the due messages. Returns true when this member may vote.
+  bool advance_rounds();
+
+ private:
+  enum class Phase { kProbing, kSyncingIncarnation, kAnnouncing };
+
+  struct Reply {
+    uint64_t run_id = 0;
+    bool is_intact = false;
+    bool is_voting = false;
+    bool reaches_majority = false;
+    pb::PaxosPosition last_position;  // The lowest in this round, so that the target does not move under load.
+  };
+
+  void start_round();
+  void send_requests();
+  // Null unless `peer_id` has replied in this round and its log has been adopted.
+  const Reply* find_adopted_reply(MemberId peer_id) const;
+  bool has_voting_majority() const;
+  bool have_all_members_replied() const;
+  bool has_peer_restarted() const;
+  bool has_bare_majority() const;
+  // Whether has_bare_majority() has held for the recovery timeout, and no reachable peer's log remains to be adopted.
+  bool poll_bare_majority();
+
+  Context& context_;
+  Phase phase_ = Phase::kProbing;
+  uint64_t nonce_ = 0;
+  Duration request_time_ = kDistantPast;
+  std::optional<Duration> bare_majority_time_;
+  std::map<MemberId, Reply> replies_;
+  std::map<MemberId, Reply> previous_replies_;
+};
+
+}  // namespace clustermap::paxos
