@@ -25,6 +25,8 @@ class ChildProcess {
   ChildProcess(const ChildProcess&) = delete;
   ~ChildProcess();
 
+  // -1 after the child has exited.
+  pid_t get_process_id() const { return process_id_; }
   void send_signal(int signal_number) const;
 
  private:
