@@ -65,7 +65,7 @@ class Session {
   void shut_down_daemon();
   // The current epoch shows this instance as up.
   bool is_daemon_up() const;
-  // Concerns the boot of `target_id` in the current epoch; does nothing if that daemon is not up.
+  // Concerns the boot of `target_id` in the current epoch; has no effect if that daemon is not up.
   void report_failure(DaemonId target_id);
   void withdraw_failure_report(DaemonId target_id);
 

@@ -1,0 +1,393 @@
+#include "client/session.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "client/session_link.h"
+#include "client/session_notices.h"
+#include "net/ed25519.h"
+#include "protocol/framing.h"
+
+namespace clustermap::client {
+namespace {
+
+using namespace std::chrono_literals;
+using Duration = net::Clock::duration;
+using TimePoint = net::Clock::time_point;
+
+// A duration that doubles with each failure.
+struct Backoff {
+  Duration initial;
+  Duration maximum;
+
+  Duration get_duration(int failure_count) const {
+    return std::min(initial * (1 << std::min(failure_count, 10)), maximum);
+  }
+};
+
+constexpr uint32_t kProtocolVersion = 1;
+// A relay sends a frame at least every 2 s.
+constexpr Duration kSilenceTimeout = 5s;
+constexpr Duration kNoticeInterval = 1s;
+// Spreads the subscribers of a failed relay over time.
+constexpr Duration kMaxClientReconnectDelay = 1500ms;
+constexpr Duration kMaxDaemonReconnectDelay = 200ms;
+constexpr Backoff kRetryDelay{25ms, 2s};
+constexpr Backoff kHandshakeTimeout{3s, 12s};
+constexpr Backoff kProbeDelay{4s, 32s};
+
+SocketAddress parse_source_address(const std::string& text) {
+  if (text.empty()) return {};
+  const auto addresses = resolve_endpoint({text, 0});
+  if (!addresses) throw std::invalid_argument("source_address: " + addresses.error().message);
+  return addresses->front();
+}
+
+}  // namespace
+
+class Session::Implementation final : public LinkOwner {
+ public:
+  Implementation(SessionGroup::State& group, SessionOptions options, SessionListener& listener)
+      : group_(group),
+        listener_(listener),
+        epoch_(std::move(options.cached_epoch)),
+        key_(options.private_key),
+        source_(parse_source_address(options.source_address)),
+        options_(std::move(options)),
+        timer_(group.timers.emplace(group.now, this)) {
+    if (!options_.daemon_id) return;
+    notices_ = std::make_unique<DaemonNotices>(*options_.daemon_id, options_.instance_id, [this](const auto& notice) {
+      pb::SubscriberRequest request;
+      *request.mutable_notice() = notice;
+      send_if_connected(request);
+    });
+  }
+  Implementation(const Implementation&) = delete;
+  ~Implementation() override { group_.timers.erase(timer_); }
+
+  Status handle_frame(RelayLink& link, std::string_view payload) override {
+    if (is_connected_ && epoch_ && &link == link_.get()) {
+      if (VerifiedEpochPtr epoch = group_.verifier.find_successor(*epoch_, payload)) {
+        return install_epoch(std::move(epoch));
+      }
+    }
+    pb::RelayEvent event;
+    if (!parse_message(payload, event)) return Error{"malformed", "a frame is not a RelayEvent"};
+    return &link == probe_.get() ? handle_probe_event(event) : handle_event(event, payload);
+  }
+
+  void handle_close(RelayLink& link, const Error& error) override {
+    if (&link == probe_.get()) {
+      fail_probe(link.get_endpoint());
+    } else {
+      fail_connection(link.get_endpoint(), error);
+    }
+    schedule_timer();
+  }
+
+  void handle_timer() override {
+    if (probe_ && group_.now >= get_deadline(*probe_)) fail_probe(probe_->get_endpoint());
+    if (link_ && !is_silent_ && group_.now >= get_deadline(*link_)) handle_link_timeout();
+    if (needs_attempt() && group_.now >= next_attempt_time_) start_attempt();
+    if (notices_ && group_.now >= next_notice_time_) {
+      next_notice_time_ = group_.now + kNoticeInterval;
+      // A boot notice that is based on an old map would be ignored.
+      if (has_caught_up()) notices_->repeat_notices(epoch_->state.records);
+    }
+    schedule_timer();
+  }
+
+ private:
+  friend class Session;
+
+  Status handle_event(pb::RelayEvent& event, std::string_view payload) {
+    pb::SubscriberRequest request;
+    switch (event.body_case()) {
+      case pb::RelayEvent::kGreeting:
+        send_hello(event.greeting());
+        return {};
+      case pb::RelayEvent::kHeartbeat:
+        handle_heartbeat(event.heartbeat());
+        return {};
+      case pb::RelayEvent::kDelta:
+        if (!epoch_) return Error{"epoch_gap", "a delta precedes the first snapshot"};
+        return install_epoch(group_.verifier.verify_delta(*epoch_, std::move(*event.mutable_delta()), payload));
+      case pb::RelayEvent::kSnapshotChunk:
+        link_->set_expensive(!event.snapshot_chunk().is_last());
+        return install_epoch(group_.verifier.verify_chunk(download_, event.snapshot_chunk(), payload));
+      case pb::RelayEvent::kDisconnect:
+        return Error{event.disconnect().code(), event.disconnect().message()};
+      case pb::RelayEvent::kReportHeldEpoch:
+        request.set_held_epoch(epoch_ ? epoch_->state.epoch : 0);
+        link_->send_request(request);
+        return {};
+      case pb::RelayEvent::kPastEpoch:
+        handle_past_epoch(event.past_epoch());
+        return {};
+      default:  // An event of a newer relay.
+        return {};
+    }
+  }
+
+  Status handle_probe_event(const pb::RelayEvent& event) {
+    if (!event.has_greeting() || event.greeting().stale()) return Error{"unavailable", "the relay is stale"};
+    link_ = std::move(probe_);
+    reset_connection_state();
+    send_hello(event.greeting());
+    return {};
+  }
+
+  void send_hello(const pb::RelayEvent::Greeting& greeting) {
+    pb::SubscriberRequest request;
+    pb::SubscriberHello& hello = *request.mutable_hello();
+    hello.set_protocol_version(kProtocolVersion);
+    hello.set_cluster_id(group_.cluster_id);
+    if (options_.daemon_id) {
+      hello.set_daemon_id(*options_.daemon_id);
+    } else {
+      hello.set_client_name(options_.client_name);
+    }
+    hello.set_instance_id(options_.instance_id);
+    hello.set_public_key(key_.get_public_key());
+    hello.set_signature(key_.sign_message("clustermap subscriber v1" + group_.cluster_id + greeting.challenge()));
+    hello.set_sections(group_.sections);
+    if (epoch_) {
+      hello.set_epoch(epoch_->state.epoch);
+      hello.set_hash(epoch_->state.hash);
+    }
+    link_->send_request(request);
+  }
+
+  void handle_heartbeat(const pb::RelayEvent::Heartbeat& heartbeat) {
+    if (!is_connected_) {
+      is_connected_ = true;
+      admission_epoch_ = heartbeat.epoch();
+      admission_time_ = group_.now;
+      link_->set_expensive(false);
+      for (const Epoch epoch : requested_epochs_) send_past_epoch_request(epoch);
+    }
+    set_relay_health(heartbeat.stale(), false);
+  }
+
+  void handle_past_epoch(const pb::RelayEvent::PastEpoch& answer) {
+    if (requested_epochs_.erase(answer.epoch()) == 0) return;
+    listener_.handle_past_epoch(answer.epoch(), answer.has_delta() ? &answer.delta() : nullptr);
+  }
+
+  // `epoch` holds nullptr while a snapshot is incomplete.
+  Status install_epoch(Result<VerifiedEpochPtr> epoch) {
+    if (!epoch) return epoch.error();
+    if (*epoch) {
+      if (epoch_ && (*epoch)->state.epoch <= epoch_->state.epoch) {
+        return Error{"epoch_regression",
+                     fmt::format("received epoch {} after epoch {}", (*epoch)->state.epoch, epoch_->state.epoch)};
+      }
+      epoch_ = std::move(*epoch);
+      listener_.handle_epoch(epoch_);
+    }
+    if (is_stale_) set_relay_health(is_relay_stale_, false);
+    return {};
+  }
+
+  void handle_link_timeout() {
+    if (is_connected_) {
+      set_relay_health(is_relay_stale_, true);
+    } else {
+      fail_connection(link_->get_endpoint(), {"timeout", "the handshake timed out"});
+    }
+  }
+
+  void set_relay_health(bool is_relay_stale, bool is_silent) {
+    const bool was_healthy = is_relay_healthy();
+    is_relay_stale_ = is_relay_stale;
+    is_silent_ = is_silent;
+    if (was_healthy != is_relay_healthy()) {
+      probe_.reset();
+      probe_count_ = 0;
+      failed_endpoints_ = {link_->get_endpoint()};
+      delay_next_probe();
+      schedule_timer();
+    }
+    publish_status();
+  }
+
+  void publish_status() {
+    const bool is_stale = !has_caught_up() || !is_relay_healthy();
+    if (is_stale == is_stale_ && is_connected_ == was_connected_) return;
+    is_stale_ = is_stale;
+    was_connected_ = is_connected_;
+    if (!is_stale) next_notice_time_ = group_.now;
+    schedule_timer();
+    listener_.handle_status_change();
+  }
+
+  bool has_caught_up() const { return is_connected_ && epoch_ && epoch_->state.epoch >= admission_epoch_; }
+  bool is_relay_healthy() const { return !is_relay_stale_ && !is_silent_; }
+  bool needs_attempt() const { return !link_ || (!probe_ && !is_relay_healthy()); }
+
+  // Opens the connection, or a probe beside a connection to a stale relay.
+  void start_attempt() {
+    const net::Endpoint endpoint = choose_endpoint();
+    if (auto link = RelayLink::open_link(group_, *this, endpoint, source_)) {
+      (link_ ? probe_ : link_) = std::move(*link);
+    } else if (link_) {
+      fail_probe(endpoint);
+    } else {
+      fail_connection(endpoint, link.error());
+    }
+  }
+
+  // Tries every relay once, in random order, before it tries any of them again.
+  net::Endpoint choose_endpoint() {
+    if (epoch_) group_.relays.update_from_map(epoch_->state);
+    std::vector<net::Endpoint> candidates = group_.relays.list_candidates(failed_endpoints_);
+    if (candidates.empty()) {
+      failed_endpoints_.clear();
+      candidates = group_.relays.list_candidates({});
+    }
+    return candidates[group_.random_engine() % candidates.size()];
+  }
+
+  void fail_probe(const net::Endpoint& endpoint) {
+    failed_endpoints_.push_back(endpoint);
+    probe_.reset();
+    ++probe_count_;
+    delay_next_probe();
+  }
+
+  // The minimum delay outlasts an election, so that a change of leader causes no probe.
+  void delay_next_probe() {
+    const Duration max_delay = kProbeDelay.get_duration(probe_count_);
+    next_attempt_time_ = group_.now + draw_duration(max_delay / 4, max_delay);
+  }
+
+  void fail_connection(const net::Endpoint& endpoint, const Error& cause) {
+    const Error error{cause.code, fmt::format("relay {}: {}", net::format_endpoint(endpoint), cause.message)};
+    // A relay that accepts the hello and then fails at once counts toward the backoff.
+    if (is_connected_ && group_.now - admission_time_ >= kRetryDelay.maximum) {
+      failure_count_ = 0;
+      failed_endpoints_.clear();
+    }
+    Duration max_delay = kRetryDelay.get_duration(++failure_count_);
+    if (is_connected_) max_delay = std::max(max_delay, notices_ ? kMaxDaemonReconnectDelay : kMaxClientReconnectDelay);
+    next_attempt_time_ = group_.now + draw_duration(1ms, max_delay);
+    failed_endpoints_.push_back(endpoint);
+    link_.reset();
+    probe_.reset();
+    reset_connection_state();
+    listener_.handle_disconnect(error);
+  }
+
+  void reset_connection_state() {
+    is_connected_ = is_relay_stale_ = is_silent_ = false;
+    download_ = {};
+    publish_status();
+  }
+
+  Duration draw_duration(Duration minimum, Duration maximum) {
+    return Duration(std::uniform_int_distribution(minimum.count(), maximum.count())(group_.random_engine));
+  }
+
+  TimePoint get_deadline(const RelayLink& link) const {
+    const bool is_admitted = is_connected_ && &link == link_.get();
+    return link.get_last_input_time() +
+           (is_admitted ? kSilenceTimeout : kHandshakeTimeout.get_duration(failure_count_));
+  }
+
+  // Input only postpones deadlines, so frames need not call this: the timer then fires early and is set again.
+  void schedule_timer() {
+    TimePoint time = TimePoint::max();
+    if (link_ && !is_silent_) time = get_deadline(*link_);
+    if (probe_) time = std::min(time, get_deadline(*probe_));
+    if (needs_attempt()) time = std::min(time, next_attempt_time_);
+    if (notices_) time = std::min(time, next_notice_time_);
+    group_.timers.erase(timer_);
+    timer_ = group_.timers.emplace(time, this);
+  }
+
+  void send_if_connected(const pb::SubscriberRequest& request) {
+    if (is_connected_) link_->send_request(request);
+  }
+
+  void send_past_epoch_request(Epoch epoch) {
+    pb::SubscriberRequest request;
+    request.set_get_past_epoch(epoch);
+    send_if_connected(request);
+  }
+
+  DaemonNotices& get_notices() const {
+    if (!notices_) throw std::logic_error("the session of client '" + options_.client_name + "' has no daemon_id");
+    return *notices_;
+  }
+
+  void expedite_notices() {
+    next_notice_time_ = group_.now;
+    schedule_timer();
+  }
+
+  // The members that every epoch touches come first, to share a cache line.
+  SessionGroup::State& group_;
+  SessionListener& listener_;
+  VerifiedEpochPtr epoch_;
+  std::unique_ptr<RelayLink> link_;
+  bool is_connected_ = false;
+  bool is_relay_stale_ = false;
+  bool is_silent_ = false;
+  bool is_stale_ = true;        // As of the last handle_status_change().
+  bool was_connected_ = false;  // Likewise.
+
+  std::unique_ptr<RelayLink> probe_;
+  Epoch admission_epoch_ = 0;
+  TimePoint admission_time_;
+  TimePoint next_attempt_time_;
+  TimePoint next_notice_time_;
+  int failure_count_ = 0;
+  int probe_count_ = 0;
+  std::vector<net::Endpoint> failed_endpoints_;
+  EpochVerifier::Download download_;
+  std::set<Epoch> requested_epochs_;
+  std::unique_ptr<DaemonNotices> notices_;
+  net::SigningKey key_;
+  SocketAddress source_;
+  SessionOptions options_;
+  SessionGroup::State::Timers::iterator timer_;
+};
+
+Session::Session(SessionGroup& group, SessionOptions options, SessionListener& listener)
+    : implementation_(std::make_unique<Implementation>(*group.state_, std::move(options), listener)) {}
+
+Session::~Session() = default;
+
+const VerifiedEpochPtr& Session::get_epoch() const { return implementation_->epoch_; }
+
+bool Session::is_connected() const { return implementation_->is_connected_; }
+
+bool Session::is_stale() const { return implementation_->is_stale_; }
+
+void Session::request_past_epoch(Epoch epoch) {
+  if (implementation_->requested_epochs_.insert(epoch).second) implementation_->send_past_epoch_request(epoch);
+}
+
+void Session::boot_daemon(std::vector<std::string> addresses) {
+  implementation_->get_notices().request_boot(std::move(addresses));
+  implementation_->expedite_notices();
+}
+
+void Session::shut_down_daemon() {
+  implementation_->get_notices().request_shutdown();
+  implementation_->expedite_notices();
+}
+
+bool Session::is_daemon_up() const {
+  return get_epoch() && implementation_->notices_ && implementation_->notices_->is_up(get_epoch()->state.records);
+}
+
+void Session::report_failure(DaemonId target_id) {
+  if (get_epoch()) implementation_->get_notices().report_failure(get_epoch()->state.records, target_id);
+}
+
+void Session::withdraw_failure_report(DaemonId target_id) { implementation_->get_notices().withdraw_report(target_id); }
+
+}  // namespace clustermap::client

@@ -1,0 +1,127 @@
+#include "client/session_link.h"
+
+#include <fmt/format.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <unistd.h>
+
+#include <system_error>
+
+#include "protocol/framing.h"
+
+namespace clustermap::client {
+namespace {
+
+constexpr size_t kMaxUnsentBytes = 1 << 20;
+
+Error make_socket_error(std::string_view call) {
+  return {"connection_failed", fmt::format("{}: {}", call, std::system_category().message(errno))};
+}
+
+Status connect_socket(int descriptor, const SocketAddress& source, const SocketAddress& target, int epoll_descriptor) {
+  const int enabled = 1;
+  setsockopt(descriptor, IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof enabled);
+  if (source.size != 0) {
+    // The port is then chosen by connect(), and needs to be unique only per target.
+    setsockopt(descriptor, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &enabled, sizeof enabled);
+    if (bind(descriptor, source.get_pointer(), source.size) != 0) return make_socket_error("bind");
+  }
+  if (connect(descriptor, target.get_pointer(), target.size) != 0 && errno != EINPROGRESS) {
+    return make_socket_error("connect");
+  }
+  epoll_event event{EPOLLIN | EPOLLOUT, {.fd = descriptor}};
+  if (epoll_ctl(epoll_descriptor, EPOLL_CTL_ADD, descriptor, &event) != 0) return make_socket_error("epoll_ctl");
+  return {};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<RelayLink>> RelayLink::open_link(SessionGroup::State& group, LinkOwner& owner,
+                                                        const net::Endpoint& endpoint, const SocketAddress& source) {
+  const Result<SocketAddress> target = group.relays.get_address(endpoint, group.now);
+  if (!target) return target.error();
+  const int descriptor = socket(target->storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+  if (descriptor < 0) return make_socket_error("socket");
+  if (const Status status = connect_socket(descriptor, source, *target, group.epoll_descriptor); !status) {
+    close(descriptor);
+    return status.error();
+  }
+  return std::make_unique<RelayLink>(group, owner, endpoint, descriptor);
+}
+
+RelayLink::RelayLink(SessionGroup::State& group, LinkOwner& owner, const net::Endpoint& endpoint, int descriptor)
+    : group_(group),
+      owner_(owner),
+      last_input_time_(group.now),
+      socket_(group.tls_context.get_current(), descriptor, endpoint.host),
+      endpoint_(endpoint) {
+  group_.links.resize(std::max(group_.links.size(), static_cast<size_t>(descriptor) + 1));
+  group_.links[descriptor] = this;
+}
+
+RelayLink::~RelayLink() {
+  // close() alone leaves the registration in place while a forked child holds the descriptor.
+  epoll_ctl(group_.epoll_descriptor, EPOLL_CTL_DEL, socket_.get_descriptor(), nullptr);
+  group_.links[socket_.get_descriptor()] = nullptr;
+}
+
+void RelayLink::send_request(const pb::SubscriberRequest& request) {
+  if (send_error_) return;
+  std::string frame;
+  append_frame(frame, request);
+  Status status = socket_.write_bytes(frame);
+  if (socket_.get_unsent_bytes() > kMaxUnsentBytes) {
+    status = Error{"timeout", fmt::format("the relay has left over {} bytes unread", kMaxUnsentBytes)};
+  }
+  if (!status) {
+    send_error_ = std::make_unique<Error>(status.error());
+    shutdown(socket_.get_descriptor(), SHUT_RDWR);  // Raises EPOLLHUP.
+  }
+  update_registration();
+}
+
+void RelayLink::handle_events(uint32_t events) {
+  if (const Status status = transfer_data(events)) {
+    update_registration();
+  } else {
+    owner_.handle_close(*this, status.error());
+  }
+}
+
+Status RelayLink::transfer_data(uint32_t events) {
+  if (send_error_) return *send_error_;
+  if ((events & EPOLLOUT) != 0) {
+    if (Status status = socket_.flush_output(); !status) return status;
+  }
+  return events == EPOLLOUT ? Status() : read_frames();
+}
+
+Status RelayLink::read_frames() {
+  // Complete frames use the group's buffer, so an idle link holds none.
+  std::string& buffer = group_.input_buffer;
+  buffer.clear();
+  if (!partial_frame_.empty()) buffer = std::exchange(partial_frame_, std::string());
+  if (Status status = socket_.read_available(buffer); !status) return status;
+  last_input_time_ = group_.now;
+
+  std::string_view input = buffer;
+  while (!input.empty()) {
+    const auto payload = take_frame(input);
+    if (!payload) return payload.error();
+    if (!*payload) {
+      partial_frame_ = input.size() == buffer.size() ? std::exchange(buffer, std::string()) : std::string(input);
+      break;
+    }
+    if (Status status = owner_.handle_frame(*this, **payload); !status) return status;
+  }
+  return {};
+}
+
+void RelayLink::update_registration() {
+  if (awaits_writable_ == socket_.needs_flush()) return;
+  awaits_writable_ = socket_.needs_flush();
+  epoll_event event{EPOLLIN | (awaits_writable_ ? EPOLLOUT : 0U), {.fd = socket_.get_descriptor()}};
+  epoll_ctl(group_.epoll_descriptor, EPOLL_CTL_MOD, socket_.get_descriptor(), &event);
+}
+
+}  // namespace clustermap::client
