@@ -1,0 +1,28 @@
+#include "gateway/authentication.h"
+
+#include <strings.h>
+
+#include "map/keys.h"
+#include "map/record_codec.h"
+#include "records/sha256.h"
+
+namespace clustermap::gateway {
+
+std::string_view get_bearer_token(std::string_view authorization) {
+  constexpr std::string_view kScheme = "Bearer ";
+  const size_t start = authorization.find_first_not_of(' ', kScheme.size());
+  if (start == std::string_view::npos || strncasecmp(authorization.data(), kScheme.data(), kScheme.size()) != 0)
+    return {};
+  return authorization.substr(start, authorization.size() - start);
+}
+
+std::optional<Caller> find_caller(const RecordReader& records, std::string_view authorization) {
+  const std::string_view token = get_bearer_token(authorization);
+  if (token.empty()) return std::nullopt;
+  std::string credential(to_view(compute_sha256({token})));
+  const auto* record = map::find_decoded<fb::Token>(records, map::make_token_key(credential));
+  if (record == nullptr) return std::nullopt;
+  return Caller{record->name()->str(), std::move(credential), record->role() == fb::Role::Admin};
+}
+
+}  // namespace clustermap::gateway

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/result.h"
+
+namespace clustermap::gateway {
+
+inline constexpr std::string_view kJsonContentType = "application/json";
+
+struct Response {
+  int status = 200;
+  std::string body;
+  std::string_view content_type = kJsonContentType;  // Has static storage duration.
+  std::string extra_headers{};                       // Complete header lines, without any text from a request.
+};
+
+// A failed request. A route's handler may throw it, but not from a callback.
+struct RequestError {
+  int status;
+  Error error;
+};
+
+struct Caller {
+  std::string principal;
+  std::string credential;  // SHA-256 of the token.
+  bool is_admin = false;
+};
+
+// One HTTP request and the callback for its response.
+struct Exchange {
+  std::string method;  // HEAD is reported as GET.
+  std::string target;
+  std::string authorization;
+  std::string request_id;  // The Idempotency-Key header, or a generated id. Empty for a read.
+  bool has_idempotency_key = false;
+  std::string body;
+  std::function<void(Response)> send_response;  // Called exactly once, on the event loop.
+
+  // Set by the router.
+  std::string_view route_name = "none";  // Such as "GET /v1/pools/{name}".
+  std::string path_argument;             // The decoded path segment that matches the route's placeholder.
+  std::map<std::string, std::string, std::less<>> parameters;
+  Caller caller;
+  bool is_stale = true;  // False once a read barrier has passed since the request arrived.
+
+  bool is_write() const { return method == "POST" || method == "DELETE"; }
+};
+
+using ExchangePtr = std::shared_ptr<Exchange>;
+
+}  // namespace clustermap::gateway

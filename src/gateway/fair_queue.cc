@@ -1,0 +1,82 @@
+#include "gateway/fair_queue.h"
+
+#include <algorithm>
+
+namespace clustermap::gateway {
+namespace {
+
+constexpr size_t kMaxBatchBytes = 64 << 10;
+
+}  // namespace
+
+void FairQueue::push_job(Job job) {
+  Flow& flow = flows_[{job.invocation.command().principal(), job.invocation.operation() != pb::Invocation::ADMIT}];
+  if (flow.jobs.empty()) flow.virtual_time = std::max(flow.virtual_time, virtual_time_);
+  flow.jobs.push_back(std::move(job));
+}
+
+std::optional<Batch> FairQueue::take_batch(size_t idle_worker_count) {
+  decltype(flows_)::pointer next = nullptr;
+  for (auto& entry : flows_) {
+    const auto& [id, flow] = entry;
+    const size_t occupied_count = id.is_read ? read_worker_count_ : flow.worker_count;
+    if (flow.jobs.empty() || idle_worker_count < (occupied_count == 0 ? 1 : 2)) continue;
+    if (next == nullptr || flow.virtual_time < next->second.virtual_time) next = &entry;
+  }
+  if (next == nullptr) return std::nullopt;
+
+  auto& [id, flow] = *next;
+  virtual_time_ = std::max(virtual_time_, flow.virtual_time);
+  ++flow.worker_count;
+  if (id.is_read) ++read_worker_count_;
+  // The cost of a read does not predict that of the next one.
+  const size_t max_job_count = id.is_read ? 1 : std::max<size_t>(1, kBatchTime / flow.time_per_job);
+  Batch batch{.flow_id = id};
+  for (size_t size = 0; !flow.jobs.empty() && batch.jobs.size() < max_job_count && size < kMaxBatchBytes;) {
+    size += flow.jobs.front().invocation.command().body().size();
+    batch.jobs.push_back(std::move(flow.jobs.front()));
+    flow.jobs.pop_front();
+  }
+  batch.initial_job_count = batch.jobs.size();
+  return batch;
+}
+
+void FairQueue::requeue_jobs(Batch& batch) {
+  std::move(batch.jobs.rbegin(), batch.jobs.rend(), std::front_inserter(flows_.at(batch.flow_id).jobs));
+  batch.jobs.clear();
+}
+
+void FairQueue::finish_batch(const Batch& batch, net::Clock::duration worker_time) {
+  Flow& flow = flows_.at(batch.flow_id);
+  flow.virtual_time += worker_time;
+  flow.is_recently_used = true;
+  flow.time_per_job = std::max(worker_time / static_cast<int64_t>(batch.initial_job_count), net::Clock::duration(1));
+  --flow.worker_count;
+  if (batch.flow_id.is_read) --read_worker_count_;
+}
+
+std::vector<Job> FairQueue::take_expired_jobs(net::Clock::time_point now) {
+  std::vector<Job> expired;
+  for (auto& [id, flow] : flows_) {
+    for (; !flow.jobs.empty() && flow.jobs.front().deadline <= now; flow.jobs.pop_front()) {
+      expired.push_back(std::move(flow.jobs.front()));
+    }
+  }
+  return expired;
+}
+
+void FairQueue::remove_idle_flows() {
+  std::erase_if(flows_, [](const auto& entry) {
+    const Flow& flow = entry.second;
+    return !flow.is_recently_used && flow.jobs.empty() && flow.worker_count == 0;
+  });
+  for (auto& [id, flow] : flows_) flow.is_recently_used = false;
+}
+
+size_t FairQueue::get_queued_count() const {
+  size_t count = 0;
+  for (const auto& [id, flow] : flows_) count += flow.jobs.size();
+  return count;
+}
+
+}  // namespace clustermap::gateway

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+
+#include "net/event_loop.h"
+#include "protocol/worker.pb.h"
+#include "records/epoch_state.h"
+
+namespace clustermap::gateway {
+
+// `result` is null if no worker answered in time. `state` is exactly what the module read.
+using ResultHandler =
+    std::function<void(pb::Invocation& invocation, const pb::InvocationResult* result, const EpochState& state)>;
+
+struct Job {
+  pb::Invocation invocation;
+  ResultHandler on_result;
+  net::Clock::time_point deadline;
+};
+
+// A flow is the commands, or the reads and previews, of one principal.
+struct FlowId {
+  std::string principal;
+  bool is_read = false;
+
+  auto operator<=>(const FlowId&) const = default;
+};
+
+// Jobs of one flow that occupy one worker.
+struct Batch {
+  FlowId flow_id;
+  std::deque<Job> jobs;
+  size_t initial_job_count = 0;
+};
+
+// Decides which jobs an idle worker runs next: those of the flow that has used the least worker time. The last idle
+// worker is not given to a principal whose commands already occupy one, nor to reads if any read occupies one, so a
+// slow flow leaves a worker for the others. Does no I/O. See journal/admission-and-fairness.md.
+class FairQueue {
+ public:
+  void push_job(Job job);
+  std::optional<Batch> take_batch(size_t idle_worker_count);
+  // Moves the jobs that remain in `batch` to the front of their flow.
+  void requeue_jobs(Batch& batch);
+  // Must be called once for each batch taken.
+  void finish_batch(const Batch& batch, net::Clock::duration worker_time);
+  std::vector<Job> take_expired_jobs(net::Clock::time_point now);
+  // Discards the usage history of the flows that have been idle since the previous call.
+  void remove_idle_flows();
+  size_t get_queued_count() const;
+
+ private:
+  static constexpr net::Clock::duration kBatchTime = std::chrono::milliseconds(4);
+
+  struct Flow {
+    std::deque<Job> jobs;
+    net::Clock::duration virtual_time{};
+    net::Clock::duration time_per_job = kBatchTime;
+    size_t worker_count = 0;
+    bool is_recently_used = false;
+  };
+
+  std::map<FlowId, Flow> flows_;
+  net::Clock::duration virtual_time_{};  // Of the flow served last. A flow saves no credit while it is idle.
+  size_t read_worker_count_ = 0;
+};
+
+}  // namespace clustermap::gateway

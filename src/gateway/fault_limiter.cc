@@ -1,0 +1,42 @@
+#include "gateway/fault_limiter.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace clustermap::gateway {
+namespace {
+
+constexpr double kTokensPerSecond = 0.2;
+constexpr double kTokensPerAppliedCommand = 0.1;
+// A trap costs one token. A sandbox failure restarts the worker of every replica twice.
+constexpr double kSandboxFailureTokens = 16;
+
+}  // namespace
+
+double FaultLimiter::Bucket::get_used_tokens(net::Clock::time_point now) const {
+  return std::max(0.0, used_tokens - std::chrono::duration<double>(now - update_time).count() * kTokensPerSecond);
+}
+
+void FaultLimiter::record_result(const pb::CommandResult& result, net::Clock::time_point now) {
+  const bool is_fault = result.error().has_fault();
+  if (!is_fault && (result.has_error() || !buckets_.contains(result.principal()))) return;
+  Bucket& bucket = buckets_[result.principal()];
+  bucket.used_tokens = bucket.get_used_tokens(now);
+  bucket.update_time = now;
+  if (!is_fault) {
+    bucket.used_tokens -= kTokensPerAppliedCommand;
+    if (bucket.used_tokens <= 0) buckets_.erase(result.principal());
+  } else if (result.command_index() > bucket.last_fault_index) {  // A retry is not executed again.
+    bucket.last_fault_index = result.command_index();
+    bucket.used_tokens += result.error().fault().kind() == "sandbox_failure" ? kSandboxFailureTokens : 1;
+  }
+}
+
+std::chrono::seconds FaultLimiter::get_retry_delay(const std::string& principal, net::Clock::time_point now) const {
+  const auto entry = buckets_.find(principal);
+  if (entry == buckets_.end()) return {};
+  const double missing_tokens = std::max(0.0, entry->second.get_used_tokens(now) + 1 - burst_);
+  return std::chrono::seconds(std::lround(std::ceil(missing_tokens / kTokensPerSecond)));
+}
+
+}  // namespace clustermap::gateway

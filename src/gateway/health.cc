@@ -1,0 +1,149 @@
+#include "gateway/health.h"
+
+#include <fmt/format.h>
+#include <openssl/ssl.h>
+
+#include "gateway/responses.h"
+
+namespace clustermap::gateway {
+namespace {
+
+constexpr std::chrono::milliseconds kRefreshTimeout{250};
+constexpr std::chrono::minutes kRecentFaultAge{10};
+constexpr int kCertificateWarningDays = 30;
+
+Warning make_warning(std::string code, std::string message, std::string remedy) {
+  Warning warning;
+  warning.set_code(std::move(code));
+  warning.set_message(std::move(message));
+  warning.set_remedy(std::move(remedy));
+  return warning;
+}
+
+std::string get_version(const EpochState& state) { return state.hash + get_active_module(state); }
+
+std::vector<Warning> make_module_failure_warnings(std::string_view cause) {
+  return {
+      make_warning("module_failing", fmt::format("the active module cannot report the map's health: {}", cause),
+                   "see GET /v1/faults; if the module is defective, install a fixed release and finalize the upgrade")};
+}
+
+std::vector<Warning> parse_module_warnings(const pb::InvocationResult* result) {
+  if (result == nullptr) return make_module_failure_warnings("no worker answered");
+  if (result->has_error()) return make_module_failure_warnings(result->error().message());
+  try {
+    std::vector<Warning> warnings;
+    const Json response = Json::parse(result->response());
+    for (const Json& item : response.at("warnings")) {
+      warnings.push_back(make_warning(item.at("code"), item.at("message"), item.at("remedy")));
+    }
+    return warnings;
+  } catch (const Json::exception& exception) {
+    return make_module_failure_warnings(exception.what());
+  }
+}
+
+void check_recent_fault(const pb::CommandResult& latest, std::vector<Warning>& warnings) {
+  const std::chrono::milliseconds age(std::max<int64_t>(0, net::get_unix_time_ms() - latest.timestamp_ms()));
+  if (age > kRecentFaultAge) return;
+  const pb::Fault& fault = latest.error().fault();
+  warnings.push_back(make_warning(
+      "recent_faults",
+      fmt::format("a request of principal '{}' caused the fault {} at stage {} {} s ago; it changed nothing",
+                  latest.principal(), fault.kind(), fault.stage(), age / std::chrono::seconds(1)),
+      "see GET /v1/faults, stop the sender from repeating the request, and export its bundle for a bug report"));
+}
+
+void check_certificate(SSL_CTX* context, std::vector<Warning>& warnings) {
+  int days = 0;
+  int seconds = 0;
+  ASN1_TIME_diff(&days, &seconds, nullptr, X509_get0_notAfter(SSL_CTX_get0_certificate(context)));
+  if (days >= kCertificateWarningDays) return;
+  warnings.push_back(make_warning("certificate_expiring",
+                                  days < 0 || seconds < 0
+                                      ? "this member's certificate has expired"
+                                      : fmt::format("this member's certificate expires in {} days", days),
+                                  "issue a new certificate and replace the identity file; no restart is needed"));
+}
+
+}  // namespace
+
+bool is_upgrade_pending(const ReplicaClient& replica) {
+  const std::string active_module = get_active_module(replica.get_state());
+  const auto& members = replica.get_status().members();
+  const auto offers_other_module = [&](const pb::ReplicaStatus::Member& member) {
+    return !member.offered_module().empty() && member.offered_module() != active_module;
+  };
+  return !active_module.empty() && std::any_of(members.begin(), members.end(), offers_other_module);
+}
+
+void HealthMonitor::refresh_warnings(net::Callback on_done) {
+  if (waiters_.empty()) wait_timer_.start_once(kRefreshTimeout, [this] { notify_waiters(); });
+  waiters_.push_back(std::move(on_done));
+  const EpochState& state = replica_.get_state();
+  if (!is_querying_module_ && state.epoch != 0 && get_version(state) != module_warnings_version_) query_module();
+  if (!is_querying_faults_) query_latest_fault();
+}
+
+std::vector<Warning> HealthMonitor::get_replica_warnings() const {
+  const pb::ReplicaStatus& status = replica_.get_status();
+  std::vector<Warning> warnings(status.warnings().begin(), status.warnings().end());
+  if (!status.quorum() && std::ranges::count(warnings, "no_quorum", &Warning::code) == 0) {
+    warnings.push_back(make_warning("no_quorum",
+                                    "this member's replica is unavailable or has no contact with a majority",
+                                    "start the stopped members and check the network between the peer ports"));
+  }
+  return warnings;
+}
+
+std::vector<Warning> HealthMonitor::get_warnings() const {
+  std::vector<Warning> warnings = get_replica_warnings();
+  if (is_upgrade_pending(replica_)) {
+    warnings.push_back(make_warning(
+        "upgrade_not_finalized", "a member offers a module other than the active one; see GET /v1/upgrade",
+        "install the same release on every member, then POST /v1/upgrade/finalize; or reinstall the previous release"));
+  }
+  const pb::CommandResult* latest_fault = &latest_committed_fault_;
+  for (const auto& report : faults_.get_list().get_reports()) {
+    if (report->result().timestamp_ms() > latest_fault->timestamp_ms()) latest_fault = &report->result();
+  }
+  check_recent_fault(*latest_fault, warnings);
+  check_certificate(tls_.get_current(), warnings);
+  warnings.insert(warnings.end(), module_warnings_.begin(), module_warnings_.end());
+  return warnings;
+}
+
+void HealthMonitor::query_module() {
+  is_querying_module_ = true;
+  pb::Invocation invocation;
+  invocation.set_operation(pb::Invocation::QUERY);
+  invocation.mutable_command()->set_principal(std::string(kLocalPrincipal));
+  invocation.mutable_command()->set_body("/v1/health");
+  workers_.invoke(std::move(invocation),
+                  [this](const auto&, const pb::InvocationResult* result, const EpochState& state) {
+                    is_querying_module_ = false;
+                    module_warnings_ = parse_module_warnings(result);
+                    module_warnings_version_ = result == nullptr ? "" : get_version(state);
+                    notify_if_complete();
+                  });
+}
+
+void HealthMonitor::query_latest_fault() {
+  is_querying_faults_ = true;
+  replica_.send_request(make_faults_request(0, 1), [this](const pb::ReplicaEvent& reply) {
+    is_querying_faults_ = false;
+    if (!reply.results().results().empty()) latest_committed_fault_ = reply.results().results(0);
+    notify_if_complete();
+  });
+}
+
+void HealthMonitor::notify_if_complete() {
+  if (!is_querying_module_ && !is_querying_faults_) notify_waiters();
+}
+
+void HealthMonitor::notify_waiters() {
+  wait_timer_.cancel();
+  for (const net::Callback& waiter : std::exchange(waiters_, {})) waiter();
+}
+
+}  // namespace clustermap::gateway

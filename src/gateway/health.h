@@ -1,0 +1,46 @@
+#pragma once
+
+#include "gateway/fault_tracker.h"
+#include "gateway/worker_pool.h"
+
+namespace clustermap::gateway {
+
+using Warning = pb::ReplicaStatus::Warning;
+
+// True if a member offers a module other than the active one.
+bool is_upgrade_pending(const ReplicaClient& replica);
+
+// Collects the health warnings of the replica, the module and the gateway.
+class HealthMonitor {
+ public:
+  HealthMonitor(net::EventLoop& loop, ReplicaClient& replica, WorkerPool& workers, const FaultTracker& faults,
+                net::TlsContext& tls)
+      : replica_(replica), workers_(workers), faults_(faults), tls_(tls), wait_timer_(loop) {}
+
+  // Updates the cached warnings of the module and the latest committed fault. Calls `on_done` when that is complete,
+  // or after 250 ms.
+  void refresh_warnings(net::Callback on_done);
+  std::vector<Warning> get_warnings() const;
+  // The subset that concerns consensus and reveals nothing of the map.
+  std::vector<Warning> get_replica_warnings() const;
+
+ private:
+  void query_module();
+  void query_latest_fault();
+  void notify_if_complete();
+  void notify_waiters();
+
+  ReplicaClient& replica_;
+  WorkerPool& workers_;
+  const FaultTracker& faults_;
+  net::TlsContext& tls_;
+  std::vector<net::Callback> waiters_;
+  net::Timer wait_timer_;
+  std::vector<Warning> module_warnings_;
+  std::string module_warnings_version_;  // The epoch hash and the module hash.
+  pb::CommandResult latest_committed_fault_;
+  bool is_querying_module_ = false;
+  bool is_querying_faults_ = false;
+};
+
+}  // namespace clustermap::gateway

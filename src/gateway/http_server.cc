@@ -1,0 +1,358 @@
+#include "gateway/http_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl.hpp>
+#include <boost/asio/write.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+#include <list>
+
+#include "gateway/buffer_budget.h"
+#include "gateway/responses.h"
+#include "net/connection.h"
+
+namespace clustermap::gateway {
+namespace {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using namespace std::chrono_literals;
+using boost::system::error_code;
+using net::Clock;
+using Socket = asio::basic_stream_socket<asio::ip::tcp, asio::io_context::executor_type>;
+using Acceptor = asio::basic_socket_acceptor<asio::ip::tcp, asio::io_context::executor_type>;
+
+constexpr size_t kMaxHeaderBytes = 16 << 10;
+constexpr size_t kMaxBodyBytes = 1 << 20;
+constexpr size_t kMaxUnbudgetedBytes = 16 << 10;
+// Connections above max_connections that are still being told why they are closed.
+constexpr size_t kMaxExcessConnections = 256;
+constexpr auto kLingerTimeout = 2s;
+constexpr auto kTimeoutCheckInterval = 250ms;
+constexpr char kTlsHandshakeRecordType = 0x16;
+constexpr std::string_view kContinueResponse = "HTTP/1.1 100 Continue\r\n\r\n";
+
+class Session;
+
+}  // namespace
+
+struct HttpServer::State {
+  net::TlsContext& tls;
+  Settings settings;
+  Handlers handlers;
+  Acceptor acceptor;
+  std::unique_ptr<net::Timer> timer;
+  std::list<Session*> sessions{};      // Ordered by the time of the latest request.
+  std::list<Session*> new_sessions{};  // Without a complete request so far; oldest first.
+  BufferBudget budget{};
+  std::array<char, 64 << 10> discarded_input{};
+  bool is_accepting = false;
+
+  size_t get_connection_count() const { return sessions.size() + new_sessions.size(); }
+};
+
+namespace {
+
+// One buffer, so that a small response is one TLS record and one system call.
+std::string serialize_response(const Response& response, bool keep_alive, bool omit_body) {
+  const auto reason = http::obsolete_reason(http::int_to_status(response.status));
+  return fmt::format(
+      "HTTP/1.1 {} {}\r\nContent-Type: {}\r\nContent-Length: {}\r\nConnection: {}\r\nCache-Control: no-store\r\n"
+      "X-Content-Type-Options: nosniff\r\n{}\r\n{}",
+      response.status, std::string_view(reason), response.content_type, response.body.size(),
+      keep_alive ? "keep-alive" : "close", response.extra_headers, omit_body ? std::string_view() : response.body);
+}
+
+RequestError make_buffer_error() {
+  return {
+      429,
+      {"overloaded",
+       fmt::format("large requests and responses in progress exceed {} bytes for this principal or {} bytes in total",
+                   BufferBudget::kMaxPrincipalBytes, BufferBudget::kMaxTotalBytes)}};
+}
+
+// One connection. Its pending operation or its unanswered request owns it.
+class Session : public std::enable_shared_from_this<Session> {
+ public:
+  Session(std::shared_ptr<HttpServer::State> server, Socket socket)
+      : server_(std::move(server)),
+        stream_(std::move(socket), SSL_new(server_->tls.get_current())),
+        list_(&server_->new_sessions),
+        list_entry_(list_->insert(list_->end(), this)) {}
+  Session(const Session&) = delete;
+  ~Session() { list_->erase(list_entry_); }
+
+  void start() {
+    enter_phase(Phase::kHandshake, server_->settings.request_timeout);
+    stream_.next_layer().async_receive(asio::buffer(&first_byte_, 1), Socket::message_peek,
+                                       continue_with(&Session::start_handshake));
+  }
+
+  void check_timeout(Clock::time_point now) {
+    const auto timeout = server_->settings.request_timeout;
+    if (phase_ == Phase::kIdle && parser_->got_some()) enter_phase(Phase::kReading, timeout);
+    if (phase_ == Phase::kHandling || now < deadline_) return;
+    if (phase_ != Phase::kReading) return close_socket();
+    interrupt_request(
+        {408, {"request_timeout", fmt::format("the request was incomplete after {} ms", timeout.count())}});
+  }
+
+  // Answers with `error` in place of reading a request. Returns false if the session is past that point.
+  bool interrupt_request(const RequestError& error) {
+    if (interruption_ || phase_ > Phase::kReading) return false;
+    interruption_ = error;
+    deadline_ = Clock::now() + kLingerTimeout;
+    error_code ignored;
+    if (phase_ != Phase::kHandshake) stream_.next_layer().cancel(ignored);
+    return true;
+  }
+
+  bool is_interrupted() const { return interruption_ && stream_.next_layer().is_open(); }
+  bool has_unanswered_write() const {
+    return (phase_ == Phase::kHandling || phase_ == Phase::kWriting) && exchange_ && exchange_->is_write();
+  }
+
+  void close_socket() {
+    error_code ignored;
+    stream_.next_layer().close(ignored);
+  }
+
+  // Ends the session without a response to its request.
+  void abandon_request() {
+    close_socket();
+    const auto self = std::move(self_);
+  }
+
+ private:
+  enum class Phase { kHandshake, kIdle, kReading, kHandling, kWriting, kLingering };
+
+  // A completion handler that runs `step` on success and otherwise ends the session.
+  struct Continuation {
+    std::shared_ptr<Session> session;
+    void (Session::*step)();
+    void operator()(error_code error, size_t /*byte_count*/ = 0) const {
+      if (!error) (*session.*step)();
+    }
+  };
+
+  Continuation continue_with(void (Session::*step)()) { return {shared_from_this(), step}; }
+
+  void enter_phase(Phase phase, Clock::duration timeout) {
+    phase_ = phase;
+    deadline_ = Clock::now() + timeout;
+  }
+
+  void start_handshake() {
+    if (first_byte_ == kTlsHandshakeRecordType) {
+      return stream_.async_handshake(asio::ssl::stream_base::server, continue_with(&Session::read_header));
+    }
+    const RequestError error{400, {"tls_required", "this port serves HTTPS; use an https:// URL"}};
+    output_ = serialize_response(make_error_response({}, error), false, false);
+    asio::async_write(stream_.next_layer(), asio::buffer(output_), continue_with(&Session::start_lingering));
+  }
+
+  void read_header() {
+    enter_phase(Phase::kIdle, server_->settings.idle_timeout);
+    exchange_ = std::make_shared<Exchange>();
+    parser_.emplace();
+    parser_->header_limit(kMaxHeaderBytes);
+    parser_->body_limit(kMaxBodyBytes);
+    if (interruption_) return refuse_request(*interruption_);
+    http::async_read_header(stream_, input_, *parser_,
+                            [self = shared_from_this()](error_code error, size_t) { self->handle_header(error); });
+  }
+
+  void handle_header(error_code error) {
+    const auto& request = parser_->get();
+    exchange_->method = request.method() == http::verb::head ? "GET" : request.method_string();
+    exchange_->target = request.target();
+    exchange_->authorization = request[http::field::authorization];
+    if (exchange_->is_write()) {
+      const auto key = request.find("Idempotency-Key");
+      exchange_->has_idempotency_key = key != request.end();
+      exchange_->request_id = key != request.end() ? std::string(key->value()) : generate_id();
+    }
+    if (!error && !parser_->is_done() && boost::beast::iequals(request[http::field::expect], "100-continue")) {
+      return asio::async_write(stream_, asio::buffer(kContinueResponse), continue_with(&Session::read_body));
+    }
+    // A small body arrives with its header, so parsing it here saves an event loop iteration.
+    if (!error && !parser_->is_done() && !parser_->chunked()) input_.consume(parser_->put(input_.data(), error));
+    handle_input(error == http::error::need_more ? error_code() : error);
+  }
+
+  void handle_input(error_code error) {
+    if (!error || interruption_) return read_body();
+    if (error == http::error::body_limit) {
+      refuse_request({413, {"body_too_large", fmt::format("the request body exceeds {} bytes", kMaxBodyBytes)}});
+    } else if (error == http::error::header_limit) {
+      refuse_request({431, {"header_too_large", fmt::format("the request header exceeds {} bytes", kMaxHeaderBytes)}});
+    } else if (parser_->got_some()) {
+      refuse_request({400, {"malformed_request", "the request is not valid HTTP/1.1: " + error.message()}});
+    }
+  }
+
+  void read_body() {
+    if (interruption_) return refuse_request(*interruption_);
+    if (!reserve_buffer(parser_->get().body().size())) return refuse_request(make_buffer_error());
+    if (parser_->is_done()) return dispatch_request();
+    input_.reserve(kMaxHeaderBytes);  // Beast reads at most the free capacity at once.
+    http::async_read_some(stream_, input_, *parser_,
+                          [self = shared_from_this()](error_code error, size_t) { self->handle_input(error); });
+  }
+
+  bool reserve_buffer(size_t size) {
+    if (size <= kMaxUnbudgetedBytes) return true;
+    if (!reservation_) reservation_.emplace(server_->budget, server_->handlers.get_principal(*exchange_));
+    return reservation_->try_resize(size);
+  }
+
+  void dispatch_request() {
+    phase_ = Phase::kHandling;
+    server_->sessions.splice(server_->sessions.end(), *list_, list_entry_);
+    list_ = &server_->sessions;
+    self_ = shared_from_this();
+    exchange_->body = std::move(parser_->get().body());
+    exchange_->send_response = [this, start_time = Clock::now()](Response response) {
+      const auto self = std::move(self_);
+      // The result of a committed command is below kMaxUnbudgetedBytes, so it is never replaced.
+      if (!reserve_buffer(response.body.size())) response = make_error_response(*exchange_, make_buffer_error());
+      write_response(response, parser_->keep_alive() && server_->acceptor.is_open(), Clock::now() - start_time);
+    };
+    server_->handlers.on_request(exchange_);
+  }
+
+  void refuse_request(const RequestError& error) { write_response(make_error_response(*exchange_, error), false, {}); }
+
+  void write_response(const Response& response, bool keep_alive, Clock::duration duration) {
+    enter_phase(Phase::kWriting, server_->settings.request_timeout * (1 + response.body.size() / kMaxBodyBytes));
+    keep_alive_ = keep_alive;
+    output_ = serialize_response(response, keep_alive, parser_->get().method() == http::verb::head);
+    asio::async_write(stream_, asio::buffer(output_), continue_with(&Session::finish_response));
+    server_->handlers.on_response(*exchange_, response.status, duration);
+  }
+
+  void finish_response() {
+    std::string().swap(output_);
+    parser_.reset();
+    exchange_.reset();
+    reservation_.reset();
+    if (keep_alive_) return read_header();
+    enter_phase(Phase::kLingering, kLingerTimeout);
+    stream_.async_shutdown([self = shared_from_this()](error_code) { self->start_lingering(); });
+  }
+
+  // Closing a socket with unread input resets the connection, and the client may then lose the response.
+  void start_lingering() {
+    enter_phase(Phase::kLingering, kLingerTimeout);
+    error_code ignored;
+    stream_.next_layer().shutdown(Socket::shutdown_send, ignored);
+    discard_input();
+  }
+
+  void discard_input() {
+    stream_.next_layer().async_read_some(asio::buffer(server_->discarded_input),
+                                         continue_with(&Session::discard_input));
+  }
+
+  std::shared_ptr<HttpServer::State> server_;
+  std::shared_ptr<Session> self_;  // Set in Phase::kHandling.
+  asio::ssl::stream<Socket> stream_;
+  std::list<Session*>* list_;
+  std::list<Session*>::iterator list_entry_;
+  Phase phase_ = Phase::kHandshake;
+  Clock::time_point deadline_;
+  char first_byte_ = 0;
+  bool keep_alive_ = false;
+  boost::beast::flat_buffer input_{2 * kMaxHeaderBytes};
+  std::optional<http::request_parser<http::string_body>> parser_;
+  ExchangePtr exchange_;
+  std::string output_;
+  std::optional<BufferBudget::Reservation> reservation_;
+  std::optional<RequestError> interruption_;
+};
+
+// Calls `visitor` until it returns true, first on the sessions that have never completed a request. Returns whether it
+// did. `visitor` may end the session that it receives.
+bool visit_sessions(const HttpServer::State& server, const std::function<bool(Session&)>& visitor) {
+  for (const auto* list : {&server.new_sessions, &server.sessions}) {
+    for (auto entry = list->begin(); entry != list->end();) {
+      if (visitor(**entry++)) return true;
+    }
+  }
+  return false;
+}
+
+// At the limit, a new connection replaces one without a request in progress, so idle or slow clients exclude nobody.
+void admit_connection(const std::shared_ptr<HttpServer::State>& server, Socket socket) {
+  const size_t limit = server->settings.max_connections;
+  const auto session = std::make_shared<Session>(server, std::move(socket));
+  session->start();
+  if (server->get_connection_count() <= limit) return;
+  const RequestError error{503,
+                           {"too_many_connections", fmt::format("this member has reached max_connections {}", limit)}};
+  if (!visit_sessions(*server,
+                      [&](Session& other) { return &other != session.get() && other.interrupt_request(error); })) {
+    session->interrupt_request(error);
+  }
+  if (server->get_connection_count() <= limit + kMaxExcessConnections) return;
+  visit_sessions(*server, [](Session& other) {
+    if (!other.is_interrupted()) return false;
+    other.close_socket();
+    return true;
+  });
+}
+
+void accept_connections(const std::shared_ptr<HttpServer::State>& server) {
+  server->is_accepting = true;
+  server->acceptor.async_accept([server](error_code error, Socket socket) {
+    if (!server->acceptor.is_open()) return;
+    if (error) {
+      spdlog::warn("https_accept_failed error={}", error.message());
+      server->is_accepting = false;  // The timer retries.
+      return;
+    }
+    admit_connection(server, std::move(socket));
+    accept_connections(server);
+  });
+}
+
+}  // namespace
+
+HttpServer::HttpServer(net::EventLoop& loop, net::TlsContext& tls, const net::Endpoint& endpoint,
+                       const Settings& settings, Handlers handlers)
+    : state_(std::make_shared<State>(
+          tls, settings, std::move(handlers),
+          Acceptor(loop.get_io_context().get_executor(), asio::ip::tcp::v6(), net::open_tcp_listener(endpoint, false)),
+          std::make_unique<net::Timer>(loop))) {
+  accept_connections(state_);
+  state_->timer->start_periodic(kTimeoutCheckInterval, [this] {
+    if (!state_->is_accepting) accept_connections(state_);
+    visit_sessions(*state_, [now = Clock::now()](Session& session) {
+      session.check_timeout(now);
+      return false;
+    });
+  });
+}
+
+HttpServer::~HttpServer() {
+  state_->timer.reset();
+  start_draining();
+  visit_sessions(*state_, [](Session& session) {
+    session.abandon_request();
+    return false;
+  });
+}
+
+size_t HttpServer::get_connection_count() const { return state_->get_connection_count(); }
+
+void HttpServer::start_draining() {
+  error_code ignored;
+  state_->acceptor.close(ignored);
+}
+
+bool HttpServer::has_unanswered_writes() const { return visit_sessions(*state_, &Session::has_unanswered_write); }
+
+}  // namespace clustermap::gateway

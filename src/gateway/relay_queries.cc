@@ -1,0 +1,66 @@
+#include "gateway/relay_queries.h"
+
+namespace clustermap::gateway {
+
+using namespace std::chrono_literals;
+
+RelayQueries::RelayQueries(net::EventLoop& loop, ReplicaClient& replica)
+    : loop_(loop), replica_(replica), poll_timer_(loop) {
+  poll_timer_.start_periodic(1s, [this] { poll_metrics(); });
+}
+
+void RelayQueries::start_query(pb::RelayQuery query, std::unique_ptr<Collector> collector) {
+  query.set_query_id(next_query_id_++);
+  Query& entry = queries_.try_emplace(query.query_id(), loop_).first->second;
+  entry.message = std::move(query);
+  entry.collector = std::move(collector);
+  repeat_query(entry, 5ms);
+}
+
+void RelayQueries::handle_answer(const pb::RoutedMessage::Address& source, const pb::RelayAnswer& answer) {
+  const ProcessId process_id{source.member_id(), source.connection_id()};
+  if (answer.query_id() == 0) processes_[process_id] = {answer, net::Clock::now()};
+  const auto entry = queries_.find(answer.query_id());
+  if (entry != queries_.end() && entry->second.collector->add_answer(process_id, answer)) queries_.erase(entry);
+}
+
+std::set<RelayQueries::ProcessId> RelayQueries::get_processes() const {
+  std::set<ProcessId> ids;
+  for (const auto& [id, process] : processes_) ids.insert(id);
+  return ids;
+}
+
+std::map<std::string, double> RelayQueries::get_metrics(MemberId member_id) const {
+  std::map<std::string, double> sums;
+  for (const auto& [id, process] : processes_) {
+    if (id.first != member_id) continue;
+    for (const auto& [name, value] : process.metrics_answer.metrics()) sums[name] += value;
+  }
+  return sums;
+}
+
+void RelayQueries::repeat_query(Query& query, std::chrono::milliseconds interval) {
+  if (query.collector->check_completion(net::Clock::now() - query.start_time)) {
+    queries_.erase(query.message.query_id());
+    return;
+  }
+  send_query(query.message);
+  query.timer.start_once(interval, [this, &query, interval] { repeat_query(query, std::min(2 * interval, 160ms)); });
+}
+
+void RelayQueries::send_query(const pb::RelayQuery& query) {
+  pb::RoutedMessage message;
+  message.set_scope(pb::RoutedMessage::ALL_MEMBERS);
+  message.set_role(pb::ROLE_RELAY);
+  message.set_payload(query.SerializeAsString());
+  replica_.send_routed_message(std::move(message));
+}
+
+void RelayQueries::poll_metrics() {
+  std::erase_if(processes_, [](const auto& entry) { return net::Clock::now() - entry.second.answer_time > 2500ms; });
+  pb::RelayQuery query;
+  query.set_metrics(true);
+  send_query(query);
+}
+
+}  // namespace clustermap::gateway

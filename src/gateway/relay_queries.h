@@ -1,0 +1,63 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "protocol/relay_control.pb.h"
+#include "replica_client/replica_client.h"
+
+namespace clustermap::gateway {
+
+// Sends queries to every relay process of the cluster. Polls their metrics once per second, which also tells which
+// processes exist.
+class RelayQueries {
+ public:
+  using ProcessId = std::pair<MemberId, uint64_t>;  // The member that feeds the relay, and its connection there.
+
+  // One request that needs answers from relays. Each method returns true once it has responded, which destroys it.
+  class Collector {
+   public:
+    virtual ~Collector() = default;
+    virtual bool add_answer(const ProcessId& process_id, const pb::RelayAnswer& answer) = 0;
+    // Called before each transmission of the query: at once, then at intervals that grow from 5 to 160 ms.
+    virtual bool check_completion(net::Clock::duration elapsed_time) = 0;
+  };
+
+  RelayQueries(net::EventLoop& loop, ReplicaClient& replica);
+
+  void start_query(pb::RelayQuery query, std::unique_ptr<Collector> collector);
+  void handle_answer(const pb::RoutedMessage::Address& source, const pb::RelayAnswer& answer);
+  size_t get_query_count() const { return queries_.size(); }
+
+  // The processes that answered a recent poll.
+  std::set<ProcessId> get_processes() const;
+  // Summed over the processes that `member_id` feeds.
+  std::map<std::string, double> get_metrics(MemberId member_id) const;
+
+ private:
+  struct Query {
+    explicit Query(net::EventLoop& loop) : timer(loop) {}
+
+    pb::RelayQuery message;
+    std::unique_ptr<Collector> collector;
+    net::Timer timer;
+    net::Clock::time_point start_time = net::Clock::now();
+  };
+  struct Process {
+    pb::RelayAnswer metrics_answer;
+    net::Clock::time_point answer_time;
+  };
+
+  void repeat_query(Query& query, std::chrono::milliseconds interval);
+  void send_query(const pb::RelayQuery& query);
+  void poll_metrics();
+
+  net::EventLoop& loop_;
+  ReplicaClient& replica_;
+  net::Timer poll_timer_;
+  std::map<uint64_t, Query> queries_;
+  uint64_t next_query_id_ = 1;  // The metrics poll has id 0.
+  std::map<ProcessId, Process> processes_;
+};
+
+}  // namespace clustermap::gateway

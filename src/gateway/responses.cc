@@ -1,0 +1,109 @@
+#include "gateway/responses.h"
+
+#include <absl/random/random.h>
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include "base/encoding.h"
+
+namespace clustermap::gateway {
+namespace {
+
+// The body may be malformed, so this searches its text. An escaped ASCII character could conceal the other markers.
+bool may_contain_token_hash(const std::string& body) {
+  constexpr std::array kMarkers{"token.", "sha256", "\\u002", "\\u003", "\\u004", "\\u005", "\\u006", "\\u007"};
+  const std::string text = absl::AsciiStrToLower(body);
+  return std::ranges::any_of(kMarkers, [&](const char* marker) { return text.find(marker) != std::string::npos; });
+}
+
+std::string serialize_json(const Json& value) { return value.dump(-1, ' ', false, Json::error_handler_t::replace); }
+
+}  // namespace
+
+std::string generate_id() {
+  static thread_local absl::BitGen generator;
+  return fmt::format("{:016x}{:016x}", generator(), generator());
+}
+
+Response make_json_response(const Json& body, int status) { return {status, serialize_json(body) + '\n'}; }
+
+Response merge_json_response(const Json& fields, std::string_view object_text) {
+  if (object_text.size() <= 2) return make_json_response(fields);
+  std::string body = serialize_json(fields);
+  body.back() = ',';
+  body.reserve(body.size() + object_text.size());
+  body.append(object_text.substr(1)).push_back('\n');
+  return {200, std::move(body)};
+}
+
+Json describe_state(const EpochState& state, bool is_stale) {
+  return {{"epoch", state.epoch}, {"hash", encode_hex(state.hash)}, {"stale", is_stale}};
+}
+
+Json describe_error(const pb::CommandError& error) {
+  Json json{{"code", error.code()}, {"message", error.message()}, {"retryable", error.retryable()}};
+  if (!error.field().empty()) json["field"] = error.field();
+  if (error.has_command_index()) json["command_index"] = error.command_index();
+  if (error.has_fault()) {
+    json["stage"] = error.fault().stage();
+    json["fault"] = error.fault().kind();
+  }
+  return json;
+}
+
+Json describe_result(const pb::CommandResult& result) {
+  Json json;
+  json["status"] = result.has_error() ? "rejected" : "applied";
+  json["request_id"] = result.request_id();
+  json["log_index"] = result.command_index();
+  if (result.has_error()) {
+    json["error"] = describe_error(result.error());
+  } else {
+    json["epoch"] = result.epoch();
+  }
+  return json;
+}
+
+void add_command_body(Json& item, const std::string& body, const Caller& caller) {
+  constexpr std::string_view kRedacted = "[redacted: requires the admin role]";
+  if (caller.is_admin || !may_contain_token_hash(body)) {
+    item["body"] = body;
+    return;
+  }
+  item["body"] = kRedacted;
+  if (item.contains("detail")) item["detail"] = kRedacted;
+  if (item.contains("error")) item["error"]["message"] = kRedacted;
+}
+
+Response make_error_response(const Exchange& exchange, int status, const pb::CommandError& error) {
+  Json body;
+  if (exchange.is_write()) {
+    body["status"] = status == 504 ? "unknown" : "refused";
+    body["request_id"] = exchange.request_id;
+  }
+  body["error"] = describe_error(error);
+  const bool is_temporary = status == 408 || status == 429 || status == 503 || status == 504;
+  if (is_temporary) body["error"]["retryable"] = true;
+  Response response = make_json_response(body, status);
+  if (is_temporary) response.extra_headers = "Retry-After: 1\r\n";
+  if (status == 401) response.extra_headers = "WWW-Authenticate: Bearer\r\n";
+  return response;
+}
+
+Response make_error_response(const Exchange& exchange, const RequestError& error) {
+  pb::CommandError converted;
+  converted.set_code(error.error.code);
+  converted.set_message(error.error.message);
+  converted.set_field(error.error.field);
+  return make_error_response(exchange, error.status, converted);
+}
+
+void send_error(const Exchange& exchange, const RequestError& error) {
+  exchange.send_response(make_error_response(exchange, error));
+}
+
+RequestError make_no_quorum_error() {
+  return {503, {"no_quorum", "this member is not in contact with a majority of the members; retry on another member"}};
+}
+
+}  // namespace clustermap::gateway

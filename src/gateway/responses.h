@@ -1,0 +1,38 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "gateway/exchange.h"
+#include "protocol/command.pb.h"
+#include "records/epoch_state.h"
+
+// The JSON forms that several routes share.
+namespace clustermap::gateway {
+
+using Json = nlohmann::ordered_json;
+
+// Returns 32 random hexadecimal digits.
+std::string generate_id();
+
+// Replaces invalid UTF-8 with U+FFFD.
+Response make_json_response(const Json& body, int status = 200);
+// Returns the members of `fields`, which must not be empty, and then those of the JSON object `object_text`.
+Response merge_json_response(const Json& fields, std::string_view object_text);
+
+// {"epoch", "hash", "stale"}.
+Json describe_state(const EpochState& state, bool is_stale);
+Json describe_error(const pb::CommandError& error);
+// The answer to a command: `applied` or `rejected`.
+Json describe_result(const pb::CommandResult& result);
+// Adds the command `body` to `item`. If `body` may contain a token hash and `caller` is not an admin, withholds it and
+// the error texts of `item`, which may quote it.
+void add_command_body(Json& item, const std::string& body, const Caller& caller);
+
+// The response to a write also has its `request_id` and the status `refused`, or `unknown` with HTTP status 504.
+Response make_error_response(const Exchange& exchange, int status, const pb::CommandError& error);
+Response make_error_response(const Exchange& exchange, const RequestError& error);
+void send_error(const Exchange& exchange, const RequestError& error);
+
+RequestError make_no_quorum_error();
+
+}  // namespace clustermap::gateway

@@ -1,0 +1,149 @@
+#include "gateway/router.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "gateway/authentication.h"
+#include "gateway/responses.h"
+#include "gateway/services.h"
+#include "gateway/target.h"
+
+namespace clustermap::gateway {
+namespace {
+
+constexpr size_t kMaxRequestIdBytes = 128;
+
+// Returns nullptr after it has responded with an error.
+const Route* find_route(Exchange& exchange) {
+  const std::string_view path = get_path(exchange.target);
+  std::vector<std::string_view> allowed_methods;
+  for (const Route& route : get_routes()) {
+    const std::string_view method = route.name.substr(0, route.name.find(' '));
+    auto argument = match_path(get_path(route.name.substr(method.size() + 1)), path);
+    if (!argument) continue;
+    if (method == exchange.method) {
+      exchange.route_name = route.name;
+      exchange.path_argument = std::move(*argument);
+      return &route;
+    }
+    allowed_methods.push_back(method);
+  }
+  if (allowed_methods.empty()) {
+    send_error(exchange, {404, {"unknown_route", fmt::format("no route matches '{}'; see /v1/openapi.json", path)}});
+    return nullptr;
+  }
+  const std::string allowed = fmt::to_string(fmt::join(allowed_methods, ", "));
+  Response response = make_error_response(
+      exchange, {405, {"method_not_allowed", fmt::format("'{}' takes {}, not {}", path, allowed, exchange.method)}});
+  response.extra_headers = fmt::format("Allow: {}\r\n", allowed);
+  exchange.send_response(std::move(response));
+  return nullptr;
+}
+
+// Ignoring a parameter would be unsafe: a misspelled dry_run would commit.
+void check_parameter_names(const Route& route, const Exchange& exchange) {
+  if (route.access == Access::kPublic || route.access == Access::kQuery) return;
+  for (const auto& [name, value] : exchange.parameters) {
+    if (std::ranges::count(route.parameter_names, name) != 0) continue;
+    if (!exchange.is_write() && is_consistency_parameter(name)) continue;
+    throw_invalid_parameter(
+        name, fmt::format("is unknown; {} takes [{}]", route.name, fmt::join(route.parameter_names, ", ")));
+  }
+}
+
+void check_consistency(const Services& services, const Exchange& exchange) {
+  if (const auto entry = exchange.parameters.find("consistency"); entry != exchange.parameters.end()) {
+    if (entry->second != "linearizable") throw_invalid_parameter(entry->first, "must be 'linearizable' or absent");
+    if (exchange.is_stale) throw make_no_quorum_error();
+  }
+  const Epoch epoch = services.replica.get_state().epoch;
+  const Epoch min_epoch = find_integer(exchange.parameters, "min_epoch").value_or(0);
+  if (epoch < min_epoch) {
+    throw RequestError{503,
+                       {"epoch_not_reached",
+                        fmt::format("this member has epoch {}, below min_epoch {}", epoch, min_epoch), "min_epoch"}};
+  }
+}
+
+void call_handler(Services& services, const ExchangePtr& exchange, const Route& route) {
+  try {
+    if (!exchange->is_write()) check_consistency(services, *exchange);
+    route.handler(services, exchange);
+  } catch (const RequestError& error) {
+    send_error(*exchange, error);
+  }
+}
+
+bool authenticate_caller(const Services& services, Exchange& exchange) {
+  if (!services.has_records()) return false;
+  auto caller = find_caller(services.replica.get_state().records, exchange.authorization);
+  if (caller) exchange.caller = std::move(*caller);
+  return caller.has_value();
+}
+
+std::optional<RequestError> check_caller(const Services& services, Exchange& exchange) {
+  if (exchange.is_write() && exchange.is_stale) return make_no_quorum_error();
+  if (!services.has_records()) {
+    return RequestError{503,
+                        {"recovering", "this member serves no records until it has caught up; use another member"}};
+  }
+  if (authenticate_caller(services, exchange)) return std::nullopt;
+  return RequestError{401,
+                      {"unauthorized", exchange.is_stale ? "the bearer token is not in this member's stale records"
+                                                         : "the bearer token is unknown or revoked"}};
+}
+
+void authorize_request(Services& services, const ExchangePtr& exchange, const Route& route) {
+  if (route.access == Access::kPublic || (route.access == Access::kStatus && !services.has_records())) {
+    return call_handler(services, exchange, route);
+  }
+  if (get_bearer_token(exchange->authorization).empty()) {
+    throw RequestError{401, {"unauthorized", "the request needs the header 'Authorization: Bearer TOKEN'"}};
+  }
+  if (route.access == Access::kCommand && authenticate_caller(services, *exchange)) {
+    return call_handler(services, exchange, route);
+  }
+  authenticate_after_barrier(services, exchange, [&services, exchange, &route] {
+    if (route.access != Access::kAdmin || exchange->caller.is_admin) return call_handler(services, exchange, route);
+    send_error(*exchange, {403,
+                           {"forbidden", fmt::format("{} requires the admin role, which principal '{}' does not have",
+                                                     route.name, exchange->caller.principal)}});
+  });
+}
+
+}  // namespace
+
+void check_request_id(std::string_view request_id) {
+  const auto is_printable = [](char character) { return character >= ' ' && character <= '~'; };
+  if (request_id.empty() || request_id.size() > kMaxRequestIdBytes || !std::ranges::all_of(request_id, is_printable)) {
+    throw RequestError{400,
+                       {"invalid_request_id",
+                        fmt::format("a request id must have 1 to {} printable ASCII characters", kMaxRequestIdBytes),
+                        "Idempotency-Key"}};
+  }
+}
+
+void route_request(Services& services, const ExchangePtr& exchange) {
+  try {
+    const Route* route = find_route(*exchange);
+    if (route == nullptr) return;
+    exchange->parameters = parse_parameters(exchange->target);
+    check_parameter_names(*route, *exchange);
+    if (exchange->has_idempotency_key) check_request_id(exchange->request_id);
+    authorize_request(services, exchange, *route);
+  } catch (const RequestError& error) {
+    send_error(*exchange, error);
+  }
+}
+
+void authenticate_after_barrier(Services& services, const ExchangePtr& exchange, std::function<void()> on_success) {
+  auto on_barrier = [&services, exchange, on_success = std::move(on_success)](bool is_current) {
+    exchange->is_stale = !is_current;
+    if (const auto error = check_caller(services, *exchange)) return send_error(*exchange, *error);
+    on_success();
+  };
+  services.quorum_gate.wait_for_read_barrier(std::move(on_barrier));
+}
+
+}  // namespace clustermap::gateway

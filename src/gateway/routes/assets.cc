@@ -1,0 +1,39 @@
+#include "gateway/routes/routes.h"
+
+namespace clustermap::gateway {
+namespace {
+
+constexpr const char* kOpenApiDocument =
+#include "gateway/openapi.json.inc"
+    ;
+constexpr const char* kPage =
+#include "gateway/status.html.inc"
+    ;
+constexpr const char* kScript =
+#include "gateway/status.js.inc"
+    ;
+constexpr const char* kStylesheet =
+#include "gateway/status.css.inc"
+    ;
+
+}  // namespace
+
+void handle_get_openapi(Services& /*services*/, const ExchangePtr& exchange) {
+  exchange->send_response({200, kOpenApiDocument});
+}
+
+void handle_get_page(Services& /*services*/, const ExchangePtr& exchange) {
+  exchange->send_response({200, kPage, "text/html; charset=utf-8",
+                           "Content-Security-Policy: default-src 'self'; img-src data:; form-action 'none'; "
+                           "frame-ancestors 'none'\r\n"});
+}
+
+void handle_get_script(Services& /*services*/, const ExchangePtr& exchange) {
+  exchange->send_response({200, kScript, "text/javascript; charset=utf-8"});
+}
+
+void handle_get_stylesheet(Services& /*services*/, const ExchangePtr& exchange) {
+  exchange->send_response({200, kStylesheet, "text/css; charset=utf-8"});
+}
+
+}  // namespace clustermap::gateway

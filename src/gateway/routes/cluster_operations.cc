@@ -1,0 +1,102 @@
+// Operations on the map service itself. They do not run the active module, so they work when it is defective.
+#include <fmt/format.h>
+
+#include "gateway/routes/routes.h"
+#include "map/keys.h"
+#include "map/record_codec.h"
+
+namespace clustermap::gateway {
+namespace {
+
+constexpr size_t kMaxOperationBytes = 4096;
+constexpr MemberId kMaxMemberId = std::numeric_limits<MemberId>::max();
+
+[[noreturn]] void throw_invalid_field(const std::string& name, std::string_view requirement) {
+  throw RequestError{422, {"invalid_field", fmt::format("field '{}' {}", name, requirement), name}};
+}
+
+// An empty body is an empty object.
+Json parse_fields(const std::string& body, std::set<std::string> permitted_names) {
+  if (body.empty()) return Json::object();
+  if (body.size() > kMaxOperationBytes) {
+    throw RequestError{
+        413, {"body_too_large", fmt::format("the body of a cluster operation exceeds {} bytes", kMaxOperationBytes)}};
+  }
+  const auto check_event = [&](int depth, Json::parse_event_t event, const Json& value) {
+    if (event == Json::parse_event_t::key && depth == 1 && permitted_names.erase(value) == 0) {
+      throw_invalid_field(value, "is unknown or repeated");
+    }
+    return true;
+  };
+  Json fields = Json::parse(body, check_event, false);
+  if (!fields.is_object()) throw RequestError{400, {"malformed_json", "the request body must be a JSON object"}};
+  return fields;
+}
+
+MemberId get_member_id(Json& fields, const std::string& name) {
+  const Json& value = fields[name];
+  if (!value.is_number_unsigned() || value.get<uint64_t>() == 0 || value.get<uint64_t>() > kMaxMemberId) {
+    throw_invalid_field(name, fmt::format("must be an integer from 1 to {}", kMaxMemberId));
+  }
+  return value;
+}
+
+pb::Command make_operation(pb::Command::Kind kind, const Json& description, MemberId member_id) {
+  pb::Command command;
+  command.set_kind(kind);
+  command.set_description(description.dump());
+  command.set_member_id(member_id);
+  return command;
+}
+
+// Without `value`, the write deletes the record.
+std::string encode_member_write(MemberId id, std::optional<std::string> value) {
+  pb::WriteSet write_set;
+  pb::Write& write = *write_set.add_writes();
+  write.set_key(map::make_member_key(id));
+  if (value) write.set_value(std::move(*value));
+  return write_set.SerializeAsString();
+}
+
+}  // namespace
+
+void handle_finalize_upgrade(Services& services, const ExchangePtr& exchange) {
+  parse_fields(exchange->body, {});
+  auto command = make_operation(pb::Command::ACTIVATE_MODULE,
+                                {{"type", "upgrade.finalize"}, {"module", services.offered_module}}, 0);
+  command.set_body(std::string(services.offered_wasm));
+  submit_command(services, exchange, std::move(command));
+}
+
+void handle_add_member(Services& services, const ExchangePtr& exchange) {
+  Json fields = parse_fields(exchange->body, {"id", "address"});
+  fb::MemberT member;
+  member.id = get_member_id(fields, "id");
+  if (!fields["address"].is_string()) throw_invalid_field("address", "must be a string of the form HOST:PORT");
+  const auto endpoint = net::parse_member_endpoint(fields["address"].get<std::string>());
+  if (!endpoint) throw_invalid_field("address", "is invalid: " + endpoint.error().message);
+  member.address = net::format_endpoint(*endpoint);
+
+  auto command = make_operation(pb::Command::ADD_MEMBER,
+                                {{"type", "member.add"}, {"id", member.id}, {"address", member.address}}, member.id);
+  command.set_member_address(member.address);
+  command.set_body(encode_member_write(member.id, map::encode_record(member)));
+  submit_command(services, exchange, std::move(command));
+}
+
+void handle_remove_member(Services& services, const ExchangePtr& exchange) {
+  parse_fields(exchange->body, {});
+  const MemberId id = parse_integer("id", exchange->path_argument, 1, kMaxMemberId);
+  auto command = make_operation(pb::Command::REMOVE_MEMBER, {{"type", "member.remove"}, {"id", id}}, id);
+  command.set_body(encode_member_write(id, std::nullopt));
+  submit_command(services, exchange, std::move(command));
+}
+
+void handle_transfer_leader(Services& services, const ExchangePtr& exchange) {
+  Json fields = parse_fields(exchange->body, {"member_id"});
+  const MemberId id = fields["member_id"].is_null() ? 0 : get_member_id(fields, "member_id");
+  const Json description{{"type", "leader.transfer"}, {"member_id", fields["member_id"]}};
+  submit_command(services, exchange, make_operation(pb::Command::TRANSFER_LEADER, description, id));
+}
+
+}  // namespace clustermap::gateway

@@ -1,0 +1,180 @@
+// The routes that run the module: commands, dry runs and queries.
+#include <fmt/format.h>
+
+#include "gateway/routes/routes.h"
+
+namespace clustermap::gateway {
+namespace {
+
+using Verdict = pb::InvocationResult;
+
+pb::Invocation make_invocation(pb::Invocation::Operation operation, const Exchange& exchange, std::string body) {
+  pb::Invocation invocation;
+  invocation.set_operation(operation);
+  pb::Command& command = *invocation.mutable_command();
+  command.set_principal(exchange.caller.principal);
+  command.set_credential(exchange.caller.credential);
+  command.set_request_id(exchange.request_id);
+  command.set_body(std::move(body));
+  return invocation;
+}
+
+RequestError make_worker_timeout_error() {
+  return {503, {"worker_timeout", "no worker of this member ran the request within 10 s; retry on another member"}};
+}
+
+int get_http_status(const pb::InvocationResult& result) {
+  switch (result.verdict()) {
+    case Verdict::OK:
+      return 200;
+    case Verdict::MALFORMED:
+      return 400;
+    case Verdict::FORBIDDEN:
+      return 403;
+    case Verdict::NOT_FOUND:
+      return 404;
+    case Verdict::CONFLICT:
+      return result.error().code() == "no_module" || result.error().code() == "unsupported_module" ? 503 : 409;
+    default:
+      return 422;
+  }
+}
+
+int get_refusal_status(const pb::CommandError& error) {
+  if (error.code() == "overloaded") return 429;
+  return error.code() == "no_quorum" || error.retryable() ? 503 : 422;
+}
+
+void send_result(const Exchange& exchange, const pb::CommandResult& result) {
+  exchange.send_response(make_json_response(describe_result(result), result.has_error() ? 409 : 200));
+}
+
+void record_if_fault(Services& services, const pb::Invocation& invocation, const pb::InvocationResult& result) {
+  if (result.verdict() != Verdict::FAULT) return;
+  services.metrics.record_fault(result.error().fault());
+  services.faults.record_fault(invocation, result.error());
+}
+
+// Sends `refusal`, unless the request id already has a recorded result.
+void refuse_unless_recorded(Services& services, const ExchangePtr& exchange, std::string_view body, Response refusal) {
+  if (!exchange->has_idempotency_key) return exchange->send_response(std::move(refusal));
+  auto on_reply = [exchange, body_sha256 = compute_sha256({body}),
+                   refusal = std::move(refusal)](const pb::ReplicaEvent& reply) {
+    if (reply.results().results().empty()) return exchange->send_response(refusal);
+    const pb::CommandResult& result = reply.results().results(0);
+    if (result.body_sha256().empty() || result.body_sha256() == to_view(body_sha256))
+      return send_result(*exchange, result);
+    send_error(*exchange,
+               {422,
+                {"request_id_reused",
+                 fmt::format("the request id is bound to another command, at log_index {}", result.command_index())}});
+  };
+  services.quorum_gate.wait_for_read_barrier([&services, exchange, on_reply = std::move(on_reply)](bool) {
+    services.replica.send_request(make_result_request(exchange->caller.principal, exchange->request_id), on_reply);
+  });
+}
+
+void submit_unless_limited(Services& services, const ExchangePtr& exchange, pb::Command command) {
+  const auto delay = services.fault_limiter.get_retry_delay(command.principal(), net::Clock::now());
+  if (delay.count() == 0) return submit_command(services, exchange, std::move(command));
+  const std::string message =
+      fmt::format("too many commands of principal '{}' faulted after commit; see GET /v1/faults and retry in {} s",
+                  command.principal(), delay.count());
+  Response refusal = make_error_response(*exchange, {429, {"fault_rate_limited", message}});
+  refusal.extra_headers = fmt::format("Retry-After: {}\r\n", delay.count());
+  refuse_unless_recorded(services, exchange, command.body(), std::move(refusal));
+}
+
+void admit_command(Services& services, const ExchangePtr& exchange, pb::Invocation admission) {
+  services.workers.invoke(
+      std::move(admission),
+      [&services, exchange](pb::Invocation& invocation, const pb::InvocationResult* result, const EpochState&) {
+        if (result == nullptr) return send_error(*exchange, make_worker_timeout_error());
+        const int status = get_http_status(*result);
+        // This member's records may lag, so the log decides a conflict.
+        if (status == 200 || status == 409) {
+          invocation.mutable_command()->set_fuel_limit(result->fuel_limit());
+          return submit_unless_limited(services, exchange, std::move(*invocation.mutable_command()));
+        }
+        // A newer epoch may have another role for the caller, another module, or records on which nothing traps.
+        if (exchange->is_stale) {
+          return authenticate_after_barrier(services, exchange,
+                                            [&services, exchange, invocation = std::move(invocation)]() mutable {
+                                              admit_command(services, exchange, std::move(invocation));
+                                            });
+        }
+        record_if_fault(services, invocation, *result);
+        refuse_unless_recorded(services, exchange, invocation.command().body(),
+                               make_error_response(*exchange, status, result->error()));
+      });
+}
+
+void preview_command(Services& services, const ExchangePtr& exchange) {
+  services.workers.invoke(make_invocation(pb::Invocation::PREVIEW, *exchange, std::move(exchange->body)),
+                          [&services, exchange](const pb::Invocation& invocation, const pb::InvocationResult* result,
+                                                const EpochState& state) {
+                            if (result == nullptr) return send_error(*exchange, make_worker_timeout_error());
+                            record_if_fault(services, invocation, *result);
+                            const int status = get_http_status(*result);
+                            if (status != 200 && status != 409) {
+                              return exchange->send_response(make_error_response(*exchange, status, result->error()));
+                            }
+                            Json fields{{"status", "dry_run"}, {"request_id", exchange->request_id}};
+                            fields.update(describe_state(state, false));
+                            if (status == 200)
+                              return exchange->send_response(merge_json_response(fields, result->response()));
+                            fields["error"] = describe_error(result->error());
+                            exchange->send_response(make_json_response(fields, status));
+                          });
+}
+
+}  // namespace
+
+void submit_command(Services& services, const ExchangePtr& exchange, pb::Command command) {
+  command.set_principal(exchange->caller.principal);
+  command.set_credential(exchange->caller.credential);
+  command.set_request_id(exchange->request_id);
+  services.submitter.submit_command(std::move(command), [&services, exchange](const pb::SubmitAnswer& answer) {
+    if (answer.has_refused()) {
+      return exchange->send_response(
+          make_error_response(*exchange, get_refusal_status(answer.refused()), answer.refused()));
+    }
+    if (!answer.has_result()) return exchange->send_response(make_error_response(*exchange, 504, answer.unknown()));
+    send_result(*exchange, answer.result());
+    services.fault_limiter.record_result(answer.result(), net::Clock::now());
+    if (answer.result().error().has_fault()) services.metrics.record_fault(answer.result().error().fault());
+  });
+}
+
+void handle_command(Services& services, const ExchangePtr& exchange) {
+  if (get_boolean(exchange->parameters, "dry_run")) {
+    return authenticate_after_barrier(services, exchange,
+                                      [&services, exchange] { preview_command(services, exchange); });
+  }
+  admit_command(services, exchange, make_invocation(pb::Invocation::ADMIT, *exchange, std::move(exchange->body)));
+}
+
+void handle_cancel(Services& services, const ExchangePtr& exchange) {
+  exchange->request_id = exchange->path_argument;
+  check_request_id(exchange->request_id);
+  pb::Command command;
+  command.set_kind(pb::Command::CANCEL);
+  submit_command(services, exchange, std::move(command));
+}
+
+void handle_query(Services& services, const ExchangePtr& exchange) {
+  services.workers.invoke(make_invocation(pb::Invocation::QUERY, *exchange, make_module_target(exchange->target)),
+                          [&services, exchange](const pb::Invocation& invocation, const pb::InvocationResult* result,
+                                                const EpochState& state) {
+                            if (result == nullptr) return send_error(*exchange, make_worker_timeout_error());
+                            record_if_fault(services, invocation, *result);
+                            Json fields = describe_state(state, exchange->is_stale);
+                            if (result->verdict() == Verdict::OK)
+                              return exchange->send_response(merge_json_response(fields, result->response()));
+                            fields["error"] = describe_error(result->error());
+                            exchange->send_response(make_json_response(
+                                fields, result->verdict() == Verdict::FAULT ? 500 : get_http_status(*result)));
+                          });
+}
+
+}  // namespace clustermap::gateway

@@ -1,0 +1,175 @@
+// Recorded results and past epochs, which the replica reads from its store.
+#include <fmt/format.h>
+
+#include "base/encoding.h"
+#include "gateway/routes/routes.h"
+#include "map/record_json.h"
+
+namespace clustermap::gateway {
+namespace {
+
+// Returns a JSON object. The changes of one epoch can be megabytes, so they are written as text without a tree.
+// `records` supplies pool names.
+std::string describe_epoch(const pb::EpochDelta& delta, const RecordSet& records, bool include_changes) {
+  std::string text = fmt::format(R"({{"epoch":{},"hash":"{}","parent_hash":"{}","change_count":{})", delta.epoch(),
+                                 encode_hex(delta.hash()), encode_hex(delta.parent_hash()), delta.writes_size());
+  if (include_changes) {
+    map::JsonWriter writer;
+    writer.begin_array();
+    for (const pb::Write& write : delta.writes()) {
+      map::write_change(writer, records, write.key(),
+                        write.has_value() ? std::optional<std::string_view>(write.value()) : std::nullopt);
+    }
+    writer.end_array();
+    text.append(R"(,"changes":)").append(writer.get_text());
+  }
+  return text + '}';
+}
+
+pb::ReplicaRequest make_epochs_request(Epoch first_epoch, uint32_t limit) {
+  pb::ReplicaRequest request;
+  request.mutable_get_epochs()->set_first_epoch(first_epoch);
+  request.mutable_get_epochs()->set_limit(limit);
+  return request;
+}
+
+Response make_trimmed_response(Epoch epoch, Epoch oldest_epoch) {
+  return make_error_response(
+      {}, {410,
+           {"epoch_trimmed",
+            fmt::format("epoch {} is no longer retained; the oldest on this member is {}", epoch, oldest_epoch)}});
+}
+
+void send_epochs(Services& services, const ExchangePtr& exchange, Epoch first_epoch, uint32_t limit,
+                 bool include_changes) {
+  render_replica_reply(services, exchange, make_epochs_request(first_epoch, limit),
+                       [first_epoch, include_changes, state = services.replica.get_state(),
+                        is_stale = exchange->is_stale || services.replica.is_stale()](const pb::ReplicaEvent& reply) {
+                         if (first_epoch < reply.epochs().oldest_epoch())
+                           return make_trimmed_response(first_epoch, reply.epochs().oldest_epoch());
+                         std::vector<std::string> items;
+                         for (const pb::EpochDelta& delta : reply.epochs().deltas()) {
+                           if (delta.epoch() <= state.epoch)
+                             items.push_back(describe_epoch(delta, state.records, include_changes));
+                         }
+                         return merge_json_response(describe_state(state, is_stale),
+                                                    fmt::format(R"({{"items":[{}],"next_cursor":"{}"}})",
+                                                                fmt::join(items, ","), first_epoch + items.size()));
+                       });
+}
+
+}  // namespace
+
+void render_replica_reply(Services& services, const ExchangePtr& exchange, pb::ReplicaRequest request,
+                          std::function<Response(const pb::ReplicaEvent&)> render) {
+  services.replica.send_request(std::move(request),
+                                [&services, exchange, render = std::move(render)](pb::ReplicaEvent& reply) {
+                                  if (reply.has_error())
+                                    return exchange->send_response(make_error_response(*exchange, 503, reply.error()));
+                                  services.renderer.send_response(exchange, std::bind_front(render, std::move(reply)));
+                                });
+}
+
+Json make_page(Json state_fields, Json::array_t items, uint64_t next_index) {
+  state_fields["next_cursor"] = next_index == 0 ? Json() : Json(std::to_string(next_index));
+  state_fields["items"] = std::move(items);
+  return state_fields;
+}
+
+pb::ReplicaRequest make_result_request(const std::string& principal, const std::string& request_id) {
+  pb::ReplicaRequest request;
+  request.mutable_get_result()->set_principal(principal);
+  request.mutable_get_result()->set_request_id(request_id);
+  return request;
+}
+
+void handle_get_result(Services& services, const ExchangePtr& exchange) {
+  services.replica.send_request(
+      make_result_request(exchange->caller.principal, exchange->path_argument),
+      [exchange](const pb::ReplicaEvent& reply) {
+        if (reply.has_error()) return exchange->send_response(make_error_response(*exchange, 503, reply.error()));
+        if (!reply.results().results().empty())
+          return exchange->send_response(make_json_response(describe_result(reply.results().results(0))));
+        const std::string message = fmt::format(
+            "principal '{}' has no recorded result for request id '{}'; only a cancellation makes that final",
+            exchange->caller.principal, exchange->path_argument);
+        const Json error{{"code", "not_found"}, {"message", message}, {"retryable", true}};
+        exchange->send_response(make_json_response(
+            {{"request_id", exchange->path_argument}, {"stale", exchange->is_stale}, {"error", error}}, 404));
+      });
+}
+
+void handle_list_results(Services& services, const ExchangePtr& exchange) {
+  Parameters& parameters = exchange->parameters;
+  const std::string& order = parameters.try_emplace("order", "asc").first->second;
+  if (order != "asc" && order != "desc") throw_invalid_parameter("order", "must be 'asc' or 'desc'");
+  const bool is_descending = order == "desc";
+  const CommandIndex since = find_integer(parameters, "since").value_or(0);
+
+  pb::ReplicaRequest request;
+  pb::ReplicaRequest::ListResults& list = *request.mutable_list_results();
+  list.set_first_command_index(find_integer(parameters, "cursor").value_or(is_descending ? 0 : since));
+  list.set_descending(is_descending);
+  list.set_limit(get_limit(parameters));
+  if (!parameters["principal"].empty()) list.set_principal(parameters["principal"]);
+  render_replica_reply(
+      services, exchange, std::move(request),
+      [since, caller = exchange->caller,
+       state_fields = describe_state(services.replica.get_state(), exchange->is_stale)](const pb::ReplicaEvent& reply) {
+        Json::array_t items;
+        for (const pb::CommandResult& result : reply.results().results()) {
+          if (result.command_index() < since) continue;
+          Json& item = items.emplace_back(describe_result(result));
+          item["principal"] = result.principal();
+          item["timestamp_ms"] = result.timestamp_ms();
+          add_command_body(item, result.body(), caller);
+        }
+        const CommandIndex next_index = reply.results().next_command_index();
+        return make_json_response(make_page(state_fields, std::move(items), next_index < since ? 0 : next_index));
+      });
+}
+
+void handle_get_epoch(Services& services, const ExchangePtr& exchange) {
+  const Epoch epoch = parse_integer("epoch", exchange->path_argument, 1);
+  render_replica_reply(
+      services, exchange, make_epochs_request(epoch, 1),
+      [epoch, state = services.replica.get_state(), is_stale = exchange->is_stale](const pb::ReplicaEvent& reply) {
+        if (epoch < reply.epochs().oldest_epoch()) return make_trimmed_response(epoch, reply.epochs().oldest_epoch());
+        if (reply.epochs().deltas().empty()) {
+          return make_error_response(
+              {}, {404,
+                   {"not_found",
+                    fmt::format("epoch {} does not exist yet; this member has epoch {}", epoch, state.epoch)}});
+        }
+        return merge_json_response({{"stale", is_stale}},
+                                   describe_epoch(reply.epochs().deltas(0), state.records, true));
+      });
+}
+
+void handle_list_epochs(Services& services, const ExchangePtr& exchange) {
+  const Parameters& parameters = exchange->parameters;
+  const uint32_t limit = get_limit(parameters);
+  const std::chrono::milliseconds wait_time(find_integer(parameters, "wait_ms", 0, 60'000).value_or(0));
+  const auto send_from = [&services, exchange, limit,
+                          include_changes = get_boolean(parameters, "changes")](Epoch epoch) {
+    send_epochs(services, exchange, std::max<Epoch>(epoch, 1), limit, include_changes);
+  };
+  const Epoch current_epoch = services.replica.get_state().epoch;
+  auto first_epoch = find_integer(parameters, "cursor");
+  if (!first_epoch) first_epoch = find_integer(parameters, "since");
+
+  if (!first_epoch) {
+    // The latest `limit` epochs, or those of them that are retained. The first request only learns the oldest epoch.
+    const Epoch earliest_epoch = current_epoch + 1 - std::min<Epoch>(limit, current_epoch);
+    services.replica.send_request(make_epochs_request(kMaxInteger, 1),
+                                  [send_from, earliest_epoch](const pb::ReplicaEvent& reply) {
+                                    send_from(std::max(earliest_epoch, reply.epochs().oldest_epoch()));
+                                  });
+  } else if (*first_epoch > current_epoch) {
+    services.epoch_waiters.wait_for_epoch(*first_epoch, wait_time, std::bind_front(send_from, *first_epoch));
+  } else {
+    send_from(*first_epoch);
+  }
+}
+
+}  // namespace clustermap::gateway

@@ -1,0 +1,55 @@
+#include "gateway/routes/routes.h"
+
+namespace clustermap::gateway {
+
+std::span<const Route> get_routes() {
+  using enum Access;
+  static const std::vector<Route> routes{
+      {"POST /v1/commands", kCommand, handle_command, {"dry_run"}},
+      {"GET /v1/commands", kToken, handle_list_results, {"since", "cursor", "principal", "order", "limit"}},
+      {"GET /v1/commands/{request_id}", kToken, handle_get_result},
+      {"POST /v1/commands/{request_id}/cancel", kToken, handle_cancel},
+
+      {"GET /v1/daemons", kQuery, handle_query},
+      {"GET /v1/daemons/{id}", kQuery, handle_query},
+      {"GET /v1/pools", kQuery, handle_query},
+      {"GET /v1/pools/{name}", kQuery, handle_query},
+      {"GET /v1/clients", kQuery, handle_query},
+      {"GET /v1/clients/{name}", kQuery, handle_query},
+      {"GET /v1/blocklist", kQuery, handle_query},
+      {"GET /v1/overrides", kQuery, handle_query},
+      {"GET /v1/flags", kQuery, handle_query},
+      {"GET /v1/placement", kQuery, handle_query},
+      {"GET /v1/tokens", kQuery, handle_query},
+      {"GET /v1/relays", kQuery, handle_query},
+      {"GET /v1/members", kQuery, handle_query},
+      {"GET /v1/topology", kQuery, handle_query},
+      {"GET /v1/health", kQuery, handle_query},
+
+      {"GET /v1/epochs", kToken, handle_list_epochs, {"since", "cursor", "limit", "changes", "wait_ms"}},
+      {"GET /v1/epochs/{epoch}", kToken, handle_get_epoch},
+      {"GET /v1/faults", kToken, handle_list_faults, {"cursor", "limit"}},
+      {"GET /v1/faults/{id}", kToken, handle_get_fault},
+      {"GET /v1/faults/{id}/bundle", kAdmin, handle_get_fault_bundle},
+      {"GET /v1/sessions", kToken, handle_list_sessions, {"client"}},
+      {"GET /v1/barrier", kToken, handle_barrier, {"epoch", "timeout_ms"}},
+
+      {"GET /v1/status", kStatus, handle_get_status},
+      {"GET /v1/upgrade", kToken, handle_get_upgrade},
+      {"POST /v1/upgrade/finalize", kAdmin, handle_finalize_upgrade},
+      {"POST /v1/members", kAdmin, handle_add_member},
+      {"DELETE /v1/members/{id}", kAdmin, handle_remove_member},
+      {"POST /v1/leader/transfer", kAdmin, handle_transfer_leader},
+
+      {"GET /metrics", kPublic, handle_get_metrics},
+      {"GET /livez", kPublic, handle_liveness},
+      {"GET /readyz", kPublic, handle_readiness},
+      {"GET /v1/openapi.json", kPublic, handle_get_openapi},
+      {"GET /", kPublic, handle_get_page},
+      {"GET /status.js", kPublic, handle_get_script},
+      {"GET /status.css", kPublic, handle_get_stylesheet},
+  };
+  return routes;
+}
+
+}  // namespace clustermap::gateway

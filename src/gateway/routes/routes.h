@@ -1,0 +1,40 @@
+#pragma once
+
+#include "gateway/responses.h"
+#include "gateway/router.h"
+#include "gateway/services.h"
+#include "gateway/target.h"
+
+// The handler of each route. route_table.cc assigns them to paths.
+namespace clustermap::gateway {
+
+// commands.cc
+RouteHandler handle_command, handle_cancel, handle_query;
+// Submits `command` for the caller of `exchange` under its request id, and responds with the answer.
+void submit_command(Services& services, const ExchangePtr& exchange, pb::Command command);
+
+// cluster_operations.cc
+RouteHandler handle_finalize_upgrade, handle_add_member, handle_remove_member, handle_transfer_leader;
+
+// history.cc
+RouteHandler handle_get_result, handle_list_results, handle_get_epoch, handle_list_epochs;
+pb::ReplicaRequest make_result_request(const std::string& principal, const std::string& request_id);
+// Sends `request` to the replica and responds with what `render` makes of the reply, on the background thread.
+void render_replica_reply(Services& services, const ExchangePtr& exchange, pb::ReplicaRequest request,
+                          std::function<Response(const pb::ReplicaEvent& reply)> render);
+// Returns a list response: `state_fields`, `items`, and `next_cursor`, which is null if `next_index` is 0.
+Json make_page(Json state_fields, Json::array_t items, uint64_t next_index);
+
+// faults.cc
+RouteHandler handle_list_faults, handle_get_fault, handle_get_fault_bundle;
+
+// subscribers.cc
+RouteHandler handle_list_sessions, handle_barrier;
+
+// status.cc
+RouteHandler handle_get_status, handle_get_upgrade, handle_get_metrics, handle_liveness, handle_readiness;
+
+// assets.cc
+RouteHandler handle_get_openapi, handle_get_page, handle_get_script, handle_get_stylesheet;
+
+}  // namespace clustermap::gateway

@@ -1,0 +1,114 @@
+// The state of this member. These routes need neither quorum nor a working module.
+#include <fstream>
+
+#include "gateway/routes/routes.h"
+
+namespace clustermap::gateway {
+namespace {
+
+std::map<std::string, uint64_t> get_restart_counts(const Services& services) {
+  // The supervisor may not have written the file yet.
+  Json recorded = Json::parse(std::ifstream(services.config.restart_counts_file), nullptr, false);
+  std::map<std::string, uint64_t> counts;
+  for (const char* role : {"replica", "gateway", "relay", "controller"}) {
+    counts[role] = recorded.contains(role) && recorded[role].is_number() ? recorded[role].get<uint64_t>() : 0;
+  }
+  counts["worker"] = services.replica.get_status().worker_restart_count() + services.workers.get_restart_count();
+  return counts;
+}
+
+Json describe_members(const pb::ReplicaStatus& status) {
+  Json members = Json::array();
+  for (const pb::ReplicaStatus::Member& member : status.members()) {
+    members.push_back({{"id", member.id()},
+                       {"address", member.address()},
+                       {"state", member.state()},
+                       {"reachable", member.reachable()},
+                       {"epoch", member.epoch()},
+                       {"offered_module", member.offered_module().empty() ? Json() : Json(member.offered_module())}});
+  }
+  return members;
+}
+
+Json describe_status(const Services& services, const Exchange& exchange) {
+  const pb::ReplicaStatus& status = services.replica.get_status();
+  // An unauthenticated caller learns only why this member is recovering.
+  const bool is_authenticated = !exchange.caller.principal.empty();
+  Json body{{"member_id", services.config.member_id},
+            {"leader_id", status.leader_id() == 0 ? Json() : Json(status.leader_id())},
+            {"quorum", status.quorum() && !exchange.is_stale}};
+  body.update(describe_state(services.has_records() ? services.replica.get_state() : EpochState(), exchange.is_stale));
+  body["members"] = is_authenticated ? describe_members(status) : Json::array();
+  body["active_module"] = get_active_module(services.replica.get_state());
+  body["health"] = Json::array();
+  for (const Warning& warning :
+       is_authenticated ? services.health.get_warnings() : services.health.get_replica_warnings()) {
+    body["health"].push_back({{"code", warning.code()}, {"message", warning.message()}, {"remedy", warning.remedy()}});
+  }
+  body["restart_counts"] = get_restart_counts(services);
+  body["ballot"] = status.ballot();
+  if (is_authenticated) body["cluster_id"] = services.config.cluster_id;
+  return body;
+}
+
+std::vector<Metrics::Sample> collect_samples(const Services& services) {
+  const pb::ReplicaStatus& status = services.replica.get_status();
+  std::map<std::string, double> values = services.relays.get_metrics(services.config.member_id);
+  values.insert(status.metrics().begin(), status.metrics().end());
+  values["quorum"] = status.quorum() ? 1 : 0;
+  values["is_leader"] = status.leader_id() == services.config.member_id ? 1 : 0;
+  values["epoch"] = static_cast<double>(services.replica.get_state().epoch);
+  values["http_connections"] = static_cast<double>(services.server.get_connection_count());
+  values["gateway_queued_requests"] = static_cast<double>(services.workers.get_queued_count());
+
+  std::vector<Metrics::Sample> samples;
+  samples.reserve(values.size());
+  for (const auto& [name, value] : values) samples.push_back({name, value});
+  for (const auto& [role, count] : get_restart_counts(services)) {
+    samples.push_back({"restarts_total", static_cast<double>(count), {{"role", role}}});
+  }
+  std::map<std::string, double> warning_counts;
+  for (const Warning& warning : services.health.get_warnings()) ++warning_counts[warning.code()];
+  for (const auto& [code, count] : warning_counts) samples.push_back({"health_warnings", count, {{"code", code}}});
+  return samples;
+}
+
+}  // namespace
+
+void handle_get_status(Services& services, const ExchangePtr& exchange) {
+  services.health.refresh_warnings(
+      [&services, exchange] { exchange->send_response(make_json_response(describe_status(services, *exchange))); });
+}
+
+void handle_get_upgrade(Services& services, const ExchangePtr& exchange) {
+  const pb::ReplicaStatus& status = services.replica.get_status();
+  const std::string active_module = get_active_module(services.replica.get_state());
+  const bool is_offered_by_all = std::all_of(status.members().begin(), status.members().end(), [&](const auto& member) {
+    return member.offered_module() == services.offered_module;
+  });
+  Json body = describe_state(services.replica.get_state(), exchange->is_stale);
+  body.update({{"active_module", active_module},
+               {"offered_module", services.offered_module},
+               {"pending", is_upgrade_pending(services.replica)},
+               {"can_finalize", is_offered_by_all && services.offered_module != active_module},
+               {"members", describe_members(status)}});
+  exchange->send_response(make_json_response(body));
+}
+
+void handle_get_metrics(Services& services, const ExchangePtr& exchange) {
+  services.health.refresh_warnings([&services, exchange] {
+    exchange->send_response(
+        {200, services.metrics.serialize_with(collect_samples(services)), "text/plain; version=0.0.4; charset=utf-8"});
+  });
+}
+
+void handle_liveness(Services& /*services*/, const ExchangePtr& exchange) {
+  exchange->send_response(make_json_response({{"live", true}}));
+}
+
+void handle_readiness(Services& services, const ExchangePtr& exchange) {
+  if (!services.has_records() || services.replica.is_stale()) throw make_no_quorum_error();
+  exchange->send_response(make_json_response({{"ready", true}}));
+}
+
+}  // namespace clustermap::gateway

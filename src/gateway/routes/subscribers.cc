@@ -1,0 +1,151 @@
+// The routes that ask relays about their subscribers.
+#include <fmt/format.h>
+
+#include "gateway/routes/routes.h"
+#include "map/keys.h"
+#include "map/record_codec.h"
+
+namespace clustermap::gateway {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Each query makes every relay send its sessions through the replicas.
+constexpr size_t kMaxRelayQueries = 64;
+
+class SessionCollector final : public RelayQueries::Collector {
+ public:
+  SessionCollector(Services& services, ExchangePtr exchange)
+      : services_(services), exchange_(std::move(exchange)), awaited_processes_(services.relays.get_processes()) {}
+
+  bool add_answer(const RelayQueries::ProcessId& process_id, const pb::RelayAnswer& answer) override {
+    awaited_processes_.erase(process_id);
+    answers_.try_emplace(process_id, answer);
+    return false;
+  }
+
+  // The minimum wait is for a relay process that started after the last poll.
+  bool check_completion(net::Clock::duration elapsed_time) override {
+    const bool has_all_answers = awaited_processes_.empty() && !answers_.empty();
+    if (elapsed_time < (has_all_answers ? 15ms : 1000ms)) return false;
+    const auto& members = services_.replica.get_status().members();
+    Json fields = describe_state(services_.replica.get_state(), exchange_->is_stale);
+    fields["complete"] = has_all_answers && std::all_of(members.begin(), members.end(),
+                                                        [](const auto& member) { return member.reachable(); });
+    services_.renderer.send_response(exchange_,
+                                     std::bind_front(render_sessions, std::move(fields), std::move(answers_)));
+    return true;
+  }
+
+ private:
+  using Answers = std::map<RelayQueries::ProcessId, pb::RelayAnswer>;
+
+  static Response render_sessions(Json fields, const Answers& answers) {
+    Json::array_t items;
+    fields["truncated"] = false;
+    for (const auto& [process_id, answer] : answers) {
+      if (answer.truncated()) fields["truncated"] = true;
+      for (const pb::RelayAnswer::Session& session : answer.sessions()) {
+        items.push_back(
+            {session.has_daemon_id() ? Json{"daemon_id", session.daemon_id()} : Json{"client", session.client_name()},
+             {"instance_id", session.instance_id()},
+             {"address", session.address()},
+             {"epoch", session.epoch()},
+             {"connected_at_ms", session.connected_at_ms()},
+             {"member_id", process_id.first}});
+      }
+    }
+    return make_json_response(make_page(std::move(fields), std::move(items), 0));
+  }
+
+  Services& services_;
+  ExchangePtr exchange_;
+  std::set<RelayQueries::ProcessId> awaited_processes_;
+  Answers answers_;
+};
+
+// Waits for the daemons that are up at its construction. One that boots later learns that it is up only from a later
+// epoch, so it holds the barrier's epoch before it serves anything.
+class BarrierCollector final : public RelayQueries::Collector {
+ public:
+  BarrierCollector(const EpochState& state, ExchangePtr exchange, Epoch epoch, std::chrono::milliseconds timeout)
+      : state_(state), exchange_(std::move(exchange)), epoch_(epoch), timeout_(timeout) {
+    state.records.scan_records(map::kDaemonPrefix, {}, [this](std::string_view, std::string_view value) {
+      const auto* daemon = map::decode_record<fb::Daemon>(value);
+      if (daemon != nullptr && daemon->up())
+        pending_instances_.emplace(daemon->id(), map::to_view(daemon->instance_id()));
+      return true;
+    });
+  }
+
+  bool add_answer(const RelayQueries::ProcessId& /*process_id*/, const pb::RelayAnswer& answer) override {
+    for (const pb::RelayAnswer::Session& session : answer.sessions()) {
+      const auto entry = pending_instances_.find(session.daemon_id());
+      if (entry != pending_instances_.end() && entry->second == session.instance_id()) pending_instances_.erase(entry);
+    }
+    if (pending_instances_.empty()) send_outcome();
+    return pending_instances_.empty();
+  }
+
+  bool check_completion(net::Clock::duration elapsed_time) override {
+    if (std::exchange(checked_epoch_, state_.epoch) != state_.epoch) {
+      std::erase_if(pending_instances_, [this](const auto& entry) {
+        const auto* daemon = map::find_decoded<fb::Daemon>(state_.records, map::make_daemon_key(entry.first));
+        return daemon == nullptr || !daemon->up() || map::to_view(daemon->instance_id()) != entry.second;
+      });
+    }
+    if (!pending_instances_.empty() && elapsed_time < timeout_) return false;
+    send_outcome();
+    return true;
+  }
+
+ private:
+  void send_outcome() const {
+    Json body = describe_state(state_, false);
+    body.update(
+        {{"barrier_epoch", epoch_}, {"reached", pending_instances_.empty()}, {"pending_daemons", Json::array()}});
+    for (const auto& [id, instance_id] : pending_instances_) body["pending_daemons"].push_back(id);
+    if (pending_instances_.empty()) return exchange_->send_response(make_json_response(body));
+    body["error"] = {{"code", "barrier_timeout"},
+                     {"message", fmt::format("{} up daemons did not confirm epoch {} within {} ms",
+                                             pending_instances_.size(), epoch_, timeout_.count())},
+                     {"retryable", true}};
+    exchange_->send_response(make_json_response(body, 504));
+  }
+
+  const EpochState& state_;
+  ExchangePtr exchange_;
+  Epoch epoch_;
+  std::chrono::milliseconds timeout_;
+  Epoch checked_epoch_ = state_.epoch;
+  std::map<DaemonId, std::string> pending_instances_;
+};
+
+void check_query_count(const Services& services) {
+  if (services.relays.get_query_count() < kMaxRelayQueries) return;
+  throw RequestError{
+      429, {"overloaded", fmt::format("{} barrier and session requests are already in progress", kMaxRelayQueries)}};
+}
+
+}  // namespace
+
+void handle_list_sessions(Services& services, const ExchangePtr& exchange) {
+  check_query_count(services);
+  pb::RelayQuery query;
+  query.set_sessions_of_client(exchange->parameters["client"]);
+  services.relays.start_query(std::move(query), std::make_unique<SessionCollector>(services, exchange));
+}
+
+void handle_barrier(Services& services, const ExchangePtr& exchange) {
+  // On a stale map, daemons that are up could be missing.
+  if (exchange->is_stale) throw make_no_quorum_error();
+  check_query_count(services);
+  const EpochState& state = services.replica.get_state();
+  const Epoch epoch = parse_integer("epoch", exchange->parameters["epoch"], 1, state.epoch);
+  const std::chrono::milliseconds timeout(find_integer(exchange->parameters, "timeout_ms", 1, 60'000).value_or(10'000));
+  pb::RelayQuery query;
+  query.set_barrier_epoch(epoch);
+  services.relays.start_query(std::move(query), std::make_unique<BarrierCollector>(state, exchange, epoch, timeout));
+}
+
+}  // namespace clustermap::gateway

@@ -1,0 +1,68 @@
+#include "gateway/services.h"
+
+#include "base/encoding.h"
+#include "gateway/authentication.h"
+#include "gateway/router.h"
+#include "protocol/framing.h"
+
+namespace clustermap::gateway {
+namespace {
+
+void handle_routed_message(Services& services, const pb::RoutedMessage& routed) {
+  pb::GatewayMessage message;
+  if (!parse_message(routed.payload(), message)) return;
+  if (message.has_relay_answer()) {
+    services.relays.handle_answer(routed.source(), message.relay_answer());
+  } else if (message.has_from_gateway() && routed.source().member_id() != services.config.member_id) {
+    services.faults.handle_shared_report(message.from_gateway());
+  }
+}
+
+ReplicaClient::Handlers make_replica_handlers(Services& services) {
+  ReplicaClient::Handlers handlers;
+  handlers.on_snapshot = [&services] {
+    services.workers.reload_records();
+    services.epoch_waiters.notify_waiters(services.replica.get_state().epoch);
+  };
+  handlers.on_update = [&services](const pb::StateUpdate& update) {
+    services.workers.install_writes(update.delta().writes());
+    services.workers.install_writes(update.system_writes());
+    services.epoch_waiters.notify_waiters(services.replica.get_state().epoch);
+  };
+  handlers.on_status = [&services] { services.quorum_gate.handle_status(); };
+  handlers.on_routed_message = std::bind_front(handle_routed_message, std::ref(services));
+  return handlers;
+}
+
+HttpServer::Handlers make_http_handlers(Services& services) {
+  HttpServer::Handlers handlers;
+  handlers.on_request = std::bind_front(route_request, std::ref(services));
+  handlers.get_principal = [&services](const Exchange& exchange) {
+    return find_caller(services.replica.get_state().records, exchange.authorization).value_or(Caller()).principal;
+  };
+  handlers.on_response = std::bind_front(&Metrics::record_response, &services.metrics);
+  return handlers;
+}
+
+}  // namespace
+
+Services::Services(net::EventLoop& event_loop, const NodeConfig& node_config, std::string_view wasm)
+    : loop(event_loop),
+      config(node_config),
+      offered_wasm(wasm),
+      offered_module(encode_hex(to_view(compute_sha256({wasm})))),
+      settings(load_settings(config.gateway)),
+      tls(config.tls, net::TlsContext::Mode::kServer),
+      replica(loop, config, pb::ROLE_GATEWAY, kAllSections, make_replica_handlers(*this)),
+      workers(loop, config.module_directory, settings.worker_count, replica.get_state()),
+      quorum_gate(loop, replica),
+      submitter(loop, replica, quorum_gate),
+      fault_limiter(settings.fault_burst),
+      faults(loop, replica),
+      health(loop, replica, workers, faults, tls),
+      relays(loop, replica),
+      epoch_waiters(loop),
+      renderer(loop),
+      server(loop, tls, net::get_https_endpoint(config.listen), settings, make_http_handlers(*this)) {}
+
+}  // namespace clustermap::gateway

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "gateway/background_renderer.h"
+#include "gateway/epoch_waiters.h"
+#include "gateway/fault_limiter.h"
+#include "gateway/health.h"
+#include "gateway/http_server.h"
+#include "gateway/metrics.h"
+#include "gateway/relay_queries.h"
+#include "gateway/submitter.h"
+
+namespace clustermap::gateway {
+
+// The components of a running gateway, which the routes share.
+struct Services {
+  Services(net::EventLoop& event_loop, const NodeConfig& node_config, std::string_view wasm);
+
+  // False before the first snapshot and while the replica's disk is suspect.
+  bool has_records() const { return replica.get_state().epoch != 0 && !replica.get_status().suspect(); }
+
+  net::EventLoop& loop;
+  const NodeConfig& config;
+  const std::string_view offered_wasm;
+  const std::string offered_module;  // SHA-256 of `offered_wasm` in hexadecimal.
+  const Settings settings;
+  net::TlsContext tls;
+  Metrics metrics;
+  ReplicaClient replica;
+  WorkerPool workers;
+  QuorumGate quorum_gate;
+  Submitter submitter;
+  FaultLimiter fault_limiter;
+  FaultTracker faults;
+  HealthMonitor health;
+  RelayQueries relays;
+  EpochWaiters epoch_waiters;
+  BackgroundRenderer renderer;
+  HttpServer server;
+};
+
+}  // namespace clustermap::gateway

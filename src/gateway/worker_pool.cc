@@ -1,0 +1,130 @@
+#include "gateway/worker_pool.h"
+
+#include <algorithm>
+
+namespace clustermap::gateway {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kQueueTimeout = 10s;
+
+pb::InvocationResult make_sandbox_failure(const pb::Invocation& invocation, const EpochState& state) {
+  pb::InvocationResult result;
+  result.set_verdict(pb::InvocationResult::FAULT);
+  pb::CommandError& error = *result.mutable_error();
+  error.set_code("fault");
+  error.set_message("the worker process crashed while it ran this request");
+  pb::Fault& fault = *error.mutable_fault();
+  // A crashed process does not report whether it had finished validation.
+  fault.set_stage(invocation.operation() == pb::Invocation::QUERY ? "query" : "dry_run");
+  fault.set_kind("sandbox_failure");
+  fault.set_module_hash(get_active_module(state));
+  fault.set_detail(error.message());
+  return result;
+}
+
+}  // namespace
+
+std::string get_active_module(const EpochState& state) {
+  return std::string(state.records.find_record(kModuleHashKey).value_or(""));
+}
+
+WorkerPool::WorkerPool(net::EventLoop& loop, const std::filesystem::path& module_directory, size_t worker_count,
+                       const EpochState& state)
+    : loop_(loop), state_(state), workers_(worker_count), expiry_timer_(loop) {
+  for (Worker& worker : workers_) {
+    worker.client = std::make_unique<WorkerClient>(
+        loop, module_directory,
+        WorkerClient::Handlers{
+            .get_records = [this] { return state_.records; },
+            .on_result = [this, &worker](const pb::InvocationResult& result) { handle_result(worker, result); },
+            .on_loss = [this, &worker](WorkerClient::Loss loss) { handle_loss(worker, loss); },
+        });
+  }
+  expiry_timer_.start_periodic(1s, [this] {
+    for (Job& job : queue_.take_expired_jobs(net::Clock::now())) job.on_result(job.invocation, nullptr, state_);
+    queue_.remove_idle_flows();
+  });
+}
+
+void WorkerPool::invoke(pb::Invocation invocation, ResultHandler on_result) {
+  queue_.push_job({std::move(invocation), std::move(on_result), net::Clock::now() + kQueueTimeout});
+  schedule_dispatch();
+}
+
+void WorkerPool::install_writes(const Writes& writes) {
+  if (writes.empty()) return;
+  for (Worker& worker : workers_) worker.client->install_writes(0, writes);
+}
+
+void WorkerPool::reload_records() {
+  for (Worker& worker : workers_) {
+    worker.client->reload_records();
+    if (worker.batch) release_worker(worker);
+  }
+}
+
+uint32_t WorkerPool::get_restart_count() const {
+  uint32_t count = 0;
+  for (const Worker& worker : workers_) count += worker.client->get_restart_count();
+  return count;
+}
+
+void WorkerPool::schedule_dispatch() {
+  if (!std::exchange(is_dispatch_scheduled_, true)) loop_.post([this] { dispatch_batches(); });
+}
+
+void WorkerPool::dispatch_batches() {
+  is_dispatch_scheduled_ = false;
+  size_t idle_count = std::ranges::count_if(workers_, [](const Worker& worker) { return !worker.batch; });
+  for (Worker& worker : workers_) {
+    if (worker.batch) continue;
+    worker.batch = queue_.take_batch(idle_count--);
+    if (!worker.batch) return;
+    worker.state = state_;
+    worker.start_time = net::Clock::now();
+    const int64_t timestamp_ms = net::get_unix_time_ms();
+    for (Job& job : worker.batch->jobs) {
+      job.invocation.set_epoch(state_.epoch + 1);
+      job.invocation.set_timestamp_ms(timestamp_ms);
+      worker.client->invoke(job.invocation);
+    }
+  }
+}
+
+void WorkerPool::handle_result(Worker& worker, const pb::InvocationResult& result) {
+  std::deque<Job>& jobs = worker.batch->jobs;
+  if (!jobs.empty()) {  // Otherwise this answers the probe of handle_loss().
+    jobs.front().on_result(jobs.front().invocation, &result, worker.state);
+    jobs.pop_front();
+  }
+  if (jobs.empty()) release_worker(worker);
+}
+
+void WorkerPool::handle_loss(Worker& worker, WorkerClient::Loss loss) {
+  if (!worker.batch) return;
+  std::deque<Job>& jobs = worker.batch->jobs;
+  if (jobs.empty()) return release_worker(worker);
+  if (loss == WorkerClient::Loss::kFaulted) {
+    const pb::InvocationResult result = make_sandbox_failure(jobs.front().invocation, worker.state);
+    jobs.front().on_result(jobs.front().invocation, &result, worker.state);
+    jobs.pop_front();
+  }
+  queue_.requeue_jobs(*worker.batch);
+  schedule_dispatch();
+  // The flow occupies the worker until its replacement answers a probe, so no other flow waits for the restart.
+  pb::Invocation probe;
+  probe.set_operation(pb::Invocation::QUERY);
+  worker.client->invoke(probe);
+}
+
+void WorkerPool::release_worker(Worker& worker) {
+  queue_.requeue_jobs(*worker.batch);
+  queue_.finish_batch(*worker.batch, net::Clock::now() - worker.start_time);
+  worker.batch.reset();
+  worker.state.records = {};
+  schedule_dispatch();
+}
+
+}  // namespace clustermap::gateway

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "gateway/fair_queue.h"
+#include "worker_client/worker_client.h"
+
+namespace clustermap::gateway {
+
+// Returns the hash of the module that runs against `state`.
+std::string get_active_module(const EpochState& state);
+
+// Runs invocations on worker processes that follow the gateway's copy of the records, in the order of a FairQueue.
+class WorkerPool {
+ public:
+  // `state` must outlive the pool, and each change to it must be reported by install_writes() or reload_records().
+  WorkerPool(net::EventLoop& loop, const std::filesystem::path& module_directory, size_t worker_count,
+             const EpochState& state);
+
+  // `on_result` runs from the event loop, exactly once.
+  void invoke(pb::Invocation invocation, ResultHandler on_result);
+  void install_writes(const Writes& writes);
+  void reload_records();
+
+  size_t get_queued_count() const { return queue_.get_queued_count(); }
+  uint32_t get_restart_count() const;
+
+ private:
+  struct Worker {
+    std::unique_ptr<WorkerClient> client;
+    std::optional<Batch> batch;  // Holds the unanswered jobs.
+    EpochState state;            // What `batch` runs against.
+    net::Clock::time_point start_time;
+  };
+
+  void schedule_dispatch();
+  void dispatch_batches();
+  void handle_result(Worker& worker, const pb::InvocationResult& result);
+  void handle_loss(Worker& worker, WorkerClient::Loss loss);
+  void release_worker(Worker& worker);
+
+  net::EventLoop& loop_;
+  const EpochState& state_;
+  FairQueue queue_;
+  std::vector<Worker> workers_;
+  net::Timer expiry_timer_;
+  bool is_dispatch_scheduled_ = false;
+};
+
+}  // namespace clustermap::gateway
