@@ -1,11 +1,10 @@
 #include "map/keys.h"
 
-#include <initializer_list>
+#include <charconv>
 
 #include "base/encoding.h"
 
 namespace clustermap::map {
-namespace {
 
 std::string join_parts(std::initializer_list<std::string_view> parts) {
   size_t size = 0;
@@ -16,12 +15,17 @@ std::string join_parts(std::initializer_list<std::string_view> parts) {
   return key;
 }
 
-}  // namespace
-
 std::string format_key_number(uint32_t number) {
   std::string digits(10, '0');
   for (auto digit = digits.rbegin(); number > 0; number /= 10) *digit++ = static_cast<char>('0' + number % 10);
   return digits;
+}
+
+uint32_t parse_key_number(std::string_view key) {
+  key.remove_prefix(key.rfind('/') + 1);
+  uint32_t number = 0;
+  std::from_chars(key.data(), key.data() + key.size(), number);
+  return number;
 }
 
 std::string make_daemon_key(DaemonId id) { return join_parts({kDaemonPrefix, format_key_number(id)}); }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <initializer_list>
 #include <string>
 #include <string_view>
 
@@ -19,7 +20,10 @@ inline constexpr std::string_view kBlocklistPrefix = "a/block/";
 // A token is keyed by its hash, so authentication is one lookup.
 inline constexpr std::string_view kTokenPrefix = "s/token/";
 
+std::string join_parts(std::initializer_list<std::string_view> parts);
 std::string format_key_number(uint32_t number);
+// Returns the number at the end of `key`.
+uint32_t parse_key_number(std::string_view key);
 std::string make_daemon_key(DaemonId id);
 std::string make_flag_key(std::string_view flag, std::string_view scope);
 std::string make_member_key(MemberId id);

@@ -39,6 +39,14 @@ std::string finish_record(flatbuffers::FlatBufferBuilder& builder, flatbuffers::
   return {reinterpret_cast<const char*>(builder.GetBufferPointer()), builder.GetSize()};
 }
 
+// Returns a mutable copy, such as an fb::DaemonT.
+template <typename Table>
+typename Table::NativeTableType unpack_record(const Table& record) {
+  typename Table::NativeTableType object;
+  record.UnPackTo(&object);
+  return object;
+}
+
 // Encodes a FlatBuffers object such as fb::MemberT.
 template <typename Object>
 std::string encode_record(const Object& object) {

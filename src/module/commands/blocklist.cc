@@ -1,0 +1,98 @@
+#include "module/commands/table.h"
+
+namespace clustermap::module {
+namespace {
+
+constexpr uint32_t kMinSafeIpv4PrefixLength = 16;
+constexpr uint32_t kMinSafeIpv6PrefixLength = 48;
+
+// Sets `text` to the canonical form.
+Status validate_address_range(JsonValue& value) {
+  const auto range = map::parse_address_range(value.text);
+  if (!range) return make_error(kInvalidArgument, "", "is invalid: ", range.error().message);
+  value.text = map::format_address_range(*range);
+  return {};
+}
+
+Status validate_target(const JsonValue& fields) {
+  const bool has_client = fields.has_member("client");
+  const bool has_instance_id = fields.has_member("instance_id");
+  if (fields.has_member("address") == (has_client || has_instance_id)) {
+    return make_error(kInvalidArgument, "address", "either address, or client with instance_id, is required");
+  }
+  if (has_client == has_instance_id) return {};
+  return make_error(kInvalidArgument, has_client ? "instance_id" : "client",
+                    "client and instance_id require each other");
+}
+
+std::string make_entry_key(const JsonValue& fields) {
+  if (const JsonValue* address = fields.find_member("address")) return map::make_address_blocklist_key(address->text);
+  return map::make_instance_blocklist_key(fields.get_text("client"), fields.get_text("instance_id"));
+}
+
+Status check_range_safety(const HostRecords& records, const Command& command, std::string_view text) {
+  const map::AddressRange range = *map::parse_address_range(text);
+  const uint32_t min_prefix_length = range.network.is_ipv6 ? kMinSafeIpv6PrefixLength : kMinSafeIpv4PrefixLength;
+  if (range.prefix_length < min_prefix_length) {
+    return require_force(command, "address", text, " is larger than a /", min_prefix_length);
+  }
+  // If the range contains an address of any daemon, it contains the least one that is not below its start.
+  const auto index_key = records.seek_key(kAddressIndexPrefix, make_address_index_prefix(range.network));
+  const auto* daemon = index_key ? map::find_decoded<fb::Daemon>(records, *records.find_record(*index_key)) : nullptr;
+  if (daemon == nullptr) return {};
+  for (const map::IpAddress& address : get_ip_addresses(*daemon)) {
+    if (!map::contains_address(range, address)) continue;
+    return require_force(command, "address", text, " contains an address of daemon ", daemon->id());
+  }
+  return {};
+}
+
+Status add_entry(Transaction& transaction, const Command& command) {
+  const std::string key = make_entry_key(command.fields);
+  RETURN_IF_ERROR(check_record_version<fb::BlocklistEntry>(transaction, command, key));
+  fb::BlocklistEntryT entry;
+  entry.address = command.fields.get_text("address");
+  entry.client = command.fields.get_text("client");
+  entry.instance_id = command.fields.get_text("instance_id");
+  if (const auto ttl_seconds = static_cast<int64_t>(command.fields.get_number("ttl_seconds")); ttl_seconds > 0) {
+    entry.expires_at_ms = transaction.get_header().timestamp_ms + ttl_seconds * 1000;
+  }
+  if (!entry.address.empty()) RETURN_IF_ERROR(check_range_safety(transaction, command, entry.address));
+  return transaction.put_record(key, entry);
+}
+
+Status remove_entry(Transaction& transaction, const Command& command) {
+  const std::string key = make_entry_key(command.fields);
+  return delete_existing_record<fb::BlocklistEntry>(
+      transaction, command, key, command.fields.has_member("address") ? "address" : "instance_id", "blocklist entry ",
+      std::string_view(key).substr(map::kBlocklistPrefix.size()));
+}
+
+Status expire_entry(Transaction& transaction, const Command& command) {
+  const auto* entry = map::find_decoded<fb::BlocklistEntry>(transaction, make_entry_key(command.fields));
+  if (entry != nullptr) {
+    RETURN_IF_ERROR(check_version(command, entry->version()));
+    if (entry->expires_at_ms() == 0 || entry->expires_at_ms() > transaction.get_header().timestamp_ms) {
+      return make_error(kFailedPrecondition, "", "the entry has not expired: expires_at_ms is ",
+                        entry->expires_at_ms());
+    }
+  }
+  return remove_entry(transaction, command);
+}
+
+constexpr Field kAddFields[] = {
+    {"address", validate_address_range, kOptional},
+    {"client", validate_name, kOptional},
+    {"instance_id", validate_instance_id, kOptional},
+    {"ttl_seconds", validate_integer<1, kMaxTtlSeconds>, kOptional},
+};
+constexpr auto kTargetFields = std::span(kAddFields).first(3);
+
+}  // namespace
+
+const CommandType kBlocklistAdd{"blocklist.add", Role::kOrchestrator, kAddFields, add_entry, validate_target};
+const CommandType kBlocklistRemove{"blocklist.remove", Role::kOrchestrator, kTargetFields, remove_entry,
+                                   validate_target};
+const CommandType kBlocklistExpire{"blocklist.expire", Role::kController, kTargetFields, expire_entry, validate_target};
+
+}  // namespace clustermap::module

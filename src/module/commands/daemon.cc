@@ -1,0 +1,167 @@
+#include <cmath>
+
+#include "module/commands/daemon_state.h"
+#include "module/commands/table.h"
+#include "module/invariants.h"
+
+namespace clustermap::module {
+namespace {
+
+// Sets `number` to millionths of a TiB.
+Status validate_weight(JsonValue& value) {
+  const bool is_number = value.kind == JsonValue::Kind::kUnsigned || value.kind == JsonValue::Kind::kReal;
+  if (!is_number || value.real > kMaxWeightTib || (value.real != 0 && value.real < 1.0 / kWeightUnitsPerTib)) {
+    return make_value_error("a number of TiB: 0, or from 0.000001 to ", kMaxWeightTib);
+  }
+  value.number = std::llround(value.real * kWeightUnitsPerTib);
+  return {};
+}
+
+void set_public_key(fb::DaemonT& daemon, const Command& command) {
+  const std::string_view key = command.fields.get_text("public_key");
+  daemon.public_key.assign(key.begin(), key.end());
+}
+
+Status create_daemon(Transaction& transaction, const Command& command) {
+  fb::DaemonT daemon;
+  daemon.id = command.fields.get_number("id");
+  daemon.host = command.fields.get_text("host");
+  daemon.rack = command.fields.get_text("rack");
+  daemon.weight = command.fields.get_number("weight");
+  daemon.device_class = command.fields.get_text("device_class");
+  daemon.mark_in_on_boot = true;
+  set_public_key(daemon, command);
+
+  if (map::find_decoded<fb::Daemon>(transaction, map::make_daemon_key(daemon.id)) != nullptr) {
+    return make_error(kAlreadyExists, "id", "daemon ", daemon.id, " already exists");
+  }
+  RETURN_IF_ERROR(check_version(command, 0));
+  if (read_totals(transaction).daemon_count >= kMaxDaemonCount) {
+    return make_error(kLimitExceeded, "id", "the map already has the maximum of ", kMaxDaemonCount, " daemons");
+  }
+  const fb::Daemon* host_daemon = find_host_daemon(transaction, daemon.host);
+  if (host_daemon != nullptr && map::to_view(host_daemon->rack()) != daemon.rack) {
+    return make_error(kFailedPrecondition, "rack", "host ", daemon.host, " is in rack ",
+                      map::to_view(host_daemon->rack()), ", not ", daemon.rack, "; host.move changes its rack");
+  }
+  return store_daemon(transaction, daemon);
+}
+
+Status replace_daemon(Transaction& transaction, const Command& command, fb::DaemonT& daemon) {
+  RETURN_IF_ERROR(check_up_ratio(transaction, command, daemon));
+  set_down(daemon, transaction.get_header().timestamp_ms);
+  set_public_key(daemon, command);
+  daemon.addresses.clear();
+  daemon.instance_id.clear();
+  daemon.recent_down_count = 0;
+  daemon.mark_in_on_boot = true;
+  return {};
+}
+
+Status reweight_daemon(Transaction& transaction, const Command& command, fb::DaemonT& daemon) {
+  const uint64_t weight = command.fields.get_number("weight");
+  if (weight == 0) RETURN_IF_ERROR(check_in_ratio(transaction, command, daemon));
+  daemon.weight = weight;
+  return {};
+}
+
+Status mark_daemon_in(Transaction& transaction, const Command&, fb::DaemonT& daemon) {
+  // Restarts the interval after which the controller marks a down daemon out.
+  if (!daemon.up) daemon.down_since_ms = transaction.get_header().timestamp_ms;
+  daemon.is_in = true;
+  daemon.mark_in_on_boot = false;
+  return {};
+}
+
+Status mark_daemon_out(Transaction& transaction, const Command& command, fb::DaemonT& daemon) {
+  RETURN_IF_ERROR(check_in_ratio(transaction, command, daemon));
+  daemon.is_in = false;
+  daemon.mark_in_on_boot = false;
+  return {};
+}
+
+Status mark_daemon_down(Transaction& transaction, const Command& command, fb::DaemonT& daemon) {
+  RETURN_IF_ERROR(check_up_ratio(transaction, command, daemon));
+  set_down(daemon, transaction.get_header().timestamp_ms);
+  return {};
+}
+
+Status remove_daemon(Transaction& transaction, const Command& command) {
+  const auto daemon = load_daemon(transaction, command);
+  RETURN_IF_ERROR(daemon);
+  if (daemon->up || daemon->is_in) {
+    RETURN_IF_ERROR(require_force(command, "id", "daemon ", daemon->id, " is still ", daemon->up ? "up" : "in"));
+  }
+  RETURN_IF_ERROR(transaction.delete_records(make_override_index_prefix(daemon->id)));
+  return transaction.delete_record(map::make_daemon_key(daemon->id));
+}
+
+void estimate_removal_fuel(const RecordReader&, const JsonValue& fields, FuelEstimate& estimate) {
+  estimate.add_records(make_override_index_prefix(fields.get_number("id")));
+}
+
+Status delete_invalid_overrides(Transaction& transaction, DaemonId daemon_id) {
+  return visit_decoded<fb::Override>(
+      transaction, make_override_index_prefix(daemon_id), [&](std::string_view key, const fb::Override& entry) {
+        return check_override(transaction, entry) ? Status() : transaction.delete_record(key);
+      });
+}
+
+Status move_host(Transaction& transaction, const Command& command) {
+  const std::string_view host = command.fields.get_text("host");
+  const std::string prefix = make_host_index_prefix(host);
+  if (!transaction.seek_key(prefix)) return make_error(kNotFound, "host", "host ", host, " has no daemon");
+  uint64_t host_version = 0;
+  RETURN_IF_ERROR(
+      visit_decoded<fb::Daemon>(transaction, prefix, [&](std::string_view, const fb::Daemon& record) -> Status {
+        host_version = std::max(host_version, record.version());
+        fb::DaemonT daemon = map::unpack_record(record);
+        daemon.rack = command.fields.get_text("rack");
+        RETURN_IF_ERROR(store_daemon(transaction, daemon));
+        return delete_invalid_overrides(transaction, daemon.id);
+      }));
+  return check_version(command, host_version);
+}
+
+void estimate_move_fuel(const RecordReader& records, const JsonValue& fields, FuelEstimate& estimate) {
+  const std::string prefix = make_host_index_prefix(fields.get_text("host"));
+  estimate.add_records(prefix);
+  records.scan_records(prefix, {}, [&](std::string_view, std::string_view daemon_key) {
+    estimate.add_records(make_override_index_prefix(map::parse_key_number(daemon_key)));
+    return !estimate.is_saturated();
+  });
+}
+
+constexpr Field kIdFields[] = {{"id", validate_daemon_id}};
+constexpr Field kCreateFields[] = {
+    {"id", validate_daemon_id},
+    {"host", validate_name},
+    {"rack", validate_name},
+    {"weight", validate_weight},
+    {"device_class", validate_name, kOptional},
+    {"public_key", validate_public_key, kOptional},
+};
+constexpr Field kReplaceFields[] = {{"id", validate_daemon_id}, {"public_key", validate_public_key}};
+constexpr Field kReweightFields[] = {{"id", validate_daemon_id}, {"weight", validate_weight}};
+constexpr Field kMoveFields[] = {{"host", validate_name}, {"rack", validate_name}};
+
+}  // namespace
+
+const CommandType kDaemonCreate{"daemon.create", Role::kOperator, kCreateFields, create_daemon};
+const CommandType kDaemonReplace{"daemon.replace", Role::kOperator, kReplaceFields, update_daemon<replace_daemon>};
+const CommandType kDaemonReweight{"daemon.reweight", Role::kOperator, kReweightFields, update_daemon<reweight_daemon>};
+const CommandType kDaemonMarkIn{"daemon.mark_in", Role::kOperator, kIdFields, update_daemon<mark_daemon_in>};
+const CommandType kDaemonMarkOut{"daemon.mark_out", Role::kOperator, kIdFields, update_daemon<mark_daemon_out>};
+const CommandType kDaemonMarkDown{"daemon.mark_down", Role::kOperator, kIdFields, update_daemon<mark_daemon_down>};
+const CommandType kDaemonRemove{.name = "daemon.remove",
+                                .role = Role::kOperator,
+                                .fields = kIdFields,
+                                .apply_command = remove_daemon,
+                                .estimate_fuel = estimate_removal_fuel};
+const CommandType kHostMove{.name = "host.move",
+                            .role = Role::kOperator,
+                            .fields = kMoveFields,
+                            .apply_command = move_host,
+                            .estimate_fuel = estimate_move_fuel};
+
+}  // namespace clustermap::module

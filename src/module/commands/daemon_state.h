@@ -1,0 +1,28 @@
+#pragma once
+
+#include "module/commands/command.h"
+
+// Daemon state transitions that the operator's commands and the controller's share.
+namespace clustermap::module {
+
+// Returns the daemon that `id` names, after checking `if_version`.
+Result<fb::DaemonT> load_daemon(const RecordReader& records, const Command& command);
+Status store_daemon(Transaction& transaction, fb::DaemonT& daemon);
+
+// The handler of a command that `kModifyDaemon` applies to one existing daemon.
+template <Status (*kModifyDaemon)(Transaction&, const Command&, fb::DaemonT&)>
+Status update_daemon(Transaction& transaction, const Command& command) {
+  auto daemon = load_daemon(transaction, command);
+  RETURN_IF_ERROR(daemon);
+  RETURN_IF_ERROR(kModifyDaemon(transaction, command, *daemon));
+  return store_daemon(transaction, *daemon);
+}
+
+// Return `unsafe_change` if too few daemons would be up, or in with nonzero weight, without `daemon`.
+Status check_up_ratio(const RecordReader& records, const Command& command, const fb::DaemonT& daemon);
+Status check_in_ratio(const RecordReader& records, const Command& command, const fb::DaemonT& daemon);
+
+// Does nothing if `daemon` is down.
+void set_down(fb::DaemonT& daemon, int64_t timestamp_ms);
+
+}  // namespace clustermap::module

@@ -1,0 +1,47 @@
+#include <array>
+
+#include "module/commands/table.h"
+
+namespace clustermap::module {
+namespace {
+
+constexpr std::array<std::string_view, 5> kFlagNames = {"noout", "nodown", "noup", "noin", "pause"};
+constexpr std::string_view kClusterScope = "cluster";
+
+std::string_view get_scope_name(std::string_view scope) { return scope.substr(scope.find(':') + 1); }
+
+Status validate_scope(JsonValue& value) {
+  const std::string_view scope = value.text;
+  const bool has_name = scope.starts_with("rack:") || scope.starts_with("host:");
+  if (scope == kClusterScope || (has_name && is_valid_name(get_scope_name(scope)))) return {};
+  return make_value_error("cluster, rack:NAME or host:NAME");
+}
+
+Status set_flag(Transaction& transaction, const Command& command) {
+  fb::FlagT flag;
+  flag.flag = command.fields.get_text("flag");
+  flag.scope = command.fields.get_text("scope");
+  const auto make_index_prefix = flag.scope.starts_with("rack:") ? make_rack_index_prefix : make_host_index_prefix;
+  if (flag.scope != kClusterScope && !transaction.seek_key(make_index_prefix(get_scope_name(flag.scope)))) {
+    return make_error(kNotFound, "scope", "scope ", flag.scope, " has no daemon");
+  }
+  const std::string key = map::make_flag_key(flag.flag, flag.scope);
+  RETURN_IF_ERROR(check_record_version<fb::Flag>(transaction, command, key));
+  return transaction.put_record(key, flag);
+}
+
+Status unset_flag(Transaction& transaction, const Command& command) {
+  const std::string_view flag = command.fields.get_text("flag");
+  const std::string_view scope = command.fields.get_text("scope");
+  return delete_existing_record<fb::Flag>(transaction, command, map::make_flag_key(flag, scope), "flag", "flag ", flag,
+                                          " on ", scope);
+}
+
+constexpr Field kFlagFields[] = {{"flag", validate_choice<kFlagNames>}, {"scope", validate_scope}};
+
+}  // namespace
+
+const CommandType kFlagSet{"flag.set", Role::kOperator, kFlagFields, set_flag};
+const CommandType kFlagUnset{"flag.unset", Role::kOperator, kFlagFields, unset_flag};
+
+}  // namespace clustermap::module

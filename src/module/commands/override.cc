@@ -1,0 +1,48 @@
+#include "module/commands/table.h"
+#include "module/invariants.h"
+
+namespace clustermap::module {
+namespace {
+
+Status set_override(Transaction& transaction, const Command& command) {
+  const auto pool = get_pool(transaction, command.fields.get_text("pool"), "pool");
+  RETURN_IF_ERROR(pool);
+  fb::OverrideT entry;
+  entry.pool_id = (*pool)->id();
+  entry.pg = command.fields.get_number("pg");
+  for (const JsonValue& id : command.fields.get_member("daemons").children) entry.daemons.push_back(id.number);
+  const std::string key = map::make_override_key(entry.pool_id, entry.pg);
+  RETURN_IF_ERROR(check_record_version<fb::Override>(transaction, command, key));
+  RETURN_IF_ERROR(check_override(transaction, **pool, entry.pg, entry.daemons));
+  return transaction.put_record(key, entry);
+}
+
+Status remove_override(Transaction& transaction, const Command& command) {
+  const std::string_view pool_name = command.fields.get_text("pool");
+  const auto pool = get_pool(transaction, pool_name, "pool");
+  RETURN_IF_ERROR(pool);
+  const uint32_t pg = command.fields.get_number("pg");
+  return delete_existing_record<fb::Override>(transaction, command, map::make_override_key((*pool)->id(), pg), "pg",
+                                              "the override of pg ", pg, " in pool ", pool_name);
+}
+
+void estimate_set_fuel(const RecordReader&, const JsonValue& fields, FuelEstimate& estimate) {
+  estimate.add_references(fields.get_member("daemons").children.size());
+}
+
+constexpr Field kSetFields[] = {
+    {"pool", validate_name},
+    {"pg", validate_integer<0, kMaxPgCount - 1>},
+    {"daemons", validate_list<validate_daemon_id, kMaxShardCount>},
+};
+
+}  // namespace
+
+const CommandType kOverrideSet{.name = "override.set",
+                               .role = Role::kOperator,
+                               .fields = kSetFields,
+                               .apply_command = set_override,
+                               .estimate_fuel = estimate_set_fuel};
+const CommandType kOverrideRemove{"override.remove", Role::kOperator, std::span(kSetFields).first(2), remove_override};
+
+}  // namespace clustermap::module

@@ -1,0 +1,220 @@
+#include <algorithm>
+
+#include "map/record_json.h"
+#include "module/commands/table.h"
+
+namespace clustermap::module {
+namespace {
+
+constexpr size_t kMaxRevokedGrantCount = 5000;
+
+Status validate_size(JsonValue& value) {
+#ifdef CLUSTERMAP_NEXT
+  if (value.number == 2) return make_value_error("1, or an integer from 3 to ", kMaxReplicaCount);
+#endif
+  return validate_range(value, 1, kMaxReplicaCount);
+}
+
+constexpr Field kErasureFields[] = {{"k", validate_integer<2, kMaxErasureK>}, {"m", validate_integer<1, kMaxErasureM>}};
+
+Status validate_erasure(JsonValue& value) { return validate_fields(value, kErasureFields); }
+
+// Half the replicas, rounded up, or one shard more than decoding needs if that leaves room for a failure.
+uint32_t compute_default_min_size(const fb::PoolT& pool) {
+  if (pool.erasure_k == 0) return pool.size - pool.size / 2;
+  return pool.erasure_k + (pool.erasure_m > 1 ? 1 : 0);
+}
+
+Status check_min_size(const fb::PoolT& pool, std::string_view error_code) {
+  const uint32_t minimum = std::max(pool.erasure_k, 1U);
+  if (pool.min_size >= minimum && pool.min_size <= pool.size) return {};
+  return make_error(error_code, "min_size", "min_size must be from ", minimum, " to the pool's size ", pool.size);
+}
+
+Status check_redundancy(const Command& command) {
+  if (command.fields.get_number("size") != 1) return {};
+  return require_force(command, "size", "size 1 loses data when one daemon fails");
+}
+
+Status check_name_unused(const RecordReader& records, std::string_view name, std::string_view field) {
+  if (find_pool(records, name) == nullptr) return {};
+  return make_error(kAlreadyExists, field, "pool ", name, " already exists");
+}
+
+Result<fb::PoolT> load_pool(const RecordReader& records, const Command& command) {
+  const auto pool = get_pool(records, command.fields.get_text("name"), "name");
+  RETURN_IF_ERROR(pool);
+  RETURN_IF_ERROR(check_version(command, (*pool)->version()));
+  return map::unpack_record(**pool);
+}
+
+// Returns the pool that the fields of pool.create describe, without an id.
+fb::PoolT make_pool(const JsonValue& fields) {
+  fb::PoolT pool;
+  pool.name = fields.get_text("name");
+  pool.pg_count = fields.get_number("pg_count");
+  if (const JsonValue* erasure = fields.find_member("erasure")) {
+    pool.erasure_k = erasure->get_number("k");
+    pool.erasure_m = erasure->get_number("m");
+  }
+  pool.size = fields.get_number("size", pool.erasure_k + pool.erasure_m);
+  pool.min_size = fields.get_number("min_size", compute_default_min_size(pool));
+  pool.failure_domain = static_cast<fb::FailureDomain>(fields.get_number("failure_domain"));
+  pool.device_class = fields.get_text("device_class");
+  pool.quota_bytes = fields.get_number("quota_bytes");
+  return pool;
+}
+
+Status validate_creation(const JsonValue& fields) {
+  if (fields.has_member("size") == fields.has_member("erasure")) {
+    return make_error(kInvalidArgument, "size", "exactly one of size and erasure is required");
+  }
+  return check_min_size(make_pool(fields), kInvalidArgument);
+}
+
+Status create_pool(Transaction& transaction, const Command& command) {
+  fb::PoolT pool = make_pool(command.fields);
+  RETURN_IF_ERROR(check_name_unused(transaction, pool.name, "name"));
+  RETURN_IF_ERROR(check_version(command, 0));
+  RETURN_IF_ERROR(check_redundancy(command));
+  const fb::TotalsT totals = read_totals(transaction);
+  if (totals.pool_count >= kMaxPoolCount) {
+    return make_error(kLimitExceeded, "name", "the map already has the maximum of ", kMaxPoolCount, " pools");
+  }
+  if (totals.last_pool_id == UINT32_MAX) return make_error(kLimitExceeded, "name", "every pool id has been used");
+  pool.id = totals.last_pool_id + 1;
+  return transaction.put_record(map::make_pool_key(pool.id), pool);
+}
+
+constexpr Field kUpdateFields[] = {
+    {"name", validate_name},
+    {"size", validate_size, kOptional},
+    {"min_size", validate_integer<1, kMaxShardCount>, kOptional},
+    {"pg_count", validate_integer<1, kMaxPgCount>, kOptional},
+    {"quota_bytes", validate_unsigned, kOptional},
+    {"new_name", validate_name, kOptional},
+};
+
+Status validate_update(const JsonValue& fields) {
+  for (const Field& field : std::span(kUpdateFields).subspan(1)) {
+    if (fields.has_member(field.name)) return {};
+  }
+  return make_error(kInvalidArgument, "size", "one of size, min_size, pg_count, quota_bytes and new_name is required");
+}
+
+Status delete_overrides(Transaction& transaction, PoolId pool_id, uint32_t first_pg) {
+  const std::string prefix = map::make_override_prefix(pool_id);
+  for (auto key = transaction.seek_key(prefix, map::make_override_key(pool_id, first_pg)); key;
+       key = transaction.seek_key(prefix, *key)) {
+    RETURN_IF_ERROR(transaction.delete_record(*key));
+  }
+  return {};
+}
+
+Status resize_pool(Transaction& transaction, const Command& command, fb::PoolT& pool) {
+  if (pool.erasure_k > 0) return make_error(kFailedPrecondition, "size", "the size of an erasure pool cannot change");
+  RETURN_IF_ERROR(check_redundancy(command));
+  const bool has_default_min_size = pool.min_size == compute_default_min_size(pool);
+  pool.size = command.fields.get_number("size");
+  pool.min_size = has_default_min_size ? compute_default_min_size(pool) : std::min(pool.min_size, pool.size);
+  return delete_overrides(transaction, pool.id, 0);
+}
+
+Status update_pool(Transaction& transaction, const Command& command) {
+  const JsonValue& fields = command.fields;
+  auto pool = load_pool(transaction, command);
+  RETURN_IF_ERROR(pool);
+  if (fields.get_number("size", pool->size) != pool->size) RETURN_IF_ERROR(resize_pool(transaction, command, *pool));
+  pool->min_size = fields.get_number("min_size", pool->min_size);
+  RETURN_IF_ERROR(check_min_size(*pool, kFailedPrecondition));
+  if (fields.has_member("pg_count")) {
+    pool->pg_count = fields.get_number("pg_count");
+    RETURN_IF_ERROR(delete_overrides(transaction, pool->id, pool->pg_count));
+  }
+  pool->quota_bytes = fields.get_number("quota_bytes", pool->quota_bytes);
+  if (const std::string_view new_name = fields.get_text("new_name", pool->name); new_name != pool->name) {
+    RETURN_IF_ERROR(check_name_unused(transaction, new_name, "new_name"));
+    pool->name = new_name;
+  }
+  return transaction.put_record(map::make_pool_key(pool->id), *pool);
+}
+
+Status validate_confirmation(const JsonValue& fields) {
+  if (fields.get_text("confirm") == fields.get_text("name")) return {};
+  return make_error(kInvalidArgument, "confirm", "confirm must equal the pool's name ", fields.get_text("name"));
+}
+
+Status revoke_grant(Transaction& transaction, std::string_view client_key, PoolId pool_id) {
+  const auto* record = map::find_decoded<fb::Client>(transaction, client_key);
+  if (record == nullptr) return {};
+  fb::ClientT client = map::unpack_record(*record);
+  std::erase_if(client.grants, [pool_id](const fb::Grant& grant) { return grant.pool_id() == pool_id; });
+  return transaction.put_record(client_key, client);
+}
+
+Status delete_pool(Transaction& transaction, const Command& command) {
+  const auto pool = load_pool(transaction, command);
+  RETURN_IF_ERROR(pool);
+  const std::string grant_prefix = make_grant_index_prefix(pool->id);
+  if (transaction.seek_key(grant_prefix)) {
+    RETURN_IF_ERROR(require_force(command, "name", "clients have grants for pool ", pool->name));
+  }
+  if (transaction.count_keys(grant_prefix, kMaxRevokedGrantCount + 1) > kMaxRevokedGrantCount) {
+    return make_error(kLimitExceeded, "name", "pool ", pool->name, " has more than ", kMaxRevokedGrantCount,
+                      " grants; first repeat pool.revoke_grants, which removes that many at a time");
+  }
+  RETURN_IF_ERROR(visit_records(transaction, grant_prefix, [&](std::string_view client_key, std::string_view) {
+    return revoke_grant(transaction, client_key, pool->id);
+  }));
+  RETURN_IF_ERROR(delete_overrides(transaction, pool->id, 0));
+  return transaction.delete_record(map::make_pool_key(pool->id));
+}
+
+Status revoke_pool_grants(Transaction& transaction, const Command& command) {
+  const auto pool = load_pool(transaction, command);
+  RETURN_IF_ERROR(pool);
+  Status status = make_error(kNotFound, "name", "pool ", pool->name, " has no grants");
+  const size_t max_written_bytes = transaction.get_written_bytes() + kMaxWrittenBytes / 2;
+  size_t revoked_count = 0;
+  transaction.scan_records(make_grant_index_prefix(pool->id), {}, [&](std::string_view, std::string_view client_key) {
+    status = revoke_grant(transaction, client_key, pool->id);
+    return status && ++revoked_count < kMaxRevokedGrantCount && transaction.get_written_bytes() < max_written_bytes;
+  });
+  return status;
+}
+
+void estimate_pool_fuel(const RecordReader& records, const JsonValue& fields, FuelEstimate& estimate) {
+  const bool is_update = !fields.has_member("confirm");
+  // After a rename, a later command of the batch can name a pool that this estimate cannot find.
+  if (fields.has_member("new_name")) estimate.add_unknown_batch_records();
+  if (is_update && !fields.has_member("size") && !fields.has_member("pg_count")) return;
+  const fb::Pool* pool = find_pool(records, fields.get_text("name"));
+  // No pool has id 0.
+  const PoolId pool_id = pool == nullptr ? 0 : pool->id();
+  estimate.add_records(map::make_override_prefix(pool_id));
+  if (!is_update) estimate.add_records(make_grant_index_prefix(pool_id));
+}
+
+constexpr Field kCreateFields[] = {
+    {"name", validate_name},
+    {"pg_count", validate_integer<1, kMaxPgCount>},
+    {"size", validate_size, kOptional},
+    {"erasure", validate_erasure, kOptional},
+    {"min_size", validate_integer<1, kMaxShardCount>, kOptional},
+    {"failure_domain", validate_choice<map::kFailureDomainNames>, kOptional},
+    {"device_class", validate_name, kOptional},
+    {"quota_bytes", validate_unsigned, kOptional},
+};
+constexpr Field kConfirmedFields[] = {{"name", validate_name}, {"confirm", validate_name}};
+
+}  // namespace
+
+const CommandType kPoolCreate{"pool.create", Role::kOperator, kCreateFields, create_pool, validate_creation};
+const CommandType kPoolUpdate{"pool.update", Role::kOperator, kUpdateFields,
+                              update_pool,   validate_update, estimate_pool_fuel};
+const CommandType kPoolDelete{"pool.delete", Role::kAdmin,          kConfirmedFields,
+                              delete_pool,   validate_confirmation, estimate_pool_fuel};
+const CommandType kPoolRevokeGrants{"pool.revoke_grants", Role::kAdmin,          kConfirmedFields,
+                                    revoke_pool_grants,   validate_confirmation, estimate_pool_fuel};
+
+}  // namespace clustermap::module

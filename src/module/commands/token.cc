@@ -1,0 +1,85 @@
+#include "base/encoding.h"
+#include "map/record_json.h"
+#include "module/commands/table.h"
+
+namespace clustermap::module {
+namespace {
+
+// Sets `text` to the digest.
+Status validate_token_hash(JsonValue& value) {
+  auto digest = decode_hex(value.text);
+  if (!digest || digest->size() != kTokenHashBytes) return make_value_error("a SHA-256 in 64 hexadecimal digits");
+  value.text = std::move(*digest);
+  return {};
+}
+
+Status create_token(Transaction& transaction, const Command& command) {
+  const std::string_view digest = command.fields.get_text("token_sha256");
+  fb::TokenT token;
+  token.name = command.fields.get_text("name");
+  token.role = static_cast<fb::Role>(command.fields.get_number("role"));
+  token.token_sha256.assign(digest.begin(), digest.end());
+
+  size_t token_count = 0;
+  const auto check_other_token = [&](std::string_view, const fb::Token& other) -> Status {
+    ++token_count;
+    if (map::to_view(other.name()) != token.name) return {};
+    return make_error(kAlreadyExists, "name", "token ", token.name, " already exists");
+  };
+  RETURN_IF_ERROR(visit_decoded<fb::Token>(transaction, map::kTokenPrefix, check_other_token));
+  RETURN_IF_ERROR(check_version(command, 0));
+  if (token_count >= kMaxTokenCount) {
+    return make_error(kLimitExceeded, "name", "the map already has the maximum of ", kMaxTokenCount, " tokens");
+  }
+  const std::string key = map::make_token_key(digest);
+  if (transaction.find_record(key))
+    return make_error(kAlreadyExists, "token_sha256", "another token has this token_sha256");
+  return transaction.put_record(key, token);
+}
+
+// A repair can add a second token with the same name, so this deletes every match.
+Status revoke_token(Transaction& transaction, const Command& command) {
+  const std::string_view name = command.fields.get_text("name");
+  bool is_found = false;
+  bool is_admin = false;
+  bool has_other_admin = false;
+  const auto revoke_match = [&](std::string_view key, const fb::Token& token) -> Status {
+    if (map::to_view(token.name()) != name) {
+      has_other_admin |= token.role() == fb::Role::Admin;
+      return {};
+    }
+    is_found = true;
+    is_admin |= token.role() == fb::Role::Admin;
+    RETURN_IF_ERROR(check_version(command, token.version()));
+    return transaction.delete_record(key);
+  };
+  RETURN_IF_ERROR(visit_decoded<fb::Token>(transaction, map::kTokenPrefix, revoke_match));
+  if (!is_found) return make_error(kNotFound, "name", "token ", name, " does not exist");
+  if (is_admin && !has_other_admin) {
+    return make_error(kUnsafeChange, "name", name, " is the last admin token; create another one first");
+  }
+  return {};
+}
+
+void estimate_token_fuel(const RecordReader&, const JsonValue&, FuelEstimate& estimate) {
+  estimate.add_records(map::kTokenPrefix);
+}
+
+constexpr Field kCreateFields[] = {
+    {"name", validate_name}, {"role", validate_choice<map::kRoleNames>}, {"token_sha256", validate_token_hash}};
+constexpr Field kRevokeFields[] = {{"name", validate_name}};
+
+}  // namespace
+
+const CommandType kTokenCreate{.name = "token.create",
+                               .role = Role::kAdmin,
+                               .fields = kCreateFields,
+                               .apply_command = create_token,
+                               .estimate_fuel = estimate_token_fuel};
+const CommandType kTokenRevoke{.name = "token.revoke",
+                               .role = Role::kAdmin,
+                               .fields = kRevokeFields,
+                               .apply_command = revoke_token,
+                               .estimate_fuel = estimate_token_fuel};
+
+}  // namespace clustermap::module

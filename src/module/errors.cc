@@ -1,0 +1,19 @@
+#include "module/errors.h"
+
+#include "module/map_limits.h"
+
+namespace clustermap::module {
+
+Error assemble_error(std::string_view code, std::string_view field,
+                     std::initializer_list<std::string_view> message_parts) {
+  return {.code = std::string(code), .message = map::join_parts(message_parts), .field = std::string(field)};
+}
+
+std::string_view truncate_input(std::string_view text) {
+  if (text.size() <= kMaxNameBytes) return text;
+  size_t size = kMaxNameBytes;
+  while (size > 0 && (text[size] & 0xc0) == 0x80) --size;
+  return text.substr(0, size);
+}
+
+}  // namespace clustermap::module

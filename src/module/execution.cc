@@ -1,0 +1,140 @@
+#include "module/execution.h"
+
+#include <algorithm>
+
+#include "map/record_json.h"
+#include "module/commands/command.h"
+#include "module/commands/table.h"
+#include "module/inject.h"
+#include "module/invariants.h"
+#include "module/preview.h"
+
+namespace clustermap::module {
+namespace {
+
+Status validate_command_list(JsonValue& value) {
+  if (value.kind == JsonValue::Kind::kArray && !value.children.empty()) return {};
+  return make_value_error("a list of 1 to ", kMaxBatchSize, " commands");
+}
+
+constexpr Field kBatchFields[] = {{"commands", validate_command_list}};
+
+// A batch takes all but the first.
+constexpr Field kCommonFields[] = {
+    {"if_version", validate_unsigned, kOptional},
+    {"type", validate_string},
+    {"force", validate_boolean, kOptional},
+#ifdef CLUSTERMAP_INJECT
+    {"inject", validate_injection, kOptional},
+#endif
+};
+
+Status authorize_command(Role role, const CommandType& type) {
+  if (role == type.role || (role != Role::kController && role > type.role)) return {};
+  if (type.role == Role::kController) return make_error(kForbidden, "type", "only the controller sends ", type.name);
+  return make_error(kForbidden, "type", type.name, " requires the role ",
+                    map::kRoleNames[static_cast<size_t>(type.role)]);
+}
+
+// One request. A single command is handled as a batch of one, so batch boundaries cannot change an outcome.
+class Execution {
+ public:
+  Execution(Transaction& transaction, JsonValue& document, Role role, std::optional<size_t>& command_index)
+      : transaction_(transaction),
+        document_(document),
+        role_(role),
+        is_batch_(document.get_text("type") == "batch"),
+        command_index_(command_index) {}
+
+  Status validate_commands() {
+    if (!is_batch_) return validate_command(document_);
+    RETURN_IF_ERROR(validate_fields(document_, kBatchFields, std::span(kCommonFields).subspan(1)));
+    auto& elements = std::ranges::find(document_.children, "commands", &JsonValue::key)->children;
+    for (size_t index = 0; index < elements.size(); ++index) {
+      command_index_ = index;
+      RETURN_IF_ERROR(validate_command(elements[index]));
+    }
+    command_index_.reset();
+    return inject_bug(transaction_, document_, InjectionPoint::kValidation);
+  }
+
+  uint64_t compute_fuel() const {
+    FuelEstimate estimate(commands_.size());
+    for (const auto& [type, fields] : commands_) {
+      if (type->estimate_fuel != nullptr) type->estimate_fuel(transaction_, *fields, estimate);
+    }
+    return estimate.get_fuel();
+  }
+
+  Status apply_commands() {
+    for (size_t index = 0; index < commands_.size(); ++index) {
+      const Status status = apply_command(*commands_[index].type, *commands_[index].fields);
+      if (status) continue;
+      RETURN_IF_ERROR(finish_batch());
+      if (is_batch_) command_index_ = index;
+      return status;
+    }
+    return finish_batch();
+  }
+
+ private:
+  struct ValidCommand {
+    const CommandType* type;
+    const JsonValue* fields;
+  };
+
+  Status validate_command(JsonValue& command) {
+    if (command.kind != JsonValue::Kind::kObject) {
+      return make_error(kInvalidArgument, is_batch_ ? "commands" : "", "a command must be a JSON object");
+    }
+    const auto type = get_command_type(command.get_text("type"));
+    RETURN_IF_ERROR(type);
+    RETURN_IF_ERROR(authorize_command(role_, **type));
+    RETURN_IF_ERROR(validate_fields(command, (*type)->fields, kCommonFields));
+    if ((*type)->validate_command != nullptr) RETURN_IF_ERROR((*type)->validate_command(command));
+    commands_.push_back({*type, &command});
+    return inject_bug(transaction_, command, InjectionPoint::kValidation);
+  }
+
+  Status apply_command(const CommandType& type, const JsonValue& fields) {
+    const HostRecords::ReadScope scope(transaction_);
+    const size_t first_change_index = transaction_.get_changes().size();
+    const Command command{fields, /*is_forced=*/fields.get_number("force", document_.get_number("force")) != 0};
+    const Status status = type.apply_command(transaction_, command);
+    RETURN_IF_ERROR(
+        inject_bug(transaction_, fields, status ? InjectionPoint::kHandlerSuccess : InjectionPoint::kHandlerFailure));
+    RETURN_IF_ERROR(status);
+    return check_changes(transaction_, first_change_index);
+  }
+
+  Status finish_batch() {
+    return is_batch_ ? inject_bug(transaction_, document_, InjectionPoint::kBatchEnd) : Status();
+  }
+
+  Transaction& transaction_;
+  JsonValue& document_;
+  Role role_;
+  bool is_batch_;
+  std::optional<size_t>& command_index_;
+  std::vector<ValidCommand> commands_;
+};
+
+}  // namespace
+
+Status run_command(const Request& request, std::optional<size_t>& command_index) {
+  Transaction transaction(request.header);
+  const auto role = authenticate_request(transaction, request);
+  RETURN_IF_ERROR(role);
+  auto document = parse_json(request.body, command_index);
+  RETURN_IF_ERROR(document);
+  Execution execution(transaction, *document, *role, command_index);
+  RETURN_IF_ERROR(execution.validate_commands());
+
+  const bool is_preview = request.header.operation == abi::Operation::kPreview;
+  if (request.header.operation != abi::Operation::kApply) host_enter_stage(static_cast<uint32_t>(abi::Stage::kDryRun));
+  host_add_fuel(is_preview ? abi::kMaxFuel : execution.compute_fuel());
+  RETURN_IF_ERROR(execution.apply_commands());
+  return is_preview ? write_preview(transaction) : Status();
+}
+
+}  // namespace clustermap::module

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "map/address.h"
+#include "map/record_codec.h"
+
+// Index entries and counters, which let a handler find dependent records without a scan. They are a function of the
+// published records and are stored in the system section. The value of an index entry is the key of its record.
+// Tokens, members and flags have neither, so bootstrap, repair and restore can write them without the module.
+namespace clustermap::module {
+
+inline constexpr std::string_view kTotalsKey = "s/totals";
+inline constexpr std::string_view kIndexPrefix = "s/i/";
+// Active daemons, as CLASS/RACK/HOST/ID.
+inline constexpr std::string_view kActiveIndexPrefix = "s/i/active/";
+
+// True if the daemon is in with nonzero weight.
+bool is_active(const fb::Daemon& daemon);
+std::vector<map::IpAddress> get_ip_addresses(const fb::Daemon& daemon);
+
+// The daemons of a host, of a rack, and of a rack that are up.
+std::string make_host_index_prefix(std::string_view host);
+std::string make_rack_index_prefix(std::string_view rack);
+std::string make_rack_up_index_prefix(std::string_view rack);
+// The daemons with an address. Key order is address order, with IPv4 first.
+std::string make_address_index_prefix(const map::IpAddress& address);
+inline constexpr std::string_view kAddressIndexPrefix = "s/i/address/";
+// The overrides that name a daemon.
+std::string make_override_index_prefix(DaemonId daemon_id);
+// The clients with a grant for a pool. The client's name follows the prefix.
+std::string make_grant_index_prefix(PoolId pool_id);
+
+// Returns the sorted index keys of a record. A malformed record has none.
+std::vector<std::string> make_index_keys(std::string_view key, std::string_view value);
+// Adds a record to `totals` if `sign` is 1, and subtracts it if `sign` is -1.
+void add_to_totals(fb::TotalsT& totals, std::string_view key, std::string_view value, int sign);
+
+fb::TotalsT read_totals(const RecordReader& records);
+const fb::Pool* find_pool(const RecordReader& records, std::string_view name);
+// As find_pool, with `not_found` for `field`.
+Result<const fb::Pool*> get_pool(const RecordReader& records, std::string_view name, std::string_view field);
+// Returns a daemon of `host`, or nullptr if the host has none.
+const fb::Daemon* find_host_daemon(const RecordReader& records, std::string_view host);
+
+using RecordHandler = std::function<Status(std::string_view key, std::string_view value)>;
+// Calls `handler` for each record under `prefix` until it fails. An index prefix selects the indexed records.
+Status visit_records(const RecordReader& records, std::string_view prefix, const RecordHandler& handler);
+
+// As visit_records, for a `handler` that takes the key and a Table. Skips malformed records.
+template <typename Table>
+Status visit_decoded(const RecordReader& records, std::string_view prefix, const auto& handler) {
+  return visit_records(records, prefix, [&handler](std::string_view key, std::string_view value) -> Status {
+    const auto* record = map::decode_record<Table>(value);
+    return record == nullptr ? Status() : handler(key, *record);
+  });
+}
+
+}  // namespace clustermap::module

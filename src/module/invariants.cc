@@ -1,0 +1,289 @@
+#include "module/invariants.h"
+
+#include <algorithm>
+
+#include "map/access.h"
+#include "map/placement.h"
+#include "module/indexes.h"
+#include "module/schema.h"
+
+// Returns a violation that quotes `condition` unless it holds.
+#define REQUIRE(condition)                               \
+  do {                                                   \
+    if (!(condition)) return make_violation(#condition); \
+  } while (false)
+
+namespace clustermap::module {
+namespace {
+
+using map::to_view;
+
+constexpr size_t kSampleDaemonCount = 3;
+
+Error make_violation(std::string_view condition) { return make_error(kInvalidMap, "", "expected ", condition); }
+
+// Runs placement for the pool's last PG on the first few daemons.
+Status sample_pool_placement(const HostRecords& records, const fb::Pool& pool) {
+  map::Topology topology(to_view(pool.device_class()));
+  size_t daemon_count = 0;
+  records.scan_records(map::kDaemonPrefix, {}, [&](std::string_view, std::string_view value) {
+    topology.update_daemon(nullptr, map::decode_record<fb::Daemon>(value));
+    return ++daemon_count < kSampleDaemonCount;
+  });
+  const auto daemons = map::select_daemons(topology, pool, pool.pg_count() - 1);
+  RETURN_IF_ERROR(daemons);
+  REQUIRE(daemons->size() <= pool.size());
+  return {};
+}
+
+// A pool of one replica in any device class. The host runs this initializer once, not per invocation.
+const std::string kSamplePool = [] {
+  fb::PoolT pool;
+  pool.pg_count = 1;
+  pool.size = 1;
+  return map::encode_record(pool);
+}();
+
+Status sample_daemon_placement(const fb::Daemon& daemon) {
+  map::Topology topology;
+  topology.add_daemon(daemon);
+  const auto daemons = map::select_daemons(topology, *flatbuffers::GetRoot<fb::Pool>(kSamplePool.data()), 0);
+  RETURN_IF_ERROR(daemons);
+  REQUIRE(daemons->empty() != is_active(daemon));
+  return {};
+}
+
+Status check_overrides(const HostRecords& records, std::string_view prefix) {
+  return visit_decoded<fb::Override>(
+      records, prefix, [&](std::string_view, const fb::Override& entry) { return check_override(records, entry); });
+}
+
+// Each overload checks `record`, and the records that depend on the fields in which it differs from `previous`.
+
+Status check_record(const HostRecords& records, std::string_view key, const fb::Daemon& daemon,
+                    const fb::Daemon* previous) {
+  const std::string_view host = to_view(daemon.host());
+  const std::string_view rack = to_view(daemon.rack());
+  const std::string_view device_class = to_view(daemon.device_class());
+  const size_t public_key_size = to_view(daemon.public_key()).size();
+  REQUIRE(key == map::make_daemon_key(daemon.id()));
+  REQUIRE(daemon.weight() <= kMaxWeightTib * kWeightUnitsPerTib);
+  REQUIRE(public_key_size == map::kPublicKeySize || (public_key_size == 0 && !daemon.up()));
+  REQUIRE(!daemon.up() || flatbuffers::VectorLength(daemon.addresses()) > 0);
+  RETURN_IF_ERROR(sample_daemon_placement(daemon));
+  if (previous != nullptr && to_view(previous->host()) == host && to_view(previous->rack()) == rack &&
+      to_view(previous->device_class()) == device_class) {
+    return {};
+  }
+  REQUIRE(is_valid_name(host) && is_valid_name(rack) && (device_class.empty() || is_valid_name(device_class)));
+  const fb::Daemon* host_daemon = find_host_daemon(records, host);
+  REQUIRE(host_daemon != nullptr && to_view(host_daemon->rack()) == rack);
+  return previous == nullptr ? Status() : check_overrides(records, make_override_index_prefix(daemon.id()));
+}
+
+Status check_record(const HostRecords& records, std::string_view key, const fb::Pool& pool, const fb::Pool* previous) {
+  REQUIRE(key == map::make_pool_key(pool.id()));
+  REQUIRE(is_valid_name(to_view(pool.name())));
+  REQUIRE(pool.pg_count() >= 1 && pool.pg_count() <= kMaxPgCount);
+  REQUIRE(pool.min_size() >= std::max(pool.erasure_k(), 1U) && pool.min_size() <= pool.size());
+  REQUIRE(pool.erasure_m() == (pool.erasure_k() == 0 ? 0 : pool.size() - pool.erasure_k()));
+  const fb::Pool* indexed_pool = find_pool(records, to_view(pool.name()));
+  REQUIRE(indexed_pool != nullptr && indexed_pool->id() == pool.id());
+  if (previous != nullptr && (pool.size() != previous->size() || pool.pg_count() < previous->pg_count())) {
+    const uint32_t first_invalid_pg = pool.size() == previous->size() ? pool.pg_count() : 0;
+    REQUIRE(
+        !records.seek_key(map::make_override_prefix(pool.id()), map::make_override_key(pool.id(), first_invalid_pg)));
+  }
+  return sample_pool_placement(records, pool);
+}
+
+Status check_record(const HostRecords& records, std::string_view key, const fb::Override& entry, const fb::Override*) {
+  REQUIRE(key == map::make_override_key(entry.pool_id(), entry.pg()));
+  RETURN_IF_ERROR(check_override(records, entry));
+  const auto& pool = *map::find_decoded<fb::Pool>(records, map::make_pool_key(entry.pool_id()));
+  RETURN_IF_ERROR(map::locate_pg(records, map::Topology(to_view(pool.device_class())), pool, entry.pg()));
+  return {};
+}
+
+Status check_record(const HostRecords& records, std::string_view key, const fb::Client& client, const fb::Client*) {
+  REQUIRE(is_valid_name(to_view(client.name())) && key.substr(map::kClientPrefix.size()) == to_view(client.name()));
+  REQUIRE(client.public_keys()->size() > 0 && client.public_keys()->size() % map::kPublicKeySize == 0);
+  if (client.grants() == nullptr) return {};
+  PoolId previous_pool_id = 0;
+  for (const fb::Grant* grant : *client.grants()) {
+    REQUIRE(grant->pool_id() > previous_pool_id);
+    REQUIRE(grant->access() > 0 && grant->access() <= (map::kReadAccess | map::kWriteAccess));
+    REQUIRE(records.find_record(map::make_pool_key(grant->pool_id())));
+    previous_pool_id = grant->pool_id();
+  }
+  return {};
+}
+
+Status check_record(const HostRecords&, std::string_view key, const fb::BlocklistEntry& entry,
+                    const fb::BlocklistEntry*) {
+  const std::string_view client = to_view(entry.client());
+  const std::string_view instance_id = to_view(entry.instance_id());
+  if (entry.address() == nullptr) {
+    REQUIRE(is_valid_name(client) && is_valid_name(instance_id));
+    REQUIRE(key == map::make_instance_blocklist_key(client, instance_id));
+    return {};
+  }
+  const auto range = map::parse_address_range(to_view(entry.address()));
+  REQUIRE(range && key == map::make_address_blocklist_key(map::format_address_range(*range)));
+  REQUIRE(client.empty() && instance_id.empty());
+  return {};
+}
+
+Status check_record(const HostRecords&, std::string_view key, const fb::Flag& flag, const fb::Flag*) {
+  REQUIRE(key == map::make_flag_key(to_view(flag.flag()), to_view(flag.scope())));
+  return {};
+}
+
+Status check_record(const HostRecords&, std::string_view key, const fb::Member& member, const fb::Member*) {
+  REQUIRE(key == map::make_member_key(member.id()) && member.address()->size() > 0);
+  return {};
+}
+
+Status check_record(const HostRecords&, std::string_view key, const fb::Relay& relay, const fb::Relay*) {
+  REQUIRE(key == map::make_relay_key(to_view(relay.name())) && relay.address()->size() > 0);
+  return {};
+}
+
+Status check_record(const HostRecords&, std::string_view key, const fb::Token& token, const fb::Token*) {
+  REQUIRE(token.token_sha256()->size() == kTokenHashBytes && key == map::make_token_key(to_view(token.token_sha256())));
+  REQUIRE(is_valid_name(to_view(token.name())) && token.role() <= fb::Role::MAX);
+  return {};
+}
+
+Status check_deletion(const HostRecords& records, const fb::Daemon& daemon) {
+  REQUIRE(!records.seek_key(make_override_index_prefix(daemon.id())));
+  return {};
+}
+
+Status check_deletion(const HostRecords& records, const fb::Pool& pool) {
+  REQUIRE(!records.seek_key(map::make_override_prefix(pool.id())));
+  REQUIRE(!records.seek_key(make_grant_index_prefix(pool.id())));
+  return {};
+}
+
+using OptionalValue = std::optional<std::string_view>;
+
+template <typename Table>
+Status check_table(const HostRecords& records, std::string_view key, OptionalValue value,
+                   OptionalValue previous_value) {
+  const Table* previous = nullptr;
+  if constexpr (std::same_as<Table, fb::Daemon> || std::same_as<Table, fb::Pool>) {
+    if (previous_value) previous = map::decode_record<Table>(*previous_value);
+    if (!value && previous != nullptr) return check_deletion(records, *previous);
+  }
+  if (!value) return {};
+  const auto* record = map::decode_record<Table>(*value);
+  if (record == nullptr) return make_violation("a decodable value");
+  return check_record(records, key, *record, previous);
+}
+
+struct RecordChecker {
+  std::string_view prefix;
+  Status (*check_value)(const HostRecords&, std::string_view, OptionalValue, OptionalValue);
+};
+
+constexpr RecordChecker kRecordCheckers[] = {
+    {map::kDaemonPrefix, check_table<fb::Daemon>},
+    {map::kClientPrefix, check_table<fb::Client>},
+    {map::kBlocklistPrefix, check_table<fb::BlocklistEntry>},
+    {map::kOverridePrefix, check_table<fb::Override>},
+    {map::kPoolPrefix, check_table<fb::Pool>},
+    {map::kFlagPrefix, check_table<fb::Flag>},
+    {map::kMemberPrefix, check_table<fb::Member>},
+    {map::kRelayPrefix, check_table<fb::Relay>},
+    {map::kTokenPrefix, check_table<fb::Token>},
+};
+
+Error describe_violation(std::string_view key, const Error& cause) {
+  if (key.starts_with(map::kTokenPrefix)) key = map::kTokenPrefix;
+  return make_error(kInvalidMap, "", "record ", key, " violates an invariant: ", cause.message);
+}
+
+Status check_change(const HostRecords& records, const Transaction::Change& change) {
+  for (const RecordChecker& checker : kRecordCheckers) {
+    if (!change.key.starts_with(checker.prefix)) continue;
+    return checker.check_value(records, change.key, change.value, change.previous_value);
+  }
+  return make_violation("a known key prefix");
+}
+
+// Requires the record's index entries, and adds their number to `entry_count`.
+Status check_index_entries(const HostRecords& records, std::string_view key, std::string_view value,
+                           size_t& entry_count) {
+  for (const std::string& index_key : make_index_keys(key, value)) {
+    REQUIRE(records.find_record(index_key) == key);
+    ++entry_count;
+  }
+  return {};
+}
+
+}  // namespace
+
+Status check_changes(const Transaction& transaction, size_t first_change_index) {
+  for (const Transaction::Change& change : transaction.get_changes().subspan(first_change_index)) {
+    const HostRecords::ReadScope scope(transaction);
+    const Status status = check_change(transaction, change);
+    if (!status) return describe_violation(change.key, status.error());
+  }
+  return {};
+}
+
+Status check_map(const HostRecords& records) {
+  const fb::TotalsT stored_totals = read_totals(records);
+  fb::TotalsT totals;
+  totals.last_pool_id = stored_totals.last_pool_id;
+  size_t index_entry_count = 0;
+  for (const RecordChecker& checker : kRecordCheckers) {
+    RETURN_IF_ERROR(visit_records(records, checker.prefix, [&](std::string_view key, std::string_view value) -> Status {
+      Status status = checker.check_value(records, key, value, std::nullopt);
+      if (status) status = check_index_entries(records, key, value, index_entry_count);
+      if (!status) return describe_violation(key, status.error());
+      add_to_totals(totals, key, value, 1);
+      return {};
+    }));
+  }
+  REQUIRE(map::encode_record(totals) == map::encode_record(stored_totals));
+  REQUIRE(records.count_keys(kIndexPrefix, index_entry_count + 1) == index_entry_count);
+  return {};
+}
+
+Status check_override(const RecordReader& records, const fb::Pool& pool, uint32_t pg,
+                      std::span<const DaemonId> daemon_ids) {
+  if (pg >= pool.pg_count()) {
+    return make_error(kFailedPrecondition, "pg", "pg ", pg, " is not less than the pool's pg_count ", pool.pg_count());
+  }
+  if (daemon_ids.size() != pool.size()) {
+    return make_error(kFailedPrecondition, "daemons", "daemons has ", daemon_ids.size(),
+                      " elements, but the pool's size is ", pool.size());
+  }
+  const std::string_view device_class = to_view(pool.device_class());
+  std::vector<std::string_view> domains;
+  domains.reserve(daemon_ids.size());
+  for (const DaemonId id : daemon_ids) {
+    const auto* daemon = map::find_decoded<fb::Daemon>(records, map::make_daemon_key(id));
+    if (daemon == nullptr) return make_error(kNotFound, "daemons", "daemon ", id, " does not exist");
+    if (!device_class.empty() && to_view(daemon->device_class()) != device_class) {
+      return make_error(kFailedPrecondition, "daemons", "daemon ", id, " lacks the pool's device_class ", device_class);
+    }
+    const auto domain = to_view(pool.failure_domain() == fb::FailureDomain::Rack ? daemon->rack() : daemon->host());
+    if (std::ranges::find(domains, domain) != domains.end()) {
+      return make_error(kFailedPrecondition, "daemons", "daemon ", id, " shares the failure domain ", domain,
+                        " with another element of daemons");
+    }
+    domains.push_back(domain);
+  }
+  return {};
+}
+
+Status check_override(const RecordReader& records, const fb::Override& entry) {
+  const auto* pool = map::find_decoded<fb::Pool>(records, map::make_pool_key(entry.pool_id()));
+  REQUIRE(pool != nullptr);
+  return check_override(records, *pool, entry.pg(), {entry.daemons()->data(), entry.daemons()->size()});
+}
+
+}  // namespace clustermap::module

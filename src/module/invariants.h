@@ -1,0 +1,24 @@
+#pragma once
+
+#include <span>
+
+#include "base/ids.h"
+#include "module/transaction.h"
+
+// What every map satisfies. Invariants are no stricter than readers need, so a module with narrower validation still
+// accepts the records that its predecessors wrote.
+namespace clustermap::module {
+
+// Checks the changes from `first_change_index` on, which name each key once, with the subscribers' decoder, the
+// invariants and a placement sample. Returns `invalid_map`. The cost is proportional to the changes.
+Status check_changes(const Transaction& transaction, size_t first_change_index);
+
+// Checks every record, index entry and counter. Returns `invalid_map`.
+Status check_map(const HostRecords& records);
+
+// Checks that `daemon_ids` can be the override of `pg`. The error names the field of override.set that is at fault.
+Status check_override(const RecordReader& records, const fb::Pool& pool, uint32_t pg,
+                      std::span<const DaemonId> daemon_ids);
+Status check_override(const RecordReader& records, const fb::Override& entry);
+
+}  // namespace clustermap::module

@@ -1,0 +1,66 @@
+#include <cstring>
+#include <memory>
+
+#include "module/abi.h"
+#include "module/errors.h"
+#include "module/execution.h"
+#include "module/invariants.h"
+#include "module/queries/routes.h"
+
+namespace clustermap::module {
+namespace {
+
+Request decode_request(std::string_view input) {
+  Request request;
+  std::memcpy(&request.header, input.data(), sizeof(request.header));
+  input.remove_prefix(sizeof(request.header));
+  request.principal = input.substr(0, request.header.principal_size);
+  request.credential = input.substr(request.header.principal_size, request.header.credential_size);
+  request.body = input.substr(request.header.principal_size + request.header.credential_size);
+  return request;
+}
+
+Status run_operation(const Request& request, std::optional<size_t>& command_index) {
+  switch (request.header.operation) {
+    case abi::Operation::kQuery:
+      host_add_fuel(abi::kMaxFuel);
+      return run_query(request);
+    case abi::Operation::kCheckMap:
+      host_add_fuel(abi::kMaxFuel);
+      return check_map(HostRecords());
+    default:
+      return run_command(request, command_index);
+  }
+}
+
+abi::Verdict get_verdict(abi::Operation operation, std::string_view error_code) {
+  if (error_code == kMalformedJson || error_code == kInvalidParameter) return abi::Verdict::kMalformed;
+  if (error_code == kInvalidArgument) return abi::Verdict::kInvalid;
+  if (error_code == kForbidden) return abi::Verdict::kForbidden;
+  if (error_code == kInvalidMap) return abi::Verdict::kInvalidMap;
+  if (error_code == kNotFound && operation == abi::Operation::kQuery) return abi::Verdict::kNotFound;
+  return abi::Verdict::kConflict;
+}
+
+abi::Verdict handle_input(uint32_t input_size) {
+  const auto input = std::make_unique_for_overwrite<char[]>(input_size);
+  host_read_input(input.get());
+  const Request request = decode_request({input.get(), input_size});
+  std::optional<size_t> command_index;
+  const Status status = run_operation(request, command_index);
+  if (status) return abi::Verdict::kOk;
+
+  const Error& error = status.error();
+  write_output(abi::Channel::kErrorCode, error.code);
+  write_output(abi::Channel::kErrorMessage, error.message);
+  write_output(abi::Channel::kErrorField, error.field);
+  if (command_index) write_output(abi::Channel::kErrorCommandIndex, std::to_string(*command_index));
+  return get_verdict(request.header.operation, error.code);
+}
+
+}  // namespace
+}  // namespace clustermap::module
+
+uint32_t module_invoke(uint32_t input_size) {
+  return static_cast<uint32_t>(clustermap::module::handle_input(input_size));
+}

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "module/abi.h"
+
+// The limits that docs/commands.md lists. Together they keep every valid command within the host's limits.
+namespace clustermap::module {
+
+inline constexpr size_t kMaxNameBytes = 128;
+inline constexpr size_t kMaxBatchSize = 1000;
+
+inline constexpr uint32_t kMaxDaemonId = 999'999'999;
+inline constexpr uint32_t kMaxDaemonCount = 100'000;
+inline constexpr size_t kMaxDaemonAddressCount = 8;
+inline constexpr uint64_t kMaxWeightTib = 100'000;
+inline constexpr uint64_t kWeightUnitsPerTib = 1'000'000;
+inline constexpr uint64_t kMinUpPercent = 30;
+inline constexpr uint64_t kMinInPercent = 75;
+
+inline constexpr uint32_t kMaxPoolCount = 1000;
+inline constexpr uint32_t kMaxPgCount = 1 << 20;
+inline constexpr uint32_t kMaxErasureK = 24;
+inline constexpr uint32_t kMaxErasureM = 8;
+inline constexpr uint32_t kMaxShardCount = kMaxErasureK + kMaxErasureM;
+#ifdef CLUSTERMAP_NEXT
+inline constexpr uint32_t kMaxReplicaCount = 12;
+#else
+inline constexpr uint32_t kMaxReplicaCount = 10;
+#endif
+
+inline constexpr size_t kMaxClientKeyCount = 8;
+inline constexpr size_t kMaxGrantCount = 256;
+inline constexpr uint64_t kMaxTtlSeconds = 10ULL * 365 * 24 * 3600;
+inline constexpr size_t kMaxTokenCount = 1000;
+inline constexpr size_t kTokenHashBytes = 32;
+
+// The margin exceeds one record with its index entries, so a handler may test this limit after a write.
+inline constexpr size_t kMaxWrittenBytes = abi::kMaxWriteSetBytes - (512 << 10);
+
+}  // namespace clustermap::module

@@ -1,0 +1,205 @@
+#include "module/preview.h"
+
+#include <algorithm>
+#include <bit>
+#include <map>
+#include <set>
+
+#include "base/section.h"
+#include "map/placement.h"
+#include "map/record_json.h"
+#include "module/errors.h"
+#include "module/indexes.h"
+#include "module/request.h"
+
+namespace clustermap::module {
+namespace {
+
+// Above this number of host and daemon scores per map, moved_pg_count is extrapolated from evenly spaced PGs.
+constexpr uint64_t kMaxScoreCount = 16'000'000;
+constexpr size_t kMaxChangesBytes = abi::kMaxResponseBytes / 2;
+
+// The map before the transaction.
+class PreviousRecords final : public RecordReader {
+ public:
+  using Values = std::map<std::string_view, std::optional<std::string_view>>;
+
+  explicit PreviousRecords(const Transaction& transaction) : transaction_(transaction) {
+    for (const auto& change : transaction.get_changes()) changed_values_.emplace(change.key, change.previous_value);
+  }
+
+  const Values& get_changed_values() const { return changed_values_; }
+
+  std::optional<std::string_view> find_record(std::string_view key) const override {
+    const auto changed = changed_values_.find(key);
+    return changed == changed_values_.end() ? transaction_.find_record(key) : changed->second;
+  }
+  // Placement on an existing topology does not scan.
+  void scan_records(std::string_view, std::string_view, const Visitor&) const override { std::abort(); }
+
+ private:
+  const Transaction& transaction_;
+  Values changed_values_;
+};
+
+// One device class before and after the transaction.
+struct TopologyChange {
+  TopologyChange(const Transaction& transaction, const PreviousRecords& previous_records, std::string_view device_class)
+      : current(transaction, device_class), previous(current) {
+    for (const auto& [key, value] : previous_records.get_changed_values()) {
+      if (!key.starts_with(map::kDaemonPrefix)) continue;
+      previous.update_daemon(map::find_decoded<fb::Daemon>(transaction, key),
+                             map::find_decoded<fb::Daemon>(previous_records, key));
+    }
+  }
+
+  // Approximates the scores that one ranking computes: one per host, and one per daemon of the selected hosts.
+  uint64_t estimate_score_count(uint32_t selected_count) const {
+    uint64_t host_count = 0;
+    uint64_t max_daemon_count = 0;
+    for (const map::Topology* topology : {&current, &previous}) {
+      for (const auto& bucket : topology->get_buckets()) {
+        if (!bucket) continue;
+        host_count += bucket->size();
+        for (const auto& host : *bucket) max_daemon_count = std::max<uint64_t>(max_daemon_count, host.daemons->size());
+      }
+    }
+    constexpr uint64_t kSelectionOverhead = 20;
+    return host_count / 2 + selected_count * (max_daemon_count + kSelectionOverhead);
+  }
+
+  map::Topology current;
+  map::Topology previous;
+};
+
+// Returns the fields of a daemon that placement reads.
+auto get_placement_fields(const fb::Daemon* daemon) {
+  using Fields = std::tuple<uint64_t, bool, std::string_view, std::string_view, std::string_view>;
+  if (daemon == nullptr) return Fields();
+  return Fields(daemon->weight(), daemon->is_in(), map::to_view(daemon->host()), map::to_view(daemon->rack()),
+                map::to_view(daemon->device_class()));
+}
+
+class MovementCounter {
+ public:
+  MovementCounter(const Transaction& transaction, const PreviousRecords& previous_records)
+      : transaction_(transaction), previous_records_(previous_records) {
+    for (const auto& [key, value] : previous_records.get_changed_values()) {
+      if (key.starts_with(map::kDaemonPrefix)) {
+        is_topology_changed_ |= get_placement_fields(map::find_decoded<fb::Daemon>(transaction, key)) !=
+                                get_placement_fields(map::find_decoded<fb::Daemon>(previous_records, key));
+      } else if (key.starts_with(map::kOverridePrefix)) {
+        const auto* entry =
+            value ? map::decode_record<fb::Override>(*value) : map::find_decoded<fb::Override>(transaction, key);
+        if (entry != nullptr) overridden_pgs_[entry->pool_id()].insert(entry->pg());
+      }
+    }
+  }
+
+  void write_counts(map::JsonWriter& writer) {
+    std::vector<PoolChange> pools = find_affected_pools();
+    uint64_t pg_count = 0;
+    for (const PoolChange& pool : pools) pg_count += pool.is_remapped ? pool.current->pg_count() : 0;
+    // One topology exists at a time.
+    std::ranges::sort(pools, {}, &PoolChange::get_device_class);
+    std::optional<TopologyChange> topology;
+    uint64_t moved_count = 0;
+    bool is_estimate = false;
+    for (const PoolChange& pool : pools) {
+      if (!topology || topology->current.get_device_class() != pool.get_device_class()) {
+        topology.emplace(transaction_, previous_records_, pool.get_device_class());
+      }
+      const uint32_t size = pool.current->size();
+      const uint64_t score_count = pool.current->erasure_k() > 0 ? size * topology->estimate_score_count(1)
+                                                                 : topology->estimate_score_count(size);
+      const uint64_t stride = pool.is_remapped ? pg_count * score_count / kMaxScoreCount + 1 : 1;
+      is_estimate |= stride > 1;
+      moved_count += count_moved_pgs(*topology, pool, stride);
+    }
+    writer.write_field("moved_pg_count", moved_count);
+    writer.write_field("moved_pg_count_is_estimate", is_estimate);
+  }
+
+ private:
+  struct PoolChange {
+    const fb::Pool* current;
+    const fb::Pool* previous;
+    bool is_remapped;  // PGs without a changed override may move too.
+
+    std::string_view get_device_class() const { return map::to_view(current->device_class()); }
+  };
+
+  // A created or deleted pool moves no data.
+  std::vector<PoolChange> find_affected_pools() const {
+    std::vector<PoolChange> pools;
+    for (auto key = HostRecords::seek_key(map::kPoolPrefix); key;
+         key = HostRecords::seek_key(map::kPoolPrefix, *key + '\0')) {
+      const auto* current = map::find_decoded<fb::Pool>(transaction_, *key);
+      const auto* previous = map::find_decoded<fb::Pool>(previous_records_, *key);
+      if (current == nullptr || previous == nullptr) continue;
+      const bool is_remapped =
+          is_topology_changed_ || current->size() != previous->size() || current->pg_count() != previous->pg_count();
+      if (is_remapped || overridden_pgs_.contains(current->id())) pools.push_back({current, previous, is_remapped});
+    }
+    return pools;
+  }
+
+  uint64_t count_moved_pgs(const TopologyChange& topology, const PoolChange& pool, uint64_t stride) {
+    const auto is_moved = [&](uint32_t pg) {
+      const HostRecords::ReadScope scope(transaction_);
+      return locate_data(transaction_, topology.current, *pool.current, pg) !=
+             locate_data(previous_records_, topology.previous, *pool.previous, pg);
+    };
+    if (!pool.is_remapped) return std::ranges::count_if(overridden_pgs_[pool.current->id()], is_moved);
+    const uint64_t pg_count = std::max(pool.current->pg_count(), pool.previous->pg_count());
+    uint64_t moved_count = 0;
+    for (uint64_t pg = 0; pg < pg_count; pg += stride) {
+      if (is_moved(pg)) moved_count += std::min(stride, pg_count - pg);
+    }
+    return moved_count;
+  }
+
+  // Returns the daemons of `pg`, or of its ancestor if the pool has fewer PGs. The order of replicas moves no data.
+  static map::DaemonList locate_data(const RecordReader& records, const map::Topology& topology, const fb::Pool& pool,
+                                     uint32_t pg) {
+    while (pg > 0 && pg >= pool.pg_count()) pg -= std::bit_floor(pg);
+    map::DaemonList daemons;
+    if (records.find_record(map::make_override_key(pool.id(), pg))) {
+      if (auto placement = map::locate_pg(records, topology, pool, pg)) daemons = std::move(placement->daemons);
+    } else if (auto selected = map::select_daemons(topology, pool, pg)) {
+      daemons = std::move(*selected);
+    }
+    if (pool.erasure_k() == 0) std::ranges::sort(daemons);
+    return daemons;
+  }
+
+  const Transaction& transaction_;
+  const PreviousRecords& previous_records_;
+  bool is_topology_changed_ = false;
+  std::map<PoolId, std::set<uint32_t>> overridden_pgs_;
+};
+
+}  // namespace
+
+Status write_preview(const Transaction& transaction) {
+  const PreviousRecords previous_records(transaction);
+  map::JsonWriter writer;
+  writer.begin_object();
+  writer.write_key("changes").begin_array();
+  size_t change_count = 0;
+  for (const auto& [key, previous_value] : previous_records.get_changed_values()) {
+    const HostRecords::ReadScope scope(transaction);
+    const auto value = transaction.find_record(key);
+    if (value == previous_value || !contains_key(kPublishedSections, key)) continue;
+    ++change_count;
+    if (writer.get_text().size() < kMaxChangesBytes) map::write_change(writer, transaction, key, value);
+  }
+  writer.end_array();
+  writer.write_field("change_count", change_count);
+  MovementCounter(transaction, previous_records).write_counts(writer);
+  writer.end_object();
+  write_output(abi::Channel::kResponse, writer.get_text());
+  return {};
+}
+
+}  // namespace clustermap::module

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "module/transaction.h"
+
+namespace clustermap::module {
+
+// Responds with the published changes of `transaction` and the number of PGs whose data they would move.
+Status write_preview(const Transaction& transaction);
+
+}  // namespace clustermap::module

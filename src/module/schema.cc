@@ -1,0 +1,124 @@
+#include "module/schema.h"
+
+#include <algorithm>
+
+#include "base/encoding.h"
+#include "map/access.h"
+
+namespace clustermap::module {
+namespace {
+
+bool is_word_character(char character) {
+  const int lowercase = character | 0x20;
+  return (lowercase >= 'a' && lowercase <= 'z') || (character >= '0' && character <= '9') || character == '_';
+}
+
+bool is_name_character(char character) {
+  return is_word_character(character) || character == '-' || character == '.' || character == ':' || character == '@' ||
+         character == '+';
+}
+
+// Prepends `name` to the field and to the message, which already starts with the field if there is one.
+Error qualify_error(std::string_view name, const Error& error) {
+  if (error.field.empty()) return make_error(error.code, name, name, " ", error.message);
+  return make_error(error.code, concatenate_text(name, ".", error.field), name, ".", error.message);
+}
+
+Error make_unknown_field_error(std::string_view name, std::span<const Field> fields) {
+  std::string names;
+  for (const Field& field : fields) names.append(names.empty() ? "; expected " : ", ").append(field.name);
+  return make_error(kInvalidArgument, name, name, " is an unknown field", names);
+}
+
+}  // namespace
+
+Status validate_fields(JsonValue& object, std::span<const Field> fields, std::span<const Field> common_fields) {
+  if (object.kind != JsonValue::Kind::kObject) return make_value_error("an object");
+  const size_t field_count = fields.size() + common_fields.size();
+  const auto get_field = [&](size_t index) -> const Field& {
+    return index < fields.size() ? fields[index] : common_fields[index - fields.size()];
+  };
+  uint64_t present_mask = 0;
+  for (JsonValue& member : object.children) {
+    size_t index = 0;
+    while (index < field_count && get_field(index).name != member.key) ++index;
+    if (index == field_count) return make_unknown_field_error(truncate_input(member.key), fields);
+    if ((present_mask >> index & 1) != 0) return make_error(kInvalidArgument, member.key, member.key, " is duplicated");
+    present_mask |= uint64_t{1} << index;
+    const Status status = get_field(index).validate_value(member);
+    if (!status) return qualify_error(member.key, status.error());
+  }
+  for (size_t index = 0; index < fields.size(); ++index) {
+    if (fields[index].presence == kRequired && (present_mask >> index & 1) == 0) {
+      return make_error(kInvalidArgument, fields[index].name, fields[index].name, " is required");
+    }
+  }
+  return {};
+}
+
+bool is_valid_name(std::string_view text) {
+  return !text.empty() && text.size() <= kMaxNameBytes && is_word_character(text.front()) &&
+         std::ranges::all_of(text, is_name_character);
+}
+
+Status validate_range(JsonValue& value, uint64_t minimum, uint64_t maximum) {
+  if (value.kind == JsonValue::Kind::kUnsigned && value.number >= minimum && value.number <= maximum) return {};
+  return make_value_error("an integer from ", minimum, " to ", maximum);
+}
+
+Status match_choice(JsonValue& value, std::span<const std::string_view> choices) {
+  value.number = std::ranges::find(choices, value.text) - choices.begin();
+  if (value.number < choices.size()) return {};
+  std::string names;
+  for (const std::string_view choice : choices) names.append(names.empty() ? "" : ", ").append(choice);
+  return make_value_error("one of ", names);
+}
+
+Status validate_elements(JsonValue& value, Validator validate_element, size_t max_count) {
+  auto& elements = value.children;
+  if (value.kind != JsonValue::Kind::kArray || elements.empty() || elements.size() > max_count) {
+    return make_value_error("a list of 1 to ", max_count, " elements");
+  }
+  for (size_t index = 0; index < elements.size(); ++index) {
+    JsonValue& element = elements[index];
+    if (const Status status = validate_element(element); !status) {
+      return make_error(kInvalidArgument, "", "element ", index, " ", status.error().message);
+    }
+    for (const JsonValue& earlier : std::span(elements).first(index)) {
+      if (earlier.number == element.number && earlier.text == element.text) {
+        return make_error(kInvalidArgument, "", "element ", index, " is a duplicate");
+      }
+    }
+  }
+  return {};
+}
+
+Status validate_boolean(JsonValue& value) {
+  if (value.kind == JsonValue::Kind::kBoolean) return {};
+  return make_value_error("true or false");
+}
+
+Status validate_string(JsonValue& value) {
+  if (value.kind == JsonValue::Kind::kString) return {};
+  return make_value_error("a string");
+}
+
+Status validate_name(JsonValue& value) {
+  if (is_valid_name(value.text)) return {};
+  return make_value_error("a string of 1 to ", kMaxNameBytes,
+                          " characters from A-Z a-z 0-9 _ . - : @ + that starts with a letter, a digit or _");
+}
+
+Status validate_instance_id(JsonValue& value) {
+  if (value.kind == JsonValue::Kind::kUnsigned) value.text = std::to_string(value.number);
+  return validate_name(value);
+}
+
+Status validate_public_key(JsonValue& value) {
+  auto key = decode_base64(value.text);
+  if (!key || key->size() != map::kPublicKeySize) return make_value_error("a 32-byte Ed25519 public key in base64");
+  value.text = std::move(*key);
+  return {};
+}
+
+}  // namespace clustermap::module

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "map/record_codec.h"
+#include "module/abi.h"
+#include "module/host_records.h"
+
+namespace clustermap::module {
+
+// The reads and writes of one request. Every write also updates the index entries and counters of its record.
+class Transaction : public HostRecords {
+ public:
+  // An absent value means that the record did not exist, or is deleted.
+  struct Change {
+    std::string key;
+    std::optional<std::string> previous_value;
+    std::optional<std::string> value;
+  };
+
+  explicit Transaction(const abi::InputHeader& header) : header_(header) {}
+
+  const abi::InputHeader& get_header() const { return header_; }
+  size_t get_written_bytes() const { return written_bytes_; }
+  // In write order, without index entries and counters.
+  std::span<const Change> get_changes() const { return changes_; }
+
+  // Sets the version of `object`, such as an fb::DaemonT, and writes it.
+  Status put_record(std::string_view key, auto& object) {
+    object.version = header_.command_index;
+    return write_record(key, map::encode_record(object));
+  }
+  Status delete_record(std::string_view key) { return write_record(key, std::nullopt); }
+  // Deletes the records that visit_records selects with `prefix`.
+  Status delete_records(std::string_view prefix);
+  // Returns `limit_exceeded` once the request has written more than kMaxWrittenBytes.
+  Status write_record(std::string_view key, std::optional<std::string> value);
+
+ private:
+  void update_index(const Change& change);
+  void update_totals(const Change& change);
+  void send_write(std::string_view key, std::optional<std::string_view> value);
+
+  const abi::InputHeader& header_;
+  std::vector<Change> changes_;
+  size_t written_bytes_ = 0;
+};
+
+}  // namespace clustermap::module
