@@ -1,10 +1,29 @@
 #include "map/keys.h"
 
+#include <algorithm>
 #include <charconv>
 
 #include "base/encoding.h"
 
 namespace clustermap::map {
+namespace {
+
+bool is_word_character(char character) {
+  const int lowercase = character | 0x20;
+  return (lowercase >= 'a' && lowercase <= 'z') || (character >= '0' && character <= '9') || character == '_';
+}
+
+bool is_name_character(char character) {
+  return is_word_character(character) || character == '-' || character == '.' || character == ':' || character == '@' ||
+         character == '+';
+}
+
+}  // namespace
+
+bool is_valid_name(std::string_view text) {
+  return !text.empty() && text.size() <= kMaxNameBytes && is_word_character(text.front()) &&
+         std::ranges::all_of(text, is_name_character);
+}
 
 std::string join_parts(std::initializer_list<std::string_view> parts) {
   size_t size = 0;

@@ -20,6 +20,10 @@ inline constexpr std::string_view kBlocklistPrefix = "a/block/";
 // A token is keyed by its hash, so authentication is one lookup.
 inline constexpr std::string_view kTokenPrefix = "s/token/";
 
+inline constexpr size_t kMaxNameBytes = 128;
+// The rule for every name and instance id: [A-Za-z0-9_][A-Za-z0-9_.:@+-]*, at most kMaxNameBytes.
+bool is_valid_name(std::string_view text);
+
 std::string join_parts(std::initializer_list<std::string_view> parts);
 std::string format_key_number(uint32_t number);
 // Returns the number at the end of `key`.

@@ -10,8 +10,8 @@ Error assemble_error(std::string_view code, std::string_view field,
 }
 
 std::string_view truncate_input(std::string_view text) {
-  if (text.size() <= kMaxNameBytes) return text;
-  size_t size = kMaxNameBytes;
+  if (text.size() <= map::kMaxNameBytes) return text;
+  size_t size = map::kMaxNameBytes;
   while (size > 0 && (text[size] & 0xc0) == 0x80) --size;
   return text.substr(0, size);
 }

@@ -75,7 +75,8 @@ Status check_record(const HostRecords& records, std::string_view key, const fb::
       to_view(previous->device_class()) == device_class) {
     return {};
   }
-  REQUIRE(is_valid_name(host) && is_valid_name(rack) && (device_class.empty() || is_valid_name(device_class)));
+  REQUIRE(map::is_valid_name(host) && map::is_valid_name(rack) &&
+          (device_class.empty() || map::is_valid_name(device_class)));
   const fb::Daemon* host_daemon = find_host_daemon(records, host);
   REQUIRE(host_daemon != nullptr && to_view(host_daemon->rack()) == rack);
   return previous == nullptr ? Status() : check_overrides(records, make_override_index_prefix(daemon.id()));
@@ -83,7 +84,7 @@ Status check_record(const HostRecords& records, std::string_view key, const fb::
 
 Status check_record(const HostRecords& records, std::string_view key, const fb::Pool& pool, const fb::Pool* previous) {
   REQUIRE(key == map::make_pool_key(pool.id()));
-  REQUIRE(is_valid_name(to_view(pool.name())));
+  REQUIRE(map::is_valid_name(to_view(pool.name())));
   REQUIRE(pool.pg_count() >= 1 && pool.pg_count() <= kMaxPgCount);
   REQUIRE(pool.min_size() >= std::max(pool.erasure_k(), 1U) && pool.min_size() <= pool.size());
   REQUIRE(pool.erasure_m() == (pool.erasure_k() == 0 ? 0 : pool.size() - pool.erasure_k()));
@@ -106,7 +107,8 @@ Status check_record(const HostRecords& records, std::string_view key, const fb::
 }
 
 Status check_record(const HostRecords& records, std::string_view key, const fb::Client& client, const fb::Client*) {
-  REQUIRE(is_valid_name(to_view(client.name())) && key.substr(map::kClientPrefix.size()) == to_view(client.name()));
+  REQUIRE(map::is_valid_name(to_view(client.name())) &&
+          key.substr(map::kClientPrefix.size()) == to_view(client.name()));
   REQUIRE(client.public_keys()->size() > 0 && client.public_keys()->size() % map::kPublicKeySize == 0);
   if (client.grants() == nullptr) return {};
   PoolId previous_pool_id = 0;
@@ -124,7 +126,7 @@ Status check_record(const HostRecords&, std::string_view key, const fb::Blocklis
   const std::string_view client = to_view(entry.client());
   const std::string_view instance_id = to_view(entry.instance_id());
   if (entry.address() == nullptr) {
-    REQUIRE(is_valid_name(client) && is_valid_name(instance_id));
+    REQUIRE(map::is_valid_name(client) && map::is_valid_name(instance_id));
     REQUIRE(key == map::make_instance_blocklist_key(client, instance_id));
     return {};
   }
@@ -151,7 +153,7 @@ Status check_record(const HostRecords&, std::string_view key, const fb::Relay& r
 
 Status check_record(const HostRecords&, std::string_view key, const fb::Token& token, const fb::Token*) {
   REQUIRE(token.token_sha256()->size() == kTokenHashBytes && key == map::make_token_key(to_view(token.token_sha256())));
-  REQUIRE(is_valid_name(to_view(token.name())) && token.role() <= fb::Role::MAX);
+  REQUIRE(map::is_valid_name(to_view(token.name())) && token.role() <= fb::Role::MAX);
   return {};
 }
 

@@ -8,7 +8,6 @@
 // The limits that docs/commands.md lists. Together they keep every valid command within the host's limits.
 namespace clustermap::module {
 
-inline constexpr size_t kMaxNameBytes = 128;
 inline constexpr size_t kMaxBatchSize = 1000;
 
 inline constexpr uint32_t kMaxDaemonId = 999'999'999;

@@ -8,16 +8,6 @@
 namespace clustermap::module {
 namespace {
 
-bool is_word_character(char character) {
-  const int lowercase = character | 0x20;
-  return (lowercase >= 'a' && lowercase <= 'z') || (character >= '0' && character <= '9') || character == '_';
-}
-
-bool is_name_character(char character) {
-  return is_word_character(character) || character == '-' || character == '.' || character == ':' || character == '@' ||
-         character == '+';
-}
-
 // Prepends `name` to the field and to the message, which already starts with the field if there is one.
 Error qualify_error(std::string_view name, const Error& error) {
   if (error.field.empty()) return make_error(error.code, name, name, " ", error.message);
@@ -54,11 +44,6 @@ Status validate_fields(JsonValue& object, std::span<const Field> fields, std::sp
     }
   }
   return {};
-}
-
-bool is_valid_name(std::string_view text) {
-  return !text.empty() && text.size() <= kMaxNameBytes && is_word_character(text.front()) &&
-         std::ranges::all_of(text, is_name_character);
 }
 
 Status validate_range(JsonValue& value, uint64_t minimum, uint64_t maximum) {
@@ -104,8 +89,8 @@ Status validate_string(JsonValue& value) {
 }
 
 Status validate_name(JsonValue& value) {
-  if (is_valid_name(value.text)) return {};
-  return make_value_error("a string of 1 to ", kMaxNameBytes,
+  if (map::is_valid_name(value.text)) return {};
+  return make_value_error("a string of 1 to ", map::kMaxNameBytes,
                           " characters from A-Z a-z 0-9 _ . - : @ + that starts with a letter, a digit or _");
 }
 

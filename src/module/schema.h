@@ -28,8 +28,6 @@ Error make_value_error(const auto&... expectation) {
   return make_error(kInvalidArgument, "", "must be ", expectation...);
 }
 
-bool is_valid_name(std::string_view text);
-
 Status validate_range(JsonValue& value, uint64_t minimum, uint64_t maximum);
 template <uint64_t kMinimum, uint64_t kMaximum>
 Status validate_integer(JsonValue& value) {

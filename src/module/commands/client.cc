@@ -14,7 +14,8 @@ Status validate_grants(JsonValue& value) {
   std::vector<std::string_view> pool_names;
   pool_names.reserve(value.children.size());
   for (JsonValue& grant : value.children) {
-    if (!is_valid_name(grant.key)) return make_error(kInvalidArgument, "", "has a key that is not a valid pool name");
+    if (!map::is_valid_name(grant.key))
+      return make_error(kInvalidArgument, "", "has a key that is not a valid pool name");
     if (!match_choice(grant, map::kAccessNames)) {
       return make_error(kInvalidArgument, "", "must map pool ", grant.key, " to r, w or rw");
     }

@@ -13,7 +13,7 @@ std::string_view get_scope_name(std::string_view scope) { return scope.substr(sc
 Status validate_scope(JsonValue& value) {
   const std::string_view scope = value.text;
   const bool has_name = scope.starts_with("rack:") || scope.starts_with("host:");
-  if (scope == kClusterScope || (has_name && is_valid_name(get_scope_name(scope)))) return {};
+  if (scope == kClusterScope || (has_name && map::is_valid_name(get_scope_name(scope)))) return {};
   return make_value_error("cluster, rack:NAME or host:NAME");
 }
 

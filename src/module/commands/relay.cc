@@ -12,7 +12,7 @@ Status validate_endpoint(JsonValue& value) {
   const std::string_view host = text.substr(0, text.find_first_of(":@+"));
   // The port of a DNS name has the syntax that it has after an IP address.
   const auto address = map::parse_socket_address(concatenate_text("0.0.0.0", text.substr(host.size())));
-  if (!address || !is_valid_name(host)) return make_value_error("HOST:PORT, such as relay-1.example.com:7102");
+  if (!address || !map::is_valid_name(host)) return make_value_error("HOST:PORT, such as relay-1.example.com:7102");
   value.text = concatenate_text(host, ":", address->port);
   return {};
 }
