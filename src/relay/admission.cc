@@ -3,10 +3,10 @@
 #include <fmt/format.h>
 #include <openssl/rand.h>
 
-#include <algorithm>
 #include <stdexcept>
 
 #include "map/access.h"
+#include "map/keys.h"
 #include "net/ed25519.h"
 
 namespace clustermap::relay {
@@ -14,16 +14,6 @@ namespace {
 
 constexpr uint32_t kProtocolVersion = 1;
 constexpr int kChallengeBytes = 32;
-constexpr size_t kMaxInstanceIdBytes = 64;
-
-// blocklist.add must accept every instance id that is admitted; otherwise that instance could not be fenced.
-bool is_valid_instance_id(std::string_view instance_id) {
-  return !instance_id.empty() && instance_id.size() <= kMaxInstanceIdBytes &&
-         std::ranges::all_of(instance_id, [](unsigned char character) {
-           return std::isalnum(character) != 0 || character == '.' || character == '_' || character == ':' ||
-                  character == '-';
-         });
-}
 
 std::string describe_identity(const Identity& identity) {
   return identity.daemon_id ? fmt::format("daemon {}", *identity.daemon_id)
@@ -52,9 +42,10 @@ Status authenticate_hello(const pb::SubscriberHello& hello, const std::string& c
   if (hello.identity_case() == pb::SubscriberHello::IDENTITY_NOT_SET) {
     return Error{"malformed", "the hello has neither daemon_id nor client_name"};
   }
-  if (!is_valid_instance_id(hello.instance_id())) {
-    return Error{"malformed",
-                 fmt::format("instance_id must have 1 to {} characters of A-Z a-z 0-9 . _ : -", kMaxInstanceIdBytes)};
+  // An instance id that blocklist.add refuses could not be fenced.
+  if (!map::is_valid_name(hello.instance_id())) {
+    return Error{"malformed", fmt::format("instance_id {:?} does not match [A-Za-z0-9_][A-Za-z0-9_.:@+-]{{0,127}}",
+                                          hello.instance_id())};
   }
   if ((hello.sections() & ~kPublishedSections) != 0) {
     return Error{"forbidden", fmt::format("sections {:#b} includes a section that is not published", hello.sections())};

@@ -1,7 +1,6 @@
 #include "relay/relay.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include <csignal>
 
@@ -178,19 +177,11 @@ class Relay {
   net::Timer startup_timer_;
 };
 
-void raise_descriptor_limit() {
-  rlimit limit{};
-  ::getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 }  // namespace
 
 int get_process_count(const NodeConfig& config) { return load_settings(config).process_count; }
 
 int run_relay(const NodeConfig& config) {
-  raise_descriptor_limit();
   net::EventLoop loop;
   Relay relay(loop, config);
   loop.handle_signal(SIGTERM, [&] { loop.stop(); });
