@@ -1,0 +1,36 @@
+#pragma once
+
+#include <algorithm>
+
+#include "paxos/core.h"
+#include "replica/member_table.h"
+#include "replica/sequencer.h"
+#include "replica/settings.h"
+
+namespace clustermap::replica {
+
+// The parts of a Node that its other parts share.
+struct Context {
+  MemberId member_id;
+  const Settings& settings;
+  Host& host;
+  paxos::Core& core;
+  const Sequencer& sequencer;
+  const MemberTable& members;
+  Duration now{};
+
+  bool is_reachable(MemberId id) const { return id == member_id || members.is_reachable(id, now); }
+
+  // Null unless `id` is in the latest configuration.
+  const pb::PaxosMember* find_member(MemberId id) const {
+    const auto& configured = core.get_configuration().members();
+    const auto member = std::ranges::find(configured, id, &pb::PaxosMember::id);
+    return member == configured.end() ? nullptr : &*member;
+  }
+
+  size_t get_majority_size() const {
+    return std::ranges::count(core.get_configuration().members(), false, &pb::PaxosMember::learner) / 2 + 1;
+  }
+};
+
+}  // namespace clustermap::replica

@@ -1,0 +1,167 @@
+#include "replica/executor.h"
+
+#include <spdlog/spdlog.h>
+
+namespace clustermap::replica {
+namespace {
+
+// A worker that is slower than the others skips the commands whose results are installed before their invocation.
+constexpr size_t kMaxUnansweredInvocations = 1024;
+constexpr size_t kMaxComputedBytes = 64 << 20;
+constexpr size_t kMaxReportBytes = 4 << 20;
+// One fault among other invocations, and one alone on a new worker.
+constexpr int kSandboxFailureFaultCount = 2;
+
+}  // namespace
+
+int Executor::get_worker_fault_count(CommandIndex index) const {
+  const auto count = worker_fault_counts_.find(index);
+  return count == worker_fault_counts_.end() ? 0 : count->second;
+}
+
+bool Executor::needs_worker(CommandIndex index) const {
+  return sequencer_.get_command(index).command->kind() != pb::Command::CANCEL &&
+         get_worker_fault_count(index) < kSandboxFailureFaultCount;
+}
+
+void Executor::execute_commands(CommandIndex last_index) {
+  while (started_index_ < last_index && unanswered_indexes_.size() < kMaxUnansweredInvocations &&
+         computed_bytes_ < kMaxComputedBytes) {
+    const CommandIndex index = started_index_ + 1;
+    // A command that made a worker fault runs alone: after all earlier results are installed, and before any later one.
+    if (get_worker_fault_count(index) > 0 && started_index_ > sequencer_.get_installed_index()) break;
+    if (get_worker_fault_count(started_index_) > 0 && get_computed_index() < started_index_) break;
+    if (needs_worker(index)) invoke_worker(index);
+    started_index_ = index;
+    add_results_without_worker();
+  }
+}
+
+void Executor::invoke_worker(CommandIndex index) {
+  const UnresolvedCommand& unresolved = sequencer_.get_command(index);
+  pb::Invocation invocation;
+  invocation.set_operation(pb::Invocation::APPLY);
+  *invocation.mutable_command() = *unresolved.command;
+  invocation.set_command_index(index);
+  invocation.set_epoch(unresolved.batch->entry.epoch());
+  invocation.set_timestamp_ms(unresolved.batch->entry.timestamp_ms());
+  unanswered_indexes_.push_back(index);
+  host_.invoke(std::move(invocation));
+}
+
+void Executor::add_result(pb::Execution execution) {
+  const Digest& parent_hash = computed_.empty() ? sequencer_.get_chain_hash() : computed_.back().chain_hash;
+  const uint64_t entry_hash = sequencer_.get_command(get_computed_index() + 1).batch->entry_hash;
+  const Digest chain_hash = extend_chain_hash(parent_hash, entry_hash, execution);
+  computed_bytes_ += execution.outcome().size();
+  computed_.push_back({std::move(execution), chain_hash});
+}
+
+void Executor::add_results_without_worker() {
+  while (get_computed_index() < started_index_ && !needs_worker(get_computed_index() + 1)) {
+    const bool is_cancellation =
+        sequencer_.get_command(get_computed_index() + 1).command->kind() == pb::Command::CANCEL;
+    add_result(encode_rejection(
+        is_cancellation ? make_error("cancelled", "the request id was cancelled before a command used it")
+                        : make_fault(kSandboxFailure, "the worker process faulted twice while it applied the command",
+                                     sequencer_.get_active_module())));
+  }
+}
+
+void Executor::handle_worker_result(pb::InvocationResult result) {
+  if (unanswered_indexes_.empty()) return;
+  const CommandIndex index = unanswered_indexes_.front();
+  unanswered_indexes_.pop_front();
+  pb::Outcome outcome;
+  if (result.verdict() == pb::InvocationResult::OK) {
+    outcome.mutable_writes()->Swap(result.mutable_writes());
+  } else {
+    outcome.mutable_error()->Swap(result.mutable_error());
+  }
+  pb::Execution execution = encode_execution(std::move(outcome));
+  if (expected_outcomes_.empty()) {
+    add_result(std::move(execution));
+    add_results_without_worker();
+  } else if (expected_outcomes_.front() == execution.outcome()) {
+    expected_outcomes_.pop_front();
+  } else {
+    handle_divergence(index);
+  }
+}
+
+void Executor::handle_worker_loss(bool is_fault) {
+  if (is_fault && !unanswered_indexes_.empty() && expected_outcomes_.empty()) {
+    ++worker_fault_counts_[unanswered_indexes_.front()];
+  }
+  forget_results();
+}
+
+void Executor::handle_installation(const Installation& installation) {
+  if (installation.entry.executions().empty()) return;
+  const CommandIndex installed_index = sequencer_.get_installed_index();
+  host_.install_writes(installed_index, installation.writes);
+  worker_fault_counts_.erase(worker_fault_counts_.begin(), worker_fault_counts_.upper_bound(installed_index));
+
+  CommandIndex index = installation.entry.first_command_index();
+  for (const pb::Execution& execution : installation.entry.executions()) {
+    if (index > started_index_) break;
+    if (execution.imposed()) {
+      host_.discard_speculative_writes();
+      return forget_results();
+    }
+    if (!computed_.empty()) {
+      if (computed_.front().execution.outcome() != execution.outcome()) return handle_divergence(index);
+      computed_bytes_ -= execution.outcome().size();
+      computed_.pop_front();
+      if (reported_count_ > 0) --reported_count_;
+    } else if (expected_outcomes_.size() < unanswered_indexes_.size() &&
+               unanswered_indexes_[expected_outcomes_.size()] == index) {
+      expected_outcomes_.push_back(execution.outcome());
+    }
+    ++index;
+  }
+  started_index_ = std::max(started_index_, installed_index);
+  add_results_without_worker();
+}
+
+// The worker's copy of the records may be what is wrong, so it is replaced too.
+void Executor::handle_divergence(CommandIndex index) {
+  spdlog::error("result_diverged command_index={}", index);
+  ++divergence_count_;
+  last_divergent_index_ = index;
+  host_.reload_records();
+  forget_results();
+}
+
+void Executor::restart_execution() {
+  worker_fault_counts_.clear();
+  forget_results();
+}
+
+void Executor::forget_results() {
+  computed_.clear();
+  computed_bytes_ = 0;
+  reported_count_ = 0;
+  started_index_ = sequencer_.get_installed_index();
+  unanswered_indexes_.clear();
+  expected_outcomes_.clear();
+}
+
+std::optional<pb::ResultReport> Executor::take_report() {
+  if (reported_count_ == computed_.size()) return std::nullopt;
+  pb::ResultReport report;
+  report.set_first_command_index(sequencer_.get_installed_index() + reported_count_ + 1);
+  // Concatenated encodings of a message parse as one message with all repeated elements.
+  pb::Results wrapper;
+  pb::Execution& element = *wrapper.add_executions();
+  for (; reported_count_ < computed_.size() && report.executions().size() < kMaxReportBytes; ++reported_count_) {
+    ComputedResult& computed = computed_[reported_count_];
+    report.mutable_chain_hashes()->append(to_view(computed.chain_hash));
+    element.Swap(&computed.execution);
+    wrapper.AppendToString(report.mutable_executions());
+    element.Swap(&computed.execution);
+  }
+  return report;
+}
+
+}  // namespace clustermap::replica

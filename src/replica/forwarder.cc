@@ -1,0 +1,140 @@
+#include "replica/forwarder.h"
+
+#include <fmt/format.h>
+
+namespace clustermap::replica {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr Duration kScanInterval = milliseconds(5);
+constexpr Duration kDeclinedRetryInterval = milliseconds(10);
+constexpr Duration kUnansweredRetryInterval = milliseconds(500);
+// Added to Settings::result_timeout, so that a caller normally sees the result `timeout` and not `unknown`.
+constexpr Duration kReplyTimeoutMargin = milliseconds(3000);
+constexpr size_t kMaxSubmitBytes = 32 << 20;
+constexpr size_t kMaxPendingBytes = 128 << 20;
+constexpr size_t kSubmissionOverheadBytes = 1024;
+
+// Without a request id, a second attempt could apply a command twice.
+bool is_repeatable(const pb::Forward& forward) {
+  return std::ranges::none_of(forward.submit().commands(),
+                              [](const pb::Command& command) { return command.request_id().empty(); });
+}
+
+}  // namespace
+
+pb::CommandError make_no_quorum_error(MemberId member_id) {
+  return make_retryable_error("no_quorum",
+                              fmt::format("member {} is not in contact with a leader that has a quorum", member_id));
+}
+
+void Forwarder::add_submission(pb::ReplicaRequest::Submit submit, SubmitHandler on_reply) {
+  const auto position = submissions_.emplace_hint(submissions_.end(), ++last_attempt_, Submission());
+  Submission& submission = position->second;
+  submission.size_bytes = submit.ByteSizeLong() + kSubmissionOverheadBytes;
+  submission.on_reply = std::move(on_reply);
+  submission.start_time = context_.now;
+  *submission.message.mutable_forward()->mutable_submit() = std::move(submit);
+  submission_bytes_ += submission.size_bytes;
+}
+
+std::optional<pb::CommandError> Forwarder::find_reason_to_fail(const Submission& submission, MemberId leader_id,
+                                                               Duration last_leader_time) const {
+  const Duration age = context_.now - submission.start_time;
+  if (submission.size_bytes > kMaxSubmitBytes) {
+    return make_error("too_large", fmt::format("the submitted commands have {} bytes, and the limit is {}",
+                                               submission.size_bytes, kMaxSubmitBytes));
+  }
+  if (submission.message.forward().attempt() == 0 && submission_bytes_ > kMaxPendingBytes) {
+    return make_retryable_error("overloaded",
+                                fmt::format("{} bytes of commands wait for the leader", submission_bytes_));
+  }
+  if (leader_id == 0 && context_.now - last_leader_time >= kElectionWaitTimeout) {
+    return make_no_quorum_error(context_.member_id);
+  }
+  if (!submission.is_in_flight && !submission.has_unanswered_attempt && age >= kElectionWaitTimeout &&
+      (leader_id == 0 || submission.decline_reason)) {
+    return submission.decline_reason.value_or(make_no_quorum_error(context_.member_id));
+  }
+  if (age >= context_.settings.result_timeout + kReplyTimeoutMargin) {
+    return make_retryable_error("timeout",
+                                fmt::format("the leader sent no result within {} ms", age / milliseconds(1)));
+  }
+  return std::nullopt;
+}
+
+void Forwarder::send_submissions(MemberId leader_id, Duration last_leader_time) {
+  if (context_.now >= next_scan_time_) {
+    next_scan_time_ = context_.now + kScanInterval;
+    last_visited_attempt_ = 0;
+  }
+  const uint64_t last_attempt = last_attempt_;
+  auto next = submissions_.upper_bound(last_visited_attempt_);
+  while (next != submissions_.end() && next->first <= last_attempt) {
+    const auto position = next++;
+    const Submission& submission = position->second;
+    const pb::Forward& forward = submission.message.forward();
+    const bool is_due = context_.now >= submission.next_attempt_time || forward.ballot() != context_.core.get_ballot();
+    if (const auto error = find_reason_to_fail(submission, leader_id, last_leader_time)) {
+      fail_submission(position, *error);
+    } else if (leader_id != 0 && is_due && (!submission.is_in_flight || is_repeatable(forward))) {
+      send_attempt(position, leader_id);
+    }
+  }
+  last_visited_attempt_ = last_attempt_;
+}
+
+void Forwarder::send_attempt(Submissions::iterator position, MemberId leader_id) {
+  auto map_node = submissions_.extract(position);
+  map_node.key() = ++last_attempt_;
+  Submission& submission = submissions_.insert(submissions_.end(), std::move(map_node))->second;
+  submission.has_unanswered_attempt = submission.has_unanswered_attempt || submission.is_in_flight;
+  submission.is_in_flight = true;
+  submission.next_attempt_time =
+      context_.now + std::max(kUnansweredRetryInterval, context_.now - submission.start_time);
+  pb::Forward& forward = *submission.message.mutable_forward();
+  forward.set_ballot(context_.core.get_ballot());
+  forward.set_session(session_);
+  forward.set_attempt(last_attempt_);
+  sender_(leader_id, submission.message);
+}
+
+void Forwarder::deliver_replies() {
+  for (pb::ForwardReply& reply : std::exchange(replies_, {})) {
+    const auto position = submissions_.find(reply.attempt());
+    if (reply.session() != session_ || position == submissions_.end()) continue;
+    Submission& submission = position->second;
+    submission.is_in_flight = false;
+    if (reply.has_reply()) {
+      finish_submission(position, std::move(*reply.mutable_reply()));
+    } else {
+      submission.decline_reason = reply.declined();
+      submission.next_attempt_time = context_.now + kDeclinedRetryInterval;
+    }
+  }
+}
+
+void Forwarder::fail_submission(Submissions::iterator position, const pb::CommandError& error) {
+  pb::ReplicaEvent::SubmitReply reply;
+  const int command_count = position->second.message.forward().submit().commands_size();
+  while (reply.answers_size() < command_count) *reply.add_answers()->mutable_refused() = error;
+  finish_submission(position, std::move(reply));
+}
+
+void Forwarder::finish_submission(Submissions::iterator position, pb::ReplicaEvent::SubmitReply reply) {
+  const auto map_node = submissions_.extract(position);
+  const Submission& submission = map_node.mapped();
+  submission_bytes_ -= submission.size_bytes;
+  if (submission.is_in_flight || submission.has_unanswered_attempt) {
+    for (pb::SubmitAnswer& answer : *reply.mutable_answers()) {
+      if (!answer.has_refused() || answer.refused().code() == "request_id_reused") continue;
+      pb::CommandError error = std::move(*answer.mutable_refused());
+      error.set_retryable(true);
+      *answer.mutable_unknown() = std::move(error);
+    }
+  }
+  submission.on_reply(std::move(reply));
+}
+
+}  // namespace clustermap::replica

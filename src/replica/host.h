@@ -1,0 +1,35 @@
+#pragma once
+
+#include "paxos/types.h"
+#include "protocol/epoch_codec.h"
+#include "protocol/peer.pb.h"
+#include "protocol/worker.pb.h"
+
+namespace clustermap::replica {
+
+// Times are durations since the start of the Node.
+using paxos::Duration;
+
+// The outputs of a Node, other than its disk writes. No method may call back into the Node's non-const methods.
+class Host {
+ public:
+  virtual ~Host() = default;
+
+  // Used only for the timestamps of commands.
+  virtual int64_t get_unix_time_ms() = 0;
+  // The message may be lost, duplicated or reordered.
+  virtual void send_to_peer(MemberId peer_id, const pb::PeerMessage& message) = 0;
+
+  // These have the contracts of the WorkerClient methods of the same names.
+  virtual void invoke(pb::Invocation invocation) = 0;
+  virtual void install_writes(CommandIndex command_index, const Writes& writes) = 0;
+  virtual void discard_speculative_writes() = 0;
+  virtual void reload_records() = 0;
+
+  // Node::get_published_state() now includes `update`.
+  virtual void publish_update(pb::StateUpdate update) = 0;
+  // Node::get_published_state() was replaced and may have skipped epochs.
+  virtual void publish_snapshot() = 0;
+};
+
+}  // namespace clustermap::replica

@@ -1,0 +1,243 @@
+#include "replica/leader.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include "base/encoding.h"
+
+namespace clustermap::replica {
+namespace {
+
+constexpr size_t kMaxIdentifierBytes = 1024;
+constexpr uint64_t kMaxCountedFuel = uint64_t{1} << 40;  // Keeps the sum of the fuel limits from overflowing.
+constexpr Duration kBootstrapRetryInterval = std::chrono::seconds(1);
+
+std::string make_request_key(const pb::Command& command) {
+  return command.request_id().empty() ? std::string()
+                                      : store::make_request_key(command.principal(), command.request_id());
+}
+
+// A cancellation matches every command.
+std::optional<Digest> compute_retry_hash(const pb::Command& command) {
+  if (command.kind() == pb::Command::CANCEL) return std::nullopt;
+  return compute_sha256({store::get_audit_body(command)});
+}
+
+void set_answer(pb::SubmitAnswer& answer, const pb::CommandResult& result, const std::optional<Digest>& retry_hash) {
+  if (retry_hash && result.kind() != pb::Command::CANCEL && result.body_sha256() != to_view(*retry_hash)) {
+    *answer.mutable_refused() =
+        make_error("request_id_reused",
+                   fmt::format("the request id belongs to another command, at log_index {}", result.command_index()));
+  } else {
+    *answer.mutable_result() = result;
+  }
+}
+
+}  // namespace
+
+Leader::Leader(const Context& context, ReplyHandler on_reply)
+    : context_(context),
+      on_reply_(std::move(on_reply)),
+      proposer_(context),
+      installed_index_(context.sequencer.get_installed_index()) {
+  for (CommandIndex index = installed_index_ + 1; index <= context.sequencer.get_accepted_index(); ++index) {
+    const pb::Command& command = *context.sequencer.get_command(index).command;
+    track_command(command, make_request_key(command));
+  }
+}
+
+void Leader::track_command(const pb::Command& command, std::string request_key) {
+  AdmittedCommand& admitted = admitted_.emplace_back();
+  admitted.request_key = std::move(request_key);
+  admitted.size_bytes = command.body().size() + command.description().size();
+  admitted.fuel_limit = std::min(command.fuel_limit(), kMaxCountedFuel);
+  admitted.member_id = command.member_id();
+  if (!admitted.request_key.empty()) admitted_by_request_key_.emplace(admitted.request_key, &admitted);
+  admitted_bytes_ += admitted.size_bytes;
+  admitted_fuel_ += admitted.fuel_limit;
+  if (is_membership_command(command)) last_membership_index_ = installed_index_ + admitted_.size();
+}
+
+void Leader::add_waiter(AdmittedCommand& admitted, Waiter waiter) {
+  ++waiter.submission->unanswered_count;
+  ++waiter_count_;
+  admitted.waiters.push_back(std::move(waiter));
+}
+
+void Leader::bootstrap_cluster(const pb::WriteSet& bootstrap_writes) {
+  if (context_.sequencer.get_store().get_installed_epoch() > 0 || !admitted_.empty()) return;
+  if (context_.now < next_bootstrap_time_) return;
+  next_bootstrap_time_ = context_.now + kBootstrapRetryInterval;
+  pb::Command command;
+  command.set_kind(pb::Command::BOOTSTRAP);
+  command.set_principal(std::string(kLocalPrincipal));
+  command.set_body(bootstrap_writes.SerializeAsString());
+  command.set_description(R"({"type":"cluster.bootstrap"})");
+  track_command(command, {});
+  proposer_.add_command(std::move(command));
+}
+
+std::optional<pb::CommandError> Leader::find_reason_to_decline(const pb::ReplicaRequest::Submit& submit) const {
+  // A closed connection is known before the core's election timeout, and a refusal is more useful than `unknown`.
+  const size_t reachable_count = std::ranges::count_if(
+      context_.core.get_configuration().members(),
+      [&](const pb::PaxosMember& member) { return !member.learner() && context_.is_reachable(member.id()); });
+  if (reachable_count < context_.get_majority_size()) {
+    return make_retryable_error("no_quorum", fmt::format("{} members are reachable, and a quorum needs {}",
+                                                         reachable_count, context_.get_majority_size()));
+  }
+  if (context_.sequencer.get_store().get_installed_epoch() == 0) {
+    return make_retryable_error("no_quorum", "the cluster has not committed its first epoch");
+  }
+  if (submit.commands_size() == 1 && is_membership_command(submit.commands(0)) && is_membership_changing()) {
+    const std::string request_key = make_request_key(submit.commands(0));
+    if (!admitted_by_request_key_.contains(request_key) &&
+        !context_.sequencer.get_store().get_history().find_result(request_key)) {
+      return check_membership_change(submit.commands(0));
+    }
+  }
+  return std::nullopt;
+}
+
+void Leader::handle_forward(MemberId origin_id, pb::Forward forward) {
+  const auto submission = std::make_shared<Submission>();
+  submission->origin_id = origin_id;
+  submission->reply.set_session(forward.session());
+  submission->reply.set_attempt(forward.attempt());
+  pb::ReplicaEvent::SubmitReply& reply = *submission->reply.mutable_reply();
+  const bool is_single_epoch = forward.submit().single_epoch();
+  const bool was_overloaded = is_overloaded();
+  proposer_.set_single_epoch(is_single_epoch);
+  for (pb::Command& command : *forward.mutable_submit()->mutable_commands()) {
+    Waiter waiter{submission, reply.answers_size(), std::nullopt};
+    handle_command(command, std::move(waiter), is_single_epoch ? was_overloaded : is_overloaded(),
+                   *reply.add_answers());
+  }
+  proposer_.set_single_epoch(false);
+  if (submission->unanswered_count == 0) on_reply_(origin_id, std::move(submission->reply));
+}
+
+void Leader::handle_command(pb::Command& command, Waiter waiter, bool is_overloaded, pb::SubmitAnswer& answer) {
+  if (std::max(command.principal().size(), command.request_id().size()) > kMaxIdentifierBytes) {
+    *answer.mutable_refused() = make_error(
+        "invalid_argument", fmt::format("principal and request_id may have at most {} bytes", kMaxIdentifierBytes));
+    return;
+  }
+  std::string request_key = make_request_key(command);
+  if (const auto first = admitted_by_request_key_.find(request_key); first != admitted_by_request_key_.end()) {
+    if (waiter_count_ >= admitted_.size() + context_.settings.max_unresolved_commands) {
+      *answer.mutable_unknown() = make_retryable_error("overloaded", "too many retries wait for unresolved commands");
+      return;
+    }
+    waiter.body_hash = compute_retry_hash(command);
+    add_waiter(*first->second, std::move(waiter));
+  } else if (const auto result = context_.sequencer.get_store().get_history().find_result(request_key)) {
+    set_answer(answer, *result, compute_retry_hash(command));
+  } else if (auto error = find_reason_to_refuse(command)) {
+    *answer.mutable_refused() = std::move(*error);
+  } else if (is_overloaded) {
+    *answer.mutable_refused() = make_retryable_error(
+        "overloaded", fmt::format("{} commands with {} bytes and a fuel limit of {} are waiting for their results",
+                                  admitted_.size(), admitted_bytes_, admitted_fuel_));
+  } else {
+    track_command(command, std::move(request_key));
+    add_waiter(admitted_.back(), std::move(waiter));
+    proposer_.add_command(std::move(command));
+  }
+}
+
+void Leader::handle_installation(const Installation& installation) {
+  for (const pb::CommandResult& result : installation.block.results()) {
+    const AdmittedCommand& admitted = admitted_.at(0);
+    for (const Waiter& waiter : admitted.waiters) {
+      Submission& submission = *waiter.submission;
+      set_answer(*submission.reply.mutable_reply()->mutable_answers(waiter.position), result, waiter.body_hash);
+      if (--submission.unanswered_count == 0) on_reply_(submission.origin_id, std::move(submission.reply));
+    }
+    if (result.kind() == pb::Command::TRANSFER_LEADER && !result.has_error() &&
+        admitted.member_id != context_.member_id) {
+      const Status status = context_.core.transfer_leadership(admitted.member_id);
+      if (!status) spdlog::warn("leader_transfer_failed reason={}", status.error().message);
+    }
+    if (result.kind() == pb::Command::BOOTSTRAP && result.has_error()) {
+      spdlog::error("bootstrap_rejected reason={}", result.error().message());
+    }
+    waiter_count_ -= admitted.waiters.size();
+    admitted_bytes_ -= admitted.size_bytes;
+    admitted_fuel_ -= admitted.fuel_limit;
+    admitted_by_request_key_.erase(admitted.request_key);
+    admitted_.pop_front();
+    ++installed_index_;
+  }
+}
+
+bool Leader::is_overloaded() const {
+  const Settings& settings = context_.settings;
+  return admitted_.size() >= settings.max_unresolved_commands || admitted_bytes_ >= settings.max_unresolved_bytes ||
+         admitted_fuel_ >= settings.max_unresolved_fuel;
+}
+
+bool Leader::is_membership_changing() const {
+  return last_membership_index_ > installed_index_ ||
+         context_.sequencer.get_store().get_state().has_membership_change();
+}
+
+std::optional<pb::CommandError> Leader::find_reason_to_refuse(const pb::Command& command) const {
+  if (!pb::Command::Kind_IsValid(command.kind()) || command.kind() == pb::Command::BOOTSTRAP) {
+    return make_error("invalid_argument",
+                      fmt::format("command kind {} cannot be submitted", static_cast<int>(command.kind())));
+  }
+  if (command.kind() == pb::Command::ACTIVATE_MODULE) return check_activation(command);
+  if (command.kind() == pb::Command::TRANSFER_LEADER) return check_transfer(command);
+  if (is_membership_command(command)) return check_membership_change(command);
+  return std::nullopt;
+}
+
+std::optional<pb::CommandError> Leader::check_activation(const pb::Command& command) const {
+  if (is_membership_changing()) return check_membership_change(command);
+  const std::string module_hash = encode_hex(to_view(compute_sha256({command.body()})));
+  std::vector<std::string> reasons;
+  for (const pb::PaxosMember& member : context_.core.get_configuration().members()) {
+    const std::string& offered_module = context_.members.get_status(member.id()).offered_module();
+    if (!context_.is_reachable(member.id())) {
+      reasons.push_back(fmt::format("member {} is unreachable", member.id()));
+    } else if (offered_module != module_hash) {
+      reasons.push_back(fmt::format("member {} offers module {}", member.id(), offered_module));
+    }
+  }
+  if (reasons.empty()) return std::nullopt;
+  return make_error("upgrade_blocked",
+                    fmt::format("every member must offer module {}: {}", module_hash, fmt::join(reasons, "; ")));
+}
+
+std::optional<pb::CommandError> Leader::check_membership_change(const pb::Command& command) const {
+  if (is_membership_changing()) return make_retryable_error("change_in_progress", "a membership change is in progress");
+  if (command.kind() == pb::Command::ADD_MEMBER) {
+    const auto& removed_ids = context_.sequencer.get_store().get_state().removed_member_ids();
+    if (std::ranges::count(removed_ids, command.member_id()) > 0) {
+      return make_error("already_exists",
+                        fmt::format("member id {} belonged to a removed member; use a new id", command.member_id()));
+    }
+    const auto endpoint = net::parse_member_endpoint(command.member_address());
+    if (!endpoint) return make_error("invalid_argument", endpoint.error().message);
+  }
+  const Status status = context_.core.check_membership_change(to_membership_change(command));
+  if (status) return std::nullopt;
+  pb::CommandError error = make_error(status.error().code, status.error().message);
+  error.set_retryable(error.code() == "change_in_progress" || error.code() == "not_leader");
+  return error;
+}
+
+std::optional<pb::CommandError> Leader::check_transfer(const pb::Command& command) const {
+  const MemberId target_id = command.member_id();
+  if (target_id == 0 || target_id == context_.member_id) return std::nullopt;
+  const pb::PaxosMember* target = context_.find_member(target_id);
+  if (target == nullptr) return make_error("not_found", fmt::format("member {} does not exist", target_id));
+  const paxos::PeerStatus status = context_.core.get_peer_status(target_id);
+  if (target->learner() || !context_.is_reachable(target_id) || !status.is_reachable || status.is_recovering) {
+    return make_retryable_error("unavailable", fmt::format("member {} is unreachable or catching up", target_id));
+  }
+  return std::nullopt;
+}
+
+}  // namespace clustermap::replica

@@ -1,0 +1,338 @@
+#include "replica/node.h"
+
+#include <spdlog/spdlog.h>
+
+namespace clustermap::replica {
+namespace {
+
+// This row exists while the stored state is at least as new as every epoch that this member has served.
+constexpr const char* kCaughtUpKey = "caught_up";
+constexpr Duration kTrimInterval = std::chrono::seconds(1);
+// A member whose disk delays a seal for longer reports that its data is stale.
+constexpr Duration kMaxPublicationDelay = std::chrono::seconds(2);
+// The time for which the process was stopped must not count against a command or a peer.
+constexpr Duration kMaxTimeStep = std::chrono::milliseconds(250);
+
+}  // namespace
+
+Node::Node(NodeOptions options, store::Database& database, Host& host)
+    : options_(std::move(options)),
+      host_(host),
+      buffer_(database),
+      store_(buffer_),
+      log_store_(buffer_),
+      core_(start_core()),
+      sequencer_(store_),
+      context_{options_.member_id, options_.settings, host, *core_, sequencer_, members_},
+      executor_(sequencer_, host),
+      forwarder_(context_, options_.random_seed,
+                 [this](MemberId leader_id, const pb::PeerMessage& message) {
+                   if (leader_id == options_.member_id) return handle_forward(leader_id, message.forward());
+                   host_.send_to_peer(leader_id, message);
+                 }),
+      publisher_(context_),
+      snapshots_(context_, store_, options_.random_seed),
+      needs_catch_up_(!database.find_row(store::Table::kState, kCaughtUpKey)),
+      ballot_(core_->get_ballot()) {}
+
+std::unique_ptr<paxos::Core> Node::start_core() {
+  const paxos::StartOptions start_options{.member_id = options_.member_id,
+                                          .seed_configuration = options_.seed_configuration,
+                                          .applied_index = store_.get_state().applied_index(),
+                                          .is_suspect = options_.is_suspect,
+                                          .random_seed = options_.random_seed,
+                                          .settings = options_.settings.paxos};
+  paxos::StoredState stored = log_store_.load_state();
+  try {
+    return std::make_unique<paxos::Core>(start_options, std::move(stored));
+  } catch (const std::runtime_error& error) {
+    throw store::CorruptionError(error.what());
+  }
+}
+
+void Node::advance_time(Duration elapsed_time) {
+  context_.now += std::min(elapsed_time, kMaxTimeStep);
+  if (!storage_failure_) core_->advance_time(elapsed_time);
+}
+
+void Node::handle_peer_message(MemberId sender_id, pb::PeerMessage message) {
+  if (message.has_status()) members_.record_status(sender_id, std::move(*message.mutable_status()), context_.now);
+  if (storage_failure_) return;
+  switch (message.body_case()) {
+    case pb::PeerMessage::kPaxos:
+      return core_->handle_message(sender_id, std::move(*message.mutable_paxos()));
+    case pb::PeerMessage::kReport:
+      if (leader_) leader_->get_proposer().add_report(sender_id, std::move(*message.mutable_report()));
+      return;
+    case pb::PeerMessage::kForward:
+      return handle_forward(sender_id, std::move(*message.mutable_forward()));
+    case pb::PeerMessage::kForwardReply:
+      return forwarder_.add_reply(std::move(*message.mutable_forward_reply()));
+    case pb::PeerMessage::kTransferOffer:
+      if (core_->get_role() != paxos::Role::kHalted) snapshots_.handle_offer(sender_id);
+      return;
+    case pb::PeerMessage::kTransferRequest:
+      return snapshots_.handle_request(sender_id, message.transfer_request());
+    case pb::PeerMessage::kTransferChunk:
+      if (auto completion = snapshots_.handle_chunk(std::move(*message.mutable_transfer_chunk()))) {
+        install_snapshot(std::move(*completion));
+      }
+      return;
+    default:
+      return;
+  }
+}
+
+void Node::handle_peer_disconnection(MemberId peer_id) {
+  members_.record_disconnection(peer_id);
+  if (!storage_failure_) core_->report_disconnected(peer_id);
+}
+
+void Node::handle_write_progress(const store::WriteProgress& progress) {
+  buffer_.release_batches(progress.written_sequence);
+  synced_sequence_ = progress.synced_sequence;
+  std::optional<paxos::WriteSequence> synced_write;
+  for (; !unsynced_writes_.empty() && unsynced_writes_.front().first <= synced_sequence_;
+       unsynced_writes_.pop_front()) {
+    synced_write = unsynced_writes_.front().second;
+  }
+  if (synced_write) core_->report_synced(*synced_write);
+}
+
+void Node::handle_storage_failure(std::string reason) {
+  storage_failure_ = std::move(reason);
+  leader_.reset();
+}
+
+void Node::handle_forward(MemberId origin_id, pb::Forward forward) {
+  update_leader();
+  // Only the process that led the ballot knows whether it has seen this attempt: a duplicate of a declined attempt must
+  // not be admitted, and a duplicate of an admitted one must not be declined.
+  if (forward.ballot() != led_ballot_) return;
+  uint64_t& last_attempt = last_attempts_[forward.session()];
+  if (forward.attempt() <= last_attempt) return;
+  last_attempt = forward.attempt();
+
+  auto reason = leader_ ? leader_->find_reason_to_decline(forward.submit()) : make_no_quorum_error(origin_id);
+  if (!reason) return leader_->handle_forward(origin_id, std::move(forward));
+  pb::ForwardReply reply;
+  reply.set_session(forward.session());
+  reply.set_attempt(forward.attempt());
+  *reply.mutable_declined() = std::move(*reason);
+  send_forward_reply(origin_id, std::move(reply));
+}
+
+void Node::send_forward_reply(MemberId origin_id, pb::ForwardReply reply) {
+  if (origin_id == options_.member_id) return forwarder_.add_reply(std::move(reply));
+  pb::PeerMessage message;
+  *message.mutable_forward_reply() = std::move(reply);
+  host_.send_to_peer(origin_id, message);
+}
+
+void Node::install_snapshot(store::TransferReceiver::Completion completion) {
+  handle_core_effects();
+  if (completion.checkpoint.position().index() <= store_.get_state().applied_index()) return;
+  if (!core_->install_snapshot(completion.checkpoint)) return;
+  leader_.reset();
+  store_.install_snapshot(std::move(completion.snapshot));
+  is_state_changed_ = true;
+  sequencer_.reload_state();
+  last_accepted_entry_.reset();
+  host_.reload_records();
+  executor_.restart_execution();
+  buffer_.request_sync(store::Sync::kImmediate);
+  publisher_.add_sealed_state(buffer_.get_open_sequence(), std::nullopt);
+  ++counters_.installed_snapshots;
+  spdlog::info("snapshot_installed applied_index={} epoch={}", store_.get_state().applied_index(),
+               store_.get_state().epoch());
+  handle_core_effects();
+}
+
+void Node::flush_effects() {
+  update_leader();
+  if (get_leader_id() != 0) last_leader_time_ = context_.now;
+  forwarder_.send_submissions(get_leader_id(), last_leader_time_);
+  // Applying entries can produce results and proposals, so this repeats until the core has nothing new.
+  for (bool has_effects = !storage_failure_; has_effects;) {
+    report_results();
+    if (leader_) {
+      leader_->bootstrap_cluster(options_.bootstrap_writes);
+      leader_->get_proposer().propose_entries();
+    }
+    const auto progress = std::pair(store_.get_state().applied_index(), sequencer_.get_accepted_index());
+    handle_core_effects();
+    execute_commands();
+    has_effects = progress != std::pair(store_.get_state().applied_index(), sequencer_.get_accepted_index());
+  }
+  forwarder_.deliver_replies();
+  publisher_.publish_synced_states(synced_sequence_);
+  update_quorum();
+  publisher_.finish_barriers(context_.now - last_leader_time_ < kElectionWaitTimeout);
+  send_member_status();
+  if (storage_failure_) return;
+  snapshots_.continue_transfers(buffer_.get_unwritten_bytes());
+  submit_writes();
+}
+
+// Ends what belongs to an earlier ballot.
+void Node::update_leader() {
+  if (ballot_ != core_->get_ballot()) {
+    ballot_ = core_->get_ballot();
+    executor_.repeat_reports();
+    ++counters_.ballot_changes;
+  }
+  if (core_->get_role() != paxos::Role::kLeader) {
+    leader_.reset();
+  } else if (std::exchange(led_ballot_, ballot_) != ballot_) {
+    leader_.reset();
+    last_attempts_.clear();
+  }
+}
+
+void Node::handle_core_effects() {
+  paxos::Effects effects = core_->take_effects();
+  update_leader();
+  pb::PeerMessage message;
+  for (paxos::OutgoingMessage& outgoing : effects.messages) {
+    *message.mutable_paxos() = std::move(outgoing.message);
+    host_.send_to_peer(outgoing.receiver_id, message);
+  }
+  if (effects.write) write_log(*effects.write);
+  drop_truncated_commands();
+  for (const paxos::EntryPointer& entry : effects.chosen_entries) apply_chosen_entry(*entry);
+  if (effects.confirmed_read_ticket) publisher_.confirm_barriers(*effects.confirmed_read_ticket);
+  message.set_transfer_offer(true);
+  for (const MemberId receiver_id : effects.snapshot_receiver_ids) host_.send_to_peer(receiver_id, message);
+
+  add_accepted_entries();
+  if (!leader_ && core_->get_role() == paxos::Role::kLeader && core_->has_quorum()) {
+    leader_.emplace(context_, std::bind_front(&Node::send_forward_reply, this));
+  }
+}
+
+void Node::write_log(const paxos::Write& write) {
+  log_store_.write_state(write);
+  unsynced_writes_.emplace_back(buffer_.get_open_sequence(), write.sequence);
+  // Nobody waits for a Commands entry alone: its results follow within a round trip, and one fsync covers both.
+  const bool expects_results =
+      options_.settings.apply_at_accept && !write.entries.empty() &&
+      std::ranges::all_of(write.entries, [](const auto& entry) { return Sequencer::holds_commands(*entry); });
+  buffer_.request_sync(expects_results ? store::Sync::kDeferred : store::Sync::kImmediate);
+}
+
+void Node::drop_truncated_commands() {
+  if (!last_accepted_entry_) return;
+  const paxos::EntryPointer entry = core_->get_entry(last_accepted_entry_->index());
+  if (entry && entry->hash() == last_accepted_entry_->hash()) return;
+  last_accepted_entry_.reset();
+  sequencer_.drop_accepted_commands();
+  host_.discard_speculative_writes();
+  executor_.restart_execution();
+}
+
+void Node::add_accepted_entries() {
+  const paxos::LogIndex applied_index = store_.get_state().applied_index();
+  if (last_accepted_entry_ && last_accepted_entry_->index() <= applied_index) last_accepted_entry_.reset();
+  paxos::LogIndex index = last_accepted_entry_ ? last_accepted_entry_->index() : applied_index;
+  while (paxos::EntryPointer entry = core_->get_entry(++index)) {
+    sequencer_.add_accepted_entry(*entry);
+    last_accepted_entry_ = std::move(entry);
+  }
+}
+
+void Node::apply_chosen_entry(const pb::PaxosEntry& entry) {
+  is_state_changed_ = true;
+  Installation* installation = sequencer_.apply_chosen_entry(entry);
+  if (installation == nullptr) return;
+  if (leader_) leader_->handle_installation(*installation);
+  executor_.handle_installation(*installation);
+  for (const pb::CommandResult& result : installation->block.results()) {
+    ++(result.has_error() ? counters_.rejected_commands : counters_.applied_commands);
+    if (result.error().has_fault()) ++counters_.faulted_commands;
+  }
+  if (installation->update) {
+    buffer_.request_sync(store::Sync::kImmediate);
+    publisher_.add_sealed_state(buffer_.get_open_sequence(), std::move(installation->update));
+  }
+}
+
+// A member that is catching up executes nothing: the results of its commands may be later in the log.
+void Node::execute_commands() {
+  if (!core_->has_quorum()) return;
+  executor_.execute_commands(options_.settings.apply_at_accept ? sequencer_.get_accepted_index()
+                                                               : sequencer_.get_committed_index());
+}
+
+void Node::report_results() {
+  const MemberId leader_id = core_->get_leader_id();
+  if (!core_->has_quorum() || (leader_id == options_.member_id && !leader_)) return;
+  while (auto report = executor_.take_report()) {
+    if (leader_) {
+      leader_->get_proposer().add_report(leader_id, std::move(*report));
+    } else {
+      pb::PeerMessage message;
+      *message.mutable_report() = std::move(*report);
+      host_.send_to_peer(leader_id, message);
+    }
+  }
+}
+
+void Node::update_quorum() {
+  if (storage_failure_ || !core_->has_quorum()) {
+    quorum_seal_count_.reset();
+  } else if (!quorum_seal_count_) {
+    quorum_seal_count_ = store_.get_state().seal_count();
+  }
+  const bool needs_catch_up = core_->is_suspect() || (needs_catch_up_ && !has_quorum());
+  if (std::exchange(needs_catch_up_, needs_catch_up) == needs_catch_up) return;
+  using Kind = store::Mutation::Kind;
+  buffer_.add_mutation({needs_catch_up ? Kind::kDelete : Kind::kPut, store::Table::kState, kCaughtUpKey, {}});
+  buffer_.request_sync(store::Sync::kImmediate);
+}
+
+bool Node::has_quorum() const {
+  return quorum_seal_count_ && publisher_.get_seal_count() >= *quorum_seal_count_ && publisher_.get_state().epoch > 0 &&
+         publisher_.get_delay() < kMaxPublicationDelay && !core_->is_suspect();
+}
+
+void Node::send_member_status() {
+  if (context_.now < next_status_time_ && announced_quorum_ == quorum_seal_count_.has_value()) return;
+  next_status_time_ = context_.now + MemberTable::kStatusInterval;
+  announced_quorum_ = quorum_seal_count_.has_value();
+  pb::PeerMessage message;
+  *message.mutable_status() = make_member_status();
+  for (const pb::PaxosMember& peer : core_->get_peers()) host_.send_to_peer(peer.id(), message);
+  members_.record_status(options_.member_id, message.status(), context_.now);
+
+  // A report may have been lost if no result was installed for a whole interval.
+  const CommandIndex installed_index = sequencer_.get_installed_index();
+  if (std::exchange(index_at_last_status_, installed_index) == installed_index) executor_.repeat_reports();
+}
+
+void Node::submit_writes() {
+  if (std::exchange(is_state_changed_, false)) {
+    if (context_.now >= next_trim_time_) {
+      next_trim_time_ = context_.now + kTrimInterval;
+      store_.get_history().trim_rows(options_.settings.retention);
+    }
+    store_.write_state();
+  }
+  buffer_.submit_batch();
+  if (const paxos::LogIndex index = snapshots_.get_releasable_index(); index > released_index_) {
+    released_index_ = index;
+    core_->release_entries(index);
+  }
+}
+
+std::optional<Duration> Node::get_seal_delay() const {
+  const auto seal_time = leader_ ? leader_->get_proposer().get_seal_time() : std::nullopt;
+  return seal_time ? std::optional(*seal_time - context_.now) : std::nullopt;
+}
+
+pb::ReplicaEvent::Epochs Node::read_epochs(Epoch first_epoch, uint64_t limit, SectionMask sections) const {
+  const Epoch end_epoch = get_published_state().epoch + 1;
+  return store_.get_history().read_epochs(first_epoch, std::min(limit, end_epoch - std::min(end_epoch, first_epoch)),
+                                          sections);
+}
+
+}  // namespace clustermap::replica

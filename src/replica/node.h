@@ -1,0 +1,136 @@
+#pragma once
+
+#include "replica/executor.h"
+#include "replica/forwarder.h"
+#include "replica/leader.h"
+#include "replica/publisher.h"
+#include "replica/snapshot_exchange.h"
+#include "store/log_store.h"
+
+namespace clustermap::replica {
+
+struct NodeOptions {
+  MemberId member_id = 0;
+  pb::PaxosConfiguration seed_configuration;  // As in paxos::StartOptions.
+  bool is_suspect = false;                    // As in paxos::StartOptions.
+  uint64_t random_seed = 0;                   // Must differ at every start.
+  std::string offered_module_hash;
+  pb::WriteSet bootstrap_writes;  // Must write to a published section: commands are admitted from epoch 1 on.
+  Settings settings;
+};
+
+// One replica without its I/O: Paxos, result agreement, sealing, forwarding, read barriers, snapshots and trimming.
+// The server and the simulator both run it. Not thread-safe.
+// The owner calls any number of input methods and then flush_effects(), from which all handlers are called.
+// Every method, and the constructor, may throw store::StoreError, after which the Node must be destroyed.
+class Node {
+ public:
+  // Does not call `host`.
+  Node(NodeOptions options, store::Database& database, Host& host);
+  Node(const Node&) = delete;
+
+  // Call at least every 10 ms, and after get_seal_delay().
+  void advance_time(Duration elapsed_time);
+  // Ignores `routed_message`.
+  void handle_peer_message(MemberId sender_id, pb::PeerMessage message);
+  void handle_peer_disconnection(MemberId peer_id);
+  void handle_write_progress(const store::WriteProgress& progress);
+  void handle_worker_result(pb::InvocationResult result) { executor_.handle_worker_result(std::move(result)); }
+  void handle_worker_loss(bool is_fault) { executor_.handle_worker_loss(is_fault); }
+  // The database takes no more writes. From now on this Node does not vote and serves only what it has published.
+  void handle_storage_failure(std::string reason);
+
+  // The reply has one answer per command and comes within a bounded time.
+  void submit_commands(pb::ReplicaRequest::Submit submit, SubmitHandler on_reply) {
+    forwarder_.add_submission(std::move(submit), std::move(on_reply));
+  }
+  void wait_for_read_barrier(BarrierHandler handler) { publisher_.add_barrier(std::move(handler)); }
+  Status transfer_leadership() { return core_->transfer_leadership(); }
+
+  void flush_effects();
+
+  // The time until a seal is due on this leader.
+  std::optional<Duration> get_seal_delay() const;
+  // True until a member whose disk was suspect has caught up. Such a member must serve no records and no history.
+  bool is_suspect() const { return needs_catch_up_ || core_->is_suspect(); }
+  // The published state is current, as far as this member can know without a read barrier.
+  bool has_quorum() const;
+  MemberId get_leader_id() const { return storage_failure_ ? 0 : core_->get_leader_id(); }
+  bool has_open_submissions() const { return !forwarder_.is_idle(); }
+  pb::ReplicaStatus get_status() const;
+  // The newest sealed state that is durable on this member.
+  const EpochState& get_published_state() const { return publisher_.get_state(); }
+  // As store::History::read_epochs, up to the published epoch.
+  pb::ReplicaEvent::Epochs read_epochs(Epoch first_epoch, uint64_t limit, SectionMask sections) const;
+  const store::StateStore& get_store() const { return store_; }
+  const paxos::Core& get_core() const { return *core_; }
+  const SnapshotExchange& get_snapshot_exchange() const { return snapshots_; }
+
+ private:
+  std::unique_ptr<paxos::Core> start_core();
+  void handle_forward(MemberId origin_id, pb::Forward forward);
+  void send_forward_reply(MemberId origin_id, pb::ForwardReply reply);
+  void install_snapshot(store::TransferReceiver::Completion completion);
+
+  void update_leader();
+  void handle_core_effects();
+  void write_log(const paxos::Write& write);
+  void drop_truncated_commands();
+  void add_accepted_entries();
+  void apply_chosen_entry(const pb::PaxosEntry& entry);
+  void execute_commands();
+  void report_results();
+  void update_quorum();
+  void send_member_status();
+  void submit_writes();
+
+  pb::MemberStatus make_member_status() const;
+  void add_warnings(pb::ReplicaStatus& status) const;
+  void add_metrics(pb::ReplicaStatus& status) const;
+
+  const NodeOptions options_;
+  Host& host_;
+  store::WriteBuffer buffer_;
+  store::StateStore store_;
+  store::LogStore log_store_;
+  std::unique_ptr<paxos::Core> core_;
+  Sequencer sequencer_;
+  MemberTable members_;
+  Context context_;
+  Executor executor_;
+  Forwarder forwarder_;
+  Publisher publisher_;
+  SnapshotExchange snapshots_;
+  std::optional<Leader> leader_;
+
+  // Unsynced Paxos writes: the sequence of the write batch, and the core's own.
+  std::deque<std::pair<uint64_t, paxos::WriteSequence>> unsynced_writes_;
+  uint64_t synced_sequence_ = 0;
+  bool is_state_changed_ = false;
+  std::optional<std::string> storage_failure_;
+  paxos::LogIndex released_index_ = 0;
+  paxos::EntryPointer last_accepted_entry_;  // The last one that the sequencer has seen, unless it is chosen.
+
+  bool needs_catch_up_;
+  std::optional<uint64_t> quorum_seal_count_;  // The seal count at the time when the core gained its quorum.
+  Duration last_leader_time_{};
+  paxos::Ballot ballot_ = 0;
+  paxos::Ballot led_ballot_ = 0;                // The latest ballot in which this process was the leader.
+  std::map<uint64_t, uint64_t> last_attempts_;  // Of each forwarding session, in led_ballot_.
+  CommandIndex index_at_last_status_ = 0;
+  bool announced_quorum_ = false;
+  Duration next_status_time_{};
+  Duration next_trim_time_{};
+
+  struct Counters {
+    uint64_t applied_commands = 0;
+    uint64_t rejected_commands = 0;
+    uint64_t faulted_commands = 0;
+    uint64_t ballot_changes = 0;
+    uint64_t installed_snapshots = 0;
+  } counters_;
+};
+
+void add_warning(pb::ReplicaStatus& status, const char* code, std::string message, std::string remedy);
+
+}  // namespace clustermap::replica

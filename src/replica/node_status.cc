@@ -1,0 +1,147 @@
+// The methods of Node that describe it to peers and operators.
+#include <fmt/format.h>
+
+#include "replica/node.h"
+
+namespace clustermap::replica {
+namespace {
+
+constexpr Duration kSlowDiskDelay = std::chrono::milliseconds(500);
+
+void add_member_warnings(pb::ReplicaStatus& status) {
+  bool offers_other_module = false;
+  for (const pb::ReplicaStatus::Member& member : status.members()) {
+    if (!member.reachable()) {
+      add_warning(status, "member_unreachable",
+                  fmt::format("member {} at {} is unreachable", member.id(), member.address()),
+                  "start the member or restore its network; replace it if the machine is lost");
+    } else if (member.state() == "recovering" || member.state() == "failed") {
+      add_warning(status, "member_not_voting",
+                  fmt::format("member {} is in the state {} and does not vote", member.id(), member.state()),
+                  "read the health warnings of that member");
+    }
+    offers_other_module |= !member.offered_module().empty() && member.offered_module() != status.active_module();
+  }
+  if (offers_other_module && !status.active_module().empty()) {
+    add_warning(status, "upgrade_pending",
+                fmt::format("a member offers a module other than the active module {}", status.active_module()),
+                "upgrade every member and run `clustermapctl upgrade finalize`, or roll the upgraded members back");
+  }
+}
+
+}  // namespace
+
+void add_warning(pb::ReplicaStatus& status, const char* code, std::string message, std::string remedy) {
+  pb::ReplicaStatus::Warning& warning = *status.add_warnings();
+  warning.set_code(code);
+  warning.set_message(std::move(message));
+  warning.set_remedy(std::move(remedy));
+}
+
+pb::MemberStatus Node::make_member_status() const {
+  const paxos::Role role = core_->get_role();
+  const pb::PaxosMember* member = context_.find_member(options_.member_id);
+  pb::MemberStatus status;
+  status.set_offered_module(options_.offered_module_hash);
+  status.set_epoch(is_suspect() ? 0 : get_published_state().epoch);
+  status.set_executes_commands(quorum_seal_count_.has_value());
+  if (member != nullptr) status.set_address(member->address());
+  if (storage_failure_ || role == paxos::Role::kHalted) {
+    status.set_state("failed");
+  } else if (role == paxos::Role::kLeader) {
+    status.set_state("leader");
+  } else {
+    const bool is_voter = role != paxos::Role::kRecovering && member != nullptr && !member->learner();
+    status.set_state(is_voter ? "follower" : "recovering");
+  }
+  return status;
+}
+
+pb::ReplicaStatus Node::get_status() const {
+  pb::ReplicaStatus status;
+  status.set_member_id(options_.member_id);
+  status.set_leader_id(get_leader_id());
+  status.set_quorum(has_quorum());
+  status.set_suspect(is_suspect());
+  status.set_ballot(core_->get_ballot());
+  if (!is_suspect()) {
+    const EpochState& state = get_published_state();
+    status.set_epoch(state.epoch);
+    status.set_hash(state.hash);
+    status.set_active_module(std::string(state.records.find_record(kModuleHashKey).value_or("")));
+  }
+  const pb::MemberStatus own_status = make_member_status();
+  for (const pb::PaxosMember& configured : core_->get_configuration().members()) {
+    const MemberId id = configured.id();
+    const pb::MemberStatus& reported = id == options_.member_id ? own_status : members_.get_status(id);
+    pb::ReplicaStatus::Member& member = *status.add_members();
+    member.set_id(id);
+    member.set_address(configured.address());
+    member.set_reachable(context_.is_reachable(id));
+    member.set_offered_module(reported.offered_module());
+    member.set_epoch(reported.epoch());
+    member.set_state(member.reachable() ? reported.state() : "unknown");
+  }
+  add_warnings(status);
+  add_member_warnings(status);
+  add_metrics(status);
+  return status;
+}
+
+void Node::add_warnings(pb::ReplicaStatus& status) const {
+  if (storage_failure_) {
+    add_warning(status, "storage_failed", "this member cannot write and does not vote: " + *storage_failure_,
+                "free disk space or repair the disk; the member then rejoins by itself");
+  }
+  if (core_->get_role() == paxos::Role::kHalted) {
+    add_warning(status, "history_diverged", core_->get_halt_reason(),
+                "keep a copy of this member's data directory, then empty the directory and restart the member");
+  }
+  if (!status.quorum()) {
+    add_warning(status, "no_quorum", make_no_quorum_error(options_.member_id).message(),
+                fmt::format("make sure that {} members are running and connected", context_.get_majority_size()));
+  }
+  if (status.suspect()) {
+    add_warning(status, "disk_suspect", "this member's disk is empty, restored or damaged, so it serves no data",
+                "keep the other members running; this member recovers from them");
+  }
+  if (context_.find_member(options_.member_id) == nullptr) {
+    add_warning(status, "not_a_member", fmt::format("member {} is not in the configuration", options_.member_id),
+                "add the member, or stop it if it was removed");
+  }
+  if (snapshots_.is_receiving()) {
+    add_warning(status, "catching_up", "this member is receiving a snapshot", "wait until the transfer has finished");
+  }
+  if (publisher_.get_delay() >= kSlowDiskDelay && !storage_failure_) {
+    add_warning(
+        status, "slow_disk",
+        fmt::format("an epoch has waited {} ms for fsync", publisher_.get_delay() / std::chrono::milliseconds(1)),
+        "check the disk that holds the data directory");
+  }
+  if (executor_.get_divergence_count() > 0) {
+    add_warning(status, "result_diverged",
+                fmt::format("this member computed {} results that differ from the committed ones, last at log_index {}",
+                            executor_.get_divergence_count(), executor_.get_last_divergent_index()),
+                "check this machine's memory and binary; a restart of the member clears this warning");
+  }
+}
+
+void Node::add_metrics(pb::ReplicaStatus& status) const {
+  const auto set_metric = [&](const char* name, uint64_t value) {
+    (*status.mutable_metrics())[name] = static_cast<double>(value);
+  };
+  const pb::SeriesRange& epochs = store_.get_history().get_range(store::Series::kEpochs);
+  set_metric("replica_applied_commands_total", counters_.applied_commands);
+  set_metric("replica_rejected_commands_total", counters_.rejected_commands);
+  set_metric("replica_faulted_commands_total", counters_.faulted_commands);
+  set_metric("replica_divergent_results_total", executor_.get_divergence_count());
+  set_metric("replica_ballot_changes_total", counters_.ballot_changes);
+  set_metric("replica_installed_snapshots_total", counters_.installed_snapshots);
+  set_metric("replica_installed_command_index", sequencer_.get_installed_index());
+  set_metric("replica_unresolved_commands", sequencer_.get_accepted_index() - sequencer_.get_installed_index());
+  set_metric("replica_committed_command_index", sequencer_.get_committed_index());
+  set_metric("store_retained_epochs", epochs.end() - epochs.first());
+  set_metric("store_unwritten_bytes", buffer_.get_unwritten_bytes());
+}
+
+}  // namespace clustermap::replica

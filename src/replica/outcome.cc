@@ -1,0 +1,62 @@
+#include "replica/outcome.h"
+
+#include "store/database.h"
+
+namespace clustermap::replica {
+
+pb::CommandError make_error(std::string_view code, std::string message) {
+  pb::CommandError error;
+  error.set_code(std::string(code));
+  error.set_message(std::move(message));
+  return error;
+}
+
+pb::CommandError make_retryable_error(std::string_view code, std::string message) {
+  pb::CommandError error = make_error(code, std::move(message));
+  error.set_retryable(true);
+  return error;
+}
+
+pb::CommandError make_fault(std::string_view kind, std::string message, std::string_view module_hash) {
+  pb::CommandError error = make_error("fault", std::move(message));
+  pb::Fault& fault = *error.mutable_fault();
+  fault.set_stage("apply");
+  fault.set_kind(std::string(kind));
+  fault.set_module_hash(std::string(module_hash));
+  return error;
+}
+
+pb::Execution encode_execution(pb::Outcome outcome) {
+  pb::Execution execution;
+  if (outcome.error().has_fault()) {
+    pb::Fault& fault = *outcome.mutable_error()->mutable_fault();
+    execution.mutable_fault_function()->swap(*fault.mutable_function());
+    execution.mutable_fault_detail()->swap(*fault.mutable_detail());
+  }
+  outcome.SerializeToString(execution.mutable_outcome());
+  return execution;
+}
+
+pb::Execution encode_rejection(pb::CommandError error) {
+  pb::Outcome outcome;
+  *outcome.mutable_error() = std::move(error);
+  return encode_execution(std::move(outcome));
+}
+
+void decode_outcome(const pb::Execution& execution, pb::Outcome& outcome) {
+  if (!outcome.ParseFromString(execution.outcome())) {
+    *outcome.mutable_error() = make_error("malformed_outcome", "the committed outcome is not a valid message");
+  }
+  if (outcome.has_error()) outcome.clear_writes();
+  if (outcome.error().has_fault()) {
+    pb::Fault& fault = *outcome.mutable_error()->mutable_fault();
+    fault.set_function(execution.fault_function());
+    fault.set_detail(execution.fault_detail());
+  }
+}
+
+Digest extend_chain_hash(const Digest& parent_hash, uint64_t entry_hash, const pb::Execution& execution) {
+  return compute_sha256({to_view(parent_hash), store::encode_number(entry_hash), execution.outcome()});
+}
+
+}  // namespace clustermap::replica

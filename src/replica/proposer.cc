@@ -1,0 +1,132 @@
+#include "replica/proposer.h"
+
+#include <fmt/format.h>
+
+namespace clustermap::replica {
+namespace {
+
+// Each byte limit may be exceeded by one command.
+constexpr size_t kMaxEntryBytes = 1 << 20;
+constexpr int kMaxEntryResults = 512;
+// Sealed at once, whatever else waits, so that a delta fits in a frame.
+constexpr size_t kMaxUnsealedBytes = 16 << 20;
+
+}  // namespace
+
+paxos::MembershipChange to_membership_change(const pb::Command& command) {
+  using Kind = paxos::MembershipChange::Kind;
+  return {command.kind() == pb::Command::ADD_MEMBER ? Kind::kAdd : Kind::kRemove, command.member_id(),
+          command.member_address()};
+}
+
+Proposer::Proposer(const Context& context)
+    : context_(context),
+      tally_(context),
+      last_command_index_(context.sequencer.get_accepted_index()),
+      sealed_epoch_(context.sequencer.get_store().get_state().epoch()),
+      unsealed_bytes_(context.sequencer.get_store().get_unsealed_bytes()),
+      has_unsealed_published_writes_(context.sequencer.get_store().get_installed_epoch() > sealed_epoch_) {
+  for (CommandIndex index = tally_.get_decided_index() + 1; index <= last_command_index_; ++index) {
+    if (context.sequencer.get_command(index).batch->entry.single_epoch()) last_single_epoch_index_ = index;
+  }
+}
+
+void Proposer::set_single_epoch(bool is_single_epoch) {
+  if (is_single_epoch || is_single_epoch_) is_last_entry_open_ = false;
+  is_single_epoch_ = is_single_epoch;
+}
+
+void Proposer::add_command(pb::Command command) {
+  ++last_command_index_;
+  if (command_entries_.empty() || !is_last_entry_open_) {
+    pb::Commands& entry = *command_entries_.emplace_back().mutable_commands();
+    entry.set_first_command_index(last_command_index_);
+    entry.set_single_epoch(is_single_epoch_);
+    last_entry_bytes_ = 0;
+  }
+  last_entry_bytes_ += command.body().size() + command.description().size();
+  is_last_entry_open_ = is_single_epoch_ || last_entry_bytes_ < kMaxEntryBytes;
+  *command_entries_.back().mutable_commands()->add_commands() = std::move(command);
+}
+
+std::optional<Duration> Proposer::get_seal_time() const {
+  return unsealed_bytes_ > 0 && context_.now < next_seal_time_ ? std::optional(next_seal_time_) : std::nullopt;
+}
+
+void Proposer::propose_entries() {
+  do {
+    collect_results();
+  } while (propose_results());
+  propose_commands();
+  propose_membership_change();
+}
+
+void Proposer::collect_results() {
+  pb::Results& results = *result_entry_.mutable_results();
+  while (tally_.get_decided_index() < context_.sequencer.get_accepted_index() && result_entry_bytes_ < kMaxEntryBytes &&
+         results.executions_size() < kMaxEntryResults) {
+    const pb::Commands& entry = context_.sequencer.get_command(tally_.get_decided_index() + 1).batch->entry;
+    auto execution = entry.single_epoch() && entry.epoch() != sealed_epoch_ + 1
+                         ? tally_.impose_rejection(make_retryable_error(
+                               "epoch_full",
+                               fmt::format("epoch {} reached its limit of {} bytes", entry.epoch(), kMaxUnsealedBytes)))
+                         : tally_.decide_next_result();
+    if (!execution) return;
+
+    bool counts_as_unsealed = has_unsealed_published_writes_;
+    if (!counts_as_unsealed) {
+      pb::Outcome outcome;
+      decode_outcome(*execution, outcome);
+      counts_as_unsealed = !outcome.writes().empty();
+      has_unsealed_published_writes_ = std::ranges::any_of(
+          outcome.writes(), [](const pb::Write& write) { return contains_key(kPublishedSections, write.key()); });
+    }
+    if (counts_as_unsealed) unsealed_bytes_ += execution->outcome().size();
+    result_entry_bytes_ += execution->outcome().size();
+    *results.add_executions() = std::move(*execution);
+  }
+}
+
+bool Proposer::propose_results() {
+  pb::Results& results = *result_entry_.mutable_results();
+  results.set_seal((is_seal_due() && !is_seal_blocked()) || unsealed_bytes_ >= kMaxUnsealedBytes);
+  if (results.executions().empty() && !results.seal()) return false;
+  results.set_first_command_index(tally_.get_decided_index() + 1 - results.executions_size());
+  results.set_sealed_epoch(sealed_epoch_);
+  results.mutable_chain_hash()->assign(to_view(tally_.get_chain_hash()));
+  if (!context_.core.propose(result_entry_.SerializeAsString())) return false;
+  if (results.seal()) {
+    if (has_unsealed_published_writes_) {
+      ++sealed_epoch_;
+      next_seal_time_ = context_.now + context_.settings.seal_interval;
+    }
+    has_unsealed_published_writes_ = false;
+    unsealed_bytes_ = 0;
+  }
+  result_entry_.Clear();
+  result_entry_bytes_ = 0;
+  return true;
+}
+
+void Proposer::propose_commands() {
+  for (; !command_entries_.empty(); command_entries_.pop_front()) {
+    pb::Commands& entry = *command_entries_.front().mutable_commands();
+    // Otherwise overlapping single-epoch entries could postpone the seal indefinitely.
+    if (entry.single_epoch() && is_seal_due()) return;
+    entry.set_epoch(sealed_epoch_ + 1);
+    entry.set_timestamp_ms(context_.host.get_unix_time_ms());
+    if (!context_.core.propose(command_entries_.front().SerializeAsString())) return;
+    if (entry.single_epoch()) last_single_epoch_index_ = entry.first_command_index() + entry.commands_size() - 1;
+  }
+}
+
+// The configuration changes only after the command is applied, so a rejected command changes nothing.
+void Proposer::propose_membership_change() {
+  const pb::ReplicatedState& state = context_.sequencer.get_store().get_state();
+  if (state.has_membership_change()) {
+    // The core refuses the change while its entry is in the log but not chosen.
+    std::ignore = context_.core.propose({}, to_membership_change(state.membership_change()));
+  }
+}
+
+}  // namespace clustermap::replica

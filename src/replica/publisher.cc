@@ -1,0 +1,58 @@
+#include "replica/publisher.h"
+
+namespace clustermap::replica {
+namespace {
+
+constexpr Duration kBarrierTimeout = std::chrono::milliseconds(1500);
+
+}  // namespace
+
+Publisher::Publisher(const Context& context)
+    : context_(context),
+      state_(context.sequencer.get_store().get_sealed_state()),
+      seal_count_(context.sequencer.get_store().get_state().seal_count()) {}
+
+void Publisher::add_sealed_state(uint64_t sequence, std::optional<pb::StateUpdate> update) {
+  const store::StateStore& store = context_.sequencer.get_store();
+  pending_.push_back(
+      {sequence, store.get_state().seal_count(), context_.now, store.get_sealed_state(), std::move(update)});
+}
+
+void Publisher::publish_synced_states(uint64_t synced_sequence) {
+  for (; !pending_.empty() && pending_.front().sequence <= synced_sequence; pending_.pop_front()) {
+    PendingState& pending = pending_.front();
+    state_ = std::move(pending.state);
+    seal_count_ = pending.seal_count;
+    if (pending.update) {
+      context_.host.publish_update(std::move(*pending.update));
+    } else {
+      context_.host.publish_snapshot();
+    }
+  }
+}
+
+void Publisher::add_barrier(BarrierHandler handler) {
+  const Duration deadline = context_.now + context_.settings.seal_interval + kBarrierTimeout;
+  barriers_.push_back({context_.core.request_read(), deadline, std::move(handler)});
+}
+
+void Publisher::confirm_barriers(paxos::ReadTicket ticket) {
+  const store::StateStore& store = context_.sequencer.get_store();
+  const uint64_t required_seal_count = store.get_state().seal_count() + (store.has_unsealed_writes() ? 1 : 0);
+  while (confirmed_barrier_count_ < barriers_.size() && barriers_[confirmed_barrier_count_].ticket <= ticket) {
+    barriers_[confirmed_barrier_count_++].required_seal_count = required_seal_count;
+  }
+}
+
+void Publisher::finish_barriers(bool may_wait) {
+  while (!barriers_.empty()) {
+    const bool is_passed = barriers_.front().required_seal_count <= seal_count_;
+    if (!is_passed && may_wait && context_.now < barriers_.front().deadline) return;
+    const BarrierHandler handler = std::move(barriers_.front().handler);
+    barriers_.pop_front();
+    if (confirmed_barrier_count_ > 0) --confirmed_barrier_count_;
+    handler(is_passed);
+  }
+}
+
+}  // namespace clustermap::replica

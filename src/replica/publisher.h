@@ -1,0 +1,53 @@
+#pragma once
+
+#include "replica/context.h"
+
+namespace clustermap::replica {
+
+// Receives true once the published state includes every command acknowledged before the barrier began, or false.
+using BarrierHandler = std::function<void(bool is_passed)>;
+
+// Publishes each seal once it is durable on this member's disk, so that the member never serves an older epoch after
+// a restart, and passes the read barriers that wait for it.
+class Publisher {
+ public:
+  explicit Publisher(const Context& context);
+
+  // Queues the store's sealed state, which write batch `sequence` makes durable. Without `update`, it is a snapshot.
+  void add_sealed_state(uint64_t sequence, std::optional<pb::StateUpdate> update);
+  void publish_synced_states(uint64_t synced_sequence);
+
+  void add_barrier(BarrierHandler handler);
+  void confirm_barriers(paxos::ReadTicket ticket);
+  // Calls the handlers of the barriers that have passed or timed out; without `may_wait`, of all barriers.
+  void finish_barriers(bool may_wait);
+
+  const EpochState& get_state() const { return state_; }
+  uint64_t get_seal_count() const { return seal_count_; }
+  // How long the oldest unpublished seal has waited for the disk.
+  Duration get_delay() const { return pending_.empty() ? Duration() : context_.now - pending_.front().seal_time; }
+
+ private:
+  struct PendingState {
+    uint64_t sequence;
+    uint64_t seal_count;
+    Duration seal_time;
+    EpochState state;
+    std::optional<pb::StateUpdate> update;
+  };
+  struct Barrier {
+    paxos::ReadTicket ticket;
+    Duration deadline;
+    BarrierHandler handler;
+    uint64_t required_seal_count = UINT64_MAX;
+  };
+
+  const Context& context_;
+  EpochState state_;
+  uint64_t seal_count_;
+  std::deque<PendingState> pending_;
+  std::deque<Barrier> barriers_;
+  size_t confirmed_barrier_count_ = 0;
+};
+
+}  // namespace clustermap::replica

@@ -1,0 +1,114 @@
+#include "replica/result_tally.h"
+
+#include <spdlog/spdlog.h>
+
+namespace clustermap::replica {
+namespace {
+
+constexpr size_t kHashBytes = std::tuple_size_v<Digest>;
+
+bool is_sandbox_failure(const pb::Execution& execution) {
+  // The search spares the common outcomes from being parsed.
+  if (execution.outcome().find(kSandboxFailure) == std::string::npos) return false;
+  pb::Outcome outcome;
+  decode_outcome(execution, outcome);
+  return outcome.error().fault().kind() == kSandboxFailure;
+}
+
+}  // namespace
+
+std::string_view ResultTally::Vote::get_chain_hash() const {
+  return std::string_view(report->message.chain_hashes()).substr(position * kHashBytes, kHashBytes);
+}
+
+ResultTally::ResultTally(const Context& context)
+    : context_(context),
+      decided_index_(context.sequencer.get_installed_index()),
+      chain_hash_(context.sequencer.get_chain_hash()) {}
+
+void ResultTally::add_report(MemberId member_id, pb::ResultReport report) {
+  const CommandIndex first_index = report.first_command_index();
+  const CommandIndex end_index =
+      std::min(first_index + report.chain_hashes().size() / kHashBytes, context_.sequencer.get_accepted_index() + 1);
+  if (end_index <= decided_index_ + 1) return;
+  votes_.resize(std::max(votes_.size(), end_index - decided_index_ - 1));
+  const auto shared_report = std::make_shared<Report>(std::move(report));
+  for (CommandIndex index = std::max(first_index, decided_index_ + 1); index < end_index; ++index) {
+    Votes& votes = votes_[index - decided_index_ - 1];
+    auto* vote = std::ranges::find(votes, member_id, &Vote::member_id);
+    if (vote == votes.end()) vote = &votes.emplace_back();
+    *vote = {member_id, static_cast<int>(index - first_index), shared_report};
+  }
+}
+
+pb::Execution* ResultTally::find_valid_execution(const Vote& vote) const {
+  std::optional<pb::Results>& parsed = vote.report->parsed_executions;
+  if (!parsed && !parsed.emplace().ParseFromString(vote.report->message.executions())) parsed->Clear();
+  if (vote.position >= parsed->executions_size()) return nullptr;
+  pb::Execution* execution = parsed->mutable_executions(vote.position);
+  const uint64_t entry_hash = context_.sequencer.get_command(decided_index_ + 1).batch->entry_hash;
+  return to_view(extend_chain_hash(chain_hash_, entry_hash, *execution)) == vote.get_chain_hash() ? execution : nullptr;
+}
+
+std::optional<pb::Execution> ResultTally::take_matching_execution() {
+  const size_t majority_size = context_.get_majority_size();
+  for (const Vote& vote : votes_.front()) {
+    const size_t match_count = std::ranges::count(votes_.front(), vote.get_chain_hash(), &Vote::get_chain_hash);
+    if (match_count < std::min<size_t>(2, majority_size)) continue;
+    pb::Execution* execution = find_valid_execution(vote);
+    if (execution == nullptr || (match_count < majority_size && is_sandbox_failure(*execution))) continue;
+    std::optional decided = std::move(*execution);
+    advance_decided_index(vote.get_chain_hash());
+    return decided;
+  }
+  return std::nullopt;
+}
+
+bool ResultTally::have_all_members_voted() const {
+  const Votes& votes = votes_.front();
+  if (votes.size() < context_.get_majority_size()) return false;
+  size_t valid_count = 0;
+  for (const pb::PaxosMember& member : context_.core.get_configuration().members()) {
+    const auto* vote = std::ranges::find(votes, member.id(), &Vote::member_id);
+    if (vote != votes.end() && find_valid_execution(*vote) != nullptr) {
+      ++valid_count;
+    } else if (context_.is_reachable(member.id()) && context_.members.get_status(member.id()).executes_commands()) {
+      return false;
+    }
+  }
+  return valid_count >= context_.get_majority_size();
+}
+
+std::optional<pb::Execution> ResultTally::decide_next_result() {
+  if (decided_index_ == context_.sequencer.get_accepted_index()) return std::nullopt;
+  if (!votes_.empty()) {
+    if (auto execution = take_matching_execution()) return execution;
+    if (have_all_members_voted()) {
+      return impose_rejection(make_fault("divergent", "no two replicas computed the same result for the command",
+                                         context_.sequencer.get_active_module()));
+    }
+  }
+  if (!wait_start_time_) wait_start_time_ = context_.now;
+  if (context_.now - *wait_start_time_ < context_.settings.result_timeout) return std::nullopt;
+  return impose_rejection(make_retryable_error(
+      "timeout", fmt::format("no two replicas reported a result within {} ms; send the command with a new request id",
+                             context_.settings.result_timeout / std::chrono::milliseconds(1))));
+}
+
+pb::Execution ResultTally::impose_rejection(pb::CommandError error) {
+  spdlog::warn("rejection_imposed command_index={} reason={}", decided_index_ + 1, error.message());
+  pb::Execution execution = encode_rejection(std::move(error));
+  execution.set_imposed(true);
+  const uint64_t entry_hash = context_.sequencer.get_command(decided_index_ + 1).batch->entry_hash;
+  advance_decided_index(to_view(extend_chain_hash(chain_hash_, entry_hash, execution)));
+  return execution;
+}
+
+void ResultTally::advance_decided_index(std::string_view chain_hash) {
+  chain_hash.copy(chain_hash_.data(), chain_hash_.size());
+  ++decided_index_;
+  if (!votes_.empty()) votes_.pop_front();
+  wait_start_time_.reset();
+}
+
+}  // namespace clustermap::replica

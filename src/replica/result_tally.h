@@ -1,0 +1,51 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "replica/context.h"
+
+namespace clustermap::replica {
+
+// The leader's comparison of the results that the replicas report. It decides one result per command, in order.
+class ResultTally {
+ public:
+  // Starts after the installed results.
+  explicit ResultTally(const Context& context);
+
+  void add_report(MemberId member_id, pb::ResultReport report);
+  // Decides the command after get_decided_index(), unless more reports are needed.
+  std::optional<pb::Execution> decide_next_result();
+  // Decides that command without regard to the reports.
+  pb::Execution impose_rejection(pb::CommandError error);
+
+  CommandIndex get_decided_index() const { return decided_index_; }
+  const Digest& get_chain_hash() const { return chain_hash_; }
+
+ private:
+  struct Report {
+    pb::ResultReport message;
+    std::optional<pb::Results> parsed_executions;
+  };
+  struct Vote {
+    MemberId member_id;
+    int position;
+    std::shared_ptr<Report> report;
+
+    std::string_view get_chain_hash() const;
+  };
+  using Votes = absl::InlinedVector<Vote, 5>;
+
+  // Null unless `vote` is for the next command and follows the decided results.
+  pb::Execution* find_valid_execution(const Vote& vote) const;
+  std::optional<pb::Execution> take_matching_execution();
+  bool have_all_members_voted() const;
+  void advance_decided_index(std::string_view chain_hash);
+
+  const Context& context_;
+  CommandIndex decided_index_;
+  Digest chain_hash_;
+  std::deque<Votes> votes_;                  // From the command after decided_index_.
+  std::optional<Duration> wait_start_time_;  // When that command became the oldest undecided one.
+};
+
+}  // namespace clustermap::replica

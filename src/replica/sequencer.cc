@@ -1,0 +1,143 @@
+#include "replica/sequencer.h"
+
+#include <algorithm>
+
+namespace clustermap::replica {
+
+bool Sequencer::holds_commands(const pb::PaxosEntry& entry) {
+  constexpr char kLengthDelimitedCommandsTag = pb::LogPayload::kCommandsFieldNumber << 3 | 2;
+  return entry.payload().starts_with(kLengthDelimitedCommandsTag);
+}
+
+std::string_view Sequencer::get_active_module() const {
+  return store_.get_installed_records().find_record(kModuleHashKey).value_or("");
+}
+
+void Sequencer::reload_state() {
+  const pb::ReplicatedState& state = store_.get_state();
+  chain_hash_ = {};
+  state.chain_hash().copy(chain_hash_.data(), chain_hash_.size());
+  unresolved_.clear();
+  const store::History& history = store_.get_history();
+  const uint64_t end_row = history.get_range(store::Series::kCommands).end();
+  for (uint64_t row_number = state.first_unresolved_batch(); row_number < end_row; ++row_number) {
+    const pb::PaxosEntry entry = history.read_commands(row_number);
+    const auto batch = std::make_shared<CommandBatch>(store::parse_row<pb::LogPayload>(entry.payload()).commands(),
+                                                      entry.index(), entry.hash(), row_number);
+    CommandIndex index = batch->entry.first_command_index();
+    for (const pb::Command& command : batch->entry.commands()) {
+      if (index++ > get_installed_index()) unresolved_.push_back({batch, &command});
+    }
+  }
+  committed_count_ = unresolved_.size();
+}
+
+void Sequencer::add_accepted_entry(const pb::PaxosEntry& entry) {
+  pb::LogPayload payload;
+  if (!holds_commands(entry) || !payload.ParseFromString(entry.payload())) return;
+  if (payload.commands().first_command_index() != get_accepted_index() + 1) return;
+  const auto batch =
+      std::make_shared<CommandBatch>(std::move(*payload.mutable_commands()), entry.index(), entry.hash());
+  for (const pb::Command& command : batch->entry.commands()) unresolved_.push_back({batch, &command});
+}
+
+void Sequencer::commit_commands(const pb::PaxosEntry& entry) {
+  if (committed_count_ == unresolved_.size()) add_accepted_entry(entry);
+  if (committed_count_ == unresolved_.size()) return;
+  CommandBatch& batch = *unresolved_[committed_count_].batch;
+  if (batch.log_index != entry.index()) return;
+  batch.row_number = store_.get_history().append_commands(entry);
+  committed_count_ += batch.entry.commands_size();
+}
+
+Installation* Sequencer::apply_chosen_entry(const pb::PaxosEntry& entry) {
+  pb::ReplicatedState& state = store_.get_mutable_state();
+  state.set_applied_index(entry.index());
+  if (entry.has_configuration()) finish_membership_change(entry.configuration());
+  if (holds_commands(entry)) {
+    commit_commands(entry);
+    return nullptr;
+  }
+  pb::LogPayload payload;
+  if (!payload.ParseFromString(entry.payload()) || !continues_installed_results(payload.results())) return nullptr;
+
+  installation_.entry = std::move(*payload.mutable_results());
+  installation_.block.Clear();
+  installation_.writes.Clear();
+  installation_.update.reset();
+  const pb::Results& results = installation_.entry;
+  if (!results.executions().empty()) {
+    for (const pb::Execution& execution : results.executions()) install_result(execution);
+    results.chain_hash().copy(chain_hash_.data(), chain_hash_.size());
+    state.set_chain_hash(results.chain_hash());
+    state.set_first_unresolved_batch(committed_count_ > 0
+                                         ? unresolved_.front().batch->row_number
+                                         : store_.get_history().get_range(store::Series::kCommands).end());
+    installation_.block.set_chain_hash(results.chain_hash());
+    store_.get_history().append_results(installation_.block);
+  }
+  if (results.seal() && store_.has_unsealed_writes()) installation_.update = store_.seal_writes();
+  return &installation_;
+}
+
+bool Sequencer::continues_installed_results(const pb::Results& results) const {
+  if (results.first_command_index() != get_installed_index() + 1 ||
+      results.sealed_epoch() != store_.get_state().epoch() ||
+      std::cmp_greater(results.executions_size(), committed_count_)) {
+    return false;
+  }
+  Digest hash = chain_hash_;
+  auto unresolved = unresolved_.begin();
+  for (const pb::Execution& execution : results.executions()) {
+    hash = extend_chain_hash(hash, (unresolved++)->batch->entry_hash, execution);
+  }
+  return to_view(hash) == results.chain_hash();
+}
+
+void Sequencer::install_result(const pb::Execution& execution) {
+  const CommandBatch& batch = *unresolved_.front().batch;
+  const pb::Command& command = *unresolved_.front().command;
+  decode_outcome(execution, outcome_);
+  for (pb::Write& write : *outcome_.mutable_writes()) {
+    store_.install_write(write);
+    installation_.writes.Add()->Swap(&write);
+  }
+  if (!outcome_.has_error()) record_membership_change(command);
+
+  pb::CommandResult& result = *installation_.block.add_results();
+  installation_.block.add_batch_numbers(batch.row_number);
+  result.set_command_index(get_installed_index() + 1);
+  result.set_principal(command.principal());
+  result.set_request_id(command.request_id());
+  result.set_timestamp_ms(batch.entry.timestamp_ms());
+  result.set_epoch(store_.get_installed_epoch());
+  result.set_input_epoch(batch.entry.epoch());
+  result.set_kind(command.kind());
+  if (outcome_.has_error()) *result.mutable_error() = outcome_.error();
+  if (command.kind() != pb::Command::CANCEL) {
+    const Digest body_hash = compute_sha256({store::get_audit_body(command)});
+    result.mutable_body_sha256()->assign(to_view(body_hash));
+  }
+
+  store_.get_mutable_state().set_installed_command_index(result.command_index());
+  unresolved_.pop_front();
+  --committed_count_;
+}
+
+void Sequencer::record_membership_change(const pb::Command& command) {
+  if (!is_membership_command(command)) return;
+  pb::ReplicatedState& state = store_.get_mutable_state();
+  pb::Command& change = *state.mutable_membership_change();
+  change.set_kind(command.kind());
+  change.set_member_id(command.member_id());
+  change.set_member_address(command.member_address());
+  if (command.kind() == pb::Command::REMOVE_MEMBER) state.add_removed_member_ids(command.member_id());
+}
+
+void Sequencer::finish_membership_change(const pb::PaxosConfiguration& configuration) {
+  const pb::Command& change = store_.get_state().membership_change();
+  const bool is_member = std::ranges::count(configuration.members(), change.member_id(), &pb::PaxosMember::id) > 0;
+  if (is_member == (change.kind() == pb::Command::ADD_MEMBER)) store_.get_mutable_state().clear_membership_change();
+}
+
+}  // namespace clustermap::replica

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <deque>
+
+#include "paxos/types.h"
+#include "replica/outcome.h"
+#include "store/state_store.h"
+
+namespace clustermap::replica {
+
+inline bool is_membership_command(const pb::Command& command) {
+  return command.kind() == pb::Command::ADD_MEMBER || command.kind() == pb::Command::REMOVE_MEMBER;
+}
+
+// One Commands entry.
+struct CommandBatch {
+  pb::Commands entry;
+  paxos::LogIndex log_index = 0;
+  uint64_t entry_hash = 0;
+  uint64_t row_number = 0;  // In the history, once the entry is chosen.
+};
+
+// A command that is in the log and has no installed result.
+struct UnresolvedCommand {
+  std::shared_ptr<CommandBatch> batch;
+  const pb::Command* command = nullptr;
+};
+
+// What one Results entry changed.
+struct Installation {
+  pb::Results entry;
+  pb::ResultBlock block;
+  Writes writes;                          // Of all commands, in order.
+  std::optional<pb::StateUpdate> update;  // Present if the entry sealed writes.
+};
+
+// The state machine that the log drives: it queues commands and installs their agreed results. It executes nothing,
+// so its state depends only on the chosen entries. It does no I/O.
+class Sequencer {
+ public:
+  explicit Sequencer(store::StateStore& store) : store_(store) { reload_state(); }
+
+  // Call after the store has installed a snapshot. Drops the accepted commands.
+  void reload_state();
+  // Queues the commands of an entry that is not chosen yet. Entries must come in log order.
+  void add_accepted_entry(const pb::PaxosEntry& entry);
+  // Call when an accepted entry has left the log, before another entry is applied.
+  void drop_accepted_commands() { unresolved_.resize(committed_count_); }
+  // Returns null unless `entry` holds results that continue the installed ones. Valid until the next call.
+  Installation* apply_chosen_entry(const pb::PaxosEntry& entry);
+
+  CommandIndex get_installed_index() const { return store_.get_state().installed_command_index(); }
+  CommandIndex get_committed_index() const { return get_installed_index() + committed_count_; }
+  CommandIndex get_accepted_index() const { return get_installed_index() + unresolved_.size(); }
+  // `index` is above the installed index and at most the accepted index.
+  const UnresolvedCommand& get_command(CommandIndex index) const {
+    return unresolved_.at(index - get_installed_index() - 1);
+  }
+  // Covers all installed commands and results.
+  const Digest& get_chain_hash() const { return chain_hash_; }
+  std::string_view get_active_module() const;
+  const store::StateStore& get_store() const { return store_; }
+
+  static bool holds_commands(const pb::PaxosEntry& entry);
+
+ private:
+  void commit_commands(const pb::PaxosEntry& entry);
+  bool continues_installed_results(const pb::Results& results) const;
+  void install_result(const pb::Execution& execution);
+  void record_membership_change(const pb::Command& command);
+  void finish_membership_change(const pb::PaxosConfiguration& configuration);
+
+  store::StateStore& store_;
+  Digest chain_hash_{};
+  std::deque<UnresolvedCommand> unresolved_;
+  size_t committed_count_ = 0;
+  // Members only so that their memory is reused.
+  Installation installation_;
+  pb::Outcome outcome_;
+};
+
+}  // namespace clustermap::replica

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "config/config.h"
+#include "paxos/types.h"
+#include "store/history.h"
+
+namespace clustermap::replica {
+
+struct Settings {
+  paxos::Settings paxos;
+  store::Retention retention;
+  paxos::Duration seal_interval = std::chrono::milliseconds(50);
+  // The leader rejects a command that has been the oldest without a result for this long.
+  paxos::Duration result_timeout = std::chrono::seconds(5);
+  // The leader refuses commands while those without a result exceed one of these limits.
+  uint64_t max_unresolved_commands = 16'384;
+  uint64_t max_unresolved_bytes = 16 << 20;
+  uint64_t max_unresolved_fuel = 16'000'000'000;
+  // Execute a command when its entry is accepted, so that the command and its result share one fsync. Otherwise it is
+  // executed when its entry is chosen. journal/accept-time-apply.md compares both.
+  bool apply_at_accept = true;
+};
+
+// Throws std::runtime_error if `table` has an unknown or out-of-range setting.
+Settings parse_settings(RoleSettings table);
+
+}  // namespace clustermap::replica

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+#include <vector>
+
+// The only interface through which a replica reaches its disk. docs/storage.md describes the rows.
+namespace clustermap::store {
+
+enum class Table : uint8_t { kState, kLog, kRecords, kCommands, kResults, kEpochs, kRequests, kAuditIndex };
+inline constexpr size_t kTableCount = 8;
+
+struct Mutation {
+  enum class Kind : uint8_t {
+    kPut,
+    kDelete,
+    kDiscardRange,  // The keys in [key, value) are never read again; the database deletes them when that is cheap.
+  };
+  Kind kind;
+  Table table;
+  std::string key;
+  std::string value;
+};
+
+enum class Sync : uint8_t {
+  kNone,
+  kDeferred,  // May wait briefly to share the fsync of a later batch.
+  kImmediate,
+};
+
+// An atomic write. A crash loses only a suffix of the batches that are not synced.
+struct WriteBatch {
+  uint64_t sequence = 0;  // Consecutive from 1 in each process.
+  Sync sync = Sync::kNone;
+  std::vector<Mutation> mutations;
+  // Once this batch is durable, the database may delete each row of kRequests and kAuditIndex whose value starts with a
+  // number below this one.
+  uint64_t first_retained_block = 0;
+  // Unless empty: once this batch is durable, record these bytes outside the database. They increase bytewise.
+  std::string progress_mark;
+};
+
+struct WriteProgress {
+  uint64_t written_sequence = 0;  // Reads see this batch and all earlier ones.
+  uint64_t synced_sequence = 0;
+};
+
+class StoreError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+class CorruptionError : public StoreError {
+ public:
+  using StoreError::StoreError;
+};
+
+enum class Direction : uint8_t { kAscending, kDescending };
+// Returns false to end the scan.
+using RowVisitor = std::function<bool(std::string_view key, std::string_view value)>;
+
+// Sorted key-value tables with synchronous reads, which throw StoreError, and asynchronous writes.
+class Database {
+ public:
+  virtual ~Database() = default;
+  virtual std::optional<std::string> find_row(Table table, std::string_view key) const = 0;
+  // Starts at `first_key` or, if it is absent, at the next key in `direction`.
+  virtual void scan_rows(Table table, std::string_view first_key, Direction direction,
+                         const RowVisitor& visitor) const = 0;
+  // The implementation reports a WriteProgress to its owner later.
+  virtual void start_write(std::shared_ptr<const WriteBatch> batch) = 0;
+};
+
+// Numbers in keys and values are big-endian, so key order is numeric order.
+inline constexpr size_t kNumberBytes = 8;
+std::string encode_number(uint64_t number);
+// Reads the first kNumberBytes of `bytes`. Throws CorruptionError if there are fewer.
+uint64_t decode_number(std::string_view bytes);
+
+}  // namespace clustermap::store

@@ -1,0 +1,245 @@
+#include "store/history.h"
+
+#include <absl/container/btree_set.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "protocol/epoch_codec.h"
+#include "protocol/log.pb.h"
+
+namespace clustermap::store {
+namespace {
+
+using ListRequest = pb::ReplicaRequest::ListResults;
+
+constexpr std::string_view kFaultPrefix = "f";
+// These limits bound the time for which one read occupies the event loop.
+constexpr size_t kMaxReplyBytes = 1 << 20;
+constexpr size_t kMaxScannedResults = 20'000;
+constexpr uint32_t kMaxListedResults = 1000;
+constexpr uint64_t kMaxListedEpochs = 1000;
+
+Table get_table(Series series) {
+  return static_cast<Table>(static_cast<int>(Table::kCommands) + static_cast<int>(series));
+}
+
+std::string make_principal_prefix(std::string_view principal) { return "p" + make_request_key(principal, {}); }
+
+bool matches_request(const pb::CommandResult& result, const ListRequest& request, CommandIndex first_index) {
+  if (request.descending() ? result.command_index() > first_index : result.command_index() < first_index) return false;
+  if (request.faults_only() && !result.error().has_fault()) return false;
+  return !request.has_principal() || result.principal() == request.principal();
+}
+
+}  // namespace
+
+std::string make_request_key(std::string_view principal, std::string_view request_id) {
+  std::string key;
+  key.reserve(2 + principal.size() + request_id.size());
+  key.append(encode_number(principal.size()), kNumberBytes - 2).append(principal).append(request_id);
+  return key;
+}
+
+const std::string& get_audit_body(const pb::Command& command) {
+  return command.kind() == pb::Command::MAP ? command.body() : command.description();
+}
+
+template <typename Message>
+Message History::read_message(Series series, uint64_t row_number) const {
+  return parse_row<Message>(std::string_view(read_row(series, row_number)).substr(kNumberBytes));
+}
+
+std::string History::read_row(Series series, uint64_t row_number) const {
+  auto row = buffer_.find_row(get_table(series), encode_number(row_number));
+  if (!row || row->size() < kNumberBytes) {
+    throw CorruptionError(fmt::format("row {} of history series {} is missing", row_number, static_cast<int>(series)));
+  }
+  return std::move(*row);
+}
+
+uint64_t History::append_row(Series series, const google::protobuf::MessageLite& message,
+                             std::optional<uint64_t> weight) {
+  pb::SeriesRange& range = *state_.mutable_series(static_cast<int>(series));
+  const uint64_t row_number = range.end();
+  std::string row = encode_number(range.total_weight());
+  message.AppendToString(&row);
+  range.set_end(row_number + 1);
+  range.set_total_weight(range.total_weight() + weight.value_or(row.size()));
+  buffer_.put_row(get_table(series), encode_number(row_number), std::move(row));
+  return row_number;
+}
+
+uint64_t History::append_commands(const pb::PaxosEntry& entry) {
+  return append_row(Series::kCommands, entry, std::nullopt);
+}
+
+void History::append_results(const pb::ResultBlock& block) {
+  index_results(append_row(Series::kResults, block, block.results_size()), block);
+}
+
+void History::append_epoch(const pb::StoredEpoch& epoch) { append_row(Series::kEpochs, epoch, std::nullopt); }
+
+void History::import_row(Series series, uint64_t row_number, std::string row) {
+  if (series == Series::kResults) {
+    index_results(row_number, parse_row<pb::ResultBlock>(std::string_view(row).substr(kNumberBytes)));
+  }
+  buffer_.put_row(get_table(series), encode_number(row_number), std::move(row));
+}
+
+void History::index_results(uint64_t block_number, const pb::ResultBlock& block) {
+  const std::string number = encode_number(block_number);
+  absl::btree_set<std::string_view> principals;
+  bool has_fault = false;
+  for (const pb::CommandResult& result : block.results()) {
+    if (!result.request_id().empty()) {
+      buffer_.put_row(Table::kRequests, make_request_key(result.principal(), result.request_id()), number);
+    }
+    principals.insert(result.principal());
+    has_fault = has_fault || result.error().has_fault();
+  }
+  for (const std::string_view principal : principals) {
+    buffer_.put_row(Table::kAuditIndex, make_principal_prefix(principal) + number, number);
+  }
+  if (has_fault) buffer_.put_row(Table::kAuditIndex, std::string(kFaultPrefix) + number, number);
+}
+
+uint64_t History::find_row_by_weight(Series series, uint64_t weight_offset) const {
+  uint64_t low = get_range(series).first();
+  uint64_t high = get_range(series).end();
+  while (high - low > 1) {
+    const uint64_t middle = low + (high - low) / 2;
+    (decode_number(read_row(series, middle)) <= weight_offset ? low : high) = middle;
+  }
+  return low;
+}
+
+uint64_t History::find_first_retained_row(Series series, uint64_t retained_weight) const {
+  const pb::SeriesRange& range = get_range(series);
+  if (range.total_weight() <= retained_weight) return range.first();
+  return find_row_by_weight(series, range.total_weight() - retained_weight);
+}
+
+void History::trim_rows(const Retention& retention) {
+  const uint64_t first_block = find_first_retained_row(Series::kResults, retention.result_count);
+  uint64_t first_batch = find_first_retained_row(Series::kCommands, retention.command_bytes);
+  if (first_block > get_range(Series::kResults).first()) {
+    first_batch = std::max(first_batch, read_message<pb::ResultBlock>(Series::kResults, first_block).batch_numbers(0));
+  }
+  discard_rows_before(Series::kResults, first_block);
+  buffer_.set_first_retained_block(first_block);
+  discard_rows_before(Series::kCommands, std::min(first_batch, state_.first_unresolved_batch()));
+
+  const uint64_t epoch_end = get_range(Series::kEpochs).end();
+  discard_rows_before(Series::kEpochs, std::max(find_first_retained_row(Series::kEpochs, retention.epoch_bytes),
+                                                epoch_end - std::min(epoch_end, retention.epoch_count)));
+}
+
+void History::discard_rows_before(Series series, uint64_t row_number) {
+  if (row_number <= get_range(series).first()) return;
+  state_.mutable_series(static_cast<int>(series))->set_first(row_number);
+  buffer_.add_mutation({Mutation::Kind::kDiscardRange, get_table(series), encode_number(0), encode_number(row_number)});
+}
+
+pb::PaxosEntry History::read_commands(uint64_t row_number) const {
+  return read_message<pb::PaxosEntry>(Series::kCommands, row_number);
+}
+
+std::optional<pb::CommandResult> History::find_result(std::string_view request_key) const {
+  const auto row = buffer_.find_row(Table::kRequests, request_key);
+  if (!row) return std::nullopt;
+  const uint64_t block_number = decode_number(*row);
+  const pb::SeriesRange& range = get_range(Series::kResults);
+  if (block_number < range.first() || block_number >= range.end()) return std::nullopt;
+  auto block = read_message<pb::ResultBlock>(Series::kResults, block_number);
+  for (pb::CommandResult& result : *block.mutable_results()) {
+    if (make_request_key(result.principal(), result.request_id()) == request_key) return std::move(result);
+  }
+  return std::nullopt;
+}
+
+// Returns the first retained block from `block_number` on, in the order of `request`, that can hold a match.
+std::optional<uint64_t> History::seek_block(const ListRequest& request, uint64_t block_number) const {
+  const pb::SeriesRange& range = get_range(Series::kResults);
+  const auto keep_if_retained = [&](uint64_t number) {
+    return number >= range.first() && number < range.end() ? std::optional(number) : std::nullopt;
+  };
+  if (!keep_if_retained(block_number)) return std::nullopt;
+  if (!request.faults_only() && !request.has_principal()) return block_number;
+  const std::string prefix =
+      request.faults_only() ? std::string(kFaultPrefix) : make_principal_prefix(request.principal());
+  const auto key = buffer_.seek_key(Table::kAuditIndex, prefix + encode_number(block_number),
+                                    request.descending() ? Direction::kDescending : Direction::kAscending);
+  if (!key || !key->starts_with(prefix)) return std::nullopt;
+  return keep_if_retained(decode_number(std::string_view(*key).substr(prefix.size())));
+}
+
+pb::ReplicaEvent::Results History::list_results(const ListRequest& request) const {
+  const uint32_t limit = request.limit() == 0 ? kMaxListedResults : std::min(request.limit(), kMaxListedResults);
+  CommandIndex first_index = request.first_command_index();
+  if (first_index == 0) first_index = request.descending() ? UINT64_MAX : 1;
+
+  pb::ReplicaEvent::Results reply;
+  size_t reply_bytes = 0;
+  size_t scanned_count = 0;
+  std::optional<uint64_t> loaded_batch;
+  pb::LogPayload batch;
+  const auto add_body = [&](pb::CommandResult& result, uint64_t batch_number) {
+    if (batch_number < get_range(Series::kCommands).first()) return;
+    if (std::exchange(loaded_batch, batch_number) != batch_number) {
+      parse_row(read_commands(batch_number).payload(), batch);
+    }
+    const auto position = static_cast<int>(result.command_index() - batch.commands().first_command_index());
+    result.set_body(get_audit_body(batch.commands().commands(position)));
+  };
+
+  auto block_number = seek_block(request, find_row_by_weight(Series::kResults, first_index - 1));
+  while (block_number) {
+    auto block = read_message<pb::ResultBlock>(Series::kResults, *block_number);
+    for (int offset = 0; offset < block.results_size(); ++offset) {
+      const int position = request.descending() ? block.results_size() - 1 - offset : offset;
+      pb::CommandResult& result = *block.mutable_results(position);
+      const bool is_match = matches_request(result, request, first_index);
+      const bool is_full = std::cmp_equal(reply.results_size(), limit) || reply_bytes >= kMaxReplyBytes;
+      if ((is_match && is_full) || ++scanned_count > kMaxScannedResults) {
+        reply.set_next_command_index(result.command_index());
+        return reply;
+      }
+      if (!is_match) continue;
+      add_body(result, block.batch_numbers(position));
+      reply_bytes += result.ByteSizeLong();
+      *reply.add_results() = std::move(result);
+    }
+    block_number = seek_block(request, request.descending() ? *block_number - 1 : *block_number + 1);
+  }
+  return reply;
+}
+
+pb::ReplicaEvent::Epochs History::read_epochs(Epoch first_epoch, uint64_t limit, SectionMask sections) const {
+  const pb::SeriesRange& range = get_range(Series::kEpochs);
+  pb::ReplicaEvent::Epochs reply;
+  reply.set_oldest_epoch(state_.epoch() + 1 - (range.end() - range.first()));
+  if (first_epoch < reply.oldest_epoch() || first_epoch > state_.epoch()) return reply;
+
+  const uint64_t first_row = range.first() + (first_epoch - reply.oldest_epoch());
+  const uint64_t end_row = std::min(range.end(), first_row + std::min(limit, kMaxListedEpochs));
+  size_t read_bytes = 0;
+  for (uint64_t row_number = first_row; row_number < end_row && read_bytes < kMaxReplyBytes; ++row_number) {
+    const auto stored = read_message<pb::StoredEpoch>(Series::kEpochs, row_number);
+    SectionDigests digests{};
+    for (size_t section = 0; section < digests.size(); ++section) {
+      stored.digests(static_cast<int>(section)).copy(digests[section].data(), digests[section].size());
+    }
+    read_bytes += stored.ByteSizeLong();
+    *reply.add_deltas() = filter_delta(stored.delta(), digests, sections);
+  }
+  return reply;
+}
+
+bool History::matches_chain_hash(uint64_t block_count, std::string_view chain_hash) const {
+  const pb::SeriesRange& range = get_range(Series::kResults);
+  if (block_count <= range.first() || block_count > range.end()) return true;
+  return read_message<pb::ResultBlock>(Series::kResults, block_count - 1).chain_hash() == chain_hash;
+}
+
+}  // namespace clustermap::store

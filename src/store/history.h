@@ -1,0 +1,70 @@
+#pragma once
+
+#include "base/ids.h"
+#include "base/section.h"
+#include "protocol/local.pb.h"
+#include "protocol/store.pb.h"
+#include "store/write_buffer.h"
+
+namespace clustermap::store {
+
+// A table of immutable rows, numbered from 0, that are equal on all replicas. Each row has a weight: its result count
+// in kResults, and otherwise its size in bytes.
+enum class Series : uint8_t { kCommands, kResults, kEpochs };
+inline constexpr std::array kAllSeries = {Series::kCommands, Series::kResults, Series::kEpochs};
+
+struct Retention {
+  uint64_t result_count = 5'000'000;
+  uint64_t command_bytes = 2ULL << 30;
+  uint64_t epoch_count = 500'000;
+  uint64_t epoch_bytes = 2ULL << 30;
+};
+
+std::string make_request_key(std::string_view principal, std::string_view request_id);
+// The text that stands for `command` in the audit trail and in the comparison with a retry.
+const std::string& get_audit_body(const pb::Command& command);
+
+// Past commands, results and epochs, with indexes by request id, principal and fault.
+class History {
+ public:
+  // Updates `state.series`, which the caller stores in the same batch.
+  History(WriteBuffer& buffer, pb::ReplicatedState& state) : buffer_(buffer), state_(state) {}
+
+  // Returns the row number.
+  uint64_t append_commands(const pb::PaxosEntry& entry);
+  void append_results(const pb::ResultBlock& block);
+  void append_epoch(const pb::StoredEpoch& epoch);
+  // Never trims a command that has no result.
+  void trim_rows(const Retention& retention);
+  void discard_rows_before(Series series, uint64_t row_number);
+
+  pb::PaxosEntry read_commands(uint64_t row_number) const;
+  // The result has no body.
+  std::optional<pb::CommandResult> find_result(std::string_view request_key) const;
+  // A result whose command is trimmed has no body.
+  pb::ReplicaEvent::Results list_results(const pb::ReplicaRequest::ListResults& request) const;
+  pb::ReplicaEvent::Epochs read_epochs(Epoch first_epoch, uint64_t limit, SectionMask sections) const;
+  // False only if the first `block_count` result blocks are known to end in another chain hash.
+  bool matches_chain_hash(uint64_t block_count, std::string_view chain_hash) const;
+
+  const pb::SeriesRange& get_range(Series series) const { return state_.series(static_cast<int>(series)); }
+  // The stored form of a retained row: the total weight of all earlier rows, then the message.
+  std::string read_row(Series series, uint64_t row_number) const;
+  // Stores and indexes another replica's row. It stays invisible until the range includes it.
+  void import_row(Series series, uint64_t row_number, std::string row);
+
+ private:
+  uint64_t append_row(Series series, const google::protobuf::MessageLite& message, std::optional<uint64_t> weight);
+  void index_results(uint64_t block_number, const pb::ResultBlock& block);
+  template <typename Message>
+  Message read_message(Series series, uint64_t row_number) const;
+  // Returns the last retained row that starts at or before `weight_offset`, or the first row if there is none.
+  uint64_t find_row_by_weight(Series series, uint64_t weight_offset) const;
+  uint64_t find_first_retained_row(Series series, uint64_t retained_weight) const;
+  std::optional<uint64_t> seek_block(const pb::ReplicaRequest::ListResults& request, uint64_t block_number) const;
+
+  WriteBuffer& buffer_;
+  pb::ReplicatedState& state_;
+};
+
+}  // namespace clustermap::store

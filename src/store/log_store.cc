@@ -1,0 +1,55 @@
+#include "store/log_store.h"
+
+namespace clustermap::store {
+namespace {
+
+constexpr const char* kStateKey = "paxos_state";
+constexpr const char* kCheckpointKey = "paxos_checkpoint";
+
+pb::PaxosState read_paxos_state(const Database& database) {
+  return parse_row<pb::PaxosState>(database.find_row(Table::kState, kStateKey).value_or(""));
+}
+
+std::string encode_mark(const pb::ProgressMark& mark) {
+  return encode_number(mark.incarnation()) + encode_number(mark.write_sequence());
+}
+
+}  // namespace
+
+paxos::StoredState LogStore::load_state() {
+  const Database& database = buffer_.get_database();
+  paxos::StoredState stored;
+  stored.state = read_paxos_state(database);
+  parse_row(database.find_row(Table::kState, kCheckpointKey).value_or(""), stored.checkpoint);
+  last_index_ = stored.checkpoint.position().index();
+  database.scan_rows(Table::kLog, encode_number(last_index_ + 1), Direction::kAscending,
+                     [&](std::string_view key, std::string_view value) {
+                       auto entry = std::make_shared<pb::PaxosEntry>();
+                       parse_row(value, *entry);
+                       stored.entries.push_back(std::move(entry));
+                       last_index_ = decode_number(key);
+                       return true;
+                     });
+  return stored;
+}
+
+void LogStore::write_state(const paxos::Write& write) {
+  for (; write.truncate_from && last_index_ >= *write.truncate_from; --last_index_) {
+    buffer_.add_mutation({Mutation::Kind::kDelete, Table::kLog, encode_number(last_index_), {}});
+  }
+  if (write.checkpoint) {
+    buffer_.put_row(Table::kState, kCheckpointKey, write.checkpoint->SerializeAsString());
+    buffer_.add_mutation({Mutation::Kind::kDiscardRange, Table::kLog, encode_number(0),
+                          encode_number(write.checkpoint->position().index() + 1)});
+  }
+  for (const paxos::EntryPointer& entry : write.entries) {
+    buffer_.put_row(Table::kLog, encode_number(entry->index()), entry->SerializeAsString());
+    last_index_ = entry->index();
+  }
+  buffer_.put_row(Table::kState, kStateKey, write.state.SerializeAsString());
+  buffer_.set_progress_mark(encode_mark(write.state.mark()));
+}
+
+std::string read_progress_mark(const Database& database) { return encode_mark(read_paxos_state(database).mark()); }
+
+}  // namespace clustermap::store

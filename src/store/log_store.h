@@ -1,0 +1,25 @@
+#pragma once
+
+#include "paxos/types.h"
+#include "store/write_buffer.h"
+
+namespace clustermap::store {
+
+// The durable state of the Paxos core.
+class LogStore {
+ public:
+  explicit LogStore(WriteBuffer& buffer) : buffer_(buffer) {}
+
+  // Call once, before write_state().
+  paxos::StoredState load_state();
+  void write_state(const paxos::Write& write);
+
+ private:
+  WriteBuffer& buffer_;
+  paxos::LogIndex last_index_ = 0;
+};
+
+// Returns the WriteBatch::progress_mark of the last Paxos write that `database` holds.
+std::string read_progress_mark(const Database& database);
+
+}  // namespace clustermap::store

@@ -1,0 +1,142 @@
+#include "store/state_store.h"
+
+#include <fmt/format.h>
+
+namespace clustermap::store {
+namespace {
+
+constexpr const char* kStateKey = "replicated_state";
+
+std::string make_unsealed_key(uint64_t row_number) { return "unsealed/" + encode_number(row_number); }
+
+void add_write(Writes& writes, const std::string& key, std::optional<std::string> value) {
+  pb::Write& write = *writes.Add();
+  write.set_key(key);
+  if (value) write.set_value(std::move(*value));
+}
+
+}  // namespace
+
+StateStore::StateStore(WriteBuffer& buffer) : buffer_(buffer), history_(buffer, state_) {
+  parse_row(buffer_.find_row(Table::kState, kStateKey).value_or(""), state_);
+  while (std::cmp_less(state_.series_size(), kAllSeries.size())) state_.add_series();
+  load_sealed_records();
+  installed_records_ = sealed_.records;
+  while (const auto row = buffer_.find_row(Table::kState, make_unsealed_key(unsealed_row_count_))) {
+    const auto write_set = parse_row<pb::WriteSet>(*row);
+    for (const pb::Write& write : write_set.writes()) install_write(write);
+    ++unsealed_row_count_;
+  }
+  unstored_writes_.Clear();
+}
+
+void StateStore::load_sealed_records() {
+  sealed_ = {state_.epoch(), state_.hash(), state_.parent_hash(), kAllSections, {}, {}};
+  buffer_.get_database().scan_rows(Table::kRecords, {}, Direction::kAscending,
+                                   [&](std::string_view key, std::string_view value) {
+                                     sealed_.records.put_record(key, value);
+                                     return true;
+                                   });
+  sealed_.digests = get_published_digests(sealed_.records);
+  if (sealed_.epoch > 0 && (compute_epoch_hash(sealed_.epoch, sealed_.digests) != sealed_.hash ||
+                            to_view(sealed_.records.get_section_digest(Section::kSystem)) != state_.system_digest())) {
+    throw CorruptionError(fmt::format("the stored records do not match the hash of epoch {}", sealed_.epoch));
+  }
+}
+
+void StateStore::install_write(const pb::Write& write) {
+  if (write.has_value()) {
+    installed_records_.put_record(write.key(), write.value());
+    unsealed_writes_[write.key()] = write.value();
+  } else {
+    installed_records_.delete_record(write.key());
+    unsealed_writes_[write.key()] = std::nullopt;
+  }
+  has_unsealed_published_writes_ = has_unsealed_published_writes_ || contains_key(kPublishedSections, write.key());
+  unsealed_bytes_ += write.key().size() + write.value().size();
+  *unstored_writes_.add_writes() = write;
+}
+
+pb::StateUpdate StateStore::seal_writes() {
+  pb::StateUpdate update;
+  pb::StoredEpoch stored;
+  pb::EpochDelta& delta = *stored.mutable_delta();
+  for (auto& [key, value] : unsealed_writes_) {
+    write_record(key, value);
+    add_write(contains_key(kPublishedSections, key) ? *delta.mutable_writes() : *update.mutable_system_writes(), key,
+              std::move(value));
+  }
+  sealed_.records = installed_records_;
+  if (has_unsealed_published_writes_) {
+    sealed_.epoch = state_.epoch() + 1;
+    sealed_.digests = get_published_digests(sealed_.records);
+    sealed_.parent_hash = std::exchange(sealed_.hash, compute_epoch_hash(sealed_.epoch, sealed_.digests));
+    const auto set_epoch_fields = [&](auto& message) {
+      message.set_epoch(sealed_.epoch);
+      message.set_hash(sealed_.hash);
+      message.set_parent_hash(sealed_.parent_hash);
+    };
+    set_epoch_fields(state_);
+    set_epoch_fields(delta);
+    for (const Digest& digest : sealed_.digests) stored.add_digests(digest.data(), digest.size());
+    history_.append_epoch(stored);
+    *update.mutable_delta() = std::move(delta);
+  }
+  state_.set_system_digest(std::string(to_view(sealed_.records.get_section_digest(Section::kSystem))));
+  state_.set_seal_count(state_.seal_count() + 1);
+  clear_unsealed_writes();
+  return update;
+}
+
+void StateStore::write_record(std::string key, std::optional<std::string_view> value) {
+  buffer_.add_mutation({value ? Mutation::Kind::kPut : Mutation::Kind::kDelete, Table::kRecords, std::move(key),
+                        std::string(value.value_or(""))});
+}
+
+void StateStore::clear_unsealed_writes() {
+  unsealed_writes_.clear();
+  unstored_writes_.Clear();
+  has_unsealed_published_writes_ = false;
+  unsealed_bytes_ = 0;
+  while (unsealed_row_count_ > 0) {
+    buffer_.add_mutation({Mutation::Kind::kDelete, Table::kState, make_unsealed_key(--unsealed_row_count_), {}});
+  }
+}
+
+void StateStore::write_state() {
+  if (!unstored_writes_.writes().empty()) {
+    buffer_.put_row(Table::kState, make_unsealed_key(unsealed_row_count_++), unstored_writes_.SerializeAsString());
+    unstored_writes_.Clear();
+  }
+  buffer_.put_row(Table::kState, kStateKey, state_.SerializeAsString());
+}
+
+StateSnapshot StateStore::take_snapshot() const {
+  StateSnapshot snapshot{state_, sealed_, {}};
+  for (const auto& [key, value] : unsealed_writes_) add_write(*snapshot.unsealed_writes.mutable_writes(), key, value);
+  return snapshot;
+}
+
+void StateStore::install_snapshot(StateSnapshot snapshot) {
+  const RecordSet& new_records = snapshot.sealed.records;
+  sealed_.records.scan_records({}, {}, [&](std::string_view key, std::string_view) {
+    if (!new_records.find_record(key)) write_record(std::string(key), std::nullopt);
+    return true;
+  });
+  new_records.scan_records({}, {}, [&](std::string_view key, std::string_view value) {
+    if (sealed_.records.find_record(key) != value) write_record(std::string(key), value);
+    return true;
+  });
+  // This store may have trimmed rows since the transfer began.
+  for (int index = 0; index < state_.series_size(); ++index) {
+    pb::SeriesRange& range = *snapshot.state.mutable_series(index);
+    range.set_first(std::max(range.first(), state_.series(index).first()));
+  }
+  clear_unsealed_writes();
+  state_ = std::move(snapshot.state);
+  sealed_ = std::move(snapshot.sealed);
+  installed_records_ = sealed_.records;
+  for (const pb::Write& write : snapshot.unsealed_writes.writes()) install_write(write);
+}
+
+}  // namespace clustermap::store

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "protocol/epoch_codec.h"
+#include "store/history.h"
+
+namespace clustermap::store {
+
+// Covers the rows, the transfer stream and the backup file.
+inline constexpr uint32_t kFormatVersion = 1;
+
+// Everything but the history rows that a replica needs to continue after state.applied_index().
+struct StateSnapshot {
+  pb::ReplicatedState state;
+  EpochState sealed;
+  pb::WriteSet unsealed_writes;
+};
+
+// The replicated state: the sealed records, the writes installed since the seal, and the history.
+// Changes go into the open batch of the WriteBuffer; call write_state() before that batch is submitted.
+class StateStore {
+ public:
+  // Loads the state. Throws CorruptionError if the records do not match their hash.
+  explicit StateStore(WriteBuffer& buffer);
+  StateStore(const StateStore&) = delete;
+
+  const pb::ReplicatedState& get_state() const { return state_; }
+  pb::ReplicatedState& get_mutable_state() { return state_; }
+  const History& get_history() const { return history_; }
+  History& get_history() { return history_; }
+  const EpochState& get_sealed_state() const { return sealed_; }
+  const RecordSet& get_installed_records() const { return installed_records_; }
+  // The epoch that holds, or will hold, all installed writes to published sections.
+  Epoch get_installed_epoch() const { return state_.epoch() + (has_unsealed_published_writes_ ? 1 : 0); }
+  bool has_unsealed_writes() const { return !unsealed_writes_.empty(); }
+  size_t get_unsealed_bytes() const { return unsealed_bytes_; }
+
+  void install_write(const pb::Write& write);
+  // Makes a new epoch unless only the system section has changed.
+  pb::StateUpdate seal_writes();
+  void write_state();
+
+  StateSnapshot take_snapshot() const;
+  void install_snapshot(StateSnapshot snapshot);
+
+ private:
+  void load_sealed_records();
+  void write_record(std::string key, std::optional<std::string_view> value);
+  void clear_unsealed_writes();
+
+  WriteBuffer& buffer_;
+  pb::ReplicatedState state_;
+  History history_;
+  EpochState sealed_;
+  RecordSet installed_records_;
+  absl::btree_map<std::string, std::optional<std::string>> unsealed_writes_;
+  bool has_unsealed_published_writes_ = false;
+  size_t unsealed_bytes_ = 0;
+  pb::WriteSet unstored_writes_;  // Installed since write_state().
+  uint64_t unsealed_row_count_ = 0;
+};
+
+}  // namespace clustermap::store

@@ -1,0 +1,84 @@
+#include "store/write_buffer.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "protocol/framing.h"
+
+namespace clustermap::store {
+namespace {
+
+bool is_indexed(const Mutation& mutation) {
+  return mutation.kind == Mutation::Kind::kPut && mutation.table >= Table::kCommands;
+}
+
+}  // namespace
+
+void WriteBuffer::put_row(Table table, std::string key, std::string value) {
+  add_mutation({Mutation::Kind::kPut, table, std::move(key), std::move(value)});
+}
+
+void WriteBuffer::add_mutation(Mutation mutation) {
+  unwritten_bytes_ += mutation.key.size() + mutation.value.size();
+  if (is_indexed(mutation)) {
+    unwritten_rows_[static_cast<size_t>(mutation.table)][mutation.key] = {open_batch_.sequence,
+                                                                          open_batch_.mutations.size()};
+  }
+  open_batch_.mutations.push_back(std::move(mutation));
+}
+
+void WriteBuffer::submit_batch() {
+  if (open_batch_.mutations.empty() && open_batch_.sync == Sync::kNone) return;
+  WriteBatch next_batch{.sequence = open_batch_.sequence + 1, .first_retained_block = open_batch_.first_retained_block};
+  submitted_batches_.push_back(std::make_shared<const WriteBatch>(std::exchange(open_batch_, std::move(next_batch))));
+  database_.start_write(submitted_batches_.back());
+}
+
+void WriteBuffer::release_batches(uint64_t written_sequence) {
+  while (!submitted_batches_.empty() && submitted_batches_.front()->sequence <= written_sequence) {
+    for (const Mutation& mutation : submitted_batches_.front()->mutations) {
+      unwritten_bytes_ -= mutation.key.size() + mutation.value.size();
+      if (!is_indexed(mutation)) continue;
+      RowIndex& index = unwritten_rows_[static_cast<size_t>(mutation.table)];
+      const auto row = index.find(mutation.key);
+      if (row != index.end() && row->second.sequence <= written_sequence) index.erase(row);
+    }
+    submitted_batches_.pop_front();
+  }
+}
+
+std::optional<std::string> WriteBuffer::find_row(Table table, std::string_view key) const {
+  const auto row = get_index(table).find(key);
+  if (row == get_index(table).end()) return database_.find_row(table, key);
+  const auto [sequence, mutation_index] = row->second;
+  const WriteBatch& batch = sequence == open_batch_.sequence
+                                ? open_batch_
+                                : *submitted_batches_[sequence - submitted_batches_.front()->sequence];
+  return batch.mutations[mutation_index].value;
+}
+
+std::optional<std::string> WriteBuffer::seek_key(Table table, std::string_view key, Direction direction) const {
+  std::optional<std::string> stored_key;
+  database_.scan_rows(table, key, direction, [&](std::string_view found_key, std::string_view) {
+    stored_key = found_key;
+    return false;
+  });
+  const RowIndex& index = get_index(table);
+  if (direction == Direction::kAscending) {
+    const auto row = index.lower_bound(key);
+    if (row != index.end() && (!stored_key || row->first < *stored_key)) return row->first;
+  } else if (auto row = index.upper_bound(key); row != index.begin()) {
+    --row;
+    if (!stored_key || row->first > *stored_key) return row->first;
+  }
+  return stored_key;
+}
+
+void parse_row(std::string_view bytes, google::protobuf::MessageLite& message) {
+  if (!parse_message(bytes, message)) {
+    throw CorruptionError(fmt::format("a stored {} of {} bytes is malformed", message.GetTypeName(), bytes.size()));
+  }
+}
+
+}  // namespace clustermap::store

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <google/protobuf/message_lite.h>
+
+#include <array>
+#include <deque>
+
+#include "store/database.h"
+
+namespace clustermap::store {
+
+// Collects mutations into atomic batches, and lets reads see rows that the database has not written yet.
+// That covers the history tables; kState, kLog and kRecords are read only at startup.
+class WriteBuffer {
+ public:
+  explicit WriteBuffer(Database& database) : database_(database) {}
+
+  void put_row(Table table, std::string key, std::string value);
+  void add_mutation(Mutation mutation);
+  void request_sync(Sync sync) { open_batch_.sync = std::max(open_batch_.sync, sync); }
+  void set_first_retained_block(uint64_t block_number) { open_batch_.first_retained_block = block_number; }
+  void set_progress_mark(std::string mark) { open_batch_.progress_mark = std::move(mark); }
+  // The sequence number of the batch that collects mutations now.
+  uint64_t get_open_sequence() const { return open_batch_.sequence; }
+  // Passes the open batch to the database, unless it is empty and needs no sync.
+  void submit_batch();
+  void release_batches(uint64_t written_sequence);
+  size_t get_unwritten_bytes() const { return unwritten_bytes_; }
+
+  std::optional<std::string> find_row(Table table, std::string_view key) const;
+  // Returns the first key at or after `key` in `direction`.
+  std::optional<std::string> seek_key(Table table, std::string_view key, Direction direction) const;
+  const Database& get_database() const { return database_; }
+
+ private:
+  struct Location {
+    uint64_t sequence;
+    size_t mutation_index;
+  };
+  using RowIndex = absl::btree_map<std::string, Location, std::less<>>;
+
+  const RowIndex& get_index(Table table) const { return unwritten_rows_[static_cast<size_t>(table)]; }
+
+  Database& database_;
+  WriteBatch open_batch_{.sequence = 1};
+  std::deque<std::shared_ptr<const WriteBatch>> submitted_batches_;
+  std::array<RowIndex, kTableCount> unwritten_rows_;
+  size_t unwritten_bytes_ = 0;
+};
+
+// Throws CorruptionError unless `bytes` is a valid encoding.
+void parse_row(std::string_view bytes, google::protobuf::MessageLite& message);
+
+template <typename Message>
+Message parse_row(std::string_view bytes) {
+  Message message;
+  parse_row(bytes, message);
+  return message;
+}
+
+}  // namespace clustermap::store
