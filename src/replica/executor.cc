@@ -105,7 +105,7 @@ void Executor::handle_installation(const Installation& installation) {
   CommandIndex index = installation.entry.first_command_index();
   for (const pb::Execution& execution : installation.entry.executions()) {
     if (index > started_index_) break;
-    if (execution.imposed()) {
+    if (execution.imposed() || expected_outcomes_.size() + 1 >= kMaxUnansweredInvocations) {
       host_.discard_speculative_writes();
       return forget_results();
     }

@@ -66,7 +66,7 @@ void Leader::add_waiter(AdmittedCommand& admitted, Waiter waiter) {
 
 void Leader::bootstrap_cluster(const pb::WriteSet& bootstrap_writes) {
   if (context_.sequencer.get_store().get_installed_epoch() > 0 || !admitted_.empty()) return;
-  if (context_.now < next_bootstrap_time_) return;
+  if (bootstrap_writes.writes().empty() || context_.now < next_bootstrap_time_) return;
   next_bootstrap_time_ = context_.now + kBootstrapRetryInterval;
   pb::Command command;
   command.set_kind(pb::Command::BOOTSTRAP);

@@ -68,9 +68,6 @@ void Node::handle_peer_message(MemberId sender_id, pb::PeerMessage message) {
       return handle_forward(sender_id, std::move(*message.mutable_forward()));
     case pb::PeerMessage::kForwardReply:
       return forwarder_.add_reply(std::move(*message.mutable_forward_reply()));
-    case pb::PeerMessage::kTransferOffer:
-      if (core_->get_role() != paxos::Role::kHalted) snapshots_.handle_offer(sender_id);
-      return;
     case pb::PeerMessage::kTransferRequest:
       return snapshots_.handle_request(sender_id, message.transfer_request());
     case pb::PeerMessage::kTransferChunk:
@@ -201,8 +198,7 @@ void Node::handle_core_effects() {
   drop_truncated_commands();
   for (const paxos::EntryPointer& entry : effects.chosen_entries) apply_chosen_entry(*entry);
   if (effects.confirmed_read_ticket) publisher_.confirm_barriers(*effects.confirmed_read_ticket);
-  message.set_transfer_offer(true);
-  for (const MemberId receiver_id : effects.snapshot_receiver_ids) host_.send_to_peer(receiver_id, message);
+  if (effects.snapshot_source_id) snapshots_.start_download(*effects.snapshot_source_id);
 
   add_accepted_entries();
   if (!leader_ && core_->get_role() == paxos::Role::kLeader && core_->has_quorum()) {

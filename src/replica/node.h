@@ -15,7 +15,9 @@ struct NodeOptions {
   bool is_suspect = false;                    // As in paxos::StartOptions.
   uint64_t random_seed = 0;                   // Must differ at every start.
   std::string offered_module_hash;
-  pb::WriteSet bootstrap_writes;  // Must write to a published section: commands are admitted from epoch 1 on.
+  // Empty if this member must not start a new cluster. Otherwise these must write to a published section, because
+  // commands are admitted from epoch 1 on.
+  pb::WriteSet bootstrap_writes;
   Settings settings;
 };
 

@@ -45,7 +45,6 @@ pb::MemberStatus Node::make_member_status() const {
   status.set_offered_module(options_.offered_module_hash);
   status.set_epoch(is_suspect() ? 0 : get_published_state().epoch);
   status.set_executes_commands(quorum_seal_count_.has_value());
-  if (member != nullptr) status.set_address(member->address());
   if (storage_failure_ || role == paxos::Role::kHalted) {
     status.set_state("failed");
   } else if (role == paxos::Role::kLeader) {
@@ -108,6 +107,10 @@ void Node::add_warnings(pb::ReplicaStatus& status) const {
   if (context_.find_member(options_.member_id) == nullptr) {
     add_warning(status, "not_a_member", fmt::format("member {} is not in the configuration", options_.member_id),
                 "add the member, or stop it if it was removed");
+  }
+  if (core_->has_quorum() && store_.get_installed_epoch() == 0 && options_.bootstrap_writes.writes().empty()) {
+    add_warning(status, "data_lost", "no member holds the data of this cluster",
+                "restore a backup with `clustermapd restore`");
   }
   if (snapshots_.is_receiving()) {
     add_warning(status, "catching_up", "this member is receiving a snapshot", "wait until the transfer has finished");

@@ -32,6 +32,7 @@ pb::Execution encode_execution(pb::Outcome outcome) {
     pb::Fault& fault = *outcome.mutable_error()->mutable_fault();
     execution.mutable_fault_function()->swap(*fault.mutable_function());
     execution.mutable_fault_detail()->swap(*fault.mutable_detail());
+    execution.mutable_fault_reproducer()->swap(*fault.mutable_reproducer());
   }
   outcome.SerializeToString(execution.mutable_outcome());
   return execution;
@@ -52,6 +53,7 @@ void decode_outcome(const pb::Execution& execution, pb::Outcome& outcome) {
     pb::Fault& fault = *outcome.mutable_error()->mutable_fault();
     fault.set_function(execution.fault_function());
     fault.set_detail(execution.fault_detail());
+    fault.set_reproducer(execution.fault_reproducer());
   }
 }
 

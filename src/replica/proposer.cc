@@ -82,7 +82,7 @@ void Proposer::collect_results() {
           outcome.writes(), [](const pb::Write& write) { return contains_key(kPublishedSections, write.key()); });
     }
     if (counts_as_unsealed) unsealed_bytes_ += execution->outcome().size();
-    result_entry_bytes_ += execution->outcome().size();
+    result_entry_bytes_ += execution->ByteSizeLong();
     *results.add_executions() = std::move(*execution);
   }
 }

@@ -35,7 +35,7 @@ paxos::LogIndex SnapshotExchange::get_releasable_index() const {
   return index;
 }
 
-void SnapshotExchange::handle_offer(MemberId sender_id) {
+void SnapshotExchange::start_download(MemberId sender_id) {
   if (!download_) {
     spdlog::info("snapshot_download_started sender_id={}", sender_id);
     download_ = {{store_.get_state(), random_() / 2 + 1}, sender_id, context_.now, context_.now, std::nullopt};
@@ -44,7 +44,7 @@ void SnapshotExchange::handle_offer(MemberId sender_id) {
     download_->chunk_time = context_.now;
     download_->request_time.reset();
   }
-  download_->offer_time = context_.now;
+  download_->demand_time = context_.now;
 }
 
 std::optional<store::TransferReceiver::Completion> SnapshotExchange::handle_chunk(pb::TransferChunk chunk) {
@@ -65,7 +65,7 @@ std::optional<store::TransferReceiver::Completion> SnapshotExchange::handle_chun
 void SnapshotExchange::continue_transfers(size_t unwritten_bytes) {
   std::erase_if(uploads_,
                 [&](const auto& upload) { return context_.now - upload.second.request_time >= kIdleTimeout; });
-  if (download_ && context_.now - std::max(download_->offer_time, download_->chunk_time) >= kIdleTimeout) {
+  if (download_ && context_.now - std::max(download_->demand_time, download_->chunk_time) >= kIdleTimeout) {
     download_.reset();
   }
   if (!download_ || unwritten_bytes > kMaxUnwrittenBytes) return;

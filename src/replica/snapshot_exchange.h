@@ -14,7 +14,8 @@ class SnapshotExchange {
   SnapshotExchange(const Context& context, store::StateStore& store, uint64_t random_seed)
       : context_(context), store_(store), random_(random_seed) {}
 
-  void handle_offer(MemberId sender_id);
+  // During a download, changes to `sender_id` only if the current sender is silent.
+  void start_download(MemberId sender_id);
   void handle_request(MemberId receiver_id, const pb::TransferRequest& request);
   // Returns the snapshot after its last chunk.
   std::optional<store::TransferReceiver::Completion> handle_chunk(pb::TransferChunk chunk);
@@ -34,7 +35,7 @@ class SnapshotExchange {
   struct Download {
     store::TransferReceiver receiver;
     MemberId sender_id;
-    Duration offer_time;
+    Duration demand_time;
     Duration chunk_time;
     std::optional<Duration> request_time;
   };

@@ -12,8 +12,21 @@
 // The only interface through which a replica reaches its disk. docs/storage.md describes the rows.
 namespace clustermap::store {
 
-enum class Table : uint8_t { kState, kLog, kRecords, kCommands, kResults, kEpochs, kRequests, kAuditIndex };
-inline constexpr size_t kTableCount = 8;
+// Covers the rows, the transfer stream and the backup file.
+inline constexpr uint32_t kFormatVersion = 1;
+
+enum class Table : uint8_t {
+  kState,
+  kLog,
+  kRecords,
+  kCommands,
+  kResults,
+  kEpochs,
+  kReproducers,
+  kRequests,
+  kAuditIndex
+};
+inline constexpr size_t kTableCount = 9;
 
 struct Mutation {
   enum class Kind : uint8_t {

@@ -74,7 +74,13 @@ uint64_t History::append_commands(const pb::PaxosEntry& entry) {
   return append_row(Series::kCommands, entry, std::nullopt);
 }
 
-void History::append_results(const pb::ResultBlock& block) {
+void History::append_results(pb::ResultBlock& block) {
+  for (pb::CommandResult& result : *block.mutable_results()) {
+    if (result.error().fault().reproducer().empty()) continue;
+    pb::Fault row;
+    row.mutable_reproducer()->swap(*result.mutable_error()->mutable_fault()->mutable_reproducer());
+    (*block.mutable_reproducer_rows())[result.command_index()] = append_row(Series::kReproducers, row, std::nullopt);
+  }
   index_results(append_row(Series::kResults, block, block.results_size()), block);
 }
 
@@ -130,6 +136,7 @@ void History::trim_rows(const Retention& retention) {
   buffer_.set_first_retained_block(first_block);
   discard_rows_before(Series::kCommands, std::min(first_batch, state_.first_unresolved_batch()));
 
+  discard_rows_before(Series::kReproducers, find_first_retained_row(Series::kReproducers, retention.command_bytes / 8));
   const uint64_t epoch_end = get_range(Series::kEpochs).end();
   discard_rows_before(Series::kEpochs, std::max(find_first_retained_row(Series::kEpochs, retention.epoch_bytes),
                                                 epoch_end - std::min(epoch_end, retention.epoch_count)));
@@ -174,6 +181,12 @@ std::optional<uint64_t> History::seek_block(const ListRequest& request, uint64_t
   return keep_if_retained(decode_number(std::string_view(*key).substr(prefix.size())));
 }
 
+void History::add_reproducer(const pb::ResultBlock& block, pb::CommandResult& result) const {
+  const auto row = block.reproducer_rows().find(result.command_index());
+  if (row == block.reproducer_rows().end() || row->second < get_range(Series::kReproducers).first()) return;
+  result.mutable_error()->mutable_fault()->MergeFrom(read_message<pb::Fault>(Series::kReproducers, row->second));
+}
+
 pb::ReplicaEvent::Results History::list_results(const ListRequest& request) const {
   const uint32_t limit = request.limit() == 0 ? kMaxListedResults : std::min(request.limit(), kMaxListedResults);
   CommandIndex first_index = request.first_command_index();
@@ -207,6 +220,7 @@ pb::ReplicaEvent::Results History::list_results(const ListRequest& request) cons
       }
       if (!is_match) continue;
       add_body(result, block.batch_numbers(position));
+      add_reproducer(block, result);
       reply_bytes += result.ByteSizeLong();
       *reply.add_results() = std::move(result);
     }

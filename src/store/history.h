@@ -10,12 +10,12 @@ namespace clustermap::store {
 
 // A table of immutable rows, numbered from 0, that are equal on all replicas. Each row has a weight: its result count
 // in kResults, and otherwise its size in bytes.
-enum class Series : uint8_t { kCommands, kResults, kEpochs };
-inline constexpr std::array kAllSeries = {Series::kCommands, Series::kResults, Series::kEpochs};
+enum class Series : uint8_t { kCommands, kResults, kEpochs, kReproducers };
+inline constexpr std::array kAllSeries = {Series::kCommands, Series::kResults, Series::kEpochs, Series::kReproducers};
 
 struct Retention {
   uint64_t result_count = 5'000'000;
-  uint64_t command_bytes = 2ULL << 30;
+  uint64_t command_bytes = 2ULL << 30;  // An eighth of this is kept in addition for the reproducers of faults.
   uint64_t epoch_count = 500'000;
   uint64_t epoch_bytes = 2ULL << 30;
 };
@@ -32,14 +32,14 @@ class History {
 
   // Returns the row number.
   uint64_t append_commands(const pb::PaxosEntry& entry);
-  void append_results(const pb::ResultBlock& block);
+  // Moves the reproducers of faults out of `block`.
+  void append_results(pb::ResultBlock& block);
   void append_epoch(const pb::StoredEpoch& epoch);
   // Never trims a command that has no result.
   void trim_rows(const Retention& retention);
-  void discard_rows_before(Series series, uint64_t row_number);
 
   pb::PaxosEntry read_commands(uint64_t row_number) const;
-  // The result has no body.
+  // The result has no body and no reproducer.
   std::optional<pb::CommandResult> find_result(std::string_view request_key) const;
   // A result whose command is trimmed has no body.
   pb::ReplicaEvent::Results list_results(const pb::ReplicaRequest::ListResults& request) const;
@@ -61,6 +61,8 @@ class History {
   // Returns the last retained row that starts at or before `weight_offset`, or the first row if there is none.
   uint64_t find_row_by_weight(Series series, uint64_t weight_offset) const;
   uint64_t find_first_retained_row(Series series, uint64_t retained_weight) const;
+  void add_reproducer(const pb::ResultBlock& block, pb::CommandResult& result) const;
+  void discard_rows_before(Series series, uint64_t row_number);
   std::optional<uint64_t> seek_block(const pb::ReplicaRequest::ListResults& request, uint64_t block_number) const;
 
   WriteBuffer& buffer_;

@@ -9,12 +9,6 @@ constexpr const char* kStateKey = "replicated_state";
 
 std::string make_unsealed_key(uint64_t row_number) { return "unsealed/" + encode_number(row_number); }
 
-void add_write(Writes& writes, const std::string& key, std::optional<std::string> value) {
-  pb::Write& write = *writes.Add();
-  write.set_key(key);
-  if (value) write.set_value(std::move(*value));
-}
-
 }  // namespace
 
 StateStore::StateStore(WriteBuffer& buffer) : buffer_(buffer), history_(buffer, state_) {
@@ -61,10 +55,10 @@ pb::StateUpdate StateStore::seal_writes() {
   pb::StateUpdate update;
   pb::StoredEpoch stored;
   pb::EpochDelta& delta = *stored.mutable_delta();
-  for (auto& [key, value] : unsealed_writes_) {
+  for (const auto& [key, value] : unsealed_writes_) {
     write_record(key, value);
     add_write(contains_key(kPublishedSections, key) ? *delta.mutable_writes() : *update.mutable_system_writes(), key,
-              std::move(value));
+              value);
   }
   sealed_.records = installed_records_;
   if (has_unsealed_published_writes_) {

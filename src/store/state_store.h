@@ -5,9 +5,6 @@
 
 namespace clustermap::store {
 
-// Covers the rows, the transfer stream and the backup file.
-inline constexpr uint32_t kFormatVersion = 1;
-
 // Everything but the history rows that a replica needs to continue after state.applied_index().
 struct StateSnapshot {
   pb::ReplicatedState state;

@@ -109,7 +109,7 @@ Result<std::optional<TransferReceiver::Completion>> TransferReceiver::add_chunk(
     for (int index = 0; index < snapshot.state.series_size(); ++index) {
       snapshot.state.mutable_series(index)->set_first(first_rows_.at(index));
     }
-    decoder_.emplace(kAllSections, /*verify_hash=*/snapshot.state.epoch() > 0);
+    decoder_.emplace(kAllSections);
   }
   for (const pb::SnapshotChunk& record_chunk : chunk.record_chunks()) {
     auto sealed = decoder_->add_chunk(record_chunk);

@@ -1,0 +1,38 @@
+#include "replica/replica.h"
+
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+
+#include "replica/server/member_files.h"
+#include "replica/server/server.h"
+
+namespace clustermap::replica {
+
+void check_settings(const NodeConfig& config) { parse_settings(config.replica); }
+
+int run_replica(const NodeConfig& config, const std::string& offered_module_hash,
+                const pb::WriteSet& bootstrap_writes) {
+  // A file size limit then fails a write as a full disk does.
+  std::signal(SIGXFSZ, SIG_IGN);
+  std::random_device random;
+  while (true) {
+    const auto recorded_members = read_recorded_members(config);
+    // A cluster that has lost all its disks must not start again at epoch 1.
+    const bool may_bootstrap = !recorded_members && !config.joins_cluster;
+    NodeOptions options{.member_id = config.member_id,
+                        .seed_configuration = recorded_members.value_or(get_configured_members(config)),
+                        .random_seed = std::uniform_int_distribution<uint64_t>()(random),
+                        .offered_module_hash = offered_module_hash,
+                        .bootstrap_writes = may_bootstrap ? bootstrap_writes : pb::WriteSet(),
+                        .settings = parse_settings(config.replica)};
+    try {
+      if (Server(config, std::move(options)).run_event_loop() == Server::Exit::kTerminated) return 0;
+    } catch (const store::CorruptionError& error) {
+      spdlog::error("store_corrupt error={}", error.what());
+      get_data_directory(config).archive_store();
+    }
+  }
+}
+
+}  // namespace clustermap::replica

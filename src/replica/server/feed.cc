@@ -1,0 +1,97 @@
+#include "replica/server/feed.h"
+
+namespace clustermap::replica {
+namespace {
+
+constexpr size_t kMaxQueuedBytes = 1 << 20;
+constexpr uint64_t kMinReplayedEpochs = 1000;
+
+}  // namespace
+
+void Feed::add_event(EventPointer event) {
+  const size_t size_bytes = event->ByteSizeLong() + sizeof(pb::ReplicaEvent);
+  backlog_bytes_ += size_bytes;
+  backlog_.push_back({std::move(event), size_bytes});
+}
+
+void Feed::add_update(EventPointer event) {
+  if (is_started_) add_event(std::move(event));
+}
+
+void Feed::add_reply(pb::ReplicaEvent event) { add_event(std::make_shared<pb::ReplicaEvent>(std::move(event))); }
+
+void Feed::restart_feed() {
+  if (!std::exchange(is_started_, false)) return;
+  catch_up_target_.reset();
+  encoder_.reset();
+  std::erase_if(backlog_, [&](const QueuedEvent& queued) {
+    if (queued.event->has_update()) backlog_bytes_ -= queued.size_bytes;
+    return queued.event->has_update();
+  });
+}
+
+bool Feed::is_writable() const { return connection_.get_queued_bytes() < kMaxQueuedBytes; }
+
+bool Feed::send_events() {
+  if (!is_started_) start_catch_up();
+  // One step per call, so that a snapshot does not occupy the event loop.
+  if (catch_up_target_ && is_writable()) continue_catch_up();
+  if (catch_up_target_) return true;
+  for (; !backlog_.empty() && is_writable(); backlog_.pop_front()) {
+    send_event(*backlog_.front().event);
+    backlog_bytes_ -= backlog_.front().size_bytes;
+  }
+  return !backlog_.empty();
+}
+
+void Feed::send_event(const pb::ReplicaEvent& event) {
+  connection_.send_message(event);
+  const auto set_position = [this](const auto& message) {
+    position_.set_epoch(message.epoch());
+    position_.set_hash(message.hash());
+  };
+  if (event.update().has_delta()) set_position(event.update().delta());
+  if (event.snapshot_chunk().is_last()) set_position(event.snapshot_chunk());
+}
+
+// A consumer that is ahead of this member waits for it.
+void Feed::start_catch_up() {
+  const EpochState& state = node_.get_published_state();
+  if (node_.is_suspect() || state.epoch == 0 || state.epoch < position_.epoch()) return;
+  is_started_ = true;
+  catch_up_target_ = state;
+}
+
+void Feed::continue_catch_up() {
+  if (!encoder_ && send_past_deltas()) {
+    if (position_.epoch() == catch_up_target_->epoch) catch_up_target_.reset();
+    return;
+  }
+  if (!encoder_) encoder_.emplace(*catch_up_target_, get_sections());
+  pb::ReplicaEvent event;
+  *event.mutable_snapshot_chunk() = encoder_->encode_next_chunk();
+  send_event(event);
+  if (!encoder_->is_done()) return;
+  encoder_.reset();
+  catch_up_target_.reset();
+}
+
+bool Feed::send_past_deltas() {
+  const uint64_t missing_count = catch_up_target_->epoch - position_.epoch();
+  // The history has no system writes, and a snapshot is smaller than more deltas than there are records.
+  if ((get_sections() & ~kPublishedSections) != 0 || position_.epoch() == 0 ||
+      missing_count > kMinReplayedEpochs + catch_up_target_->records.get_record_count()) {
+    return false;
+  }
+  if (missing_count == 0) return position_.hash() == catch_up_target_->hash;
+  pb::ReplicaEvent::Epochs epochs = node_.read_epochs(position_.epoch() + 1, missing_count, get_sections());
+  if (epochs.deltas().empty() || epochs.deltas(0).parent_hash() != position_.hash()) return false;
+  for (pb::EpochDelta& delta : *epochs.mutable_deltas()) {
+    pb::ReplicaEvent event;
+    *event.mutable_update()->mutable_delta() = std::move(delta);
+    send_event(event);
+  }
+  return true;
+}
+
+}  // namespace clustermap::replica

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "net/connection.h"
+#include "replica/node.h"
+
+namespace clustermap::replica {
+
+// One consumer's ordered stream: a snapshot or past deltas, then every seal. Events wait here, shared with the other
+// consumers, until the connection is writable.
+class Feed {
+ public:
+  using EventPointer = std::shared_ptr<const pb::ReplicaEvent>;
+
+  Feed(const Node& node, net::Connection& connection, pb::ReplicaRequest::Subscribe subscription)
+      : node_(node), connection_(connection), position_(std::move(subscription)) {}
+
+  SectionMask get_sections() const { return position_.sections(); }
+  // Call right after the Node has published the seal that `event` describes.
+  void add_update(EventPointer event);
+  // Sends `event` after all states that are published now.
+  void add_reply(pb::ReplicaEvent event);
+  // Call when the Node has published a snapshot.
+  void restart_feed();
+  // Returns true if events still wait to be sent.
+  bool send_events();
+  bool is_writable() const;
+  size_t get_backlog_bytes() const { return backlog_bytes_; }
+
+ private:
+  struct QueuedEvent {
+    EventPointer event;
+    size_t size_bytes;
+  };
+
+  void start_catch_up();
+  void continue_catch_up();
+  // Returns false if the history does not continue position_.
+  bool send_past_deltas();
+  void add_event(EventPointer event);
+  void send_event(const pb::ReplicaEvent& event);
+
+  const Node& node_;
+  net::Connection& connection_;
+  pb::ReplicaRequest::Subscribe position_;  // With the epoch and hash of the last event sent.
+  bool is_started_ = false;
+  std::optional<EpochState> catch_up_target_;
+  std::optional<SnapshotEncoder> encoder_;
+  std::deque<QueuedEvent> backlog_;  // Follows catch_up_target_.
+  size_t backlog_bytes_ = 0;
+};
+
+}  // namespace clustermap::replica

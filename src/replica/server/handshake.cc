@@ -1,0 +1,107 @@
+#include "replica/server/handshake.h"
+
+#include <spdlog/spdlog.h>
+
+#include <charconv>
+
+#include "protocol/framing.h"
+#include "protocol/peer.pb.h"
+#include "replica/outcome.h"
+
+namespace clustermap::replica {
+namespace {
+
+constexpr std::chrono::seconds kHelloTimeout{3};
+constexpr size_t kMaxHandshakes = 256;
+
+}  // namespace
+
+pb::Hello make_hello(const NodeConfig& config, pb::Role role) {
+  pb::Hello hello;
+  hello.set_protocol_version(kProtocolVersion);
+  hello.set_cluster_id(config.cluster_id);
+  hello.set_role(role);
+  return hello;
+}
+
+MemberId parse_member_name(std::string_view certificate_name) {
+  constexpr std::string_view kPrefix = "member-";
+  if (!certificate_name.starts_with(kPrefix)) return 0;
+  MemberId id = 0;
+  const auto parsed = std::from_chars(certificate_name.begin() + kPrefix.size(), certificate_name.end(), id);
+  return parsed.ptr == certificate_name.end() ? id : 0;
+}
+
+HandshakeListener::HandshakeListener(net::EventLoop& loop, net::TlsContext& tls_context, const NodeConfig& config,
+                                     AcceptHandler on_accept)
+    : config_(config),
+      on_accept_(std::move(on_accept)),
+      expiry_timer_(loop),
+      peer_listener_(net::listen_tls(loop, tls_context, config.listen,
+                                     [this](auto connection) { start_handshake(std::move(connection), false); })),
+      local_listener_(net::listen_unix(loop, config.replica_socket,
+                                       [this](auto connection) { start_handshake(std::move(connection), true); })) {
+  expiry_timer_.start_periodic(std::chrono::milliseconds(500), [this] {
+    handshakes_.remove_if([](const Handshake& handshake) { return net::Clock::now() >= handshake.deadline; });
+  });
+}
+
+void HandshakeListener::start_handshake(net::ConnectionPtr connection, bool is_local) {
+  if (handshakes_.size() == kMaxHandshakes) handshakes_.pop_front();
+  const auto handshake = handshakes_.insert(
+      handshakes_.end(), {std::make_unique<Channel>(std::move(connection)), net::Clock::now() + kHelloTimeout});
+  Channel& channel = *handshake->channel;
+  channel.on_frame = [=, this](std::string_view payload) { handle_hello(handshake, payload, is_local); };
+  channel.on_close = [=, this] { handshakes_.erase(handshake); };
+  // Each handler is copied, because it may replace itself or destroy the channel.
+  channel.connection->start(
+      {.on_frame = [&channel](std::string_view payload) { std::function{channel.on_frame}(payload); },
+       .on_close = [&channel](const std::string&) { std::function{channel.on_close}(); }});
+}
+
+void HandshakeListener::handle_hello(std::list<Handshake>::iterator handshake, std::string_view payload,
+                                     bool is_local) {
+  net::Connection& connection = *handshake->channel->connection;
+  pb::Hello hello;
+  const Status status = parse_message(payload, hello) ? check_hello(hello, connection.get_peer_name(), is_local)
+                                                      : Error{"malformed", "the first frame is not a Hello"};
+  if (status) {
+    std::unique_ptr<Channel> channel = std::move(handshake->channel);
+    handshakes_.erase(handshake);
+    return on_accept_(hello.role(), std::move(channel));
+  }
+  spdlog::warn("connection_refused certificate={} reason={}", connection.get_peer_name(), status.error().message);
+  // The connection stays open until its deadline, so that the refusal is delivered.
+  handshake->channel->on_frame = [](std::string_view) {};
+  const pb::CommandError error = make_error(status.error().code, status.error().message);
+  if (hello.role() == pb::ROLE_REPLICA && !is_local) {
+    pb::PeerMessage message;
+    *message.mutable_hello_refusal() = error;
+    connection.send_message(message);
+  } else {
+    pb::ReplicaEvent event;
+    *event.mutable_error() = error;
+    connection.send_message(event);
+  }
+}
+
+Status HandshakeListener::check_hello(const pb::Hello& hello, const std::string& certificate_name,
+                                      bool is_local) const {
+  if (hello.protocol_version() != kProtocolVersion) {
+    return Error{"unsupported_version",
+                 fmt::format("protocol_version is {}, expected {}", hello.protocol_version(), kProtocolVersion)};
+  }
+  if (hello.cluster_id() != config_.cluster_id) {
+    return Error{"wrong_cluster",
+                 fmt::format("cluster_id is '{:.64}', expected '{}'", hello.cluster_id(), config_.cluster_id)};
+  }
+  const MemberId member_id = parse_member_name(certificate_name);
+  const bool is_peer = hello.role() == pb::ROLE_REPLICA && member_id != 0 && member_id != config_.member_id;
+  const bool is_remote_relay = hello.role() == pb::ROLE_RELAY && certificate_name.starts_with("relay-");
+  const bool is_local_role = is_local && hello.role() != pb::ROLE_REPLICA && pb::Role_IsValid(hello.role());
+  if (is_peer || is_remote_relay || is_local_role) return {};
+  return Error{"forbidden", fmt::format("role {} is not permitted with the certificate name '{}'",
+                                        static_cast<int>(hello.role()), certificate_name)};
+}
+
+}  // namespace clustermap::replica

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <list>
+
+#include "config/config.h"
+#include "net/connection.h"
+#include "protocol/local.pb.h"
+
+namespace clustermap::replica {
+
+inline constexpr uint32_t kProtocolVersion = 1;
+
+pb::Hello make_hello(const NodeConfig& config, pb::Role role);
+// Returns 0 unless `certificate_name` is "member-ID".
+MemberId parse_member_name(std::string_view certificate_name);
+
+// Listens on the peer port and the local socket, and checks the Hello and the certificate of each connection.
+class HandshakeListener {
+ public:
+  // A connection whose Hello was accepted. Its owner sets the handlers at once; they may destroy this object.
+  struct Channel {
+    net::ConnectionPtr connection;
+    std::function<void(std::string_view payload)> on_frame;
+    net::Callback on_close;
+  };
+  using AcceptHandler = std::function<void(pb::Role role, std::unique_ptr<Channel> channel)>;
+
+  HandshakeListener(net::EventLoop& loop, net::TlsContext& tls_context, const NodeConfig& config,
+                    AcceptHandler on_accept);
+
+ private:
+  struct Handshake {
+    std::unique_ptr<Channel> channel;
+    net::Clock::time_point deadline;
+  };
+
+  void start_handshake(net::ConnectionPtr connection, bool is_local);
+  void handle_hello(std::list<Handshake>::iterator handshake, std::string_view payload, bool is_local);
+  Status check_hello(const pb::Hello& hello, const std::string& certificate_name, bool is_local) const;
+
+  const NodeConfig& config_;
+  AcceptHandler on_accept_;
+  std::list<Handshake> handshakes_;  // Oldest first.
+  net::Timer expiry_timer_;
+  std::unique_ptr<net::Listener> peer_listener_;
+  std::unique_ptr<net::Listener> local_listener_;
+};
+
+using Channel = HandshakeListener::Channel;
+
+}  // namespace clustermap::replica

@@ -1,0 +1,41 @@
+#include "replica/server/member_files.h"
+
+#include "net/files.h"
+
+namespace clustermap::replica {
+namespace {
+
+std::filesystem::path get_members_file(const NodeConfig& config) { return config.file.parent_path() / "members.bin"; }
+
+}  // namespace
+
+store::DataDirectory get_data_directory(const NodeConfig& config) {
+  return {config.data_directory, config.file.parent_path() / "progress.bin"};
+}
+
+pb::PaxosConfiguration get_configured_members(const NodeConfig& config) {
+  pb::PaxosConfiguration configuration;
+  for (const auto& [id, endpoint] : config.members) {
+    if (config.joins_cluster && id == config.member_id) continue;
+    pb::PaxosMember& member = *configuration.add_members();
+    member.set_id(id);
+    member.set_address(net::format_endpoint(endpoint));
+  }
+  return configuration;
+}
+
+std::optional<pb::PaxosConfiguration> read_recorded_members(const NodeConfig& config) {
+  const std::filesystem::path file = get_members_file(config);
+  if (!std::filesystem::exists(file)) return std::nullopt;
+  pb::PaxosConfiguration configuration;
+  if (!configuration.ParseFromString(net::read_file(file))) {
+    throw std::runtime_error(file.string() + " is damaged; check the members in config.toml, then delete this file");
+  }
+  return configuration;
+}
+
+void record_members(const NodeConfig& config, const pb::PaxosConfiguration& members) {
+  net::write_file(get_members_file(config), members.SerializeAsString());
+}
+
+}  // namespace clustermap::replica

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "config/config.h"
+#include "protocol/paxos.pb.h"
+#include "store/data_directory.h"
+
+// What a member keeps beside its configuration file, where the loss or the restore of data/ does not affect it.
+namespace clustermap::replica {
+
+store::DataDirectory get_data_directory(const NodeConfig& config);
+
+// The members in the configuration file, without this one if it joins a running cluster.
+pb::PaxosConfiguration get_configured_members(const NodeConfig& config);
+// Returns nullopt if this member has never held an epoch.
+std::optional<pb::PaxosConfiguration> read_recorded_members(const NodeConfig& config);
+void record_members(const NodeConfig& config, const pb::PaxosConfiguration& members);
+
+}  // namespace clustermap::replica

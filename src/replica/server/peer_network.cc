@@ -1,0 +1,90 @@
+#include "replica/server/peer_network.h"
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/framing.h"
+
+namespace clustermap::replica {
+namespace {
+
+constexpr std::chrono::milliseconds kReconnectDelay{100};
+constexpr std::chrono::seconds kRefusedReconnectDelay{2};
+constexpr size_t kMaxQueuedBytes = 48 << 20;
+
+}  // namespace
+
+void PeerNetwork::connect_to_peers(const std::vector<pb::PaxosMember>& peers) {
+  for (const pb::PaxosMember& member : peers) {
+    const Peer& peer = peers_[member.id()];
+    if (peer.outbound || net::Clock::now() < peer.next_connect_time) continue;
+    if (const auto configured = config_.members.find(member.id()); configured != config_.members.end()) {
+      connect_to_peer(member.id(), configured->second);
+    } else if (const auto endpoint = net::parse_endpoint(member.address())) {
+      connect_to_peer(member.id(), *endpoint);
+    }
+  }
+}
+
+void PeerNetwork::connect_to_peer(MemberId peer_id, const net::Endpoint& endpoint) {
+  Peer& peer = peers_[peer_id];
+  peer.outbound = net::connect_tls(loop_, tls_context_, endpoint);
+  peer.outbound->start({
+      .on_frame = [this, peer_id](std::string_view payload) { handle_frame(peer_id, payload); },
+      .on_close = [this, peer_id](const std::string& reason) { close_outbound(peer_id, reason, kReconnectDelay); },
+      .on_open =
+          [this, peer_id, &peer] {
+            const std::string name = peer.outbound->get_peer_name();
+            if (parse_member_name(name) != peer_id) {
+              return close_outbound(peer_id, "its certificate has the name " + name, kRefusedReconnectDelay);
+            }
+            peer.is_outbound_open = true;
+            peer.outbound->send_message(make_hello(config_, pb::ROLE_REPLICA));
+          },
+  });
+}
+
+void PeerNetwork::adopt_channel(std::unique_ptr<Channel> channel) {
+  const MemberId peer_id = parse_member_name(channel->connection->get_peer_name());
+  channel->on_frame = [this, peer_id](std::string_view payload) { handle_frame(peer_id, payload); };
+  channel->on_close = [this, peer_id] { close_inbound(peer_id); };
+  peers_[peer_id].inbound = std::move(channel);
+}
+
+void PeerNetwork::close_outbound(MemberId peer_id, const std::string& reason, net::Clock::duration retry_delay) {
+  Peer& peer = peers_[peer_id];
+  if (std::exchange(peer.last_error, reason) != reason) {
+    spdlog::warn("peer_disconnected peer_id={} reason={}", peer_id, reason);
+  }
+  peer.outbound.reset();
+  peer.next_connect_time = net::Clock::now() + retry_delay;
+  if (std::exchange(peer.is_outbound_open, false) && !peer.inbound) handlers_.on_disconnection(peer_id);
+}
+
+void PeerNetwork::close_inbound(MemberId peer_id) {
+  Peer& peer = peers_[peer_id];
+  peer.inbound.reset();
+  if (!peer.is_outbound_open) handlers_.on_disconnection(peer_id);
+}
+
+void PeerNetwork::handle_frame(MemberId peer_id, std::string_view payload) {
+  pb::PeerMessage message;
+  if (!parse_message(payload, message)) {
+    close_outbound(peer_id, "it sent a malformed PeerMessage", kRefusedReconnectDelay);
+    close_inbound(peer_id);
+  } else if (message.has_hello_refusal()) {
+    close_outbound(peer_id, "it refused this member: " + message.hello_refusal().message(), kRefusedReconnectDelay);
+  } else {
+    handlers_.on_message(peer_id, std::move(message));
+  }
+}
+
+void PeerNetwork::send_message(MemberId peer_id, const pb::PeerMessage& message) {
+  const auto position = peers_.find(peer_id);
+  if (position == peers_.end()) return;
+  const Peer& peer = position->second;
+  if (!peer.is_outbound_open && !peer.inbound) return;
+  net::Connection& connection = peer.is_outbound_open ? *peer.outbound : *peer.inbound->connection;
+  if (connection.get_queued_bytes() < kMaxQueuedBytes) connection.send_message(message);
+}
+
+}  // namespace clustermap::replica

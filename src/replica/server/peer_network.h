@@ -1,0 +1,48 @@
+#pragma once
+
+#include "protocol/peer.pb.h"
+#include "replica/server/handshake.h"
+
+namespace clustermap::replica {
+
+// The connections to the other replicas. A message leaves on this member's own connection to the peer, or, while that
+// is not open, on the peer's connection to this member.
+class PeerNetwork {
+ public:
+  struct Handlers {
+    std::function<void(MemberId sender_id, pb::PeerMessage message)> on_message;
+    // The last open connection with that peer has closed.
+    std::function<void(MemberId peer_id)> on_disconnection;
+  };
+
+  PeerNetwork(net::EventLoop& loop, net::TlsContext& tls_context, const NodeConfig& config, Handlers handlers)
+      : loop_(loop), tls_context_(tls_context), config_(config), handlers_(std::move(handlers)) {}
+
+  // Connects to each of `peers` whose retry delay has passed. An address in the configuration file takes precedence.
+  void connect_to_peers(const std::vector<pb::PaxosMember>& peers);
+  void adopt_channel(std::unique_ptr<Channel> channel);
+  // Drops the message if no connection is open, or if the peer does not read.
+  void send_message(MemberId peer_id, const pb::PeerMessage& message);
+
+ private:
+  struct Peer {
+    net::ConnectionPtr outbound;
+    bool is_outbound_open = false;
+    std::unique_ptr<Channel> inbound;
+    net::Clock::time_point next_connect_time;
+    std::string last_error;
+  };
+
+  void connect_to_peer(MemberId peer_id, const net::Endpoint& endpoint);
+  void close_outbound(MemberId peer_id, const std::string& reason, net::Clock::duration retry_delay);
+  void close_inbound(MemberId peer_id);
+  void handle_frame(MemberId peer_id, std::string_view payload);
+
+  net::EventLoop& loop_;
+  net::TlsContext& tls_context_;
+  const NodeConfig& config_;
+  Handlers handlers_;
+  std::map<MemberId, Peer> peers_;
+};
+
+}  // namespace clustermap::replica

@@ -1,0 +1,234 @@
+#include "replica/server/role_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/framing.h"
+
+namespace clustermap::replica {
+namespace {
+
+using Request = pb::ReplicaRequest;
+
+// A consumer that falls further behind is disconnected, and catches up from the history when it returns.
+constexpr size_t kMaxBacklogBytes = 64 << 20;
+constexpr size_t kMaxQueuedBytesForOptionalEvents = 8 << 20;
+constexpr std::chrono::microseconds kCatchUpStepInterval{200};
+constexpr std::chrono::milliseconds kBlockedFeedInterval{2};
+
+Status check_permission(pb::Role role, const Request& request) {
+  const auto is_repair = [](const pb::Command& command) { return command.kind() == pb::Command::REPAIR; };
+  if (role != pb::ROLE_ADMIN && (request.has_backup() || std::ranges::any_of(request.submit().commands(), is_repair))) {
+    return Error{"forbidden", "repair and backup need the role ADMIN on the local socket"};
+  }
+  if (role == pb::ROLE_RELAY && (request.has_submit() || request.has_get_result() || request.has_list_results() ||
+                                 (request.subscribe().sections() & ~kPublishedSections) != 0)) {
+    return Error{"forbidden", "a relay may only read the published sections and route messages"};
+  }
+  return {};
+}
+
+pb::ReplicaEvent make_error_event(pb::CommandError error) {
+  pb::ReplicaEvent event;
+  *event.mutable_error() = std::move(error);
+  return event;
+}
+
+void send_optional_event(const Channel& channel, const pb::ReplicaEvent& event) {
+  if (channel.connection->get_queued_bytes() < kMaxQueuedBytesForOptionalEvents)
+    channel.connection->send_message(event);
+}
+
+pb::ReplicaEvent make_status_event(pb::ReplicaStatus status) {
+  pb::ReplicaEvent event;
+  *event.mutable_status() = std::move(status);
+  return event;
+}
+
+}  // namespace
+
+RoleService::RoleService(net::EventLoop& loop, MemberId member_id, Node& node, PeerNetwork& peers,
+                         net::Callback on_node_input)
+    : member_id_(member_id),
+      node_(node),
+      peers_(peers),
+      on_node_input_(std::move(on_node_input)),
+      // A message for a connection of an earlier process must reach nobody.
+      last_session_id_(SessionId{std::random_device()()} << 20),
+      feed_timer_(loop) {}
+
+void RoleService::adopt_channel(pb::Role role, std::unique_ptr<Channel> channel, pb::ReplicaStatus status) {
+  const SessionId id = ++last_session_id_;
+  channel->on_frame = [this, id](std::string_view payload) { handle_frame(id, payload); };
+  channel->on_close = [this, id] { sessions_.erase(id); };
+  channel->connection->send_message(make_status_event(std::move(status)));
+  sessions_.emplace(id, Session{role, std::move(channel), std::nullopt, {}});
+}
+
+void RoleService::handle_frame(SessionId id, std::string_view payload) {
+  Session& session = sessions_.at(id);
+  Request request;
+  if (!parse_message(payload, request) || session.channel->connection->get_queued_bytes() > kMaxBacklogBytes) {
+    spdlog::warn("role_disconnected role={} reason=it sent a malformed request or reads no replies",
+                 pb::Role_Name(session.role));
+    sessions_.erase(id);
+  } else if (const Status status = check_permission(session.role, request); !status) {
+    send_reply(id, request.tag(), make_error_event(make_error(status.error().code, status.error().message)));
+  } else {
+    handle_request(id, session, request);
+  }
+}
+
+void RoleService::handle_request(SessionId id, Session& session, Request& request) {
+  const uint64_t tag = request.tag();
+  switch (request.body_case()) {
+    case Request::kSubscribe:
+      session.feed.emplace(node_, *session.channel->connection, request.subscribe());
+      return send_feed_events();
+    case Request::kRoutedMessage:
+      return route_message(id, std::move(*request.mutable_routed_message()));
+    case Request::kSubmit:
+      node_.submit_commands(std::move(*request.mutable_submit()), [this, id, tag](pb::ReplicaEvent::SubmitReply reply) {
+        pb::ReplicaEvent event;
+        *event.mutable_submit_reply() = std::move(reply);
+        send_reply(id, tag, std::move(event));
+      });
+      return on_node_input_();
+    case Request::kReadBarrier:
+      node_.wait_for_read_barrier(std::bind_front(&RoleService::finish_barrier, this, id, tag));
+      return on_node_input_();
+    default:
+      return send_reply(id, tag, read_history(session, request));
+  }
+}
+
+pb::ReplicaEvent RoleService::read_history(Session& session, const Request& request) const {
+  if (node_.is_suspect()) {
+    return make_error_event(make_retryable_error(
+        "recovering", fmt::format("member {} serves no data until it has recovered from its peers", member_id_)));
+  }
+  const store::History& history = node_.get_store().get_history();
+  pb::ReplicaEvent event;
+  if (request.has_get_epochs()) {
+    const Request::GetEpochs& range = request.get_epochs();
+    *event.mutable_epochs() = node_.read_epochs(range.first_epoch(), range.limit(), kPublishedSections);
+  } else if (request.has_list_results()) {
+    *event.mutable_results() = history.list_results(request.list_results());
+  } else if (request.has_get_result()) {
+    pb::ReplicaEvent::Results& results = *event.mutable_results();
+    const std::string key =
+        store::make_request_key(request.get_result().principal(), request.get_result().request_id());
+    if (const auto result = history.find_result(key)) {
+      Request::ListResults with_body;
+      with_body.set_first_command_index(result->command_index());
+      with_body.set_limit(1);
+      results = history.list_results(with_body);
+      results.clear_next_command_index();
+    }
+  } else if (request.has_backup()) {
+    auto chunk = node_.get_snapshot_exchange().make_chunk(session.backup_sender, request.backup());
+    if (!chunk) return make_error_event(make_error(chunk.error().code, chunk.error().message));
+    *event.mutable_backup_chunk() = std::move(*chunk);
+  } else {
+    return make_error_event(make_error("unsupported_request", "the ReplicaRequest has no known body"));
+  }
+  return event;
+}
+
+void RoleService::finish_barrier(SessionId id, uint64_t tag, bool is_passed) {
+  if (!is_passed) return send_reply(id, tag, make_error_event(make_no_quorum_error(member_id_)));
+  pb::ReplicaEvent event;
+  event.set_tag(tag);
+  event.set_read_barrier_passed(true);
+  const auto session = sessions_.find(id);
+  if (session == sessions_.end() || !session->second.feed) return send_reply(id, tag, std::move(event));
+  session->second.feed->add_reply(std::move(event));
+  send_feed_events();
+}
+
+void RoleService::send_reply(SessionId id, uint64_t tag, pb::ReplicaEvent event) {
+  event.set_tag(tag);
+  if (const auto session = sessions_.find(id); session != sessions_.end()) {
+    session->second.channel->connection->send_message(event);
+  }
+}
+
+void RoleService::route_message(SessionId id, pb::RoutedMessage message) {
+  message.mutable_source()->set_member_id(member_id_);
+  message.mutable_source()->set_connection_id(id);
+  MemberId destination_id = member_id_;
+  if (message.scope() == pb::RoutedMessage::LEADER) destination_id = node_.get_leader_id();
+  if (message.scope() == pb::RoutedMessage::CONNECTION) destination_id = message.destination().member_id();
+
+  pb::PeerMessage envelope;
+  *envelope.mutable_routed_message() = std::move(message);
+  if (destination_id != member_id_) return peers_.send_message(destination_id, envelope);
+  if (envelope.routed_message().scope() == pb::RoutedMessage::ALL_MEMBERS) {
+    for (const pb::PaxosMember& peer : node_.get_core().get_peers()) peers_.send_message(peer.id(), envelope);
+  }
+  deliver_routed_message(std::move(*envelope.mutable_routed_message()));
+}
+
+void RoleService::deliver_routed_message(pb::RoutedMessage message) {
+  pb::ReplicaEvent event;
+  const pb::RoutedMessage& routed = *event.mutable_routed_message() = std::move(message);
+  for (const auto& [id, session] : sessions_) {
+    const bool is_addressed = routed.scope() == pb::RoutedMessage::CONNECTION
+                                  ? id == routed.destination().connection_id()
+                                  : session.role == routed.role();
+    if (is_addressed) send_optional_event(*session.channel, event);
+  }
+}
+
+void RoleService::publish_status(pb::ReplicaStatus status) {
+  const pb::ReplicaEvent event = make_status_event(std::move(status));
+  for (const auto& [id, session] : sessions_) send_optional_event(*session.channel, event);
+  send_feed_events();
+}
+
+void RoleService::publish_update(const pb::StateUpdate& update) {
+  const auto make_event = [&](SectionMask sections) {
+    auto event = std::make_shared<pb::ReplicaEvent>();
+    if (update.has_delta()) {
+      *event->mutable_update()->mutable_delta() =
+          filter_delta(update.delta(), node_.get_published_state().digests, sections);
+    }
+    if ((sections & to_mask(Section::kSystem)) != 0)
+      *event->mutable_update()->mutable_system_writes() = update.system_writes();
+    return event;
+  };
+  std::map<SectionMask, Feed::EventPointer> events;
+  for (auto& [id, session] : sessions_) {
+    if (!session.feed) continue;
+    Feed::EventPointer& event = events[session.feed->get_sections()];
+    if (!event) event = make_event(session.feed->get_sections());
+    if (event->has_update()) session.feed->add_update(event);
+  }
+  send_feed_events();
+}
+
+void RoleService::publish_snapshot() {
+  for (auto& [id, session] : sessions_) {
+    if (session.feed) session.feed->restart_feed();
+  }
+  send_feed_events();
+}
+
+void RoleService::send_feed_events() {
+  std::optional<net::Clock::duration> retry_delay;
+  for (auto next = sessions_.begin(); next != sessions_.end();) {
+    const auto position = next++;
+    Session& session = position->second;
+    if (!session.feed) continue;
+    const bool was_blocked = !session.feed->is_writable();
+    if (!session.feed->send_events()) continue;
+    if (!retry_delay || !was_blocked) retry_delay = was_blocked ? kBlockedFeedInterval : kCatchUpStepInterval;
+    if (session.feed->get_backlog_bytes() > kMaxBacklogBytes) {
+      spdlog::warn("role_disconnected role={} backlog_bytes={}", pb::Role_Name(session.role),
+                   session.feed->get_backlog_bytes());
+      sessions_.erase(position);
+    }
+  }
+  if (retry_delay) feed_timer_.start_once(*retry_delay, [this] { send_feed_events(); });
+}
+
+}  // namespace clustermap::replica

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "replica/server/feed.h"
+#include "replica/server/peer_network.h"
+
+namespace clustermap::replica {
+
+// Serves protocol/local.proto to this member's roles and to relays on other machines.
+class RoleService {
+ public:
+  // `on_node_input` is called after each request that needs Node::flush_effects().
+  RoleService(net::EventLoop& loop, MemberId member_id, Node& node, PeerNetwork& peers, net::Callback on_node_input);
+
+  void adopt_channel(pb::Role role, std::unique_ptr<Channel> channel, pb::ReplicaStatus status);
+  void publish_status(pb::ReplicaStatus status);
+  void publish_update(const pb::StateUpdate& update);
+  void publish_snapshot();
+  // Passes a message to this member's connections that it addresses.
+  void deliver_routed_message(pb::RoutedMessage message);
+
+ private:
+  using SessionId = uint64_t;
+  struct Session {
+    pb::Role role;
+    std::unique_ptr<Channel> channel;
+    std::optional<Feed> feed;
+    store::TransferSender backup_sender;
+  };
+
+  void handle_frame(SessionId id, std::string_view payload);
+  void handle_request(SessionId id, Session& session, pb::ReplicaRequest& request);
+  pb::ReplicaEvent read_history(Session& session, const pb::ReplicaRequest& request) const;
+  void finish_barrier(SessionId id, uint64_t tag, bool is_passed);
+  void route_message(SessionId id, pb::RoutedMessage message);
+  // Does nothing if the session has ended.
+  void send_reply(SessionId id, uint64_t tag, pb::ReplicaEvent event);
+  void send_feed_events();
+
+  MemberId member_id_;
+  Node& node_;
+  PeerNetwork& peers_;
+  net::Callback on_node_input_;
+  std::map<SessionId, Session> sessions_;
+  SessionId last_session_id_;
+  net::Timer feed_timer_;
+};
+
+}  // namespace clustermap::replica

@@ -1,0 +1,187 @@
+#include "replica/server/server.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+
+#include "replica/server/member_files.h"
+
+namespace clustermap::replica {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kTickInterval = 10ms;
+constexpr auto kStatusInterval = 200ms;
+constexpr auto kShutdownTimeout = 1s;
+constexpr uint64_t kLowDiskBytes = 1 << 30;
+
+NodeOptions add_disk_verdict(NodeOptions options, const store::DiskDatabase& database) {
+  options.is_suspect = database.is_suspect();
+  return options;
+}
+
+}  // namespace
+
+Server::Server(const NodeConfig& config, NodeOptions options)
+    : config_(config),
+      tls_context_(config.tls, net::TlsContext::Mode::kVerifyPeer),
+      database_(get_data_directory(config), make_database_handlers()),
+      node_(add_disk_verdict(std::move(options), database_), database_, *this),
+      worker_(loop_, config.module_directory, make_worker_handlers()),
+      peers_(loop_, tls_context_, config, make_peer_handlers()),
+      roles_(loop_, config.member_id, node_, peers_, [this] { schedule_flush(); }),
+      listener_(loop_, tls_context_, config, std::bind_front(&Server::adopt_channel, this)) {}
+
+Server::Exit Server::run_event_loop() {
+  spdlog::info("replica_started epoch={} applied_index={} suspect={}", node_.get_published_state().epoch,
+               node_.get_store().get_state().applied_index(), node_.is_suspect());
+  for (const int signal_number : {SIGTERM, SIGINT}) loop_.handle_signal(signal_number, [this] { begin_shutdown(); });
+  tick_timer_.start_periodic(kTickInterval, [this] { handle_tick(); });
+  handle_tick();
+  loop_.run();
+  return shutdown_deadline_ ? Exit::kTerminated : Exit::kDiskWritable;
+}
+
+store::DiskDatabase::Handlers Server::make_database_handlers() {
+  return {.on_progress =
+              [this](store::WriteProgress progress) {
+                loop_.post([this, progress] {
+                  node_.handle_write_progress(progress);
+                  schedule_flush();
+                });
+              },
+          .on_failure =
+              [this](const std::exception_ptr& failure) {
+                loop_.post([this, failure] { handle_storage_failure(failure); });
+              },
+          .on_writable = [this] { loop_.post([this] { loop_.stop(); }); }};
+}
+
+WorkerClient::Handlers Server::make_worker_handlers() {
+  return {.get_records = [this] { return node_.get_store().get_installed_records(); },
+          .on_result =
+              [this](pb::InvocationResult result) {
+                node_.handle_worker_result(std::move(result));
+                schedule_flush();
+              },
+          .on_loss =
+              [this](WorkerClient::Loss loss) {
+                node_.handle_worker_loss(loss == WorkerClient::Loss::kFaulted);
+                schedule_flush();
+              }};
+}
+
+PeerNetwork::Handlers Server::make_peer_handlers() {
+  return {.on_message =
+              [this](MemberId sender_id, pb::PeerMessage message) {
+                if (message.has_routed_message()) {
+                  return roles_.deliver_routed_message(std::move(*message.mutable_routed_message()));
+                }
+                node_.handle_peer_message(sender_id, std::move(message));
+                schedule_flush();
+              },
+          .on_disconnection =
+              [this](MemberId peer_id) {
+                node_.handle_peer_disconnection(peer_id);
+                schedule_flush();
+              }};
+}
+
+void Server::adopt_channel(pb::Role role, std::unique_ptr<Channel> channel) {
+  if (role == pb::ROLE_REPLICA) return peers_.adopt_channel(std::move(channel));
+  roles_.adopt_channel(role, std::move(channel), get_status());
+}
+
+void Server::handle_storage_failure(const std::exception_ptr& failure) {
+  try {
+    std::rethrow_exception(failure);
+  } catch (const store::CorruptionError&) {
+    throw;
+  } catch (const std::runtime_error& error) {
+    spdlog::error("storage_failed error={}", error.what());
+    node_.handle_storage_failure(error.what());
+    schedule_flush();
+  }
+}
+
+void Server::schedule_flush() {
+  if (!std::exchange(is_flush_scheduled_, true)) loop_.post([this] { flush_node(); });
+}
+
+void Server::flush_node() {
+  is_flush_scheduled_ = false;
+  const auto elapsed_time = std::chrono::duration_cast<Duration>(net::Clock::now() - node_time_);
+  node_time_ += elapsed_time;
+  node_.advance_time(elapsed_time);
+  node_.flush_effects();
+  if (const auto delay = node_.get_seal_delay(); delay && !seal_timer_.is_pending()) {
+    seal_timer_.start_once(*delay, [this] { schedule_flush(); });
+  }
+  const std::tuple summary(node_.has_quorum(), node_.is_suspect(), node_.get_leader_id());
+  if (std::exchange(published_status_, summary) != summary) {
+    spdlog::info("replica_state quorum={} suspect={} leader_id={} ballot={}", node_.has_quorum(), node_.is_suspect(),
+                 node_.get_leader_id(), node_.get_core().get_ballot());
+    publish_status();
+  }
+}
+
+void Server::handle_tick() {
+  peers_.connect_to_peers(node_.get_core().get_peers());
+  schedule_flush();
+  if (net::Clock::now() >= next_status_time_) publish_status();
+  if (!shutdown_deadline_) return;
+  const bool is_leader = node_.get_leader_id() == config_.member_id;
+  const bool awaits_successor = is_transferring_ && (is_leader || node_.get_leader_id() == 0);
+  if ((!awaits_successor && !node_.has_open_submissions()) || net::Clock::now() >= *shutdown_deadline_) loop_.stop();
+}
+
+void Server::begin_shutdown() {
+  if (shutdown_deadline_) return;
+  shutdown_deadline_ = net::Clock::now() + kShutdownTimeout;
+  is_transferring_ = static_cast<bool>(node_.transfer_leadership());
+  schedule_flush();
+}
+
+pb::ReplicaStatus Server::get_status() const {
+  pb::ReplicaStatus status = node_.get_status();
+  status.set_worker_restart_count(worker_.get_restart_count());
+  const store::DiskDatabase::Statistics disk = database_.get_statistics();
+  auto& metrics = *status.mutable_metrics();
+  metrics["store_fsyncs_total"] = static_cast<double>(disk.sync_count);
+  metrics["store_fsync_seconds_total"] = disk.sync_time.count();
+  metrics["store_size_bytes"] = static_cast<double>(disk.size_bytes);
+  if (disk.available_bytes) metrics["store_available_bytes"] = static_cast<double>(*disk.available_bytes);
+  if (disk.available_bytes && *disk.available_bytes < kLowDiskBytes) {
+    add_warning(
+        status, "disk_low",
+        fmt::format("the disk of {} has {} MiB free", config_.data_directory.string(), *disk.available_bytes >> 20),
+        "free disk space; a member with a full disk stops voting");
+  }
+  if (!disk.damaged_stores.empty()) {
+    add_warning(
+        status, "store_damaged",
+        fmt::format("this member found its store corrupt and kept it in {}", fmt::join(disk.damaged_stores, ", ")),
+        "check the disk, and delete the kept files once the member has recovered from its peers");
+  }
+  return status;
+}
+
+void Server::publish_status() {
+  next_status_time_ = net::Clock::now() + kStatusInterval;
+  if (node_.has_quorum()) record_configuration();
+  roles_.publish_status(get_status());
+}
+
+// A member that loses data/ must recover from the current members, not from those in its configuration file.
+void Server::record_configuration() try {
+  const pb::PaxosConfiguration& configuration = node_.get_core().get_configuration();
+  if (configuration.SerializeAsString() == recorded_configuration_) return;
+  record_members(config_, configuration);
+  recorded_configuration_ = configuration.SerializeAsString();
+} catch (const std::system_error& error) {
+  spdlog::error("members_not_recorded error={}", error.what());
+}
+
+}  // namespace clustermap::replica

@@ -1,0 +1,71 @@
+#pragma once
+
+#include "replica/server/role_service.h"
+#include "store/disk_database.h"
+#include "worker_client/worker_client.h"
+
+namespace clustermap::replica {
+
+// Connects a Node to the disk, the worker, the peers, the roles and the clock.
+class Server final : private Host {
+ public:
+  enum class Exit : uint8_t {
+    kTerminated,
+    kDiskWritable,  // The store had failed and must be opened again, by a new Server.
+  };
+
+  // The constructor and run_event_loop() throw store::CorruptionError if they find the store damaged.
+  Server(const NodeConfig& config, NodeOptions options);
+  Exit run_event_loop();
+
+ private:
+  int64_t get_unix_time_ms() override { return net::get_unix_time_ms(); }
+  void send_to_peer(MemberId peer_id, const pb::PeerMessage& message) override {
+    peers_.send_message(peer_id, message);
+  }
+  void invoke(pb::Invocation invocation) override { worker_.invoke(std::move(invocation)); }
+  void install_writes(CommandIndex command_index, const Writes& writes) override {
+    worker_.install_writes(command_index, writes);
+  }
+  void discard_speculative_writes() override { worker_.discard_speculative_writes(); }
+  void reload_records() override { worker_.reload_records(); }
+  void publish_update(pb::StateUpdate update) override { roles_.publish_update(update); }
+  void publish_snapshot() override { roles_.publish_snapshot(); }
+
+  store::DiskDatabase::Handlers make_database_handlers();
+  WorkerClient::Handlers make_worker_handlers();
+  PeerNetwork::Handlers make_peer_handlers();
+  void adopt_channel(pb::Role role, std::unique_ptr<Channel> channel);
+  void handle_storage_failure(const std::exception_ptr& failure);
+
+  // Flushes the Node once, after all input that is ready in this iteration of the event loop.
+  void schedule_flush();
+  void flush_node();
+  void handle_tick();
+  pb::ReplicaStatus get_status() const;
+  void publish_status();
+  void record_configuration();
+  void begin_shutdown();
+
+  const NodeConfig& config_;
+  net::EventLoop loop_;
+  net::TlsContext tls_context_;
+  store::DiskDatabase database_;
+  Node node_;
+  WorkerClient worker_;
+  PeerNetwork peers_;
+  RoleService roles_;
+  HandshakeListener listener_;
+  net::Timer tick_timer_{loop_};
+  net::Timer seal_timer_{loop_};
+
+  bool is_flush_scheduled_ = false;
+  net::Clock::time_point node_time_ = net::Clock::now();
+  net::Clock::time_point next_status_time_;
+  std::tuple<bool, bool, MemberId> published_status_;  // Quorum, suspicion and leader.
+  std::string recorded_configuration_;
+  std::optional<net::Clock::time_point> shutdown_deadline_;
+  bool is_transferring_ = false;
+};
+
+}  // namespace clustermap::replica

@@ -1,0 +1,103 @@
+#include "store/data_directory.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "net/event_loop.h"
+#include "net/files.h"
+
+namespace clustermap::store {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kIdentityBytes = 3 * kNumberBytes;
+constexpr size_t kProbeBytes = 32 << 20;
+
+// Table files are immutable, so they are linked.
+void copy_store(const fs::path& source, const fs::path& destination) {
+  fs::create_directory(destination);
+  for (const fs::path& file : fs::directory_iterator(source)) {
+    fs::copy(file, destination / file.filename(),
+             file.extension() == ".sst" ? fs::copy_options::create_hard_links : fs::copy_options::none);
+  }
+}
+
+}  // namespace
+
+std::unique_ptr<RocksTables> DataDirectory::open_tables() const {
+  using Mode = RocksTables::Mode;
+  fs::create_directories(path_);
+  try {
+    return std::make_unique<RocksTables>(get_store_path(), Mode::kReadWrite);
+  } catch (const CorruptionError& error) {
+    spdlog::error("store_corrupt error={}", error.what());
+  }
+  // The readable part matters when a power loss has damaged the end of every member's write-ahead log.
+  copy_store(archive_store(), get_store_path());
+  try {
+    return std::make_unique<RocksTables>(get_store_path(), Mode::kSalvage);
+  } catch (const CorruptionError& error) {
+    spdlog::error("store_not_salvaged error={}", error.what());
+  }
+  fs::remove_all(get_store_path());
+  return std::make_unique<RocksTables>(get_store_path(), Mode::kReadWrite);
+}
+
+fs::path DataDirectory::archive_store(std::string_view prefix) const {
+  fs::path destination = path_ / fmt::format("{}-{}", prefix, net::get_unix_time_ms());
+  fs::rename(get_store_path(), destination);
+  spdlog::warn("store_renamed path={}", destination.string());
+  return destination;
+}
+
+std::vector<std::string> DataDirectory::list_damaged_stores() const {
+  std::vector<std::string> paths;
+  std::error_code ignored_error;
+  for (const fs::path& path : fs::directory_iterator(path_, ignored_error)) {
+    if (path.filename().string().starts_with(kDamagedPrefix)) paths.push_back(path);
+  }
+  return paths;
+}
+
+// No copying tool preserves the inode number and the birth time of a file.
+std::string DataDirectory::read_store_identity() const {
+  const fs::path file = get_store_path() / "IDENTITY";
+  struct statx status{};
+  if (statx(AT_FDCWD, file.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) {
+    throw std::system_error(errno, std::generic_category(), file);
+  }
+  return encode_number(status.stx_ino) + encode_number(status.stx_btime.tv_sec) +
+         encode_number(status.stx_btime.tv_nsec);
+}
+
+bool DataDirectory::is_store_current(std::string_view stored_mark) const {
+  if (!fs::exists(progress_file_)) return false;
+  const std::string recorded = net::read_file(progress_file_);
+  return recorded.starts_with(read_store_identity()) && recorded.size() == kIdentityBytes + stored_mark.size() &&
+         std::string_view(recorded).substr(kIdentityBytes) <= stored_mark;
+}
+
+void DataDirectory::record_progress(std::string_view mark) {
+  if (!progress_stream_) {
+    net::write_file(progress_file_, read_store_identity().append(mark));
+    FILE* stream = std::fopen(progress_file_.c_str(), "r+e");
+    if (stream == nullptr) throw std::system_error(errno, std::generic_category(), progress_file_);
+    progress_stream_.reset(stream, std::fclose);
+  } else if (pwrite(fileno(progress_stream_.get()), mark.data(), mark.size(), kIdentityBytes) != std::ssize(mark)) {
+    throw std::system_error(errno, std::generic_category(), progress_file_);
+  }
+}
+
+bool DataDirectory::accepts_writes() const try {
+  if (fs::space(path_).available < kProbeBytes) return false;
+  const fs::path probe_file = path_ / "probe";
+  net::write_file(probe_file, std::string(kProbeBytes, '\0'));
+  return fs::remove(probe_file);
+} catch (const std::system_error&) {
+  return false;
+}
+
+}  // namespace clustermap::store

@@ -1,0 +1,169 @@
+#include "store/disk_database.h"
+
+#include <utility>
+
+#include "store/log_store.h"
+
+namespace clustermap::store {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kMaxSyncDeferral = 3ms;
+constexpr auto kMaintenanceInterval = 1s;
+constexpr size_t kScrubbedBytesPerInterval = 4 << 20;
+constexpr auto kScrubPause = 1h;
+// Progress without an fsync only frees memory, so it is reported after this many bytes.
+constexpr size_t kMaxUnreportedBytes = 256 << 10;
+
+}  // namespace
+
+DiskDatabase::DiskDatabase(DataDirectory directory, Handlers handlers)
+    : directory_(std::move(directory)), handlers_(std::move(handlers)) {
+  try {
+    tables_ = directory_.open_tables();
+    writer_thread_ = std::jthread([this] { run_until_failure([this] { run_writer(); }); });
+  } catch (const StoreError&) {
+    tables_ = std::make_unique<RocksTables>(directory_.get_store_path(), RocksTables::Mode::kReadOnly);
+    report_failure(std::current_exception());
+  }
+  maintenance_thread_ = std::jthread([this] { run_maintenance(); });
+}
+
+DiskDatabase::~DiskDatabase() {
+  const std::lock_guard lock(mutex_);
+  is_stopping_ = true;
+  writer_condition_.notify_one();
+  stop_condition_.notify_one();
+}
+
+bool DiskDatabase::is_suspect() const { return !directory_.is_store_current(read_progress_mark(*this)); }
+
+DiskDatabase::Statistics DiskDatabase::get_statistics() const {
+  const std::lock_guard lock(mutex_);
+  return statistics_;
+}
+
+void DiskDatabase::start_write(std::shared_ptr<const WriteBatch> batch) {
+  if (const std::lock_guard lock(mutex_); !has_failed_) queued_batches_.push_back(std::move(batch));
+  writer_condition_.notify_one();
+}
+
+void DiskDatabase::run_until_failure(const std::function<void()>& work) {
+  try {
+    work();
+  } catch (const std::runtime_error&) {
+    report_failure(std::current_exception());
+  }
+}
+
+void DiskDatabase::report_failure(const std::exception_ptr& failure) {
+  if (const std::lock_guard lock(mutex_); std::exchange(has_failed_, true)) return;
+  handlers_.on_failure(failure);
+}
+
+void DiskDatabase::run_writer() {
+  WriteProgress progress;
+  UnsyncedWork unsynced;
+  size_t unreported_bytes = 0;
+  const auto record_batch = [&](const WriteBatch& batch) {
+    progress.written_sequence = batch.sequence;
+    unsynced.first_retained_block = batch.first_retained_block;
+    if (!batch.progress_mark.empty()) unsynced.progress_mark = batch.progress_mark;
+    if (batch.sync == Sync::kImmediate) unsynced.sync_deadline = Clock::time_point();
+    if (batch.sync == Sync::kDeferred && !unsynced.sync_deadline)
+      unsynced.sync_deadline = Clock::now() + kMaxSyncDeferral;
+    for (const Mutation& mutation : batch.mutations) {
+      unreported_bytes += mutation.key.size() + mutation.value.size();
+      if (mutation.kind == Mutation::Kind::kDiscardRange) unsynced.discards[mutation.table] = mutation;
+    }
+  };
+  while (const auto batches = take_batches(unsynced.sync_deadline)) {
+    tables_->write_batches(*batches);
+    for (const auto& batch : *batches) record_batch(*batch);
+    if (unsynced.sync_deadline && Clock::now() >= *unsynced.sync_deadline) {
+      sync_writes(std::exchange(unsynced, {}));
+      progress.synced_sequence = progress.written_sequence;
+    } else if (unreported_bytes < kMaxUnreportedBytes) {
+      continue;
+    }
+    unreported_bytes = 0;
+    handlers_.on_progress(progress);
+  }
+}
+
+std::optional<DiskDatabase::Batches> DiskDatabase::take_batches(std::optional<Clock::time_point> deadline) {
+  std::unique_lock lock(mutex_);
+  const auto has_work = [this] { return is_stopping_ || !queued_batches_.empty(); };
+  if (deadline) {
+    writer_condition_.wait_until(lock, *deadline, has_work);
+  } else {
+    writer_condition_.wait(lock, has_work);
+  }
+  if (is_stopping_) return std::nullopt;
+  return std::exchange(queued_batches_, {});
+}
+
+void DiskDatabase::sync_writes(UnsyncedWork work) {
+  const Clock::time_point start_time = Clock::now();
+  tables_->sync_writes();
+  if (!work.progress_mark.empty()) directory_.record_progress(work.progress_mark);
+  tables_->set_first_retained_block(work.first_retained_block);
+  const std::lock_guard lock(mutex_);
+  for (auto& [table, mutation] : work.discards) due_discards_[table] = std::move(mutation);
+  ++statistics_.sync_count;
+  statistics_.sync_time += Clock::now() - start_time;
+}
+
+void DiskDatabase::run_maintenance() {
+  while (true) {
+    measure_directory();
+    std::unique_lock lock(mutex_);
+    if (stop_condition_.wait_for(lock, kMaintenanceInterval, [this] { return is_stopping_; })) return;
+    const bool has_failed = has_failed_;
+    const Discards discards = std::exchange(due_discards_, {});
+    lock.unlock();
+    if (!has_failed) {
+      run_until_failure([&] {
+        for (const auto& [table, mutation] : discards) tables_->discard_range(mutation);
+        scrub_next_rows();
+      });
+    } else if (directory_.accepts_writes()) {
+      return handlers_.on_writable();
+    }
+  }
+}
+
+void DiskDatabase::measure_directory() {
+  std::error_code error;
+  uint64_t size_bytes = 0;
+  for (const auto& file : std::filesystem::directory_iterator(directory_.get_store_path(), error)) {
+    const uint64_t file_size = file.file_size(error);
+    if (!error) size_bytes += file_size;
+  }
+  const uint64_t available_bytes = std::filesystem::space(directory_.get_path(), error).available;
+  std::vector<std::string> damaged_stores = directory_.list_damaged_stores();
+  const std::lock_guard lock(mutex_);
+  statistics_.size_bytes = size_bytes;
+  statistics_.available_bytes = error ? std::nullopt : std::optional(available_bytes);
+  statistics_.damaged_stores = std::move(damaged_stores);
+}
+
+// RocksDB verifies the checksum of every block that it reads.
+void DiskDatabase::scrub_next_rows() {
+  if (Clock::now() < next_scrub_time_) return;
+  size_t scrubbed_bytes = 0;
+  for (; scrubbed_table_ < kTableCount; ++scrubbed_table_) {
+    tables_->scan_rows(static_cast<Table>(scrubbed_table_), std::exchange(next_scrubbed_key_, {}),
+                       Direction::kAscending, [&](std::string_view key, std::string_view value) {
+                         if (scrubbed_bytes >= kScrubbedBytesPerInterval) next_scrubbed_key_ = key;
+                         scrubbed_bytes += key.size() + value.size();
+                         return next_scrubbed_key_.empty();
+                       });
+    if (!next_scrubbed_key_.empty()) return;
+  }
+  scrubbed_table_ = 0;
+  next_scrub_time_ = Clock::now() + kScrubPause;
+}
+
+}  // namespace clustermap::store

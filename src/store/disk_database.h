@@ -1,0 +1,93 @@
+#pragma once
+
+#include <condition_variable>
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "store/data_directory.h"
+
+namespace clustermap::store {
+
+// The Database of a real member. One thread writes and syncs: all batches that arrive during one fsync share the next.
+// Another deletes trimmed files and reads all rows in the background to find corruption.
+class DiskDatabase final : public Database {
+ public:
+  // Called from the database's threads.
+  struct Handlers {
+    std::function<void(WriteProgress)> on_progress;
+    // At most once; no later batch is written. Also if the store could be opened only for reading.
+    std::function<void(std::exception_ptr)> on_failure;
+    // After a failure, when a new DiskDatabase would be able to write.
+    std::function<void()> on_writable = [] {};
+  };
+  struct Statistics {
+    uint64_t sync_count = 0;
+    std::chrono::duration<double> sync_time{};
+    // These are refreshed once a second.
+    uint64_t size_bytes = 0;
+    std::optional<uint64_t> available_bytes;
+    std::vector<std::string> damaged_stores;
+  };
+
+  DiskDatabase(DataDirectory directory, Handlers handlers);
+  // Drops the batches that are not written yet.
+  ~DiskDatabase() override;
+
+  // The store is a copy, or lacks writes that were once synced. Call before the first write.
+  bool is_suspect() const;
+  Statistics get_statistics() const;
+
+  std::optional<std::string> find_row(Table table, std::string_view key) const override {
+    return tables_->find_row(table, key);
+  }
+  void scan_rows(Table table, std::string_view first_key, Direction direction,
+                 const RowVisitor& visitor) const override {
+    tables_->scan_rows(table, first_key, direction, visitor);
+  }
+  void start_write(std::shared_ptr<const WriteBatch> batch) override;
+
+ private:
+  using Clock = std::chrono::steady_clock;
+  using Batches = std::vector<std::shared_ptr<const WriteBatch>>;
+  using Discards = std::map<Table, Mutation>;
+  // What becomes due at the next fsync.
+  struct UnsyncedWork {
+    std::optional<Clock::time_point> sync_deadline;
+    std::string progress_mark;
+    uint64_t first_retained_block = 0;
+    Discards discards;
+  };
+
+  void run_until_failure(const std::function<void()>& work);
+  void report_failure(const std::exception_ptr& failure);
+  void run_writer();
+  // Waits for a batch or for `deadline`. Returns nullopt when this object is being destroyed.
+  std::optional<Batches> take_batches(std::optional<Clock::time_point> deadline);
+  void sync_writes(UnsyncedWork work);
+  void run_maintenance();
+  void measure_directory();
+  void scrub_next_rows();
+
+  DataDirectory directory_;
+  Handlers handlers_;
+  std::unique_ptr<RocksTables> tables_;
+
+  mutable std::mutex mutex_;
+  std::condition_variable writer_condition_;
+  std::condition_variable stop_condition_;
+  Batches queued_batches_;
+  Discards due_discards_;
+  Statistics statistics_;
+  bool has_failed_ = false;
+  bool is_stopping_ = false;
+
+  size_t scrubbed_table_ = 0;
+  std::string next_scrubbed_key_;
+  Clock::time_point next_scrub_time_;
+
+  std::jthread writer_thread_;
+  std::jthread maintenance_thread_;
+};
+
+}  // namespace clustermap::store

@@ -1,0 +1,194 @@
+#include "store/rocks_tables.h"
+
+#include <rocksdb/compaction_filter.h>
+#include <rocksdb/convenience.h>
+#include <rocksdb/db.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/table.h>
+#include <spdlog/spdlog.h>
+
+#include <array>
+#include <atomic>
+
+namespace clustermap::store {
+namespace {
+
+constexpr std::array<const char*, kTableCount> kTableNames = {
+    "default", "log", "records", "commands", "results", "epochs", "reproducers", "requests", "audit_index"};
+constexpr const char* kFormatVersionKey = "format_version";
+// A restart replays at most this much of the write-ahead log.
+constexpr size_t kMaxWalBytes = 32 << 20;
+constexpr size_t kBlockCacheBytes = 16 << 20;
+
+void check_status(const rocksdb::Status& status) {
+  if (status.IsCorruption() || status.IsPathNotFound()) throw CorruptionError(status.ToString());
+  if (!status.ok()) throw StoreError(status.ToString());
+}
+
+// Drops the index rows of trimmed result blocks during compaction, so trimming costs no write per row.
+class TrimmedBlockFilter final : public rocksdb::CompactionFilter {
+ public:
+  bool Filter(int /*level*/, const rocksdb::Slice& /*key*/, const rocksdb::Slice& value, std::string* /*new_value*/,
+              bool* /*value_changed*/) const override {
+    return value.size() >= kNumberBytes && decode_number(value.ToStringView()) < first_retained_block;
+  }
+  const char* Name() const override { return "TrimmedBlockFilter"; }
+
+  std::atomic<uint64_t> first_retained_block = 0;
+};
+
+// Replaces RocksDB's own log file, which cannot be written on a full disk.
+class ErrorLogger final : public rocksdb::Logger {
+ public:
+  ErrorLogger() : Logger(rocksdb::ERROR_LEVEL) {}
+
+  using Logger::Logv;
+  void LogHeader(const char* /*format*/, va_list /*arguments*/) override {}
+  void Logv(const char* format, va_list arguments) override {
+    std::array<char, 512> text{};
+    std::vsnprintf(text.data(), text.size(), format, arguments);
+    spdlog::error("rocksdb_error message={}", text.data());
+  }
+};
+
+rocksdb::DBOptions make_database_options(RocksTables::Mode mode) {
+  rocksdb::DBOptions options;
+  options.create_if_missing = true;
+  options.create_missing_column_families = true;
+  options.info_log = std::make_shared<ErrorLogger>();
+  // The default mode silently drops everything after a damaged record.
+  options.wal_recovery_mode = mode == RocksTables::Mode::kSalvage
+                                  ? rocksdb::WALRecoveryMode::kPointInTimeRecovery
+                                  : rocksdb::WALRecoveryMode::kTolerateCorruptedTailRecords;
+  options.max_total_wal_size = kMaxWalBytes;
+  options.max_bgerror_resume_count = 0;
+  options.max_open_files = 2048;
+  options.max_file_opening_threads = 2;
+  options.max_background_jobs = 4;
+  options.max_manifest_file_size = 4 << 20;
+  options.skip_stats_update_on_db_open = true;
+  options.allow_concurrent_memtable_write = false;
+  options.avoid_unnecessary_blocking_io = true;
+  options.bytes_per_sync = 1 << 20;
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+  return options;
+}
+
+rocksdb::ColumnFamilyOptions make_table_options(Table table, const std::shared_ptr<rocksdb::Cache>& block_cache,
+                                                const TrimmedBlockFilter& filter) {
+  rocksdb::ColumnFamilyOptions options;
+  rocksdb::BlockBasedTableOptions file_options;
+  file_options.block_cache = block_cache;
+  options.write_buffer_size = kMaxWalBytes;
+  options.max_write_buffer_number = 4;
+  options.compression = rocksdb::kLZ4Compression;
+  options.target_file_size_base = 16 << 20;
+  // discard_range() cannot delete files of level 0.
+  options.level0_file_num_compaction_trigger = 2;
+  if (table == Table::kRequests || table == Table::kAuditIndex) options.compaction_filter = &filter;
+  if (table == Table::kRecords || options.compaction_filter != nullptr) {
+    options.compaction_style = rocksdb::kCompactionStyleUniversal;
+    options.compaction_options_universal.max_size_amplification_percent = 100;
+    options.level0_file_num_compaction_trigger = 6;
+  }
+  if (table == Table::kRequests) {
+    // Almost every lookup is for a new request id.
+    file_options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(14));
+    options.memtable_whole_key_filtering = true;
+    options.memtable_prefix_bloom_size_ratio = 0.01;
+  }
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(file_options));
+  return options;
+}
+
+}  // namespace
+
+struct RocksTables::State {
+  rocksdb::ColumnFamilyHandle* get_handle(Table table) const { return handles[static_cast<size_t>(table)].get(); }
+
+  TrimmedBlockFilter filter;
+  std::unique_ptr<rocksdb::DB> database;
+  std::vector<std::unique_ptr<rocksdb::ColumnFamilyHandle>> handles;
+};
+
+RocksTables::RocksTables(const std::filesystem::path& directory, Mode mode) : state_(std::make_unique<State>()) {
+  // RocksDB would create a new database and delete the files of the old one.
+  if (std::filesystem::exists(directory) && !std::filesystem::exists(directory / "CURRENT")) {
+    for (const auto& file : std::filesystem::directory_iterator(directory)) {
+      if (file.path().extension() == ".sst") throw CorruptionError((directory / "CURRENT").string() + " is missing");
+    }
+  }
+  const auto block_cache = rocksdb::NewLRUCache(kBlockCacheBytes);
+  std::vector<rocksdb::ColumnFamilyDescriptor> descriptors;
+  descriptors.reserve(kTableCount);
+  for (const char* name : kTableNames) {
+    descriptors.emplace_back(name,
+                             make_table_options(static_cast<Table>(descriptors.size()), block_cache, state_->filter));
+  }
+  const rocksdb::DBOptions options = make_database_options(mode);
+  std::vector<rocksdb::ColumnFamilyHandle*> handles;
+  rocksdb::DB* database = nullptr;
+  check_status(mode == Mode::kReadOnly
+                   ? rocksdb::DB::OpenForReadOnly(options, directory, descriptors, &handles, &database)
+                   : rocksdb::DB::Open(options, directory, descriptors, &handles, &database));
+  state_->database.reset(database);
+  for (rocksdb::ColumnFamilyHandle* handle : handles) state_->handles.emplace_back(handle);
+
+  const auto version = find_row(Table::kState, kFormatVersionKey);
+  if (version && decode_number(*version) != kFormatVersion) {
+    throw std::runtime_error(fmt::format("{} has store format version {}, and this program supports only version {}",
+                                         directory.string(), decode_number(*version), kFormatVersion));
+  }
+  if (!version && mode != Mode::kReadOnly)
+    check_status(database->Put({}, kFormatVersionKey, encode_number(kFormatVersion)));
+}
+
+RocksTables::~RocksTables() = default;
+
+std::optional<std::string> RocksTables::find_row(Table table, std::string_view key) const {
+  std::string value;
+  const rocksdb::Status status = state_->database->Get({}, state_->get_handle(table), key, &value);
+  if (status.IsNotFound()) return std::nullopt;
+  check_status(status);
+  return value;
+}
+
+void RocksTables::scan_rows(Table table, std::string_view first_key, Direction direction,
+                            const RowVisitor& visitor) const {
+  rocksdb::ReadOptions options;
+  options.fill_cache = false;
+  const std::unique_ptr<rocksdb::Iterator> row(state_->database->NewIterator(options, state_->get_handle(table)));
+  const bool is_ascending = direction == Direction::kAscending;
+  is_ascending ? row->Seek(first_key) : row->SeekForPrev(first_key);
+  while (row->Valid() && visitor(row->key().ToStringView(), row->value().ToStringView())) {
+    is_ascending ? row->Next() : row->Prev();
+  }
+  check_status(row->status());
+}
+
+void RocksTables::write_batches(std::span<const std::shared_ptr<const WriteBatch>> batches) {
+  rocksdb::WriteBatch combined;
+  for (const auto& batch : batches) {
+    for (const auto& [kind, table, key, value] : batch->mutations) {
+      if (kind == Mutation::Kind::kPut) check_status(combined.Put(state_->get_handle(table), key, value));
+      if (kind == Mutation::Kind::kDelete) check_status(combined.Delete(state_->get_handle(table), key));
+    }
+  }
+  if (combined.Count() > 0) check_status(state_->database->Write({}, &combined));
+}
+
+void RocksTables::sync_writes() { check_status(state_->database->SyncWAL()); }
+
+void RocksTables::discard_range(const Mutation& mutation) {
+  const rocksdb::Slice begin(mutation.key);
+  const rocksdb::Slice end(mutation.value);
+  check_status(rocksdb::DeleteFilesInRange(state_->database.get(), state_->get_handle(mutation.table), &begin, &end,
+                                           /*include_end=*/false));
+}
+
+void RocksTables::set_first_retained_block(uint64_t block_number) {
+  state_->filter.first_retained_block = block_number;
+}
+
+}  // namespace clustermap::store

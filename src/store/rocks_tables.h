@@ -1,0 +1,38 @@
+#pragma once
+
+#include <filesystem>
+#include <span>
+
+#include "store/database.h"
+
+namespace clustermap::store {
+
+// The tables as column families of one RocksDB. All methods block, are thread-safe and throw StoreError.
+class RocksTables {
+ public:
+  enum class Mode : uint8_t {
+    kReadWrite,  // Creates the database if `directory` does not exist.
+    kReadOnly,
+    kSalvage,  // As kReadWrite, but drops the write-ahead log from its first damaged record on.
+  };
+
+  // Throws std::runtime_error if the database has another format version.
+  RocksTables(const std::filesystem::path& directory, Mode mode);
+  ~RocksTables();
+
+  std::optional<std::string> find_row(Table table, std::string_view key) const;
+  void scan_rows(Table table, std::string_view first_key, Direction direction, const RowVisitor& visitor) const;
+  // Writes all batches atomically, without fsync. Skips Mutation::Kind::kDiscardRange.
+  void write_batches(std::span<const std::shared_ptr<const WriteBatch>> batches);
+  void sync_writes();
+  // Deletes the files whose keys are all in the range of `mutation`.
+  void discard_range(const Mutation& mutation);
+  // As WriteBatch::first_retained_block.
+  void set_first_retained_block(uint64_t block_number);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace clustermap::store
