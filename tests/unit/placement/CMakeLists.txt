@@ -1,0 +1,1 @@
+add_clustermap_test(placement clustermap_map clustermap_records)
