@@ -73,7 +73,7 @@ class Client {
   // Loads the cache and returns without waiting for a connection.
   // Throws `invalid_argument`, `io_error` or `cache_locked`.
   Client(ClientOptions options, const PrivateKey& key);
-  // Waits for a running callback, in which a waiting function throws `cancelled`.
+  // Waits for a running callback, in which a waiting function throws `cancelled`. The callback need not catch that.
   ~Client();
 
   // The newest map; epoch 0 before the first. With a cache, the epoch does not decrease across restarts either.

@@ -7,45 +7,35 @@
 #include <system_error>
 
 namespace clustermap::net {
-namespace {
 
-class File {
- public:
-  File(std::filesystem::path path, int flags, mode_t permissions = 0)
-      : path_(std::move(path)), descriptor_(open(path_.c_str(), flags | O_CLOEXEC, permissions)) {
-    check_result(descriptor_, "cannot open ");
+File::File(std::filesystem::path path, int flags, mode_t permissions)
+    : path_(std::move(path)), descriptor_(open(path_.c_str(), flags | O_CLOEXEC, permissions)) {
+  check_result(descriptor_, "cannot open ");
+}
+
+File::~File() { close(descriptor_); }
+
+std::string File::read_all() const {
+  std::string contents;
+  char buffer[64 << 10];
+  while (const size_t size = check_result(read(descriptor_, buffer, sizeof buffer), "cannot read ")) {
+    contents.append(buffer, size);
   }
-  File(const File&) = delete;
-  ~File() { close(descriptor_); }
+  return contents;
+}
 
-  std::string read_all() const {
-    std::string contents;
-    char buffer[64 << 10];
-    while (const size_t size = check_result(read(descriptor_, buffer, sizeof buffer), "cannot read ")) {
-      contents.append(buffer, size);
-    }
-    return contents;
+void File::write_all(std::string_view contents) const {
+  while (!contents.empty()) {
+    contents.remove_prefix(check_result(write(descriptor_, contents.data(), contents.size()), "cannot write "));
   }
+}
 
-  void write_all(std::string_view contents) const {
-    while (!contents.empty()) {
-      contents.remove_prefix(check_result(write(descriptor_, contents.data(), contents.size()), "cannot write "));
-    }
-  }
+void File::sync_to_disk() const { check_result(fsync(descriptor_), "cannot sync "); }
 
-  void sync_to_disk() const { check_result(fsync(descriptor_), "cannot sync "); }
-
- private:
-  size_t check_result(ssize_t result, const char* action) const {
-    if (result < 0) throw std::system_error(errno, std::generic_category(), action + path_.string());
-    return result;
-  }
-
-  std::filesystem::path path_;
-  int descriptor_;
-};
-
-}  // namespace
+size_t File::check_result(ssize_t result, const char* action) const {
+  if (result < 0) throw std::system_error(errno, std::generic_category(), action + path_.string());
+  return result;
+}
 
 std::string read_file(const std::filesystem::path& path) { return File(path, O_RDONLY).read_all(); }
 

@@ -9,6 +9,27 @@
 // These functions throw std::system_error with the path in its message.
 namespace clustermap::net {
 
+// Owns a file descriptor.
+class File {
+ public:
+  // `flags` and `permissions` are those of open(2).
+  File(std::filesystem::path path, int flags, mode_t permissions = 0);
+  File(const File&) = delete;
+  ~File();
+
+  std::string read_all() const;
+  void write_all(std::string_view contents) const;
+  void sync_to_disk() const;
+
+  int get_descriptor() const { return descriptor_; }
+  // Returns the `result` of a system call, or throws with `action` before the path if it is negative.
+  size_t check_result(ssize_t result, const char* action) const;
+
+ private:
+  std::filesystem::path path_;
+  int descriptor_;
+};
+
 std::string read_file(const std::filesystem::path& path);
 // Replaces `path` atomically and durably.
 void write_file(const std::filesystem::path& path, std::string_view contents, mode_t permissions = 0600);

@@ -1,0 +1,64 @@
+// A storage daemon: boots, handles one event per line of standard input, and shuts down at the end of the input.
+//   write POOL_ID EPOCH CLIENT INSTANCE_ID PUBLIC_KEY ADDRESS   a client's request
+//   failed DAEMON_ID                                            a peer has missed its heartbeats
+//   recovered DAEMON_ID                                         that peer answers again
+#include <clustermap/client.h>
+
+#include <iostream>
+#include <sstream>
+
+namespace {
+
+void print_changes(clustermap::Client& /*client*/, const clustermap::EpochUpdate& update) {
+  std::cerr << "epoch " << update.map.get_epoch() << (update.has_gap ? ": recompute every PG\n" : "\n");
+  for (const clustermap::DaemonId daemon_id : update.changed_daemon_ids) {
+    const auto daemon = update.map.find_daemon(daemon_id);
+    std::cerr << "daemon " << daemon_id << (daemon && daemon->is_up ? " is up\n" : " is down\n");
+  }
+}
+
+const char* handle_write(clustermap::Client& client, std::istream& request) {
+  clustermap::PoolId pool_id = 0;
+  clustermap::Epoch epoch = 0;
+  clustermap::ClientCredentials peer;
+  if (!(request >> pool_id >> epoch >> peer.name >> peer.instance_id >> peer.public_key >> peer.address)) {
+    return "malformed";
+  }
+  // The decision needs a map that is at least as new as the sender's.
+  const auto decision = client.wait_for_epoch(epoch).authorize_client(peer, pool_id, clustermap::Access::kWrite);
+  return decision == clustermap::AccessDecision::kAllowed ? "allowed" : "denied";
+}
+
+const char* handle_event(clustermap::Client& client, std::istringstream event) {
+  std::string type;
+  event >> type;
+  if (type == "write") return handle_write(client, event);
+  clustermap::DaemonId peer_id = 0;
+  if (type == "failed" && event >> peer_id) {
+    client.report_failure(peer_id);
+    return "reported";
+  }
+  if (type == "recovered" && event >> peer_id) {
+    client.withdraw_failure_report(peer_id);
+    return "withdrawn";
+  }
+  return "malformed";
+}
+
+}  // namespace
+
+int main(int argc, char** argv) try {
+  if (argc != 6) throw std::invalid_argument("usage: example-daemon CONFIG_FILE KEY_FILE CACHE_DIRECTORY ID IP:PORT");
+  clustermap::Client client(
+      {.config_file = argv[1], .daemon_id = std::stoul(argv[4]), .cache_directory = argv[3], .on_epoch = print_changes},
+      clustermap::PrivateKey::load_file(argv[2]));
+  client.boot_daemon({argv[5]});
+  std::cout << "up\n";
+  for (std::string line; std::getline(std::cin, line);) {
+    std::cout << handle_event(client, std::istringstream(line)) << '\n';
+  }
+  client.shut_down_daemon();
+} catch (const std::exception& error) {
+  std::cerr << error.what() << '\n';
+  return 1;
+}

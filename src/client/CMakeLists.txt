@@ -1,0 +1,27 @@
+add_clustermap_library(client USES map protocol net config)
+
+# libclustermap.so exports only the interface in include/clustermap/.
+add_library(clustermap_shared SHARED $<TARGET_OBJECTS:clustermap_client>)
+add_library(clustermap::client ALIAS clustermap_shared)
+set(export_list ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+set_target_properties(
+  clustermap_shared
+  PROPERTIES OUTPUT_NAME clustermap
+             EXPORT_NAME client
+             VERSION ${PROJECT_VERSION}
+             SOVERSION ${PROJECT_VERSION_MAJOR}
+             LINK_DEPENDS ${export_list})
+target_compile_features(clustermap_shared PUBLIC cxx_std_20)
+target_include_directories(clustermap_shared PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
+                                                    $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
+target_link_libraries(clustermap_shared PRIVATE clustermap_client)
+target_link_options(clustermap_shared PRIVATE LINKER:--version-script=${export_list} LINKER:--gc-sections)
+
+include(CMakePackageConfigHelpers)
+set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/clustermap)
+set(version_file ${CMAKE_CURRENT_BINARY_DIR}/clustermap-config-version.cmake)
+write_basic_package_version_file(${version_file} COMPATIBILITY SameMajorVersion)
+install(TARGETS clustermap_shared EXPORT clustermap-config LIBRARY COMPONENT client)
+install(EXPORT clustermap-config NAMESPACE clustermap:: DESTINATION ${package_directory} COMPONENT client)
+install(FILES ${version_file} DESTINATION ${package_directory} COMPONENT client)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/clustermap TYPE INCLUDE COMPONENT client)

@@ -1,0 +1,160 @@
+#include "clustermap/cluster_map.h"
+
+#include <fmt/core.h>
+
+#include "base/encoding.h"
+#include "client/map_state.h"
+#include "map/access.h"
+#include "map/keys.h"
+#include "map/placement.h"
+#include "map/record_codec.h"
+
+namespace clustermap::inline v1 {
+namespace {
+
+static_assert(static_cast<uint32_t>(Access::kRead) == map::kReadAccess);
+static_assert(static_cast<uint32_t>(Access::kWrite) == map::kWriteAccess);
+
+const RecordSet& require_section(const ClusterMap::State& state, Section section) {
+  constexpr std::array<const char*, kPublishedSectionCount> kNames = {"topology", "pools", "access"};
+  if ((state.epoch->state.sections & to_mask(section)) == 0) {
+    throw ClientError("missing_section",
+                      fmt::format("this call needs the {} section, which ClientOptions::sections omits",
+                                  kNames[static_cast<size_t>(section)]));
+  }
+  return state.epoch->state.records;
+}
+
+// Returns nullptr if the record is absent.
+template <typename Table>
+const Table* find_table(const ClusterMap::State& state, std::string_view key) {
+  const auto value = require_section(state, get_section(key)).find_record(key);
+  if (!value) return nullptr;
+  const auto* table = map::decode_record<Table>(*value);
+  if (table == nullptr) throw ClientError("malformed_record", fmt::format("record {} is malformed", key));
+  return table;
+}
+
+template <typename Table, typename Info>
+std::vector<Info> list_records(const ClusterMap::State& state, std::string_view prefix, Info (*convert)(const Table&)) {
+  std::vector<Info> items;
+  require_section(state, get_section(prefix))
+      .scan_records(prefix, prefix, [&](std::string_view, std::string_view value) {
+        if (const auto* table = map::decode_record<Table>(value)) items.push_back(convert(*table));
+        return true;
+      });
+  return items;
+}
+
+DaemonInfo convert_daemon(const fb::Daemon& record) {
+  fb::DaemonT daemon;
+  record.UnPackTo(&daemon);
+  return {.id = daemon.id,
+          .host = std::move(daemon.host),
+          .rack = std::move(daemon.rack),
+          .device_class = std::move(daemon.device_class),
+          .weight_tib = static_cast<double>(daemon.weight) / 1e6,
+          .is_up = daemon.up,
+          .is_in = daemon.is_in,
+          .addresses = std::move(daemon.addresses),
+          .up_from_epoch = daemon.up_from_epoch};
+}
+
+PoolInfo convert_pool(const fb::Pool& pool) {
+  return {.id = pool.id(),
+          .name = pool.name()->str(),
+          .pg_count = pool.pg_count(),
+          .size = pool.size(),
+          .min_size = pool.min_size(),
+          .erasure_k = pool.erasure_k(),
+          .erasure_m = pool.erasure_m(),
+          .failure_domain = pool.failure_domain() == fb::FailureDomain::Rack ? "rack" : "host",
+          .device_class = std::string(map::to_view(pool.device_class())),
+          .quota_bytes = pool.quota_bytes()};
+}
+
+const fb::Pool& require_pool(const ClusterMap::State& state, PoolId pool_id) {
+  if (const auto* pool = find_table<fb::Pool>(state, map::make_pool_key(pool_id))) return *pool;
+  throw ClientError("not_found", fmt::format("epoch {} has no pool with id {}", state.epoch->state.epoch, pool_id));
+}
+
+Location locate_pool_pg(const ClusterMap::State& state, const fb::Pool& pool, uint32_t pg) {
+  const RecordSet& records = require_section(state, Section::kTopology);
+  const map::Topology& topology = state.topologies.find(map::to_view(pool.device_class()))->second;
+  map::Placement placement = client::get_value_or_throw(map::locate_pg(records, topology, pool, pg));
+  return {pool.id(), pg, std::move(placement.daemons), std::move(placement.up), placement.primary};
+}
+
+map::IpAddress parse_peer_address(std::string_view text) {
+  if (const auto address = map::parse_ip_address(text)) return *address;
+  if (const auto address = map::parse_socket_address(text)) return address->ip;
+  throw ClientError("invalid_argument",
+                    "client.address must be IP or IP:PORT, such as 192.0.2.7 or [2001:db8::7]:6800");
+}
+
+}  // namespace
+
+ClusterMap::ClusterMap() : state_(std::make_shared<State>(State{std::make_shared<client::VerifiedEpoch>()})) {}
+
+Epoch ClusterMap::get_epoch() const { return state_->epoch->state.epoch; }
+
+std::string ClusterMap::get_hash() const { return encode_hex(state_->epoch->state.hash); }
+
+std::optional<DaemonInfo> ClusterMap::find_daemon(DaemonId daemon_id) const {
+  const auto* daemon = find_table<fb::Daemon>(*state_, map::make_daemon_key(daemon_id));
+  return daemon == nullptr ? std::nullopt : std::optional(convert_daemon(*daemon));
+}
+
+std::vector<DaemonInfo> ClusterMap::list_daemons() const {
+  return list_records(*state_, map::kDaemonPrefix, convert_daemon);
+}
+
+std::optional<PoolInfo> ClusterMap::find_pool(PoolId pool_id) const {
+  const auto* pool = find_table<fb::Pool>(*state_, map::make_pool_key(pool_id));
+  return pool == nullptr ? std::nullopt : std::optional(convert_pool(*pool));
+}
+
+std::optional<PoolInfo> ClusterMap::find_pool(std::string_view pool_name) const {
+  require_section(*state_, Section::kPools);
+  const auto key = state_->pool_keys.find_record(pool_name);
+  return key ? std::optional(convert_pool(*find_table<fb::Pool>(*state_, *key))) : std::nullopt;
+}
+
+std::vector<PoolInfo> ClusterMap::list_pools() const { return list_records(*state_, map::kPoolPrefix, convert_pool); }
+
+bool ClusterMap::has_flag(std::string_view flag, std::string_view scope) const {
+  return require_section(*state_, Section::kTopology).find_record(map::make_flag_key(flag, scope)).has_value();
+}
+
+Location ClusterMap::locate_object(std::string_view pool_name, std::string_view object_name) const {
+  require_section(*state_, Section::kPools);
+  const auto key = state_->pool_keys.find_record(pool_name);
+  if (!key) throw ClientError("not_found", fmt::format("epoch {} has no pool named {}", get_epoch(), pool_name));
+  const fb::Pool& pool = *find_table<fb::Pool>(*state_, *key);
+  return locate_pool_pg(*state_, pool, map::compute_pg(object_name, pool.pg_count()));
+}
+
+Location ClusterMap::locate_object(PoolId pool_id, std::string_view object_name) const {
+  const fb::Pool& pool = require_pool(*state_, pool_id);
+  return locate_pool_pg(*state_, pool, map::compute_pg(object_name, pool.pg_count()));
+}
+
+Location ClusterMap::locate_pg(PoolId pool_id, uint32_t pg) const {
+  return locate_pool_pg(*state_, require_pool(*state_, pool_id), pg);
+}
+
+AccessDecision ClusterMap::authorize_client(const ClientCredentials& client, PoolId pool_id, Access access) const {
+  const RecordSet& records = require_section(*state_, Section::kAccess);
+  const map::IpAddress address = parse_peer_address(client.address);
+  if (!map::is_client_key(records, client.name, decode_base64(client.public_key).value_or(""))) {
+    return AccessDecision::kUnauthenticated;
+  }
+  if (map::is_instance_blocklisted(records, client.name, client.instance_id) ||
+      map::is_address_blocklisted(records, address)) {
+    return AccessDecision::kBlocklisted;
+  }
+  const uint32_t missing_access = static_cast<uint32_t>(access) & ~map::get_pool_access(records, client.name, pool_id);
+  return missing_access == 0 ? AccessDecision::kAllowed : AccessDecision::kForbidden;
+}
+
+}  // namespace clustermap::inline v1

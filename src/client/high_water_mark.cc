@@ -1,0 +1,72 @@
+#include "client/high_water_mark.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <cstddef>
+#include <system_error>
+
+#include "clustermap/error.h"
+
+namespace clustermap::client {
+namespace {
+
+// Replaces the boot id in a record that was synced after its last update.
+constexpr Digest kCleanShutdown{};
+
+struct Record {
+  Epoch epoch = 0;
+  Digest boot_id_hash{};
+  Digest checksum{};
+};
+
+Digest compute_checksum(const Record& record) {
+  return compute_sha256({std::string_view(reinterpret_cast<const char*>(&record), offsetof(Record, checksum))});
+}
+
+}  // namespace
+
+HighWaterMark::HighWaterMark(const std::filesystem::path& path, std::string_view boot_id)
+    : file_(path, O_WRONLY | O_CREAT, 0600), boot_id_hash_(compute_sha256({boot_id})) {
+  const int lock_result = flock(file_.get_descriptor(), LOCK_EX | LOCK_NB);
+  if (lock_result != 0 && errno == EWOULDBLOCK) {
+    throw ClientError("cache_locked", "another client uses cache_directory " + path.parent_path().string());
+  }
+  file_.check_result(lock_result, "cannot lock ");
+  Record record;
+  const std::string contents = net::read_file(path);
+  contents.copy(reinterpret_cast<char*>(&record), sizeof(record));
+  const bool is_current = record.boot_id_hash == kCleanShutdown || record.boot_id_hash == boot_id_hash_;
+  if (contents.empty() || (is_current && record.checksum == compute_checksum(record))) epoch_ = record.epoch;
+}
+
+HighWaterMark::~HighWaterMark() {
+  if (!is_dirty_) return;
+  try {
+    write_record(kCleanShutdown);
+    file_.sync_to_disk();
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): the next start treats this as a crash.
+  }
+}
+
+void HighWaterMark::set_epoch(Epoch epoch) {
+  epoch_ = epoch;
+  try {
+    write_record(boot_id_hash_);
+    if (!is_dirty_) file_.sync_to_disk();
+    is_dirty_ = true;
+  } catch (const std::system_error&) {
+    // The previous record must not remain valid.
+    file_.check_result(ftruncate(file_.get_descriptor(), 1), "cannot invalidate ");
+    throw;
+  }
+}
+
+void HighWaterMark::write_record(const Digest& boot_id_hash) const {
+  Record record{.epoch = *epoch_, .boot_id_hash = boot_id_hash};
+  record.checksum = compute_checksum(record);
+  file_.check_result(pwrite(file_.get_descriptor(), &record, sizeof(record), 0), "cannot write ");
+}
+
+}  // namespace clustermap::client

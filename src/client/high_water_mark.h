@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+
+#include "base/ids.h"
+#include "net/files.h"
+#include "records/sha256.h"
+
+namespace clustermap::client {
+
+// A file with the highest epoch that the application may have seen. It is synced only on the first update and on
+// destruction. In between it names the kernel's boot id, and is valid only while that kernel's page cache lives.
+// Throws std::system_error for I/O errors.
+class HighWaterMark {
+ public:
+  // Creates and locks `path`. Throws ClientError `cache_locked` if it is already locked.
+  HighWaterMark(const std::filesystem::path& path, std::string_view boot_id);
+  ~HighWaterMark();
+
+  // 0 if the file is empty. nullopt if it is corrupt, or may have lost updates in a machine crash.
+  std::optional<Epoch> get_epoch() const { return epoch_; }
+  void set_epoch(Epoch epoch);
+
+ private:
+  void write_record(const Digest& boot_id_hash) const;
+
+  net::File file_;
+  Digest boot_id_hash_;
+  std::optional<Epoch> epoch_;
+  bool is_dirty_ = false;
+};
+
+}  // namespace clustermap::client

@@ -1,0 +1,153 @@
+#include "client/map_cache.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include <set>
+
+#include "protocol/framing.h"
+
+namespace clustermap::client {
+namespace {
+
+using Path = std::filesystem::path;
+
+constexpr std::string_view kMarkName = "high-water-mark";
+constexpr std::string_view kSnapshotName = "snapshot";
+constexpr std::string_view kPartialSnapshotPrefix = "snapshot.";
+constexpr std::string_view kSegmentPrefix = "deltas-";
+constexpr size_t kMinCompactionBytes = 1 << 20;
+// Each start opens a segment. Counting it as this many bytes bounds the number of files.
+constexpr size_t kMinSegmentBytes = 64 << 10;
+constexpr auto kRetryInterval = std::chrono::seconds(5);
+
+Path create_mark_path(const Path& directory) {
+  std::filesystem::create_directories(directory);
+  return directory / kMarkName;
+}
+
+std::set<Path> list_files(const Path& directory, std::string_view prefix) {
+  std::set<Path> paths;
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    if (entry.path().filename().native().starts_with(prefix)) paths.insert(entry.path());
+  }
+  return paths;
+}
+
+// Passes each message in `path` to `visitor`, up to the first unreadable one. Returns the file's size.
+template <typename Message>
+size_t read_messages(const Path& path, const std::function<void(const Message&)>& visitor) {
+  std::string contents;
+  try {
+    contents = net::read_file(path);
+  } catch (const std::system_error&) {
+    return 0;
+  }
+  std::string_view input = contents;
+  Message message;
+  while (true) {
+    const auto payload = take_frame(input);
+    if (!payload || !*payload || !parse_message(**payload, message)) return contents.size();
+    visitor(message);
+  }
+}
+
+size_t write_snapshot(const Path& path, const EpochState& state, const std::set<Path>& obsolete_paths) {
+  std::string contents;
+  for (SnapshotEncoder encoder(state, state.sections); !encoder.is_done();) {
+    append_frame(contents, encoder.encode_next_chunk());
+  }
+  net::write_file(path, contents);
+  for (const Path& obsolete_path : obsolete_paths) std::filesystem::remove(obsolete_path);
+  return contents.size();
+}
+
+}  // namespace
+
+MapCache::MapCache(const Path& directory, std::string_view boot_id)
+    : directory_(std::filesystem::absolute(directory)),
+      mark_(create_mark_path(directory_), boot_id),
+      minimum_epoch_(mark_.get_epoch()) {
+  // An empty mark beside a snapshot may have been deleted or truncated.
+  if (minimum_epoch_ == Epoch{0} && std::filesystem::exists(directory_ / kSnapshotName)) minimum_epoch_.reset();
+  for (const Path& path : list_files(directory_, kPartialSnapshotPrefix)) std::filesystem::remove(path);
+}
+
+VerifiedEpochPtr MapCache::load_epoch(SectionMask sections) {
+  EpochState state;
+  state.sections = sections;
+  SnapshotDecoder decoder(sections);
+  snapshot_bytes_ = read_messages<pb::SnapshotChunk>(directory_ / kSnapshotName, [&](const pb::SnapshotChunk& chunk) {
+    if (auto decoded = decoder.add_chunk(chunk); decoded && *decoded) state = std::move(**decoded);
+  });
+  for (const Path& path : list_files(directory_, kSegmentPrefix)) {
+    // apply_delta leaves `state` unchanged for a delta that is corrupt, obsolete or after a gap.
+    const size_t segment_bytes = read_messages<pb::EpochDelta>(
+        path, [&](const pb::EpochDelta& delta) { std::ignore = apply_delta(state, delta); });
+    delta_bytes_ += std::max(segment_bytes, kMinSegmentBytes);
+  }
+  return state.epoch == 0 ? nullptr : std::make_shared<VerifiedEpoch>(VerifiedEpoch{std::move(state)});
+}
+
+void MapCache::store_epoch(const VerifiedEpoch& epoch) {
+  poll_snapshot();
+  if (!error_.empty() && std::chrono::steady_clock::now() < retry_time_) return;
+  try {
+    if (error_.empty() && epoch.delta) {
+      append_delta(*epoch.delta);
+      if (pending_snapshot_.valid() || delta_bytes_ < std::max(snapshot_bytes_, kMinCompactionBytes)) return;
+    }
+    start_snapshot(epoch.state);
+    error_.clear();
+  } catch (const std::system_error& error) {
+    record_error(error);
+  }
+}
+
+bool MapCache::try_raise_mark(Epoch epoch, bool is_stale) {
+  if (minimum_epoch_ ? epoch < *minimum_epoch_ : is_stale) return false;
+  minimum_epoch_ = epoch;
+  try {
+    mark_.set_epoch(epoch);
+  } catch (const std::system_error& error) {
+    record_error(error);
+  }
+  return true;
+}
+
+void MapCache::poll_snapshot() {
+  if (!pending_snapshot_.valid() || pending_snapshot_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) {
+    return;
+  }
+  try {
+    snapshot_bytes_ = pending_snapshot_.get();
+  } catch (const std::system_error& error) {
+    record_error(error);
+  }
+}
+
+void MapCache::append_delta(const pb::EpochDelta& delta) {
+  if (!segment_) {
+    segment_.emplace(directory_ / fmt::format("{}{:020}", kSegmentPrefix, delta.epoch()), O_WRONLY | O_CREAT | O_TRUNC,
+                     0600);
+  }
+  std::string frame;
+  append_frame(frame, delta);
+  segment_->write_all(frame);
+  delta_bytes_ += frame.size();
+}
+
+void MapCache::start_snapshot(const EpochState& state) {
+  if (pending_snapshot_.valid()) pending_snapshot_.wait();
+  segment_.reset();
+  delta_bytes_ = 0;
+  pending_snapshot_ = std::async(std::launch::async, write_snapshot, directory_ / kSnapshotName, state,
+                                 list_files(directory_, kSegmentPrefix));
+}
+
+void MapCache::record_error(const std::system_error& error) {
+  error_ = error.what();
+  retry_time_ = std::chrono::steady_clock::now() + kRetryInterval;
+}
+
+}  // namespace clustermap::client

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <chrono>
+#include <future>
+
+#include "client/high_water_mark.h"
+#include "client/session_epochs.h"
+
+namespace clustermap::client {
+
+// The map on disk: a snapshot, segments of later deltas, and a high-water mark. Loading verifies every epoch hash, so
+// corruption costs a download and never yields a wrong map. Not thread-safe.
+class MapCache {
+ public:
+  // Creates and locks `directory`. `boot_id` identifies the running kernel.
+  // Throws ClientError `cache_locked`, or std::system_error.
+  MapCache(const std::filesystem::path& directory, std::string_view boot_id);
+
+  // Returns the newest intact epoch, or nullptr. Call it once, before store_epoch().
+  VerifiedEpochPtr load_epoch(SectionMask sections);
+  // Appends the delta of `epoch`, which must follow the last loaded or stored epoch. Starts a snapshot on another
+  // thread if `epoch` has no delta, or the deltas have outgrown the last snapshot.
+  void store_epoch(const VerifiedEpoch& epoch);
+  // Raises the high-water mark to `epoch`, before the application sees it. Returns false if an earlier process saw a
+  // higher epoch, or if that is unknown and `epoch` is stale.
+  bool try_raise_mark(Epoch epoch, bool is_stale);
+
+  // The last I/O error, until writing is retried; otherwise empty.
+  const std::string& get_error() const { return error_; }
+  // Collects the result of a finished snapshot, without waiting.
+  void poll_snapshot();
+
+ private:
+  void append_delta(const pb::EpochDelta& delta);
+  void start_snapshot(const EpochState& state);
+  void record_error(const std::system_error& error);
+
+  std::filesystem::path directory_;
+  HighWaterMark mark_;
+  std::optional<Epoch> minimum_epoch_;
+  std::optional<net::File> segment_;
+  size_t delta_bytes_ = 0;
+  size_t snapshot_bytes_ = 0;
+  std::string error_;
+  std::chrono::steady_clock::time_point retry_time_;
+  std::future<size_t> pending_snapshot_;  // Yields its size. Declared last, so it finishes before the lock is released.
+};
+
+}  // namespace clustermap::client

@@ -1,0 +1,67 @@
+#include "client/map_state.h"
+
+#include "map/keys.h"
+#include "map/record_codec.h"
+
+namespace clustermap::client {
+namespace {
+
+void build_indexes(ClusterMap::State& state) {
+  const RecordSet& records = state.epoch->state.records;
+  state.pool_keys = {};
+  state.topologies.clear();
+  records.scan_records(map::kPoolPrefix, map::kPoolPrefix, [&](std::string_view key, std::string_view value) {
+    if (const auto* pool = map::decode_record<fb::Pool>(value)) {
+      state.pool_keys.put_record(map::to_view(pool->name()), key);
+      const std::string_view device_class = map::to_view(pool->device_class());
+      state.topologies.try_emplace(std::string(device_class), records, device_class);
+    }
+    return true;
+  });
+}
+
+void update_daemon(ClusterMap::State& state, const RecordSet& previous_records, std::string_view key) {
+  const auto* previous = map::find_decoded<fb::Daemon>(previous_records, key);
+  const auto* current = map::find_decoded<fb::Daemon>(state.epoch->state.records, key);
+  for (auto& [device_class, topology] : state.topologies) topology.update_daemon(previous, current);
+}
+
+// Returns false if the pool's device class has no topology.
+bool update_pool(ClusterMap::State& state, const RecordSet& previous_records, std::string_view key) {
+  if (const auto* previous = map::find_decoded<fb::Pool>(previous_records, key)) {
+    // Another pool may have taken the name in the same delta.
+    const std::string_view name = map::to_view(previous->name());
+    if (state.pool_keys.find_record(name) == key) state.pool_keys.delete_record(name);
+  }
+  const auto* current = map::find_decoded<fb::Pool>(state.epoch->state.records, key);
+  if (current == nullptr) return true;
+  state.pool_keys.put_record(map::to_view(current->name()), key);
+  return state.topologies.contains(map::to_view(current->device_class()));
+}
+
+// Returns false if the indexes must be rebuilt.
+bool update_indexes(ClusterMap::State& state, const RecordSet& previous_records) {
+  for (const pb::Write& write : state.epoch->delta->writes()) {
+    const std::string_view key = write.key();
+    if (key.starts_with(map::kDaemonPrefix)) update_daemon(state, previous_records, key);
+    if (key.starts_with(map::kPoolPrefix) && !update_pool(state, previous_records, key)) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+bool is_successor(const ClusterMap& previous, const VerifiedEpoch& epoch) {
+  return epoch.delta && previous.get_epoch() + 1 == epoch.state.epoch;
+}
+
+ClusterMap advance_map(const ClusterMap& previous, VerifiedEpochPtr epoch) {
+  auto state = std::make_shared<ClusterMap::State>(previous.get_state());
+  state->epoch = std::move(epoch);
+  if (!is_successor(previous, *state->epoch) || !update_indexes(*state, previous.get_state().epoch->state.records)) {
+    build_indexes(*state);
+  }
+  return ClusterMap(std::move(state));
+}
+
+}  // namespace clustermap::client

@@ -1,0 +1,86 @@
+#include "clustermap/private_key.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <openssl/err.h>
+#include <openssl/pem.h>
+#include <openssl/rand.h>
+
+#include <array>
+
+#include "base/encoding.h"
+#include "net/ed25519.h"
+#include "net/files.h"
+
+namespace clustermap::inline v1 {
+namespace {
+
+using BioPtr = std::unique_ptr<BIO, decltype(&BIO_free)>;
+using KeyPtr = std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)>;
+using Seed = std::array<unsigned char, net::kEd25519KeyBytes>;
+
+std::string encode_pem(std::string_view seed) {
+  const auto* seed_bytes = reinterpret_cast<const unsigned char*>(seed.data());
+  const KeyPtr key(EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr, seed_bytes, seed.size()), EVP_PKEY_free);
+  const BioPtr output(BIO_new(BIO_s_mem()), BIO_free);
+  if (PEM_write_bio_PrivateKey(output.get(), key.get(), nullptr, nullptr, 0, nullptr, nullptr) != 1) {
+    throw ClientError("io_error", "OpenSSL failed to encode an Ed25519 key");
+  }
+  char* data = nullptr;
+  const auto size = static_cast<size_t>(BIO_get_mem_data(output.get(), &data));
+  return {data, size};
+}
+
+std::optional<Seed> decode_pem(std::string_view pem) {
+  const BioPtr input(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())), BIO_free);
+  // OpenSSL's default callback would prompt on the terminal.
+  const auto refuse_passphrase = [](char*, int, int, void*) { return -1; };
+  const KeyPtr key(PEM_read_bio_PrivateKey(input.get(), nullptr, refuse_passphrase, nullptr), EVP_PKEY_free);
+  ERR_clear_error();
+  Seed seed{};
+  size_t size = seed.size();
+  if (!key || EVP_PKEY_get_id(key.get()) != EVP_PKEY_ED25519 ||
+      EVP_PKEY_get_raw_private_key(key.get(), seed.data(), &size) != 1) {
+    return std::nullopt;
+  }
+  return seed;
+}
+
+}  // namespace
+
+PrivateKey::PrivateKey(std::string seed) : seed_(std::move(seed)) {
+  if (seed_.size() != net::kEd25519KeyBytes) {
+    throw ClientError("invalid_argument",
+                      fmt::format("seed has {} bytes, expected {}", seed_.size(), net::kEd25519KeyBytes));
+  }
+}
+
+PrivateKey PrivateKey::generate() {
+  Seed seed{};
+  if (RAND_priv_bytes(seed.data(), seed.size()) != 1) throw ClientError("io_error", "OpenSSL failed to generate a key");
+  return PrivateKey(std::string(seed.begin(), seed.end()));
+}
+
+PrivateKey PrivateKey::load_file(const std::filesystem::path& key_file) {
+  try {
+    if (const auto seed = decode_pem(net::read_file(key_file)))
+      return PrivateKey(std::string(seed->begin(), seed->end()));
+  } catch (const std::system_error& error) {
+    throw ClientError("io_error", error.what());
+  }
+  throw ClientError("invalid_argument", key_file.string() + " is not an unencrypted Ed25519 private key in PEM format");
+}
+
+void PrivateKey::save_file(const std::filesystem::path& key_file) const {
+  try {
+    // O_EXCL reserves the name, so an existing key is never replaced.
+    const net::File reservation(key_file, O_WRONLY | O_CREAT | O_EXCL, 0600);
+    net::write_file(key_file, encode_pem(seed_));
+  } catch (const std::system_error& error) {
+    throw ClientError(error.code() == std::errc::file_exists ? "already_exists" : "io_error", error.what());
+  }
+}
+
+std::string PrivateKey::get_public_key() const { return encode_base64(net::SigningKey(seed_).get_public_key()); }
+
+}  // namespace clustermap::inline v1
