@@ -1,0 +1,10 @@
+#pragma once
+
+#include <filesystem>
+
+namespace clustermap::sim {
+
+// Runs the subscribers that the coordinator at `control_descriptor` assigns, until it closes that connection.
+void run_agent(const std::filesystem::path& config_file, int control_descriptor);
+
+}  // namespace clustermap::sim

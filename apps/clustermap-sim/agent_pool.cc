@@ -1,0 +1,181 @@
+#include "clustermap-sim/agent_pool.h"
+
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "client/session_relays.h"
+#include "net/connection.h"
+
+namespace clustermap::sim {
+namespace {
+
+constexpr int kClockSampleCount = 20;
+
+net::Endpoint parse_address(const std::string& text) {
+  const Result<net::Endpoint> endpoint = net::parse_endpoint(text);
+  if (!endpoint) throw std::invalid_argument(endpoint.error().message);
+  return *endpoint;
+}
+
+size_t choose_process_count(const Options& options) {
+  if (options.process_count > 0) return options.process_count;
+  const size_t subscriber_count = options.daemon_count + options.client_count + options.stalled_count;
+  rlimit file_limit{};
+  getrlimit(RLIMIT_NOFILE, &file_limit);
+  // A subscriber holds two descriptors while it probes another relay.
+  const size_t min_count = 1 + subscriber_count * 9 / 4 / file_limit.rlim_cur;
+  return std::max(min_count, std::min<size_t>(subscriber_count / 1000, std::thread::hardware_concurrency() / 2));
+}
+
+std::vector<std::string> make_agent_arguments(const Options& options) {
+  return {"--config", options.config_file, "--agent"};
+}
+
+void send_request(const ControlChannel& channel, AgentOperation operation, const nlohmann::json& argument) {
+  channel.send_message({{"operation", operation}, {"argument", argument}});
+}
+
+// Retries, because the coordinator may start later.
+int connect_to_coordinator(const net::Endpoint& endpoint, TimeNs deadline) {
+  const auto addresses = client::resolve_endpoint(endpoint);
+  if (!addresses) throw std::runtime_error(addresses.error().message);
+  for (size_t attempt = 0;; ++attempt) {
+    const client::SocketAddress& address = (*addresses)[attempt % addresses->size()];
+    const int descriptor = socket(address.storage.ss_family, SOCK_STREAM | SOCK_CLOEXEC, 0);
+    if (connect(descriptor, address.get_pointer(), address.size) == 0) return descriptor;
+    const int error_number = errno;
+    close(descriptor);
+    if (get_time_ns() >= deadline) {
+      throw std::system_error(error_number, std::system_category(), "cannot join " + net::format_endpoint(endpoint));
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+  }
+}
+
+}  // namespace
+
+AgentPool::AgentPool(const Options& options)
+    : is_remote_(!options.listen_address.empty()), timeout_(to_nanoseconds(options.timeout_seconds)) {
+  if (options.is_load_only) return;
+  if (is_remote_) {
+    accept_agents(options);
+  } else {
+    spawn_agents(options);
+  }
+}
+
+void AgentPool::spawn_agents(const Options& options) {
+  for (const size_t count = choose_process_count(options); agents_.size() < count;) {
+    int descriptors[2];
+    if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, descriptors) != 0) {
+      throw std::system_error(errno, std::system_category(), "socketpair");
+    }
+    agents_.emplace_back(descriptors[0]);
+    processes_.emplace_back(loop_, make_agent_arguments(options), descriptors[1], [](int) {});
+    close(descriptors[1]);
+  }
+}
+
+void AgentPool::accept_agents(const Options& options) {
+  pollfd listener{net::open_tcp_listener(parse_address(options.listen_address), false), POLLIN, 0};
+  fmt::print("Waiting for {} agents at {}\n", options.process_count, options.listen_address);
+  while (agents_.size() < options.process_count && poll(&listener, 1, static_cast<int>(timeout_ / 1'000'000)) > 0) {
+    const int descriptor = accept4(listener.fd, nullptr, nullptr, SOCK_CLOEXEC);
+    if (descriptor >= 0) agents_.emplace_back(descriptor);
+  }
+  close(listener.fd);
+  if (agents_.size() < options.process_count) {
+    throw std::runtime_error(fmt::format("only {} of {} agents joined", agents_.size(), options.process_count));
+  }
+}
+
+void AgentPool::start_subscribers(Assignment assignment) {
+  assignment.agent_count = agents_.size();
+  for (const Agent& agent : agents_) {
+    send_request(agent.channel, AgentOperation::kStartSubscribers, assignment);
+    receive_answer(agent);
+    ++assignment.agent_index;
+  }
+}
+
+std::vector<nlohmann::json> AgentPool::call_agents(AgentOperation operation, const nlohmann::json& argument) {
+  for (const Agent& agent : agents_) send_request(agent.channel, operation, argument);
+  std::vector<nlohmann::json> answers;
+  answers.reserve(agents_.size());
+  for (const Agent& agent : agents_) answers.push_back(receive_answer(agent));
+  return answers;
+}
+
+nlohmann::json AgentPool::receive_answer(const Agent& agent) const {
+  if (!agent.channel.wait_until_readable(timeout_))
+    throw std::runtime_error("an agent did not answer within --timeout");
+  return agent.channel.receive_message();
+}
+
+FleetProgress AgentPool::get_progress() {
+  FleetProgress total;
+  for (const nlohmann::json& answer : call_agents(AgentOperation::kGetProgress)) {
+    const auto part = answer.get<FleetProgress>();
+    total.subscriber_count += part.subscriber_count;
+    total.current_count += part.current_count;
+    total.up_count += part.up_count;
+    total.min_epoch = std::min(total.min_epoch, part.min_epoch);
+    if (!part.last_error.empty()) total.last_error = part.last_error;
+  }
+  return total;
+}
+
+void AgentPool::begin_measurement() {
+  for (Agent& agent : agents_) agent.initial_offset = measure_clock_offset(agent);
+  call_agents(AgentOperation::kBeginMeasurement);
+}
+
+Measurements AgentPool::collect_measurements() {
+  Measurements total;
+  for (const Agent& agent : agents_) {
+    const ClockOffset initial_offset = agent.initial_offset;
+    const ClockOffset final_offset = measure_clock_offset(agent);
+    const TimeNs drift = final_offset.value - initial_offset.value;
+    clock_error_ = std::max(clock_error_, std::max(initial_offset.error, final_offset.error) + std::abs(drift) / 2);
+    send_request(agent.channel, AgentOperation::kGetMeasurements, nullptr);
+    merge_measurements(total, receive_answer(agent), initial_offset.value + drift / 2);
+  }
+  return total;
+}
+
+// Uses the sample with the shortest round trip.
+AgentPool::ClockOffset AgentPool::measure_clock_offset(const Agent& agent) const {
+  if (!is_remote_) return {};
+  ClockOffset best{.error = INT64_MAX};
+  for (int index = 0; index < kClockSampleCount; ++index) {
+    const TimeNs send_time = get_time_ns();
+    send_request(agent.channel, AgentOperation::kGetTime, nullptr);
+    const TimeNs agent_time = receive_answer(agent);
+    const TimeNs half_round_trip = (get_time_ns() - send_time) / 2;
+    if (half_round_trip < best.error) best = {agent_time - (send_time + half_round_trip), half_round_trip};
+  }
+  return best;
+}
+
+void join_coordinator(const Options& options, const std::string& coordinator_address) {
+  const net::Endpoint endpoint = parse_address(coordinator_address);
+  const TimeNs deadline = get_time_ns() + to_nanoseconds(options.timeout_seconds);
+  net::EventLoop loop;
+  std::list<net::ChildProcess> processes;
+  size_t running_count = options.process_count;
+  while (processes.size() < options.process_count) {
+    const int descriptor = connect_to_coordinator(endpoint, deadline);
+    processes.emplace_back(loop, make_agent_arguments(options), descriptor, [&](int wait_status) {
+      if (wait_status != 0) throw std::runtime_error(fmt::format("an agent ended with wait status {}", wait_status));
+      if (--running_count == 0) loop.stop();
+    });
+    close(descriptor);
+  }
+  loop.run();
+}
+
+}  // namespace clustermap::sim

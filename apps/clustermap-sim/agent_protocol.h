@@ -1,0 +1,116 @@
+#pragma once
+
+#include <map>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "clustermap-sim/options.h"
+
+// Messages between the coordinator and its agents, the processes that hold the subscribers. Times are on the agent's
+// clock.
+namespace clustermap::sim {
+
+enum class AgentOperation {
+  kGetTime,           // Returns TimeNs.
+  kStartSubscribers,  // Takes Assignment.
+  kGetProgress,       // Returns FleetProgress.
+  kBeginMeasurement,  // Also suspends the stalled subscribers.
+  kResumeStalled,
+  kFailDaemons,  // Takes FailurePlan.
+  kRestartDaemons,
+  kGetMeasurements,  // Returns Measurements.
+  kShutDownDaemons,
+};
+
+// An agent runs each subscriber whose index, modulo `agent_count`, is `agent_index`.
+struct Assignment {
+  std::string cluster_id;
+  uint32_t agent_index = 0;
+  uint32_t agent_count = 0;
+  uint32_t daemon_count = 0;
+  uint32_t client_count = 0;
+  uint32_t stalled_count = 0;
+  uint32_t cacheless_count = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Assignment, cluster_id, agent_index, agent_count, daemon_count, client_count,
+                                   stalled_count, cacheless_count)
+
+// Excludes failed daemons and suspended subscribers.
+struct FleetProgress {
+  uint32_t subscriber_count = 0;
+  uint32_t current_count = 0;  // Connected and not stale.
+  uint32_t up_count = 0;       // Daemons that see themselves as up.
+  Epoch min_epoch = UINT64_MAX;
+  std::string last_error;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FleetProgress, subscriber_count, current_count, up_count, min_epoch, last_error)
+
+struct FailureReport {
+  DaemonId reporter_id = 0;
+  DaemonId target_id = 0;
+  TimeNs time = 0;  // In a FailurePlan, relative to its receipt.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FailureReport, reporter_id, target_id, time)
+
+struct FailurePlan {
+  std::vector<DaemonId> daemon_ids;
+  std::vector<FailureReport> reports;  // Ordered by time.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FailurePlan, daemon_ids, reports)
+
+// The times at which the last subscriber of each kind first held this epoch or a later one; 0 if there is none.
+struct EpochArrival {
+  TimeNs live = 0;
+  TimeNs daemons = 0;
+  TimeNs undisturbed = 0;  // Live subscribers that have not lost their connection.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochArrival, live, daemons, undisturbed)
+
+// From the loss of a live subscriber's connection until it is current again.
+struct Outage {
+  TimeNs start_time = 0;
+  TimeNs end_time = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outage, start_time, end_time)
+
+struct Measurements {
+  std::map<Epoch, EpochArrival> arrivals;
+  std::map<Epoch, std::string> hashes;
+  std::vector<FailureReport> reports;
+  std::vector<Outage> outages;
+  std::map<std::string, uint64_t> disconnect_counts;  // By error code; includes failed attempts.
+  uint64_t snapshot_count = 0;
+  uint32_t library_subscriber_count = 0;
+  std::vector<std::string> violations;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Measurements, arrivals, hashes, reports, outages, disconnect_counts, snapshot_count,
+                                   library_subscriber_count, violations)
+
+// Records `hash`, and a violation if `epoch` is known with another hash.
+void record_hash(Measurements& measurements, Epoch epoch, const std::string& hash);
+// Adds `part`, whose clock is `clock_offset` ahead of that of `total`.
+void merge_measurements(Measurements& total, const Measurements& part, TimeNs clock_offset);
+// Keeps the first 100 violations, which bounds the report.
+void add_violation(std::vector<std::string>& violations, std::string_view check, std::string_view detail);
+
+// Frames of CBOR on a blocking stream socket. Both transfers throw std::runtime_error once the peer is gone.
+class ControlChannel {
+ public:
+  // Takes ownership of `descriptor`.
+  explicit ControlChannel(int descriptor) : descriptor_(descriptor) {}
+  ControlChannel(const ControlChannel&) = delete;
+  ~ControlChannel();
+
+  void send_message(const nlohmann::json& message) const;
+  nlohmann::json receive_message() const;
+  bool wait_until_readable(TimeNs timeout) const;
+  // Blocks until the channel is readable.
+  bool is_closed() const;
+
+ private:
+  int descriptor_;
+};
+
+}  // namespace clustermap::sim

@@ -1,0 +1,47 @@
+#include "clustermap-sim/fleet.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include "base/encoding.h"
+#include "net/ed25519.h"
+#include "net/files.h"
+#include "records/sha256.h"
+
+namespace clustermap::sim {
+namespace {
+
+uint32_t get_host_index(DaemonId id) { return id / kRackCount % kHostsPerRack; }
+
+}  // namespace
+
+std::string make_rack_name(uint32_t rack_index) { return fmt::format("sim-r{:02}", rack_index); }
+
+std::string make_host_name(DaemonId id) {
+  return fmt::format("{}-h{}", make_rack_name(get_rack_index(id)), get_host_index(id));
+}
+
+std::string make_daemon_name(DaemonId id) { return fmt::format("daemon {}", id); }
+
+std::string make_daemon_address(DaemonId id) {
+  return fmt::format("10.{}.{}.1:{}", 200 + get_rack_index(id), get_host_index(id),
+                     6800 + id / (kRackCount * kHostsPerRack));
+}
+
+std::string make_client_name(uint32_t index) { return fmt::format("sim-vm-{}", index); }
+
+std::string ClusterAccess::derive_secret(std::string_view name) const {
+  return std::string(to_view(compute_sha256({"clustermap-sim\n", name, "\n", token})));
+}
+
+std::string ClusterAccess::derive_public_key(std::string_view name) const {
+  return encode_base64(net::SigningKey(derive_secret(name)).get_public_key());
+}
+
+ClusterAccess load_cluster_access(const std::filesystem::path& config_file) {
+  const ClientConfig config = load_client_config(config_file);
+  if (config.token_file.empty()) throw std::runtime_error(config_file.string() + ": token_file is not set");
+  return {config, std::string(absl::StripAsciiWhitespace(net::read_file(config.token_file)))};
+}
+
+}  // namespace clustermap::sim

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+#include "config/config.h"
+
+// Names and keys of the simulated fleet. None depends on the fleet's size, so runs of any size can share a cluster.
+namespace clustermap::sim {
+
+inline constexpr uint32_t kRackCount = 20;
+inline constexpr uint32_t kHostsPerRack = 10;
+// The identity of the connections that belong to the simulator itself.
+inline constexpr std::string_view kObserverName = "sim-observer";
+
+inline uint32_t get_rack_index(DaemonId id) { return id % kRackCount; }
+std::string make_rack_name(uint32_t rack_index);
+std::string make_host_name(DaemonId id);
+std::string make_daemon_name(DaemonId id);
+std::string make_daemon_address(DaemonId id);
+std::string make_client_name(uint32_t index);
+
+// Access to one cluster. Every secret derives from the API token, so only its holder can act as the fleet.
+struct ClusterAccess {
+  ClientConfig config;
+  std::string token;
+
+  // Returns 32 bytes, such as the Ed25519 seed of the daemon or client `name`.
+  std::string derive_secret(std::string_view name) const;
+  // In base64.
+  std::string derive_public_key(std::string_view name) const;
+};
+
+// Throws std::runtime_error if a file cannot be loaded.
+ClusterAccess load_cluster_access(const std::filesystem::path& config_file);
+
+}  // namespace clustermap::sim

@@ -1,0 +1,149 @@
+#include <fmt/format.h>
+#include <sys/resource.h>
+
+#include <CLI/CLI.hpp>
+#include <fstream>
+
+#include "clustermap-sim/agent.h"
+#include "clustermap-sim/agent_pool.h"
+#include "clustermap-sim/reference_map.h"
+#include "clustermap-sim/simulation.h"
+
+namespace clustermap::sim {
+namespace {
+
+constexpr int kViolationExitCode = 1;
+constexpr int kErrorExitCode = 2;
+
+void add_fleet_options(CLI::App& app, Options& options) {
+  app.option_defaults()->group("Fleet");
+  app.add_option("--daemons", options.daemon_count, "Storage daemons")->check(CLI::Range(0, 80'000));
+  app.add_option("--clients", options.client_count, "VM clients")->check(CLI::Range(0, 2'000'000));
+  app.add_option("--map-scale", options.map_scale, "Multiplies the map's records, but not the subscribers")
+      ->check(CLI::Range(1, 10));
+  app.add_option("--fail-rack-at", options.rack_failure_seconds, "Fail one rack this many seconds into the load")
+      ->check(CLI::NonNegativeNumber);
+  app.add_option("--stalled", options.stalled_count, "Additional subscribers that read nothing during the load")
+      ->check(CLI::Range(0, 1'000'000));
+  app.add_option("--drop-cache", options.cacheless_count, "Clients that download the whole map after a disconnect");
+  app.add_flag("--load-only", options.is_load_only, "Connect no fleet; --daemons and --clients only size the map")
+      ->excludes("--fail-rack-at", "--stalled", "--drop-cache");
+  app.add_option("--processes", options.process_count, "Agent processes, which hold the subscribers; 0 is automatic")
+      ->check(CLI::Range(0, 4000));
+  app.add_option("--listen", options.listen_address, "HOST:PORT at which --processes agents of other machines join");
+}
+
+void add_load_options(CLI::App& app, Options& options) {
+  app.option_defaults()->group("Load");
+  const CLI::Range rate_range(0.0, 1e6);
+  const CLI::Range percent_range(0.0, 100.0);
+  std::vector<std::string> poison_kinds = options.mix.poison_kinds;
+  poison_kinds.emplace_back("worker_crash");
+  app.add_option("--rate", options.rate, "Commands per second, open loop with Poisson arrivals")->check(rate_range);
+  app.add_option("--writers", options.writer_count, "Closed-loop writers, instead of --rate")
+      ->check(CLI::Range(0, 10'000));
+  app.add_option("--burst-rate", options.burst_rate, "Commands per second of a second principal")->check(rate_range);
+  app.add_option("--duration", options.duration_seconds, "Seconds of load")->check(CLI::Range(0.01, 1e6));
+  app.add_option("--malformed-percent", options.mix.malformed_percent, "Share of malformed commands")
+      ->check(percent_range);
+  app.add_option("--poison-percent", options.mix.poison_percent, "Share of commands that hit a bug in a test build")
+      ->check(percent_range);
+  app.add_option("--poison-kinds", options.mix.poison_kinds, "Comma-separated kinds of injected bugs")
+      ->delimiter(',')
+      ->default_str("all but worker_crash")
+      ->check(CLI::IsMember(poison_kinds));
+  app.add_option("--seed", options.seed, "Seed of the commands and their schedule");
+}
+
+void validate_options(const Options& options, bool is_joining) {
+  if ((is_joining || !options.listen_address.empty()) && options.process_count == 0) {
+    throw std::invalid_argument("--listen and --join need --processes");
+  }
+  if (!options.rack_failure_seconds) return;
+  if (options.daemon_count < kMinDaemonCount) {
+    throw std::invalid_argument(fmt::format("--fail-rack-at needs at least {} --daemons", kMinDaemonCount));
+  }
+  if (*options.rack_failure_seconds > options.duration_seconds) {
+    throw std::invalid_argument(fmt::format("--fail-rack-at {} exceeds --duration {}", *options.rack_failure_seconds,
+                                            options.duration_seconds));
+  }
+}
+
+void raise_file_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+// Returns a closed stream for an empty `path`.
+std::ofstream open_output(const std::filesystem::path& path) {
+  std::ofstream stream;
+  if (path.empty()) return stream;
+  stream.open(path);
+  if (!stream) throw std::system_error(errno, std::system_category(), "cannot write " + path.string());
+  stream.exceptions(std::ios::badbit | std::ios::failbit);
+  return stream;
+}
+
+int run_coordinator(const Options& options) {
+  std::ofstream report_stream = open_output(options.report_file);
+  std::ofstream samples_stream = open_output(options.samples_file);
+  const RunRecord run = run_simulation(options);
+  const nlohmann::ordered_json report = build_report(options, run);
+  fmt::print("{}", format_summary(report));
+  if (report_stream.is_open()) report_stream << report.dump(2) << '\n' << std::flush;
+  if (samples_stream.is_open()) samples_stream << format_samples(run) << std::flush;
+  return report["violations"].empty() ? 0 : kViolationExitCode;
+}
+
+int run_program(int argument_count, char** arguments) {
+  CLI::App app(
+      "Runs a simulated fleet and a command load against a cluster, and checks every answer.\n"
+      "Exit status: 0 if every check holds, 1 after a violation, 2 if the run could not be made.");
+  Options options;
+  std::string coordinator_address;
+  bool is_agent = false;
+  app.option_defaults()->always_capture_default();
+  app.add_option("--config", options.config_file, "client.toml with an admin token")
+      ->required()
+      ->envname("CLUSTERMAP_CONFIG");
+  app.add_option("--report", options.report_file, "Write the report to this JSON file");
+  app.add_option("--samples", options.samples_file, "Write the latencies of each command to this CSV file");
+  app.add_option("--timeout", options.timeout_seconds, "Seconds to wait for the cluster before a step fails")
+      ->check(CLI::Range(0.1, 1e6));
+  add_fleet_options(app, options);
+  app.add_option("--join", coordinator_address, "Run only --processes agents, for the simulator at this HOST:PORT")
+      ->excludes("--listen");
+  app.add_flag("--agent", is_agent)->group("");
+  add_load_options(app, options);
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kErrorExitCode;
+  }
+  validate_options(options, !coordinator_address.empty());
+
+  raise_file_limit();
+  setlinebuf(stdout);
+  if (is_agent) {
+    run_agent(options.config_file, net::ChildProcess::kInheritedDescriptor);
+  } else if (!coordinator_address.empty()) {
+    join_coordinator(options, coordinator_address);
+  } else {
+    return run_coordinator(options);
+  }
+  return 0;
+}
+
+}  // namespace
+}  // namespace clustermap::sim
+
+int main(int argument_count, char** arguments) {
+  try {
+    return clustermap::sim::run_program(argument_count, arguments);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "clustermap-sim: %s\n", error.what());
+    return clustermap::sim::kErrorExitCode;
+  }
+}

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace clustermap::sim {
+
+// Nanoseconds of the monotonic clock of one machine.
+using TimeNs = int64_t;
+
+inline TimeNs get_time_ns() { return std::chrono::steady_clock::now().time_since_epoch().count(); }
+inline TimeNs to_nanoseconds(double seconds) { return static_cast<TimeNs>(seconds * 1e9); }
+// Rounds to a microsecond.
+inline double to_milliseconds(TimeNs duration) {
+  const TimeNs microseconds = duration / 1000;
+  return static_cast<double>(microseconds) / 1000;
+}
+
+struct CommandMix {
+  double malformed_percent = 5;
+  double poison_percent = 1;
+  // The bugs inside the module. `worker_crash` and `divergent_result` are bugs of the sandbox's host.
+  std::vector<std::string> poison_kinds{
+      "throw",         "abort",          "null_dereference", "out_of_bounds_write",  "divide_by_zero",
+      "infinite_loop", "deep_recursion", "invalid_map",      "unbounded_allocation", "oversized_output"};
+};
+
+// The command line. docs/simulator.md describes each option.
+struct Options {
+  std::filesystem::path config_file;
+  std::filesystem::path report_file;
+  std::filesystem::path samples_file;
+  uint32_t daemon_count = 400;
+  uint32_t client_count = 2000;
+  uint32_t map_scale = 1;
+  uint32_t stalled_count = 0;
+  uint32_t cacheless_count = 0;
+  bool is_load_only = false;
+  double rate = 200;
+  double burst_rate = 0;
+  uint32_t writer_count = 0;
+  CommandMix mix;
+  double duration_seconds = 60;
+  double timeout_seconds = 60;
+  std::optional<double> rack_failure_seconds;
+  uint64_t seed = 1;
+  uint32_t process_count = 0;  // 0 derives it from the subscriber count and the core count.
+  std::string listen_address;
+};
+
+}  // namespace clustermap::sim

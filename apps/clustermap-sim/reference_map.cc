@@ -1,0 +1,163 @@
+#include "clustermap-sim/reference_map.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "map/keys.h"
+#include "map/record_codec.h"
+
+namespace clustermap::sim {
+namespace {
+
+constexpr size_t kBatchSize = 500;
+
+class BatchPlan {
+ public:
+  void add_command(std::string body) {
+    pending_bodies_.push_back(std::move(body));
+    if (pending_bodies_.size() >= kBatchSize) close_batch();
+  }
+
+  std::vector<std::string> take_batches() {
+    if (!pending_bodies_.empty()) close_batch();
+    return std::move(batches_);
+  }
+
+ private:
+  void close_batch() { batches_.push_back(format_batch(std::exchange(pending_bodies_, {}))); }
+
+  std::vector<std::string> pending_bodies_;
+  std::vector<std::string> batches_;
+};
+
+void remove_surplus_daemons(BatchPlan& plan, const MapSize& size, const RecordReader& records) {
+  records.scan_records(map::kDaemonPrefix, {}, [&](std::string_view, std::string_view value) {
+    const auto* daemon = map::decode_record<fb::Daemon>(value);
+    if (daemon == nullptr) return true;
+    const DaemonId id = daemon->id();
+    const bool is_simulated = map::to_view(daemon->host()) == make_host_name(id);
+    if (id < size.daemon_count && !is_simulated) {
+      throw std::runtime_error(fmt::format("the simulator needs the daemon ids below {}, but daemon {} is on host '{}'",
+                                           size.daemon_count, id, map::to_view(daemon->host())));
+    }
+    if (id >= size.daemon_count && is_simulated) {
+      plan.add_command(fmt::format(R"({{"type":"daemon.remove","id":{},"force":true}})", id));
+    }
+    return true;
+  });
+}
+
+}  // namespace
+
+MapSize compute_map_size(const Options& options) {
+  const uint32_t daemon_count = std::max(options.daemon_count, kMinDaemonCount) * options.map_scale;
+  return {.daemon_count = daemon_count,
+          .client_count = std::max(options.client_count, 1U) * options.map_scale,
+          .pgs_per_pool = std::bit_ceil(2 * daemon_count),
+          .override_count = daemon_count * 5 / 2,
+          .blocklist_count = daemon_count * 5 / 2};
+}
+
+PoolIds read_pool_ids(const RecordReader& records) {
+  PoolIds pool_ids{};
+  records.scan_records(map::kPoolPrefix, {}, [&](std::string_view, std::string_view value) {
+    const auto* pool = map::decode_record<fb::Pool>(value);
+    for (uint32_t index = 0; pool != nullptr && index < kPoolCount; ++index) {
+      if (map::to_view(pool->name()) == make_pool_name(index)) pool_ids[index] = pool->id();
+    }
+    return true;
+  });
+  return pool_ids;
+}
+
+std::string make_pool_name(uint32_t pool_index) { return fmt::format("sim-pool-{}", pool_index); }
+
+BlocklistTarget make_blocklist_target(uint32_t index) {
+  // 198.18.0.0/15 is reserved for benchmarks.
+  const uint32_t address_index = index / 2;
+  if (index % 2 == 1 && address_index < (1U << 17)) {
+    const std::string address =
+        fmt::format("198.{}.{}.{}", 18 + (address_index >> 16), address_index >> 8 & 255, address_index & 255);
+    return {map::make_address_blocklist_key(address), fmt::format(R"("address":"{}")", address)};
+  }
+  const std::string instance_id = fmt::format("fenced-{}", index);
+  return {map::make_instance_blocklist_key(kObserverName, instance_id),
+          fmt::format(R"("client":"{}","instance_id":"{}")", kObserverName, instance_id)};
+}
+
+std::string make_indexed_override_key(const PoolIds& pool_ids, uint32_t index) {
+  return map::make_override_key(pool_ids[index % kPoolCount], index / kPoolCount);
+}
+
+std::string format_override_fields(uint32_t index) {
+  return fmt::format(R"("pool":"{}","pg":{})", make_pool_name(index % kPoolCount), index / kPoolCount);
+}
+
+std::string format_override_set(uint32_t index, DaemonId first_daemon_id) {
+  return fmt::format(R"({{"type":"override.set",{},"daemons":[{},{},{}]}})", format_override_fields(index),
+                     first_daemon_id, first_daemon_id + 1, first_daemon_id + 2);
+}
+
+std::string format_client_grant(std::string_view name, std::string_view public_key, uint32_t pool_index) {
+  return fmt::format(R"({{"type":"client.grant","name":"{}","public_keys":["{}"],"pools":{{"{}":"rw"}}}})", name,
+                     public_key, make_pool_name(pool_index));
+}
+
+std::string format_spare_daemon_create(DaemonId id) {
+  const std::string host = id == kSpareDaemonId ? std::string(kSpareHostName) : fmt::format("sim-spare-{}", id);
+  return fmt::format(R"({{"type":"daemon.create","id":{},"host":"{}","rack":"{}","weight":6.82}})", id, host,
+                     make_rack_name(0));
+}
+
+std::string format_batch(const std::vector<std::string>& bodies) {
+  return fmt::format(R"({{"type":"batch","commands":[{}]}})", fmt::join(bodies, ","));
+}
+
+std::vector<std::string> plan_topology(const ClusterAccess& access, const MapSize& size, const RecordReader& records) {
+  BatchPlan plan;
+  const PoolIds pool_ids = read_pool_ids(records);
+  for (uint32_t index = 0; index < kPoolCount; ++index) {
+    const auto* pool = map::find_decoded<fb::Pool>(records, map::make_pool_key(pool_ids[index]));
+    const std::string fields = fmt::format(R"("name":"{}","pg_count":{})", make_pool_name(index), size.pgs_per_pool);
+    if (pool == nullptr) {
+      plan.add_command(fmt::format(R"({{"type":"pool.create",{},"size":3,"failure_domain":"rack"}})", fields));
+    } else if (pool->pg_count() < size.pgs_per_pool) {
+      plan.add_command(fmt::format(R"({{"type":"pool.update",{}}})", fields));
+    }
+  }
+  if (!records.find_record(map::make_daemon_key(kSpareDaemonId))) {
+    plan.add_command(format_spare_daemon_create(kSpareDaemonId));
+  }
+  remove_surplus_daemons(plan, size, records);
+  for (DaemonId id = 0; id < size.daemon_count; ++id) {
+    if (records.find_record(map::make_daemon_key(id))) continue;
+    plan.add_command(fmt::format(
+        R"({{"type":"daemon.create","id":{},"host":"{}","rack":"{}","weight":6.82,"public_key":"{}"}})", id,
+        make_host_name(id), make_rack_name(get_rack_index(id)), access.derive_public_key(make_daemon_name(id))));
+  }
+  return plan.take_batches();
+}
+
+std::vector<std::string> plan_contents(const ClusterAccess& access, const MapSize& size, const RecordReader& records) {
+  BatchPlan plan;
+  for (uint32_t index = 0; index < size.client_count; ++index) {
+    const std::string name = make_client_name(index);
+    if (records.find_record(map::make_client_key(name))) continue;
+    plan.add_command(format_client_grant(name, access.derive_public_key(name), index % kPoolCount));
+  }
+  const PoolIds pool_ids = read_pool_ids(records);
+  for (uint32_t index = 0; index < size.override_count; ++index) {
+    if (records.find_record(make_indexed_override_key(pool_ids, index))) continue;
+    plan.add_command(format_override_set(index, index % (size.daemon_count - 2)));
+  }
+  for (uint32_t index = 0; index < size.blocklist_count; ++index) {
+    const BlocklistTarget target = make_blocklist_target(index);
+    if (records.find_record(target.key)) continue;
+    plan.add_command(fmt::format(R"({{"type":"blocklist.add",{}}})", target.fields));
+  }
+  return plan.take_batches();
+}
+
+}  // namespace clustermap::sim

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <array>
+#include <string>
+#include <vector>
+
+#include "base/record_reader.h"
+#include "clustermap-sim/fleet.h"
+#include "clustermap-sim/options.h"
+
+// The reference map, scaled to the fleet, and the command bodies that write its records.
+namespace clustermap::sim {
+
+inline constexpr uint32_t kPoolCount = 16;
+inline constexpr uint32_t kMinDaemonCount = 4;
+// This daemon and those after it never boot. The workload changes them without affecting the fleet.
+inline constexpr DaemonId kSpareDaemonId = 900'000;
+inline constexpr std::string_view kSpareHostName = "sim-spare";
+
+struct MapSize {
+  uint32_t daemon_count;
+  uint32_t client_count;
+  uint32_t pgs_per_pool;
+  uint32_t override_count;
+  uint32_t blocklist_count;
+};
+
+MapSize compute_map_size(const Options& options);
+
+using PoolIds = std::array<PoolId, kPoolCount>;
+// The id of a pool that does not exist is 0.
+PoolIds read_pool_ids(const RecordReader& records);
+std::string make_pool_name(uint32_t pool_index);
+
+struct BlocklistTarget {
+  std::string key;
+  std::string fields;  // The members of a JSON object.
+};
+// Even indexes are client instances and odd ones are addresses. None matches a subscriber.
+BlocklistTarget make_blocklist_target(uint32_t index);
+
+// Override `index` is in pool `index % kPoolCount`.
+std::string make_indexed_override_key(const PoolIds& pool_ids, uint32_t index);
+// The members of a JSON object that name the pool and the PG.
+std::string format_override_fields(uint32_t index);
+// Selects three consecutive daemons, which are in distinct racks.
+std::string format_override_set(uint32_t index, DaemonId first_daemon_id);
+std::string format_client_grant(std::string_view name, std::string_view public_key, uint32_t pool_index);
+std::string format_spare_daemon_create(DaemonId id);
+std::string format_batch(const std::vector<std::string>& bodies);
+
+// These return the batches that add what `records` lacks. The first creates pools and daemons, and removes the daemons
+// of an earlier, larger run. The second needs the result of the first.
+std::vector<std::string> plan_topology(const ClusterAccess& access, const MapSize& size, const RecordReader& records);
+std::vector<std::string> plan_contents(const ClusterAccess& access, const MapSize& size, const RecordReader& records);
+
+}  // namespace clustermap::sim

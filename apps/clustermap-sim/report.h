@@ -1,0 +1,32 @@
+#pragma once
+
+#include "clustermap-sim/agent_protocol.h"
+#include "clustermap-sim/checks.h"
+
+namespace clustermap::sim {
+
+// Everything that one run observed. Times are on the coordinator's clock.
+struct RunRecord {
+  uint32_t subscriber_count = 0;
+  size_t process_count = 0;
+  bool supports_injection = false;
+  TimeNs start_time = 0;  // Of the load.
+  int64_t start_unix_ms = 0;
+  TimeNs clock_error = 0;
+  Commands commands;
+  History history;
+  Measurements measurements;
+  std::vector<DaemonId> rack_daemon_ids;    // The failed rack.
+  std::vector<DaemonId> single_daemon_ids;  // Daemons that failed one at a time.
+  TimeNs rack_return_time = 0;
+  Violations violations;  // Conditions that the run waited for in vain.
+};
+
+// Runs the checks and computes the figures.
+nlohmann::ordered_json build_report(const Options& options, const RunRecord& run);
+// The main figures of `report`, for a terminal.
+std::string format_summary(const nlohmann::ordered_json& report);
+// One CSV row for each applied command.
+std::string format_samples(const RunRecord& run);
+
+}  // namespace clustermap::sim

@@ -1,0 +1,282 @@
+#include "clustermap-sim/simulation.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/encoding.h"
+#include "clustermap-sim/agent_pool.h"
+#include "clustermap-sim/background_load.h"
+#include "map/keys.h"
+#include "map/record_codec.h"
+
+namespace clustermap::sim {
+namespace {
+
+constexpr size_t kReportsPerRackDaemon = 3;
+constexpr double kRackReportSeconds = 2;
+constexpr double kRackOutageSeconds = 10;
+constexpr size_t kSingleFailureCount = 3;
+constexpr double kSingleFailureGapSeconds = 1.5;
+constexpr const char* kBurstTokenRevokeBody = R"({"type":"token.revoke","name":"sim-burst"})";
+
+class Simulation {
+ public:
+  explicit Simulation(const Options& options)
+      : options_(options),
+        access_(load_cluster_access(options.config_file)),
+        timeout_(to_nanoseconds(options.timeout_seconds)),
+        random_engine_(options.seed),
+        agents_(options) {}
+
+  RunRecord run_phases() {
+    load_reference_map();
+    start_fleet();
+    start_load();
+    if (options_.rack_failure_seconds) fail_and_restart_rack(*options_.rack_failure_seconds);
+    wait_until([&] { return load_->is_finished(); }, INT64_MAX);
+    run_.commands = load_->take_commands();
+    load_.reset();
+    if (options_.rack_failure_seconds) fail_single_daemons();
+    collect_results();
+    clean_up_cluster();
+    return std::move(run_);
+  }
+
+ private:
+  void load_reference_map() {
+    const MapSize size = compute_map_size(options_);
+    fmt::print("Loading the map: {} daemons, {} clients, {} pools with {} PGs, {} overrides, {} blocklist entries\n",
+               size.daemon_count, size.client_count, kPoolCount, kPoolCount * size.pgs_per_pool, size.override_count,
+               size.blocklist_count);
+    apply_setup_commands({fmt::format(R"({{"type":"client.grant","name":"{}","public_keys":["{}"],"pools":{{}}}})",
+                                      kObserverName, access_.derive_public_key(kObserverName))});
+    apply_setup_commands(plan_topology(access_, size, observer_->get_state().records));
+    apply_setup_commands(plan_contents(access_, size, observer_->get_state().records));
+    remove_temporary_records();
+    run_.supports_injection =
+        options_.mix.poison_percent > 0 &&
+        submit_commands(access_, {Workload::format_injection_probe()}, timeout_).front().outcome.error_code == "fault";
+  }
+
+  // Returns when the observer's map holds the effects of `bodies`.
+  void apply_setup_commands(std::vector<std::string> bodies) {
+    const Epoch epoch = apply_commands(access_, std::move(bodies), timeout_);
+    if (!observer_) observer_.emplace(access_);
+    if (!wait_until([&] { return observer_->get_state().epoch >= epoch; }, timeout_)) {
+      throw std::runtime_error(fmt::format("no relay delivered epoch {} within --timeout", epoch));
+    }
+  }
+
+  void remove_temporary_records() {
+    std::vector<std::string> bodies = Workload::list_cleanup_commands();
+    bodies.emplace_back(kBurstTokenRevokeBody);
+    submit_commands(access_, std::move(bodies), timeout_);
+  }
+
+  // The timeout restarts whenever more subscribers are ready than before.
+  void start_fleet() {
+    if (options_.is_load_only) return;
+    run_.subscriber_count = options_.daemon_count + options_.client_count;
+    run_.process_count = agents_.get_agent_count();
+    fmt::print("Connecting {} subscribers from {} processes\n", run_.subscriber_count, run_.process_count);
+    agents_.start_subscribers({.cluster_id = access_.config.cluster_id,
+                               .daemon_count = options_.daemon_count,
+                               .client_count = options_.client_count,
+                               .stalled_count = options_.stalled_count,
+                               .cacheless_count = options_.cacheless_count});
+    FleetProgress progress = agents_.get_progress();
+    while (progress.current_count < progress.subscriber_count || progress.up_count < options_.daemon_count) {
+      const uint32_t ready_count = progress.current_count + progress.up_count;
+      const auto has_advanced = [&] {
+        progress = agents_.get_progress();
+        return progress.current_count + progress.up_count > ready_count;
+      };
+      if (!wait_until(has_advanced, timeout_)) {
+        throw std::runtime_error(
+            fmt::format("the fleet did not start: {}; last error: {}", describe_fleet(progress), progress.last_error));
+      }
+    }
+  }
+
+  void start_load() {
+    const ClusterAccess burst_access{access_.config, encode_hex(access_.derive_secret("burst token"))};
+    if (options_.burst_rate > 0) {
+      apply_setup_commands(
+          {fmt::format(R"({{"type":"token.create","name":"sim-burst","role":"operator","token_sha256":"{}"}})",
+                       encode_hex(to_view(compute_sha256({burst_access.token}))))});
+    }
+    if (options_.mix.poison_percent > 0 && !run_.supports_injection) {
+      fmt::print("This build refuses \"inject\": commands that are refused or rejected replace the poison\n");
+    }
+    const Epoch fleet_epoch = run_.subscriber_count == 0 ? 0 : agents_.get_progress().min_epoch;
+    wait_until([&] { return observer_->get_state().epoch >= fleet_epoch; }, timeout_);
+    observer_->begin_history();
+    agents_.begin_measurement();
+    load_.emplace(options_, access_, burst_access,
+                  Workload(observer_->get_state().records, compute_map_size(options_), options_.mix,
+                           run_.supports_injection, options_.seed));
+    run_.start_time = load_->get_start_time();
+    run_.start_unix_ms = net::get_unix_time_ms();
+    fmt::print("Running the load for {} s\n", options_.duration_seconds);
+    next_progress_time_ = run_.start_time + to_nanoseconds(1);
+  }
+
+  void fail_and_restart_rack(double failure_seconds) {
+    // Prefers daemons that have not failed recently, whose boot flap damping would delay.
+    const RecordSet records = observer_->get_state().records;
+    survivor_ids_.resize(options_.daemon_count);
+    std::iota(survivor_ids_.begin(), survivor_ids_.end(), 0);
+    std::ranges::shuffle(survivor_ids_, random_engine_);
+    std::ranges::stable_sort(survivor_ids_, std::greater(), [&](DaemonId id) {
+      const auto* daemon = map::find_decoded<fb::Daemon>(records, map::make_daemon_key(id));
+      return daemon == nullptr ? 0 : daemon->recent_down_count();
+    });
+    const uint32_t rack_index = get_rack_index(survivor_ids_.back());
+    for (DaemonId id = rack_index; id < options_.daemon_count; id += kRackCount) run_.rack_daemon_ids.push_back(id);
+    std::erase_if(survivor_ids_, [&](DaemonId id) { return get_rack_index(id) == rack_index; });
+
+    wait_for_load_time(failure_seconds);
+    const std::string rack_name = make_rack_name(rack_index);
+    fmt::print("Rack {} fails: {} daemons, {} failure reports in {} s\n", rack_name, run_.rack_daemon_ids.size(),
+               run_.rack_daemon_ids.size() * kReportsPerRackDaemon, kRackReportSeconds);
+    fail_daemons(run_.rack_daemon_ids, kReportsPerRackDaemon, kRackReportSeconds);
+    fmt::print("Rack {} has {} daemons up in epoch {}\n", rack_name, count_up_daemons(run_.rack_daemon_ids),
+               observer_->get_state().epoch);
+
+    wait_for_load_time(std::min(failure_seconds + kRackOutageSeconds, options_.duration_seconds));
+    fmt::print("Rack {} restarts\n", rack_name);
+    run_.rack_return_time = get_time_ns();
+    restart_daemons(run_.rack_daemon_ids);
+  }
+
+  void fail_single_daemons() {
+    if (options_.daemon_count < kRackCount) return;
+    fmt::print("Failing {} daemons, one at a time\n", kSingleFailureCount);
+    while (run_.single_daemon_ids.size() < kSingleFailureCount) {
+      // Reports soon after others belong to the same burst, and wait for its next batch.
+      wait_until([] { return false; }, to_nanoseconds(kSingleFailureGapSeconds));
+      run_.single_daemon_ids.push_back(survivor_ids_.back());
+      survivor_ids_.pop_back();
+      fail_daemons({run_.single_daemon_ids.back()}, 2, 0);
+    }
+    restart_daemons(run_.single_daemon_ids);
+  }
+
+  // Spreads the reports evenly over `report_seconds`, in random order. The reporters of a daemon are in distinct racks.
+  void fail_daemons(const std::vector<DaemonId>& ids, size_t reports_per_daemon, double report_seconds) {
+    FailurePlan plan{.daemon_ids = ids};
+    for (const DaemonId target_id : ids) {
+      for (std::set<uint32_t> racks; racks.size() < reports_per_daemon;) {
+        const DaemonId reporter_id = survivor_ids_[random_engine_() % survivor_ids_.size()];
+        if (racks.insert(get_rack_index(reporter_id)).second) plan.reports.push_back({reporter_id, target_id});
+      }
+    }
+    std::ranges::shuffle(plan.reports, random_engine_);
+    const TimeNs interval = to_nanoseconds(report_seconds) / std::ssize(plan.reports);
+    for (TimeNs index = 0; FailureReport & report : plan.reports) report.time = interval * index++;
+    agents_.call_agents(AgentOperation::kFailDaemons, plan);
+    const TimeNs end_time = get_time_ns() + to_nanoseconds(report_seconds);
+    expect_progress("the failed daemons are down",
+                    [&] { return get_time_ns() >= end_time && count_up_daemons(ids) == 0; });
+  }
+
+  void restart_daemons(const std::vector<DaemonId>& ids) {
+    agents_.call_agents(AgentOperation::kRestartDaemons);
+    expect_progress("the restarted daemons are up", [&] { return count_up_daemons(ids) == ids.size(); });
+  }
+
+  size_t count_up_daemons(const std::vector<DaemonId>& ids) const {
+    const RecordSet records = observer_->get_state().records;
+    return std::ranges::count_if(ids, [&](DaemonId id) {
+      const auto* daemon = map::find_decoded<fb::Daemon>(records, map::make_daemon_key(id));
+      return daemon != nullptr && daemon->up();
+    });
+  }
+
+  void collect_results() {
+    Epoch acknowledged_epoch = 0;
+    for (const Command& command : run_.commands) {
+      if (command.is_applied()) acknowledged_epoch = std::max(acknowledged_epoch, command.outcome.epoch);
+    }
+    expect_progress(fmt::format("epoch {} is published", acknowledged_epoch),
+                    [&] { return observer_->get_state().epoch >= acknowledged_epoch; });
+    run_.history = observer_->take_history();
+    wait_for_convergence("live");
+    agents_.call_agents(AgentOperation::kResumeStalled);
+    if (options_.stalled_count > 0) wait_for_convergence("stalled");
+    run_.measurements = agents_.collect_measurements();
+    run_.clock_error = agents_.get_clock_error();
+  }
+
+  void wait_for_convergence(std::string_view kind) {
+    const Epoch epoch = run_.history.back().state.epoch;
+    expect_progress(fmt::format("every {} subscriber is current and holds epoch {}", kind, epoch), [&] {
+      const FleetProgress progress = agents_.get_progress();
+      return progress.current_count == progress.subscriber_count && progress.min_epoch >= epoch;
+    });
+  }
+
+  void clean_up_cluster() {
+    if (!run_.violations.empty()) return;
+    remove_temporary_records();
+    agents_.call_agents(AgentOperation::kShutDownDaemons);
+    expect_progress("every daemon has shut down", [&] { return agents_.get_progress().up_count == 0; });
+  }
+
+  void wait_for_load_time(double seconds) {
+    wait_until([] { return false; }, run_.start_time + to_nanoseconds(seconds) - get_time_ns());
+  }
+
+  void expect_progress(std::string_view description, const std::function<bool()>& condition) {
+    if (wait_until(condition, timeout_)) return;
+    add_violation(run_.violations, "progress",
+                  fmt::format("timed out after {} s waiting until {}", options_.timeout_seconds, description));
+  }
+
+  // Prints a progress line once per second.
+  bool wait_until(const std::function<bool()>& condition, TimeNs timeout) {
+    for (const TimeNs start_time = get_time_ns(); get_time_ns() - start_time < timeout;) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(25));
+      if (get_time_ns() >= next_progress_time_) print_progress();
+      if (condition()) return true;
+    }
+    return false;
+  }
+
+  void print_progress() {
+    const TimeNs now = get_time_ns();
+    while (next_progress_time_ <= now) next_progress_time_ += to_nanoseconds(1);
+    std::string line = fmt::format("epoch {}", observer_->get_state().epoch);
+    if (run_.subscriber_count > 0) line += ", " + describe_fleet(agents_.get_progress());
+    if (load_) {
+      line = fmt::format("{:3} s: {} applied, {} rejected, {} refused; {}", (now - run_.start_time) / to_nanoseconds(1),
+                         load_->get_answer_count(CommandStatus::kApplied),
+                         load_->get_answer_count(CommandStatus::kRejected),
+                         load_->get_answer_count(CommandStatus::kRefused), line);
+    }
+    fmt::print("  {}\n", line);
+  }
+
+  static std::string describe_fleet(const FleetProgress& progress) {
+    return fmt::format("{}/{} subscribers current, {} daemons up", progress.current_count, progress.subscriber_count,
+                       progress.up_count);
+  }
+
+  const Options& options_;
+  ClusterAccess access_;
+  TimeNs timeout_;
+  TimeNs next_progress_time_ = get_time_ns() + to_nanoseconds(1);
+  std::mt19937_64 random_engine_;
+  std::vector<DaemonId> survivor_ids_;  // Daemons that have not failed. The last one fails next.
+  AgentPool agents_;
+  std::optional<Observer> observer_;
+  std::optional<BackgroundLoad> load_;
+  RunRecord run_;
+};
+
+}  // namespace
+
+RunRecord run_simulation(const Options& options) { return Simulation(options).run_phases(); }
+
+}  // namespace clustermap::sim

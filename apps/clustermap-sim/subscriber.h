@@ -1,0 +1,94 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+
+#include "client/session.h"
+#include "clustermap-sim/agent_protocol.h"
+
+namespace clustermap::sim {
+
+// What the Recorder knows of one subscriber.
+struct SubscriberState {
+  Epoch epoch = 0;
+  TimeNs outage_start_time = 0;  // 0 outside an outage.
+  bool is_daemon = false;
+  bool is_live = true;  // Counts toward latency. A stalled subscriber or a restarted daemon does not.
+  bool is_disturbed = false;
+  bool is_current = false;
+};
+
+// Checks and times what the subscribers of one agent receive. Thread-safe; it guards their SubscriberState too.
+class Recorder {
+ public:
+  void record_epoch(SubscriberState& subscriber, Epoch epoch, const std::string& hash, bool is_snapshot);
+  // For an epoch that the subscriber had held before it dropped its cache.
+  void record_repeated_epoch(Epoch epoch, const std::string& hash, bool is_snapshot);
+  void record_status(SubscriberState& subscriber, bool is_connected, bool is_stale);
+  void record_disconnect(const std::string& code, const std::string& message);
+  void record_report(DaemonId reporter_id, DaemonId target_id);
+  void count_library_subscriber();
+  // Times and counts are recorded only after this call; violations always are.
+  void begin_measurement();
+
+  SubscriberState copy_state(const SubscriberState& subscriber) const;
+  std::string get_last_error() const;
+  Measurements get_measurements() const;
+
+ private:
+  mutable std::mutex mutex_;
+  bool is_measuring_ = false;
+  Measurements measurements_;
+  std::string last_error_;
+};
+
+// A simulated daemon or client. A daemon boots as soon as it is connected.
+class Subscriber {
+ public:
+  Subscriber(Recorder& recorder, SubscriberState state) : recorder_(recorder), state_(state) {}
+  virtual ~Subscriber() = default;
+
+  SubscriberState get_state() const { return recorder_.copy_state(state_); }
+  virtual bool is_daemon_up() const = 0;
+  virtual void report_failure(DaemonId target_id) = 0;
+  virtual void shut_down_daemon() = 0;
+
+ protected:
+  Recorder& recorder_;
+  SubscriberState state_;
+};
+
+// Shares verified epochs with the other sessions of its group.
+class LightweightSubscriber final : public Subscriber, client::SessionListener {
+ public:
+  using RestartQueue = std::vector<LightweightSubscriber*>;
+
+  // With a `restart_queue`, the subscriber adds itself to it when it first loses an established connection.
+  LightweightSubscriber(Recorder& recorder, SubscriberState state, client::SessionGroup& group,
+                        client::SessionOptions options, RestartQueue* restart_queue);
+
+  // Only the first session has the cached epoch, so a later one downloads the whole map.
+  void restart_session();
+  const client::VerifiedEpochPtr& get_epoch() const { return session_->get_epoch(); }
+  bool is_daemon_up() const override { return session_->is_daemon_up(); }
+  void report_failure(DaemonId target_id) override { session_->report_failure(target_id); }
+  void shut_down_daemon() override { session_->shut_down_daemon(); }
+
+ private:
+  void handle_epoch(const client::VerifiedEpochPtr& epoch) override;
+  void handle_status_change() override;
+  void handle_disconnect(const Error& error) override;
+
+  bool is_replaying_ = false;  // The session has not passed the last epoch of its predecessor.
+  std::optional<client::Session> session_;
+  client::SessionGroup& group_;
+  client::SessionOptions options_;
+  RestartQueue* restart_queue_;
+};
+
+// Returns a subscriber that keeps a private map through the public client library, on that library's threads.
+std::unique_ptr<Subscriber> create_library_subscriber(Recorder& recorder, SubscriberState state,
+                                                      const std::filesystem::path& config_file,
+                                                      const client::SessionOptions& options);
+
+}  // namespace clustermap::sim

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <random>
+#include <unordered_map>
+
+#include "clustermap-sim/command.h"
+#include "clustermap-sim/reference_map.h"
+#include "records/record_set.h"
+
+namespace clustermap::sim {
+
+// Prefix of the effect keys of records that a subscriber cannot look up. They do not exist when the load starts.
+inline constexpr std::string_view kUnpublishedPrefix = "unpublished/";
+
+// Generates the reference mix of commands, with Zipf-distributed keys. Not thread-safe.
+class Workload {
+ public:
+  // `records` holds the reference map. Without `supports_injection`, a poison command is replaced by one that is
+  // refused or rejected in the ordinary way.
+  Workload(RecordSet records, MapSize size, CommandMix mix, bool supports_injection, uint64_t seed);
+
+  Command generate_command();
+  // Returns a command that overwrites one record, so that it is applied whatever precedes it.
+  Command generate_update();
+
+  // A command that a test build refuses with a fault, and a production build without one.
+  static std::string format_injection_probe();
+  // Commands that remove the unpublished records. Each is rejected if its record does not exist.
+  static std::vector<std::string> list_cleanup_commands();
+
+ private:
+  uint32_t draw_uniform(size_t count);
+  uint32_t draw_zipf(uint32_t count);
+  // Returns the addition if the previous command on `key` removed it, and otherwise the removal.
+  Command toggle_record(Effect addition, std::string add_body, std::string remove_body);
+
+  Command generate_valid();
+  Command generate_malformed();
+  Command generate_poison();
+  Command generate_grant();
+  Command generate_override();
+  Command generate_reweight();
+  Command generate_quota();
+  Command generate_batch();
+  Command generate_spare_change();
+  Command toggle_blocklist_entry();
+  Command toggle_client();
+  Command toggle_override();
+  Command toggle_daemon();
+  Command toggle_flag();
+  Command toggle_pool();
+  Command toggle_token();
+
+  RecordSet records_;
+  PoolIds pool_ids_;
+  MapSize size_;
+  CommandMix mix_;
+  bool supports_injection_;
+  std::mt19937_64 random_engine_;
+  std::unordered_map<std::string, bool> is_present_;
+};
+
+}  // namespace clustermap::sim
