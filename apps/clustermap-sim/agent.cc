@@ -112,11 +112,11 @@ class Agent {
     client::SessionOptions options =
         is_daemon ? make_session_options(index, make_daemon_name(index))
                   : make_session_options(std::nullopt, make_client_name(is_stalled ? 0 : number));
+    options.cached_epoch = map_source_->get_epoch();
     if (state.is_live && number % kSubscribersPerLibrarySubscriber == 1) {
       subscribers_[index] = create_library_subscriber(recorder_, state, config_file_, options);
       return;
     }
-    options.cached_epoch = map_source_->get_epoch();
     const uint32_t preceding_library_count =
         (number + kSubscribersPerLibrarySubscriber - 2) / kSubscribersPerLibrarySubscriber;
     const bool drops_cache =

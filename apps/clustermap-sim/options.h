@@ -22,7 +22,7 @@ inline double to_milliseconds(TimeNs duration) {
 struct CommandMix {
   double malformed_percent = 5;
   double poison_percent = 1;
-  // The bugs inside the module. `worker_crash` and `divergent_result` are bugs of the sandbox's host.
+  // Every kind of bug inside the module.
   std::vector<std::string> poison_kinds{
       "throw",         "abort",          "null_dereference", "out_of_bounds_write",  "divide_by_zero",
       "infinite_loop", "deep_recursion", "invalid_map",      "unbounded_allocation", "oversized_output"};

@@ -21,6 +21,7 @@ class LibrarySubscriber final : public Subscriber {
                     const client::SessionOptions& options)
       : Subscriber(recorder, state),
         daemon_id_(options.daemon_id),
+ start_epoch_(options.cached_epoch->state.epoch),
         client_({.config_file = config_file,
                  .daemon_id = options.daemon_id,
                  .client_name = options.client_name,
@@ -34,7 +35,7 @@ class LibrarySubscriber final : public Subscriber {
 
   bool is_daemon_up() const override {
     const auto daemon = client_.get_map().find_daemon(*daemon_id_);
-    return daemon && daemon->is_up && daemon->instance_id == client_.get_instance_id();
+    return daemon && daemon->is_up && daemon->up_from_epoch > start_epoch_;
   }
   void report_failure(DaemonId target_id) override { client_.report_failure(target_id); }
   void shut_down_daemon() override {
@@ -61,6 +62,7 @@ class LibrarySubscriber final : public Subscriber {
   }
 
   std::optional<DaemonId> daemon_id_;
+  Epoch start_epoch_;
   Client client_;
 };
 

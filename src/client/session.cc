@@ -28,6 +28,7 @@ struct Backoff {
 };
 
 constexpr uint32_t kProtocolVersion = 1;
+constexpr size_t kMaxPastEpochRequests = 64;
 // A relay sends a frame at least every 2 s.
 constexpr Duration kSilenceTimeout = 5s;
 constexpr Duration kNoticeInterval = 1s;
@@ -166,13 +167,15 @@ class Session::Implementation final : public LinkOwner {
       admission_epoch_ = heartbeat.epoch();
       admission_time_ = group_.now;
       link_->set_expensive(false);
-      for (const Epoch epoch : requested_epochs_) send_past_epoch_request(epoch);
+      unsent_epochs_.merge(requested_epochs_);
+      send_past_epoch_requests();
     }
     set_relay_health(heartbeat.stale(), false);
   }
 
   void handle_past_epoch(const pb::RelayEvent::PastEpoch& answer) {
     if (requested_epochs_.erase(answer.epoch()) == 0) return;
+    send_past_epoch_requests();
     listener_.handle_past_epoch(answer.epoch(), answer.has_delta() ? &answer.delta() : nullptr);
   }
 
@@ -311,10 +314,13 @@ class Session::Implementation final : public LinkOwner {
     if (is_connected_) link_->send_request(request);
   }
 
-  void send_past_epoch_request(Epoch epoch) {
-    pb::SubscriberRequest request;
-    request.set_get_past_epoch(epoch);
-    send_if_connected(request);
+  void send_past_epoch_requests() {
+    while (is_connected_ && !unsent_epochs_.empty() && requested_epochs_.size() < kMaxPastEpochRequests) {
+      pb::SubscriberRequest request;
+      request.set_get_past_epoch(*unsent_epochs_.begin());
+      requested_epochs_.insert(unsent_epochs_.extract(unsent_epochs_.begin()));
+      link_->send_request(request);
+    }
   }
 
   DaemonNotices& get_notices() const {
@@ -347,6 +353,7 @@ class Session::Implementation final : public LinkOwner {
   int probe_count_ = 0;
   std::vector<net::Endpoint> failed_endpoints_;
   EpochVerifier::Download download_;
+  std::set<Epoch> unsent_epochs_;
   std::set<Epoch> requested_epochs_;
   std::unique_ptr<DaemonNotices> notices_;
   net::SigningKey key_;
@@ -367,7 +374,8 @@ bool Session::is_connected() const { return implementation_->is_connected_; }
 bool Session::is_stale() const { return implementation_->is_stale_; }
 
 void Session::request_past_epoch(Epoch epoch) {
-  if (implementation_->requested_epochs_.insert(epoch).second) implementation_->send_past_epoch_request(epoch);
+  if (!implementation_->requested_epochs_.contains(epoch)) implementation_->unsent_epochs_.insert(epoch);
+  implementation_->send_past_epoch_requests();
 }
 
 void Session::boot_daemon(std::vector<std::string> addresses) {
