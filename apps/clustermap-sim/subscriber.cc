@@ -21,7 +21,7 @@ class LibrarySubscriber final : public Subscriber {
                     const client::SessionOptions& options)
       : Subscriber(recorder, state),
         daemon_id_(options.daemon_id),
- start_epoch_(options.cached_epoch->state.epoch),
+        start_epoch_(options.cached_epoch->state.epoch),
         client_({.config_file = config_file,
                  .daemon_id = options.daemon_id,
                  .client_name = options.client_name,
