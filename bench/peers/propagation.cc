@@ -1,0 +1,293 @@
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <netinet/in.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <deque>
+#include <random>
+#include <span>
+
+#include "etcd_connection.h"
+#include "net/connection.h"
+#include "peer_bench.h"
+
+namespace clustermap::bench {
+namespace {
+
+constexpr std::string_view kMapKey = "map";
+// Receivers poll like the simulator's agents, so that a sender pays for no wakeup.
+constexpr TimeNs kPollInterval = 1'000'000;
+constexpr uint32_t kMaxStartingSubscribers = 64;
+constexpr double kConnectTimeoutSeconds = 120;
+constexpr double kDrainTimeoutSeconds = 15;
+
+struct Batch {
+  TimeNs due_offset;
+  size_t end_position;  // In Plan::stream.
+};
+
+struct Plan {
+  std::vector<TimeNs> command_offsets;
+  std::vector<Batch> batches;  // None is empty.
+  std::string stream;          // The random bytes of all commands.
+
+  // The bytes of the batches from `first_index` up to, but excluding, `end_index`.
+  std::string_view get_bytes(size_t first_index, size_t end_index) const {
+    const size_t start_position = first_index == 0 ? 0 : batches[first_index - 1].end_position;
+    return std::string_view(stream).substr(start_position, batches[end_index - 1].end_position - start_position);
+  }
+};
+
+Plan create_plan(const Options& options) {
+  Plan plan{.command_offsets = schedule_commands(options)};
+  std::mt19937_64 engine(options.seed);
+  const TimeNs interval = sim::to_nanoseconds(options.batch_ms / 1000);
+  for (const TimeNs offset : plan.command_offsets) {
+    std::generate_n(std::back_inserter(plan.stream), kCommandBytes, [&] { return static_cast<char>(engine()); });
+    const TimeNs due_offset = (offset / interval + 1) * interval;
+    if (plan.batches.empty() || plan.batches.back().due_offset != due_offset) plan.batches.push_back({due_offset, 0});
+    plan.batches.back().end_position = plan.stream.size();
+  }
+  if (plan.batches.empty()) throw std::invalid_argument("--rate and --duration schedule no command");
+  return plan;
+}
+
+using SharedTimes = std::span<std::atomic<TimeNs>>;
+
+// Zeroed memory that forked processes share.
+SharedTimes allocate_shared_times(size_t count) {
+  void* memory = mmap(nullptr, count * sizeof(TimeNs), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) throw std::bad_alloc();
+  return {static_cast<std::atomic<TimeNs>*>(memory), count};
+}
+
+// What one receiver process publishes.
+struct ReceiverTimes {
+  std::atomic<TimeNs>& ready_time;
+  SharedTimes arrival_times;  // For each batch, when the process's last subscriber had it.
+};
+
+// The subscribers of one process.
+class Receiver {
+ public:
+  Receiver(const Plan& plan, ReceiverTimes times, uint32_t subscriber_count)
+      : plan_(plan), times_(times), cursors_(subscriber_count), holder_counts_(plan.batches.size()) {}
+
+  void add_subscriber(int descriptor, bool is_etcd) {
+    Cursor& cursor = cursors_[handlers_.size()];
+    if (is_etcd) {
+      auto connection = std::make_unique<EtcdConnection>(descriptor);
+      ++starting_count_;
+      connection->watch_key(kMapKey, [this, &cursor](const etcd::WatchResponse& response) {
+        if (response.created()) --starting_count_;
+        for (const auto& event : response.events()) consume_bytes(cursor, event.kv().value());
+      });
+      handlers_.push_back(std::move(connection));
+    } else {
+      handlers_.push_back(std::make_unique<PlainSubscriber>(descriptor, *this, cursor));
+    }
+    poller_.add_handler(*handlers_.back());
+    while (starting_count_ >= kMaxStartingSubscribers) poller_.dispatch_input(kPollInterval);
+  }
+
+  [[noreturn]] void receive_batches() {
+    while (starting_count_ > 0) poller_.dispatch_input(kPollInterval);
+    times_.ready_time = get_time_ns();
+    while (true) {
+      const TimeNs next_poll_time = get_time_ns() + kPollInterval;
+      poller_.dispatch_input(0);
+      sleep_until(next_poll_time);
+    }
+  }
+
+ private:
+  struct Cursor {
+    size_t position = 0;
+    size_t batch_index = 0;
+  };
+
+  class PlainSubscriber final : public InputHandler {
+   public:
+    PlainSubscriber(int descriptor, Receiver& receiver, Cursor& cursor)
+        : InputHandler(descriptor), receiver_(receiver), cursor_(cursor) {}
+    void handle_input(std::string_view bytes) override { receiver_.consume_bytes(cursor_, bytes); }
+
+   private:
+    Receiver& receiver_;
+    Cursor& cursor_;
+  };
+
+  void consume_bytes(Cursor& cursor, std::string_view bytes) {
+    if (plan_.stream.compare(cursor.position, bytes.size(), bytes) != 0) {
+      throw std::runtime_error(fmt::format("a subscriber received wrong bytes at position {}", cursor.position));
+    }
+    cursor.position += bytes.size();
+    for (size_t& index = cursor.batch_index;
+         index < plan_.batches.size() && plan_.batches[index].end_position <= cursor.position; ++index) {
+      if (++holder_counts_[index] == cursors_.size()) times_.arrival_times[index] = get_time_ns();
+    }
+  }
+
+  const Plan& plan_;
+  ReceiverTimes times_;
+  Poller poller_;
+  std::vector<Cursor> cursors_;
+  std::vector<size_t> holder_counts_;
+  std::vector<std::unique_ptr<InputHandler>> handlers_;
+  uint32_t starting_count_ = 0;
+};
+
+// The number of subscriber indexes that equal `part_index` modulo `part_count`.
+uint32_t count_share(const Options& options, uint32_t part_index, uint32_t part_count) {
+  return (options.subscriber_count + part_count - 1 - part_index) / part_count;
+}
+
+class PropagationRun {
+ public:
+  explicit PropagationRun(const Options& options)
+      : options_(options), ports_(options.ports), plan_(create_plan(options)), commit_times_(plan_.batches.size()) {}
+  PropagationRun(const PropagationRun&) = delete;
+
+  ~PropagationRun() {
+    // Receivers end first, because they report a closed connection as an error.
+    for (auto process_id = process_ids_.rbegin(); process_id != process_ids_.rend(); ++process_id) {
+      kill(*process_id, SIGKILL);
+    }
+    for (const pid_t process_id : process_ids_) waitpid(process_id, nullptr, 0);
+  }
+
+  std::vector<Sample> run_load() {
+    if (!is_etcd()) {
+      for (uint32_t index = 0; index < options_.sender_count; ++index) start_sender(index);
+    }
+    const uint32_t receiver_count = std::min(options_.receiver_count, options_.subscriber_count);
+    for (uint32_t index = 0; index < receiver_count; ++index) start_receiver(index, receiver_count);
+    for (const ReceiverTimes& times : receivers_) wait_until_set(times.ready_time, kConnectTimeoutSeconds, "connect");
+
+    std::deque<EtcdConnection> writers;
+    for (const uint16_t port : options_.ports) poller_.add_handler(writers.emplace_back(connect_to_port(port, 0)));
+    start_time_ = announce_load(options_);
+    for (size_t index = 0; index < plan_.batches.size(); ++index) {
+      const TimeNs due_time = start_time_ + plan_.batches[index].due_offset;
+      for (TimeNs delay = 0; delay >= 0; delay = due_time - get_time_ns()) poller_.dispatch_input(delay);
+      commit_times_[index] = due_time;
+      if (!is_etcd()) continue;
+      writers[index % writers.size()].put_value(kMapKey, plan_.get_bytes(index, index + 1),
+                                                [this, index] { commit_times_[index] = get_time_ns(); });
+    }
+    for (const ReceiverTimes& times : receivers_) {
+      wait_until_set(times.arrival_times.back(), kDrainTimeoutSeconds, "receive every command");
+    }
+    return collect_samples();
+  }
+
+ private:
+  bool is_etcd() const { return !options_.ports.empty(); }
+
+  // The driver tells servers from subscribers by `name`. `body` does not return.
+  void fork_process(const char* name, const std::function<void()>& body) {
+    const pid_t process_id = fork();
+    if (check_result(process_id, "fork") > 0) {
+      process_ids_.push_back(process_id);
+      return;
+    }
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    prctl(PR_SET_NAME, name);
+    try {
+      body();
+    } catch (const std::exception& error) {
+      fmt::print(stderr, "{}: {}\n", name, error.what());
+    }
+    _exit(1);
+  }
+
+  void start_sender(uint32_t sender_index) {
+    const int listener = net::open_tcp_listener({"127.0.0.1", 0}, false);
+    fcntl(listener, F_SETFL, 0);
+    sockaddr_in address{};
+    socklen_t address_size = sizeof address;
+    check_result(getsockname(listener, reinterpret_cast<sockaddr*>(&address), &address_size), "getsockname");
+    ports_.push_back(ntohs(address.sin_port));
+    fork_process("floor-sender", [&] {
+      std::vector<int> sockets(count_share(options_, sender_index, options_.sender_count));
+      for (int& descriptor : sockets) check_result(descriptor = accept(listener, nullptr, nullptr), "accept");
+      send_batches(sockets);
+      pause();
+    });
+    close(listener);
+  }
+
+  // A sender that has fallen behind puts all due batches into one write.
+  void send_batches(const std::vector<int>& sockets) const {
+    while (start_time_ == 0) sleep_until(get_time_ns() + kPollInterval);
+    for (size_t first_index = 0; first_index < plan_.batches.size();) {
+      sleep_until(start_time_ + plan_.batches[first_index].due_offset);
+      const size_t end_index =
+          std::ranges::upper_bound(plan_.batches, get_time_ns() - start_time_, {}, &Batch::due_offset) -
+          plan_.batches.begin();
+      const std::string_view bytes = plan_.get_bytes(std::exchange(first_index, end_index), end_index);
+      for (const int descriptor : sockets) send_all(descriptor, bytes);
+    }
+  }
+
+  void start_receiver(uint32_t receiver_index, uint32_t receiver_count) {
+    receivers_.push_back({allocate_shared_times(1).front(), allocate_shared_times(plan_.batches.size())});
+    const uint32_t count = count_share(options_, receiver_index, receiver_count);
+    const uint32_t first_index = std::exchange(assigned_count_, assigned_count_ + count);
+    fork_process("receiver", [&] {
+      Receiver receiver(plan_, receivers_.back(), count);
+      for (uint32_t index = first_index; index < first_index + count; ++index) {
+        receiver.add_subscriber(connect_to_port(ports_[index % ports_.size()], receiver_index + 1), is_etcd());
+      }
+      receiver.receive_batches();
+    });
+  }
+
+  void wait_until_set(const std::atomic<TimeNs>& time, double timeout_seconds, std::string_view goal) {
+    const TimeNs deadline = get_time_ns() + sim::to_nanoseconds(timeout_seconds);
+    while (time == 0) {
+      siginfo_t exit_information{};
+      waitid(P_ALL, 0, &exit_information, WEXITED | WNOHANG | WNOWAIT);
+      if (exit_information.si_pid != 0) throw std::runtime_error("a sender or a receiver has failed");
+      if (get_time_ns() > deadline) {
+        throw std::runtime_error(fmt::format("the subscribers did not {} within {} s", goal, timeout_seconds));
+      }
+      poller_.dispatch_input(10 * kPollInterval);
+    }
+  }
+
+  std::vector<Sample> collect_samples() const {
+    std::vector<Sample> samples;
+    size_t batch_index = 0;
+    for (const TimeNs offset : plan_.command_offsets) {
+      if (offset >= plan_.batches[batch_index].due_offset) ++batch_index;
+      TimeNs arrival_time = 0;
+      for (const ReceiverTimes& times : receivers_) {
+        arrival_time = std::max<TimeNs>(arrival_time, times.arrival_times[batch_index]);
+      }
+      const TimeNs scheduled_time = start_time_ + offset;
+      samples.push_back({offset, commit_times_[batch_index] - scheduled_time, arrival_time - scheduled_time});
+    }
+    return samples;
+  }
+
+  const Options& options_;
+  std::vector<uint16_t> ports_;
+  Plan plan_;
+  std::vector<TimeNs> commit_times_;
+  std::atomic<TimeNs>& start_time_ = allocate_shared_times(1).front();
+  std::vector<ReceiverTimes> receivers_;
+  uint32_t assigned_count_ = 0;
+  std::vector<pid_t> process_ids_;
+  Poller poller_;
+};
+
+}  // namespace
+
+std::vector<Sample> measure_propagation(const Options& options) { return PropagationRun(options).run_load(); }
+
+}  // namespace clustermap::bench

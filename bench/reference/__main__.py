@@ -1,0 +1,152 @@
+"""Runs the cases of one scenario alternately, checks every answer, and writes a table and a plot."""
+
+import argparse
+import dataclasses
+import json
+import math
+import re
+import signal
+import sys
+import tempfile
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+from harness import REPOSITORY_DIRECTORY
+from reference.clustermap_runs import (
+    kill_leader_and_follower,
+    measure_load,
+    measure_recovery,
+    measure_reference,
+    restart_all_members,
+)
+from reference.measurement import Result, Run
+from reference.output import Results, format_number, format_table, plot_latency
+from reference.peers import measure_etcd_commits, measure_etcd_propagation, measure_floor
+
+Case = Callable[[Run], Result]
+
+ETCD_BATCH_INTERVALS_MS = (10, 25, 50, 100, 150, 200, 250, 300, 400, 500, 750, 1000)
+SEARCH_DURATION_S = 10
+VALID_LOAD_ONLY = ("--load-only", "--malformed-percent", 0, "--poison-percent", 0)
+DEFAULT_DURATIONS_S = {"propagation": 60, "recovery": 40, "isolation": 20, "commit": 20, "throughput": 10}
+
+
+def list_cases(options: argparse.Namespace) -> dict[str, Case]:
+    scenarios: dict[str, dict[str, Case]] = {
+        "propagation": {
+            "clustermap": measure_reference,
+            "etcd": lambda run: measure_etcd_propagation(run, options.etcd_batch_ms),
+            "floor": partial(measure_floor, batch_ms=options.floor_batch_ms),
+        },
+        "recovery": {
+            "two-killed": lambda run: measure_recovery(run, kill_leader_and_follower),
+            "restart": lambda run: measure_recovery(run, restart_all_members),
+            "restart-uncached": lambda run: measure_recovery(
+                run, restart_all_members, "--drop-cache", run.subscriber_count * 5 // 16
+            ),
+        },
+        "isolation": {
+            "normal": measure_load,
+            "burst": lambda run: measure_load(run, "--burst-rate", 3000),
+            "large-map": lambda run: measure_load(run, "--map-scale", 10),
+            "stalled": lambda run: measure_load(run, "--stalled", run.subscriber_count // 10),
+        },
+        "commit": {
+            "clustermap": lambda run: measure_load(run, *VALID_LOAD_ONLY),
+            "etcd": partial(measure_etcd_commits, writer_count=0),
+        },
+        "throughput": {
+            "clustermap": lambda run: measure_load(run, *VALID_LOAD_ONLY, "--writers", 1000),
+            "etcd": partial(measure_etcd_commits, writer_count=1000),
+        },
+    }
+    cases = scenarios[options.scenario]
+    if unknown_names := set(options.cases or ()) - set(cases):
+        sys.exit(f"--cases: {', '.join(unknown_names)} is not among {', '.join(cases)}")
+    return {name: cases[name] for name in options.cases or cases}
+
+
+def run_case(options: argparse.Namespace, label: str, case: Case, seed: int, duration_s: int) -> Result:
+    print(f"{label}: ", end="", flush=True)
+    settings: dict[str, dict[str, int]] = {}
+    for role, name, value in options.setting:
+        settings.setdefault(role, {})[name] = value
+    # The output directory is on a real disk, which the system's temporary directory may not be.
+    with tempfile.TemporaryDirectory(dir=options.output_directory) as directory:
+        result = case(Run(Path(directory), seed, options.subscribers, duration_s, settings))
+    names = ("p99_ms", "commands_per_s", "server_cores", "steal_cores")
+    figures = [f"{name} {format_number(result.figures[name])}" for name in names if name in result.figures]
+    print(", ".join(figures), *result.violations, sep="\n  ", flush=True)
+    return result
+
+
+def find_best_etcd_interval(options: argparse.Namespace) -> int:
+    """Descends from an estimate to an interval whose p99 is lower than that of both its neighbours."""
+    p99_by_index: dict[int, float] = {}
+
+    def measure_p99(index: int) -> float:
+        if index not in p99_by_index:
+            batch_ms = ETCD_BATCH_INTERVALS_MS[index]
+            case = partial(measure_etcd_propagation, batch_ms=batch_ms)
+            result = run_case(options, f"etcd with {batch_ms} ms batches", case, options.seed, SEARCH_DURATION_S)
+            p99_by_index[index] = result.figures.get("p99_ms", math.inf)
+        return p99_by_index[index]
+
+    indexes = range(len(ETCD_BATCH_INTERVALS_MS))
+    best_index = min(indexes, key=lambda index: abs(ETCD_BATCH_INTERVALS_MS[index] - options.subscribers / 256))
+    while True:
+        # The longer interval wins a tie, so the search leaves a range in which etcd is overloaded.
+        neighbours = [index for index in reversed(indexes) if abs(index - best_index) <= 1]
+        if (next_index := min(neighbours, key=measure_p99)) == best_index:
+            return ETCD_BATCH_INTERVALS_MS[best_index]
+        best_index = next_index
+
+
+def parse_setting(text: str) -> tuple[str, str, int]:
+    if not (match := re.fullmatch(r"(\w+)\.(\w+)=(\d+)", text)):
+        raise argparse.ArgumentTypeError(f"{text!r} is not ROLE.NAME=INTEGER")
+    return match[1], match[2], int(match[3])
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser("bench/run", description=__doc__)
+    parser.add_argument("scenario", nargs="?", default="propagation", choices=DEFAULT_DURATIONS_S)
+    parser.add_argument("--cases", type=lambda text: text.split(","), help="comma-separated; by default all")
+    parser.add_argument("--subscribers", type=int, default=64000, help="default: %(default)s")
+    parser.add_argument("--duration", type=int, help="seconds of load in each run; the default depends on the scenario")
+    parser.add_argument("--rounds", type=int, default=3, help="default: %(default)s")
+    parser.add_argument("--seed", type=int, default=1, help="of the first round; default: %(default)s")
+    parser.add_argument("--etcd-batch-ms", type=int, help="by default the best, which is searched first")
+    parser.add_argument("--floor-batch-ms", type=int, default=50, help="default: %(default)s, the seal interval")
+    parser.add_argument("--setting", type=parse_setting, action="append", default=[], metavar="ROLE.NAME=INTEGER")
+    parser.add_argument("--output-directory", type=Path, default=REPOSITORY_DIRECTORY / "build/bench")
+    return parser.parse_args()
+
+
+def main() -> int:
+    options = parse_options()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    cases = list_cases(options)
+    options.output_directory.mkdir(parents=True, exist_ok=True)
+    title = f"{options.scenario}, map and fleet for {options.subscribers:,} subscribers"
+    if options.scenario == "propagation" and "etcd" in cases:
+        options.etcd_batch_ms = options.etcd_batch_ms or find_best_etcd_interval(options)
+        title += f"; etcd with {options.etcd_batch_ms} ms batches"
+
+    results: Results = {name: [] for name in cases}
+    duration_s = options.duration or DEFAULT_DURATIONS_S[options.scenario]
+    for index in range(options.rounds):
+        for name, case in cases.items():
+            label = f"round {index + 1}, {name}"
+            results[name].append(run_case(options, label, case, options.seed + index, duration_s))
+
+    output_stem = options.output_directory / options.scenario
+    output_stem.with_suffix(".json").write_text(json.dumps(results, default=dataclasses.asdict) + "\n")
+    plot_latency(results, title, output_stem.with_suffix(".png"))
+    print(f"\n{title}\n{format_table(results)}Wrote {output_stem}.json and .png")
+    return int(any(result.violations for runs in results.values() for result in runs))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

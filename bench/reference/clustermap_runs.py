@@ -1,0 +1,101 @@
+"""Runs of clustermap-sim against five new members with default settings."""
+
+import contextlib
+import json
+import time
+from collections.abc import Callable, Iterator
+from typing import Any
+
+from harness import BINARY_DIRECTORY, Cluster
+from reference.measurement import Result, Run, add_latency_figures, compute_percentile, read_latencies, run_load
+
+SUBSCRIBERS_PER_DAEMON = 16
+
+
+@contextlib.contextmanager
+def start_cluster(run: Run) -> Iterator[Cluster]:
+    # This build differs from the production one only in accepting the workload's poison.
+    with Cluster(run.directory / "cluster", "clustermapd-faults", settings=run.settings) as cluster:
+        cluster.start()
+        yield cluster
+
+
+def run_simulator(
+    run: Run, cluster: Cluster, arguments: list[object], inject_faults: Callable[[], None] = lambda: None
+) -> tuple[Result, Any]:
+    """Returns the result and the simulator's report, which is None if the result has violations."""
+    daemon_count = run.subscriber_count // SUBSCRIBERS_PER_DAEMON
+    report_file = run.directory / "report.json"
+    command = [
+        *(BINARY_DIRECTORY / "clustermap-sim", "--config", cluster.client_config_file, "--report", report_file),
+        *("--daemons", daemon_count, "--clients", run.subscriber_count - daemon_count, *arguments),
+    ]
+    result = run_load(run, command, inject_faults)
+    if result.violations:
+        return result, None
+    report = json.loads(report_file.read_text())
+    add_latency_figures(run, result, "propagation_ms" if report["subscriber_count"] else "commit_ms")
+    result.figures["unavailable_commands"] = sum(report["unavailable"].values())
+    return result, report
+
+
+def measure_load(run: Run, *arguments: object) -> Result:
+    with start_cluster(run) as cluster:
+        result, report = run_simulator(run, cluster, list(arguments))
+    if report and report["subscriber_count"]:
+        result.figures["fence_p99_ms"] = report["fence_ms"]["p99"]
+        result.figures["commit_p99_ms"] = report["commit_ms"]["p99"]
+    if report and report["burst_commands"]["applied"]:
+        result.figures["burst_commands_per_s"] = report["burst_commands"]["applied"] / run.duration_s
+    if report and report["rack_failure"]["report_count"]:
+        result.figures["rack_down_epochs"] = report["rack_failure"]["epoch_count"]
+        result.figures["rack_down_ms"] = report["rack_failure"]["latency_ms"]
+        result.figures["rack_up_epochs"] = report["rack_return"]["epoch_count"]
+        result.figures["single_failure_ms"] = report["single_failure_ms"]["max"]
+    return result
+
+
+def measure_reference(run: Run) -> Result:
+    return measure_load(run, "--fail-rack-at", run.duration_s / 2)
+
+
+def kill_leader_and_follower(cluster: Cluster) -> float:
+    leader = cluster.wait_for_leader()
+    fault_time = time.time()
+    cluster.kill_nodes([leader, next(member for member in cluster.members if member is not leader)])
+    return fault_time
+
+
+def restart_all_members(cluster: Cluster) -> float:
+    cluster.kill_nodes()
+    restart_time = time.time()
+    for member in cluster.members:
+        member.start()
+    return restart_time
+
+
+def measure_recovery(run: Run, cause_fault: Callable[[Cluster], float], *arguments: object) -> Result:
+    """Calls `cause_fault` a quarter into the load. It returns the Unix time from which recovery is timed."""
+    fault_times = []
+    normal_s = run.duration_s / 4
+
+    def inject_faults() -> None:
+        time.sleep(normal_s)
+        fault_times.append(cause_fault(cluster))
+
+    with start_cluster(run) as cluster:
+        result, report = run_simulator(run, cluster, list(arguments), inject_faults)
+    if report is None:
+        return result
+    fault_s = fault_times[0] - report["start_unix_ms"] / 1000
+    all_current_s = report["reconnection"]["all_current_at_ms"] / 1000
+    result.figures["recovery_s"] = all_current_s - fault_s
+    result.figures["write_gap_ms"] = report["max_write_gap_ms"]
+    result.figures["reconnections"] = report["reconnection"]["outage_ms"]["count"]
+    result.figures["snapshots"] = report["reconnection"]["snapshot_count"]
+    if result.figures["reconnections"] < run.subscriber_count:
+        latencies = read_latencies(run, "undisturbed_propagation_ms")
+        resume_s = fault_s + report["max_write_gap_ms"] / 1000
+        result.figures["normal_p99_ms"] = compute_percentile(latencies, 99, 0, normal_s - 1)
+        result.figures["others_p99_ms"] = compute_percentile(latencies, 99, resume_s, all_current_s)
+    return result

@@ -1,0 +1,70 @@
+"""Runs against etcd and against the TCP floor."""
+
+import contextlib
+import dataclasses
+import http.client
+import os
+import subprocess
+from collections.abc import Iterator
+
+from harness import BINARY_DIRECTORY, wait_until
+from harness.ports import PortRange
+from reference.measurement import Result, Run, add_latency_figures, run_load
+
+PEER_BENCH = BINARY_DIRECTORY.parent / "bench-bin" / "peer_bench"
+MEMBER_COUNT = 5
+# etcd is several times slower while its heap grows, so its first seconds of fan-out are not counted.
+ETCD_WARMUP_S = 5
+
+
+def is_etcd_healthy(port: int) -> bool:
+    with contextlib.closing(http.client.HTTPConnection("127.0.0.1", port, timeout=5)) as connection:
+        connection.request("GET", "/health")
+        return connection.getresponse().status == 200
+
+
+@contextlib.contextmanager
+def start_etcd(run: Run) -> Iterator[list[object]]:
+    """Runs five members with fsync and without TLS, and yields the command line of peer_bench for them."""
+    with contextlib.ExitStack() as stack:
+        port_range = stack.enter_context(contextlib.closing(PortRange()))
+        ports = [port_range.allocate_ports(2) for _ in range(MEMBER_COUNT)]
+        for port in ports:
+            client_url, peer_url = f"http://127.0.0.1:{port}", f"http://127.0.0.1:{port + 1}"
+            command = [
+                "etcd",
+                f"--name={port}",
+                f"--data-dir={run.directory / str(port)}",
+                f"--listen-client-urls={client_url}",
+                f"--advertise-client-urls={client_url}",
+                f"--listen-peer-urls={peer_url}",
+                f"--initial-advertise-peer-urls={peer_url}",
+                "--initial-cluster=" + ",".join(f"{other}=http://127.0.0.1:{other + 1}" for other in ports),
+                "--logger=zap",
+                "--log-level=error",
+            ]
+            stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
+        wait_until(lambda: all(map(is_etcd_healthy, ports)), "a healthy etcd cluster")
+        yield [PEER_BENCH, "--etcd-ports", ",".join(map(str, ports))]
+
+
+def get_fan_out_arguments(run: Run, batch_ms: int) -> list[object]:
+    receiver_count = max(1, len(os.sched_getaffinity(0)) // 2, run.subscriber_count // 8000)
+    return ["--subscribers", run.subscriber_count, "--receivers", receiver_count, "--batch-ms", batch_ms]
+
+
+def measure_etcd_propagation(run: Run, batch_ms: int) -> Result:
+    run = dataclasses.replace(run, duration_s=run.duration_s + ETCD_WARMUP_S)
+    with start_etcd(run) as command:
+        result = run_load(run, command + get_fan_out_arguments(run, batch_ms))
+    return add_latency_figures(run, result, "propagation_ms", ETCD_WARMUP_S)
+
+
+def measure_etcd_commits(run: Run, writer_count: int) -> Result:
+    with start_etcd(run) as command:
+        return add_latency_figures(run, run_load(run, [*command, "--writers", writer_count]), "commit_ms")
+
+
+def measure_floor(run: Run, batch_ms: int) -> Result:
+    result = run_load(run, [PEER_BENCH, *get_fan_out_arguments(run, batch_ms)])
+    return add_latency_figures(run, result, "propagation_ms")

@@ -1,0 +1,58 @@
+"""CPU time, memory and hypervisor steal of the benchmark's own processes."""
+
+import collections
+import contextlib
+import time
+from dataclasses import dataclass
+
+import psutil
+
+LOAD_ROLE = "load"
+CLUSTERMAP_ROLES = ("replica", "gateway", "relay", "controller", "worker")
+
+
+def get_role(process: psutil.Process) -> str:
+    name = process.name()
+    if name.startswith("clustermapd"):
+        return next((word for word in process.cmdline()[1:3] if word in CLUSTERMAP_ROLES), "supervisor")
+    return name if name in ("etcd", "floor-sender") else LOAD_ROLE
+
+
+def list_processes() -> list[tuple[psutil.Process, str]]:
+    processes = []
+    for process in psutil.Process().children(recursive=True):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            processes.append((process, get_role(process)))
+    return processes
+
+
+@dataclass
+class UsageSample:
+    time_s: float
+    steal_s: float
+    cpu_s: dict[tuple[int, str], float]  # By process id and role.
+    server_memory_bytes: int
+
+
+def sample_usage() -> UsageSample:
+    sample = UsageSample(time.monotonic(), psutil.cpu_times().steal, {}, 0)
+    for process, role in list_processes():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            cpu_times = process.cpu_times()
+            sample.cpu_s[process.pid, role] = cpu_times.user + cpu_times.system
+            sample.server_memory_bytes += 0 if role == LOAD_ROLE else process.memory_info().rss
+    return sample
+
+
+def compute_usage(first: UsageSample, last: UsageSample) -> dict[str, float]:
+    """Returns mean core counts between two samples, and the servers' resident memory at the last."""
+    elapsed_s = last.time_s - first.time_s
+    cores: dict[str, float] = collections.defaultdict(float)
+    for (process_id, role), cpu_s in last.cpu_s.items():
+        cores[role] += (cpu_s - first.cpu_s.get((process_id, role), 0)) / elapsed_s
+    return {
+        "server_cores": sum(count for role, count in cores.items() if role != LOAD_ROLE),
+        "server_mib": last.server_memory_bytes / 2**20,
+        "steal_cores": (last.steal_s - first.steal_s) / elapsed_s,
+        **{f"{role}_cores": cores[role] for role in (LOAD_ROLE, "replica", "relay") if role in cores},
+    }
