@@ -128,7 +128,7 @@ class Simulation {
     survivor_ids_.resize(options_.daemon_count);
     std::iota(survivor_ids_.begin(), survivor_ids_.end(), 0);
     std::ranges::shuffle(survivor_ids_, random_engine_);
-    std::ranges::stable_sort(survivor_ids_, std::greater(), [&](DaemonId id) {
+    std::ranges::sort(survivor_ids_, std::greater(), [&](DaemonId id) {
       const auto* daemon = map::find_decoded<fb::Daemon>(records, map::make_daemon_key(id));
       return daemon == nullptr ? 0 : daemon->recent_down_count();
     });
