@@ -1,6 +1,5 @@
 #include "module/json.h"
 
-#define JSON_NO_IO
 #include <array>
 #include <cmath>
 #include <nlohmann/json.hpp>

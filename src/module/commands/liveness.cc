@@ -2,21 +2,16 @@
 #include <algorithm>
 #include <array>
 
+#include "map/flags.h"
 #include "module/commands/daemon_state.h"
 #include "module/commands/table.h"
 
 namespace clustermap::module {
 namespace {
 
-// Returns `blocked_by_flag` if `flag` is set on the cluster, or on the daemon's rack or host.
-Status check_flag_unset(const HostRecords& records, std::string_view flag, const fb::DaemonT& daemon) {
-  if (!records.seek_key(map::make_flag_key(flag, ""))) return {};
-  for (const std::string& scope : {std::string("cluster"), "rack:" + daemon.rack, "host:" + daemon.host}) {
-    if (records.find_record(map::make_flag_key(flag, scope))) {
-      return make_error(kBlockedByFlag, "id", "flag ", flag, " is set on ", scope);
-    }
-  }
-  return {};
+Status check_flag_unset(const RecordReader& records, std::string_view flag, const fb::DaemonT& daemon) {
+  if (!map::is_flag_set(records, flag, daemon.host, daemon.rack)) return {};
+  return make_error(kBlockedByFlag, "id", "flag ", flag, " applies to daemon ", daemon.id);
 }
 
 Status check_boot_epoch(const Command& command, std::string_view field, const fb::DaemonT& daemon) {

@@ -1,0 +1,166 @@
+#include "module_support/command_generator.h"
+
+#include <fmt/core.h>
+
+#include <random>
+
+namespace clustermap::module_support {
+namespace {
+
+// Replaces the field values of a sample command with random ones.
+class FieldRandomizer {
+ public:
+  explicit FieldRandomizer(uint64_t seed) : engine_(seed) {}
+
+  uint32_t draw_index(size_t count) { return engine_() % count; }
+
+  void randomize_fields(json& body) {
+    const std::string type = body["type"];
+    for (const auto& [field, value] : body.items()) {
+      if (json replacement = draw_value(field == "name" ? type.substr(0, type.find('.')) : field);
+          !replacement.is_null()) {
+        value = std::move(replacement);
+      }
+    }
+    for (const char* field : {"device_class", "min_size", "new_name", "ttl_seconds"}) {
+      if (draw_index(4) > 0) body.erase(field);
+    }
+    if (type == "pool.update" && draw_index(2) == 0) body.erase("size");
+    body["force"] = draw_index(2) == 0;
+    if (draw_index(20) == 0) body["if_version"] = draw_index(10);
+    align_dependent_fields(body);
+  }
+
+ private:
+  json draw_element(const json& choices) { return choices[draw_index(choices.size())]; }
+  std::string draw_name(std::string_view prefix, size_t count) {
+    return fmt::format("{}-{}", prefix, draw_index(count));
+  }
+
+  json draw_daemons() {
+    json daemons;
+    const uint32_t first_id = draw_index(24);
+    const uint32_t step = 1 + draw_index(4);
+    for (uint32_t count = draw_element({3, 3, 6}); count > 0; --count)
+      daemons.push_back((first_id + count * step) % 24);
+    return daemons;
+  }
+
+  // Returns null to keep the sample's value.
+  json draw_value(const std::string& field) {
+    if (field == "id") return draw_index(28);
+    if (field == "host") return draw_name(field, 14);
+    if (field == "rack" || field == "token" || field == "relay") return draw_name(field, 7);
+    if (field == "client") return draw_name("vm", 3);
+    if (field == "pool" || field == "new_name") return draw_element({"volumes", "volumes", "archive", "scratch"});
+    if (field == "weight") return draw_element({0, 0.000001, 1, 6.82, 100'000});
+    if (field == "device_class") return draw_element({"hdd", "ssd", "tape"});
+    if (field == "size") return draw_element({1, 2, 3, 3, 3, 10});
+    if (field == "pg") return draw_index(4);
+    if (field == "pg_count") return draw_element({1, 3, 64, 100});
+    if (field == "failure_domain") return draw_element({"host", "rack", "rack"});
+    if (field == "daemons") return draw_daemons();
+    if (field == "pools") return {{draw_value("pool"), "rw"}, {draw_value("pool"), "r"}};
+    if (field == "flag") return draw_element({"noout", "nodown", "noup", "noin", "pause"});
+    if (field == "scope") return draw_element({"cluster", "rack:rack-1", "host:host-13"});
+    if (field == "reason") return draw_element({"reports", "beacon_timeout", "shutdown"});
+    if (field.ends_with("up_from_epoch")) return draw_element({0, 1, 1});
+    return nullptr;
+  }
+
+  void align_dependent_fields(json& body) {
+    if (body.contains("confirm")) body["confirm"] = body["name"];
+    if (body.contains("token_sha256")) body["token_sha256"] = make_token_hash(body["name"].get<std::string>());
+    if (body.contains("public_key")) body["public_key"] = make_public_key(body["id"]);
+    if (body.contains("addresses")) body["addresses"] = make_daemon_boot(draw_index(28))["addresses"];
+    if (body.contains("address") && body["type"] != "relay.add") {
+      body["address"] = draw_element({"192.0.2.7", "10.0.0.3", "10.0.0.0/8", "2001:db8::/64"});
+    }
+  }
+
+  std::mt19937_64 engine_;
+};
+
+}  // namespace
+
+SampleCommand generate_valid_command(uint64_t seed) {
+  static const std::vector<SampleCommand> samples = make_sample_commands();
+  FieldRandomizer randomizer(seed);
+  SampleCommand command = samples[randomizer.draw_index(samples.size())];
+  randomizer.randomize_fields(command.body);
+  return command;
+}
+
+pb::Command generate_command(uint64_t seed) {
+  std::mt19937_64 engine(seed);
+  auto [principal, body] = generate_valid_command(engine());
+  if (engine() % 20 == 0) *std::next(body.begin(), static_cast<int>(engine() % body.size())) = -1;
+  if (engine() % 10 == 0) body = make_batch({body, generate_valid_command(engine()).body});
+  std::string text = body.dump();
+  if (engine() % 50 == 0) text.resize(engine() % text.size());
+  if (principal != kControllerPrincipal) principal = engine() % 20 == 0 ? "orchestrator" : "admin";
+  return make_command(text, principal);
+}
+
+std::vector<SampleCommand> make_sample_commands() {
+  const std::string key = make_public_key(1);
+  return {
+      {"operator", make_daemon_creation(24, 0, 0)},
+      {kControllerPrincipal, make_daemon_boot(24)},
+      {kControllerPrincipal, R"({"type": "daemon.fail", "id": 24, "up_from_epoch": 1, "reason": "reports"})"_json},
+      {kControllerPrincipal, R"({"type": "daemon.auto_out", "id": 24, "up_from_epoch": 1})"_json},
+      {"operator", {{"type", "daemon.replace"}, {"id", 24}, {"public_key", key}}},
+      {"operator", R"({"type": "daemon.remove", "id": 24})"_json},
+      {"operator", R"({"type": "daemon.reweight", "id": 1, "weight": 3.5})"_json},
+      {"operator", R"({"type": "daemon.mark_out", "id": 1})"_json},
+      {"operator", R"({"type": "daemon.mark_in", "id": 1})"_json},
+      {"operator", R"({"type": "daemon.mark_down", "id": 1})"_json},
+      {"operator", R"({"type": "host.move", "host": "host-0", "rack": "rack-1"})"_json},
+      {"operator", R"({"type": "pool.create", "name": "a", "pg_count": 8, "size": 3, "min_size": 1,
+                       "failure_domain": "rack", "device_class": "ssd", "quota_bytes": 1})"_json},
+      {"operator", R"({"type": "pool.create", "name": "b", "pg_count": 8, "erasure": {"k": 4, "m": 2}})"_json},
+      {"operator", R"({"type": "pool.update", "name": "a", "size": 4, "min_size": 1, "pg_count": 16, "quota_bytes": 0,
+                       "new_name": "c"})"_json},
+      {"operator", R"({"type": "override.set", "pool": "volumes", "pg": 1, "daemons": [9, 13, 17]})"_json},
+      {"operator", R"({"type": "override.remove", "pool": "volumes", "pg": 1})"_json},
+      {"orchestrator", {{"type", "client.grant"}, {"name", "vm-1"}, {"public_keys", {key}}, {"pools", {{"c", "rw"}}}}},
+      {"admin", R"({"type": "pool.revoke_grants", "name": "c", "confirm": "c"})"_json},
+      {"admin", R"({"type": "pool.delete", "name": "c", "confirm": "c"})"_json},
+      {"orchestrator", R"({"type": "client.revoke", "name": "vm-1"})"_json},
+      {"orchestrator", R"({"type": "blocklist.add", "address": "192.0.2.0/24", "ttl_seconds": 1})"_json},
+      {kControllerPrincipal, R"({"type": "blocklist.expire", "address": "192.0.2.0/24"})"_json},
+      {"orchestrator", R"({"type": "blocklist.add", "client": "vm-0", "instance_id": "a1"})"_json},
+      {"orchestrator", R"({"type": "blocklist.remove", "client": "vm-0", "instance_id": "a1"})"_json},
+      {"operator", R"({"type": "flag.set", "flag": "noout", "scope": "rack:rack-1"})"_json},
+      {"operator", R"({"type": "flag.unset", "flag": "noout", "scope": "rack:rack-1"})"_json},
+      {"admin",
+       {{"type", "token.create"}, {"name", "ci"}, {"role", "reader"}, {"token_sha256", make_token_hash("ci")}}},
+      {"admin", R"({"type": "token.revoke", "name": "ci"})"_json},
+      {"operator", R"({"type": "relay.add", "name": "relay-1", "address": "relay-1.example.com:7102"})"_json},
+      {"operator", R"({"type": "relay.remove", "name": "relay-1"})"_json},
+  };
+}
+
+std::vector<std::string> make_sample_queries() {
+  return {"/v1/daemons?limit=2&cursor=30&host=host-1&rack=rack-0&device_class=ssd&up=true&in=true",
+          "/v1/daemons",
+          "/v1/daemons/0",
+          "/v1/pools",
+          "/v1/pools/volumes",
+          "/v1/clients?pool=volumes&prefix=vm",
+          "/v1/clients/vm-0",
+          "/v1/blocklist",
+          "/v1/blocklist?address=192.0.2.7",
+          "/v1/blocklist?client=vm-0",
+          "/v1/overrides?pool=volumes&daemon=4",
+          "/v1/flags",
+          "/v1/tokens",
+          "/v1/relays",
+          "/v1/members",
+          "/v1/placement?pool=volumes&pg=0",
+          "/v1/placement?pool=archive&object=disk%2F1",
+          "/v1/topology",
+          "/v1/health"};
+}
+
+}  // namespace clustermap::module_support

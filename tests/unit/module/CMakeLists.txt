@@ -1,0 +1,1 @@
+add_clustermap_test(module clustermap_module_support rapidcheck)

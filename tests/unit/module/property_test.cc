@@ -1,0 +1,140 @@
+#include <rapidcheck.h>
+
+#include <set>
+
+#include "protocol/epoch_codec.h"
+#include "unit/module/fixture.h"
+
+namespace clustermap::module_support {
+namespace {
+
+// Each element seeds one command, so RapidCheck shrinks a failure by dropping commands.
+using Seeds = std::vector<uint64_t>;
+
+// Set RC_PARAMS to use other seeds or more cases.
+void check_property(void (*property)(const Seeds&)) {
+  setenv("RC_PARAMS", "seed=1 max_success=200 max_size=300", /*replace=*/0);
+  EXPECT_TRUE(rc::check(
+      [property] { property(*rc::gen::container<Seeds>(rc::gen::resize(100, rc::gen::arbitrary<uint64_t>()))); }));
+}
+
+std::map<json, json> index_items(TestMap& map, std::string_view target, const char* key) {
+  std::map<json, json> items;
+  for (const json page = map.run_query(target); const json& item : page["items"])
+    RC_ASSERT(items.emplace(item[key], item).second);
+  return items;
+}
+
+// Checks the references between records through the API alone, independently of the module's invariants.
+void check_references(TestMap& map) {
+  const auto pools = index_items(map, "/v1/pools", "name");
+  const auto daemons = index_items(map, "/v1/daemons", "id");
+  std::map<json, json> racks_by_host;
+  for (const auto& [id, daemon] : daemons) {
+    RC_ASSERT(racks_by_host.emplace(daemon["host"], daemon["rack"]).first->second == daemon["rack"]);
+  }
+  for (const auto& [name, client] : index_items(map, "/v1/clients", "name")) {
+    for (const auto& grant : client["pools"].items()) RC_ASSERT(pools.contains(grant.key()));
+  }
+  for (const json page = map.run_query("/v1/overrides"); const json& entry : page["items"]) {
+    const json& pool = pools.at(entry["pool"]);
+    std::set<json> domains;
+    for (const json& id : entry["daemons"])
+      domains.insert(daemons.at(id).at(pool["failure_domain"].get<std::string>()));
+    RC_ASSERT(entry["pg"] < pool["pg_count"]);
+    RC_ASSERT(domains.size() == pool["size"].get<size_t>());
+  }
+}
+
+bool has_same_records(const RecordSet& left, const RecordSet& right) {
+  return get_published_digests(left) == get_published_digests(right) &&
+         left.get_section_digest(Section::kSystem) == right.get_section_digest(Section::kSystem);
+}
+
+TEST(PropertyTest, GeneratorAppliesEveryCommandType) {
+  std::set<json> unapplied_types;
+  for (const SampleCommand& sample : make_sample_commands()) unapplied_types.insert(sample.body["type"]);
+  TestMap map;
+  for (uint64_t seed = 0; seed < 6000; ++seed) {
+    if (seed % 300 == 0) map = make_small_map();
+    map.timestamp_ms += 1000;
+    const auto [principal, body] = generate_valid_command(seed);
+    const auto verdict = map.apply_command(body, principal).verdict();
+    ASSERT_THAT(verdict, testing::AnyOf(pb::InvocationResult::OK, pb::InvocationResult::CONFLICT)) << body;
+    if (verdict == pb::InvocationResult::OK) unapplied_types.erase(body["type"]);
+  }
+  EXPECT_EQ(json(unapplied_types), json::array());
+}
+
+TEST(PropertyTest, InvariantsHoldAfterEveryCommand) {
+  check_property([](const Seeds& seeds) {
+    TestMap map = make_small_map();
+    for (const uint64_t seed : seeds) {
+      map.timestamp_ms += 1000;
+      const auto result = map.run_operation(abi::Operation::kApply, generate_command(seed));
+      RC_ASSERT(result.error().code() != "invalid_map");
+      if (result.has_error()) continue;
+      RC_ASSERT(describe_result(map.run_operation(abi::Operation::kCheckMap)) == "applied");
+      check_references(map);
+    }
+  });
+}
+
+TEST(PropertyTest, PreviousMapPlusMergedDeltaEqualsTheFullMap) {
+  check_property([](const Seeds& seeds) {
+    TestMap map = make_small_map();
+    EpochState subscriber{.records = map.records};
+    std::map<std::string, pb::Write> unsealed_writes;
+    for (const uint64_t seed : seeds) {
+      const auto result = map.run_operation(abi::Operation::kApply, generate_command(seed));
+      for (const pb::Write& write : result.writes()) {
+        if (contains_key(kPublishedSections, write.key())) unsealed_writes[write.key()] = write;
+      }
+      if (seed % 8 != 0 && seed != seeds.back()) continue;
+      pb::EpochDelta delta;
+      delta.set_epoch(subscriber.epoch + 1);
+      delta.set_parent_hash(subscriber.hash);
+      delta.set_hash(compute_epoch_hash(delta.epoch(), get_published_digests(map.records)));
+      for (const auto& [key, write] : std::exchange(unsealed_writes, {})) *delta.add_writes() = write;
+      RC_ASSERT(static_cast<bool>(apply_delta(subscriber, delta)));
+    }
+  });
+}
+
+// Applies `commands` as a batch, and to a copy one by one with the same command index.
+void compare_batch_with_single_commands(TestMap& map, const json& commands, std::string_view principal) {
+  TestMap single_map = map;
+  const auto batch_result = map.apply_command(make_batch(commands), principal);
+  for (size_t index = 0; index < commands.size(); ++index) {
+    single_map.command_index = map.command_index - 1;
+    const auto result = single_map.apply_command(commands[index], principal);
+    if (!result.has_error()) continue;
+    RC_ASSERT(batch_result.error().message() == result.error().message());
+    RC_ASSERT(batch_result.error().command_index() == index);
+    map = single_map;
+    return;
+  }
+  RC_ASSERT(!batch_result.has_error());
+  RC_ASSERT(has_same_records(map.records, single_map.records));
+}
+
+TEST(PropertyTest, BatchBoundariesChangeNoOutcome) {
+  check_property([](const Seeds& seeds) {
+    TestMap map = make_small_map();
+    TestMap speculative_map = map;
+    std::map<std::string_view, json> batches;
+    for (const uint64_t seed : seeds) {
+      const SampleCommand command = generate_valid_command(seed);
+      const std::string_view principal = command.principal == kControllerPrincipal ? command.principal : "admin";
+      // Drops most failing commands, so that long batches succeed too.
+      if (speculative_map.apply_command(command.body, principal).has_error() && seed % 11 != 0) continue;
+      batches[principal].push_back(command.body);
+      if (seed % 7 != 0) continue;
+      compare_batch_with_single_commands(map, std::exchange(batches[principal], {}), principal);
+      speculative_map = map;
+    }
+  });
+}
+
+}  // namespace
+}  // namespace clustermap::module_support
