@@ -21,7 +21,7 @@ constexpr PoolId kAbsentPoolId = 0;
 [[gnu::noinline]] void call_abort(Transaction&) { std::abort(); }
 
 [[gnu::noinline]] void dereference_null(Transaction&) {
-  volatile uint32_t* volatile pointer = nullptr;
+  uint32_t* volatile pointer = nullptr;
   *pointer = *pointer + 1;
 }
 
