@@ -106,7 +106,14 @@ void Executor::handle_installation(const Installation& installation) {
   for (const pb::Execution& execution : installation.entry.executions()) {
     if (index > started_index_) break;
     if (execution.imposed() || expected_outcomes_.size() + 1 >= kMaxUnansweredInvocations) {
-      host_.discard_speculative_writes();
+      pb::Outcome outcome;
+      decode_outcome(execution, outcome);
+      // After `divergent`, this worker may be the faulty one, and would otherwise disagree on every later command.
+      if (outcome.error().has_fault()) {
+        host_.reload_records();
+      } else {
+        host_.discard_speculative_writes();
+      }
       return forget_results();
     }
     if (!computed_.empty()) {
