@@ -1,0 +1,42 @@
+// Runs the random simulation for a range of seeds, and exits with 1 at the first violation.
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+
+#include "simulator/random_run.h"
+
+namespace {
+
+int run_seeds(uint64_t first_seed, uint64_t seed_count) {
+  clustermap::simulation::EventCounts event_counts;
+  for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    try {
+      for (const auto& [name, count] : clustermap::simulation::run_random_simulation(seed)) event_counts[name] += count;
+    } catch (const std::exception& error) {
+      fmt::print("seed {} failed: {}\n", seed, error.what());
+      return 1;
+    }
+  }
+  for (const auto& [name, count] : event_counts) fmt::print("{:>12} {}\n", count, name);
+  fmt::print("{} seeds passed\n", seed_count);
+  return 0;
+}
+
+}  // namespace
+
+int main(int argc, char** argv) try {
+  CLI::App app("Deterministic simulation of replicas under faults");
+  uint64_t first_seed = 1;
+  uint64_t seed_count = 1;
+  bool is_traced = false;
+  app.add_option("--first-seed", first_seed);
+  app.add_option("--seed-count", seed_count);
+  app.add_flag("--trace", is_traced, "Log every fault, role change and answer");
+  CLI11_PARSE(app, argc, argv);
+  spdlog::set_pattern("%v");
+  spdlog::set_level(is_traced ? spdlog::level::debug : spdlog::level::off);
+  return run_seeds(first_seed, seed_count);
+} catch (const std::exception& error) {
+  std::fputs(error.what(), stderr);
+  return 2;
+}

@@ -1,0 +1,131 @@
+// Bounds on the write gap, in simulated time.
+#include "scenario.h"
+#include "simulator/random_run.h"
+
+namespace clustermap::simulation {
+namespace {
+
+class Availability : public Scenario {};
+INSTANTIATE_TEST_SUITE_P(Seeds, Availability, testing::Range(0, 4));
+
+TEST_P(Availability, KilledLeaderIsReplacedWithoutElectionTimeout) {
+  crash_machines({leader});
+  EXPECT_TRUE(wait_for_write(100ms));
+}
+
+TEST_P(Availability, LeaderAndFollowerKilledTogetherAreReplacedWithoutElectionTimeout) {
+  crash_machines({leader, followers[0]});
+  EXPECT_TRUE(wait_for_write(100ms));
+}
+
+TEST_P(Availability, PausedLeaderIsReplaced) {
+  leader->set_paused(true);
+  EXPECT_TRUE(wait_for_write(500ms));
+}
+
+TEST_P(Availability, LeaderThatCanOnlySendStepsDown) {
+  for (const Machine* follower : followers) {
+    cluster.get_network().set_link_state(follower->get_id(), leader->get_id(), LinkState::kDropping);
+  }
+  EXPECT_TRUE(wait_for_write(540ms));
+  EXPECT_FALSE(leader->get_node()->has_quorum());
+}
+
+TEST_P(Availability, CutLinkCausesNoElection) {
+  const uint64_t election_count = count_elections();
+  cluster.get_network().set_pair_state(leader->get_id(), followers[0]->get_id(), LinkState::kDropping);
+  scheduler.run_for(3s);
+  EXPECT_TRUE(wait_for_write(20ms));
+  cluster.get_network().open_all_links();
+  EXPECT_TRUE(wait_for_quorum(*followers[0]));
+  EXPECT_EQ(count_elections(), election_count);
+}
+
+TEST_P(Availability, LaggingMemberLeadsIfOnlyItReachesAMajority) {
+  Machine& hub = *followers[0];
+  cluster.set_member_links(hub.get_id(), LinkState::kDropping);
+  for (int i = 0; i < 20; ++i) ASSERT_TRUE(wait_for_write(100ms));
+  for (const Machine* machine : followers) cluster.set_member_links(machine->get_id(), LinkState::kDropping);
+  cluster.set_member_links(hub.get_id(), LinkState::kOpen);
+  EXPECT_TRUE(wait_for_write(1s));
+  EXPECT_EQ(cluster.find_leader(), &hub);
+}
+
+TEST_P(Availability, PauseOfAllMembersCausesNoElection) {
+  const uint64_t election_count = count_elections();
+  for (Machine* machine : cluster.get_machines()) machine->set_paused(true);
+  scheduler.run_for(5s);
+  for (Machine* machine : followers) machine->set_paused(false);
+  scheduler.run_for(200ms);
+  leader->set_paused(false);
+  scheduler.run_for(1s);
+  EXPECT_EQ(count_elections(), election_count);
+}
+
+TEST_P(Availability, SlowLeaderDiskDelaysNoWrite) {
+  leader->set_sync_latency(10s);
+  for (int i = 0; i < 20; ++i) {
+    EXPECT_TRUE(wait_for_write(20ms));
+    scheduler.run_for(200ms);
+  }
+}
+
+TEST_P(Availability, ElectionSucceedsWhenEveryFsyncTakes500Milliseconds) {
+  for (Machine* machine : cluster.get_machines()) machine->set_sync_latency(500ms);
+  ASSERT_TRUE(wait_for_write(2s));
+  const uint64_t election_count = count_elections();
+  leader->set_paused(true);
+  EXPECT_TRUE(wait_for_write(4s));
+  EXPECT_EQ(count_elections(), election_count + 1);
+}
+
+TEST_P(Availability, ElectionSucceedsWhenTheRoundTripTakes100Milliseconds) {
+  cluster.get_network().set_conditions({.latency = 50ms, .jitter = 5ms});
+  ASSERT_TRUE(wait_for_write(1s));
+  leader->set_paused(true);
+  EXPECT_TRUE(wait_for_write(1500ms));
+}
+
+TEST_P(Availability, FullRestartNeedsNoRecoveryTimeout) {
+  crash_machines(cluster.get_machines());
+  start_machines(cluster.get_machines());
+  EXPECT_TRUE(wait_for_write(500ms));
+}
+
+TEST_P(Availability, BareMajorityRestartsAfterRecoveryTimeout) {
+  crash_machines(cluster.get_machines());
+  start_machines({followers[0], followers[1], followers[2]});
+  EXPECT_FALSE(wait_for_write(1900ms));
+  EXPECT_TRUE(wait_for_write(600ms));
+}
+
+TEST_P(Availability, TransferMovesLeadershipToTheTarget) {
+  run_command(*leader, make_member_command(pb::Command::TRANSFER_LEADER, followers[0]->get_id()));
+  EXPECT_TRUE(wait_for_write(50ms));
+  EXPECT_EQ(cluster.find_leader(), followers[0]);
+}
+
+TEST_P(Availability, AllMembersCanBeReplacedOneByOne) {
+  for (Machine* old_machine : cluster.get_machines()) {
+    Machine& new_machine = cluster.add_machine();
+    ASSERT_TRUE(run_command(*old_machine, make_member_command(pb::Command::ADD_MEMBER, new_machine.get_id())).result);
+    ASSERT_TRUE(wait_for_quorum(new_machine));
+    scheduler.run_for(200ms);
+    ASSERT_TRUE(
+        run_command(new_machine, make_member_command(pb::Command::REMOVE_MEMBER, old_machine->get_id())).result);
+    scheduler.run_for(200ms);
+    crash_machines({old_machine});
+  }
+  crash_machines(cluster.get_members());
+  start_machines(cluster.get_members());
+  EXPECT_TRUE(wait_for_write(500ms));
+  EXPECT_EQ(cluster.get_members().front()->get_id(), 6);
+}
+
+TEST(RandomSimulation, SeedDeterminesTheRun) {
+  spdlog::set_level(spdlog::level::off);
+  for (uint64_t seed = 1; seed <= 10; ++seed) EXPECT_EQ(run_random_simulation(seed), run_random_simulation(seed));
+}
+
+}  // namespace
+}  // namespace clustermap::simulation

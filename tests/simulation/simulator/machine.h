@@ -1,0 +1,90 @@
+#pragma once
+
+#include "replica/node.h"
+#include "simulator/disk.h"
+#include "simulator/scheduler.h"
+#include "simulator/worker.h"
+
+namespace clustermap::simulation {
+
+class Cluster;
+
+// One member: a disk and, while it runs, a production replica::Node with a worker.
+class Machine final : private replica::Host {
+ public:
+  Machine(Cluster& cluster, MemberId member_id, pb::PaxosConfiguration seed_configuration);
+
+  MemberId get_id() const { return member_id_; }
+  // Null unless the process runs.
+  const replica::Node* get_node() const { return node_.get(); }
+  const Disk& get_disk() const { return disk_; }
+  // Synced writes were lost, and the recovery that followed is not durable yet.
+  bool has_lost_data() const { return has_lost_data_; }
+  // The disk holds a finished recovery, so the member can vote with a bare majority.
+  bool is_intact() const { return has_recovered_; }
+
+  // Does nothing if the process runs.
+  void start_process();
+  // A random prefix of the unsynced batches survives. Peers are told only if `closes_connections`.
+  void crash_process(bool closes_connections);
+  void set_paused(bool is_paused);
+  // Crashes the process and replaces the disk. `image.progress_mark` decides whether the member can notice by itself.
+  void replace_disk(Disk::Image image);
+  // The disk takes no more writes until the next start.
+  void fail_storage();
+  void set_sync_latency(Duration sync_latency) { sync_latency_ = sync_latency; }
+  void corrupt_worker() { worker_.corrupt_memory(); }
+  void kill_worker();
+  void stall_worker(Duration duration);
+
+  // Passes an input to the Node soon, unless the process crashes first.
+  void post_input(std::function<void(replica::Node&)> input);
+
+ private:
+  int64_t get_unix_time_ms() override;
+  void send_to_peer(MemberId peer_id, const pb::PeerMessage& message) override;
+  void invoke(pb::Invocation invocation) override { worker_.invoke(std::move(invocation)); }
+  void install_writes(CommandIndex index, const Writes& writes) override { worker_.install_writes(index, writes); }
+  void discard_speculative_writes() override { worker_.discard_speculative_writes(); }
+  void reload_records() override { worker_.load_records(node_->get_store().get_installed_records()); }
+  void publish_update(pb::StateUpdate update) override;
+  void publish_snapshot() override;
+
+  // Runs `action` after `delay`, unless `is_scheduled` is already set or the process crashes first.
+  void schedule_once(bool& is_scheduled, Duration delay, std::function<void()> action);
+  void schedule_tick();
+  void schedule_sync();
+  void schedule_invocation();
+  void run_step();
+  void check_published_state();
+  void track_recovery();
+
+  Cluster& cluster_;
+  Scheduler& scheduler_;
+  const MemberId member_id_;
+  pb::PaxosConfiguration seed_configuration_;
+  Disk disk_;
+  Worker worker_;
+  std::unique_ptr<replica::Node> node_;
+  Duration sync_latency_ = 1ms;
+  uint64_t crash_count_ = 0;
+  Epoch published_epoch_ = 0;
+  bool has_lost_data_ = false;
+  bool has_recovered_ = false;
+
+  // Reset by a crash.
+  struct Process {
+    std::vector<std::function<void(replica::Node&)>> inputs;
+    Duration step_time{};
+    bool is_paused = false;
+    bool has_storage_failed = false;
+    bool is_step_scheduled = false;
+    bool is_tick_scheduled = false;
+    bool is_sync_scheduled = false;
+    bool is_invocation_scheduled = false;
+    paxos::Role role = paxos::Role::kRecovering;
+    uint64_t recovery_sequence = 0;  // The last batch that recovery wrote.
+  } process_;
+};
+
+}  // namespace clustermap::simulation

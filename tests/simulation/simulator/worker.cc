@@ -1,0 +1,85 @@
+#include "simulator/worker.h"
+
+#include <xxhash.h>
+
+#include "replica/outcome.h"
+
+namespace clustermap::simulation {
+
+Records copy_records(const RecordSet& record_set) {
+  Records records;
+  record_set.scan_records({}, {}, [&](std::string_view key, std::string_view value) {
+    records.emplace(key, value);
+    return true;
+  });
+  return records;
+}
+
+std::string compute_updated_value(std::string_view old_value, std::string_view request_id) {
+  const uint64_t old_hash = XXH3_64bits(old_value.data(), old_value.size());
+  return std::to_string(XXH3_64bits_withSeed(request_id.data(), request_id.size(), old_hash));
+}
+
+void Worker::install_writes(CommandIndex command_index, const Writes& writes) {
+  pb::WorkerRequest::Install& install = *requests_.emplace_back().mutable_install();
+  install.set_command_index(command_index);
+  *install.mutable_writes() = writes;
+  apply_leading_installs();
+}
+
+void Worker::apply_leading_installs() {
+  for (; !requests_.empty() && requests_.front().has_install(); requests_.pop_front()) {
+    const pb::WorkerRequest::Install& install = requests_.front().install();
+    for (const pb::Write& write : install.writes()) records_[write.key()] = write.value();
+    speculative_writes_.erase(speculative_writes_.begin(), speculative_writes_.upper_bound(install.command_index()));
+  }
+}
+
+void Worker::discard_speculative_writes() {
+  std::erase_if(requests_, [](const pb::WorkerRequest& request) { return request.has_invocation(); });
+  apply_leading_installs();
+  speculative_writes_.clear();
+}
+
+void Worker::load_records(const RecordSet& record_set) {
+  discard_speculative_writes();
+  records_ = copy_records(record_set);
+  is_corrupt_ = false;
+}
+
+std::string_view Worker::read_record(const std::string& key) const {
+  const auto record = records_.find(key);
+  std::string_view value = record == records_.end() ? std::string_view() : record->second;
+  for (const auto& [command_index, writes] : speculative_writes_) {
+    for (const pb::Write& write : writes) {
+      if (write.key() == key) value = write.value();
+    }
+  }
+  return value;
+}
+
+std::optional<pb::InvocationResult> Worker::run_invocation() {
+  const pb::Invocation& invocation = requests_.front().invocation();
+  const pb::Command& command = invocation.command();
+  if (command.body() == kWorkerCrashCommand) return std::nullopt;
+  pb::InvocationResult result;
+  Writes& writes = *result.mutable_writes();
+  if (command.kind() != pb::Command::MAP) {
+    pb::WriteSet write_set;
+    write_set.ParseFromString(command.body());
+    writes = write_set.writes();
+  } else if (command.body() == kTrapCommand) {
+    result.set_verdict(pb::InvocationResult::FAULT);
+    *result.mutable_error() = replica::make_fault("unreachable", "the command trapped", {});
+  } else if (command.body() == kNondeterministicCommand || is_corrupt_) {
+    add_write(writes, command.body(), std::to_string(member_id_));
+  } else {
+    add_write(writes, command.body(), compute_updated_value(read_record(command.body()), command.request_id()));
+  }
+  speculative_writes_[invocation.command_index()] = writes;
+  requests_.pop_front();
+  apply_leading_installs();
+  return result;
+}
+
+}  // namespace clustermap::simulation

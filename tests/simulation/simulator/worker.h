@@ -1,0 +1,50 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "base/ids.h"
+#include "protocol/epoch_codec.h"
+#include "protocol/worker.pb.h"
+
+namespace clustermap::simulation {
+
+// The body of a simulated command is one of these, or else the key of the record that it updates.
+inline constexpr std::string_view kTrapCommand = "!trap";                // Traps in the module.
+inline constexpr std::string_view kWorkerCrashCommand = "!crash";        // Crashes every worker process.
+inline constexpr std::string_view kNondeterministicCommand = "!random";  // Has another result on every member.
+
+using Records = std::map<std::string, std::string, std::less<>>;
+
+Records copy_records(const RecordSet& record_set);
+// The value after one update. It depends on every earlier update of the record and on their order.
+std::string compute_updated_value(std::string_view old_value, std::string_view request_id);
+
+// Stands in for a worker process and the module, with the contract of WorkerClient.
+class Worker {
+ public:
+  explicit Worker(MemberId member_id) : member_id_(member_id) {}
+
+  void invoke(pb::Invocation invocation) { requests_.emplace_back().mutable_invocation()->Swap(&invocation); }
+  void install_writes(CommandIndex command_index, const Writes& writes);
+  void discard_speculative_writes();
+  void load_records(const RecordSet& record_set);
+  // Makes every later update wrong, in a way that is unique to this member, until the next load_records().
+  void corrupt_memory() { is_corrupt_ = true; }
+
+  bool has_invocation() const { return !requests_.empty(); }
+  // Runs the oldest invocation. Returns nullopt if it crashes the process.
+  std::optional<pb::InvocationResult> run_invocation();
+
+ private:
+  void apply_leading_installs();
+  std::string_view read_record(const std::string& key) const;
+
+  MemberId member_id_;
+  bool is_corrupt_ = false;
+  Records records_;
+  std::map<CommandIndex, Writes> speculative_writes_;
+  std::deque<pb::WorkerRequest> requests_;  // Starts with an invocation.
+};
+
+}  // namespace clustermap::simulation
