@@ -3,10 +3,12 @@
 #include <cstdint>
 
 // The interface between the module and its host. A fresh instance handles exactly one call of module_invoke.
+// Static constructors run beforehand, see no records and are not charged to that call.
 // A later host must keep running every released module, so a released version never changes, fuel charges included.
 namespace clustermap::abi {
 
-inline constexpr uint32_t kVersion = 1;
+// Every import names this module. A host refuses a module that names another version.
+inline constexpr char kImportModule[] = "host_v1";
 
 enum class Operation : uint32_t {
   kAdmit,     // Validates the command, then runs its handler. The host discards the writes.
@@ -40,6 +42,22 @@ enum class Channel : uint32_t {
   kFaultDetail,        // Exception or assertion text, written before a trap.
 };
 
+// Why an invocation trapped.
+enum class FaultKind : uint32_t {
+  kException,
+  kAbort,
+  kNullDereference,
+  kMemoryExhausted,
+  kUndefinedBehavior,
+  kOutOfBounds,
+  kDivideByZero,
+  kFuelExhausted,
+  kStackOverflow,
+  kInvalidMap,
+  kOutputLimit,
+  kInvalidHostCall,
+};
+
 // The input is this header, then the principal, the credential and the body.
 struct InputHeader {
   uint64_t command_index;
@@ -57,9 +75,13 @@ inline constexpr uint32_t kMaxValueBytes = 64 << 10;
 inline constexpr uint32_t kMaxWriteSetBytes = 4 << 20;  // Keys and values of one command.
 inline constexpr uint32_t kMaxResponseBytes = 8 << 20;
 inline constexpr uint32_t kMaxMemoryBytes = 64 << 20;
+inline constexpr uint32_t kMaxCallDepth = 1000;
 inline constexpr uint32_t kMaxErrorBytes = 1024;  // For each other channel. The host drops the excess without a trap.
 
-// One unit of fuel is one function call or loop iteration. Host calls are charged by size.
+// One unit of fuel is one function call, one loop iteration, or kBytesPerFuel bytes that are copied or filled.
+inline constexpr uint64_t kBytesPerFuel = 16;
+inline constexpr uint64_t kHostCallFuel = 2;
+inline constexpr uint64_t kRecordAccessFuel = 38;  // Added for each record that a host call reads, writes or skips.
 inline constexpr uint64_t kBaseFuel = 100'000;
 inline constexpr uint64_t kFuelPerBodyByte = 200;
 inline constexpr uint64_t kMaxFuel = 2'000'000'000;
@@ -95,6 +117,8 @@ CLUSTERMAP_IMPORT("write_output") void host_write_output(uint32_t channel, const
 CLUSTERMAP_IMPORT("enter_stage") void host_enter_stage(uint32_t stage);
 // Raises the fuel limit by `fuel`, to at most kMaxFuel. Only the first call has an effect.
 CLUSTERMAP_IMPORT("add_fuel") void host_add_fuel(uint64_t fuel);
+// Traps with a FaultKind.
+CLUSTERMAP_IMPORT("raise_fault") void host_raise_fault(uint32_t kind);
 // Only test builds import these host bugs: a segmentation fault, and a value that differs between processes.
 CLUSTERMAP_IMPORT("crash_worker") void host_crash_worker();
 CLUSTERMAP_IMPORT("get_process_random") uint64_t host_get_process_random();

@@ -6,7 +6,10 @@
 
 namespace clustermap::sandbox {
 
-// Serves WorkerRequest frames on the socket `descriptor` until it closes. Returns the exit status.
-int run_worker(int descriptor, const std::filesystem::path& module_directory, const EmbeddedModule& embedded_module);
+// Runs a worker's zygote (see protocol/worker.proto) for the WorkerClient at the other end of the socket `descriptor`.
+// The process must have no other thread. It exits when the socket closes, without running exit handlers, whose system
+// calls are forbidden by then. With an empty `module_directory`, no module is kept.
+[[noreturn]] int run_worker(int descriptor, const std::filesystem::path& module_directory,
+                            const EmbeddedModule& embedded_module);
 
 }  // namespace clustermap::sandbox

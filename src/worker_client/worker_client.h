@@ -10,17 +10,18 @@
 
 namespace clustermap {
 
-// Owns one worker process (`clustermapd worker --module-directory D`), keeps its records current, and replaces it when
+// Owns one worker (`clustermapd worker --module-directory D`), keeps its records current, and replaces it when
 // it exits or stops making progress. Never blocks the event loop, and calls handlers only from it. Requests take effect
-// in call order and are queued while a replacement starts.
+// in call order and are queued while a replacement starts. A worker that consumes CPU time is making progress,
+// however slowly: fuel bounds its work.
 class WorkerClient {
  public:
   enum class Loss {
     kFaulted,      // The process itself faulted (SIGSEGV, SIGSYS, ...) during the oldest unanswered invocation.
-    kInterrupted,  // It was killed, stopped or too slow, which says nothing about any invocation.
+    kInterrupted,  // It was killed or stopped, or fell too far behind, which says nothing about any invocation.
   };
   struct Handlers {
-    // Returns all records installed so far, for a new process.
+    // Returns all records installed so far, for a new process. invoke() may call it.
     std::function<RecordSet()> get_records;
     // Answers the oldest unanswered invocation.
     std::function<void(pb::InvocationResult)> on_result;
@@ -35,6 +36,7 @@ class WorkerClient {
   // Applies committed writes and drops the worker's speculative writes up to `command_index`.
   void install_writes(CommandIndex command_index, const Writes& writes);
   // Drops all speculative writes. Unanswered invocations get no result and cause no kFaulted.
+  // If they do not end promptly, the worker is replaced, with kInterrupted.
   void discard_speculative_writes();
   // As discard_speculative_writes(), and replaces the worker's records with get_records().
   void reload_records();

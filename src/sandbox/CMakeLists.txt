@@ -1,0 +1,23 @@
+include(${PROJECT_SOURCE_DIR}/cmake/wasm.cmake)
+
+add_clustermap_library(sandbox USES worker_client LINKS absl::btree PkgConfig::seccomp ${WABT_LIBRARY})
+
+file(GLOB_RECURSE map_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/base/*.cc ${PROJECT_SOURCE_DIR}/src/map/*.cc)
+file(GLOB_RECURSE module_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/module/*.cc)
+
+# The native libraries generate the FlatBuffers headers.
+add_wasm_objects(wasm_map SOURCES ${map_sources})
+add_dependencies(wasm_map clustermap_map)
+
+# The other arguments are preprocessor definitions, which only src/module may test.
+function(add_module_variant name)
+  add_wasm_objects(wasm_${name} SOURCES ${module_sources} DEFINITIONS ${ARGN})
+  add_dependencies(wasm_${name} clustermap_module)
+  add_embedded_module(${name} wasm_map wasm_${name})
+endfunction()
+
+add_module_variant(module)
+if(BUILD_TESTING)
+  add_module_variant(module_faults CLUSTERMAP_INJECT)
+  add_module_variant(module_next CLUSTERMAP_INJECT CLUSTERMAP_NEXT)
+endif()

@@ -1,0 +1,95 @@
+#include "sandbox/executor.h"
+
+#include <unistd.h>
+
+#include <atomic>
+#include <chrono>
+#include <csignal>
+
+#include "protocol/framing.h"
+#include "sandbox/confinement.h"
+#include "sandbox/request_reader.h"
+#include "worker_client/descriptors.h"
+#include "worker_client/system_call.h"
+
+namespace clustermap::sandbox {
+namespace {
+
+// While requests are waiting, results leave in one write per interval.
+constexpr auto kFlushInterval = std::chrono::microseconds(200);
+constexpr size_t kSignalStackBytes = 256 << 10;
+
+// The events that are not written yet. It is global because the handler of fatal signals completes it.
+struct {
+  int descriptor = -1;
+  std::string frames;
+  std::string fault_frame;
+  std::atomic<bool> is_invoking = false;  // `frames` does not change while this is true.
+} output;
+
+// Writes the earlier results first, so that the owner can attribute the fault to one invocation.
+void report_fatal_signal(int signal_number, siginfo_t* info, void* /*context*/) {
+  // A signal from another process says nothing about the invocation. abort() raises SIGSYS, as it may not signal.
+  if (output.is_invoking && info->si_code > 0 && write_all(output.descriptor, output.frames) &&
+      write_all(output.descriptor, output.fault_frame)) {
+    // Closing first could fail a write of the owner, which would then not read these frames.
+    char discarded_input[4096];
+    while (read(output.descriptor, discarded_input, sizeof discarded_input) > 0) {
+    }
+  }
+  _exit(128 + signal_number);
+}
+
+void install_fatal_signal_handler() {
+  pb::ExecutorEvent event;
+  event.set_faulted(true);
+  append_frame(output.fault_frame, event);
+
+  static char signal_stack[kSignalStackBytes];
+  const stack_t stack{.ss_sp = signal_stack, .ss_size = sizeof signal_stack};
+  check_system_call(sigaltstack(&stack, nullptr), "sigaltstack");
+  struct sigaction action = {};
+  action.sa_sigaction = report_fatal_signal;
+  action.sa_flags = SA_SIGINFO | SA_ONSTACK;
+  for (const int signal_number : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGSYS}) {
+    check_system_call(sigaction(signal_number, &action, nullptr), "sigaction");
+  }
+}
+
+void flush_output() {
+  if (!write_all(output.descriptor, output.frames)) _exit(0);
+  output.frames.clear();
+}
+
+}  // namespace
+
+void run_executor(int descriptor, Invoker& invoker, SpeculativeRecords& records) {
+  output.descriptor = descriptor;
+  close_range(STDERR_FILENO + 1, descriptor - 1, 0);
+  close_range(descriptor + 1, ~0U, 0);
+  install_fatal_signal_handler();
+  confine_executor();
+
+  pb::ExecutorEvent event;
+  event.set_process_id(getpid());
+  append_frame(output.frames, event);
+  RequestReader reader(descriptor);
+  std::chrono::steady_clock::time_point flush_deadline;
+  while (true) {
+    if (!reader.has_request() || std::chrono::steady_clock::now() >= flush_deadline) flush_output();
+    const pb::WorkerRequest& request = reader.read_request();
+    if (request.has_invocation()) {
+      if (output.frames.empty()) flush_deadline = std::chrono::steady_clock::now() + kFlushInterval;
+      output.is_invoking = true;
+      *event.mutable_result() = invoker.run_invocation(records, request.invocation());
+      output.is_invoking = false;
+      append_frame(output.frames, event);
+    } else if (request.has_install()) {
+      records.install_writes(request.install().command_index(), request.install().writes());
+    } else {
+      records.discard_speculative_writes();
+    }
+  }
+}
+
+}  // namespace clustermap::sandbox

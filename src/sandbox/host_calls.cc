@@ -1,0 +1,234 @@
+#include "sandbox/host_calls.h"
+
+#include <sys/auxv.h>
+#include <sys/mman.h>
+
+#include <cstring>
+#include <set>
+
+#include "protocol/framing.h"
+
+namespace clustermap::sandbox {
+namespace {
+
+using abi::FaultKind;
+
+constexpr size_t kMaxReproducerBytes = 32 << 10;
+
+// Unwinds one host call. It never crosses the module's stack frames.
+struct HostTrap {
+  FaultKind kind;
+};
+
+template <typename Enum>
+Enum parse_enum(uint64_t value, Enum last_value) {
+  if (value > static_cast<uint64_t>(last_value)) throw HostTrap{FaultKind::kInvalidHostCall};
+  return static_cast<Enum>(value);
+}
+
+abi::Stage get_first_stage(abi::Operation operation) {
+  if (operation == abi::Operation::kApply) return abi::Stage::kApply;
+  if (operation == abi::Operation::kQuery) return abi::Stage::kQuery;
+  return operation == abi::Operation::kCheckMap ? abi::Stage::kCheckMap : abi::Stage::kValidate;
+}
+
+void crash_worker() { *static_cast<volatile char*>(mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)) = 0; }
+
+uint64_t get_process_random() {
+  // The kernel's bytes also seed the stack protector, so only their hash is disclosed.
+  const auto* seed = reinterpret_cast<const char*>(getauxval(AT_RANDOM));  // NOLINT(performance-no-int-to-ptr)
+  return std::hash<std::string_view>()(to_view(compute_sha256({{seed, 16}})));
+}
+
+}  // namespace
+
+HostCalls::HostCalls(const SpeculativeRecords& records, const pb::Invocation& invocation, abi::Operation operation,
+                     std::string_view body)
+    : records_(records),
+      invocation_(invocation),
+      body_(body),
+      header_{.command_index = invocation.command_index(),
+              .epoch = invocation.epoch(),
+              .timestamp_ms = invocation.timestamp_ms(),
+              .operation = operation,
+              .principal_size = static_cast<uint32_t>(invocation.command().principal().size()),
+              .credential_size = static_cast<uint32_t>(invocation.command().credential().size()),
+              .body_size = static_cast<uint32_t>(body.size())},
+      stage_(get_first_stage(operation)),
+      fuel_limit_(std::min(abi::kBaseFuel + abi::kFuelPerBodyByte * body.size(), abi::kMaxFuel)) {}
+
+std::optional<uint64_t> HostCalls::handle_call(HostCall call, const HostCallArguments& arguments, char* memory,
+                                               size_t memory_size, int64_t& fuel) {
+  memory_ = {memory, memory_size};
+  fuel_ = fuel;
+  std::optional<uint64_t> result;
+  try {
+    charge_fuel(abi::kHostCallFuel);
+    result = dispatch_call(call, arguments);
+  } catch (const HostTrap& trap) {
+    fault_kind_ = trap.kind;
+  }
+  fuel = fuel_;
+  return result;
+}
+
+uint64_t HostCalls::dispatch_call(HostCall call, const HostCallArguments& arguments) {
+  const auto& values = arguments.values;
+  switch (call) {
+    case kReadInputCall:
+      read_input(values[0]);
+      break;
+    case kGetRecordCall:
+      return get_record(read_guest_bytes(values[0], values[1]), values[2], values[3]);
+    case kSeekKeyCall:
+      return seek_key(read_guest_bytes(values[0], values[1]), values[2]);
+    case kPutRecordCall: {
+      // Each read can trap, so their order must not be left to the compiler.
+      const std::string_view key = read_guest_bytes(values[0], values[1]);
+      write_record(key, read_guest_bytes(values[2], values[3]));
+      break;
+    }
+    case kDeleteRecordCall:
+      write_record(read_guest_bytes(values[0], values[1]), std::nullopt);
+      break;
+    case kWriteOutputCall: {
+      const abi::Channel channel = parse_enum(values[0], abi::Channel::kFaultDetail);
+      write_output(channel, read_guest_bytes(values[1], values[2]));
+      break;
+    }
+    case kEnterStageCall:
+      stage_ = parse_enum(values[0], abi::Stage::kCheckMap);
+      break;
+    case kAddFuelCall:
+      add_fuel(values[0]);
+      break;
+    case kRaiseFaultCall:
+      throw HostTrap{parse_enum(values[0], FaultKind::kInvalidHostCall)};
+    case kCrashWorkerCall:
+      crash_worker();
+      break;
+    case kGetProcessRandomCall:
+      return get_process_random();
+  }
+  return 0;
+}
+
+void HostCalls::charge_fuel(uint64_t fuel) {
+  fuel_ -= static_cast<int64_t>(fuel);
+  if (fuel_ < 0) throw HostTrap{FaultKind::kFuelExhausted};
+}
+
+std::span<char> HostCalls::get_guest_range(uint64_t address, uint64_t size) const {
+  if (address > memory_.size() || size > memory_.size() - address) throw HostTrap{FaultKind::kOutOfBounds};
+  return memory_.subspan(address, size);
+}
+
+std::string_view HostCalls::read_guest_bytes(uint64_t address, uint64_t size) {
+  const std::span<char> range = get_guest_range(address, size);
+  charge_fuel(size / abi::kBytesPerFuel);
+  return {range.data(), range.size()};
+}
+
+void HostCalls::write_guest_bytes(uint64_t address, std::string_view bytes) {
+  const std::span<char> range = get_guest_range(address, bytes.size());
+  charge_fuel(bytes.size() / abi::kBytesPerFuel);
+  bytes.copy(range.data(), range.size());
+}
+
+std::array<std::string_view, 4> HostCalls::get_input_parts() const {
+  return {std::string_view(reinterpret_cast<const char*>(&header_), sizeof header_), invocation_.command().principal(),
+          invocation_.command().credential(), body_};
+}
+
+uint32_t HostCalls::get_input_size() const {
+  return sizeof header_ + header_.principal_size + header_.credential_size + header_.body_size;
+}
+
+void HostCalls::read_input(uint64_t address) {
+  for (const std::string_view part : get_input_parts()) {
+    write_guest_bytes(address, part);
+    address += part.size();
+  }
+}
+
+int32_t HostCalls::get_record(std::string_view key, uint64_t address, uint64_t capacity) {
+  charge_fuel(abi::kRecordAccessFuel);
+  const auto value = writes_.find_record(records_, key);
+  if (!value) return -1;
+  log_read_key(key);
+  if (value->size() <= capacity) write_guest_bytes(address, *value);
+  return static_cast<int32_t>(value->size());
+}
+
+int32_t HostCalls::seek_key(std::string_view key, uint64_t address) {
+  size_t tombstone_count = 0;
+  const auto found_key = writes_.seek_key(records_, key, tombstone_count);
+  if (found_key) log_read_key(*found_key);
+  charge_fuel(abi::kRecordAccessFuel * (1 + tombstone_count));
+  if (!found_key) return -1;
+  // A repair can store a longer key, which must not overrun the module's buffer.
+  if (found_key->size() > abi::kMaxKeyBytes) throw HostTrap{FaultKind::kInvalidMap};
+  write_guest_bytes(address, *found_key);
+  return static_cast<int32_t>(found_key->size());
+}
+
+void HostCalls::write_record(std::string_view key, std::optional<std::string_view> value) {
+  charge_fuel(abi::kRecordAccessFuel);
+  if (key.empty() || key == kModuleCodeKey || key == kModuleHashKey) throw HostTrap{FaultKind::kInvalidHostCall};
+  const size_t value_size = value ? value->size() : 0;
+  if (key.size() > abi::kMaxKeyBytes || value_size > abi::kMaxValueBytes) throw HostTrap{FaultKind::kOutputLimit};
+  const auto [entry, is_new] = writes_.entries.try_emplace(std::string(key));
+  std::optional<std::string>& stored_value = entry->second.value;
+  write_set_bytes_ += (is_new ? key.size() : 0) + value_size;
+  write_set_bytes_ -= stored_value ? stored_value->size() : 0;
+  if (write_set_bytes_ > abi::kMaxWriteSetBytes) throw HostTrap{FaultKind::kOutputLimit};
+  stored_value = value;
+}
+
+void HostCalls::write_output(abi::Channel channel, std::string_view data) {
+  std::string& output = outputs_[static_cast<size_t>(channel)];
+  if (channel != abi::Channel::kResponse) data = data.substr(0, abi::kMaxErrorBytes - output.size());
+  if (output.size() + data.size() > abi::kMaxResponseBytes) throw HostTrap{FaultKind::kOutputLimit};
+  output += data;
+}
+
+void HostCalls::add_fuel(uint64_t fuel) {
+  if (std::exchange(has_added_fuel_, true)) return;
+  fuel = std::min(fuel, abi::kMaxFuel - fuel_limit_);
+  fuel_limit_ += fuel;
+  fuel_ += static_cast<int64_t>(fuel);
+}
+
+void HostCalls::log_read_key(std::string_view key) {
+  if (read_keys_.size() > kMaxReproducerBytes) return;
+  if (read_keys_.empty()) read_keys_.reserve(512);
+  const auto size = static_cast<uint32_t>(key.size());
+  read_keys_.append(reinterpret_cast<const char*>(&size), sizeof size).append(key);
+}
+
+// A lookup that found nothing also finds nothing in a subset, so the records that were found determine the execution.
+pb::Reproducer HostCalls::make_reproducer() const {
+  pb::Reproducer reproducer;
+  *reproducer.mutable_invocation() = invocation_;
+  reproducer.mutable_invocation()->mutable_command()->clear_body();
+  if (read_keys_.size() > kMaxReproducerBytes) return reproducer;
+
+  std::set<std::string_view> keys;
+  for (std::string_view frames = read_keys_; !frames.empty();) keys.insert(**take_frame(frames));
+  Writes records;
+  size_t byte_count = 0;
+  for (const std::string_view key : keys) {
+    const auto value = records_.find_record(key);
+    if (!value) continue;
+    byte_count += key.size() + value->size();
+    if (byte_count > kMaxReproducerBytes) return reproducer;
+    pb::Write& record = *records.Add();
+    record.set_key(std::string(key));
+    record.set_value(std::string(*value));
+  }
+  *reproducer.mutable_records() = std::move(records);
+  reproducer.set_has_records(true);
+  return reproducer;
+}
+
+}  // namespace clustermap::sandbox

@@ -1,0 +1,113 @@
+#include "sandbox/loaded_module.h"
+
+#include <fmt/core.h>
+
+#include <charconv>
+
+namespace clustermap::sandbox {
+namespace {
+
+using abi::Channel;
+using abi::FaultKind;
+
+constexpr int64_t kConstructorFuel = 100'000'000;
+
+// Indexed by abi::Stage and abi::FaultKind. These names are part of recorded results.
+constexpr std::array kStageNames = {"validate", "dry_run", "apply", "query", "check_map"};
+constexpr std::array kFaultKindNames = {"exception",          "abort",         "null_dereference", "memory_exhausted",
+                                        "undefined_behavior", "out_of_bounds", "divide_by_zero",   "fuel_exhausted",
+                                        "stack_overflow",     "invalid_map",   "output_limit",     "invalid_host_call"};
+static_assert(kFaultKindNames.size() == static_cast<size_t>(FaultKind::kInvalidHostCall) + 1);
+static_assert(static_cast<int>(abi::Verdict::kConflict) == pb::InvocationResult::CONFLICT);
+
+std::optional<FaultKind> classify_execution(const Execution& execution, const HostCalls& host) {
+  if (host.get_fault_kind()) return host.get_fault_kind();
+  if (execution.trap == kNoTrap) {
+    const auto verdict = static_cast<abi::Verdict>(execution.return_value);
+    if (verdict < abi::Verdict::kInvalidMap) return std::nullopt;
+    return verdict == abi::Verdict::kInvalidMap ? FaultKind::kInvalidMap : FaultKind::kUndefinedBehavior;
+  }
+  if (execution.fuel < 0) return FaultKind::kFuelExhausted;
+  if (execution.call_depth > abi::kMaxCallDepth || execution.stack_pointer < 0) return FaultKind::kStackOverflow;
+  if (execution.trap == kMemoryAccessTrap) return FaultKind::kOutOfBounds;
+  return execution.trap == kDivisionByZeroTrap ? FaultKind::kDivideByZero : FaultKind::kUndefinedBehavior;
+}
+
+void set_fault(pb::InvocationResult& result, pb::Fault fault, const HostCalls& host) {
+  fault.set_stage(kStageNames[static_cast<size_t>(host.get_stage())]);
+  fault.set_reproducer(host.make_reproducer().SerializeAsString());
+  result.set_verdict(pb::InvocationResult::FAULT);
+  pb::CommandError& error = *result.mutable_error();
+  error.set_code("fault");
+  error.set_message(
+      fmt::format("the module faulted with {} in stage {}; the map is unchanged", fault.kind(), fault.stage()));
+  *error.mutable_fault() = std::move(fault);
+}
+
+pb::CommandError take_module_error(HostCalls& host) {
+  pb::CommandError error;
+  error.set_code(host.take_output(Channel::kErrorCode));
+  // The code `fault` promises a Fault.
+  if (error.code().empty() || error.code() == "fault") error.set_code("module_error");
+  error.set_message(host.take_output(Channel::kErrorMessage));
+  error.set_field(host.take_output(Channel::kErrorField));
+  const std::string digits = host.take_output(Channel::kErrorCommandIndex);
+  uint32_t command_index = 0;
+  if (std::from_chars(digits.data(), digits.data() + digits.size(), command_index).ec == std::errc()) {
+    error.set_command_index(command_index);
+  }
+  return error;
+}
+
+}  // namespace
+
+LoadedModule::LoadedModule(std::string hash, std::string_view wasm, std::unique_ptr<Engine> engine)
+    : hash_(std::move(hash)), function_names_(read_function_names(wasm)), engine_(std::move(engine)) {}
+
+pb::InvocationResult LoadedModule::run_instance(HostCalls& host) {
+  // The zygote loads modules but must run none of their code.
+  if (!std::exchange(has_run_constructors_, true)) constructor_fault_ = run_constructors();
+  pb::InvocationResult result;
+  if (constructor_fault_) {
+    set_fault(result, *constructor_fault_, host);
+    return result;
+  }
+
+  const Execution execution =
+      engine_->invoke_module(host, static_cast<int64_t>(host.get_fuel_limit()), host.get_input_size());
+  result.set_fuel_limit(host.get_fuel_limit());
+  result.set_fuel_used(host.get_fuel_limit() - std::max<int64_t>(execution.fuel, 0));
+  if (const auto kind = classify_execution(execution, host)) {
+    set_fault(result, describe_fault(*kind, execution, host), host);
+  } else if (execution.return_value == pb::InvocationResult::OK) {
+    if (std::string response = host.take_output(Channel::kResponse); !response.empty()) {
+      result.set_response(std::move(response));
+    }
+  } else {
+    result.set_verdict(static_cast<pb::InvocationResult::Verdict>(execution.return_value));
+    *result.mutable_error() = take_module_error(host);
+  }
+  return result;
+}
+
+std::optional<pb::Fault> LoadedModule::run_constructors() {
+  const SpeculativeRecords no_records;
+  HostCalls host(no_records, pb::Invocation::default_instance(), abi::Operation::kQuery, {});
+  const Execution execution = engine_->run_constructors(host, kConstructorFuel);
+  const auto kind = classify_execution(execution, host);
+  return kind ? std::optional(describe_fault(*kind, execution, host)) : std::nullopt;
+}
+
+pb::Fault LoadedModule::describe_fault(FaultKind kind, const Execution& execution, HostCalls& host) const {
+  pb::Fault fault;
+  fault.set_kind(kFaultKindNames[static_cast<size_t>(kind)]);
+  fault.set_module_hash(hash_);
+  if (const auto name = function_names_.find(execution.function_index); name != function_names_.end()) {
+    fault.set_function(name->second);
+  }
+  fault.set_detail(host.take_output(Channel::kFaultDetail));
+  if (fault.detail().empty()) fault.set_detail(host.take_output(Channel::kErrorMessage));
+  return fault;
+}
+
+}  // namespace clustermap::sandbox

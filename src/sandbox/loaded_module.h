@@ -1,0 +1,28 @@
+#pragma once
+
+#include "sandbox/engine.h"
+#include "sandbox/host_calls.h"
+
+namespace clustermap::sandbox {
+
+// A module in an engine. Its results depend only on the WebAssembly, the records and the invocation.
+class LoadedModule {
+ public:
+  LoadedModule(std::string hash, std::string_view wasm, std::unique_ptr<Engine> engine);
+
+  // Runs a fresh instance. The caller takes any writes from `host`.
+  pb::InvocationResult run_instance(HostCalls& host);
+
+ private:
+  // Returns the fault that every invocation then has, if the constructors trap.
+  std::optional<pb::Fault> run_constructors();
+  pb::Fault describe_fault(abi::FaultKind kind, const Execution& execution, HostCalls& host) const;
+
+  std::string hash_;
+  std::unordered_map<uint32_t, std::string> function_names_;
+  std::unique_ptr<Engine> engine_;
+  bool has_run_constructors_ = false;
+  std::optional<pb::Fault> constructor_fault_;
+};
+
+}  // namespace clustermap::sandbox

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "protocol/worker.pb.h"
+
+namespace clustermap::sandbox {
+
+// Reads WorkerRequest frames from a blocking socket, many per system call.
+class RequestReader {
+ public:
+  explicit RequestReader(int descriptor) : descriptor_(descriptor) {}
+
+  // True if read_request() will not block.
+  bool has_request() const;
+  // The result is valid until the next call. Exits the process when the owner closes the socket.
+  const pb::WorkerRequest& read_request();
+
+ private:
+  void fill_buffer();
+
+  int descriptor_;
+  std::string buffer_;
+  std::string_view unread_;  // Within `buffer_`.
+  pb::WorkerRequest request_;
+};
+
+}  // namespace clustermap::sandbox

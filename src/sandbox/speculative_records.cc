@@ -1,0 +1,37 @@
+#include "sandbox/speculative_records.h"
+
+namespace clustermap::sandbox {
+
+std::optional<std::string_view> SpeculativeRecords::find_record(std::string_view key) const {
+  return speculative_.find_record(committed_, key);
+}
+
+std::optional<std::string_view> SpeculativeRecords::seek_key(std::string_view key) const {
+  // This count differs between replicas, so no fuel may depend on it.
+  size_t tombstone_count = 0;
+  return speculative_.seek_key(committed_, key, tombstone_count);
+}
+
+void SpeculativeRecords::add_speculative_writes(CommandIndex command_index, const Writes& writes) {
+  for (const pb::Write& write : writes) {
+    speculative_.add_write(write, command_index);
+    written_keys_.emplace_back(command_index, write.key());
+  }
+}
+
+void SpeculativeRecords::install_writes(CommandIndex command_index, const Writes& writes) {
+  apply_writes(committed_, writes);
+  for (; !written_keys_.empty() && written_keys_.front().first <= command_index; written_keys_.pop_front()) {
+    const auto entry = speculative_.entries.find(written_keys_.front().second);
+    if (entry != speculative_.entries.end() && entry->second.command_index <= command_index) {
+      speculative_.entries.erase(entry);
+    }
+  }
+}
+
+void SpeculativeRecords::discard_speculative_writes() {
+  speculative_.entries.clear();
+  written_keys_.clear();
+}
+
+}  // namespace clustermap::sandbox

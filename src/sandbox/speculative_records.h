@@ -1,0 +1,31 @@
+#pragma once
+
+#include <deque>
+
+#include "protocol/epoch_codec.h"
+#include "sandbox/write_layer.h"
+
+namespace clustermap::sandbox {
+
+// Committed records, overlaid with the writes of applied commands whose results are not committed yet.
+class SpeculativeRecords {
+ public:
+  explicit SpeculativeRecords(RecordSet committed = {}) : committed_(std::move(committed)) {}
+
+  std::optional<std::string_view> find_record(std::string_view key) const;
+  // Returns the least key that is not less than `key`.
+  std::optional<std::string_view> seek_key(std::string_view key) const;
+
+  // `command_index` must not decrease between calls, unless the speculative writes were discarded.
+  void add_speculative_writes(CommandIndex command_index, const Writes& writes);
+  // Applies committed writes and drops the speculative writes up to `command_index`.
+  void install_writes(CommandIndex command_index, const Writes& writes);
+  void discard_speculative_writes();
+
+ private:
+  RecordSet committed_;
+  WriteLayer speculative_;
+  std::deque<std::pair<CommandIndex, std::string>> written_keys_;
+};
+
+}  // namespace clustermap::sandbox

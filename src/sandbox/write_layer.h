@@ -1,0 +1,57 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <optional>
+#include <string>
+
+#include "protocol/epoch_codec.h"
+
+namespace clustermap::sandbox {
+
+// Uncommitted writes that hide the records of a `Base`, which has find_record() and seek_key() as RecordSet does.
+struct WriteLayer {
+  struct Entry {
+    std::optional<std::string> value;  // nullopt is a tombstone.
+    CommandIndex command_index = 0;
+  };
+
+  void add_write(const pb::Write& write, CommandIndex command_index = 0) {
+    entries[write.key()] = {write.has_value() ? std::optional(write.value()) : std::nullopt, command_index};
+  }
+
+  // Moves the entries that differ from `base` to `changes`, in key order.
+  template <typename Base>
+  void take_changes(const Base& base, Writes& changes) {
+    for (auto& [key, entry] : entries) {
+      if (base.find_record(key) == entry.value) continue;
+      pb::Write& write = *changes.Add();
+      write.set_key(key);
+      if (entry.value) write.set_value(std::move(*entry.value));
+    }
+    entries.clear();
+  }
+
+  template <typename Base>
+  std::optional<std::string_view> find_record(const Base& base, std::string_view key) const {
+    const auto entry = entries.find(key);
+    if (entry == entries.end()) return base.find_record(key);
+    return entry->second.value;
+  }
+
+  // Adds the number of this layer's tombstones between `key` and the result to `tombstone_count`.
+  template <typename Base>
+  std::optional<std::string_view> seek_key(const Base& base, std::string_view key, size_t& tombstone_count) const {
+    std::optional<std::string_view> base_key = base.seek_key(key);
+    for (auto entry = entries.lower_bound(key); entry != entries.end(); ++entry, ++tombstone_count) {
+      if (base_key && *base_key < entry->first) break;
+      if (entry->second.value) return entry->first;
+      if (base_key == entry->first) base_key = base.seek_key(entry->first + '\0');
+    }
+    return base_key;
+  }
+
+  absl::btree_map<std::string, Entry, std::less<>> entries;
+};
+
+}  // namespace clustermap::sandbox

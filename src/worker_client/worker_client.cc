@@ -1,0 +1,179 @@
+#include "worker_client/worker_client.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <ctime>
+
+#include "protocol/framing.h"
+#include "worker_client/zygote_process.h"
+
+namespace clustermap {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kCheckInterval = 100ms;
+// Timeouts count checks, so that time in which this process was suspended too does not count.
+constexpr int kStallCheckCount = 20;
+constexpr int kDiscardCheckCount = 3;
+constexpr size_t kMaxQueuedBytes = 512 << 20;
+constexpr net::Clock::duration kMinStartDelay = 50ms;
+constexpr net::Clock::duration kMaxStartDelay = 1s;
+
+// Detects a process that has work and consumes no CPU time.
+class StallDetector {
+ public:
+  // Call once per kCheckInterval.
+  bool is_stalled(pid_t process_id, bool has_work) {
+    timespec time{};
+    clockid_t clock{};
+    const bool is_measured =
+        has_work && process_id > 0 && clock_getcpuclockid(process_id, &clock) == 0 && clock_gettime(clock, &time) == 0;
+    const auto cpu_time = std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+    idle_check_count_ = is_measured && cpu_time == cpu_time_ ? idle_check_count_ + 1 : 0;
+    cpu_time_ = cpu_time;
+    return idle_check_count_ >= kStallCheckCount;
+  }
+
+ private:
+  std::chrono::nanoseconds cpu_time_{};
+  int idle_check_count_ = 0;
+};
+
+struct Executor {
+  net::ConnectionPtr connection;
+  pid_t process_id = 0;  // 0 until it has started.
+  size_t unanswered_count = 0;
+  size_t discarded_count = 0;  // The oldest of the unanswered invocations.
+  int discard_check_count = 0;
+  StallDetector stall_detector;
+};
+
+}  // namespace
+
+struct WorkerClient::State {
+  // Starting lazily lets a new worker take its records at the last moment, with no install lost or repeated.
+  void ensure_started() {
+    if (zygote) return;
+    zygote.emplace(loop, module_directory, handlers.get_records(), start_delay, [this] { replace_zygote("exited"); });
+    zygote_stall_detector = {};
+    start_executor();
+  }
+
+  void stop_processes() {
+    executor = {};
+    zygote.reset();
+    start_timer.start_once({}, [this] { ensure_started(); });
+  }
+
+  void start_executor() {
+    executor = {.connection = zygote->start_executor()};
+    executor.connection->start({.on_frame = [this](std::string_view payload) { handle_event(payload); },
+                                .on_close = [this](const std::string&) {
+                                  if (executor.process_id == 0) return replace_zygote("failed to start");
+                                  replace_executor(Loss::kInterrupted, "exited");
+                                }});
+  }
+
+  void handle_event(std::string_view payload) {
+    pb::ExecutorEvent event;
+    if (!parse_message(payload, event)) event.Clear();
+    if (event.has_process_id()) {
+      executor.process_id = event.process_id();
+      start_delay = {};
+    } else if (event.body_case() == pb::ExecutorEvent::BODY_NOT_SET || executor.unanswered_count == 0) {
+      replace_executor(Loss::kInterrupted, "sent an unexpected event");
+    } else if (!event.has_result()) {
+      replace_executor(executor.discarded_count == 0 ? Loss::kFaulted : Loss::kInterrupted, "faulted");
+    } else {
+      --executor.unanswered_count;
+      if (executor.discarded_count == 0) return handlers.on_result(std::move(*event.mutable_result()));
+      if (--executor.discarded_count == 0) executor.discard_check_count = 0;
+    }
+  }
+
+  void check_progress() {
+    if (!zygote) return;
+    const size_t queued_bytes = executor.connection->get_queued_bytes();
+    const bool has_zygote_work = zygote->get_queued_bytes() > 0 || executor.process_id == 0;
+    const bool has_executor_work = queued_bytes > 0 || executor.unanswered_count > 0;
+    if (zygote_stall_detector.is_stalled(zygote->get_process_id(), has_zygote_work) ||
+        zygote->get_queued_bytes() > kMaxQueuedBytes) {
+      replace_zygote("stalled");
+    } else if (executor.stall_detector.is_stalled(executor.process_id, has_executor_work) ||
+               queued_bytes > kMaxQueuedBytes) {
+      replace_executor(Loss::kInterrupted, "stalled");
+    } else if (executor.discarded_count > 0 && executor.process_id != 0 &&
+               ++executor.discard_check_count >= kDiscardCheckCount) {
+      replace_executor(Loss::kInterrupted, "still runs discarded invocations");
+    }
+  }
+
+  void replace_zygote(std::string_view reason) {
+    stop_processes();
+    start_delay = std::clamp(2 * start_delay, kMinStartDelay, kMaxStartDelay);
+    report_loss(Loss::kInterrupted, "zygote", reason);
+  }
+
+  void replace_executor(Loss loss, std::string_view reason) {
+    start_executor();
+    report_loss(loss, "executor", reason);
+  }
+
+  void report_loss(Loss loss, std::string_view process, std::string_view reason) {
+    spdlog::warn("worker_replaced process={} reason={}", process, reason);
+    ++restart_count;
+    handlers.on_loss(loss);
+  }
+
+  net::EventLoop& loop;
+  std::filesystem::path module_directory;
+  Handlers handlers;
+  std::optional<ZygoteProcess> zygote{};
+  StallDetector zygote_stall_detector{};
+  Executor executor{};
+  net::Clock::duration start_delay{};
+  uint32_t restart_count = 0;
+  net::Timer start_timer{loop};
+  net::Timer check_timer{loop};
+};
+
+WorkerClient::WorkerClient(net::EventLoop& loop, std::filesystem::path module_directory, Handlers handlers)
+    : state_(std::make_unique<State>(loop, std::move(module_directory), std::move(handlers))) {
+  reload_records();
+  state_->check_timer.start_periodic(kCheckInterval, [state = state_.get()] { state->check_progress(); });
+}
+
+WorkerClient::~WorkerClient() = default;
+
+void WorkerClient::invoke(pb::Invocation invocation) {
+  state_->ensure_started();
+  pb::WorkerRequest request;
+  *request.mutable_invocation() = std::move(invocation);
+  state_->executor.connection->send_message(request);
+  ++state_->executor.unanswered_count;
+}
+
+void WorkerClient::install_writes(CommandIndex command_index, const Writes& writes) {
+  if (!state_->zygote) return;
+  pb::WorkerRequest request;
+  request.mutable_install()->set_command_index(command_index);
+  *request.mutable_install()->mutable_writes() = writes;
+  state_->executor.connection->send_message(request);
+  if (!writes.empty()) state_->zygote->send_install(std::move(request));
+}
+
+void WorkerClient::discard_speculative_writes() {
+  if (!state_->zygote) return;
+  pb::WorkerRequest request;
+  request.set_discard_speculative_writes(true);
+  state_->executor.connection->send_message(request);
+  state_->executor.discarded_count = state_->executor.unanswered_count;
+}
+
+void WorkerClient::reload_records() { state_->stop_processes(); }
+
+uint32_t WorkerClient::get_restart_count() const { return state_->restart_count; }
+
+}  // namespace clustermap

@@ -1,0 +1,67 @@
+#include "worker_client/zygote_process.h"
+
+#include <spdlog/spdlog.h>
+
+namespace clustermap {
+namespace {
+
+// The zygote needs installs only before a fork, so they are batched off the commit path.
+constexpr auto kInstallBatchDelay = std::chrono::milliseconds(20);
+
+}  // namespace
+
+ZygoteProcess::ZygoteProcess(net::EventLoop& loop, const std::filesystem::path& module_directory, RecordSet records,
+                             net::Clock::duration start_delay, net::Callback on_exit)
+    : loop_(loop) {
+  snapshot_.emplace(EpochState{.sections = kAllSections, .records = std::move(records)}, kAllSections);
+  connection_->start({.on_frame = [](std::string_view) {}, .on_close = [](const std::string&) {}});
+  start_timer_.start_once(start_delay, [this, module_directory, on_exit = std::move(on_exit)] {
+    try {
+      const UniqueDescriptor inherited_socket = std::move(control_.remote);
+      process_.emplace(loop_, std::vector<std::string>{"worker", "--module-directory", module_directory},
+                       inherited_socket.get(), [on_exit](int /*wait_status*/) { on_exit(); });
+    } catch (const std::system_error& error) {
+      spdlog::error("worker_start_failed error={}", error.what());
+      on_exit();
+      return;
+    }
+    send_pending_requests();
+  });
+}
+
+void ZygoteProcess::send_install(pb::WorkerRequest request) {
+  pending_bytes_ += request.ByteSizeLong();
+  pending_requests_.push_back(std::move(request));
+  if (!snapshot_ && !send_timer_.is_pending()) {
+    send_timer_.start_once(kInstallBatchDelay, [this] { send_pending_requests(); });
+  }
+}
+
+net::ConnectionPtr ZygoteProcess::start_executor() {
+  pending_requests_.emplace_back().set_start_executor(true);
+  if (!snapshot_) send_pending_requests();
+  return pass_new_socket();
+}
+
+net::ConnectionPtr ZygoteProcess::pass_new_socket() {
+  SocketPair sockets = create_socket_pair();
+  send_descriptor(control_.local.get(), sockets.remote.get());
+  return net::adopt_unix_socket(loop_, sockets.local.release());
+}
+
+void ZygoteProcess::send_pending_requests() {
+  if (snapshot_ && !snapshot_->is_done()) {
+    // One chunk per loop iteration, so that the owner's other work continues.
+    pb::WorkerRequest request;
+    *request.mutable_snapshot_chunk() = snapshot_->encode_next_chunk();
+    connection_->send_message(request);
+    send_timer_.start_once({}, [this] { send_pending_requests(); });
+    return;
+  }
+  snapshot_.reset();
+  for (const pb::WorkerRequest& request : pending_requests_) connection_->send_message(request);
+  pending_requests_.clear();
+  pending_bytes_ = 0;
+}
+
+}  // namespace clustermap
