@@ -25,9 +25,10 @@ function(add_wasm_objects name)
   set(flags --target=wasm32-wasi -mcpu=mvp -mbulk-memory -msign-ext -mmutable-globals -std=c++20 -O2
             -fsanitize=null,array-bounds,signed-integer-overflow,shift,return,unreachable
             -fsanitize-minimal-runtime -fno-sanitize-recover=all
-            -D_LIBCPP_HARDENING_MODE=_LIBCPP_HARDENING_MODE_FAST -DFLATBUFFERS_LOCALE_INDEPENDENT=0 -DJSON_NO_IO
+            -D_LIBCPP_HARDENING_MODE=_LIBCPP_HARDENING_MODE_FAST -DFLATBUFFERS_LOCALE_INDEPENDENT=0
             -ffile-prefix-map=${PROJECT_SOURCE_DIR}/= -ffile-prefix-map=${PROJECT_BINARY_DIR}/=
             -I${PROJECT_SOURCE_DIR}/src -I${PROJECT_SOURCE_DIR}/include
+            -isystem${PROJECT_SOURCE_DIR}/src/toolchain/include
             -isystem${GENERATED_DIRECTORY} -isystem${PROJECT_BINARY_DIR}/wasm/include)
   file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/wasm/${name})
   foreach(source IN LISTS ARG_SOURCES)
@@ -65,7 +66,7 @@ function(add_embedded_module name)
     OUTPUT ${directory}/module.wasm
     COMMAND ${WASM_CXX_COMPILER} --target=wasm32-wasi -mexec-model=reactor ${objects} -o linked.wasm
             -Wl,--stack-first,-z,stack-size=262144,--initial-memory=1048576,--max-memory=67108864
-            -Wl,--strip-debug,--no-demangle
+            -Wl,--strip-debug
     COMMAND instrument_wasm linked.wasm module.wasm
     DEPENDS ${objects} instrument_wasm
     WORKING_DIRECTORY ${directory})

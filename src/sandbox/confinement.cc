@@ -17,10 +17,10 @@ namespace {
 constexpr rlim_t kMaxDescriptorCount = 64;
 
 constexpr int kExecutorCalls[] = {
-    SCMP_SYS(read),         SCMP_SYS(write),          SCMP_SYS(close),        SCMP_SYS(brk),
-    SCMP_SYS(munmap),       SCMP_SYS(mremap),         SCMP_SYS(madvise),      SCMP_SYS(futex),
-    SCMP_SYS(rt_sigaction), SCMP_SYS(rt_sigprocmask), SCMP_SYS(rt_sigreturn), SCMP_SYS(sigaltstack),
-    SCMP_SYS(getpid),       SCMP_SYS(gettid),         SCMP_SYS(exit_group),   SCMP_SYS(clock_gettime),
+    SCMP_SYS(read),           SCMP_SYS(write),          SCMP_SYS(close),        SCMP_SYS(brk),
+    SCMP_SYS(munmap),         SCMP_SYS(mremap),         SCMP_SYS(madvise),      SCMP_SYS(futex),
+    SCMP_SYS(rt_sigaction),   SCMP_SYS(rt_sigprocmask), SCMP_SYS(rt_sigreturn), SCMP_SYS(sigaltstack),
+    SCMP_SYS(getpid),         SCMP_SYS(gettid),         SCMP_SYS(exit_group),   SCMP_SYS(clock_gettime),
     SCMP_SYS(restart_syscall)};
 constexpr int kAdditionalZygoteCalls[] = {SCMP_SYS(recvmsg), SCMP_SYS(clone),       SCMP_SYS(set_robust_list),
                                           SCMP_SYS(kill),    SCMP_SYS(wait4),       SCMP_SYS(prctl),

@@ -30,12 +30,8 @@ struct {
 // Writes the earlier results first, so that the owner can attribute the fault to one invocation.
 void report_fatal_signal(int signal_number, siginfo_t* info, void* /*context*/) {
   // A signal from another process says nothing about the invocation. abort() raises SIGSYS, as it may not signal.
-  if (output.is_invoking && info->si_code > 0 && write_all(output.descriptor, output.frames) &&
-      write_all(output.descriptor, output.fault_frame)) {
-    // Closing first could fail a write of the owner, which would then not read these frames.
-    char discarded_input[4096];
-    while (read(output.descriptor, discarded_input, sizeof discarded_input) > 0) {
-    }
+  if (output.is_invoking && info->si_code > 0 && write_all(output.descriptor, output.frames)) {
+    write_all(output.descriptor, output.fault_frame);
   }
   _exit(128 + signal_number);
 }

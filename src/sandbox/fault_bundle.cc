@@ -72,7 +72,8 @@ pb::InvocationResult run_in_new_worker(const pb::FaultBundle& bundle, const Reco
 }
 
 nlohmann::ordered_json format_fault(const pb::Fault& fault) {
-  return {{"fault", fault.kind()}, {"stage", fault.stage()}, {"function", fault.function()}, {"detail", fault.detail()}};
+  return {
+      {"fault", fault.kind()}, {"stage", fault.stage()}, {"function", fault.function()}, {"detail", fault.detail()}};
 }
 
 nlohmann::ordered_json format_result(const pb::InvocationResult& result) {
@@ -107,7 +108,8 @@ Result<std::string> export_fault_bundle(const pb::CommandResult& faulted, const 
   pb::Reproducer reproducer;
   if (!reproducer.ParseFromString(fault.reproducer())) reproducer.Clear();
   fault.clear_reproducer();
-  *bundle.mutable_invocation() = reproducer.has_invocation() ? reproducer.invocation() : reconstruct_invocation(faulted);
+  *bundle.mutable_invocation() =
+      reproducer.has_invocation() ? reproducer.invocation() : reconstruct_invocation(faulted);
   pb::Command& command = *bundle.mutable_invocation()->mutable_command();
   command.set_body(command.kind() == pb::Command::ACTIVATE_MODULE ? *wasm : faulted.body());
 

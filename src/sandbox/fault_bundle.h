@@ -10,9 +10,9 @@
 // A fault bundle holds everything that is needed to repeat a fault without a cluster.
 namespace clustermap::sandbox {
 
-// Returns a serialized FaultBundle for `faulted`, which needs at least `principal`, `body` and `error.fault`; the body of
-// a query is its request target. The bundle has the records that the invocation read, or `current_records` if the fault
-// does not hold them. Returns `module_unavailable` if the module is neither active nor in `module_directory`.
+// Returns a serialized FaultBundle for `faulted`, which needs at least `principal`, `body` and `error.fault`; the body
+// of a query is its request target. The bundle has the records that the invocation read, or `current_records` if the
+// fault does not hold them. Returns `module_unavailable` if the module is neither active nor in `module_directory`.
 Result<std::string> export_fault_bundle(const pb::CommandResult& faulted, const RecordSet& current_records,
                                         const std::filesystem::path& module_directory);
 

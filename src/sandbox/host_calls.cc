@@ -32,7 +32,9 @@ abi::Stage get_first_stage(abi::Operation operation) {
   return operation == abi::Operation::kCheckMap ? abi::Stage::kCheckMap : abi::Stage::kValidate;
 }
 
-void crash_worker() { *static_cast<volatile char*>(mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)) = 0; }
+void crash_worker() {
+  *static_cast<volatile char*>(mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)) = 0;
+}
 
 uint64_t get_process_random() {
   // The kernel's bytes also seed the stack protector, so only their hash is disclosed.

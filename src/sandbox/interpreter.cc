@@ -25,7 +25,8 @@ struct UnsupportedModule : std::runtime_error {
 std::string format_signature(const interp::FuncType& type) {
   const auto format_types = [](const interp::ValueTypes& types) {
     std::string letters;
-    for (const wabt::Type value : types) letters += value == wabt::Type::I32 ? 'i' : value == wabt::Type::I64 ? 'l' : '?';
+    for (const wabt::Type value : types)
+      letters += value == wabt::Type::I32 ? 'i' : value == wabt::Type::I64 ? 'l' : '?';
     return letters;
   };
   return format_types(type.params) + ":" + format_types(type.results);
@@ -94,6 +95,7 @@ class Interpreter final : public Engine {
     interp::RefVec imports;
     for (const auto& import : imports_) imports.push_back(import.ref());
     interp::Trap::Ptr trap;
+    instance_.reset();  // Assignment alone would leak the garbage collector's root.
     instance_ = interp::Instance::Instantiate(store_, module_.ref(), imports, &trap);
     if (!instance_) throw UnsupportedModule("cannot instantiate the module: " + trap->message());
     memory_ = get_export<interp::Memory>("memory");
@@ -110,10 +112,12 @@ class Interpreter final : public Engine {
   }
 
   template <typename Object>
-  interp::RefPtr<Object> get_export(const std::string& name) {
+  Object* get_export(const std::string& name) {
     for (size_t index = 0; index < instance_->exports().size(); ++index) {
       const interp::Ref object = instance_->exports()[index];
-      if (module_->export_types()[index].name == name && store_.Is<Object>(object)) return {store_, object};
+      if (module_->export_types()[index].name == name && store_.Is<Object>(object)) {
+        return store_.UnsafeGet<Object>(object).get();
+      }
     }
     throw UnsupportedModule("the module does not export " + name);
   }
@@ -177,9 +181,15 @@ class Interpreter final : public Engine {
   interp::Module::Ptr module_;
   std::vector<interp::HostFunc::Ptr> imports_;
   interp::Instance::Ptr instance_;
-  interp::Memory::Ptr memory_;
-  interp::Global::Ptr fuel_, call_depth_, function_index_, stack_pointer_;
-  interp::Func::Ptr constructors_, entry_point_;
+  // The exports of `instance_`.
+  interp::Memory* memory_ = nullptr;
+  interp::Global* fuel_ = nullptr;
+  interp::Global* call_depth_ = nullptr;
+  interp::Global* function_index_ = nullptr;
+  interp::Global* stack_pointer_ = nullptr;
+  interp::Func* constructors_ = nullptr;
+  interp::Func* entry_point_ = nullptr;
+
   std::vector<uint8_t> memory_snapshot_;
   interp::Values globals_snapshot_;
   HostCallHandler* host_ = nullptr;

@@ -91,7 +91,8 @@ Outcome Invoker::run_active_module(const SpeculativeRecords& records, const pb::
   HostCalls host(records, invocation, operation, invocation.command().body());
   Outcome result = (*module)->run_instance(host);
   if (operation == abi::Operation::kApply || operation == abi::Operation::kAdmit) result.clear_response();
-  if (operation == abi::Operation::kApply && result.verdict() == Outcome::OK) host.take_writes(*result.mutable_writes());
+  if (operation == abi::Operation::kApply && result.verdict() == Outcome::OK)
+    host.take_writes(*result.mutable_writes());
   return result;
 }
 

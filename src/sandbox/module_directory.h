@@ -7,8 +7,8 @@
 #include "protocol/worker.pb.h"
 #include "sandbox/embedded_module.h"
 
-// The directory in which a member keeps the modules that its binaries embedded. Its contents only save time: no function
-// here throws for a file system error.
+// The directory in which a member keeps the modules that its binaries embedded. Its contents only save time: no
+// function here throws for a file system error.
 namespace clustermap::sandbox {
 
 // SHA-256 in hexadecimal.

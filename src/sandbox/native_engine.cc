@@ -85,8 +85,9 @@ class NativeEngine final : public Engine {
 
   static uint64_t call_host(HostCall call, const HostCallArguments* arguments) {
     NativeEngine& engine = *running_engine;
-    const auto result = engine.host_->handle_call(call, *arguments, engine.memory_.get_data(), engine.memory_.get_size(),
-                                                  engine.get_global<int64_t>(engine.module_.fuel_offset));
+    const auto result =
+        engine.host_->handle_call(call, *arguments, engine.memory_.get_data(), engine.memory_.get_size(),
+                                  engine.get_global<int64_t>(engine.module_.fuel_offset));
     if (!result) raise_trap(kOtherTrap);
     return *result;
   }

@@ -32,7 +32,8 @@ void RequestReader::fill_buffer() {
   const size_t unread_size = unread_.size();
   if (unread_.data() != buffer_.data()) std::copy(unread_.begin(), unread_.end(), buffer_.begin());
   buffer_.resize(std::max(buffer_.size(), unread_size + kMinReadBytes));
-  const ssize_t size = TEMP_FAILURE_RETRY(read(descriptor_, buffer_.data() + unread_size, buffer_.size() - unread_size));
+  const ssize_t size =
+      TEMP_FAILURE_RETRY(read(descriptor_, buffer_.data() + unread_size, buffer_.size() - unread_size));
   if (size <= 0) _exit(0);
   unread_ = {buffer_.data(), unread_size + size};
 }

@@ -1,9 +1,9 @@
 // Compiled once per module, with MODULE_DIRECTORY naming the directory of its build products.
 #include "sandbox/embedded_module.h"
 
-#define EMBED_FILE(symbol, file_name)                                                                   \
+#define EMBED_FILE(symbol, file_name)                                                                     \
   asm(".pushsection .rodata\n" #symbol "_begin: .incbin \"" MODULE_DIRECTORY "/" file_name "\"\n" #symbol \
-      "_end:\n.popsection");                                                                            \
+      "_end:\n.popsection");                                                                              \
   extern "C" [[gnu::visibility("hidden")]] const char symbol##_begin[], symbol##_end[]
 
 EMBED_FILE(module_wasm, "module.wasm");

@@ -79,6 +79,11 @@ void __assert_fail(const char* expression, const char* file, int, const char* fu
   raise_fault(FaultKind::kAbort, {file, ": ", function, ": assertion failed: ", expression});
 }
 
+// Formatting numbers links parts of stdio. Defining its system calls keeps them out of the imports.
+int32_t __imported_wasi_snapshot_preview1_fd_close(int32_t) { abort(); }
+int32_t __imported_wasi_snapshot_preview1_fd_seek(int32_t, int64_t, int32_t, int32_t) { abort(); }
+int32_t __imported_wasi_snapshot_preview1_fd_write(int32_t, int32_t, int32_t, int32_t) { abort(); }
+
 #define DEFINE_SANITIZER_HANDLER(check, kind, detail) \
   void __ubsan_handle_##check() { raise_fault(FaultKind::kind, {detail}); }
 

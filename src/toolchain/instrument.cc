@@ -1,10 +1,9 @@
-// Build tool: `instrument_wasm INPUT OUTPUT` compiles the fuel and call depth limits into a module, so that every engine
-// traps at the same instruction. The host reads and writes these exported globals:
+// Build tool: `instrument_wasm INPUT OUTPUT` compiles the fuel and call depth limits into a module, so that every
+// engine traps at the same instruction. The host reads and writes these exported globals:
 //   fuel            remaining fuel; the module traps once it is negative
 //   call_depth      the module traps once it exceeds abi::kMaxCallDepth
 //   function_index  the innermost active function of namespace clustermap
 //   stack_pointer   the compiler's own global, negative after an overflow of the stack in linear memory
-#include <cxxabi.h>
 #include <wabt/binary-reader-ir.h>
 #include <wabt/binary-reader.h>
 #include <wabt/binary-writer.h>
@@ -24,8 +23,6 @@ using wabt::ExprList;
 using wabt::ExprType;
 using wabt::Opcode;
 using wabt::Var;
-
-constexpr size_t kMaxFunctionNameBytes = 120;
 
 Var make_variable(size_t index) { return Var(static_cast<wabt::Index>(index), {}); }
 
@@ -64,10 +61,8 @@ class FunctionInstrumenter {
         index_(index),
         globals_(globals),
         depth_local_(make_variable(function.GetNumParamsAndLocals())),
-        size_local_(make_variable(function.GetNumParamsAndLocals() + 1)) {
-    static const std::regex kReportedName(R"(^\$(module_invoke|_ZZ*N[KRO]*10clustermap))");
-    is_reported_ = std::regex_search(function.name, kReportedName);
-  }
+        size_local_(make_variable(function.GetNumParamsAndLocals() + 1)),
+        is_reported_(function.name.starts_with("$clustermap::") || function.name == "$module_invoke") {}
 
   void instrument_function() {
     function_.local_types.AppendDecl(wabt::Type::I32, 2);
@@ -165,7 +160,7 @@ class FunctionInstrumenter {
   const Globals& globals_;
   Var depth_local_;
   Var size_local_;
-  bool is_reported_ = false;
+  bool is_reported_;
   bool has_calls_ = false;
 };
 
@@ -186,15 +181,18 @@ Var add_exported_global(wabt::Module& module, const char* name, const wabt::Cons
   return global;
 }
 
-// Returns the demangled name without parameters. wabt prefixes each name with '$'.
+// Reduces a demangled symbol to its qualified name. wabt prefixes each name with '$'.
 std::string shorten_function_name(const std::string& symbol) {
-  if (!symbol.starts_with("$_Z")) return symbol;
-  const std::unique_ptr<char, decltype(&std::free)> demangled(
-      abi::__cxa_demangle(symbol.c_str() + 1, nullptr, nullptr, nullptr), &std::free);
-  if (!demangled) return symbol;
   static const std::regex kOmittedText(R"(\(anonymous namespace\)::|__2::|\[abi:\w+\])");
-  const std::string name = std::regex_replace(demangled.get(), kOmittedText, "");
-  return "$" + name.substr(0, std::min(name.find('('), kMaxFunctionNameBytes));
+  std::string name;
+  int template_depth = 0;
+  for (const char character : std::regex_replace(symbol.substr(1), kOmittedText, "")) {
+    if (character == '<') ++template_depth;
+    if (template_depth == 0 && character == '(') break;
+    if (template_depth == 0) name += character;
+    if (character == '>') --template_depth;
+  }
+  return "$" + name.substr(name.rfind(' ', name.find("operator")) + 1);
 }
 
 void instrument_module(wabt::Module& module) {
@@ -204,8 +202,8 @@ void instrument_module(wabt::Module& module) {
                         add_exported_global(module, "function_index", wabt::Const::I32(UINT32_MAX))};
   for (wabt::Index index = module.num_func_imports; index < module.funcs.size(); ++index) {
     wabt::Func& function = *module.funcs[index];
-    FunctionInstrumenter(function, index, globals).instrument_function();
     function.name = shorten_function_name(function.name);
+    FunctionInstrumenter(function, index, globals).instrument_function();
   }
 }
 

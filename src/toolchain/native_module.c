@@ -78,8 +78,8 @@ static void run_constructors(void* instance) { Z_guestZ__initialize(instance); }
 
 static uint32_t invoke_module(void* instance, uint32_t input_size) { return Z_guestZ_invoke(instance, input_size); }
 
-__attribute__((visibility("default"))) const struct NativeModule native_module __asm__(
-    CLUSTERMAP_NATIVE_MODULE_SYMBOL) = {
+__attribute__((visibility("default")))
+const struct NativeModule native_module __asm__(CLUSTERMAP_NATIVE_MODULE_SYMBOL) = {
     .instance_size = sizeof(Z_guest_instance_t),
     .fuel_offset = offsetof(Z_guest_instance_t, w2c_fuel),
     .call_depth_offset = offsetof(Z_guest_instance_t, w2c_call_depth),

@@ -70,10 +70,11 @@ struct WorkerClient::State {
   void start_executor() {
     executor = {.connection = zygote->start_executor()};
     executor.connection->start({.on_frame = [this](std::string_view payload) { handle_event(payload); },
-                                .on_close = [this](const std::string&) {
-                                  if (executor.process_id == 0) return replace_zygote("failed to start");
-                                  replace_executor(Loss::kInterrupted, "exited");
-                                }});
+                                .on_close =
+                                    [this](const std::string&) {
+                                      if (executor.process_id == 0) return replace_zygote("failed to start");
+                                      replace_executor(Loss::kInterrupted, "exited");
+                                    }});
   }
 
   void handle_event(std::string_view payload) {
