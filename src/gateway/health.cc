@@ -68,15 +68,6 @@ void check_certificate(SSL_CTX* context, std::vector<Warning>& warnings) {
 
 }  // namespace
 
-bool is_upgrade_pending(const ReplicaClient& replica) {
-  const std::string active_module = get_active_module(replica.get_state());
-  const auto& members = replica.get_status().members();
-  const auto offers_other_module = [&](const pb::ReplicaStatus::Member& member) {
-    return !member.offered_module().empty() && member.offered_module() != active_module;
-  };
-  return !active_module.empty() && std::any_of(members.begin(), members.end(), offers_other_module);
-}
-
 void HealthMonitor::refresh_warnings(net::Callback on_done) {
   if (waiters_.empty()) wait_timer_.start_once(kRefreshTimeout, [this] { notify_waiters(); });
   waiters_.push_back(std::move(on_done));
@@ -98,11 +89,6 @@ std::vector<Warning> HealthMonitor::get_replica_warnings() const {
 
 std::vector<Warning> HealthMonitor::get_warnings() const {
   std::vector<Warning> warnings = get_replica_warnings();
-  if (is_upgrade_pending(replica_)) {
-    warnings.push_back(make_warning(
-        "upgrade_not_finalized", "a member offers a module other than the active one; see GET /v1/upgrade",
-        "install the same release on every member, then POST /v1/upgrade/finalize; or reinstall the previous release"));
-  }
   const pb::CommandResult* latest_fault = &latest_committed_fault_;
   for (const auto& report : faults_.get_list().get_reports()) {
     if (report->result().timestamp_ms() > latest_fault->timestamp_ms()) latest_fault = &report->result();

@@ -7,9 +7,6 @@ namespace clustermap::gateway {
 
 using Warning = pb::ReplicaStatus::Warning;
 
-// True if a member offers a module other than the active one.
-bool is_upgrade_pending(const ReplicaClient& replica);
-
 // Collects the health warnings of the replica, the module and the gateway.
 class HealthMonitor {
  public:

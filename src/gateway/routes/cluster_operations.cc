@@ -12,7 +12,7 @@ constexpr size_t kMaxOperationBytes = 4096;
 constexpr MemberId kMaxMemberId = std::numeric_limits<MemberId>::max();
 
 [[noreturn]] void throw_invalid_field(const std::string& name, std::string_view requirement) {
-  throw RequestError{422, {"invalid_field", fmt::format("field '{}' {}", name, requirement), name}};
+  throw RequestError{422, {"invalid_argument", fmt::format("field '{}' {}", name, requirement), name}};
 }
 
 // An empty body is an empty object.

@@ -83,13 +83,16 @@ void handle_get_status(Services& services, const ExchangePtr& exchange) {
 void handle_get_upgrade(Services& services, const ExchangePtr& exchange) {
   const pb::ReplicaStatus& status = services.replica.get_status();
   const std::string active_module = get_active_module(services.replica.get_state());
-  const bool is_offered_by_all = std::all_of(status.members().begin(), status.members().end(), [&](const auto& member) {
-    return member.offered_module() == services.offered_module;
-  });
+  bool is_offered_by_all = !status.members().empty();
+  bool is_pending = false;
+  for (const pb::ReplicaStatus::Member& member : status.members()) {
+    is_offered_by_all &= member.offered_module() == services.offered_module;
+    is_pending |= !member.offered_module().empty() && member.offered_module() != active_module;
+  }
   Json body = describe_state(services.replica.get_state(), exchange->is_stale);
   body.update({{"active_module", active_module},
                {"offered_module", services.offered_module},
-               {"pending", is_upgrade_pending(services.replica)},
+               {"pending", is_pending},
                {"can_finalize", is_offered_by_all && services.offered_module != active_module},
                {"members", describe_members(status)}});
   exchange->send_response(make_json_response(body));
