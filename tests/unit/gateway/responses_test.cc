@@ -15,8 +15,9 @@ TEST(ResponsesTest, MergesObjects) {
 }
 
 TEST(ResponsesTest, ShowsATokenHashOnlyToAnAdmin) {
-  for (const std::string body : {R"({"type":"token.create","token_sha256":"c0ffee"})", R"({"type":"token.create","hash":"c0ffee)",
-                                 R"({"type":"\u0074oken\u002ecreate","token_sh\u0061256":"c0ffee"})"}) {
+  for (const std::string body :
+       {R"({"type":"token.create","token_sha256":"c0ffee"})", R"({"type":"token.create","hash":"c0ffee)",
+        R"({"type":"\u0074oken\u002ecreate","token_sh\u0061256":"c0ffee"})"}) {
     Json item{{"detail", body}, {"error", {{"message", body}}}};
     add_command_body(item, body, {.is_admin = true});
     EXPECT_EQ(item["body"], body);

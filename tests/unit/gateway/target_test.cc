@@ -30,7 +30,8 @@ TEST(TargetTest, RefusesMalformedParameters) {
 }
 
 TEST(TargetTest, RemovesOnlyConsistencyParametersForTheModule) {
-  EXPECT_EQ(make_module_target("/v1/pools/?min_epoch=3&cursor=a%26b&consistency=linearizable&limit=2"), "/v1/pools?cursor=a%26b&limit=2");
+  EXPECT_EQ(make_module_target("/v1/pools/?min_epoch=3&cursor=a%26b&consistency=linearizable&limit=2"),
+            "/v1/pools?cursor=a%26b&limit=2");
   EXPECT_EQ(make_module_target("/v1/pools?min_epoch=3"), "/v1/pools");
 }
 
