@@ -16,16 +16,14 @@ namespace fs = std::filesystem;
 constexpr size_t kIdentityBytes = 3 * kNumberBytes;
 constexpr size_t kProbeBytes = 32 << 20;
 
-// Table files are immutable, so they are linked.
+}  // namespace
+
 void copy_store(const fs::path& source, const fs::path& destination) {
   fs::create_directory(destination);
   for (const fs::path& file : fs::directory_iterator(source)) {
     fs::copy(file, destination / file.filename(),
              file.extension() == ".sst" ? fs::copy_options::create_hard_links : fs::copy_options::none);
-  }
-}
-
-}  // namespace
+  } }
 
 std::unique_ptr<RocksTables> DataDirectory::open_tables() const {
   using Mode = RocksTables::Mode;

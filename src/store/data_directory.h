@@ -4,6 +4,9 @@
 
 namespace clustermap::store {
 
+// Copies a closed store. Its table files are immutable, so they become hard links.
+void copy_store(const std::filesystem::path& source, const std::filesystem::path& destination);
+
 // The files of one member's store. Methods throw std::system_error, or as RocksTables does.
 class DataDirectory {
  public:

@@ -37,6 +37,7 @@ class History {
   void append_epoch(const pb::StoredEpoch& epoch);
   // Never trims a command that has no result.
   void trim_rows(const Retention& retention);
+void discard_rows_before(Series series, uint64_t row_number);
 
   pb::PaxosEntry read_commands(uint64_t row_number) const;
   // The result has no body and no reproducer.
@@ -62,7 +63,6 @@ class History {
   uint64_t find_row_by_weight(Series series, uint64_t weight_offset) const;
   uint64_t find_first_retained_row(Series series, uint64_t retained_weight) const;
   void add_reproducer(const pb::ResultBlock& block, pb::CommandResult& result) const;
-  void discard_rows_before(Series series, uint64_t row_number);
   std::optional<uint64_t> seek_block(const pb::ReplicaRequest::ListResults& request, uint64_t block_number) const;
 
   WriteBuffer& buffer_;

@@ -82,6 +82,13 @@ pb::StateUpdate StateStore::seal_writes() {
   return update;
 }
 
+void StateStore::seal_writes_after_gap(Epoch epoch) {
+state_.set_epoch(epoch - 1);
+has_unsealed_published_writes_ = true;
+history_.discard_rows_before(Series::kEpochs, history_.get_range(Series::kEpochs).end());
+seal_writes();
+}
+
 void StateStore::write_record(std::string key, std::optional<std::string_view> value) {
   buffer_.add_mutation({value ? Mutation::Kind::kPut : Mutation::Kind::kDelete, Table::kRecords, std::move(key),
                         std::string(value.value_or(""))});

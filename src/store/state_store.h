@@ -34,7 +34,9 @@ class StateStore {
   void install_write(const pb::Write& write);
   // Makes a new epoch unless only the system section has changed.
   pb::StateUpdate seal_writes();
-  void write_state();
+  // Seals the writes into `epoch`, and trims all earlier epochs because no delta leads from them to it.
+void seal_writes_after_gap(Epoch epoch);
+void write_state();
 
   StateSnapshot take_snapshot() const;
   void install_snapshot(StateSnapshot snapshot);

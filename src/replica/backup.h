@@ -1,0 +1,37 @@
+#pragma once
+
+#include "config/config.h"
+#include "protocol/epoch.pb.h"
+#include "records/record_set.h"
+
+// These functions throw std::runtime_error with a message for the operator.
+namespace clustermap::replica {
+
+struct BackupSummary {
+  std::string cluster_id;
+  int64_t created_ms = 0;  // Unix time.
+  bool is_stale = false;   // The member had no quorum, so acknowledged commands may be missing.
+  Epoch epoch = 0;
+  std::string hash;  // 32 bytes.
+  CommandIndex last_command_index = 0;
+  size_t record_count = 0;
+};
+
+// Copies the records and the history of the running member `config` to `file`, which must not exist. With quorum, the
+// backup holds every command that was acknowledged before the call.
+BackupSummary save_backup(const NodeConfig& config, const std::filesystem::path& file);
+
+// Reads the whole file, and verifies its checksum and its epoch hash.
+BackupSummary inspect_backup(const std::filesystem::path& file);
+
+// Receives the restored records and returns the writes to add to them.
+using RestoreWritesFactory = std::function<pb::WriteSet(const RecordSet& records)>;
+
+// Makes the stopped member `config` the only holder of a new history for the members `config.members`, from
+// `backup_file` or, if that is empty, from the member's own store. The previous store is kept in the data directory.
+// The other members must then start with empty data directories. Returns the new epoch, which is above every epoch of
+// the old history.
+Epoch restore_member(const NodeConfig& config, const std::filesystem::path& backup_file,
+                     const RestoreWritesFactory& make_writes);
+
+}  // namespace clustermap::replica
