@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include "net/files.h"
@@ -5,6 +6,7 @@
 #include "replica/sequencer.h"
 #include "replica/server/member_files.h"
 #include "store/backup_file.h"
+#include "store/blocking_database.h"
 #include "store/log_store.h"
 
 namespace clustermap::replica {
@@ -15,22 +17,10 @@ namespace fs = std::filesystem;
 // At 20 epochs per second, a cluster needs 19 months for this many.
 constexpr Epoch kMinEpochGap = 1'000'000'000;
 
-// A store whose writes block the caller.
-class OfflineStore final : public store::Database {
+// The new store, while it is not in its final location.
+class StagingStore {
  public:
-  explicit OfflineStore(const fs::path& path) : tables_(path, store::RocksTables::Mode::kReadWrite) {}
-
-  std::optional<std::string> find_row(store::Table table, std::string_view key) const override {
-    return tables_.find_row(table, key);
-  }
-  void scan_rows(store::Table table, std::string_view first_key, store::Direction direction,
-                 const store::RowVisitor& visitor) const override {
-    tables_.scan_rows(table, first_key, direction, visitor);
-  }
-  void start_write(std::shared_ptr<const store::WriteBatch> batch) override {
-    tables_.write_batches({&batch, 1});
-    buffer_.release_batches(batch->sequence);
-  }
+  explicit StagingStore(const fs::path& path) : database_(path) {}
 
   void import_backup(const fs::path& file) {
     store::BackupContents contents =
@@ -43,7 +33,7 @@ class OfflineStore final : public store::Database {
 
   Epoch start_new_history(const pb::PaxosConfiguration& members, const RestoreWritesFactory& make_writes) {
     apply_remaining_entries();
-if (state_.get_state().epoch() == 0) throw std::runtime_error("the source of the restore holds no epoch");
+    if (state_.get_state().epoch() == 0) throw std::runtime_error("the source of the restore holds no epoch");
     const pb::WriteSet write_set = make_writes(state_.get_installed_records());
     for (const pb::Write& write : write_set.writes()) state_.install_write(write);
     // A cluster seals less than one epoch per millisecond, so the time also exceeds the epochs after an earlier restore
@@ -53,21 +43,21 @@ if (state_.get_state().epoch() == 0) throw std::runtime_error("the source of the
     state_.get_mutable_state().clear_membership_change();
     replace_log(members, now_ms);
     state_.write_state();
+    buffer_.request_sync(store::Sync::kImmediate);
     buffer_.submit_batch();
-    tables_.sync_writes();
     return state_.get_state().epoch();
   }
 
  private:
   // Any entry that a survivor has accepted may have been chosen and acknowledged.
-void apply_remaining_entries() {
-Sequencer sequencer(state_);
-for (const paxos::EntryPointer& entry : old_log_.entries) {
-if (entry->index() > state_.get_state().applied_index()) sequencer.apply_chosen_entry(*entry);
-}
-}
+  void apply_remaining_entries() {
+    Sequencer sequencer(state_);
+    for (const paxos::EntryPointer& entry : old_log_.entries) {
+      if (entry->index() > state_.get_state().applied_index()) sequencer.apply_chosen_entry(*entry);
+    }
+  }
 
-// The new log contradicts every position of the old one, so a member that still has its old store is detected.
+  // The new log contradicts every position of the old one, so a member that still has its old store is detected.
   void replace_log(const pb::PaxosConfiguration& members, uint64_t now_ms) {
     const paxos::Ballot ballot = now_ms / 1000 * (paxos::kMaxMemberId + 1);
     paxos::Write write{.truncate_from = old_log_.checkpoint.position().index() + 1};
@@ -84,11 +74,11 @@ if (entry->index() > state_.get_state().applied_index()) sequencer.apply_chosen_
     log_.write_state(write);
   }
 
-  store::RocksTables tables_;
-  store::WriteBuffer buffer_{*this};
+  store::BlockingDatabase database_;
+  store::WriteBuffer& buffer_ = database_.get_buffer();
   store::StateStore state_{buffer_};
-store::LogStore log_{buffer_};
-paxos::StoredState old_log_ = log_.load_state();
+  store::LogStore log_{buffer_};
+  paxos::StoredState old_log_ = log_.load_state();
 };
 
 }  // namespace
@@ -110,7 +100,7 @@ Epoch restore_member(const NodeConfig& config, const fs::path& backup_file, cons
   NodeConfig founder_config = config;
   founder_config.joins_cluster = false;
   const pb::PaxosConfiguration members = get_configured_members(founder_config);
-  auto staging_store = std::make_unique<OfflineStore>(staging_path);
+  auto staging_store = std::make_unique<StagingStore>(staging_path);
   if (!backup_file.empty()) staging_store->import_backup(backup_file);
   const Epoch epoch = staging_store->start_new_history(members, make_writes);
   staging_store.reset();
@@ -118,7 +108,7 @@ Epoch restore_member(const NodeConfig& config, const fs::path& backup_file, cons
   record_members(config, members);
   if (has_store) directory.archive_store("before-restore");
   fs::rename(staging_path, directory.get_store_path());
-  net::sync_directory(directory.get_path());
+  net::File(directory.get_path(), O_RDONLY | O_DIRECTORY).sync_to_disk();
   return epoch;
 }
 

@@ -23,7 +23,8 @@ void copy_store(const fs::path& source, const fs::path& destination) {
   for (const fs::path& file : fs::directory_iterator(source)) {
     fs::copy(file, destination / file.filename(),
              file.extension() == ".sst" ? fs::copy_options::create_hard_links : fs::copy_options::none);
-  } }
+  }
+}
 
 std::unique_ptr<RocksTables> DataDirectory::open_tables() const {
   using Mode = RocksTables::Mode;

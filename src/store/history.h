@@ -37,7 +37,7 @@ class History {
   void append_epoch(const pb::StoredEpoch& epoch);
   // Never trims a command that has no result.
   void trim_rows(const Retention& retention);
-void discard_rows_before(Series series, uint64_t row_number);
+  void discard_rows_before(Series series, uint64_t row_number);
 
   pb::PaxosEntry read_commands(uint64_t row_number) const;
   // The result has no body and no reproducer.

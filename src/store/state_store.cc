@@ -83,10 +83,10 @@ pb::StateUpdate StateStore::seal_writes() {
 }
 
 void StateStore::seal_writes_after_gap(Epoch epoch) {
-state_.set_epoch(epoch - 1);
-has_unsealed_published_writes_ = true;
-history_.discard_rows_before(Series::kEpochs, history_.get_range(Series::kEpochs).end());
-seal_writes();
+  state_.set_epoch(epoch - 1);
+  has_unsealed_published_writes_ = true;
+  history_.discard_rows_before(Series::kEpochs, history_.get_range(Series::kEpochs).end());
+  seal_writes();
 }
 
 void StateStore::write_record(std::string key, std::optional<std::string_view> value) {

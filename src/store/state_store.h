@@ -35,8 +35,8 @@ class StateStore {
   // Makes a new epoch unless only the system section has changed.
   pb::StateUpdate seal_writes();
   // Seals the writes into `epoch`, and trims all earlier epochs because no delta leads from them to it.
-void seal_writes_after_gap(Epoch epoch);
-void write_state();
+  void seal_writes_after_gap(Epoch epoch);
+  void write_state();
 
   StateSnapshot take_snapshot() const;
   void install_snapshot(StateSnapshot snapshot);

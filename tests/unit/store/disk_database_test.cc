@@ -1,0 +1,126 @@
+#include "store/disk_database.h"
+
+#include <fstream>
+#include <future>
+
+#include "store/log_store.h"
+#include "unit/store/test_store.h"
+
+namespace clustermap::store {
+namespace {
+
+namespace fs = std::filesystem;
+
+class DiskDatabaseTest : public testing::Test {
+ protected:
+  DiskDatabase& open_database() {
+    return database.emplace(
+        directory, DiskDatabase::Handlers{.on_progress = [this](WriteProgress) { sync_promises.back().set_value(); },
+                                          .on_failure = [](const std::exception_ptr&) {}});
+  }
+
+  // Opens the store, appends log entries with one fsync each, and closes it.
+  void append_entries(int count) {
+    WriteBuffer buffer(open_database());
+    LogStore log(buffer);
+    for (size_t index = log.load_state().entries.size() + 1; count > 0; --count, ++index) {
+      pb::PaxosEntry entry;
+      entry.set_index(index);
+      entry.set_payload(std::string(1000, 'x'));
+      paxos::Write write{.entries = {std::make_shared<pb::PaxosEntry>(entry)}};
+      write.state.mutable_mark()->set_write_sequence(index);
+      log.write_state(write);
+      buffer.request_sync(index % 2 == 0 ? Sync::kImmediate : Sync::kDeferred);
+      const std::future<void> sync_result = sync_promises.emplace_back().get_future();
+      buffer.submit_batch();
+      ASSERT_EQ(sync_result.wait_for(std::chrono::minutes(1)), std::future_status::ready);
+    }
+    database.reset();
+  }
+
+  size_t count_entries() {
+    WriteBuffer buffer(*database);
+    return LogStore(buffer).load_state().entries.size();
+  }
+
+  fs::path find_largest_file(std::string_view extension) const {
+    std::pair<uintmax_t, fs::path> largest;
+    for (const auto& file : fs::directory_iterator(directory.get_store_path())) {
+      if (file.path().extension() == extension) largest = std::max(largest, {file.file_size(), file.path()});
+    }
+    return largest.second;
+  }
+
+  static void overwrite_bytes(const fs::path& file, std::streamoff offset) {
+    std::fstream(file).seekp(offset) << "damage";
+  }
+
+  TemporaryDirectory root;
+  DataDirectory directory{root.get_path() / "data", root.get_path() / "progress"};
+  std::deque<std::promise<void>> sync_promises;
+  std::optional<DiskDatabase> database;
+};
+
+TEST_F(DiskDatabaseTest, TrustsOnlyAStoreThatItHasSynced) {
+  EXPECT_TRUE(open_database().is_suspect());
+  append_entries(10);
+  EXPECT_FALSE(open_database().is_suspect());
+  EXPECT_EQ(count_entries(), 10);
+  EXPECT_FALSE(open_database().is_suspect());
+}
+
+TEST_F(DiskDatabaseTest, SuspectsAnExactCopy) {
+  append_entries(10);
+  fs::copy(directory.archive_store("original"), directory.get_store_path());
+  EXPECT_TRUE(open_database().is_suspect());
+  EXPECT_EQ(count_entries(), 10);
+}
+
+TEST_F(DiskDatabaseTest, SuspectsAWriteAheadLogThatLostSyncedRecords) {
+  append_entries(10);
+  const fs::path file = find_largest_file(".log");
+  fs::resize_file(file, fs::file_size(file) - 10);
+  EXPECT_TRUE(open_database().is_suspect());
+  EXPECT_EQ(count_entries(), 9);
+}
+
+TEST_F(DiskDatabaseTest, KeepsACorruptWriteAheadLogAndSalvagesItsPrefix) {
+  append_entries(10);
+  overwrite_bytes(find_largest_file(".log"), 5800);
+  EXPECT_TRUE(open_database().is_suspect());
+  EXPECT_EQ(count_entries(), 5);
+  EXPECT_EQ(directory.list_damaged_stores().size(), 1);
+}
+
+TEST_F(DiskDatabaseTest, KeepsTheFilesOfAStoreWithoutItsCurrentFile) {
+  append_entries(5);
+  append_entries(5);
+  const fs::path table_file = find_largest_file(".sst").filename();
+  fs::remove(directory.get_store_path() / "CURRENT");
+  EXPECT_TRUE(open_database().is_suspect());
+  EXPECT_EQ(count_entries(), 0);
+  EXPECT_TRUE(fs::exists(directory.list_damaged_stores().at(0) / table_file));
+}
+
+TEST_F(DiskDatabaseTest, ReportsACorruptTableFileOnRead) {
+  append_entries(50);
+  append_entries(1);
+  overwrite_bytes(find_largest_file(".sst"), 20);
+  open_database();
+  EXPECT_THROW(count_entries(), CorruptionError);
+}
+
+TEST_F(DiskDatabaseTest, RefusesAnotherFormatVersionWithoutTreatingItAsDamage) {
+  append_entries(1);
+  {
+    BlockingDatabase editor(directory.get_store_path());
+    editor.get_buffer().put_row(Table::kState, "format_version", encode_number(kFormatVersion + 1));
+    editor.get_buffer().submit_batch();
+  }
+  EXPECT_THAT([&] { open_database(); },
+              testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("format version 2")));
+  EXPECT_THAT(directory.list_damaged_stores(), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace clustermap::store

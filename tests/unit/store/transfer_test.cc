@@ -1,0 +1,89 @@
+#include "store/transfer.h"
+
+#include "unit/store/test_store.h"
+
+namespace clustermap::store {
+namespace {
+
+class TransferTest : public testing::Test {
+ protected:
+  static void append_epochs(TestStore& store, int count) {
+    for (; count > 0; --count) {
+      store.append_block("ann", 1, nullptr, std::string(300'000, ' '));
+      store.install_write("t/" + std::to_string(store->get_state().epoch()), std::string(200'000, 'v'));
+      store->seal_writes();
+    }
+  }
+
+  // Returns the number of history rows that were sent. `before_chunk` receives the chunk number and the sender.
+  size_t run_transfer(const std::function<void(int, TransferSender&)>& before_chunk = [](int, TransferSender&) {}) {
+    TransferSender sender;
+    TransferReceiver receiver(destination->get_state(), 1);
+    size_t row_count = 0;
+    for (int chunk_number = 0;; ++chunk_number) {
+      before_chunk(chunk_number, sender);
+      auto chunk = sender.make_chunk(receiver.make_request(), *source, [] { return pb::PaxosCheckpoint(); });
+      auto completion = receiver.add_chunk(std::move(*chunk), [&](Series series, uint64_t number, std::string row) {
+        ++row_count;
+        destination->get_history().import_row(series, number, std::move(row));
+      });
+      if (!*completion) continue;
+      destination->install_snapshot(std::move((*completion)->snapshot));
+      destination.reopen_store();
+      EXPECT_EQ(destination->get_sealed_state().hash, source->get_sealed_state().hash);
+      return row_count;
+    }
+  }
+
+  TestStore source;
+  TestStore destination;
+};
+
+TEST_F(TransferTest, SendsOnlyMissingHistoryAndReplacesRecords) {
+  append_epochs(source, 20);
+  append_epochs(destination, 15);
+  source.install_write("t/0", std::nullopt);
+  source->seal_writes();
+  source.install_write("p/unsealed", "1");
+  EXPECT_EQ(run_transfer(), 5 * 3 + 1);
+  EXPECT_EQ(destination->get_installed_records().find_record("t/0"), std::nullopt);
+  EXPECT_EQ(destination->get_installed_records().find_record("p/unsealed"), "1");
+  EXPECT_TRUE(destination->get_history().find_result(make_request_key("ann", "r1")));
+  EXPECT_TRUE(destination->get_history().find_result(make_request_key("ann", "r20")));
+}
+
+TEST_F(TransferTest, SurvivesANewSenderAtEveryEarlyChunk) {
+  append_epochs(source, 40);
+  const auto replace_sender = [](int chunk_number, TransferSender& sender) {
+    if (chunk_number < 15) sender = {};
+  };
+  EXPECT_EQ(run_transfer(replace_sender), 40 * 3);
+}
+
+TEST_F(TransferTest, LeavesNoGapWhenTheSenderTrimsDuringTheTransfer) {
+  append_epochs(source, 30);
+  run_transfer([&](int chunk_number, TransferSender&) {
+    if (chunk_number == 1) source->get_history().trim_rows({.result_count = 5, .epoch_count = 5});
+  });
+  EXPECT_EQ(destination->get_history().get_range(Series::kCommands).first(), 25);
+  EXPECT_EQ(destination->get_history().list_results({}).results(0).command_index(), 26);
+  EXPECT_EQ(destination->get_history().read_epochs(26, 1, kPublishedSections).deltas(0).epoch(), 26);
+}
+
+TEST_F(TransferTest, RefusesAReceiverWithAnotherHistory) {
+  append_epochs(source, 3);
+  destination.append_block("bob", 1);
+  const auto chunk =
+      TransferSender().make_chunk(TransferReceiver(destination->get_state(), 1).make_request(), *source, {});
+  ASSERT_FALSE(chunk);
+  EXPECT_EQ(chunk.error().code, "history_diverged");
+}
+
+TEST_F(TransferTest, RefusesAnotherFormatVersion) {
+  pb::TransferChunk chunk;
+  chunk.set_format_version(kFormatVersion + 1);
+  EXPECT_EQ(TransferReceiver({}, 1).add_chunk(chunk, {}).error().code, "unsupported_version");
+}
+
+}  // namespace
+}  // namespace clustermap::store
