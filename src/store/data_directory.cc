@@ -28,7 +28,6 @@ void copy_store(const fs::path& source, const fs::path& destination) {
 
 std::unique_ptr<RocksTables> DataDirectory::open_tables() const {
   using Mode = RocksTables::Mode;
-  fs::create_directories(path_);
   try {
     return std::make_unique<RocksTables>(get_store_path(), Mode::kReadWrite);
   } catch (const CorruptionError& error) {

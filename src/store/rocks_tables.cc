@@ -113,8 +113,9 @@ struct RocksTables::State {
 };
 
 RocksTables::RocksTables(const std::filesystem::path& directory, Mode mode) : state_(std::make_unique<State>()) {
+  std::filesystem::create_directories(directory);
   // RocksDB would create a new database and delete the files of the old one.
-  if (std::filesystem::exists(directory) && !std::filesystem::exists(directory / "CURRENT")) {
+  if (!std::filesystem::exists(directory / "CURRENT")) {
     for (const auto& file : std::filesystem::directory_iterator(directory)) {
       if (file.path().extension() == ".sst") throw CorruptionError((directory / "CURRENT").string() + " is missing");
     }
