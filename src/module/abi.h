@@ -106,9 +106,10 @@ CLUSTERMAP_IMPORT("read_input") void host_read_input(char* buffer);
 // Returns the size of the value, or -1 if it is absent, and copies the value if it fits. Sees this call's writes.
 CLUSTERMAP_IMPORT("get_record")
 int32_t host_get_record(const char* key, uint32_t key_size, char* value, uint32_t capacity);
-// Copies the least key that is not less than `key` to `found_key`, which holds kMaxKeyBytes, and returns its size.
-// Returns -1 if there is none. Sees this call's writes.
-CLUSTERMAP_IMPORT("seek_key") int32_t host_seek_key(const char* key, uint32_t key_size, char* found_key);
+// Finds the least key that is not less than `key` and shares its first `prefix_size` bytes. Copies it to `found_key`,
+// which holds kMaxKeyBytes, and returns its size. Returns -1 if there is none. Sees this call's writes.
+CLUSTERMAP_IMPORT("seek_key")
+int32_t host_seek_key(const char* key, uint32_t key_size, uint32_t prefix_size, char* found_key);
 CLUSTERMAP_IMPORT("put_record")
 void host_put_record(const char* key, uint32_t key_size, const char* value, uint32_t value_size);
 CLUSTERMAP_IMPORT("delete_record") void host_delete_record(const char* key, uint32_t key_size);

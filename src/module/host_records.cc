@@ -16,12 +16,13 @@ void scan_keys(std::string_view prefix, std::string_view first_key, const auto& 
   // Two buffers alternate, so that the host's input and output never overlap.
   std::array<std::array<char, abi::kMaxKeyBytes + 1>, 2> buffers;
   std::string_view lower_bound = std::max(prefix, first_key);
+  if (!lower_bound.starts_with(prefix)) return;
   for (size_t index = 0;; index ^= 1) {
     char* buffer = buffers[index].data();
-    const int32_t size = host_seek_key(lower_bound.data(), lower_bound.size(), buffer);
+    const int32_t size = host_seek_key(lower_bound.data(), lower_bound.size(), prefix.size(), buffer);
     if (size < 0) return;
     const std::string_view key(buffer, size);
-    if (!key.starts_with(prefix) || !visit_key(key)) return;
+    if (!visit_key(key)) return;
     buffer[size] = '\0';
     lower_bound = std::string_view(buffer, size + 1);
   }

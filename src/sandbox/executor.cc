@@ -57,6 +57,21 @@ void flush_output() {
   output.frames.clear();
 }
 
+// An exception is a fault of the host, unless the machine lacks a resource.
+pb::InvocationResult run_invocation(Invoker& invoker, SpeculativeRecords& records,
+                                    const pb::Invocation& invocation) try {
+  output.is_invoking = true;
+  pb::InvocationResult result = invoker.run_invocation(records, invocation);
+  output.is_invoking = false;
+  return result;
+} catch (const std::bad_alloc&) {
+  _exit(1);
+} catch (const std::system_error&) {
+  _exit(1);
+} catch (...) {
+  __builtin_trap();
+}
+
 }  // namespace
 
 void run_executor(int descriptor, Invoker& invoker, SpeculativeRecords& records) {
@@ -76,9 +91,8 @@ void run_executor(int descriptor, Invoker& invoker, SpeculativeRecords& records)
     const pb::WorkerRequest& request = reader.read_request();
     if (request.has_invocation()) {
       if (output.frames.empty()) flush_deadline = std::chrono::steady_clock::now() + kFlushInterval;
-      output.is_invoking = true;
-      *event.mutable_result() = invoker.run_invocation(records, request.invocation());
-      output.is_invoking = false;
+      *event.mutable_result() = run_invocation(invoker, records, request.invocation());
+      event.set_is_interpreting(invoker.is_interpreting());
       append_frame(output.frames, event);
     } else if (request.has_install()) {
       records.install_writes(request.install().command_index(), request.install().writes());

@@ -83,7 +83,7 @@ uint64_t HostCalls::dispatch_call(HostCall call, const HostCallArguments& argume
     case kGetRecordCall:
       return get_record(read_guest_bytes(values[0], values[1]), values[2], values[3]);
     case kSeekKeyCall:
-      return seek_key(read_guest_bytes(values[0], values[1]), values[2]);
+      return seek_key(read_guest_bytes(values[0], values[1]), values[2], values[3]);
     case kPutRecordCall: {
       // Each read can trap, so their order must not be left to the compiler.
       const std::string_view key = read_guest_bytes(values[0], values[1]);
@@ -162,9 +162,11 @@ int32_t HostCalls::get_record(std::string_view key, uint64_t address, uint64_t c
   return static_cast<int32_t>(value->size());
 }
 
-int32_t HostCalls::seek_key(std::string_view key, uint64_t address) {
+int32_t HostCalls::seek_key(std::string_view key, uint64_t prefix_size, uint64_t address) {
   size_t tombstone_count = 0;
-  const auto found_key = writes_.seek_key(records_, key, tombstone_count);
+  const std::string_view prefix = key.substr(0, prefix_size);
+  const auto found_key = writes_.seek_key([&](std::string_view bound) { return records_.seek_key(prefix, bound); },
+                                          prefix, key, tombstone_count);
   if (found_key) log_read_key(*found_key);
   charge_fuel(abi::kRecordAccessFuel * (1 + tombstone_count));
   if (!found_key) return -1;

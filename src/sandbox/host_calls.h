@@ -40,7 +40,7 @@ class HostCalls final : public HostCallHandler {
 
   void read_input(uint64_t address);
   int32_t get_record(std::string_view key, uint64_t address, uint64_t capacity);
-  int32_t seek_key(std::string_view key, uint64_t address);
+  int32_t seek_key(std::string_view key, uint64_t prefix_size, uint64_t address);
   void write_record(std::string_view key, std::optional<std::string_view> value);
   void write_output(abi::Channel channel, std::string_view data);
   void add_fuel(uint64_t fuel);

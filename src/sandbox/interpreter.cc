@@ -36,7 +36,7 @@ HostCall find_host_call(const interp::ImportType& import) {
   static const std::unordered_map<std::string_view, HostCall> kHostCalls = {
       {"read_input i:", kReadInputCall},
       {"get_record iiii:i", kGetRecordCall},
-      {"seek_key iii:i", kSeekKeyCall},
+      {"seek_key iiii:i", kSeekKeyCall},
       {"put_record iiii:", kPutRecordCall},
       {"delete_record ii:", kDeleteRecordCall},
       {"write_output iii:", kWriteOutputCall},

@@ -1,6 +1,6 @@
 #include "sandbox/invoker.h"
 
-#include <spdlog/spdlog.h>
+#include <fmt/core.h>
 
 #include "sandbox/module_directory.h"
 
@@ -83,8 +83,7 @@ Outcome Invoker::run_invocation(SpeculativeRecords& records, const pb::Invocatio
 Outcome Invoker::run_active_module(const SpeculativeRecords& records, const pb::Invocation& invocation) {
   const auto hash = records.find_record(kModuleHashKey);
   if (!hash) return make_error_result(Outcome::CONFLICT, {"no_module", "the cluster has no active module yet"});
-  Result<LoadedModule*> module = find_module(*hash);
-  if (*module == nullptr) module = load_module(*hash, records.find_record(kModuleCodeKey).value_or(""));
+  const auto module = load_module(*hash, [&] { return records.find_record(kModuleCodeKey).value_or(""); });
   if (!module) return make_error_result(Outcome::CONFLICT, module.error());
 
   const auto operation = static_cast<abi::Operation>(invocation.operation());
@@ -99,8 +98,7 @@ Outcome Invoker::run_active_module(const SpeculativeRecords& records, const pb::
 Outcome Invoker::activate_module(const SpeculativeRecords& records, const pb::Invocation& invocation) {
   const std::string& wasm = invocation.command().body();
   const std::string hash = compute_module_hash(wasm);
-  Result<LoadedModule*> module = find_module(hash);
-  if (*module == nullptr) module = load_module(hash, wasm);
+  const auto module = load_module(hash, [&] { return std::string_view(wasm); });
   if (!module) return make_error_result(Outcome::INVALID, module.error());
 
   HostCalls host(records, invocation, abi::Operation::kCheckMap, {});
@@ -114,15 +112,14 @@ Outcome Invoker::activate_module(const SpeculativeRecords& records, const pb::In
   return result;
 }
 
-LoadedModule* Invoker::find_module(std::string_view hash) {
-  if (const auto native = native_modules_.find(hash); native != native_modules_.end()) return &native->second;
-  return interpreted_module_ && hash == interpreted_hash_ ? &*interpreted_module_ : nullptr;
-}
-
-Result<LoadedModule*> Invoker::load_module(std::string_view hash, std::string_view wasm) {
+Result<LoadedModule*> Invoker::load_module(std::string_view hash, const std::function<std::string_view()>& get_wasm) {
+  const auto native = native_modules_.find(hash);
+  is_interpreting_ = native == native_modules_.end();
+  if (!is_interpreting_) return &native->second;
+  if (interpreted_module_ && hash == interpreted_hash_) return &*interpreted_module_;
+  const std::string_view wasm = get_wasm();
   auto engine = load_interpreter(wasm);
   if (!engine) return engine.error();
-  spdlog::warn("module_interpreted module={} reason=this member has no shared object for it", hash);
   interpreted_hash_ = hash;
   return &interpreted_module_.emplace(interpreted_hash_, wasm, *std::move(engine));
 }

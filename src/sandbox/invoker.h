@@ -14,17 +14,20 @@ class Invoker {
   Status add_native_module(const EmbeddedModule& module);
   // Adds the writes of an APPLY to `records` as speculative writes.
   pb::InvocationResult run_invocation(SpeculativeRecords& records, const pb::Invocation& invocation);
+  // True if the latest module to run ran in the interpreter.
+  bool is_interpreting() const { return is_interpreting_; }
 
  private:
   pb::InvocationResult run_active_module(const SpeculativeRecords& records, const pb::Invocation& invocation);
   pb::InvocationResult activate_module(const SpeculativeRecords& records, const pb::Invocation& invocation);
-  LoadedModule* find_module(std::string_view hash);
-  Result<LoadedModule*> load_module(std::string_view hash, std::string_view wasm);
+  // Calls `get_wasm` only if the module is not loaded.
+  Result<LoadedModule*> load_module(std::string_view hash, const std::function<std::string_view()>& get_wasm);
 
   std::map<std::string, LoadedModule, std::less<>> native_modules_;
   // The module that the interpreter ran last.
   std::string interpreted_hash_;
   std::optional<LoadedModule> interpreted_module_;
+  bool is_interpreting_ = false;
 };
 
 }  // namespace clustermap::sandbox

@@ -6,10 +6,11 @@ std::optional<std::string_view> SpeculativeRecords::find_record(std::string_view
   return speculative_.find_record(committed_, key);
 }
 
-std::optional<std::string_view> SpeculativeRecords::seek_key(std::string_view key) const {
+std::optional<std::string_view> SpeculativeRecords::seek_key(std::string_view prefix, std::string_view key) const {
   // This count differs between replicas, so no fuel may depend on it.
   size_t tombstone_count = 0;
-  return speculative_.seek_key(committed_, key, tombstone_count);
+  return speculative_.seek_key([this](std::string_view bound) { return committed_.seek_key(bound); }, prefix, key,
+                               tombstone_count);
 }
 
 void SpeculativeRecords::add_speculative_writes(CommandIndex command_index, const Writes& writes) {

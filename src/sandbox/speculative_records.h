@@ -13,8 +13,8 @@ class SpeculativeRecords {
   explicit SpeculativeRecords(RecordSet committed = {}) : committed_(std::move(committed)) {}
 
   std::optional<std::string_view> find_record(std::string_view key) const;
-  // Returns the least key that is not less than `key`.
-  std::optional<std::string_view> seek_key(std::string_view key) const;
+  // Returns the least key that starts with `prefix` and is not less than `key`, which starts with `prefix` too.
+  std::optional<std::string_view> seek_key(std::string_view prefix, std::string_view key) const;
 
   // `command_index` must not decrease between calls, unless the speculative writes were discarded.
   void add_speculative_writes(CommandIndex command_index, const Writes& writes);

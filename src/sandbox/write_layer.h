@@ -9,7 +9,7 @@
 
 namespace clustermap::sandbox {
 
-// Uncommitted writes that hide the records of a `Base`, which has find_record() and seek_key() as RecordSet does.
+// Uncommitted writes that hide the records of a `Base`, which has find_record() as RecordSet does.
 struct WriteLayer {
   struct Entry {
     std::optional<std::string> value;  // nullopt is a tombstone.
@@ -39,16 +39,17 @@ struct WriteLayer {
     return entry->second.value;
   }
 
+  // Returns the least key that starts with `prefix` and is not less than `key`. `seek_base_key` does that for the base.
   // Adds the number of this layer's tombstones between `key` and the result to `tombstone_count`.
-  template <typename Base>
-  std::optional<std::string_view> seek_key(const Base& base, std::string_view key, size_t& tombstone_count) const {
-    std::optional<std::string_view> base_key = base.seek_key(key);
+  std::optional<std::string_view> seek_key(const auto& seek_base_key, std::string_view prefix, std::string_view key,
+                                           size_t& tombstone_count) const {
+    std::optional<std::string_view> base_key = seek_base_key(key);
     for (auto entry = entries.lower_bound(key); entry != entries.end(); ++entry, ++tombstone_count) {
-      if (base_key && *base_key < entry->first) break;
+      if (!entry->first.starts_with(prefix) || (base_key && *base_key < entry->first)) break;
       if (entry->second.value) return entry->first;
-      if (base_key == entry->first) base_key = base.seek_key(entry->first + '\0');
+      if (base_key == entry->first) base_key = seek_base_key(entry->first + '\0');
     }
-    return base_key;
+    return base_key && base_key->starts_with(prefix) ? base_key : std::nullopt;
   }
 
   absl::btree_map<std::string, Entry, std::less<>> entries;

@@ -52,8 +52,8 @@ void Z_host_v1Z_read_input(Imports imports, u32 buffer) { CALL_HOST(kReadInputCa
 u32 Z_host_v1Z_get_record(Imports imports, u32 key, u32 key_size, u32 value, u32 capacity) {
   return CALL_HOST(kGetRecordCall, key, key_size, value, capacity);
 }
-u32 Z_host_v1Z_seek_key(Imports imports, u32 key, u32 key_size, u32 found_key) {
-  return CALL_HOST(kSeekKeyCall, key, key_size, found_key);
+u32 Z_host_v1Z_seek_key(Imports imports, u32 key, u32 key_size, u32 prefix_size, u32 found_key) {
+  return CALL_HOST(kSeekKeyCall, key, key_size, prefix_size, found_key);
 }
 void Z_host_v1Z_put_record(Imports imports, u32 key, u32 key_size, u32 value, u32 value_size) {
   CALL_HOST(kPutRecordCall, key, key_size, value, value_size);

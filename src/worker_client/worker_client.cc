@@ -88,6 +88,8 @@ struct WorkerClient::State {
     } else if (!event.has_result()) {
       replace_executor(executor.discarded_count == 0 ? Loss::kFaulted : Loss::kInterrupted, "faulted");
     } else {
+      if (!std::exchange(is_interpreting, event.is_interpreting()) && is_interpreting)
+        spdlog::warn("module_interpreted");
       --executor.unanswered_count;
       if (executor.discarded_count == 0) return handlers.on_result(std::move(*event.mutable_result()));
       if (--executor.discarded_count == 0) executor.discard_check_count = 0;
@@ -136,6 +138,7 @@ struct WorkerClient::State {
   Executor executor{};
   net::Clock::duration start_delay{};
   uint32_t restart_count = 0;
+  bool is_interpreting = false;
   net::Timer start_timer{loop};
   net::Timer check_timer{loop};
 };
@@ -176,5 +179,7 @@ void WorkerClient::discard_speculative_writes() {
 void WorkerClient::reload_records() { state_->stop_processes(); }
 
 uint32_t WorkerClient::get_restart_count() const { return state_->restart_count; }
+
+bool WorkerClient::is_interpreting() const { return state_->is_interpreting; }
 
 }  // namespace clustermap

@@ -41,6 +41,8 @@ class WorkerClient {
   // As discard_speculative_writes(), and replaces the worker's records with get_records().
   void reload_records();
   uint32_t get_restart_count() const;
+  // True if the latest result came from the interpreter, because this member has no shared object for the module.
+  bool is_interpreting() const;
 
  private:
   struct State;

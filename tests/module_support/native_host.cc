@@ -85,9 +85,10 @@ int32_t host_get_record(const char* key, uint32_t key_size, char* value, uint32_
   return static_cast<int32_t>(record->size());
 }
 
-int32_t host_seek_key(const char* key, uint32_t key_size, char* found_key) {
+int32_t host_seek_key(const char* key, uint32_t key_size, uint32_t prefix_size, char* found_key) {
   const auto next_key = host.records.seek_key({key, key_size});
-  return next_key ? static_cast<int32_t>(next_key->copy(found_key, abi::kMaxKeyBytes)) : -1;
+  if (!next_key || !next_key->starts_with({key, prefix_size})) return -1;
+  return static_cast<int32_t>(next_key->copy(found_key, abi::kMaxKeyBytes));
 }
 
 void host_put_record(const char* key, uint32_t key_size, const char* value, uint32_t value_size) {

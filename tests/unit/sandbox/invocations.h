@@ -6,9 +6,8 @@
 
 namespace clustermap::sandbox {
 
-// Records in which `wasm` is the active module.
-inline RecordSet make_module_records(std::string_view wasm) {
-  RecordSet records;
+// Returns `records` with `wasm` as the active module.
+inline RecordSet make_module_records(std::string_view wasm, RecordSet records = {}) {
   records.put_record(kModuleCodeKey, wasm);
   records.put_record(kModuleHashKey, compute_module_hash(wasm));
   return records;

@@ -36,9 +36,9 @@ void get_record(const Arguments& arguments) {
 void list_keys(const Arguments& arguments) {
   char found_key[abi::kMaxKeyBytes];
   for (std::string key = arguments[1];; key += '\0') {
-    const int32_t size = host_seek_key(key.data(), key.size(), found_key);
-    if (size < 0 || !key.assign(found_key, size).starts_with(arguments[1])) return;
-    write_response(key);
+    const int32_t size = host_seek_key(key.data(), key.size(), arguments[1].size(), found_key);
+    if (size < 0) return;
+    write_response(key.assign(found_key, size));
   }
 }
 
@@ -82,7 +82,7 @@ const std::map<std::string, void (*)(const Arguments&)> kActions = {
            host_write_output(parse_number(arguments[1]), parse_address(arguments[2]), parse_number(arguments[3]))),
     ACTION("read_input_to", host_read_input(parse_address(arguments[1]))),
     ACTION("get_to", host_get_record("t/a", 3, parse_address(arguments[1]), UINT32_MAX)),
-    ACTION("seek_to", host_seek_key("t/a", 3, parse_address(arguments[1]))),
+    ACTION("seek_to", host_seek_key("t/a", 3, UINT32_MAX, parse_address(arguments[1]))),
     ACTION("get_from", host_get_record(parse_address(arguments[1]), parse_number(arguments[2]), nullptr, 0)),
     ACTION("put_from", host_put_record("t/a", 3, parse_address(arguments[1]), parse_number(arguments[2]))),
     ACTION("delete_from", host_delete_record(parse_address(arguments[1]), parse_number(arguments[2]))),

@@ -1,0 +1,3 @@
+add_executable(worker_benchmark worker_benchmark.cc)
+target_link_libraries(worker_benchmark PRIVATE clustermap_sandbox clustermap_embedded_module_faults
+                      clustermap_module_support)

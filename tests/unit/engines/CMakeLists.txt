@@ -1,0 +1,1 @@
+add_clustermap_test(engines clustermap_sandbox clustermap_embedded_module_faults clustermap_module_support)
