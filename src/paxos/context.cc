@@ -39,6 +39,15 @@ bool Context::poll_heartbeat(Duration& last_time) const {
   return true;
 }
 
+void Context::record_contact(MemberId sender_id, const pb::PaxosMessage& message) {
+  PeerState& peer = peers[sender_id];
+  peer.contact_time = now;
+  if (message.has_recover_reply() || message.has_pre_vote_reply() || message.has_promise()) peer.reply_time = now;
+  peer.is_recovering = message.recovering();
+  peer.has_conflicting_history = false;
+  peer.last_position = message.last_position();
+}
+
 bool Context::is_reachable(MemberId peer_id) const {
   const auto peer = peers.find(peer_id);
   return peer_id == member_id || (peer != peers.end() && is_recent(peer->second.contact_time));

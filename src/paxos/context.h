@@ -15,6 +15,7 @@ inline constexpr Duration kDistantPast = -std::chrono::hours(24);
 // What the last message from a peer said about it.
 struct PeerState {
   Duration contact_time = kDistantPast;
+  Duration reply_time = kDistantPast;  // Of the last answer to a leaderless request, which proves a two-way link.
   bool is_recovering = false;
   bool has_conflicting_history = false;
   pb::PaxosPosition last_position;
@@ -32,6 +33,7 @@ struct Context {
   bool is_recent(Duration time) const { return now - time < settings.election_timeout; }
   // Returns true, and sets `last_time` to now, if it is at least one heartbeat interval ago.
   bool poll_heartbeat(Duration& last_time) const;
+  void record_contact(MemberId sender_id, const pb::PaxosMessage& message);
   bool is_reachable(MemberId peer_id) const;
   // An index up to which the log of the sender of `message` equals this one, if the two histories agree.
   LogIndex find_common_index(const pb::PaxosMessage& message) const;

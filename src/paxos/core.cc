@@ -16,8 +16,7 @@ Core::Core(const StartOptions& options, StoredState stored)
 void Core::handle_message(MemberId sender_id, pb::PaxosMessage message) {
   if (get_role() == Role::kHalted || sender_id == context_.member_id) return;
   if (!check_history(sender_id, message) || !merge_marks(sender_id, message)) return;
-  context_.peers[sender_id] = {
-      .contact_time = context_.now, .is_recovering = message.recovering(), .last_position = message.last_position()};
+  context_.record_contact(sender_id, message);
   adopt_promise(message.promised_ballot());
   if (context_.get_log().contains(message.commit_position().index(), message.commit_position().hash())) {
     context_.acceptor.advance_commit_index(message.commit_position().index());

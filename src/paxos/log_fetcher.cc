@@ -10,7 +10,7 @@ void LogFetcher::request_segment() {
   pb::PaxosPosition best_position = context_.get_log().get_last_position();
   source_id_ = 0;
   for (const auto& [peer_id, peer] : context_.peers) {
-    if (context_.is_recent(peer.contact_time) && is_ahead(peer.last_position, best_position)) {
+    if (context_.is_recent(peer.reply_time) && is_ahead(peer.last_position, best_position)) {
       best_position = peer.last_position;
       source_id_ = peer_id;
     }
