@@ -88,6 +88,9 @@ std::optional<pb::Execution> ResultTally::decide_next_result() {
                                          context_.sequencer.get_active_module()));
     }
   }
+  // After an imposed rejection, replicas recompute only once it is installed. Counting that wait against the next
+  // command would make one timeout cause the next whenever commits are slow.
+  if (context_.sequencer.get_installed_index() < decided_index_) return std::nullopt;
   if (!wait_start_time_) wait_start_time_ = context_.now;
   if (context_.now - *wait_start_time_ < context_.settings.result_timeout) return std::nullopt;
   return impose_rejection(make_retryable_error(
