@@ -1,8 +1,3 @@
-foreach(target replica sandbox gateway relay embedded_module)
-  if(NOT TARGET clustermap_${target})
-    return()
-  endif()
-endforeach()
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_library(clustermapd_objects OBJECT ${sources})
 target_compile_definitions(clustermapd_objects PRIVATE CLUSTERMAP_VERSION="${PROJECT_VERSION}")

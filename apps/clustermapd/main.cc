@@ -3,7 +3,9 @@
 
 #include <CLI/CLI.hpp>
 #include <csignal>
+#include <nlohmann/json.hpp>
 
+#include "base/encoding.h"
 #include "certificates.h"
 #include "cluster_directory.h"
 #include "initial_records.h"
@@ -11,12 +13,32 @@
 #include "logging.h"
 #include "net/child_process.h"
 #include "node.h"
+#include "replica/backup.h"
+#include "sandbox/fault_bundle.h"
 #include "sandbox/worker.h"
 
 namespace clustermap::server {
 namespace {
 
 constexpr int kUsageExitStatus = 2;
+
+void print_backup_summary(const replica::BackupSummary& summary) {
+  const nlohmann::ordered_json fields{{"cluster_id", summary.cluster_id},    {"created_ms", summary.created_ms},
+                                      {"stale", summary.is_stale},           {"epoch", summary.epoch},
+                                      {"hash", encode_hex(summary.hash)},    {"log_index", summary.last_command_index},
+                                      {"record_count", summary.record_count}};
+  fmt::print("{}\n", fields.dump(2));
+}
+
+void restore_cluster(const NodeConfig& config, const std::filesystem::path& backup_file) {
+  lock_node(config);
+  const Epoch epoch = replica::restore_member(
+      config, backup_file, [&](const RecordSet& records) { return make_restore_writes(config, records); });
+  nlohmann::ordered_json fields{{"epoch", epoch}};
+  for (const auto& [id, endpoint] : config.members)
+    fields["members"][std::to_string(id)] = net::format_endpoint(endpoint);
+  fmt::print("{}\n", fields.dump(2));
+}
 
 class CommandLine {
  public:
@@ -28,6 +50,7 @@ class CommandLine {
     add_setup_commands();
     add_server_commands();
     add_admin_commands();
+    add_backup_commands();
     add_child_commands();
   }
 
@@ -114,6 +137,31 @@ class CommandLine {
         });
     repair->add_option("--put", assignments_, "KEY=BASE64");
     repair->add_option("--delete", deleted_keys_, "KEY");
+
+    CLI::App* fault = app_.add_subcommand("fault", "Diagnose a command that trapped")->require_subcommand(1);
+    CLI::App* replay = fault->add_subcommand("replay", "Reproduce a trap offline");
+    replay->add_option("bundle", file_, "A file from `clustermapctl fault export`")->required();
+    replay->callback([this] { exit_status_ = sandbox::run_fault_replay(file_); });
+  }
+
+  void add_backup_commands() {
+    CLI::App* backup = app_.add_subcommand("backup", "Save, inspect and restore backups")->require_subcommand(1);
+    CLI::App* save = add_node_command(
+        *backup, "save", "Back up a running member, on its own host",
+        [this](const NodeConfig& config) { print_backup_summary(replica::save_backup(config, file_)); });
+    save->add_option("file", file_, "The backup to create")->required();
+
+    CLI::App* inspect = backup->add_subcommand("inspect", "Verify a backup and print its summary");
+    inspect->add_option("file", file_, "The backup")->required();
+    inspect->callback([this] { print_backup_summary(replica::inspect_backup(file_)); });
+
+    CLI::App* restore = add_node_command(
+        *backup, "restore",
+        "Start a new history on one stopped member; the others must then start with empty data directories",
+        [this](const NodeConfig& config) { restore_cluster(config, file_); });
+    CLI::App* source = restore->add_option_group("source")->require_option(1);
+    source->add_option("--file", file_, "The backup")->check(CLI::ExistingFile);
+    source->add_flag("--from-survivor", "Use this member's own store");
   }
 
   // An empty group hides these from --help.
@@ -151,6 +199,7 @@ class CommandLine {
   CLI::App app_{"The clustermap server", "clustermapd"};
   std::string directory_;
   std::string config_file_;
+  std::string file_;
   std::string name_;
   std::string address_;
   std::vector<std::string> addresses_;
