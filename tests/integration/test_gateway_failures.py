@@ -1,0 +1,81 @@
+"""The gateway while quorum, its replica or its workers are unavailable."""
+
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness import wait_until
+
+COMMAND = {"type": "blocklist.add", "address": "192.0.2.1"}
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    return create_cluster(member_count=3)
+
+
+def test_without_quorum_writes_are_refused_and_reads_are_stale(cluster):
+    member = cluster.members[0]
+    epoch = cluster.apply_command(COMMAND)["epoch"]
+    assert member.get(f"/v1/blocklist?min_epoch={epoch}").status == 200
+    cluster.kill_nodes(cluster.members[1:])
+    wait_until(lambda: member.get("/readyz").status == 503, "loss of quorum")
+
+    response = member.send_command(COMMAND, request_id="refused")
+    assert (response.status, response.json["status"], response.json["error"]["code"]) == (503, "refused", "no_quorum")
+    for target in ("/v1/blocklist", "/v1/status", f"/v1/epochs/{epoch}", "/v1/commands", "/v1/upgrade"):
+        read = member.get(target).json
+        assert (read["epoch"], read["stale"]) == (epoch, True)
+        assert member.get(f"{target}?consistency=linearizable").status == 503
+    assert member.get(f"/v1/barrier?epoch={epoch}").status == 503
+    assert member.get("/v1/blocklist", token="wrong").status == 401
+    assert member.get("/livez", token="").status == 200
+    assert b"\nclustermap_quorum 0\n" in member.get("/metrics", token="").body
+
+    cluster.start()
+    assert member.get("/v1/commands/refused").status == 404
+
+
+def test_a_member_without_records_serves_only_its_status(create_cluster):
+    member = create_cluster(member_count=3, start=False).members[0]
+    member.start()
+    status = wait_until(member.get_status, "the gateway")
+    assert (status["quorum"], status["epoch"], status["stale"]) == (False, 0, True)
+    assert member.get("/v1/pools").json["error"]["code"] == "recovering"
+    assert member.send_command(COMMAND).json["error"]["code"] == "no_quorum"
+
+
+def test_a_stopped_replica_leaves_no_request_unanswered(cluster):
+    member = cluster.members[0]
+    [replica_id] = member.find_process_ids("replica")
+    os.kill(replica_id, signal.SIGSTOP)
+    response = member.send_command(COMMAND, request_id="interrupted")
+    assert (response.status, response.json["status"]) in ((504, "unknown"), (503, "refused"))
+    assert member.get("/v1/blocklist").json["stale"]
+    assert "no_quorum" in [warning["code"] for warning in member.get_status()["health"]]
+
+    os.kill(replica_id, signal.SIGKILL)
+    cluster.apply_command(COMMAND, request_id="interrupted")
+    wait_until(lambda: member.get_status()["restart_counts"]["replica"] == 1, "the restart count")
+
+
+def test_a_stopped_worker_is_replaced_and_causes_no_fault(cluster):
+    member = cluster.members[0]
+    assert member.send_command(COMMAND).status == 200
+    for process_id in member.find_process_ids("worker"):
+        os.kill(process_id, signal.SIGSTOP)
+    assert member.send_command(COMMAND).status == 200
+    assert member.get("/v1/faults").json["items"] == []
+    assert member.get_status()["restart_counts"]["worker"] > 0
+
+
+def test_a_leader_transfer_fails_no_command(cluster):
+    leader = cluster.wait_for_leader()
+    successor = cluster.members[leader.id % 3]
+    with ThreadPoolExecutor(4) as executor:
+        responses = executor.map(lambda index: cluster.members[index % 3].send_command(COMMAND), range(200))
+        assert leader.send_request("POST", "/v1/leader/transfer", {"member_id": successor.id}).status == 200
+        assert [response.body for response in responses if response.status != 200] == []
+    wait_until(lambda: cluster.wait_for_leader() is successor, "the new leader")

@@ -1,0 +1,159 @@
+"""HTTP and TLS: ordinary clients work, and oversized, slow and malformed requests get an error."""
+
+import contextlib
+import http.client
+import json
+import socket
+import subprocess
+
+import pytest
+
+from harness import wait_until
+
+COMMAND = b'{"type": "blocklist.add", "address": "192.0.2.1"}'
+MAX_BODY_BYTES = 1 << 20
+MAX_CONNECTIONS = 16
+
+
+@pytest.fixture(scope="module")
+def member(open_cluster):
+    settings = {"gateway": {"request_timeout_ms": 3000, "max_connections": MAX_CONNECTIONS}}
+    with open_cluster(member_count=3, settings=settings) as cluster:
+        yield cluster.members[0]
+
+
+def connect_tcp(member):
+    return socket.create_connection(("127.0.0.1", member.https_port), timeout=60)
+
+
+def connect_tls(member):
+    return member.cluster.tls_context.wrap_socket(connect_tcp(member), server_hostname="127.0.0.1")
+
+
+def read_response(connection):
+    response = http.client.HTTPResponse(connection)
+    response.begin()
+    return response.status, json.loads(response.read().decode())
+
+
+def read_error(connection):
+    status, body = read_response(connection)
+    return status, body["error"]["code"]
+
+
+def make_header(member, request_line, *header_lines):
+    authorization = f"authorization: bearer  {member.cluster.admin_token}".encode()
+    return b"\r\n".join([request_line + b" HTTP/1.1", authorization, *header_lines, b"", b""])
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        [],
+        ["--header", "Expect: 100-continue", "--expect100-timeout", "100"],
+        ["--header", "Transfer-Encoding: chunked"],
+        ["--http1.0"],
+        ["--http2"],
+        ["--tls-max", "1.2"],
+    ],
+)
+def test_curl_sends_a_command(member, options):
+    command = ["curl", "--silent", "--show-error", "--noproxy", "*", "--cacert", member.cluster.ca_file, *options]
+    command += ["--header", f"Authorization: Bearer {member.cluster.admin_token}", "--data", COMMAND]
+    output = subprocess.check_output([*command, f"https://127.0.0.1:{member.https_port}/v1/commands/"])
+    assert json.loads(output)["status"] == "applied"
+
+
+def test_plain_http_gets_an_explanation(member):
+    with connect_tcp(member) as connection:
+        connection.sendall(b"GET /v1/status HTTP/1.1\r\n\r\n")
+        assert read_error(connection) == (400, "tls_required")
+
+
+def test_pipelined_requests_are_answered_in_order(member):
+    command = make_header(member, b"POST /v1/commands", b"Content-Length: %d" % len(COMMAND)) + COMMAND
+    with connect_tls(member) as connection:
+        connection.sendall(2 * command + make_header(member, b"HEAD /livez", b"Connection: close"))
+        responses = connection.makefile("rb").read().split(b"HTTP/1.1 200 OK")[1:]
+    assert [b"applied" in response for response in responses] == [True, True, False]
+    assert responses[2].endswith(b"\r\n\r\n")
+
+
+def test_the_body_limit_is_exact(member):
+    assert member.send_command(COMMAND.ljust(MAX_BODY_BYTES)).status == 200
+    for size in (MAX_BODY_BYTES + 1, 16 * MAX_BODY_BYTES):
+        response = member.send_command(COMMAND.ljust(size), request_id="large")
+        assert (response.status, response.json["status"], response.json["request_id"]) == (413, "refused", "large")
+
+
+def test_a_deeply_nested_body_is_refused_without_a_fault(member):
+    assert member.send_command(b"[" * MAX_BODY_BYTES).status == 400
+    assert member.get("/v1/faults").json["items"] == []
+
+
+@pytest.mark.parametrize(
+    "header_line, body, expected",
+    [
+        (b"Transfer-Encoding: chunked", 300 * (b"1000\r\n" + b" " * 4096 + b"\r\n"), (413, "body_too_large")),
+        (b"Transfer-Encoding: chunked", b"1;" + b"x" * 100_000, (400, "malformed_request")),
+        (b"Content-Length: -1", b"", (400, "malformed_request")),
+        (b"Padding: " + b"x" * 100_000, b"", (431, "header_too_large")),
+        (b"\r\n".join([b"Padding: x"] * 10_000), b"", (431, "header_too_large")),
+        (b"Idempotency-Key: \xff\xfe", b"", (400, "invalid_request_id")),
+        (b"Content-Length: 0", b"", (400, "malformed_json")),
+        (b"Content-Length: 100", b"{", (408, "request_timeout")),
+    ],
+    ids=lambda value: repr(value)[:30],
+)
+def test_a_bad_request_gets_an_error_that_names_the_cause(member, header_line, body, expected):
+    with connect_tls(member) as connection:
+        connection.sendall(make_header(member, b"POST /v1/commands", header_line) + body)
+        assert read_error(connection) == expected
+
+
+def test_stalled_handshakes_and_headers_time_out_but_an_idle_connection_does_not(member):
+    with connect_tls(member) as idle, connect_tcp(member) as silent, connect_tls(member) as slow:
+        slow.sendall(b"GET /liv")
+        assert read_error(slow) == (408, "request_timeout")
+        assert silent.recv(1) == b""
+        idle.sendall(make_header(member, b"GET /livez"))
+        assert read_response(idle) == (200, {"live": True})
+
+
+@pytest.mark.parametrize("text", [b"\xff\xc3", b"%ff%00%22", b"%"])
+def test_invalid_text_never_breaks_a_response(member, text):
+    prefixes = [b"/", b"/v1/pools/", b"/v1/pools?", b"/v1/commands/", b"/v1/epochs/", b"/v1/faults/", b"/v1/status?"]
+    requests = [make_header(member, b"GET " + prefix + text) for prefix in prefixes]
+    for target in (b"/v1/commands", b"/v1/members"):
+        body = b'{"%s": "%s"}' % (text, text)
+        requests.append(make_header(member, b"POST " + target, b"Content-Length: %d" % len(body)) + body)
+    with connect_tls(member) as connection:
+        for request in requests:
+            connection.sendall(request)
+            assert read_error(connection)[0] in (400, 404, 422), request
+
+
+def test_excess_connections_are_closed_and_exclude_nobody(member):
+    with contextlib.ExitStack() as stack:
+        established = stack.enter_context(connect_tls(member))
+        established.sendall(make_header(member, b"GET /v1/flags"))
+        assert read_response(established)[0] == 200
+        unused = [stack.enter_context(connect_tls(member)) for _ in range(2 * MAX_CONNECTIONS)]
+        for _ in range(400):
+            stack.enter_context(connect_tcp(member))
+        assert member.send_command(COMMAND).status == 200
+        assert read_error(unused[0]) == (503, "too_many_connections")
+        established.sendall(make_header(member, b"GET /v1/flags"))
+        assert read_response(established)[0] == 200
+
+
+def test_a_new_certificate_is_used_without_a_restart(member):
+    with connect_tls(member) as old_connection:
+        member.cluster.run_program(
+            "certificate", "issue", "--dir", member.cluster.directory, "--node", "member-1", "--days", "3"
+        )
+        wait_until(lambda: "certificate_expiring" in str(member.get_status()["health"]), "the expiry warning")
+        with connect_tls(member) as new_connection:
+            assert new_connection.getpeercert() != old_connection.getpeercert()
+        old_connection.sendall(make_header(member, b"GET /v1/status"))
+        assert read_response(old_connection)[1]["restart_counts"]["gateway"] == 0
