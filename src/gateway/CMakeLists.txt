@@ -1,7 +1,3 @@
-if(NOT TARGET clustermap_sandbox)
-  return()
-endif()
-
 # Each file in assets/ becomes a C++ raw string literal that a source file includes.
 file(GLOB assets CONFIGURE_DEPENDS assets/*)
 foreach(asset IN LISTS assets)

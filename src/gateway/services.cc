@@ -1,9 +1,9 @@
 #include "gateway/services.h"
 
-#include "base/encoding.h"
 #include "gateway/authentication.h"
 #include "gateway/router.h"
 #include "protocol/framing.h"
+#include "sandbox/module_directory.h"
 
 namespace clustermap::gateway {
 namespace {
@@ -50,7 +50,7 @@ Services::Services(net::EventLoop& event_loop, const NodeConfig& node_config, st
     : loop(event_loop),
       config(node_config),
       offered_wasm(wasm),
-      offered_module(encode_hex(to_view(compute_sha256({wasm})))),
+      offered_module(sandbox::compute_module_hash(wasm)),
       settings(load_settings(config.gateway)),
       tls(config.tls, net::TlsContext::Mode::kServer),
       replica(loop, config, pb::ROLE_GATEWAY, kAllSections, make_replica_handlers(*this)),

@@ -87,7 +87,8 @@ def test_the_body_limit_is_exact(member):
 
 
 def test_a_deeply_nested_body_is_refused_without_a_fault(member):
-    assert member.send_command(b"[" * MAX_BODY_BYTES).status == 400
+    response = member.send_command(b"[" * MAX_BODY_BYTES)
+    assert response.status == 422 and "nested" in response.json["error"]["message"]
     assert member.get("/v1/faults").json["items"] == []
 
 

@@ -33,7 +33,8 @@ def test_the_page_follows_the_cluster_and_shows_user_text_as_text(create_cluster
     member = cluster.members[0]
     token = create_token(cluster, "viewer", "reader")
     create_daemon(cluster, 1, rack="north")
-    member.send_command({"type": "client.revoke", "name": MARKUP, "inject": {"kind": "throw", "stage": "validate"}})
+    poison = {"type": "client.revoke", "name": "vm", "inject": {"kind": "throw", "stage": "validate"}}
+    member.send_command({"type": "batch", "commands": [poison, MARKUP]})
 
     browser.get(f"https://127.0.0.1:{member.https_port}/")
     browser.find_element(By.ID, "token").send_keys("wrong\n")
