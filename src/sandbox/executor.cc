@@ -23,7 +23,7 @@ constexpr size_t kSignalStackBytes = 256 << 10;
 struct {
   int descriptor = -1;
   std::string frames;
-  std::string fault_frame;
+  std::array<std::string, kStageNames.size()> fault_frames;
   std::atomic<bool> is_invoking = false;  // `frames` does not change while this is true.
 } output;
 
@@ -31,15 +31,17 @@ struct {
 void report_fatal_signal(int signal_number, siginfo_t* info, void* /*context*/) {
   // A signal from another process says nothing about the invocation. abort() raises SIGSYS, as it may not signal.
   if (output.is_invoking && info->si_code > 0 && write_all(output.descriptor, output.frames)) {
-    write_all(output.descriptor, output.fault_frame);
+    write_all(output.descriptor, output.fault_frames[static_cast<size_t>(HostCalls::get_latest_stage())]);
   }
   _exit(128 + signal_number);
 }
 
 void install_fatal_signal_handler() {
-  pb::ExecutorEvent event;
-  event.set_faulted(true);
-  append_frame(output.fault_frame, event);
+  for (size_t index = 0; index < kStageNames.size(); ++index) {
+    pb::ExecutorEvent event;
+    event.set_fault_stage(kStageNames[index]);
+    append_frame(output.fault_frames[index], event);
+  }
 
   static char signal_stack[kSignalStackBytes];
   const stack_t stack{.ss_sp = signal_stack, .ss_size = sizeof signal_stack};

@@ -63,6 +63,7 @@ std::optional<uint64_t> HostCalls::handle_call(HostCall call, const HostCallArgu
                                                size_t memory_size, int64_t& fuel) {
   memory_ = {memory, memory_size};
   fuel_ = fuel;
+  latest_stage = stage_;
   std::optional<uint64_t> result;
   try {
     charge_fuel(abi::kHostCallFuel);

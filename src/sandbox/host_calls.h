@@ -10,6 +10,9 @@
 
 namespace clustermap::sandbox {
 
+// Indexed by abi::Stage. These names are part of recorded results.
+inline constexpr std::array kStageNames = {"validate", "dry_run", "apply", "query", "check_map"};
+
 // The host's side of one invocation: implements the imports of module/abi.h and collects their effects.
 class HostCalls final : public HostCallHandler {
  public:
@@ -23,6 +26,8 @@ class HostCalls final : public HostCallHandler {
   uint32_t get_input_size() const;
   uint64_t get_fuel_limit() const { return fuel_limit_; }
   abi::Stage get_stage() const { return stage_; }
+  // The stage at the latest host call of this process, for a handler of fatal signals.
+  static abi::Stage get_latest_stage() { return latest_stage; }
   // Set if a host call trapped.
   std::optional<abi::FaultKind> get_fault_kind() const { return fault_kind_; }
   std::string take_output(abi::Channel channel) { return std::move(outputs_[static_cast<size_t>(channel)]); }
@@ -45,6 +50,8 @@ class HostCalls final : public HostCallHandler {
   void write_output(abi::Channel channel, std::string_view data);
   void add_fuel(uint64_t fuel);
   void log_read_key(std::string_view key);
+
+  static inline volatile abi::Stage latest_stage = abi::Stage::kValidate;
 
   const SpeculativeRecords& records_;
   const pb::Invocation& invocation_;

@@ -12,8 +12,7 @@ using abi::FaultKind;
 
 constexpr int64_t kConstructorFuel = 100'000'000;
 
-// Indexed by abi::Stage and abi::FaultKind. These names are part of recorded results.
-constexpr std::array kStageNames = {"validate", "dry_run", "apply", "query", "check_map"};
+// Indexed by abi::FaultKind. These names are part of recorded results.
 constexpr std::array kFaultKindNames = {"exception",          "abort",         "null_dereference", "memory_exhausted",
                                         "undefined_behavior", "out_of_bounds", "divide_by_zero",   "fuel_exhausted",
                                         "stack_overflow",     "invalid_map",   "output_limit",     "invalid_host_call"};

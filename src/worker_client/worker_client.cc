@@ -86,6 +86,7 @@ struct WorkerClient::State {
     } else if (event.body_case() == pb::ExecutorEvent::BODY_NOT_SET || executor.unanswered_count == 0) {
       replace_executor(Loss::kInterrupted, "sent an unexpected event");
     } else if (!event.has_result()) {
+      fault_stage = event.fault_stage();
       replace_executor(executor.discarded_count == 0 ? Loss::kFaulted : Loss::kInterrupted, "faulted");
     } else {
       if (!std::exchange(is_interpreting, event.is_interpreting()) && is_interpreting)
@@ -139,6 +140,7 @@ struct WorkerClient::State {
   net::Clock::duration start_delay{};
   uint32_t restart_count = 0;
   bool is_interpreting = false;
+  std::string fault_stage{};
   net::Timer start_timer{loop};
   net::Timer check_timer{loop};
 };
@@ -176,9 +178,15 @@ void WorkerClient::discard_speculative_writes() {
   state_->executor.discarded_count = state_->executor.unanswered_count;
 }
 
+void WorkerClient::restart_executor() {
+  if (state_->zygote) state_->start_executor();
+}
+
 void WorkerClient::reload_records() { state_->stop_processes(); }
 
 uint32_t WorkerClient::get_restart_count() const { return state_->restart_count; }
+
+const std::string& WorkerClient::get_fault_stage() const { return state_->fault_stage; }
 
 bool WorkerClient::is_interpreting() const { return state_->is_interpreting; }
 

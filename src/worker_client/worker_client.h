@@ -38,9 +38,14 @@ class WorkerClient {
   // Drops all speculative writes. Unanswered invocations get no result and cause no kFaulted.
   // If they do not end promptly, the worker is replaced, with kInterrupted.
   void discard_speculative_writes();
-  // As discard_speculative_writes(), and replaces the worker's records with get_records().
+  // As discard_speculative_writes(), and replaces the process that ran the module with a fork of one that never has.
+  // Takes a few milliseconds.
+  void restart_executor();
+  // As restart_executor(), but with the records of get_records(). Takes time in proportion to their number.
   void reload_records();
   uint32_t get_restart_count() const;
+  // The stage of the invocation at the latest kFaulted, as in pb::Fault.
+  const std::string& get_fault_stage() const;
   // True if the latest result came from the interpreter, because this member has no shared object for the module.
   bool is_interpreting() const;
 

@@ -165,6 +165,20 @@ TEST_F(WorkerTest, DiscardedInvocationsGetNoResultAndCauseNoFault) {
   EXPECT_EQ(run_query("count"), "1;");
 }
 
+TEST_F(WorkerTest, CrashNamesItsStage) {
+  EXPECT_EQ(run_query("enter_stage 1\ncrash_worker"), "faulted");
+  EXPECT_EQ(worker.get_fault_stage(), "dry_run");
+}
+
+TEST_F(WorkerTest, RestartedExecutorHoldsOnlyTheInstalledWrites) {
+  ASSERT_EQ(run_query("count"), "1;");
+  install_record(1, "t/a", "installed");
+  worker.invoke(make_invocation(pb::Invocation::APPLY, "put t/a speculative", 2));
+  worker.restart_executor();
+  EXPECT_EQ(run_query("get t/a"), "installed;");
+  EXPECT_EQ(snapshot_count, 1);
+}
+
 TEST_F(WorkerTest, ReloadReplacesTheRecords) {
   send_query("count");
   records.put_record("t/a", "reloaded");
