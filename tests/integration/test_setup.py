@@ -1,0 +1,135 @@
+"""`clustermapd init`, configuration errors, and the commands on a member's own host."""
+
+import base64
+import shutil
+import signal
+import ssl
+import subprocess
+import time
+
+import pytest
+
+from harness import BINARY_DIRECTORY, wait_until
+from harness.ports import PortRange
+from harness.rest import send_request
+
+
+def run_clustermapd(*arguments):
+    return subprocess.run([BINARY_DIRECTORY / "clustermapd", *arguments], capture_output=True, text=True, timeout=60)
+
+
+def test_init_keeps_secrets_private_and_refuses_to_overwrite(tmp_path):
+    arguments = ["init", "--dir", tmp_path, "--members", "a.example:7100, b.example:7100,[::1]:7100"]
+    assert run_clustermapd(*arguments).returncode == 0
+    token = (tmp_path / "admin.token").read_text().strip()
+    for name in ["ca.key", "admin.token", "member-3", "member-3/identity.pem"]:
+        assert (tmp_path / name).stat().st_mode & 0o077 == 0, name
+    assert all(token not in file.read_text() for file in (tmp_path / "member-1").iterdir())
+    assert "already holds a cluster" in run_clustermapd(*arguments).stderr
+    assert (tmp_path / "admin.token").read_text().strip() == token
+
+
+@pytest.mark.parametrize(
+    "members, expected_error",
+    [("host", "HOST:PORT"), ("host:65534", "1 to 65533"), ("host:7100,host:7102", "overlap"), ("a b:1", "HOST:PORT")],
+)
+def test_init_names_a_bad_address_and_writes_nothing(tmp_path, members, expected_error):
+    result = run_clustermapd("init", "--dir", tmp_path, "--members", members)
+    assert (result.returncode, list(tmp_path.iterdir())) == (1, [])
+    assert expected_error in result.stderr
+
+
+@pytest.mark.parametrize(
+    "line, expected_error",
+    [
+        ("lisen = 1", "lisen: unknown key"),
+        ("relay.proces_count = 1", "relay.proces_count: unknown key"),
+        ("controller.down_out_seconds = 0", "controller.down_out_seconds: 0 is outside"),
+        ("replica.seal_interval_ms = '50'", "replica.seal_interval_ms: expected an integer"),
+        ("[unclosed", "line 1"),
+    ],
+)
+def test_run_names_a_bad_setting(create_cluster, line, expected_error):
+    config_file = create_cluster(start=False, settings={"relay": {}}).members[0].config_file
+    config_file.write_text(f"{line}\n{config_file.read_text()}")
+    result = run_clustermapd("run", "--config", config_file)
+    assert result.returncode == 1
+    assert expected_error in result.stderr
+
+
+def test_member_cannot_run_twice(create_cluster):
+    member = create_cluster(member_count=1).members[0]
+    assert "already running" in run_clustermapd("run", "--config", member.config_file).stderr
+    assert member.get_status()["quorum"]
+
+
+def test_dev_forms_quorum_and_leaves_no_process(tmp_path):
+    ports = PortRange()
+    base_port = ports.allocate_ports(50)
+    command = [BINARY_DIRECTORY / "clustermapd", "dev", "--dir", tmp_path, "--base-port", str(base_port)]
+
+    def is_ready():
+        context = ssl.create_default_context(cafile=tmp_path / "ca.pem")
+        return send_request(context, base_port + 41, "GET", "/readyz", None, {}, 5).status == 200
+
+    with subprocess.Popen(command, start_new_session=True) as process:
+        try:
+            wait_until(is_ready, "quorum on member 5")
+        finally:
+            process.send_signal(signal.SIGINT)
+    ports.close()
+    assert process.returncode == 0
+    assert subprocess.run(["pgrep", "--pgroup", str(process.pid), "--runstates", "D,S,T"]).returncode == 1
+
+
+def test_lost_admin_token_is_recovered_on_a_member(create_cluster):
+    cluster = create_cluster(member_count=3)
+    token = cluster.run_program("token", "recover", "--config", cluster.members[1].config_file).strip()
+    cluster.apply_command({"type": "token.revoke", "name": "admin"}, token=token)
+    assert cluster.members[0].get("/v1/pools").status == 401
+    assert all(token not in member.log_file.read_text() for member in cluster.members)
+
+
+def test_repair_writes_and_deletes_a_record_without_the_module(create_cluster):
+    cluster = create_cluster(member_count=3)
+    member = cluster.members[0]
+    key = "t/daemon/0000000007"
+    for arguments in (["--put", f"{key}={base64.b64encode(b'malformed').decode()}"], ["--delete", key]):
+        epoch = cluster.run_program("repair", "--config", member.config_file, *arguments).split()[-1]
+        assert [change["key"] for change in member.get(f"/v1/epochs/{epoch}").json["changes"]] == [key]
+    assert member.get("/v1/daemons/7").status == 404
+    assert set(member.get_status()["restart_counts"].values()) == {0}
+
+
+def test_new_certificate_is_served_without_a_restart(create_cluster):
+    cluster = create_cluster(member_count=3)
+    member = cluster.members[0]
+    cluster.run_program("certificate", "issue", "--dir", cluster.directory, "--node", "member-1")
+    identity = (member.directory / "identity.pem").read_text()
+    for port in (member.port, member.https_port, member.subscriber_port):
+        wait_until(lambda: ssl.get_server_certificate(("127.0.0.1", port)) in identity, f"the certificate on {port}")
+    status = member.get_status()
+    assert status["quorum"] and set(status["restart_counts"].values()) == {0}
+
+
+@pytest.mark.parametrize("mismatch", ["certificate_authority", "certificate_name", "cluster_id"])
+def test_peer_port_refuses_a_member_with_wrong_credentials(create_cluster, mismatch):
+    cluster = create_cluster(member_count=3)
+    *others, member = cluster.members
+    member.kill()
+    if mismatch == "certificate_authority":
+        shutil.copy(create_cluster(start=False).members[2].directory / "identity.pem", member.directory)
+    elif mismatch == "certificate_name":
+        shutil.copy(cluster.create_relay("edge").directory / "identity.pem", member.directory)
+    else:
+        member.config_file.write_text(member.config_file.read_text().replace(cluster.cluster_id, "0" * 32))
+        shutil.rmtree(member.data_directory)
+    member.start()
+    wait_until(lambda: ssl.get_server_certificate(("127.0.0.1", member.port)), "the peer port")
+    cluster.wait_for_leader(others)
+
+    others[1].kill()
+    wait_until(lambda: not others[0].get_status()["quorum"], "loss of quorum")
+    for _ in range(30):
+        assert not others[0].get_status()["quorum"]
+        time.sleep(0.1)

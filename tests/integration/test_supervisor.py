@@ -1,0 +1,27 @@
+import os
+import signal
+
+from harness import wait_until
+
+
+def test_each_role_restarts_alone(create_cluster):
+    cluster = create_cluster(member_count=3)
+    member = cluster.members[0]
+    roles = ["replica", "gateway", "relay", "controller"]
+    for role in roles:
+        other_process_ids = {other: member.find_process_ids(other) for other in roles if other != role}
+        (process_id,) = member.find_process_ids(role)
+        os.kill(process_id, signal.SIGKILL)
+
+        wait_until(lambda: member.find_process_ids(role) not in ([], [process_id]), f"a new {role} process")
+        wait_until(lambda: member.get_status().get("restart_counts", {}).get(role) == 1, f"the count of {role}")
+        command = {"type": "pool.create", "name": role, "pg_count": 8, "size": 3}
+        wait_until(lambda: member.send_command(command, request_id=role).status == 200, "an applied command")
+        assert {other: member.find_process_ids(other) for other in other_process_ids} == other_process_ids
+
+
+def test_roles_end_when_the_supervisor_is_killed(create_cluster):
+    member = create_cluster(member_count=1).members[0]
+    assert member.find_process_ids("worker", parent_role="replica")
+    member.process.kill()
+    wait_until(lambda: not member.find_process_ids(), "exit of every role")
