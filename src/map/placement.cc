@@ -2,173 +2,129 @@
 
 #include <algorithm>
 #include <bit>
-#include <limits>
+#include <utility>
 
 #include "map/keys.h"
+#include "map/placement_ranking.h"
 #include "map/placement_score.h"
 #include "map/record_codec.h"
 
 namespace clustermap::map {
 namespace {
 
-// Exceeds every score.
-constexpr uint64_t kNoScore = std::numeric_limits<uint64_t>::max();
-// A sum of scores saturates here, so adding another score cannot overflow.
-constexpr uint64_t kMaxScore = kNoScore / 2;
 constexpr uint64_t kPoolHashSeed = 1;
-
-struct Candidate {
-  uint64_t score = kNoScore;
-  uint64_t domain = 0;
-  const Topology::Host* host = nullptr;
-};
-
-struct RankedDaemon {
-  uint64_t score = kNoScore;
-  DaemonId id = 0;
-  uint64_t weight = 0;
-
-  auto operator<=>(const RankedDaemon&) const = default;
-};
-
-RankedDaemon rank_daemon(uint64_t seed, const Topology::Daemon& daemon) {
-  return {compute_score(seed, daemon.item.hash, daemon.item.weight), daemon.id, daemon.item.weight};
-}
-
-// Returns the daemon with the lowest score among those of `host` that are in.
-RankedDaemon select_host_daemon(uint64_t seed, const Topology::Host& host) {
-  RankedDaemon best;
-  for (const Topology::Daemon& daemon : *host.daemons) {
-    if (daemon.is_in && compute_score_bound(seed, daemon.item) < best.score) {
-      best = std::min(best, rank_daemon(seed, daemon));
-    }
-  }
-  return best;
-}
-
-// Each out daemon that ranks before the host's selected daemon adds a variate over the remaining weight. The sum is
-// distributed as a score over the weight that is in, and marking a daemon out changes only the PGs that it held.
-uint64_t compute_host_score(uint64_t seed, const Topology::Host& host) {
-  uint64_t score = compute_score(seed, host.item.hash, host.item.weight);
-  if (host.in_count == host.daemons->size()) return score;
-
-  const RankedDaemon selected = select_host_daemon(seed, host);
-  std::vector<RankedDaemon> skipped_daemons;
-  for (const Topology::Daemon& daemon : *host.daemons) {
-    if (daemon.is_in) continue;
-    if (const RankedDaemon ranked = rank_daemon(seed, daemon); ranked < selected) skipped_daemons.push_back(ranked);
-  }
-  std::ranges::sort(skipped_daemons);
-  uint64_t remaining_weight = host.item.weight;
-  for (uint32_t index = 0; index < skipped_daemons.size(); ++index) {
-    remaining_weight -= skipped_daemons[index].weight;
-    score = std::min(score + compute_score(derive_hash(seed, index), host.item.hash, remaining_weight), kMaxScore);
-  }
-  return score;
-}
 
 // Selects the daemons of one PG, each in another failure domain.
 class Selector {
  public:
   Selector(const Topology& topology, const fb::Pool& pool, uint32_t pg)
-      : topology_(topology),
+      : ranking_(topology),
         domain_type_(pool.failure_domain()),
         is_erasure_(pool.erasure_k() > 0),
+        size_(pool.size()),
         pg_seed_(derive_hash(derive_hash(kPoolHashSeed, pool.id()), pg)),
-        daemons_(pool.size()) {}
+        placement_{pg, DaemonList(size_), DaemonList(size_), std::nullopt} {}
 
   // Fixes the daemon at `index` and excludes its failure domain from selection.
   void pin_daemon(size_t index, const fb::Daemon& daemon) {
-    daemons_[index] = daemon.id();
-    used_domains_.push_back(
-        hash_name(to_view(domain_type_ == fb::FailureDomain::Rack ? daemon.rack() : daemon.host())));
+    const auto* domain_name = domain_type_ == fb::FailureDomain::Rack ? daemon.rack() : daemon.host();
+    assign_daemon(index, {.item = {}, .id = daemon.id(), .is_in = true, .is_up = daemon.up()},
+                  hash_name(to_view(domain_name)));
   }
 
-  DaemonList select_remaining() && {
+  Placement select_remaining() && {
     if (is_erasure_) {
-      select_shards();
+      // The first pass treats every daemon as in, so the shard of an out daemon displaces no other shard.
+      select_shards(/*skips_out=*/false);
+      if (release_out_domains()) select_shards(/*skips_out=*/true);
     } else {
       select_replicas();
     }
-    return std::move(daemons_);
+    const auto primary = std::ranges::find_if(placement_.up, [](const auto& id) { return id.has_value(); });
+    if (primary != placement_.up.end()) placement_.primary = *primary;
+    return std::move(placement_);
   }
 
  private:
+  struct UsedDomain {
+    uint64_t domain;
+    bool is_out;
+  };
+
   void select_replicas() {
-    if (used_domains_.size() == daemons_.size()) return;
-    rank_domains(pg_seed_, daemons_.size() - used_domains_.size());
-    auto candidate = ranking_.begin();
-    for (auto& daemon : daemons_) {
-      if (!daemon && candidate != ranking_.end()) daemon = select_host_daemon(pg_seed_, *(candidate++)->host).id;
+    if (used_count_ < size_) ranking_.rank_hosts(pg_seed_, /*skips_out=*/true, size_ + size_ / 2);
+    for (ptrdiff_t index = 0; index < std::ssize(placement_.daemons); ++index) {
+      if (placement_.daemons[index]) continue;
+      if (const Topology::Host* host = find_unused_host().host) {
+        assign_daemon(index, select_host_daemon(pg_seed_, *host, /*skips_out=*/true), host->get_domain(domain_type_));
+      } else {
+        placement_.daemons.erase(placement_.daemons.begin() + index);
+        placement_.up.erase(placement_.up.begin() + index--);
+      }
     }
-    std::erase(daemons_, std::nullopt);
   }
 
   // Each shard ranks the hosts with a seed of its own, so a change to one shard shifts no other. Of the shards that
   // select the same failure domain, the one with the lowest score keeps it and the others select again.
-  void select_shards() {
-    std::vector<Candidate> candidates(daemons_.size());
-    for (uint32_t shard = 0; shard < daemons_.size(); ++shard) {
-      if (!daemons_[shard]) candidates[shard] = select_shard_host(shard);
+  void select_shards(bool skips_out) {
+    std::array<Candidate, kMaxPlacementSize> candidates;
+    for (uint32_t shard = 0; shard < size_; ++shard) {
+      candidates[shard] = placement_.daemons[shard] ? kNoCandidate : select_shard_host(shard, skips_out);
     }
     while (true) {
-      const auto best = std::ranges::min_element(candidates, {}, &Candidate::score);
-      if (best->host == nullptr) return;
-      const auto shard = static_cast<uint32_t>(best - candidates.begin());
-      if (is_domain_used(best->domain)) {
-        *best = select_shard_host(shard);
-        continue;
-      }
-      daemons_[shard] = select_host_daemon(derive_hash(pg_seed_, shard), *best->host).id;
-      used_domains_.push_back(best->domain);
-      *best = {};
-    }
-  }
-
-  Candidate select_shard_host(uint32_t shard) {
-    rank_domains(derive_hash(pg_seed_, shard), 1);
-    return ranking_.empty() ? Candidate() : ranking_.front();
-  }
-
-  // Sets ranking_ to the best host of each of the `count` best unused failure domains, in ascending order of score.
-  void rank_domains(uint64_t seed, size_t count) {
-    ranking_.clear();
-    ranking_.reserve(count + 1);
-    uint64_t score_limit = kNoScore;
-    for (const auto& bucket : topology_.get_buckets()) {
-      if (!bucket) continue;
-      for (const Topology::Host& host : *bucket) {
-        if (compute_score_bound(seed, host.item) >= score_limit) [[likely]] {
-          continue;
-        }
-        insert_host(seed, host);
-        if (ranking_.size() > count) ranking_.pop_back();
-        if (ranking_.size() == count) score_limit = ranking_.back().score;
+      Candidate* best = find_minimum({candidates.data(), size_});
+      if (best == nullptr) return;
+      const auto shard = static_cast<uint32_t>(best - candidates.data());
+      const Topology::Host& host = *std::exchange(*best, kNoCandidate).host;
+      if (is_domain_used(host)) {
+        *best = select_shard_host(shard, skips_out);
+      } else {
+        assign_daemon(shard, select_host_daemon(derive_hash(pg_seed_, shard), host, skips_out),
+                      host.get_domain(domain_type_));
       }
     }
   }
 
-  // Inserts `host` into ranking_ unless it is ineligible or its failure domain has a better host.
-  void insert_host(uint64_t seed, const Topology::Host& host) {
-    const uint64_t domain = host.get_domain(domain_type_);
-    if (host.in_count == 0 || is_domain_used(domain)) return;
-    const uint64_t score = compute_host_score(seed, host);
-    if (const auto existing = std::ranges::find(ranking_, domain, &Candidate::domain); existing != ranking_.end()) {
-      if (existing->score <= score) return;
-      ranking_.erase(existing);
-    }
-    ranking_.insert(std::ranges::upper_bound(ranking_, score, {}, &Candidate::score), {score, domain, &host});
+  Candidate select_shard_host(uint32_t shard, bool skips_out) {
+    ranking_.rank_hosts(derive_hash(pg_seed_, shard), skips_out, 1 + used_count_ / 2);
+    return find_unused_host();
   }
 
-  bool is_domain_used(uint64_t domain) const { return std::ranges::find(used_domains_, domain) != used_domains_.end(); }
+  Candidate find_unused_host() {
+    Candidate candidate = ranking_.take_next(domain_type_);
+    while (candidate.host != nullptr && is_domain_used(*candidate.host)) candidate = ranking_.take_next(domain_type_);
+    return candidate;
+  }
 
-  const Topology& topology_;
+  // An out daemon only reserves `domain`.
+  void assign_daemon(size_t index, const Topology::Daemon& daemon, uint64_t domain) {
+    used_domains_[used_count_++] = {domain, !daemon.is_in};
+    if (!daemon.is_in) return;
+    placement_.daemons[index] = daemon.id;
+    if (daemon.is_up) placement_.up[index] = daemon.id;
+  }
+
+  // Returns whether an out daemon had reserved a domain.
+  bool release_out_domains() {
+    const size_t released_count =
+        std::ranges::remove_if(std::span(used_domains_.data(), used_count_), &UsedDomain::is_out).size();
+    used_count_ -= released_count;
+    return released_count > 0;
+  }
+
+  bool is_domain_used(const Topology::Host& host) const {
+    return std::ranges::count(std::span(used_domains_.data(), used_count_), host.get_domain(domain_type_),
+                              &UsedDomain::domain) > 0;
+  }
+
+  HostRanking ranking_;
   fb::FailureDomain domain_type_;
   bool is_erasure_;
+  uint32_t size_;
   uint64_t pg_seed_;
-  DaemonList daemons_;
-  std::vector<uint64_t> used_domains_;  // One element per assigned element of daemons_.
-  std::vector<Candidate> ranking_;
+  Placement placement_;
+  std::array<UsedDomain, kMaxPlacementSize> used_domains_;
+  size_t used_count_ = 0;
 };
 
 Error make_pool_error(const char* code, const fb::Pool& pool, const std::string& problem) {
@@ -220,24 +176,14 @@ uint32_t compute_pg(std::string_view object_name, uint32_t pg_count) {
 
 Result<DaemonList> select_daemons(const Topology& topology, const fb::Pool& pool, uint32_t pg) {
   if (const Status status = check_arguments(topology, pool, pg); !status) return status.error();
-  return Selector(topology, pool, pg).select_remaining();
+  return Selector(topology, pool, pg).select_remaining().daemons;
 }
 
 Result<Placement> locate_pg(const RecordReader& records, const Topology& topology, const fb::Pool& pool, uint32_t pg) {
   if (const Status status = check_arguments(topology, pool, pg); !status) return status.error();
   Selector selector(topology, pool, pg);
   if (const Status status = pin_override(selector, records, pool, pg); !status) return status.error();
-
-  Placement placement;
-  placement.pg = pg;
-  placement.daemons = std::move(selector).select_remaining();
-  placement.up = placement.daemons;
-  for (auto& id : placement.up) {
-    const auto* daemon = id ? find_decoded<fb::Daemon>(records, make_daemon_key(*id)) : nullptr;
-    if (daemon == nullptr || !daemon->up()) id.reset();
-    if (!placement.primary) placement.primary = id;
-  }
-  return placement;
+  return std::move(selector).select_remaining();
 }
 
 }  // namespace clustermap::map

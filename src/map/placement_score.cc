@@ -15,6 +15,7 @@ namespace {
 constexpr int kFractionBitCount = 26;
 constexpr uint64_t kOne = uint64_t{1} << kFractionBitCount;
 constexpr int kScoreShift = 32;
+static_assert(kOne << kScoreShift == kUnitScore);
 // compute_score_bound uses this many bits of a variate.
 constexpr int kBoundBitCount = 16;
 constexpr uint64_t kTableResolution = 512;

@@ -19,6 +19,9 @@ Topology::Item make_item(uint64_t hash, uint64_t weight);
 // Returns 64 bits, of which the high ones are uniform and independent between items.
 inline uint64_t draw_bits(uint64_t seed, uint64_t item_hash) { return (seed | 1) * item_hash; }
 
+// The mean score of an item with weight 1.
+inline constexpr uint64_t kUnitScore = uint64_t{1} << 58;
+
 // The result is less than 2^63. `weight` must not be 0.
 uint64_t compute_score(uint64_t seed, uint64_t item_hash, uint64_t weight);
 

@@ -26,7 +26,7 @@ std::pair<uint64_t, uint64_t> get_sort_key(const Topology::Host& host) { return 
 
 }  // namespace
 
-// The fields of a daemon record that affect selection.
+// The fields of a daemon record that affect placement.
 struct Topology::Entry {
   uint64_t host_hash;
   uint64_t rack_hash;
@@ -68,14 +68,17 @@ std::optional<Topology::Entry> Topology::make_entry(const fb::Daemon* daemon) co
   const Item item = make_item(derive_hash(0, daemon->id()), std::min(daemon->weight(), kMaxDaemonWeight));
   return Entry{.host_hash = hash_name(to_view(daemon->host())),
                .rack_hash = hash_name(to_view(daemon->rack())),
-               .daemon = {.item = item, .id = daemon->id(), .is_in = daemon->is_in()}};
+               .daemon = {.item = item, .id = daemon->id(), .is_in = daemon->is_in(), .is_up = daemon->up()}};
 }
 
 void Topology::update_host(const Entry& entry, bool is_insertion) {
   auto& hosts = make_exclusive(buckets_[entry.host_hash >> (64 - kBucketBitCount)]);
   const Host empty_host{.item = {.hash = entry.host_hash}, .rack_hash = entry.rack_hash, .daemons = nullptr};
   auto host = std::ranges::lower_bound(hosts, get_sort_key(empty_host), {}, get_sort_key);
-  if (host == hosts.end() || get_sort_key(*host) != get_sort_key(empty_host)) host = hosts.insert(host, empty_host);
+  if (host == hosts.end() || get_sort_key(*host) != get_sort_key(empty_host)) {
+    host = hosts.insert(host, empty_host);
+    ++host_count_;
+  }
 
   auto& daemons = make_exclusive(host->daemons);
   uint64_t weight = host->item.weight;
@@ -89,8 +92,10 @@ void Topology::update_host(const Entry& entry, bool is_insertion) {
     host->in_count -= entry.daemon.is_in;
   }
 
+  total_weight_ += weight - host->item.weight;
   if (daemons.empty()) {
     hosts.erase(host);
+    --host_count_;
   } else {
     host->item = make_item(entry.host_hash, weight);
   }

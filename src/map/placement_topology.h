@@ -28,6 +28,7 @@ class Topology {
     Item item;
     DaemonId id = 0;
     bool is_in = false;
+    bool is_up = false;
 
     bool operator==(const Daemon&) const = default;
   };
@@ -58,6 +59,8 @@ class Topology {
   size_t count_domains(fb::FailureDomain type) const;
   const std::string& get_device_class() const { return device_class_; }
   const Buckets& get_buckets() const { return buckets_; }
+  size_t get_host_count() const { return host_count_; }
+  uint64_t get_total_weight() const { return total_weight_; }
 
  private:
   struct Entry;
@@ -67,6 +70,8 @@ class Topology {
 
   std::string device_class_;
   Buckets buckets_;
+  size_t host_count_ = 0;
+  uint64_t total_weight_ = 0;
 };
 
 }  // namespace clustermap::map

@@ -114,7 +114,7 @@ TEST_P(PlacementTest, MatchesGoldenVectorsOfVersion1) {
     for (const auto id : daemons) table_hash = derive_hash(table_hash, *id);
   }
   EXPECT_EQ(table[0], GetParam() ? DaemonList({164, 76, 102, 41, 117, 194}) : DaemonList({236, 159, 109}));
-  EXPECT_EQ(table_hash, GetParam() ? 0xcf9c77a53b2d8c08U : 0xbe8452527f31f1aeU);
+  EXPECT_EQ(table_hash, GetParam() ? 0xe3dbbb6848e894a8U : 0xbe8452527f31f1aeU);
 }
 
 TEST_P(PlacementTest, DistributesInProportionToTheWeightThatIsIn) {
