@@ -1,0 +1,156 @@
+"""Members with old, empty, copied, corrupt and full disks."""
+
+import resource
+import shutil
+
+import pytest
+
+from harness import wait_until
+from harness.replica_connection import (
+    create_daemons,
+    list_daemon_ids,
+    list_warning_codes,
+    make_daemon_command,
+    read_replica_status,
+    wait_for_warning,
+)
+
+SHORT_LOG = {"replica": {"retained_log_bytes": 2000}}
+
+
+def check_member_is_complete(cluster, member, daemon_count):
+    """Checks the records, the history and, with `member` as the leader, the request ids."""
+    cluster.wait_for_leader()
+    assert list_daemon_ids(member) == list(range(daemon_count))
+    assert member.get("/v1/epochs/2").json["changes"]
+    first_result = member.get("/v1/commands/create-0").json
+
+    def transfer_leadership():
+        member.send_request("POST", "/v1/leader/transfer", {"member_id": member.id})
+        return cluster.wait_for_leader() is member
+
+    wait_until(transfer_leadership, f"member {member.id} to lead")
+    assert create_daemons(cluster, [0])["log_index"] == first_result["log_index"]
+    cluster.wait_for_convergence()
+
+
+@pytest.mark.parametrize("is_disk_lost", [False, True])
+def test_snapshot_brings_records_history_and_request_ids(create_cluster, is_disk_lost):
+    cluster = create_cluster(member_count=3, settings=SHORT_LOG)
+    member = cluster.members[2]
+    create_daemons(cluster, range(5))
+    member.kill()
+    if is_disk_lost:
+        shutil.rmtree(member.data_directory)
+    create_daemons(cluster, range(5, 40))
+    member.start()
+    check_member_is_complete(cluster, member, 40)
+    assert read_replica_status(member).metrics["replica_installed_snapshots_total"] >= 1
+
+
+@pytest.mark.parametrize("disk", ["empty", "old data directory", "old member directory"])
+def test_suspect_member_and_two_lagging_members_form_no_quorum(cluster, tmp_path, disk):
+    holders, suspect, lagging = cluster.members[:2], cluster.members[2], cluster.members[3:]
+    replaced_directory = suspect.directory if disk == "old member directory" else suspect.data_directory
+    suspect.kill()
+    shutil.copytree(replaced_directory, tmp_path / "copy", ignore=shutil.ignore_patterns("run"))
+    cluster.start()
+    cluster.kill_nodes(lagging)
+    create_daemons(cluster, [0])
+    cluster.kill_nodes()
+    shutil.rmtree(replaced_directory)
+    if disk != "empty":
+        shutil.copytree(tmp_path / "copy", replaced_directory)
+
+    for member in [suspect, *lagging]:
+        member.start()
+    wait_for_warning(suspect, "disk_suspect")
+    with pytest.raises(AssertionError, match="timeout"):
+        wait_until(lambda: any(read_replica_status(member).quorum for member in lagging), "a quorum", timeout_s=5)
+    assert suspect.get("/v1/daemons").status == 503
+
+    for member in holders:
+        member.start()
+    check_member_is_complete(cluster, suspect, 1)
+
+
+@pytest.mark.parametrize("pattern", ["*.log", "*.sst", "MANIFEST-*"])
+def test_corrupt_member_keeps_its_files_and_recovers(create_cluster, pattern):
+    cluster = create_cluster(member_count=3)
+    member = cluster.members[0]
+    create_daemons(cluster, range(10))
+    member.kill()
+    cluster.start()
+    create_daemons(cluster, range(10, 20))
+    member.kill()
+    file = max((member.data_directory / "store").glob(pattern), key=lambda path: path.stat().st_size)
+    contents = bytearray(file.read_bytes())
+    for offset in range(10, len(contents), 101):
+        contents[offset] ^= 0xFF
+    file.write_bytes(contents)
+
+    member.start()
+    wait_for_warning(member, "store_damaged")
+    check_member_is_complete(cluster, member, 20)
+    assert contents in [path.read_bytes() for path in member.data_directory.glob(f"damaged-*/{file.name}")]
+
+
+def test_leader_that_cannot_write_serves_stale_data_and_rejoins(create_cluster):
+    cluster = create_cluster(member_count=3)
+    member = cluster.wait_for_leader()
+    create_daemons(cluster, range(3))
+    cluster.wait_for_convergence()
+    [process_id] = member.find_process_ids("replica")
+    limits = resource.prlimit(process_id, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+    create_daemons(cluster, range(3, 6))
+    wait_for_warning(member, "storage_failed")
+    assert member.get("/v1/daemons").json["stale"]
+    assert list_daemon_ids(member) == [0, 1, 2]
+    assert member.send_command(make_daemon_command(99)).json["status"] == "refused"
+
+    resource.prlimit(process_id, resource.RLIMIT_FSIZE, limits)
+    check_member_is_complete(cluster, member, 6)
+    assert member.find_process_ids("replica") == [process_id]
+    assert "store_damaged" not in list_warning_codes(member)
+
+
+def test_restart_without_quorum_serves_no_older_epoch(create_cluster):
+    cluster = create_cluster(member_count=3)
+    for daemon_id, member in enumerate(cluster.members):
+        create_daemons(cluster, [daemon_id])
+        served = member.get("/v1/daemons").json
+        cluster.kill_nodes()
+        member.start()
+        wait_until(lambda: member.get("/v1/daemons").status == 200, "a stale read")
+        assert member.get("/v1/daemons").json == served | {"stale": True}
+        cluster.start()
+
+
+def test_cluster_that_lost_every_disk_does_not_start_again_at_epoch_one(create_cluster):
+    cluster = create_cluster(member_count=3)
+    cluster.kill_nodes()
+    for member in cluster.members:
+        shutil.rmtree(member.data_directory)
+        member.start()
+    for member in cluster.members:
+        wait_for_warning(member, "data_lost")
+        assert read_replica_status(member).epoch == 0
+
+
+def test_history_is_trimmed_and_a_trimmed_request_id_is_free(create_cluster):
+    retention = {"retained_results": 5, "retained_epochs": 5, "seal_interval_ms": 1}
+    cluster = create_cluster(member_count=3, settings={"replica": retention})
+    daemon_ids = iter(range(10_000))
+
+    def is_history_trimmed():
+        create_daemons(cluster, [next(daemon_ids)])
+        targets = ["/v1/commands/create-0", "/v1/epochs/2"]
+        return all(member.get(target).status in (404, 410) for member in cluster.members for target in targets)
+
+    wait_until(is_history_trimmed, "trimming on every member")
+    answer = cluster.apply_command(make_daemon_command(20_000), request_id="create-0")
+    cluster.kill_nodes()
+    cluster.start()
+    for member in cluster.members:
+        assert member.get("/v1/commands/create-0").json["log_index"] == answer["log_index"]
+        assert len(member.get("/v1/commands").json["items"]) >= 5
