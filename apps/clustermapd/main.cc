@@ -161,7 +161,7 @@ class CommandLine {
         [this](const NodeConfig& config) { restore_cluster(config, file_); });
     CLI::App* source = restore->add_option_group("source")->require_option(1);
     source->add_option("--file", file_, "The backup")->check(CLI::ExistingFile);
-    source->add_flag("--from-survivor", "Use this member's own store");
+    source->add_flag("--from-survivor")->description("Use this member's own store");
   }
 
   // An empty group hides these from --help.
