@@ -1,0 +1,168 @@
+"""clustermap-sim against real clusters."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from harness import BINARY_DIRECTORY
+
+SMALL_FLEET = ("--daemons", 40, "--clients", 60, "--rate", 100)
+
+
+class Simulator:
+    def __init__(self, cluster, report_file, arguments):
+        self.report_file = report_file
+        command = [BINARY_DIRECTORY / "clustermap-sim", "--config", cluster.client_config_file, "--report", report_file]
+        self.process = subprocess.Popen(
+            [*command, *map(str, arguments)], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+        )
+
+    def wait_for_output(self, text):
+        for line in self.process.stdout:
+            print(line, end="")
+            if text in line:
+                return
+        pytest.fail(f"the simulator ended without printing {text!r}")
+
+    def wait_for_exit(self, expected_status=0):
+        output = self.process.stdout.read()
+        assert self.process.wait() == expected_status, output
+        return output
+
+    def read_report(self, expected_status=0):
+        print(self.wait_for_exit(expected_status))
+        return json.loads(self.report_file.read_text())
+
+
+@pytest.fixture
+def start_simulator(tmp_path):
+    simulators = []
+
+    def start_process(cluster, *arguments):
+        simulators.append(Simulator(cluster, tmp_path / f"report-{len(simulators)}.json", arguments))
+        return simulators[-1]
+
+    yield start_process
+    for simulator in simulators:
+        simulator.process.kill()
+        simulator.process.communicate()
+
+
+def test_reference_workload_survives_the_loss_of_the_leader(faults_cluster, start_simulator):
+    arguments = ("--daemons", 400, "--clients", 2000, "--rate", 200, "--poison-percent", 2, "--duration", 8)
+    simulator = start_simulator(faults_cluster, *arguments, "--fail-rack-at", 3)
+    simulator.wait_for_output(" 4 s:")
+    faults_cluster.wait_for_leader().kill()
+    report = simulator.read_report()
+    assert report["violations"] == []
+    assert (report["subscriber_count"], report["library_subscriber_count"]) == (2400, 5)
+    assert report["poison_mode"] == "injected"
+    assert report["faults"]["rejected"] > 0 and report["faults"]["refused"] > 0
+    assert report["propagation_ms"]["count"] == report["commands"]["applied"] > 0
+    assert (report["rack_failure"]["report_count"], report["rack_failure"]["down_count"]) == (60, 20)
+    assert report["rack_return"]["up_count"] == 20
+    assert report["single_failure_ms"]["count"] == 3
+    assert 300 < report["reconnection"]["outage_ms"]["count"] < 700
+
+
+def test_full_restart_with_stalled_and_uncached_subscribers(faults_cluster, start_simulator):
+    simulator = start_simulator(faults_cluster, *SMALL_FLEET, "--duration", 4, "--stalled", 5, "--drop-cache", 7)
+    simulator.wait_for_output(" 1 s:")
+    faults_cluster.kill_nodes()
+    simulator.wait_for_output(" 0/100 subscribers current")
+    faults_cluster.start()
+    reconnection = simulator.read_report()["reconnection"]
+    assert (reconnection["outage_ms"]["count"], reconnection["snapshot_count"]) == (100, 7)
+
+
+def test_subscribers_leave_a_paused_member(cluster, start_simulator):
+    simulator = start_simulator(cluster, *SMALL_FLEET, "--duration", 4)
+    simulator.wait_for_output("Running the load")
+    cluster.members[0].send_signal(signal.SIGSTOP)
+    assert 0 < simulator.read_report()["reconnection"]["outage_ms"]["count"] < 60
+
+
+def test_loss_of_quorum_makes_subscribers_stale_without_reconnecting(cluster, start_simulator):
+    cluster.kill_nodes(cluster.members[3:])
+    simulator = start_simulator(cluster, *SMALL_FLEET, "--duration", 4)
+    simulator.wait_for_output(" 1 s:")
+    (replica_id,) = cluster.members[2].find_process_ids("replica")
+    os.kill(replica_id, signal.SIGSTOP)
+    simulator.wait_for_output(" 0/100 subscribers current")
+    connections = list_connections(cluster)
+    assert len(connections) >= 100
+    # Every subscriber probes another relay within this time.
+    time.sleep(5)
+    assert len(connections & list_connections(cluster)) >= 100
+    os.kill(replica_id, signal.SIGCONT)
+    assert simulator.read_report()["unavailable"]["refused"] > 0
+
+
+def list_connections(cluster):
+    """Returns the local addresses of the established connections to the members' subscriber ports."""
+    ports = tuple(f":{member.subscriber_port:04X}" for member in cluster.members)
+    rows = map(str.split, Path("/proc/net/tcp").read_text().splitlines())
+    return {local for _, local, remote, state, *_ in rows if remote.endswith(ports) and state == "01"}
+
+
+def test_runs_of_different_sizes_share_a_production_cluster(cluster, start_simulator):
+    def run_simulator(*arguments):
+        return start_simulator(cluster, "--duration", 1, *arguments).read_report()
+
+    report = run_simulator(*SMALL_FLEET, "--poison-percent", 20, "--burst-rate", 100, "--map-scale", 3)
+    assert report["poison_mode"] == "substituted" and sum(report["faults"].values()) == 0
+    assert report["commands"]["rejected"] > 0 and report["burst_commands"]["applied"] > 0
+    report = run_simulator("--daemons", 4, "--clients", 0, "--fail-rack-at", 0)
+    assert report["rack_failure"]["down_count"] == 1
+    report = run_simulator(*SMALL_FLEET, "--load-only", "--writers", 20)
+    assert report["subscriber_count"] == 0 and report["commit_ms"]["count"] > 0
+
+
+def test_agents_join_over_tcp(cluster, start_simulator):
+    address = f"127.0.0.1:{cluster.ports.allocate_ports()}"
+    agents = [start_simulator(cluster, "--join", address, "--processes", count) for count in (1, 2)]
+    coordinator = start_simulator(cluster, *SMALL_FLEET, "--duration", 1, "--listen", address, "--processes", 3)
+    report = coordinator.read_report()
+    assert report["process_count"] == 3 and report["clock_error_ms"] > 0
+    assert report["propagation_ms"]["count"] == report["commands"]["applied"] > 0
+    for agent in agents:
+        agent.wait_for_exit()
+
+
+def test_subscribers_prefer_a_standalone_relay_and_fall_back_to_members(cluster, start_simulator):
+    relay = cluster.create_relay("a")
+    relay.start()
+    cluster.apply_command({"type": "relay.add", "name": "a", "address": relay.address})
+    simulator = start_simulator(cluster, *SMALL_FLEET, "--duration", 4)
+    simulator.wait_for_output("Running the load")
+    relay.kill()
+    # The two library subscribers start without a map, so they know only the members.
+    assert simulator.read_report()["reconnection"]["outage_ms"]["count"] == 98
+
+
+def test_interference_is_reported_as_a_violation(cluster, start_simulator):
+    simulator = start_simulator(cluster, *SMALL_FLEET, "--duration", 5)
+    simulator.wait_for_output("Running the load")
+    cluster.apply_command({"type": "daemon.mark_down", "id": 5})
+    (violation,) = simulator.read_report(expected_status=1)["violations"]
+    assert violation.startswith("exactly_failed_down: running daemon 5")
+
+
+@pytest.mark.parametrize(
+    "arguments, expected_message",
+    [
+        (("--rate", -1), "--rate"),
+        (("--duration", 5, "--fail-rack-at", 6), "--fail-rack-at 6 exceeds --duration 5"),
+        (("--listen", "127.0.0.1:1"), "need --processes"),
+        (("--samples", "/nonexistent/samples.csv"), "cannot write /nonexistent/samples.csv"),
+        (("--timeout", 0.1), "Connection refused"),
+    ],
+)
+def test_errors_name_their_cause(create_cluster, start_simulator, arguments, expected_message):
+    simulator = start_simulator(create_cluster(start=False), *arguments)
+    assert expected_message in simulator.wait_for_exit(expected_status=2)
