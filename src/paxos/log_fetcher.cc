@@ -27,24 +27,31 @@ void LogFetcher::handle_fetch(MemberId sender_id, const pb::PaxosMessage& messag
   const pb::PaxosPosition& cursor = message.fetch().cursor();
   const LogIndex common_index =
       std::max(context_.find_common_index(message), log.contains(cursor.index(), cursor.hash()) ? cursor.index() : 0);
-  pb::PaxosMessage::FetchReply& reply = *context_.queue_message(sender_id).mutable_fetch_reply();
-  reply.set_nonce(message.fetch().nonce());
-  *reply.mutable_segment() = log.make_segment(common_index, context_.settings.max_message_bytes);
+  LogIndex sent_index = common_index;
+  for (bool has_more = true; has_more;) {
+    pb::PaxosMessage::FetchReply& reply = *context_.queue_message(sender_id).mutable_fetch_reply();
+    reply.set_nonce(message.fetch().nonce());
+    *reply.mutable_segment() = log.make_segment(sent_index, context_.settings.max_message_bytes);
+    sent_index += reply.segment().entries_size();
+    has_more = !reply.segment().needs_snapshot() && sent_index < log.get_last_index() &&
+               log.count_bytes(common_index, sent_index) < context_.settings.max_in_flight_bytes;
+    reply.set_has_more(has_more);
+  }
 }
 
 bool LogFetcher::handle_fetch_reply(MemberId sender_id, pb::PaxosMessage& message) {
-  if (message.fetch_reply().nonce() != nonce_) return false;
+  pb::PaxosMessage::FetchReply& reply = *message.mutable_fetch_reply();
+  if (reply.nonce() != nonce_) return false;
   if (!is_ahead(message.last_position(), context_.get_log().get_last_position())) return false;
-  pb::PaxosMessage::Segment& segment = *message.mutable_fetch_reply()->mutable_segment();
+  pb::PaxosMessage::Segment& segment = *reply.mutable_segment();
   if (context_.acceptor.merge_segment(segment) != Acceptor::MergeResult::kMerged) {
     context_.request_snapshot(sender_id, segment);
     return false;
   }
-  const LogIndex end_index = segment.previous_index() + segment.entries_size();
-  context_.acceptor.advance_commit_index(std::min(end_index, message.commit_position().index()));
-  cursor_ = context_.get_log().get_position(end_index);
-  request_time_ = kDistantPast;
-  ++nonce_;
+  cursor_ = context_.get_log().get_position(segment.previous_index() + segment.entries_size());
+  context_.acceptor.advance_commit_index(std::min(cursor_.index(), message.commit_position().index()));
+  request_time_ = reply.has_more() ? context_.now : kDistantPast;
+  if (!reply.has_more()) ++nonce_;
   return true;
 }
 

@@ -4,7 +4,7 @@
 
 namespace clustermap::paxos {
 
-// Adopts the most advanced log among the reachable peers, one bounded segment at a time. Phase 1 and recovery both
+// Adopts the most advanced log among the reachable peers, one window of segments at a time. Phase 1 and recovery both
 // obtain accepted values this way. Adoption needs no quorum: a log that is ahead of this one contains every entry that
 // this member's acceptance has helped, or can help, to choose.
 class LogFetcher {
@@ -21,7 +21,7 @@ class LogFetcher {
   Context& context_;
   MemberId source_id_ = 0;
   Duration request_time_ = kDistantPast;
-  uint64_t nonce_ = 0;  // Changes with every merged segment, so that a duplicate reply causes no further request.
+  uint64_t nonce_ = 0;  // Changes with every merged window, so that a duplicate reply causes no further request.
   pb::PaxosPosition cursor_;
 };
 
