@@ -154,6 +154,14 @@ void Core::report_disconnected(MemberId peer_id) {
   if (auto* follower = std::get_if<Follower>(&role_)) follower->handle_peer_loss(peer_id);
 }
 
+void Core::report_partial_message(MemberId peer_id) {
+  if (!context_.is_reachable(peer_id)) return;
+  context_.peers[peer_id].contact_time = context_.now;
+  log_fetcher_.handle_partial_message(peer_id);
+  if (auto* follower = std::get_if<Follower>(&role_)) follower->handle_partial_message(peer_id);
+  if (auto* leader = std::get_if<Leader>(&role_)) leader->handle_partial_message(peer_id);
+}
+
 Error Core::make_not_leader_error() const {
   return {"not_leader", fmt::format("member {} is not the leader", context_.member_id)};
 }

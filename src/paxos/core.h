@@ -34,6 +34,9 @@ class Core {
   void report_synced(WriteSequence sequence) { context_.acceptor.report_synced(sequence); }
   // The connection from `peer_id` closed. If that is the leader, a pre-vote starts without the election timeout.
   void report_disconnected(MemberId peer_id);
+  // More bytes of an incomplete message from `peer_id` have arrived. Heartbeats wait behind a large message, and on a
+  // slow link that must not cause an election.
+  void report_partial_message(MemberId peer_id);
 
   // Appends an entry. It is chosen if chosen_entries later has the returned index with the current get_ballot().
   // An added member is a learner until it has caught up; the leader then promotes it with an entry of its own.

@@ -31,6 +31,10 @@ void Follower::record_proposer_contact() {
   schedule_pre_vote(context_.settings.election_timeout);
 }
 
+void Follower::handle_partial_message(MemberId peer_id) {
+  if (peer_id == get_leader_id()) record_proposer_contact();
+}
+
 void Follower::handle_peer_loss(MemberId peer_id) {
   if (peer_id != get_proposer_id() || !context_.is_recent(contact_time_)) return;
   contact_time_ = kDistantPast;
@@ -77,7 +81,10 @@ void Follower::send_messages() {
     context_.queue_message(get_proposer_id()).mutable_promise()->set_durable(true);
   }
   const LogIndex durable_index = std::min(match_index_, context_.acceptor.get_durable_index());
-  if (is_reply_due_ || durable_index > reply_.durable_index()) {
+  // The next heartbeat may be queued behind entries.
+  const bool is_heartbeat_late = has_leader_ && contact_time_ - reply_time_ >= 2 * context_.settings.heartbeat_interval;
+  if (is_reply_due_ || is_heartbeat_late || durable_index > reply_.durable_index()) {
+    reply_time_ = context_.now;
     is_reply_due_ = false;
     reply_.set_durable_index(durable_index);
     *context_.queue_message(get_proposer_id()).mutable_accepted() = reply_;

@@ -22,6 +22,7 @@ class Follower {
   // Returns false if the leader tried to replace a chosen entry.
   [[nodiscard]] bool handle_accept(pb::PaxosMessage& message);
   void handle_pre_vote_reply(MemberId sender_id, const pb::PaxosMessage& message);
+  void handle_partial_message(MemberId peer_id);
   // Skips the election timeout if `peer_id` is the proposer.
   void handle_peer_loss(MemberId peer_id);
   // The log changed other than through handle_accept().
@@ -43,6 +44,7 @@ class Follower {
   bool has_leader_ = false;      // The proposer has finished phase 1.
   LogIndex match_index_ = 0;     // The log in memory equals the leader's up to here.
   bool is_reply_due_ = false;
+  Duration reply_time_ = kDistantPast;
   pb::PaxosMessage::Accepted reply_;
 };
 

@@ -136,6 +136,10 @@ void Leader::handle_accepted(MemberId sender_id, const pb::PaxosMessage& message
   }
 }
 
+void Leader::handle_partial_message(MemberId peer_id) {
+  if (is_responsive(peer_id)) followers_.at(peer_id).reply_time = context_.now;
+}
+
 void Leader::void_votes(MemberId peer_id) {
   const auto follower = followers_.find(peer_id);
   if (follower == followers_.end()) return;

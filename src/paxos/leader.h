@@ -22,6 +22,7 @@ class Leader {
 
   void handle_accepted(MemberId sender_id, const pb::PaxosMessage& message);
   void handle_read_request(MemberId sender_id, uint64_t ticket) { waiting_reads_[sender_id] = ticket; }
+  void handle_partial_message(MemberId peer_id);
   // Discards the acceptances of an earlier incarnation of `peer_id`.
   void void_votes(MemberId peer_id);
   void send_messages();

@@ -55,4 +55,8 @@ bool LogFetcher::handle_fetch_reply(MemberId sender_id, pb::PaxosMessage& messag
   return true;
 }
 
+void LogFetcher::handle_partial_message(MemberId peer_id) {
+  if (peer_id == source_id_ && context_.is_recent(request_time_)) request_time_ = context_.now;
+}
+
 }  // namespace clustermap::paxos

@@ -16,6 +16,7 @@ class LogFetcher {
   void handle_fetch(MemberId sender_id, const pb::PaxosMessage& message);
   // Returns whether the segment was merged into the log.
   bool handle_fetch_reply(MemberId sender_id, pb::PaxosMessage& message);
+  void handle_partial_message(MemberId peer_id);
 
  private:
   Context& context_;
