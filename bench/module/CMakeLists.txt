@@ -1,0 +1,3 @@
+add_executable(module_bench module_bench.cc)
+target_link_libraries(module_bench PRIVATE clustermap_module_support clustermap_sandbox clustermap_embedded_module_faults)
+set_target_properties(module_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "module_support/test_map.h"
+#include "sandbox/invoker.h"
+#include "sandbox/module_directory.h"
+
+namespace clustermap::module_support {
+
+// Runs the program's embedded module on `map`, in the real sandbox.
+struct SandboxedMap {
+  explicit SandboxedMap(TestMap initial_map) : map(std::move(initial_map)) {
+    const sandbox::EmbeddedModule embedded_module = sandbox::get_embedded_module();
+    if (const Status status = invoker.add_native_module(embedded_module); !status) {
+      throw std::runtime_error(status.error().message);
+    }
+    map.records.put_record(kModuleCodeKey, embedded_module.wasm);
+    map.records.put_record(kModuleHashKey, sandbox::compute_module_hash(embedded_module.wasm));
+  }
+
+  // Leaves the records unchanged.
+  pb::InvocationResult run_operation(pb::Invocation::Operation operation, const pb::Command& command) {
+    sandbox::SpeculativeRecords records(map.records);
+    return invoker.run_invocation(records, map.make_invocation(operation, command));
+  }
+
+  pb::InvocationResult apply_command(const pb::Command& command) {
+    pb::InvocationResult result = run_operation(pb::Invocation::APPLY, command);
+    apply_writes(map.records, result.writes());
+    return result;
+  }
+
+  // Runs Operation::kCheckMap, as an activation of the module does.
+  pb::InvocationResult check_map() {
+    pb::Command command = make_command(sandbox::get_embedded_module().wasm, kLocalPrincipal);
+    command.set_kind(pb::Command::ACTIVATE_MODULE);
+    return run_operation(pb::Invocation::APPLY, command);
+  }
+
+  TestMap map;
+  sandbox::Invoker invoker;
+};
+
+}  // namespace clustermap::module_support

@@ -1,0 +1,1 @@
+add_clustermap_test(module_wasm clustermap_module_support clustermap_sandbox clustermap_embedded_module_faults)
