@@ -33,10 +33,14 @@ void scan_keys(std::string_view prefix, std::string_view first_key, const auto& 
 std::optional<std::string_view> HostRecords::find_record(std::string_view key) const {
   std::array<char, kTypicalValueBytes> buffer;
   const int32_t size = host_get_record(key.data(), key.size(), buffer.data(), buffer.size());
+  ++read_count_;
   if (size < 0) return std::nullopt;
-  if (size <= kTypicalValueBytes) return retain_value(std::string_view(buffer.data(), size));
   char* value = allocate_value(size);
-  host_get_record(key.data(), key.size(), value, size);
+  if (size <= kTypicalValueBytes) {
+    std::copy_n(buffer.data(), size, value);
+  } else {
+    host_get_record(key.data(), key.size(), value, size);
+  }
   return std::string_view(value, size);
 }
 
@@ -60,12 +64,6 @@ size_t HostRecords::count_keys(std::string_view prefix, size_t max_count) {
   size_t count = 0;
   if (max_count > 0) scan_keys(prefix, {}, [&](std::string_view) { return ++count < max_count; });
   return count;
-}
-
-std::string_view HostRecords::retain_value(std::string_view value) const {
-  char* copy = allocate_value(value.size());
-  std::ranges::copy(value, copy);
-  return {copy, value.size()};
 }
 
 char* HostRecords::allocate_value(size_t size) const {

@@ -34,14 +34,13 @@ class HostRecords : public RecordReader {
   // Counts the keys that start with `prefix`, up to `max_count`.
   static size_t count_keys(std::string_view prefix, size_t max_count);
 
- protected:
-  // Copies `value` to aligned storage in the current scope.
-  std::string_view retain_value(std::string_view value) const;
+  size_t get_read_count() const { return read_count_; }
 
  private:
   char* allocate_value(size_t size) const;
 
   mutable std::vector<std::unique_ptr<uint64_t[]>> values_;
+  mutable size_t read_count_ = 0;
 };
 
 }  // namespace clustermap::module

@@ -20,7 +20,12 @@ inline constexpr std::string_view kActiveIndexPrefix = "s/i/active/";
 
 // True if the daemon is in with nonzero weight.
 bool is_active(const fb::Daemon& daemon);
+// Compares host, rack and device class.
+bool has_same_location(const fb::Daemon& left, const fb::Daemon& right);
+// Returns each address once.
 std::vector<map::IpAddress> get_ip_addresses(const fb::Daemon& daemon);
+// Returns the pools for which `client` has a grant and `other`, which may be null, has none.
+std::vector<PoolId> subtract_grants(const fb::Client& client, const fb::Client* other);
 
 // The daemons of a host, of a rack, and of a rack that are up.
 std::string make_host_index_prefix(std::string_view host);
@@ -34,10 +39,20 @@ std::string make_override_index_prefix(DaemonId daemon_id);
 // The clients with a grant for a pool. The client's name follows the prefix.
 std::string make_grant_index_prefix(PoolId pool_id);
 
-// Returns the sorted index keys of a record. A malformed record has none.
-std::vector<std::string> make_index_keys(std::string_view key, std::string_view value);
-// Adds a record to `totals` if `sign` is 1, and subtracts it if `sign` is -1.
-void add_to_totals(fb::TotalsT& totals, std::string_view key, std::string_view value, int sign);
+// The effect of one write on the index entries and the counters.
+struct DerivedChange {
+  bool changes_totals() const;
+  void update_totals(fb::TotalsT& map_totals) const;
+
+  // A key may be in both lists, so removals go first.
+  std::vector<std::string> removed_keys;
+  std::vector<std::string> added_keys;
+  fb::TotalsT totals;  // Differences modulo 2^32, except for last_pool_id.
+};
+
+using OptionalValue = std::optional<std::string_view>;
+// Treats a malformed value as absent.
+DerivedChange derive_change(std::string_view key, OptionalValue previous_value, OptionalValue value);
 
 fb::TotalsT read_totals(const RecordReader& records);
 const fb::Pool* find_pool(const RecordReader& records, std::string_view name);

@@ -4,6 +4,7 @@
 
 #include "map/access.h"
 #include "map/placement.h"
+#include "map/placement_score.h"
 #include "module/indexes.h"
 #include "module/schema.h"
 
@@ -71,10 +72,7 @@ Status check_record(const HostRecords& records, std::string_view key, const fb::
   REQUIRE(public_key_size == map::kPublicKeySize || (public_key_size == 0 && !daemon.up()));
   REQUIRE(!daemon.up() || flatbuffers::VectorLength(daemon.addresses()) > 0);
   RETURN_IF_ERROR(sample_daemon_placement(daemon));
-  if (previous != nullptr && to_view(previous->host()) == host && to_view(previous->rack()) == rack &&
-      to_view(previous->device_class()) == device_class) {
-    return {};
-  }
+  if (previous != nullptr && has_same_location(daemon, *previous)) return {};
   REQUIRE(map::is_valid_name(host) && map::is_valid_name(rack) &&
           (device_class.empty() || map::is_valid_name(device_class)));
   const fb::Daemon* host_daemon = find_host_daemon(records, host);
@@ -106,7 +104,8 @@ Status check_record(const HostRecords& records, std::string_view key, const fb::
   return {};
 }
 
-Status check_record(const HostRecords& records, std::string_view key, const fb::Client& client, const fb::Client*) {
+Status check_record(const HostRecords& records, std::string_view key, const fb::Client& client,
+                    const fb::Client* previous) {
   REQUIRE(map::is_valid_name(to_view(client.name())) &&
           key.substr(map::kClientPrefix.size()) == to_view(client.name()));
   REQUIRE(client.public_keys()->size() > 0 && client.public_keys()->size() % map::kPublicKeySize == 0);
@@ -115,8 +114,10 @@ Status check_record(const HostRecords& records, std::string_view key, const fb::
   for (const fb::Grant* grant : *client.grants()) {
     REQUIRE(grant->pool_id() > previous_pool_id);
     REQUIRE(grant->access() > 0 && grant->access() <= (map::kReadAccess | map::kWriteAccess));
-    REQUIRE(records.find_record(map::make_pool_key(grant->pool_id())));
     previous_pool_id = grant->pool_id();
+  }
+  for (const PoolId pool_id : subtract_grants(client, previous)) {
+    REQUIRE(records.find_record(map::make_pool_key(pool_id)));
   }
   return {};
 }
@@ -168,14 +169,11 @@ Status check_deletion(const HostRecords& records, const fb::Pool& pool) {
   return {};
 }
 
-using OptionalValue = std::optional<std::string_view>;
-
 template <typename Table>
 Status check_table(const HostRecords& records, std::string_view key, OptionalValue value,
                    OptionalValue previous_value) {
-  const Table* previous = nullptr;
+  const Table* previous = previous_value ? map::decode_record<Table>(*previous_value) : nullptr;
   if constexpr (std::same_as<Table, fb::Daemon> || std::same_as<Table, fb::Pool>) {
-    if (previous_value) previous = map::decode_record<Table>(*previous_value);
     if (!value && previous != nullptr) return check_deletion(records, *previous);
   }
   if (!value) return {};
@@ -214,13 +212,8 @@ Status check_change(const HostRecords& records, const Transaction::Change& chang
   return make_violation("a known key prefix");
 }
 
-// Requires the record's index entries, and adds their number to `entry_count`.
-Status check_index_entries(const HostRecords& records, std::string_view key, std::string_view value,
-                           size_t& entry_count) {
-  for (const std::string& index_key : make_index_keys(key, value)) {
-    REQUIRE(records.find_record(index_key) == key);
-    ++entry_count;
-  }
+Status check_index_entries(const HostRecords& records, std::string_view key, const DerivedChange& derived) {
+  for (const std::string& index_key : derived.added_keys) REQUIRE(records.find_record(index_key) == key);
   return {};
 }
 
@@ -242,10 +235,12 @@ Status check_map(const HostRecords& records) {
   size_t index_entry_count = 0;
   for (const RecordChecker& checker : kRecordCheckers) {
     RETURN_IF_ERROR(visit_records(records, checker.prefix, [&](std::string_view key, std::string_view value) -> Status {
+      const DerivedChange derived = derive_change(key, std::nullopt, value);
       Status status = checker.check_value(records, key, value, std::nullopt);
-      if (status) status = check_index_entries(records, key, value, index_entry_count);
+      if (status) status = check_index_entries(records, key, derived);
       if (!status) return describe_violation(key, status.error());
-      add_to_totals(totals, key, value, 1);
+      index_entry_count += derived.added_keys.size();
+      derived.update_totals(totals);
       return {};
     }));
   }
@@ -264,7 +259,8 @@ Status check_override(const RecordReader& records, const fb::Pool& pool, uint32_
                       " elements, but the pool's size is ", pool.size());
   }
   const std::string_view device_class = to_view(pool.device_class());
-  std::vector<std::string_view> domains;
+  // Placement identifies a failure domain by its hash too.
+  std::vector<uint64_t> domains;
   domains.reserve(daemon_ids.size());
   for (const DaemonId id : daemon_ids) {
     const auto* daemon = map::find_decoded<fb::Daemon>(records, map::make_daemon_key(id));
@@ -273,11 +269,12 @@ Status check_override(const RecordReader& records, const fb::Pool& pool, uint32_
       return make_error(kFailedPrecondition, "daemons", "daemon ", id, " lacks the pool's device_class ", device_class);
     }
     const auto domain = to_view(pool.failure_domain() == fb::FailureDomain::Rack ? daemon->rack() : daemon->host());
-    if (std::ranges::find(domains, domain) != domains.end()) {
+    const uint64_t domain_hash = map::hash_name(domain);
+    if (std::ranges::find(domains, domain_hash) != domains.end()) {
       return make_error(kFailedPrecondition, "daemons", "daemon ", id, " shares the failure domain ", domain,
                         " with another element of daemons");
     }
-    domains.push_back(domain);
+    domains.push_back(domain_hash);
   }
   return {};
 }

@@ -32,10 +32,12 @@ inline constexpr uint32_t kMaxReplicaCount = 10;
 inline constexpr size_t kMaxClientKeyCount = 8;
 inline constexpr size_t kMaxGrantCount = 256;
 inline constexpr uint64_t kMaxTtlSeconds = 10ULL * 365 * 24 * 3600;
-inline constexpr size_t kMaxTokenCount = 1000;
+inline constexpr size_t kMaxTokenCount = 500;
 inline constexpr size_t kTokenHashBytes = 32;
 
 // The margin exceeds one record with its index entries, so a handler may test this limit after a write.
 inline constexpr size_t kMaxWrittenBytes = abi::kMaxWriteSetBytes - (512 << 10);
+// Bounds the work of a request that reads many records and writes few.
+inline constexpr size_t kMaxReadCount = 250'000;
 
 }  // namespace clustermap::module

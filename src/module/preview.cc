@@ -15,8 +15,10 @@
 namespace clustermap::module {
 namespace {
 
-// Above this number of host and daemon scores per map, moved_pg_count is extrapolated from evenly spaced PGs.
-constexpr uint64_t kMaxScoreCount = 16'000'000;
+// Above this number of host and daemon scores, moved_pg_count is extrapolated from evenly spaced PGs.
+constexpr uint64_t kMaxScoreCount = 80'000'000;
+// Each device class takes a scan of the daemons.
+constexpr size_t kMaxPreviewReadCount = 2'000'000;
 constexpr size_t kMaxChangesBytes = abi::kMaxResponseBytes / 2;
 
 // The map before the transaction.
@@ -48,36 +50,36 @@ struct TopologyChange {
       : current(transaction, device_class), previous(current) {
     for (const auto& [key, value] : previous_records.get_changed_values()) {
       if (!key.starts_with(map::kDaemonPrefix)) continue;
+      const HostRecords::ReadScope scope(transaction);
       previous.update_daemon(map::find_decoded<fb::Daemon>(transaction, key),
                              map::find_decoded<fb::Daemon>(previous_records, key));
     }
-  }
-
-  // Approximates the scores that one ranking computes: one per host, and one per daemon of the selected hosts.
-  uint64_t estimate_score_count(uint32_t selected_count) const {
-    uint64_t host_count = 0;
-    uint64_t max_daemon_count = 0;
-    for (const map::Topology* topology : {&current, &previous}) {
-      for (const auto& bucket : topology->get_buckets()) {
-        if (!bucket) continue;
-        host_count += bucket->size();
-        for (const auto& host : *bucket) max_daemon_count = std::max<uint64_t>(max_daemon_count, host.daemons->size());
-      }
-    }
-    constexpr uint64_t kSelectionOverhead = 20;
-    return host_count / 2 + selected_count * (max_daemon_count + kSelectionOverhead);
   }
 
   map::Topology current;
   map::Topology previous;
 };
 
-// Returns the fields of a daemon that placement reads.
-auto get_placement_fields(const fb::Daemon* daemon) {
-  using Fields = std::tuple<uint64_t, bool, std::string_view, std::string_view, std::string_view>;
-  if (daemon == nullptr) return Fields();
-  return Fields(daemon->weight(), daemon->is_in(), map::to_view(daemon->host()), map::to_view(daemon->rack()),
-                map::to_view(daemon->device_class()));
+// Approximates the cost of one PG: a score per host, and per daemon of each host that is selected or partly out.
+uint64_t estimate_score_count(const map::Topology& topology, const fb::Pool& pool) {
+  constexpr uint64_t kOverheadPerReplica = 40;
+  uint64_t ranking_count = 0;
+  uint64_t max_daemon_count = 0;
+  for (const auto& bucket : topology.get_buckets()) {
+    if (!bucket) continue;
+    for (const auto& host : *bucket) {
+      const uint64_t daemon_count = host.daemons->size();
+      ranking_count += host.in_count == daemon_count ? 1 : daemon_count;
+      max_daemon_count = std::max(max_daemon_count, daemon_count);
+    }
+  }
+  return ranking_count * (pool.erasure_k() > 0 ? pool.size() : 1) +
+         (pool.size() + 1) * (max_daemon_count + kOverheadPerReplica);
+}
+
+bool is_placed_identically(const fb::Daemon* left, const fb::Daemon* right) {
+  return left != nullptr && right != nullptr && left->weight() == right->weight() && left->is_in() == right->is_in() &&
+         has_same_location(*left, *right);
 }
 
 class MovementCounter {
@@ -86,8 +88,8 @@ class MovementCounter {
       : transaction_(transaction), previous_records_(previous_records) {
     for (const auto& [key, value] : previous_records.get_changed_values()) {
       if (key.starts_with(map::kDaemonPrefix)) {
-        is_topology_changed_ |= get_placement_fields(map::find_decoded<fb::Daemon>(transaction, key)) !=
-                                get_placement_fields(map::find_decoded<fb::Daemon>(previous_records, key));
+        is_topology_changed_ |= !is_placed_identically(map::find_decoded<fb::Daemon>(transaction, key),
+                                                       map::find_decoded<fb::Daemon>(previous_records, key));
       } else if (key.starts_with(map::kOverridePrefix)) {
         const auto* entry =
             value ? map::decode_record<fb::Override>(*value) : map::find_decoded<fb::Override>(transaction, key);
@@ -96,10 +98,10 @@ class MovementCounter {
     }
   }
 
-  void write_counts(map::JsonWriter& writer) {
+  Status write_counts(map::JsonWriter& writer) {
     std::vector<PoolChange> pools = find_affected_pools();
     uint64_t pg_count = 0;
-    for (const PoolChange& pool : pools) pg_count += pool.is_remapped ? pool.current->pg_count() : 0;
+    for (const PoolChange& pool : pools) pg_count += pool.is_remapped ? pool.get_pg_count() : 0;
     // One topology exists at a time.
     std::ranges::sort(pools, {}, &PoolChange::get_device_class);
     std::optional<TopologyChange> topology;
@@ -109,15 +111,18 @@ class MovementCounter {
       if (!topology || topology->current.get_device_class() != pool.get_device_class()) {
         topology.emplace(transaction_, previous_records_, pool.get_device_class());
       }
-      const uint32_t size = pool.current->size();
-      const uint64_t score_count = pool.current->erasure_k() > 0 ? size * topology->estimate_score_count(1)
-                                                                 : topology->estimate_score_count(size);
+      if (transaction_.get_read_count() > kMaxPreviewReadCount) {
+        return make_error(kLimitExceeded, "", "the dry run would read more than ", kMaxPreviewReadCount, " records");
+      }
+      const uint64_t score_count = estimate_score_count(topology->current, *pool.current) +
+                                   estimate_score_count(topology->previous, *pool.previous);
       const uint64_t stride = pool.is_remapped ? pg_count * score_count / kMaxScoreCount + 1 : 1;
       is_estimate |= stride > 1;
       moved_count += count_moved_pgs(*topology, pool, stride);
     }
     writer.write_field("moved_pg_count", moved_count);
     writer.write_field("moved_pg_count_is_estimate", is_estimate);
+    return {};
   }
 
  private:
@@ -126,6 +131,7 @@ class MovementCounter {
     const fb::Pool* previous;
     bool is_remapped;  // PGs without a changed override may move too.
 
+    uint32_t get_pg_count() const { return std::max(current->pg_count(), previous->pg_count()); }
     std::string_view get_device_class() const { return map::to_view(current->device_class()); }
   };
 
@@ -151,7 +157,7 @@ class MovementCounter {
              locate_data(previous_records_, topology.previous, *pool.previous, pg);
     };
     if (!pool.is_remapped) return std::ranges::count_if(overridden_pgs_[pool.current->id()], is_moved);
-    const uint64_t pg_count = std::max(pool.current->pg_count(), pool.previous->pg_count());
+    const uint64_t pg_count = pool.get_pg_count();
     uint64_t moved_count = 0;
     for (uint64_t pg = 0; pg < pg_count; pg += stride) {
       if (is_moved(pg)) moved_count += std::min(stride, pg_count - pg);
@@ -196,7 +202,7 @@ Status write_preview(const Transaction& transaction) {
   }
   writer.end_array();
   writer.write_field("change_count", change_count);
-  MovementCounter(transaction, previous_records).write_counts(writer);
+  RETURN_IF_ERROR(MovementCounter(transaction, previous_records).write_counts(writer));
   writer.end_object();
   write_output(abi::Channel::kResponse, writer.get_text());
   return {};

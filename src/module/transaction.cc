@@ -1,7 +1,5 @@
 #include "module/transaction.h"
 
-#include <algorithm>
-
 #include "module/errors.h"
 #include "module/indexes.h"
 #include "module/map_limits.h"
@@ -17,34 +15,24 @@ Status Transaction::write_record(std::string_view key, std::optional<std::string
   changes_.push_back({std::string(key), std::optional<std::string>(find_record(key)), std::move(value)});
   const Change& change = changes_.back();
   send_write(key, change.value);
-  update_index(change);
-  update_totals(change);
-  if (written_bytes_ <= kMaxWrittenBytes) return {};
+
+  const DerivedChange derived = derive_change(key, change.previous_value, change.value);
+  for (const std::string& index_key : derived.removed_keys) send_write(index_key, std::nullopt);
+  for (const std::string& index_key : derived.added_keys) send_write(index_key, key);
+  if (derived.changes_totals()) {
+    fb::TotalsT totals = read_totals(*this);
+    derived.update_totals(totals);
+    send_write(kTotalsKey, map::encode_record(totals));
+  }
+  return check_work_limits();
+}
+
+Status Transaction::check_work_limits() const {
+  if (written_bytes_ <= kMaxWrittenBytes && get_read_count() <= kMaxReadCount) return {};
   return make_error(kLimitExceeded, "", "the request would write more than ", kMaxWrittenBytes,
-                    " bytes; split the batch, or first remove dependent records with override.remove or "
+                    " bytes or read more than ", kMaxReadCount,
+                    " records; split the batch, or first remove dependent records with override.remove or "
                     "pool.revoke_grants");
-}
-
-void Transaction::update_index(const Change& change) {
-  const auto make_keys = [&change](const std::optional<std::string>& value) {
-    return value ? make_index_keys(change.key, *value) : std::vector<std::string>();
-  };
-  const auto previous_keys = make_keys(change.previous_value);
-  const auto keys = make_keys(change.value);
-  for (const std::string& key : previous_keys) {
-    if (!std::ranges::binary_search(keys, key)) send_write(key, std::nullopt);
-  }
-  for (const std::string& key : keys) {
-    if (!std::ranges::binary_search(previous_keys, key)) send_write(key, change.key);
-  }
-}
-
-void Transaction::update_totals(const Change& change) {
-  if (!change.key.starts_with(map::kDaemonPrefix) && !change.key.starts_with(map::kPoolPrefix)) return;
-  fb::TotalsT totals = read_totals(*this);
-  if (change.previous_value) add_to_totals(totals, change.key, *change.previous_value, -1);
-  if (change.value) add_to_totals(totals, change.key, *change.value, 1);
-  send_write(kTotalsKey, map::encode_record(totals));
 }
 
 void Transaction::send_write(std::string_view key, std::optional<std::string_view> value) {

@@ -37,12 +37,12 @@ class Transaction : public HostRecords {
   Status delete_record(std::string_view key) { return write_record(key, std::nullopt); }
   // Deletes the records that visit_records selects with `prefix`.
   Status delete_records(std::string_view prefix);
-  // Returns `limit_exceeded` once the request has written more than kMaxWrittenBytes.
+  // Writes, and then returns check_work_limits().
   Status write_record(std::string_view key, std::optional<std::string> value);
+  // Returns `limit_exceeded` once the request has exceeded kMaxWrittenBytes or kMaxReadCount.
+  Status check_work_limits() const;
 
  private:
-  void update_index(const Change& change);
-  void update_totals(const Change& change);
   void send_write(std::string_view key, std::optional<std::string_view> value);
 
   const abi::InputHeader& header_;

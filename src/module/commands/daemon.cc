@@ -101,10 +101,10 @@ void estimate_removal_fuel(const RecordReader&, const JsonValue& fields, FuelEst
 }
 
 Status delete_invalid_overrides(Transaction& transaction, DaemonId daemon_id) {
-  return visit_decoded<fb::Override>(
-      transaction, make_override_index_prefix(daemon_id), [&](std::string_view key, const fb::Override& entry) {
-        return check_override(transaction, entry) ? Status() : transaction.delete_record(key);
-      });
+  const auto delete_if_invalid = [&](std::string_view key, const fb::Override& entry) {
+    return check_override(transaction, entry) ? transaction.check_work_limits() : transaction.delete_record(key);
+  };
+  return visit_decoded<fb::Override>(transaction, make_override_index_prefix(daemon_id), delete_if_invalid);
 }
 
 Status move_host(Transaction& transaction, const Command& command) {

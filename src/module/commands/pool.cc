@@ -195,7 +195,7 @@ void estimate_pool_fuel(const RecordReader& records, const JsonValue& fields, Fu
   if (!is_update) estimate.add_records(make_grant_index_prefix(pool_id));
 }
 
-constexpr Field kCreateFields[] = {
+constexpr Field kPoolCreateFields[] = {
     {"name", validate_name},
     {"pg_count", validate_integer<1, kMaxPgCount>},
     {"size", validate_size, kOptional},
@@ -209,7 +209,7 @@ constexpr Field kConfirmedFields[] = {{"name", validate_name}, {"confirm", valid
 
 }  // namespace
 
-const CommandType kPoolCreate{"pool.create", Role::kOperator, kCreateFields, create_pool, validate_creation};
+const CommandType kPoolCreate{"pool.create", Role::kOperator, kPoolCreateFields, create_pool, validate_creation};
 const CommandType kPoolUpdate{"pool.update", Role::kOperator, kUpdateFields,
                               update_pool,   validate_update, estimate_pool_fuel};
 const CommandType kPoolDelete{"pool.delete", Role::kAdmin,          kConfirmedFields,

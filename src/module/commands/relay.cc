@@ -31,12 +31,12 @@ Status remove_relay(Transaction& transaction, const Command& command) {
   return delete_existing_record<fb::Relay>(transaction, command, map::make_relay_key(name), "name", "relay ", name);
 }
 
-constexpr Field kAddFields[] = {{"name", validate_name}, {"address", validate_endpoint}};
-constexpr Field kRemoveFields[] = {{"name", validate_name}};
+constexpr Field kRelayAddFields[] = {{"name", validate_name}, {"address", validate_endpoint}};
+constexpr Field kRelayRemoveFields[] = {{"name", validate_name}};
 
 }  // namespace
 
-const CommandType kRelayAdd{"relay.add", Role::kOperator, kAddFields, add_relay};
-const CommandType kRelayRemove{"relay.remove", Role::kOperator, kRemoveFields, remove_relay};
+const CommandType kRelayAdd{"relay.add", Role::kOperator, kRelayAddFields, add_relay};
+const CommandType kRelayRemove{"relay.remove", Role::kOperator, kRelayRemoveFields, remove_relay};
 
 }  // namespace clustermap::module

@@ -65,20 +65,20 @@ void estimate_token_fuel(const RecordReader&, const JsonValue&, FuelEstimate& es
   estimate.add_records(map::kTokenPrefix);
 }
 
-constexpr Field kCreateFields[] = {
+constexpr Field kTokenCreateFields[] = {
     {"name", validate_name}, {"role", validate_choice<map::kRoleNames>}, {"token_sha256", validate_token_hash}};
-constexpr Field kRevokeFields[] = {{"name", validate_name}};
+constexpr Field kTokenRevokeFields[] = {{"name", validate_name}};
 
 }  // namespace
 
 const CommandType kTokenCreate{.name = "token.create",
                                .role = Role::kAdmin,
-                               .fields = kCreateFields,
+                               .fields = kTokenCreateFields,
                                .apply_command = create_token,
                                .estimate_fuel = estimate_token_fuel};
 const CommandType kTokenRevoke{.name = "token.revoke",
                                .role = Role::kAdmin,
-                               .fields = kRevokeFields,
+                               .fields = kTokenRevokeFields,
                                .apply_command = revoke_token,
                                .estimate_fuel = estimate_token_fuel};
 

@@ -92,8 +92,10 @@ bool is_daemon_selected(const JsonValue& parameters, std::string_view value) {
 
 Status list_daemons(const Query& query) {
   const std::string_view host = query.parameters.get_text("host");
-  const std::string prefix = host.empty() ? std::string(map::kDaemonPrefix) : make_host_index_prefix(host);
-  return list_records(query, prefix, is_daemon_selected);
+  if (!host.empty()) return list_records(query, make_host_index_prefix(host), is_daemon_selected);
+  const std::string_view rack = query.parameters.get_text("rack");
+  if (!rack.empty()) return list_records(query, make_rack_index_prefix(rack), is_daemon_selected);
+  return list_records(query, map::kDaemonPrefix, is_daemon_selected);
 }
 
 Status list_clients(const Query& query) {

@@ -81,6 +81,8 @@ TEST_F(ValidationTest, BadValueInAnyFieldNamesThatField) {
       const char* mistyped_value = value.is_string() ? "true" : R"("1")";
       value = json::parse(kPlaceholder);
       const auto expect_invalid_value = [&](std::string_view bad_value) {
+        // An instance id may be any unsigned 64-bit integer.
+        if (path == "/instance_id" && bad_value == "9223372036854775808") return;
         std::string text = body.dump();
         text.replace(text.find(kPlaceholder), kPlaceholder.size(), bad_value);
         expect_invalid_field(sample, text, path.substr(1, path.find('/', 1) - 1));
