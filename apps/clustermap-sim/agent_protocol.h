@@ -3,6 +3,7 @@
 #include <map>
 #include <nlohmann/json.hpp>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "base/ids.h"
@@ -76,8 +77,8 @@ struct Outage {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outage, start_time, end_time)
 
 struct Measurements {
-  std::map<Epoch, EpochArrival> arrivals;
-  std::map<Epoch, std::string> hashes;
+  std::unordered_map<Epoch, EpochArrival> arrivals;
+  std::unordered_map<Epoch, std::string> hashes;
   std::vector<FailureReport> reports;
   std::vector<Outage> outages;
   std::map<std::string, uint64_t> disconnect_counts;  // By error code; includes failed attempts.

@@ -1,0 +1,90 @@
+#include <gtest/gtest.h>
+
+#include "client/session_notices.h"
+#include "unit/placement/map_builder.h"
+
+namespace clustermap::client {
+namespace {
+
+constexpr DaemonId kOwnId = 1;
+constexpr DaemonId kTargetId = 2;
+
+class DaemonNoticesTest : public testing::Test {
+ protected:
+  void put_daemon(DaemonId id, bool is_up, Epoch up_from_epoch, const std::string& instance_id) {
+    fb::DaemonT daemon = test::make_daemon(id);
+    daemon.up = is_up;
+    daemon.up_from_epoch = up_from_epoch;
+    daemon.instance_id = instance_id;
+    test::put_object(records, daemon);
+  }
+
+  // Returns the notices sent since the previous call.
+  std::vector<pb::DaemonNotice> advance_seconds(int second_count) {
+    for (int second = 0; second < second_count; ++second) notices.repeat_notices(records);
+    return std::exchange(sent_notices, {});
+  }
+
+  RecordSet records;
+  std::vector<pb::DaemonNotice> sent_notices;
+  DaemonNotices notices{kOwnId, "own", [this](const pb::DaemonNotice& notice) { sent_notices.push_back(notice); }};
+};
+
+TEST_F(DaemonNoticesTest, BootsUntilUpAndAgainAfterBeingMarkedDown) {
+  put_daemon(kOwnId, true, 5, "crashed");
+  EXPECT_TRUE(advance_seconds(20).empty());
+  notices.request_boot({"10.0.0.1:6800"});
+  EXPECT_FALSE(notices.is_up(records));
+  EXPECT_EQ(advance_seconds(3).at(2).boot().previous_up_from_epoch(), 5);
+
+  put_daemon(kOwnId, true, 9, "own");
+  EXPECT_TRUE(notices.is_up(records));
+  const auto beacons = advance_seconds(20);
+  ASSERT_EQ(beacons.size(), 2);
+  EXPECT_TRUE(beacons[0].beacon());
+
+  put_daemon(kOwnId, false, 9, "own");
+  EXPECT_EQ(advance_seconds(1).at(0).boot().previous_up_from_epoch(), 9);
+}
+
+TEST_F(DaemonNoticesTest, YieldsToALaterInstance) {
+  notices.request_boot({"10.0.0.1:6800"});
+  put_daemon(kOwnId, true, 9, "own");
+  advance_seconds(1);
+  put_daemon(kOwnId, true, 12, "later");
+  EXPECT_TRUE(advance_seconds(20).empty());
+  notices.request_shutdown();
+  EXPECT_TRUE(advance_seconds(20).empty());
+}
+
+TEST_F(DaemonNoticesTest, RepeatsShutdownUntilDown) {
+  notices.request_boot({"10.0.0.1:6800"});
+  put_daemon(kOwnId, true, 9, "own");
+  notices.request_shutdown();
+  EXPECT_TRUE(advance_seconds(2).at(1).shutdown());
+  put_daemon(kOwnId, false, 9, "own");
+  EXPECT_TRUE(advance_seconds(20).empty());
+}
+
+TEST_F(DaemonNoticesTest, RepeatsAReportUntilThatBootOfTheTargetEnds) {
+  for (const bool has_target_rebooted : {false, true}) {
+    put_daemon(kTargetId, true, 7, "target");
+    notices.report_failure(records, kTargetId);
+    EXPECT_EQ(advance_seconds(2).at(2).failure_report().target_up_from_epoch(), 7);
+    put_daemon(kTargetId, has_target_rebooted, has_target_rebooted ? 8 : 7, "target");
+    EXPECT_TRUE(advance_seconds(2).empty());
+  }
+}
+
+TEST_F(DaemonNoticesTest, RepeatsAWithdrawalAFixedNumberOfTimes) {
+  put_daemon(kTargetId, true, 7, "target");
+  notices.report_failure(records, kTargetId);
+  advance_seconds(1);
+  notices.withdraw_report(kTargetId);
+  const auto withdrawals = advance_seconds(20);
+  EXPECT_EQ(withdrawals.size(), DaemonNotices::kWithdrawalSendCount);
+  for (const pb::DaemonNotice& notice : withdrawals) EXPECT_TRUE(notice.failure_report().withdrawn());
+}
+
+}  // namespace
+}  // namespace clustermap::client
