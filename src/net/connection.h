@@ -21,6 +21,7 @@ class Connection {
     std::function<void(std::string_view payload)> on_frame;
     std::function<void(const std::string& reason)> on_close;  // Once; also if connecting fails.
     Callback on_open = [] {};                                 // Connected, and the TLS handshake is complete.
+    Callback on_partial_frame = [] {};  // Part of a frame arrived, which shows that the peer is live.
   };
 
   virtual ~Connection() = default;

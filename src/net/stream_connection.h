@@ -104,6 +104,7 @@ class FrameStream : public std::enable_shared_from_this<FrameStream<Socket>> {
     if (unread.size() < input_size_) std::ranges::copy(unread, input_.begin());
     input_size_ = unread.size();
     read_input();
+    if (input_size_ > 0) handlers_.on_partial_frame();
   }
 
   Socket socket_;
