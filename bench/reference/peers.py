@@ -6,6 +6,7 @@ import http.client
 import os
 import subprocess
 from collections.abc import Iterator
+from pathlib import Path
 
 from harness import BINARY_DIRECTORY, wait_until
 from harness.ports import PortRange
@@ -23,6 +24,23 @@ def is_etcd_healthy(port: int) -> bool:
         return connection.getresponse().status == 200
 
 
+def get_etcd_command(directory: Path, port: int, ports: list[int]) -> list[str]:
+    """`port` is the member's client port, and the next one is for its peers."""
+    client_url, peer_url = f"http://127.0.0.1:{port}", f"http://127.0.0.1:{port + 1}"
+    return [
+        "etcd",
+        f"--name={port}",
+        f"--data-dir={directory / str(port)}",
+        f"--listen-client-urls={client_url}",
+        f"--advertise-client-urls={client_url}",
+        f"--listen-peer-urls={peer_url}",
+        f"--initial-advertise-peer-urls={peer_url}",
+        "--initial-cluster=" + ",".join(f"{other}=http://127.0.0.1:{other + 1}" for other in ports),
+        "--logger=zap",
+        "--log-level=error",
+    ]
+
+
 @contextlib.contextmanager
 def start_etcd(run: Run) -> Iterator[list[object]]:
     """Runs five members with fsync and without TLS, and yields the command line of peer_bench for them."""
@@ -30,19 +48,7 @@ def start_etcd(run: Run) -> Iterator[list[object]]:
         port_range = stack.enter_context(contextlib.closing(PortRange()))
         ports = [port_range.allocate_ports(2) for _ in range(MEMBER_COUNT)]
         for port in ports:
-            client_url, peer_url = f"http://127.0.0.1:{port}", f"http://127.0.0.1:{port + 1}"
-            command = [
-                "etcd",
-                f"--name={port}",
-                f"--data-dir={run.directory / str(port)}",
-                f"--listen-client-urls={client_url}",
-                f"--advertise-client-urls={client_url}",
-                f"--listen-peer-urls={peer_url}",
-                f"--initial-advertise-peer-urls={peer_url}",
-                "--initial-cluster=" + ",".join(f"{other}=http://127.0.0.1:{other + 1}" for other in ports),
-                "--logger=zap",
-                "--log-level=error",
-            ]
+            command = get_etcd_command(run.directory, port, ports)
             stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
         wait_until(lambda: all(map(is_etcd_healthy, ports)), "a healthy etcd cluster")
         yield [PEER_BENCH, "--etcd-ports", ",".join(map(str, ports))]
