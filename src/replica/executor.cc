@@ -110,7 +110,7 @@ void Executor::handle_installation(const Installation& installation) {
       decode_outcome(execution, outcome);
       // After `divergent`, this worker may be the faulty one, and would otherwise disagree on every later command.
       if (outcome.error().has_fault()) {
-        host_.reload_records();
+        host_.restart_executor();
       } else {
         host_.discard_speculative_writes();
       }

@@ -110,7 +110,7 @@ void Node::add_warnings(pb::ReplicaStatus& status) const {
   }
   if (core_->has_quorum() && store_.get_installed_epoch() == 0 && options_.bootstrap_writes.writes().empty()) {
     add_warning(status, "data_lost", "no member holds the data of this cluster",
-                "restore a backup with `clustermapd restore`");
+                "restore a backup with `clustermapd backup restore`");
   }
   if (snapshots_.is_receiving()) {
     add_warning(status, "catching_up", "this member is receiving a snapshot", "wait until the transfer has finished");

@@ -159,6 +159,11 @@ pb::ReplicaStatus Server::get_status() const {
         fmt::format("the disk of {} has {} MiB free", config_.data_directory.string(), *disk.available_bytes >> 20),
         "free disk space; a member with a full disk stops voting");
   }
+  if (worker_.is_interpreting()) {
+    add_warning(status, "module_interpreted",
+                "this member has no native build of the active module and applies commands slowly",
+                "finalize the upgrade, or run the binary that embeds the active module");
+  }
   if (!disk.damaged_stores.empty()) {
     add_warning(
         status, "store_damaged",
