@@ -25,7 +25,7 @@ class Host {
   virtual void install_writes(CommandIndex command_index, const Writes& writes) = 0;
   virtual void discard_speculative_writes() = 0;
   virtual void reload_records() = 0;
-virtual void restart_executor() { reload_records(); }
+  virtual void restart_executor() { reload_records(); }
 
   // Node::get_published_state() now includes `update`.
   virtual void publish_update(pb::StateUpdate update) = 0;

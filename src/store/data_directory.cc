@@ -47,7 +47,6 @@ std::unique_ptr<RocksTables> DataDirectory::open_tables() const {
 fs::path DataDirectory::archive_store(std::string_view prefix) const {
   fs::path destination = path_ / fmt::format("{}-{}", prefix, net::get_unix_time_ms());
   fs::rename(get_store_path(), destination);
-  spdlog::warn("store_renamed path={}", destination.string());
   return destination;
 }
 

@@ -29,7 +29,7 @@ class Server final : private Host {
   }
   void discard_speculative_writes() override { worker_.discard_speculative_writes(); }
   void reload_records() override { worker_.reload_records(); }
-void restart_executor() override { worker_.restart_executor(); }
+  void restart_executor() override { worker_.restart_executor(); }
   void publish_update(pb::StateUpdate update) override { roles_.publish_update(update); }
   void publish_snapshot() override { roles_.publish_snapshot(); }
 
