@@ -35,6 +35,7 @@ class Node {
   void advance_time(Duration elapsed_time);
   // Ignores `routed_message`.
   void handle_peer_message(MemberId sender_id, pb::PeerMessage message);
+  void handle_partial_message(MemberId sender_id) { core_->report_partial_message(sender_id); }
   void handle_peer_disconnection(MemberId peer_id);
   void handle_write_progress(const store::WriteProgress& progress);
   void handle_worker_result(pb::InvocationResult result) { executor_.handle_worker_result(std::move(result)); }

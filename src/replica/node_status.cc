@@ -97,10 +97,11 @@ void Node::add_warnings(pb::ReplicaStatus& status) const {
                 "keep a copy of this member's data directory, then empty the directory and restart the member");
   }
   for (const pb::PaxosMember& peer : core_->get_peers()) {
-if (!core_->get_peer_status(peer.id()).has_conflicting_history) continue;
-add_warning(status, "history_conflict", fmt::format("member {} holds another history than this member", peer.id()), "after a restore, every member but the restored one must start with an empty data directory");
-}
-if (!status.quorum()) {
+    if (!core_->get_peer_status(peer.id()).has_conflicting_history) continue;
+    add_warning(status, "history_conflict", fmt::format("member {} holds another history than this member", peer.id()),
+                "after a restore, every member but the restored one must start with an empty data directory");
+  }
+  if (!status.quorum()) {
     add_warning(status, "no_quorum", make_no_quorum_error(options_.member_id).message(),
                 fmt::format("make sure that {} members are running and connected", context_.get_majority_size()));
   }

@@ -20,7 +20,7 @@ constexpr Epoch kMinEpochGap = 1'000'000'000;
 // The new store, while it is not in its final location.
 class StagingStore {
  public:
-  explicit StagingStore(const fs::path& path) : database_(path) {}
+  StagingStore(MemberId member_id, const fs::path& path) : member_id_(member_id), database_(path) {}
 
   void import_backup(const fs::path& file) {
     store::BackupContents contents =
@@ -62,6 +62,12 @@ class StagingStore {
     const paxos::Ballot ballot = now_ms / 1000 * (paxos::kMaxMemberId + 1);
     paxos::Write write{.truncate_from = old_log_.checkpoint.position().index() + 1};
     write.state.set_promised_ballot(ballot);
+    // Otherwise the progress marks of the old history would make every member of the new one suspect.
+    for (const pb::PaxosMember& member : members.members()) {
+      pb::ProgressMark& mark = member.id() == member_id_ ? *write.state.mutable_mark() : *write.state.add_peer_marks();
+      mark.set_member_id(member.id());
+      mark.set_incarnation(now_ms << 20);
+    }
     pb::PaxosCheckpoint& checkpoint = write.checkpoint.emplace();
     *checkpoint.mutable_configuration() = members;
     checkpoint.set_promised_ballot(ballot);
@@ -74,6 +80,7 @@ class StagingStore {
     log_.write_state(write);
   }
 
+  MemberId member_id_;
   store::BlockingDatabase database_;
   store::WriteBuffer& buffer_ = database_.get_buffer();
   store::StateStore state_{buffer_};
@@ -100,7 +107,7 @@ Epoch restore_member(const NodeConfig& config, const fs::path& backup_file, cons
   NodeConfig founder_config = config;
   founder_config.joins_cluster = false;
   const pb::PaxosConfiguration members = get_configured_members(founder_config);
-  auto staging_store = std::make_unique<StagingStore>(staging_path);
+  auto staging_store = std::make_unique<StagingStore>(config.member_id, staging_path);
   if (!backup_file.empty()) staging_store->import_backup(backup_file);
   const Epoch epoch = staging_store->start_new_history(members, make_writes);
   staging_store.reset();

@@ -56,7 +56,8 @@ void HandshakeListener::start_handshake(net::ConnectionPtr connection, bool is_l
   // Each handler is copied, because it may replace itself or destroy the channel.
   channel.connection->start(
       {.on_frame = [&channel](std::string_view payload) { std::function{channel.on_frame}(payload); },
-       .on_close = [&channel](const std::string&) { std::function{channel.on_close}(); }});
+       .on_close = [&channel](const std::string&) { std::function{channel.on_close}(); },
+       .on_partial_frame = [&channel] { channel.on_partial_frame(); }});
 }
 
 void HandshakeListener::handle_hello(std::list<Handshake>::iterator handshake, std::string_view payload,

@@ -22,6 +22,7 @@ class HandshakeListener {
     net::ConnectionPtr connection;
     std::function<void(std::string_view payload)> on_frame;
     net::Callback on_close;
+    net::Callback on_partial_frame = [] {};
   };
   using AcceptHandler = std::function<void(pb::Role role, std::unique_ptr<Channel> channel)>;
 

@@ -40,6 +40,7 @@ void PeerNetwork::connect_to_peer(MemberId peer_id, const net::Endpoint& endpoin
             peer.is_outbound_open = true;
             peer.outbound->send_message(make_hello(config_, pb::ROLE_REPLICA));
           },
+      .on_partial_frame = [this, peer_id] { handlers_.on_partial_message(peer_id); },
   });
 }
 
@@ -47,6 +48,7 @@ void PeerNetwork::adopt_channel(std::unique_ptr<Channel> channel) {
   const MemberId peer_id = parse_member_name(channel->connection->get_peer_name());
   channel->on_frame = [this, peer_id](std::string_view payload) { handle_frame(peer_id, payload); };
   channel->on_close = [this, peer_id] { close_inbound(peer_id); };
+  channel->on_partial_frame = [this, peer_id] { handlers_.on_partial_message(peer_id); };
   peers_[peer_id].inbound = std::move(channel);
 }
 

@@ -11,6 +11,8 @@ class PeerNetwork {
  public:
   struct Handlers {
     std::function<void(MemberId sender_id, pb::PeerMessage message)> on_message;
+    // Part of a large message has arrived.
+    std::function<void(MemberId sender_id)> on_partial_message;
     // The last open connection with that peer has closed.
     std::function<void(MemberId peer_id)> on_disconnection;
   };

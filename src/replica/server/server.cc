@@ -82,6 +82,7 @@ PeerNetwork::Handlers Server::make_peer_handlers() {
                 node_.handle_peer_message(sender_id, std::move(message));
                 schedule_flush();
               },
+          .on_partial_message = [this](MemberId sender_id) { node_.handle_partial_message(sender_id); },
           .on_disconnection =
               [this](MemberId peer_id) {
                 node_.handle_peer_disconnection(peer_id);
