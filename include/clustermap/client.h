@@ -92,7 +92,7 @@ class Client {
   // The remaining functions are for daemons, and throw `forbidden` for a client.
 
   // Returns the map that shows this process as up at `addresses` (IP:PORT). The boot continues after a timeout, and
-  // is repeated if the daemon is marked down while it runs.
+  // is repeated if the daemon is marked down while it runs. To change the addresses, shut down first.
   ClusterMap boot_daemon(const std::vector<std::string>& addresses, Timeout timeout = kDefaultTimeout);
   // Asks to be marked down, and returns the map that no longer shows this process as up.
   ClusterMap shut_down_daemon(Timeout timeout = kDefaultTimeout);

@@ -10,6 +10,8 @@
 
 #include "client/subscription.h"
 #include "map/address.h"
+#include "map/keys.h"
+#include "module/map_limits.h"
 
 namespace clustermap::inline v1 {
 namespace {
@@ -51,11 +53,20 @@ SectionMask make_section_mask(const MapSections& sections) {
          (sections.access ? to_mask(Section::kAccess) : 0);
 }
 
+void validate_name(std::string_view field, std::string_view name) {
+  if (map::is_valid_name(name)) return;
+  throw ClientError(
+      "invalid_argument",
+      fmt::format("{} must match [A-Za-z0-9_][A-Za-z0-9_.:@+-]* and have at most {} bytes", field, map::kMaxNameBytes));
+}
+
 void validate_options(const ClientOptions& options) {
   if (options.config_file.empty()) throw ClientError("invalid_argument", "config_file is not set");
   if (options.daemon_id.has_value() != options.client_name.empty()) {
     throw ClientError("invalid_argument", "exactly one of daemon_id and client_name must be set");
   }
+  if (!options.daemon_id) validate_name("client_name", options.client_name);
+  validate_name("instance_id", options.instance_id);
   if (make_section_mask(options.sections) == 0) throw ClientError("invalid_argument", "sections selects no section");
   if (options.daemon_id && !options.sections.topology) {
     throw ClientError("invalid_argument", "a daemon needs sections.topology");
@@ -78,7 +89,10 @@ std::unique_ptr<client::MapCache> open_cache(const std::filesystem::path& direct
 }
 
 std::vector<std::string> canonicalize_addresses(const std::vector<std::string>& addresses) {
-  if (addresses.empty()) throw ClientError("invalid_argument", "addresses is empty");
+  if (addresses.empty() || addresses.size() > module::kMaxDaemonAddressCount) {
+    throw ClientError("invalid_argument", fmt::format("addresses has {} elements, expected 1 to {}", addresses.size(),
+                                                      module::kMaxDaemonAddressCount));
+  }
   std::vector<std::string> canonical_addresses;
   for (const std::string& text : addresses) {
     const auto address = map::parse_socket_address(text);

@@ -1,6 +1,6 @@
 #include "map/placement.h"
 
-#include <gmock/gmock.h>
+#include <gtest/gtest.h>
 
 #include <cmath>
 #include <map>
@@ -146,11 +146,14 @@ TEST_P(PlacementTest, AddingHostMovesDataOnlyInItsPgs) {
   expect_minimal_movement(before, compute_table(), kDaemonCount, kDaemonCount + kDaemonsPerHost);
 }
 
-TEST_P(PlacementTest, MarkingDaemonOutMovesDataOnlyInItsPgs) {
+TEST_P(PlacementTest, MarkingDaemonOutMovesOnlyItsData) {
   for (DaemonId id = 0; id < kDaemonsPerHost; ++id) {
     const Table before = compute_table();
     mark_out(id, id + 1);
-    expect_minimal_movement(before, compute_table(), id, id + 1);
+    const Table after = compute_table();
+    for (size_t pg = 0; pg < before.size(); ++pg) {
+      ASSERT_EQ(count_moves(before[pg], after[pg]), contains_daemon(before[pg], id) ? 1 : 0) << "pg " << pg;
+    }
   }
 }
 
@@ -233,7 +236,7 @@ TEST_P(PlacementTest, FillsEveryAvailableDomainAfterRandomUpdates) {
       std::erase(daemons, std::nullopt);
       ASSERT_EQ(daemons.size(), expected_count);
       ASSERT_EQ(count_domains(daemons, domain_size), expected_count);
-      ASSERT_THAT(daemons, testing::IsSubsetOf(eligible_ids));
+      for (const auto id : daemons) ASSERT_TRUE(contains_daemon(eligible_ids, id));
     }
   }
 }

@@ -1,0 +1,129 @@
+// Times the client library's snapshot load, per-epoch work and lookups, on the reference map and at 10 times its size.
+// It excludes the network and TLS. Times are process CPU time, so they include the cache's background snapshots.
+#include <fmt/core.h>
+#include <malloc.h>
+
+#include <ctime>
+#include <random>
+
+#include "base/encoding.h"
+#include "client/map_cache.h"
+#include "client/past_maps.h"
+#include "temporary_directory.h"
+#include "unit/client/epoch_builder.h"
+
+namespace {
+
+using namespace clustermap;
+using namespace clustermap::client;
+
+constexpr uint32_t kPoolCount = 16;
+// Enough for several cache snapshots at each scale.
+constexpr uint32_t kEpochCount = 50'000;
+constexpr uint32_t kLookupCount = 100'000;
+
+class Benchmark {
+ public:
+  explicit Benchmark(uint32_t scale) : scale_(scale) {
+    test::EpochBuilder builder;
+    for (PoolId id = 1; id <= kPoolCount; ++id) builder.put_object(test::make_pool(id, 8192 * scale, 3));
+    for (DaemonId id = 0; id < 4000 * scale; ++id) builder.put_object(make_daemon(id));
+    for (uint32_t index = 0; index < 60'000 * scale; ++index) builder.put_object(make_client(index));
+    for (uint32_t index = 0; index < 10'000 * scale; ++index) put_override_and_fence(builder, index);
+    builder.put_object(test::make_client("reader", std::string(32, 'k'), {{1, 1}}));
+    MapCache(directory_.get_path(), "boot").store_epoch(*builder.seal_snapshot());
+    // 200 commands/s, sealed every 50 ms, are 10 writes per epoch.
+    for (uint32_t epoch = 0; epoch < kEpochCount; ++epoch) {
+      for (int count = 0; count < 3; ++count) builder.put_object(make_daemon(draw_index(4000)));
+      for (int count = 0; count < 3; ++count) builder.put_object(make_client(draw_index(60'000)));
+      for (int count = 0; count < 2; ++count) put_override_and_fence(builder, draw_index(10'000));
+      deltas_.push_back(builder.seal_delta()->delta->SerializeAsString());
+    }
+  }
+
+  void run() {
+    MapCache cache(directory_.get_path(), "boot");
+    ClusterMap map;
+    PastMaps past_maps([](Epoch) {});
+    past_maps.record_map(map);
+    initial_heap_bytes_ = mallinfo2().uordblks;
+    measure_operation("load_snapshot", 1,
+                      [&](uint32_t) { map = advance_map(map, cache.load_epoch(kPublishedSections)); });
+    measure_operation("epoch_with_cache_and_locate", kEpochCount, [&](uint32_t index) {
+      auto epoch = std::make_shared<VerifiedEpoch>(VerifiedEpoch{map.get_state().epoch->state});
+      epoch->delta.emplace().ParseFromString(deltas_[index]);
+      get_value_or_throw(apply_delta(epoch->state, *epoch->delta));
+      cache.store_epoch(*epoch);
+      map = advance_map(map, epoch);
+      past_maps.record_map(map);
+      check_result(cache.try_raise_mark(map.get_epoch(), false) && cache.get_error().empty());
+      check_result(map.locate_object("pool1", "object").daemons.size() == 3);
+    });
+    measure_operation("rebuild_indexes", 20, [&](uint32_t) { map = advance_map({}, map.get_state().epoch); });
+    measure_operation("locate_object", kLookupCount, [&](uint32_t index) {
+      check_result(map.locate_object("pool1", std::to_string(index)).daemons.size() == 3);
+    });
+    for (const char* address : {"192.0.2.7", "2001:db8:1:2:3:4:5:7"}) {
+      const ClientCredentials client{"reader", "instance", encode_base64(std::string(32, 'k')), address};
+      measure_operation(fmt::format("authorize_client({})", address), kLookupCount, [&](uint32_t) {
+        check_result(map.authorize_client(client, 1, Access::kRead) == AccessDecision::kAllowed);
+      });
+    }
+  }
+
+ private:
+  static void check_result(bool is_correct) {
+    if (!is_correct) throw std::runtime_error("an operation returned an unexpected result");
+  }
+
+  void measure_operation(std::string_view name, uint32_t count, const std::function<void(uint32_t)>& operation) const {
+    const std::clock_t start_time = std::clock();
+    for (uint32_t index = 0; index < count; ++index) operation(index);
+    const double mean_us = static_cast<double>(std::clock() - start_time) * 1e6 / CLOCKS_PER_SEC / count;
+    fmt::print("scale={} operation={} mean_us={:.2f} heap_mib={}\n", scale_, name, mean_us,
+               (mallinfo2().uordblks - initial_heap_bytes_) >> 20);
+  }
+
+  uint32_t draw_index(uint64_t reference_count) { return random_() % (reference_count * scale_); }
+
+  std::vector<uint8_t> draw_key() {
+    std::vector<uint8_t> key(32);
+    for (uint8_t& byte : key) byte = random_();
+    return key;
+  }
+
+  fb::DaemonT make_daemon(DaemonId id) {
+    fb::DaemonT daemon = test::make_daemon(id);
+    daemon.weight += random_() % test::kUnitWeight;
+    daemon.public_key = draw_key();
+    daemon.addresses = {"192.0.2.1:6800"};
+    return daemon;
+  }
+
+  fb::ClientT make_client(uint32_t index) {
+    return {.name = fmt::format("vm-{}", index), .public_keys = draw_key(), .grants = {{1, 3}}};
+  }
+
+  // One fence in 16 is a range.
+  void put_override_and_fence(test::EpochBuilder& builder, uint32_t index) {
+    const DaemonId id = draw_index(3600);
+    builder.put_object(test::make_override(1 + index % kPoolCount, index / kPoolCount, {id, id + 200, id + 400}));
+    const std::string address = fmt::format("10.{}.{}.{}", index >> 16, (index >> 8) % 256, index % 256);
+    builder.put_object(fb::BlocklistEntryT{.version = id, .address = index % 16 == 0 ? address + "/30" : address});
+  }
+
+  uint32_t scale_;
+  std::mt19937 random_{1};
+  test::TemporaryDirectory directory_;
+  std::vector<std::string> deltas_;
+  size_t initial_heap_bytes_ = 0;
+};
+
+}  // namespace
+
+int main() try {
+  for (const uint32_t scale : {1, 10}) Benchmark(scale).run();
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "%s\n", error.what());
+  return 1;
+}

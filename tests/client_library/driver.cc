@@ -1,0 +1,106 @@
+// Exposes libclustermap.so to the integration tests: one JSON request and one JSON response per line.
+#include <clustermap/client.h>
+
+#include <iostream>
+#include <mutex>
+#include <nlohmann/json.hpp>
+
+namespace {
+
+using namespace clustermap;
+using Json = nlohmann::json;
+
+Json describe_map(const ClusterMap& map) { return {{"epoch", map.get_epoch()}, {"hash", map.get_hash()}}; }
+
+Json describe_status(const ClientStatus& status) {
+  return {{"is_connected", status.is_connected},
+          {"is_stale", status.is_stale},
+          {"is_denied", status.is_denied},
+          {"error_code", status.error_code},
+          {"cache_error", status.cache_error}};
+}
+
+Json describe_location(const Location& location) {
+  const auto describe_id = [](std::optional<DaemonId> id) { return id ? Json(*id) : Json(); };
+  Json result = {{"pg", location.pg}, {"primary", describe_id(location.primary)}};
+  for (const auto id : location.daemons) result["daemons"].push_back(describe_id(id));
+  for (const auto id : location.up) result["up"].push_back(describe_id(id));
+  return result;
+}
+
+class Driver {
+ public:
+  Json handle_request(const Json& request) {
+    const std::string method = request.at("method");
+    const Epoch epoch = request.value("epoch", Epoch{0});
+    const Client::Timeout timeout(request.value("timeout_ms", 60'000));
+    if (method == "generate_key") return generate_key(request.at("key_file"));
+    if (method == "open_client") return open_client(request);
+    if (method == "get_map") return describe_map(client_->get_map());
+    if (method == "get_status") return describe_status(client_->get_status());
+    if (method == "wait_for_epoch") return describe_map(client_->wait_for_epoch(epoch, timeout));
+    if (method == "wait_until_fresh") return describe_map(client_->wait_until_fresh(timeout));
+    if (method == "fetch_past_map") return describe_map(client_->fetch_past_map(epoch, {}, timeout));
+    if (method == "boot_daemon") return describe_map(client_->boot_daemon(request.at("addresses"), timeout));
+    if (method == "shut_down_daemon") return describe_map(client_->shut_down_daemon(timeout));
+    if (method == "has_flag") return client_->get_map().has_flag(request.value("flag", ""));
+    if (method == "locate_object") {
+      return describe_location(
+          client_->get_map().locate_object(request.value("pool", ""), request.value("object", "")));
+    }
+    if (method != "get_events") throw std::invalid_argument("unknown method " + method);
+    const std::lock_guard lock(mutex_);
+    return events_;
+  }
+
+ private:
+  static Json generate_key(const std::string& key_file) {
+    const PrivateKey key = PrivateKey::generate();
+    key.save_file(key_file);
+    return key.get_public_key();
+  }
+
+  Json open_client(const Json& request) {
+    ClientOptions options{.config_file = request.value("config_file", ""),
+                          .client_name = request.value("client_name", ""),
+                          .instance_id = request.value("instance_id", ""),
+                          .cache_directory = request.value("cache_directory", ""),
+                          .sections = {.access = request.value("access", true)}};
+    if (request.contains("daemon_id")) options.daemon_id = request["daemon_id"].get<DaemonId>();
+    options.on_status_change = [this](Client&, const ClientStatus& status) {
+      record_event("statuses", describe_status(status));
+    };
+    const Epoch awaited_epoch = request.value("callback_awaits_epoch", Epoch{0});
+    options.on_epoch = [this, awaited_epoch](Client& client, const EpochUpdate& update) {
+      record_event("epochs", {update.previous_map.get_epoch(), update.map.get_epoch(), update.has_gap});
+      client.wait_for_epoch(awaited_epoch, Client::Timeout::max());
+    };
+    return client_.emplace(options, PrivateKey::load_file(request.value("key_file", ""))).get_instance_id();
+  }
+
+  void record_event(const char* kind, Json event) {
+    const std::lock_guard lock(mutex_);
+    events_[kind].push_back(std::move(event));
+  }
+
+  std::mutex mutex_;
+  Json events_ = {{"epochs", Json::array()}, {"statuses", Json::array()}};
+  std::optional<Client> client_;
+};
+
+}  // namespace
+
+int main() try {
+  Driver driver;
+  for (std::string line; std::getline(std::cin, line);) {
+    try {
+      const Json result = driver.handle_request(Json::parse(line));
+      std::cout << Json{{"result", result}} << '\n';
+    } catch (const ClientError& error) {
+      std::cout << Json{{"error", error.get_code() + ": " + error.what()}} << '\n';
+    }
+  }
+} catch (const std::exception& error) {
+  std::cerr << error.what() << '\n';
+  return 1;
+}

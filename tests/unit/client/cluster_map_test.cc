@@ -1,0 +1,89 @@
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "base/encoding.h"
+#include "client/map_state.h"
+#include "unit/client/epoch_builder.h"
+#include "unit/client/error_code.h"
+
+namespace clustermap::client {
+namespace {
+
+using namespace test;
+
+// Changes a daemon, and renames, deletes or recreates pools 1 to 3. The pools exchange their names.
+void write_random_changes(EpochBuilder& builder, std::mt19937& random) {
+  const auto draw_class = [&] { return std::string(random() % 3, 'c'); };
+  fb::DaemonT daemon = make_daemon(random() % 60, 3, 2);
+  daemon.device_class = draw_class();
+  daemon.up = random() % 3 > 0;
+  daemon.is_in = random() % 3 > 0;
+  builder.write_record(make_key(daemon), random() % 5 > 0 ? std::optional(map::encode_record(daemon)) : std::nullopt);
+  if (random() % 4 > 0) return;
+  const auto rotation = random();
+  for (PoolId id = 1; id <= 3; ++id) {
+    fb::PoolT pool = make_pool(id, 64, 3, id - 1);
+    pool.name = std::to_string((id + rotation) % 3);
+    pool.device_class = draw_class();
+    builder.write_record(make_key(pool), random() % 5 > 0 ? std::optional(map::encode_record(pool)) : std::nullopt);
+  }
+}
+
+TEST(ClusterMapTest, IncrementalIndexesMatchRebuiltOnesAndStayImmutable) {
+  std::mt19937 random(1);
+  EpochBuilder builder;
+  std::vector<ClusterMap> maps(1);
+  for (int iteration = 0; iteration < 2000; ++iteration) {
+    write_random_changes(builder, random);
+    maps.push_back(advance_map(maps.back(), builder.seal_delta()));
+  }
+  for (const ClusterMap& actual : maps) {
+    const ClusterMap expected = advance_map({}, actual.get_state().epoch);
+    for (const char* pool_name : {"0", "1", "2"}) {
+      ASSERT_EQ(actual.find_pool(pool_name).has_value(), expected.find_pool(pool_name).has_value());
+      if (!expected.find_pool(pool_name)) continue;
+      const Location location = actual.locate_object(pool_name, actual.get_hash());
+      const Location expected_location = expected.locate_object(pool_name, actual.get_hash());
+      ASSERT_EQ(location.daemons, expected_location.daemons);
+      ASSERT_EQ(location.up, expected_location.up);
+    }
+  }
+}
+
+TEST(ClusterMapTest, MalformedRecordFailsOnlyItsDependents) {
+  EpochBuilder builder;
+  builder.put_object(make_daemon(0));
+  builder.put_object(make_pool(1, 8, 1));
+  builder.write_record(map::make_daemon_key(1), "malformed");
+  builder.write_record(map::make_pool_key(2), "malformed");
+  const ClusterMap map = advance_map({}, builder.seal_snapshot());
+  EXPECT_EQ(map.locate_object(1, "object").primary, 0U);
+  EXPECT_EQ(map.list_daemons().size(), 1U);
+  EXPECT_EQ(map.list_pools().size(), 1U);
+  EXPECT_EQ(catch_error_code([&] { map.find_daemon(1); }), "malformed_record");
+  EXPECT_EQ(catch_error_code([&] { map.locate_pg(2, 0); }), "malformed_record");
+  EXPECT_EQ(catch_error_code([&] { map.locate_pg(1, 8); }), "invalid_argument");
+  EXPECT_EQ(catch_error_code([&] { map.locate_object("absent", "object"); }), "not_found");
+}
+
+TEST(ClusterMapTest, AuthorizesByKeyBlocklistAndGrant) {
+  const std::string raw_key(32, 'k');
+  const std::string key = encode_base64(raw_key);
+  EpochBuilder builder;
+  builder.put_object(make_client("vm", raw_key, {{1, 1}}));
+  builder.put_object(fb::BlocklistEntryT{.address = "10.9.0.0/16"});
+  builder.put_object(fb::BlocklistEntryT{.client = "vm", .instance_id = "fenced"});
+  const ClusterMap map = advance_map({}, builder.seal_snapshot());
+  using enum AccessDecision;
+  EXPECT_EQ(map.authorize_client({"vm", "i", key, "10.0.0.1"}, 1, Access::kRead), kAllowed);
+  EXPECT_EQ(map.authorize_client({"vm", "i", key, "10.0.0.1"}, 1, Access::kReadWrite), kForbidden);
+  EXPECT_EQ(map.authorize_client({"vm", "i", key, "10.0.0.1"}, 2, Access::kRead), kForbidden);
+  EXPECT_EQ(map.authorize_client({"vm", "i", "?", "10.0.0.1"}, 1, Access::kRead), kUnauthenticated);
+  EXPECT_EQ(map.authorize_client({"vm", "fenced", key, "10.0.0.1"}, 1, Access::kRead), kBlocklisted);
+  EXPECT_EQ(map.authorize_client({"vm", "i", key, "[::ffff:10.9.1.1]:4000"}, 1, Access::kRead), kBlocklisted);
+  EXPECT_THROW(std::ignore = map.authorize_client({"vm", "i", key, ""}, 1, Access::kRead), ClientError);
+}
+
+}  // namespace
+}  // namespace clustermap::client

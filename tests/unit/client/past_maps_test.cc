@@ -1,0 +1,69 @@
+#include "client/past_maps.h"
+
+#include <gtest/gtest.h>
+
+#include "unit/client/epoch_builder.h"
+
+namespace clustermap::client {
+namespace {
+
+// The client has epoch 10, a gap, and epochs 300 to 1000.
+class PastMapsTest : public testing::Test {
+ protected:
+  PastMapsTest() {
+    test::EpochBuilder builder;
+    past_maps.record_map({});
+    for (Epoch epoch = 1; epoch <= 1000; ++epoch) {
+      builder.write_record("t/key", std::to_string(epoch));
+      const auto verified = builder.seal_delta();
+      deltas[epoch] = *verified->delta;
+      if (epoch == 10 || epoch >= 300) past_maps.record_map(advance_map({}, verified));
+    }
+  }
+
+  void add_request(Epoch epoch) {
+    past_maps.add_request(
+        {epoch, {}, std::chrono::steady_clock::time_point::max(), [this, epoch](Result<ClusterMap> result) {
+           results[epoch] = std::move(result);
+         }});
+  }
+
+  // Answers in reverse order, and returns the number of answers.
+  int answer_requests() {
+    int answer_count = 0;
+    for (; !requested_epochs.empty(); ++answer_count) {
+      EXPECT_LE(requested_epochs.size(), 16U);
+      const Epoch epoch = requested_epochs.back();
+      requested_epochs.pop_back();
+      past_maps.handle_delta(epoch, deltas.contains(epoch) ? &deltas[epoch] : nullptr);
+    }
+    return answer_count;
+  }
+
+  std::map<Epoch, pb::EpochDelta> deltas;
+  std::map<Epoch, Result<ClusterMap>> results;
+  std::vector<Epoch> requested_epochs;
+  PastMaps past_maps{[this](Epoch epoch) { requested_epochs.push_back(epoch); }};
+};
+
+TEST_F(PastMapsTest, RebuildsConcurrentRequestsFromNearestCheckpoints) {
+  for (const Epoch epoch : {5, 200, 770, 1000}) add_request(epoch);
+  EXPECT_EQ(answer_requests(), 5 + 190 + 2);
+  ASSERT_EQ(results.size(), 4U);
+  for (const auto& [epoch, result] : results) {
+    EXPECT_EQ(result->get_state().epoch->state.records.find_record("t/key"), std::to_string(epoch));
+  }
+}
+
+TEST_F(PastMapsTest, ReportsTrimmedAndCorruptDeltas) {
+  deltas.erase(100);
+  deltas[770].mutable_writes(0)->set_value("corrupt");
+  for (const Epoch epoch : {200, 800, 99}) add_request(epoch);
+  answer_requests();
+  EXPECT_EQ(results[200].error().code, "not_found");
+  EXPECT_EQ(results[800].error().code, "hash_mismatch");
+  EXPECT_EQ(results[99]->get_epoch(), 99U);
+}
+
+}  // namespace
+}  // namespace clustermap::client
