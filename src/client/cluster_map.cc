@@ -150,7 +150,7 @@ AccessDecision ClusterMap::authorize_client(const ClientCredentials& client, Poo
     return AccessDecision::kUnauthenticated;
   }
   if (map::is_instance_blocklisted(records, client.name, client.instance_id) ||
-      map::is_address_blocklisted(records, address)) {
+      map::is_address_blocklisted(records, address, &state_->prefix_lengths)) {
     return AccessDecision::kBlocklisted;
   }
   const uint32_t missing_access = static_cast<uint32_t>(access) & ~map::get_pool_access(records, client.name, pool_id);

@@ -86,6 +86,10 @@ VerifiedEpochPtr MapCache::load_epoch(SectionMask sections) {
         path, [&](const pb::EpochDelta& delta) { std::ignore = apply_delta(state, delta); });
     delta_bytes_ += std::max(segment_bytes, kMinSegmentBytes);
   }
+  // A process with more sections wrote these records, and no delta would update the additional ones.
+  for (const Section section : {Section::kTopology, Section::kPools, Section::kAccess}) {
+    if ((sections & to_mask(section)) == 0 && state.records.get_section_digest(section) != Digest{}) return nullptr;
+  }
   return state.epoch == 0 ? nullptr : std::make_shared<VerifiedEpoch>(VerifiedEpoch{std::move(state)});
 }
 

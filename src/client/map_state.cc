@@ -6,15 +6,16 @@
 namespace clustermap::client {
 namespace {
 
-void build_indexes(ClusterMap::State& state) {
+// Keeps the topologies that a pool still uses, and builds the missing ones.
+void index_pools(ClusterMap::State& state) {
   const RecordSet& records = state.epoch->state.records;
-  state.pool_keys = {};
-  state.topologies.clear();
+  auto previous_topologies = std::exchange(state.topologies, {});
   records.scan_records(map::kPoolPrefix, map::kPoolPrefix, [&](std::string_view key, std::string_view value) {
     if (const auto* pool = map::decode_record<fb::Pool>(value)) {
       state.pool_keys.put_record(map::to_view(pool->name()), key);
-      const std::string_view device_class = map::to_view(pool->device_class());
-      state.topologies.try_emplace(std::string(device_class), records, device_class);
+      const std::string device_class(map::to_view(pool->device_class()));
+      state.topologies.insert(previous_topologies.extract(device_class));
+      state.topologies.try_emplace(device_class, records, device_class);
     }
     return true;
   });
@@ -39,14 +40,17 @@ bool update_pool(ClusterMap::State& state, const RecordSet& previous_records, st
   return state.topologies.contains(map::to_view(current->device_class()));
 }
 
-// Returns false if the indexes must be rebuilt.
-bool update_indexes(ClusterMap::State& state, const RecordSet& previous_records) {
+void update_indexes(ClusterMap::State& state, const RecordSet& previous_records) {
+  bool has_all_topologies = true;
   for (const pb::Write& write : state.epoch->delta->writes()) {
     const std::string_view key = write.key();
+    if (key.starts_with(map::kBlocklistPrefix) && write.has_value() != previous_records.find_record(key).has_value()) {
+      state.prefix_lengths.count_record(key, write.has_value() ? 1 : -1);
+    }
     if (key.starts_with(map::kDaemonPrefix)) update_daemon(state, previous_records, key);
-    if (key.starts_with(map::kPoolPrefix) && !update_pool(state, previous_records, key)) return false;
+    if (key.starts_with(map::kPoolPrefix)) has_all_topologies &= update_pool(state, previous_records, key);
   }
-  return true;
+  if (!has_all_topologies) index_pools(state);
 }
 
 }  // namespace
@@ -56,12 +60,17 @@ bool is_successor(const ClusterMap& previous, const VerifiedEpoch& epoch) {
 }
 
 ClusterMap advance_map(const ClusterMap& previous, VerifiedEpochPtr epoch) {
-  auto state = std::make_shared<ClusterMap::State>(previous.get_state());
-  state->epoch = std::move(epoch);
-  if (!is_successor(previous, *state->epoch) || !update_indexes(*state, previous.get_state().epoch->state.records)) {
-    build_indexes(*state);
+  const auto state = std::make_shared<ClusterMap::State>();
+  if (is_successor(previous, *epoch)) {
+    *state = previous.get_state();
+    state->epoch = std::move(epoch);
+    update_indexes(*state, previous.get_state().epoch->state.records);
+  } else {
+    state->epoch = std::move(epoch);
+    state->prefix_lengths = map::PrefixLengthIndex(state->epoch->state.records);
+    index_pools(*state);
   }
-  return ClusterMap(std::move(state));
+  return ClusterMap(state);
 }
 
 }  // namespace clustermap::client

@@ -4,6 +4,7 @@
 
 #include "client/session_epochs.h"
 #include "clustermap/cluster_map.h"
+#include "map/access.h"
 #include "map/placement_topology.h"
 
 namespace clustermap {
@@ -13,6 +14,7 @@ struct ClusterMap::State {
   client::VerifiedEpochPtr epoch;
   RecordSet pool_keys{};                                           // By pool name.
   std::map<std::string, map::Topology, std::less<>> topologies{};  // By device class, for every pool.
+  map::PrefixLengthIndex prefix_lengths{};
 };
 
 namespace client {

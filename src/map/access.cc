@@ -5,9 +5,24 @@
 
 namespace clustermap::map {
 
-bool is_address_blocklisted(const RecordReader& records, const IpAddress& address) {
-  for (uint32_t suffix_length = 0; suffix_length <= address.get_bit_count(); ++suffix_length) {
-    const AddressRange range = make_address_range(address, address.get_bit_count() - suffix_length);
+PrefixLengthIndex::PrefixLengthIndex(const RecordReader& records) {
+  records.scan_records(kBlocklistPrefix, kBlocklistPrefix, [this](std::string_view key, std::string_view) {
+    count_record(key, 1);
+    return true;
+  });
+}
+
+void PrefixLengthIndex::count_record(std::string_view key, int change) {
+  const std::string key_prefix = make_address_blocklist_key("");
+  if (!key.starts_with(key_prefix)) return;
+  const auto range = parse_address_range(key.substr(key_prefix.size()));
+  if (range) counts_[range->network.is_ipv6][range->prefix_length] += change;
+}
+
+bool is_address_blocklisted(const RecordReader& records, const IpAddress& address, const PrefixLengthIndex* index) {
+  for (uint32_t prefix_length = 0; prefix_length <= address.get_bit_count(); ++prefix_length) {
+    if (index != nullptr && !index->has_entries(address.is_ipv6, prefix_length)) continue;
+    const AddressRange range = make_address_range(address, prefix_length);
     if (records.find_record(make_address_blocklist_key(format_address_range(range)))) return true;
   }
   return false;

@@ -15,8 +15,24 @@ inline constexpr uint32_t kReadAccess = 1;
 inline constexpr uint32_t kWriteAccess = 2;
 inline constexpr size_t kPublicKeySize = 32;
 
-// Takes one lookup per prefix length, for any number of entries.
-bool is_address_blocklisted(const RecordReader& records, const IpAddress& address);
+// The number of blocklist entries for each address family and prefix length.
+class PrefixLengthIndex {
+ public:
+  PrefixLengthIndex() = default;
+  // Scans the blocklist.
+  explicit PrefixLengthIndex(const RecordReader& records);
+
+  // `change` is 1 for a new record and -1 for a deleted one. Ignores a key that is not that of an address entry.
+  void count_record(std::string_view key, int change);
+  bool has_entries(bool is_ipv6, uint32_t prefix_length) const { return counts_[is_ipv6][prefix_length] > 0; }
+
+ private:
+  std::array<std::array<int, 129>, 2> counts_{};
+};
+
+// Takes one lookup per prefix length, for any number of entries; with an `index` of `records`, one per length in use.
+bool is_address_blocklisted(const RecordReader& records, const IpAddress& address,
+                            const PrefixLengthIndex* index = nullptr);
 bool is_instance_blocklisted(const RecordReader& records, std::string_view client_name, std::string_view instance_id);
 
 // `public_key` is a raw Ed25519 key.

@@ -51,6 +51,27 @@ TEST(ClusterMapTest, IncrementalIndexesMatchRebuiltOnesAndStayImmutable) {
   }
 }
 
+TEST(ClusterMapTest, IndexedBlocklistMatchesUnindexedLookup) {
+  std::mt19937 random(1);
+  const auto draw_address = [&] {
+    return map::IpAddress{.is_ipv6 = random() % 2 == 0, .bytes = {static_cast<uint8_t>(random())}};
+  };
+  const std::string raw_key(32, 'k');
+  EpochBuilder builder;
+  builder.put_object(make_client("vm", raw_key, {}));
+  ClusterMap current_map;
+  for (int iteration = 0; iteration < 5000; ++iteration) {
+    const std::string range = map::format_address_range(map::make_address_range(draw_address(), random() % 4));
+    builder.write_record(map::make_address_blocklist_key(range), random() % 4 == 0 ? std::optional("") : std::nullopt);
+    const auto epoch = iteration % 100 == 0 ? builder.seal_snapshot() : builder.seal_delta();
+    current_map = advance_map(current_map, epoch);
+    const map::IpAddress address = draw_address();
+    const ClientCredentials client{"vm", "i", encode_base64(raw_key), map::format_ip_address(address)};
+    ASSERT_EQ(current_map.authorize_client(client, 1, Access::kRead) == AccessDecision::kBlocklisted,
+              map::is_address_blocklisted(epoch->state.records, address));
+  }
+}
+
 TEST(ClusterMapTest, MalformedRecordFailsOnlyItsDependents) {
   EpochBuilder builder;
   builder.put_object(make_daemon(0));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "client/session_epochs.h"
 #include "unit/placement/map_builder.h"
 
@@ -10,25 +12,25 @@ class EpochBuilder {
  public:
   void put_object(const auto& object) { write_record(make_key(object), map::encode_record(object)); }
   // nullopt deletes the record.
-  void write_record(std::string_view key, std::optional<std::string_view> value) {
-    add_write(*delta_.mutable_writes(), key, value);
-  }
+  void write_record(std::string_view key, std::optional<std::string_view> value) { writes_[std::string(key)] = value; }
 
   // Returns the next epoch, whose delta has the writes since the previous one.
   client::VerifiedEpochPtr seal_delta() {
-    apply_writes(state_.records, delta_.writes());
+    pb::EpochDelta delta;
+    for (const auto& [key, value] : std::exchange(writes_, {})) add_write(*delta.mutable_writes(), key, value);
+    apply_writes(state_.records, delta.writes());
     state_.digests = get_published_digests(state_.records);
     state_.parent_hash = std::exchange(state_.hash, compute_epoch_hash(++state_.epoch, state_.digests));
-    delta_.set_epoch(state_.epoch);
-    delta_.set_hash(state_.hash);
-    delta_.set_parent_hash(state_.parent_hash);
-    return std::make_shared<client::VerifiedEpoch>(state_, std::exchange(delta_, {}));
+    delta.set_epoch(state_.epoch);
+    delta.set_hash(state_.hash);
+    delta.set_parent_hash(state_.parent_hash);
+    return std::make_shared<client::VerifiedEpoch>(state_, std::move(delta));
   }
   client::VerifiedEpochPtr seal_snapshot() { return std::make_shared<client::VerifiedEpoch>(seal_delta()->state); }
 
  private:
   EpochState state_;
-  pb::EpochDelta delta_;
+  std::map<std::string, std::optional<std::string>> writes_;
 };
 
 }  // namespace clustermap::test
