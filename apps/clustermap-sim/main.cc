@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
@@ -127,6 +128,7 @@ int run_program(int argument_count, char** arguments) {
   raise_file_limit();
   setlinebuf(stdout);
   if (is_agent) {
+    prctl(PR_SET_NAME, "sim-agent");
     run_agent(options.config_file, net::ChildProcess::kInheritedDescriptor);
   } else if (!coordinator_address.empty()) {
     join_coordinator(options, coordinator_address);

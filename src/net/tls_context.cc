@@ -32,6 +32,9 @@ std::shared_ptr<SSL_CTX> load_context(const TlsFiles& files, TlsContext::Mode mo
                      nullptr);
   SSL_CTX_set_ciphersuites(handle, "TLS_AES_128_GCM_SHA256");
   SSL_CTX_set_cipher_list(handle, "ECDHE+AESGCM");
+  // A host's default may prefer P-384, with which a handshake costs a relay 7 times as much; see
+  // journal/reconnection.md.
+  SSL_CTX_set1_groups_list(handle, "X25519:P-256:P-384:P-521");
   SSL_CTX_set_num_tickets(handle, 0);
   SSL_CTX_set_session_cache_mode(handle, SSL_SESS_CACHE_OFF);
   // Every peer already has the CA certificate; sending it would only cost the peer a parse.
