@@ -25,18 +25,18 @@ constexpr Radix kHex(kHexAlphabet, 4);
 constexpr Radix kBase64(kBase64Alphabet, 6);
 
 std::string encode_digits(std::string_view bytes, const Radix& radix) {
-  std::string text;
-  text.reserve(bytes.size() * 8 / radix.digit_bits + 3);
+  std::string text((bytes.size() * 8 + radix.digit_bits - 1) / radix.digit_bits, '\0');
+  char* output = text.data();
   uint32_t bits = 0;
   unsigned bit_count = 0;
   for (const char byte : bytes) {
     bits = bits << 8 | static_cast<uint8_t>(byte);
     for (bit_count += 8; bit_count >= radix.digit_bits;) {
       bit_count -= radix.digit_bits;
-      text += radix.alphabet[bits >> bit_count & radix.mask];
+      *output++ = radix.alphabet[bits >> bit_count & radix.mask];
     }
   }
-  if (bit_count > 0) text += radix.alphabet[bits << (radix.digit_bits - bit_count) & radix.mask];
+  if (bit_count > 0) *output = radix.alphabet[bits << (radix.digit_bits - bit_count) & radix.mask];
   return text;
 }
 
