@@ -20,6 +20,14 @@ bool is_ahead(const pb::PaxosPosition& left, const pb::PaxosPosition& right) {
   return std::pair(left.ballot(), left.index()) > std::pair(right.ballot(), right.index());
 }
 
+pb::PaxosPosition to_position(const pb::PaxosEntry& entry) {
+  pb::PaxosPosition position;
+  position.set_index(entry.index());
+  position.set_ballot(entry.ballot());
+  position.set_hash(entry.hash());
+  return position;
+}
+
 uint64_t compute_chain_hash(uint64_t previous_hash, const pb::PaxosEntry& entry) {
   const auto extend_hash = [](uint64_t hash, uint64_t first_number, uint64_t second_number, const std::string& bytes) {
     const std::array words{hash, first_number, second_number, XXH3_64bits(bytes.data(), bytes.size())};
@@ -44,13 +52,7 @@ Log::Log(pb::PaxosCheckpoint checkpoint, std::vector<EntryPointer> entries) : ch
 }
 
 pb::PaxosPosition Log::get_position(LogIndex index) const {
-  if (index == get_base_index()) return checkpoint_.position();
-  const pb::PaxosEntry& entry = *get_entry(index);
-  pb::PaxosPosition position;
-  position.set_index(index);
-  position.set_ballot(entry.ballot());
-  position.set_hash(entry.hash());
-  return position;
+  return index == get_base_index() ? checkpoint_.position() : to_position(*get_entry(index));
 }
 
 bool Log::contains(LogIndex index, uint64_t hash) const {

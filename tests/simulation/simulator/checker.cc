@@ -40,12 +40,22 @@ void Checker::check_chosen_entries(const Machine& machine) {
 
 void Checker::check_durability() const {
   if (allows_history_loss_ || chosen_hashes_.empty()) return;
+  std::map<MemberId, pb::PaxosPosition> positions;
+  std::optional<pb::PaxosPosition> best_position_without_entry;
+  for (const Machine* machine : cluster_.get_members()) {
+    if (machine->has_lost_data()) continue;
+    const pb::PaxosPosition& position = positions[machine->get_id()] = machine->get_disk().read_synced_position();
+    if (machine->get_disk().has_synced_entry(chosen_hashes_.size(), *chosen_hashes_.back())) continue;
+    if (!best_position_without_entry || paxos::is_ahead(position, *best_position_without_entry)) {
+      best_position_without_entry = position;
+    }
+  }
+  if (!best_position_without_entry) return;
   const bool can_lose_entry = paxos::has_majority(configuration_, [&](MemberId voter_id) {
-    const Machine& machine = cluster_.get_machine(voter_id);
-    return !machine.has_lost_data() &&
-           !machine.get_disk().has_synced_entry(chosen_hashes_.size(), *chosen_hashes_.back());
+    return positions.contains(voter_id) && !paxos::is_ahead(positions[voter_id], *best_position_without_entry);
   });
-  check_invariant(!can_lose_entry, "durability: a majority of the voters lacks the chosen entry {} on disk",
+  check_invariant(!can_lose_entry,
+                  "durability: after a power loss, a majority could adopt a log without chosen entry {}",
                   chosen_hashes_.size());
 }
 

@@ -15,7 +15,7 @@ class Checker {
   Checker(Cluster& cluster, pb::PaxosConfiguration configuration);
 
   void check_machine(const Machine& machine);
-  // No majority may lack the last chosen entry on disk, not counting members that must recover before they vote.
+  // The most advanced synced log of every majority has the last chosen entry. Members that lost data do not count.
   void check_durability() const;
   void check_epoch(MemberId member_id, const EpochState& state);
   void check_acknowledgement(const pb::Command& command, const pb::CommandResult& result) const;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "paxos/log.h"
 #include "store/write_buffer.h"
 
 namespace clustermap::simulation {
@@ -12,6 +13,11 @@ auto& get_rows(auto& tables, store::Table table) { return tables[static_cast<siz
 std::optional<std::string> find_value(const Disk::Tables& tables, store::Table table, std::string_view key) {
   const auto row = get_rows(tables, table).find(key);
   return row == get_rows(tables, table).end() ? std::nullopt : std::optional(row->second);
+}
+
+pb::PaxosPosition read_checkpoint_position(const Disk::Tables& tables) {
+  const auto row = find_value(tables, store::Table::kState, "paxos_checkpoint");
+  return store::parse_row<pb::PaxosCheckpoint>(row.value_or("")).position();
 }
 
 void apply_batch(const store::WriteBatch& batch, Disk::Tables& tables) {
@@ -69,8 +75,13 @@ void Disk::sync_batches(uint64_t sequence) {
 bool Disk::has_synced_entry(paxos::LogIndex index, uint64_t hash) const {
   const auto entry = find_value(synced_image_.tables, store::Table::kLog, store::encode_number(index));
   if (entry) return store::parse_row<pb::PaxosEntry>(*entry).hash() == hash;
-  const auto checkpoint = find_value(synced_image_.tables, store::Table::kState, "paxos_checkpoint");
-  return checkpoint && store::parse_row<pb::PaxosCheckpoint>(*checkpoint).position().index() >= index;
+  return read_checkpoint_position(synced_image_.tables).index() >= index;
+}
+
+pb::PaxosPosition Disk::read_synced_position() const {
+  const auto& rows = get_rows(synced_image_.tables, store::Table::kLog);
+  if (rows.empty()) return read_checkpoint_position(synced_image_.tables);
+  return paxos::to_position(store::parse_row<pb::PaxosEntry>(rows.rbegin()->second));
 }
 
 }  // namespace clustermap::simulation

@@ -36,6 +36,7 @@ class Disk final : public store::Database {
   const Image& get_synced_image() const { return synced_image_; }
   // Whether the synced log has this entry, or a checkpoint that covers its index.
   bool has_synced_entry(paxos::LogIndex index, uint64_t hash) const;
+  pb::PaxosPosition read_synced_position() const;
 
  private:
   Tables written_tables_;

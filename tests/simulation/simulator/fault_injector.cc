@@ -1,5 +1,7 @@
 #include "simulator/fault_injector.h"
 
+#include <fmt/ranges.h>
+
 #include <bitset>
 
 namespace clustermap::simulation {
@@ -27,27 +29,79 @@ FaultInjector::FaultInjector(Cluster& cluster, Client& client)
       max_fault_duration_(scheduler_.draw_element<Duration>({500ms, 1500ms, 4s})),
       sync_latency_(scheduler_.draw_element<Duration>({200us, 3ms, 30ms})),
       min_voter_count_(static_cast<int>(cluster.get_options().member_count)) {
-  const std::vector<Fault> all_faults{
-      &FaultInjector::crash_process,    &FaultInjector::crash_all_processes, &FaultInjector::pause_process,
-      &FaultInjector::isolate_machine,  &FaultInjector::split_network,       &FaultInjector::cut_random_links,
-      &FaultInjector::slow_disk,        &FaultInjector::fill_disk,           &FaultInjector::wipe_disk,
-      &FaultInjector::roll_back_disk,   &FaultInjector::break_worker,        &FaultInjector::transfer_leadership,
-      &FaultInjector::change_membership};
-  faults_.resize(3 + scheduler_.draw_number(all_faults.size()));
-  for (Fault& fault : faults_) fault = scheduler_.draw_element(all_faults);
+  const bool rotates_majority = scheduler_.draw_chance(0.5);
+  std::vector<Fault> fault_kinds{&FaultInjector::crash_process, &FaultInjector::wipe_disk,
+                                 &FaultInjector::roll_back_disk, &FaultInjector::change_membership};
+  if (!rotates_majority) {
+    fault_kinds.insert(fault_kinds.end(), {&FaultInjector::crash_all_processes, &FaultInjector::pause_process,
+                                           &FaultInjector::isolate_machine, &FaultInjector::split_network,
+                                           &FaultInjector::cut_random_links, &FaultInjector::slow_disk,
+                                           &FaultInjector::fill_disk, &FaultInjector::break_worker,
+                                           &FaultInjector::transfer_leadership, &FaultInjector::wipe_sole_acceptor});
+  }
+  faults_.resize(2 + scheduler_.draw_number(fault_kinds.size()));
+  for (Fault& fault : faults_) fault = scheduler_.draw_element(fault_kinds);
   if (std::ranges::count(faults_, &FaultInjector::change_membership) > 0) {
     min_voter_count_ = std::max(1, min_voter_count_ - static_cast<int>(scheduler_.draw_number(3)));
   }
 
   cluster.get_network().set_conditions(draw_network_conditions(scheduler_));
   for (Machine* machine : cluster.get_machines()) machine->set_sync_latency(sync_latency_);
-  const auto write_fault_probability = scheduler_.draw_element<double>({0, 0.003, 0.02});
-  cluster.set_write_handler([this, write_fault_probability](Machine& machine) {
+  if (rotates_majority) {
+    start_majority_rotation();
+  } else {
+    start_independent_faults();
+  }
+}
+
+void FaultInjector::start_independent_faults() {
+  const auto probability = scheduler_.draw_element<double>({0, 0.003, 0.02});
+  cluster_.set_write_handler([this, probability](Machine& machine) {
     // Writes without a leader belong to an election or a recovery, where faults are most likely to expose a bug.
     const double weight = machine.get_node()->get_core().has_quorum() ? 1 : 3;
-    if (scheduler_.draw_chance(write_fault_probability * weight)) inject_fault(machine);
+    if (scheduler_.draw_chance(probability * weight)) inject_fault(machine);
   });
   schedule_fault();
+}
+
+void FaultInjector::start_majority_rotation() {
+  const auto probability = scheduler_.draw_element<double>({0.03, 0.15, 0.5});
+  cluster_.set_write_handler([this, probability](Machine& machine) {
+    const MemberId leader_id = machine.get_node()->get_leader_id();
+    if (leader_id == 0 || minority_ids_.contains(leader_id)) return;
+    const double weight = machine.get_node()->get_core().has_quorum() ? 0.3 : 1;
+    if (scheduler_.draw_chance(probability * weight)) rotate_majority();
+  });
+  rotate_majority();
+}
+
+void FaultInjector::rotate_majority() {
+  if (is_frozen_) return;
+  if (scheduler_.draw_chance(0.3)) inject_fault(draw_machine());
+  std::vector<Machine*> majority = cluster_.get_members();
+  const size_t majority_size = majority.size() / 2 + (scheduler_.draw_chance(0.25) ? 2 : 1);
+  minority_ids_.clear();
+  while (majority.size() > majority_size) {
+    Machine* machine = scheduler_.draw_element(majority);
+    minority_ids_.insert(machine->get_id());
+    std::erase(majority, machine);
+  }
+  scheduler_.record_event("majority_rotated", "minority={}", minority_ids_);
+  const Network::LinkState cut_state = draw_cut_state();
+  for (Machine* sender : cluster_.get_machines()) {
+    const bool is_in_minority = minority_ids_.contains(sender->get_id());
+    // A paused proposer keeps its role and its votes until a later rotation.
+    sender->set_paused(is_in_minority && scheduler_.draw_chance(0.3));
+    for (Machine* receiver : cluster_.get_machines()) {
+      const bool is_cut = is_in_minority != minority_ids_.contains(receiver->get_id());
+      cluster_.get_network().set_link_state(sender->get_id(), receiver->get_id(),
+                                            is_cut ? cut_state : Network::LinkState::kOpen);
+      if (is_cut && is_in_minority) receiver->report_disconnection(sender->get_id());
+    }
+  }
+  scheduler_.schedule_event(scheduler_.draw_duration(600ms), [this, rotation_count = ++rotation_count_] {
+    if (rotation_count == rotation_count_) rotate_majority();
+  });
 }
 
 void FaultInjector::schedule_fault() {
@@ -164,6 +218,23 @@ void FaultInjector::replace_disk(Machine& machine, Disk::Image image) {
 }
 
 void FaultInjector::wipe_disk(Machine& machine) { replace_disk(machine, {}); }
+
+// The machine loses its disk while the leader holds its acceptance and waits for the others.
+void FaultInjector::wipe_sole_acceptor(Machine& machine) {
+  Machine* leader = cluster_.find_leader();
+  if (leader == nullptr) return;
+  cut_links([&](MemberId sender_id, MemberId receiver_id) {
+    return sender_id == leader->get_id() && receiver_id != machine.get_id();
+  });
+  client_.submit_command(*leader, make_map_command("t/0"));
+  scheduler_.schedule_event(scheduler_.draw_duration(50ms), [this, leader, &machine] {
+    if (is_frozen_) return;
+    cut_links([&](MemberId sender_id, MemberId receiver_id) {
+      return sender_id == leader->get_id() && receiver_id == machine.get_id();
+    });
+    wipe_disk(machine);
+  });
+}
 
 void FaultInjector::roll_back_disk(Machine& machine) {
   Disk::Image image = saved_images_[machine.get_id()];

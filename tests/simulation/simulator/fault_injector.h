@@ -24,6 +24,11 @@ class FaultInjector {
  private:
   using Fault = void (FaultInjector::*)(Machine&);
 
+  void start_independent_faults();
+  // Connects one bare majority after another, often in the middle of an election or a commit. Independent faults
+  // rarely produce the divergent logs and minimal quorum intersections on which safety depends.
+  void start_majority_rotation();
+  void rotate_majority();
   void schedule_fault();
   void inject_fault(Machine& machine);
   Machine& draw_machine();
@@ -42,6 +47,7 @@ class FaultInjector {
   void slow_disk(Machine& machine);
   void fill_disk(Machine& machine);
   void wipe_disk(Machine& machine);
+  void wipe_sole_acceptor(Machine& machine);
   void roll_back_disk(Machine& machine);
   void break_worker(Machine& machine);
   void transfer_leadership(Machine& machine);
@@ -55,6 +61,8 @@ class FaultInjector {
   Duration max_fault_duration_;
   Duration sync_latency_;
   int min_voter_count_;
+  std::set<MemberId> minority_ids_;
+  uint64_t rotation_count_ = 0;
   bool is_frozen_ = false;
   bool has_changed_membership_ = false;
   std::set<MemberId> full_disk_ids_;

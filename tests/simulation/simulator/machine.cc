@@ -42,10 +42,14 @@ void Machine::crash_process(bool closes_connections) {
   disk_ = Disk(disk_.get_synced_image());
   if (!closes_connections) return;
   for (Machine* peer : cluster_.get_machines()) {
-    cluster_.get_network().send_packet(member_id_, peer->get_id(), [this, peer] {
-      if (peer != this) peer->post_input([this](replica::Node& node) { node.handle_peer_disconnection(member_id_); });
-    });
+    if (peer == this) continue;
+    cluster_.get_network().send_packet(member_id_, peer->get_id(),
+                                       [this, peer] { peer->report_disconnection(member_id_); });
   }
+}
+
+void Machine::report_disconnection(MemberId peer_id) {
+  post_input([peer_id](replica::Node& node) { node.handle_peer_disconnection(peer_id); });
 }
 
 void Machine::set_paused(bool is_paused) {

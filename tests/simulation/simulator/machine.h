@@ -27,6 +27,7 @@ class Machine final : private replica::Host {
   void start_process();
   // A random prefix of the unsynced batches survives. Peers are told only if `closes_connections`.
   void crash_process(bool closes_connections);
+  void report_disconnection(MemberId peer_id);
   void set_paused(bool is_paused);
   // Crashes the process and replaces the disk. `image.progress_mark` decides whether the member can notice by itself.
   void replace_disk(Disk::Image image);

@@ -35,7 +35,9 @@ void Network::send_packet(MemberId sender_id, MemberId receiver_id, std::functio
     delay = std::max(delay, link.last_arrival_time - scheduler_.get_time());
     link.last_arrival_time = scheduler_.get_time() + delay;
   }
-  scheduler_.schedule_event(delay, std::move(deliver));
+  scheduler_.schedule_event(delay, [&link, deliver = std::move(deliver)] {
+    if (link.state != LinkState::kDropping) deliver();
+  });
 }
 
 }  // namespace clustermap::simulation

@@ -1,0 +1,96 @@
+#!/usr/bin/python3
+"""Plants one bug at a time in a copy of the source tree and reports the first simulation seed that catches it."""
+
+import argparse
+import shutil
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
+SHARD_SEED_COUNT = 25
+
+# Name: (file under src/, correct text, faulty text).
+BUGS = {
+    "follower_acknowledges_before_fsync": (
+        "paxos/follower.cc", "std::min(match_index_, context_.acceptor.get_durable_index())", "match_index_"),
+    "leader_counts_itself_before_fsync": (
+        "paxos/leader.cc", "context_.acceptor.get_durable_index()", "context_.get_log().get_last_index()"),
+    "replaced_entries_count_as_synced": (
+        "paxos/acceptor.cc", "durable_.last_index = std::min(durable_.last_index, written_index_);", ""),
+    "phase_one_ignores_accepted_values": (
+        "paxos/election.cc", "!is_ahead(vote->second, log.get_last_position())", "(log.get_last_index(), true)"),
+    "longest_log_wins_regardless_of_ballot": (
+        "paxos/log.cc", "std::pair(left.ballot(), left.index()) > std::pair(right.ballot(), right.index())",
+        "left.index() > right.index()"),
+    "leader_commits_entries_of_an_earlier_ballot": ("paxos/leader.cc", "index >= first_index_ && ", ""),
+    "messages_of_an_earlier_ballot_are_accepted": (
+        "paxos/core.cc", "if (message.promised_ballot() == get_ballot()) dispatch", "dispatch"),
+    "follower_commits_beyond_the_matched_prefix": (
+        "paxos/follower.cc", "std::min(match_index_, message", "std::min(context_.get_log().get_last_index(), message"),
+    "recovery_adopts_only_the_chosen_prefix": (
+        "paxos/recovery.cc", "message.last_position()", "message.commit_position()"),
+    "recovery_counts_the_recovering_member": (
+        "paxos/recovery.cc", "reply != nullptr && reply->is_voting",
+        "member_id == context_.member_id || (reply != nullptr && reply->is_voting)"),
+    "votes_of_an_earlier_incarnation_stay_valid": ("paxos/core.cc", "void_votes(mark.member_id());", ""),
+    "leader_answers_reads_without_a_majority": ("paxos/leader.cc", "if (!is_confirmed) return;", ""),
+    "new_leader_reads_at_its_old_commit_index": (
+        "paxos/leader.cc", "std::max(first_index_, context_.acceptor.get_commit_index())",
+        "context_.acceptor.get_commit_index()"),
+    "leader_without_a_majority_never_steps_down": ("paxos/core.cc", "leader->must_step_down()", "false"),
+    "one_report_decides_a_result": ("replica/result_tally.cc", "std::min<size_t>(2, majority_size)", "1"),
+    "unanswered_command_is_reported_as_refused": (
+        "replica/forwarder.cc", "*answer.mutable_unknown() = std::move(error)", "*answer.mutable_refused() = error"),
+    "read_does_not_wait_for_the_seal": ("replica/publisher.cc", "store.has_unsealed_writes()", "false"),
+}
+
+
+def find_failure(program: Path, seed_count: int, job_count: int) -> str | None:
+    """Returns the report of the lowest failing seed."""
+
+    def run_shard(first_seed: int) -> str | None:
+        command = [str(program), f"--first-seed={first_seed}", f"--seed-count={SHARD_SEED_COUNT}"]
+        process = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False)
+        if process.returncode == 0:
+            return None
+        return process.stdout.strip() or f"a seed from {first_seed} ended with status {process.returncode}"
+
+    with ThreadPoolExecutor(job_count) as executor:
+        failure = next(filter(None, executor.map(run_shard, range(1, seed_count + 1, SHARD_SEED_COUNT))), None)
+        executor.shutdown(cancel_futures=True)
+    return failure
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", default=list(BUGS), help="the bugs to plant; default: all")
+    parser.add_argument("--seed-count", type=int, default=2000)
+    parser.add_argument("--job-count", type=int, default=8)
+    options = parser.parse_args()
+    missed_count = 0
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        source_directory = Path(temporary_directory) / "source"
+        shutil.copytree(REPOSITORY_DIRECTORY, source_directory, ignore=lambda directory, _: (
+            ["build", ".git"] if directory == str(REPOSITORY_DIRECTORY) else []))
+        build_directory = source_directory / "build/release"
+        subprocess.run(["cmake", "--preset=release", "-DCMAKE_CXX_FLAGS=-w"],
+                       cwd=source_directory, stdout=subprocess.DEVNULL, check=True)
+        for name in options.names:
+            relative_path, correct_text, faulty_text = BUGS[name]
+            source_file = source_directory / "src" / relative_path
+            source = source_file.read_text()
+            assert source.count(correct_text) == 1, f"{relative_path} must contain {correct_text!r} exactly once"
+            source_file.write_text(source.replace(correct_text, faulty_text))
+            subprocess.run(["ninja", "--quiet", "simulate"], cwd=build_directory, check=True)
+            failure = find_failure(build_directory / "test-bin/simulate", options.seed_count, options.job_count)
+            print(f"{name}: {failure or 'NOT CAUGHT'}", flush=True)
+            missed_count += failure is None
+            source_file.write_text(source)
+    return 1 if missed_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

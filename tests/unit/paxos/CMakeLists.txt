@@ -1,0 +1,1 @@
+add_clustermap_test(paxos clustermap_paxos)
