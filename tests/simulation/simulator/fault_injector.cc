@@ -172,7 +172,7 @@ void FaultInjector::cut_links(const std::function<bool(MemberId sender_id, Membe
     for (MemberId receiver_id = 1; receiver_id <= last_id; ++receiver_id) {
       if (sender_id == receiver_id || !is_cut(sender_id, receiver_id)) continue;
       cluster_.get_network().set_link_state(sender_id, receiver_id, state);
-      schedule_repair(duration, [this, sender_id, receiver_id] {
+      schedule_repair(duration + scheduler_.draw_duration(duration / 2), [this, sender_id, receiver_id] {
         cluster_.get_network().set_link_state(sender_id, receiver_id, Network::LinkState::kOpen);
       });
     }
