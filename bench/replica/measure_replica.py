@@ -1,0 +1,136 @@
+"""Measures five replicas on this machine: commit latency, throughput, restart time, and a soak past retention."""
+
+import argparse
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import psutil
+
+from harness import BINARY_DIRECTORY, Cluster, Member, wait_until
+from harness.subscribers import grant_client, send_hello
+
+Figures = dict[str, float]
+
+
+def run_load(cluster: Cluster, *arguments: object) -> Figures:
+    configs = [member.config_file for member in cluster.get_running_members()]
+    command = [BINARY_DIRECTORY.parent / "test-bin/replica_load", *configs, *arguments]
+    figures: Figures = json.loads(subprocess.check_output(list(map(str, command))))
+    return figures
+
+
+def get_replica_process(member: Member) -> psutil.Process:
+    return psutil.Process(member.find_process_ids("replica")[0])
+
+
+def get_cpu_seconds(member: Member) -> Figures:
+    replica = get_replica_process(member)
+    loop_s = next(thread.user_time + thread.system_time for thread in replica.threads() if thread.id == replica.pid)
+    return {
+        "loop": loop_s,
+        "store": sum(replica.cpu_times()[:2]) - loop_s,
+        "worker": max(sum(worker.cpu_times()[:2]) for worker in replica.children(recursive=True)),
+    }
+
+
+def measure_load(cluster: Cluster, command_count: int, *arguments: object) -> Figures:
+    """Adds the leader's CPU time per command."""
+    leader = cluster.wait_for_leader()
+    start_cpu_s = get_cpu_seconds(leader)
+    figures = run_load(cluster, "--commands", command_count, *arguments)
+    for name, cpu_s in get_cpu_seconds(leader).items():
+        figures[f"{name}_us"] = (cpu_s - start_cpu_s[name]) / command_count * 1e6
+    return figures
+
+
+def time_first_write(cluster: Cluster, member_count: int) -> float:
+    cluster.kill_nodes()
+    start_time = time.monotonic()
+    for member in cluster.members[-member_count:]:
+        member.start()
+    cluster.apply_command({"type": "blocklist.add", "client": "vm-0", "instance_id": os.urandom(8).hex()})
+    elapsed_s = time.monotonic() - start_time
+    cluster.start()
+    return elapsed_s
+
+
+def measure_commit(cluster: Cluster) -> Iterator[Figures]:
+    while True:
+        yield measure_load(cluster, 2000, "--rate", 200)
+
+
+def measure_throughput(cluster: Cluster) -> Iterator[Figures]:
+    while True:
+        yield measure_load(cluster, 400_000)
+
+
+def measure_restart(cluster: Cluster) -> Iterator[Figures]:
+    run_load(cluster, "--commands", 1_000_000, "--poison-percent", 1)
+    while True:
+        figures = {}
+        for member_count in (5, 3):
+            run_load(cluster, "--commands", 50_000, "--poison-percent", 1)
+            figures[f"first_write_{member_count}_members_s"] = time_first_write(cluster, member_count)
+        cluster.members[0].kill()
+        shutil.rmtree(cluster.members[0].data_directory)
+        start_time = time.monotonic()
+        cluster.start()
+        yield figures | {"empty_disk_recovery_s": time.monotonic() - start_time}
+
+
+def measure_soak(cluster: Cluster) -> Iterator[Figures]:
+    """Member 1 never restarts and has a subscriber that reads nothing. Member 5 restarts in each round."""
+    observed, restarted = cluster.members[0], cluster.members[-1]
+    with contextlib.closing(send_hello(cluster, observed.subscriber_port, grant_client(cluster, "suspended"))):
+        while True:
+            run_load(cluster, "--commands", 400, "--writers", 20, "--padding-bytes", 500_000)
+            load = run_load(cluster, "--commands", 500_000, "--poison-percent", 1)
+            files = (observed.data_directory / "store").iterdir
+            figures = {
+                "commands_per_s": load["commands_per_s"],
+                "epoch": observed.get_status()["epoch"],
+                "disk_mib": wait_until(lambda: sum(file.stat().st_size for file in files()), "a listing") / 2**20,
+                "replica_mib": get_replica_process(observed).memory_info().rss / 2**20,
+                "member_mib": sum(psutil.Process(id).memory_info().rss for id in observed.find_process_ids()) / 2**20,
+            }
+            restarted.kill()
+            start_time = time.monotonic()
+            cluster.start()
+            yield figures | {"restart_s": time.monotonic() - start_time}
+
+
+SCENARIOS: dict[str, Callable[[Cluster], Iterator[Figures]]] = {
+    "commit": measure_commit,
+    "throughput": measure_throughput,
+    "restart": measure_restart,
+    "soak": measure_soak,
+}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenario", choices=SCENARIOS)
+    parser.add_argument("--rounds", type=int, default=3, help="a soak passes the default retention after 10 rounds")
+    parser.add_argument("--setting", action="append", default=[], metavar="NAME=VALUE", help="a setting of [replica]")
+    arguments = parser.parse_args()
+    replica_settings = {name: int(value) for name, value in (setting.split("=") for setting in arguments.setting)}
+    settings = {"replica": replica_settings, "relay": {"process_count": 1}}
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    with tempfile.TemporaryDirectory() as directory:
+        with Cluster(Path(directory), "clustermapd-faults", settings=settings) as cluster:
+            cluster.start()
+            for round_index, figures in zip(range(arguments.rounds), SCENARIOS[arguments.scenario](cluster)):
+                fields = (f"{name} {value:.{0 if value >= 100 else 2}f}" for name, value in figures.items())
+                print(f"round {round_index + 1}:", ", ".join(fields), flush=True)
+
+
+if __name__ == "__main__":
+    main()
