@@ -15,6 +15,7 @@ from reads.support import TimedConnection, run_valid_load, start_loaded_cluster
 
 Request = tuple[str, str | None]
 CONNECTIONS_PER_MEMBER = 4
+HANDSHAKE_TARGET = "/livez"  # Each request for it uses a new connection.
 
 
 def make_poison_request(kind: str, stage: str) -> Request:
@@ -31,6 +32,7 @@ FLOODS: dict[str, Request | None] = {
     "crash_after_commit": make_poison_request("worker_crash", "apply"),
     "slow_query": ("/v1/clients?limit=10000", None),
     "large_history": ("/v1/epochs?since=1&changes=true", None),
+    "handshakes": (HANDSHAKE_TARGET, None),
 }
 
 
@@ -38,6 +40,8 @@ def repeat_request(connection: TimedConnection, request: Request, stop_event: th
     statuses = []
     while not stop_event.is_set():
         statuses.append(connection.send_request(*request).status)
+        if request[0] == HANDSHAKE_TARGET:
+            connection.connection.close()
     return statuses
 
 
