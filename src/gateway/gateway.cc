@@ -14,8 +14,8 @@ void check_settings(const NodeConfig& config) { load_settings(config.gateway); }
 
 int run_gateway(const NodeConfig& config, std::string_view offered_wasm) {
   net::EventLoop loop;
-  Services services(loop, config, offered_wasm);
   net::Timer drain_timer(loop);
+  Services services(loop, config, offered_wasm);
   // A write that is still in progress gets its answer, so a planned restart leaves no outcome unknown.
   loop.handle_signal(SIGTERM, [&] {
     services.server.start_draining();
@@ -25,6 +25,7 @@ int run_gateway(const NodeConfig& config, std::string_view offered_wasm) {
   });
   spdlog::info("gateway_listening address={}", net::format_endpoint(net::get_https_endpoint(config.listen)));
   loop.run();
+  drain_timer.cancel();
   return 0;
 }
 

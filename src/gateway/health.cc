@@ -89,6 +89,12 @@ std::vector<Warning> HealthMonitor::get_replica_warnings() const {
 
 std::vector<Warning> HealthMonitor::get_warnings() const {
   std::vector<Warning> warnings = get_replica_warnings();
+  if (workers_.is_interpreting()) {
+    warnings.push_back(
+        make_warning("module_interpreted",
+                     "this member has no native code for the active module and interprets it, which is much slower",
+                     "finalize the upgrade, or install the release that offers the active module"));
+  }
   const pb::CommandResult* latest_fault = &latest_committed_fault_;
   for (const auto& report : faults_.get_list().get_reports()) {
     if (report->result().timestamp_ms() > latest_fault->timestamp_ms()) latest_fault = &report->result();

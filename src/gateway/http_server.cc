@@ -2,10 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/asio/bind_executor.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/read_until.hpp>
 #include <boost/asio/ssl.hpp>
+#include <boost/asio/thread_pool.hpp>
 #include <boost/asio/write.hpp>
+#include <boost/beast/core/buffer_ref.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 #include <list>
@@ -30,6 +35,7 @@ constexpr size_t kMaxBodyBytes = 1 << 20;
 constexpr size_t kMaxUnbudgetedBytes = 16 << 10;
 // Connections above max_connections that are still being told why they are closed.
 constexpr size_t kMaxExcessConnections = 256;
+constexpr size_t kHandshakeThreadCount = 2;
 constexpr auto kLingerTimeout = 2s;
 constexpr auto kTimeoutCheckInterval = 250ms;
 constexpr char kTlsHandshakeRecordType = 0x16;
@@ -47,6 +53,7 @@ struct HttpServer::State {
   std::unique_ptr<net::Timer> timer;
   std::list<Session*> sessions{};      // Ordered by the time of the latest request.
   std::list<Session*> new_sessions{};  // Without a complete request so far; oldest first.
+  asio::thread_pool handshake_threads{kHandshakeThreadCount};
   BufferBudget budget{};
   std::array<char, 64 << 10> discarded_input{};
   bool is_accepting = false;
@@ -88,14 +95,14 @@ class Session : public std::enable_shared_from_this<Session> {
   void start() {
     enter_phase(Phase::kHandshake, server_->settings.request_timeout);
     stream_.next_layer().async_receive(asio::buffer(&first_byte_, 1), Socket::message_peek,
-                                       continue_with(&Session::start_handshake));
+                                       continue_with(&Session::check_protocol));
   }
 
   void check_timeout(Clock::time_point now) {
     const auto timeout = server_->settings.request_timeout;
-    if (phase_ == Phase::kIdle && parser_->got_some()) enter_phase(Phase::kReading, timeout);
+    if (phase_ == Phase::kIdle && (input_.size() > 0 || parser_->got_some())) enter_phase(Phase::kReading, timeout);
     if (phase_ == Phase::kHandling || now < deadline_) return;
-    if (phase_ != Phase::kReading) return close_socket();
+    if (phase_ != Phase::kReading) return shut_down_socket();
     interrupt_request(
         {408, {"request_timeout", fmt::format("the request was incomplete after {} ms", timeout.count())}});
   }
@@ -110,21 +117,19 @@ class Session : public std::enable_shared_from_this<Session> {
     return true;
   }
 
-  bool is_interrupted() const { return interruption_ && stream_.next_layer().is_open(); }
+  bool is_interrupted() const { return interruption_ && !is_shut_down_; }
   bool has_unanswered_write() const {
     return (phase_ == Phase::kHandling || phase_ == Phase::kWriting) && exchange_ && exchange_->is_write();
   }
 
-  void close_socket() {
-    error_code ignored;
-    stream_.next_layer().close(ignored);
+  // Makes every operation fail, which ends the session. Unlike close(), this is safe during the handshake.
+  void shut_down_socket() {
+    is_shut_down_ = true;
+    ::shutdown(stream_.next_layer().native_handle(), SHUT_RDWR);
   }
 
   // Ends the session without a response to its request.
-  void abandon_request() {
-    close_socket();
-    const auto self = std::move(self_);
-  }
+  void abandon_request() { const auto self = std::move(self_); }
 
  private:
   enum class Phase { kHandshake, kIdle, kReading, kHandling, kWriting, kLingering };
@@ -134,7 +139,7 @@ class Session : public std::enable_shared_from_this<Session> {
     std::shared_ptr<Session> session;
     void (Session::*step)();
     void operator()(error_code error, size_t /*byte_count*/ = 0) const {
-      if (!error) (*session.*step)();
+      if (!error && !session->is_shut_down_) (*session.*step)();
     }
   };
 
@@ -145,13 +150,23 @@ class Session : public std::enable_shared_from_this<Session> {
     deadline_ = Clock::now() + timeout;
   }
 
-  void start_handshake() {
-    if (first_byte_ == kTlsHandshakeRecordType) {
-      return stream_.async_handshake(asio::ssl::stream_base::server, continue_with(&Session::read_header));
-    }
+  void check_protocol() {
+    if (first_byte_ == kTlsHandshakeRecordType) return start_handshake();
     const RequestError error{400, {"tls_required", "this port serves HTTPS; use an https:// URL"}};
     output_ = serialize_response(make_error_response({}, error), false, false);
     asio::async_write(stream_.next_layer(), asio::buffer(output_), continue_with(&Session::start_lingering));
+  }
+
+  // A handshake costs as much CPU time as dozens of commands. Other threads own `stream_` until it ends.
+  void start_handshake() {
+    const auto executor = server_->handshake_threads.get_executor();
+    auto on_done = [self = shared_from_this()](error_code error) mutable {
+      const auto main_executor = self->stream_.get_executor();
+      asio::post(main_executor, std::bind_front(Continuation{std::move(self), &Session::read_header}, error));
+    };
+    asio::post(executor, [this, handler = asio::bind_executor(executor, std::move(on_done))]() mutable {
+      stream_.async_handshake(asio::ssl::stream_base::server, std::move(handler));
+    });
   }
 
   void read_header() {
@@ -161,11 +176,20 @@ class Session : public std::enable_shared_from_this<Session> {
     parser_->header_limit(kMaxHeaderBytes);
     parser_->body_limit(kMaxBodyBytes);
     if (interruption_) return refuse_request(*interruption_);
-    http::async_read_header(stream_, input_, *parser_,
-                            [self = shared_from_this()](error_code error, size_t) { self->handle_header(error); });
+    // The parser's header_limit applies to each put() separately, so it receives the whole header at once.
+    asio::async_read_until(stream_, boost::beast::ref(input_), "\r\n\r\n",
+                           [self = shared_from_this()](error_code error, size_t) { self->handle_header(error); });
   }
 
-  void handle_header(error_code error) {
+  error_code parse_input() {
+    error_code error;
+    input_.consume(parser_->put(input_.data(), error));
+    return error == http::error::need_more ? error_code() : error;
+  }
+
+  void handle_header(error_code read_error) {
+    error_code error = parse_input();
+    if (!error) error = read_error;
     const auto& request = parser_->get();
     exchange_->method = request.method() == http::verb::head ? "GET" : request.method_string();
     exchange_->target = request.target();
@@ -179,8 +203,8 @@ class Session : public std::enable_shared_from_this<Session> {
       return asio::async_write(stream_, asio::buffer(kContinueResponse), continue_with(&Session::read_body));
     }
     // A small body arrives with its header, so parsing it here saves an event loop iteration.
-    if (!error && !parser_->is_done() && !parser_->chunked()) input_.consume(parser_->put(input_.data(), error));
-    handle_input(error == http::error::need_more ? error_code() : error);
+    if (!error && !parser_->is_done() && !parser_->chunked()) error = parse_input();
+    handle_input(error);
   }
 
   void handle_input(error_code error) {
@@ -266,6 +290,7 @@ class Session : public std::enable_shared_from_this<Session> {
   Clock::time_point deadline_;
   char first_byte_ = 0;
   bool keep_alive_ = false;
+  bool is_shut_down_ = false;
   boost::beast::flat_buffer input_{2 * kMaxHeaderBytes};
   std::optional<http::request_parser<http::string_body>> parser_;
   ExchangePtr exchange_;
@@ -300,13 +325,15 @@ void admit_connection(const std::shared_ptr<HttpServer::State>& server, Socket s
   if (server->get_connection_count() <= limit + kMaxExcessConnections) return;
   visit_sessions(*server, [](Session& other) {
     if (!other.is_interrupted()) return false;
-    other.close_socket();
+    other.shut_down_socket();
     return true;
   });
 }
 
 void accept_connections(const std::shared_ptr<HttpServer::State>& server) {
-  server->is_accepting = true;
+  // Connections can arrive faster than the handshake threads end them. The timer resumes accepting.
+  server->is_accepting = server->get_connection_count() < server->settings.max_connections + 2 * kMaxExcessConnections;
+  if (!server->is_accepting) return;
   server->acceptor.async_accept([server](error_code error, Socket socket) {
     if (!server->acceptor.is_open()) return;
     if (error) {
@@ -340,6 +367,14 @@ HttpServer::HttpServer(net::EventLoop& loop, net::TlsContext& tls, const net::En
 HttpServer::~HttpServer() {
   state_->timer.reset();
   start_draining();
+  visit_sessions(*state_, [](Session& session) {
+    session.shut_down_socket();
+    return false;
+  });
+  // A handshake needs the event loop to end.
+  asio::io_context& io_context = state_->acceptor.get_executor().context();
+  for (; !state_->new_sessions.empty(); io_context.restart()) io_context.run_one();
+  state_->handshake_threads.join();
   visit_sessions(*state_, [](Session& session) {
     session.abandon_request();
     return false;

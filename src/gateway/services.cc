@@ -62,7 +62,8 @@ Services::Services(net::EventLoop& event_loop, const NodeConfig& node_config, st
       health(loop, replica, workers, faults, tls),
       relays(loop, replica),
       epoch_waiters(loop),
-      renderer(loop),
+      background(loop),
+      history(replica, background),
       server(loop, tls, net::get_https_endpoint(config.listen), settings, make_http_handlers(*this)) {}
 
 }  // namespace clustermap::gateway

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "gateway/background_renderer.h"
 #include "gateway/epoch_waiters.h"
 #include "gateway/fault_limiter.h"
 #include "gateway/health.h"
+#include "gateway/history_reader.h"
 #include "gateway/http_server.h"
 #include "gateway/metrics.h"
 #include "gateway/relay_queries.h"
@@ -34,7 +34,8 @@ struct Services {
   HealthMonitor health;
   RelayQueries relays;
   EpochWaiters epoch_waiters;
-  BackgroundRenderer renderer;
+  BackgroundThread background;
+  HistoryReader history;
   HttpServer server;
 };
 

@@ -9,15 +9,14 @@ using namespace std::chrono_literals;
 
 constexpr auto kQueueTimeout = 10s;
 
-pb::InvocationResult make_sandbox_failure(const pb::Invocation& invocation, const EpochState& state) {
+pb::InvocationResult make_sandbox_failure(const std::string& stage, const EpochState& state) {
   pb::InvocationResult result;
   result.set_verdict(pb::InvocationResult::FAULT);
   pb::CommandError& error = *result.mutable_error();
   error.set_code("fault");
   error.set_message("the worker process crashed while it ran this request");
   pb::Fault& fault = *error.mutable_fault();
-  // A crashed process does not report whether it had finished validation.
-  fault.set_stage(invocation.operation() == pb::Invocation::QUERY ? "query" : "dry_run");
+  fault.set_stage(stage);
   fault.set_kind("sandbox_failure");
   fault.set_module_hash(get_active_module(state));
   fault.set_detail(error.message());
@@ -94,6 +93,7 @@ void WorkerPool::dispatch_batches() {
 }
 
 void WorkerPool::handle_result(Worker& worker, const pb::InvocationResult& result) {
+  is_interpreting_ = worker.client->is_interpreting();
   std::deque<Job>& jobs = worker.batch->jobs;
   if (!jobs.empty()) {  // Otherwise this answers the probe of handle_loss().
     jobs.front().on_result(jobs.front().invocation, &result, worker.state);
@@ -107,7 +107,7 @@ void WorkerPool::handle_loss(Worker& worker, WorkerClient::Loss loss) {
   std::deque<Job>& jobs = worker.batch->jobs;
   if (jobs.empty()) return release_worker(worker);
   if (loss == WorkerClient::Loss::kFaulted) {
-    const pb::InvocationResult result = make_sandbox_failure(jobs.front().invocation, worker.state);
+    const pb::InvocationResult result = make_sandbox_failure(worker.client->get_fault_stage(), worker.state);
     jobs.front().on_result(jobs.front().invocation, &result, worker.state);
     jobs.pop_front();
   }

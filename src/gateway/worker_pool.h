@@ -25,6 +25,8 @@ class WorkerPool {
 
   size_t get_queued_count() const { return queue_.get_queued_count(); }
   uint32_t get_restart_count() const;
+  // True if the latest result came from the interpreter.
+  bool is_interpreting() const { return is_interpreting_; }
 
  private:
   struct Worker {
@@ -45,6 +47,7 @@ class WorkerPool {
   FairQueue queue_;
   std::vector<Worker> workers_;
   net::Timer expiry_timer_;
+  bool is_interpreting_ = false;
   bool is_dispatch_scheduled_ = false;
 };
 

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import socket
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -69,6 +70,19 @@ def test_a_stopped_worker_is_replaced_and_causes_no_fault(cluster):
     assert member.send_command(COMMAND).status == 200
     assert member.get("/v1/faults").json["items"] == []
     assert member.get_status()["restart_counts"]["worker"] > 0
+
+
+def test_a_clean_stop_does_not_wait_for_long_polls_or_handshakes(cluster):
+    member = cluster.members[0]
+    [gateway_id] = member.find_process_ids("gateway")
+    with socket.create_connection(("127.0.0.1", member.https_port)) as connection, ThreadPoolExecutor() as executor:
+        connection.sendall(b"\x16\x03")
+        poll = executor.submit(member.get, "/v1/epochs?since=100&wait_ms=60000", timeout_s=120)
+        wait_until(lambda: b"\nclustermap_http_connections 3\n" in member.get("/metrics").body, "the connections")
+        os.kill(gateway_id, signal.SIGTERM)
+        assert isinstance(poll.exception(), OSError)
+    wait_until(lambda: member.get_status()["restart_counts"]["gateway"] == 1, "the restart")
+    assert "role=gateway exit_status=0" in member.log_file.read_text()
 
 
 def test_a_leader_transfer_fails_no_command(cluster):

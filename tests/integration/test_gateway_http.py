@@ -112,6 +112,15 @@ def test_a_bad_request_gets_an_error_that_names_the_cause(member, header_line, b
         assert read_error(connection) == expected
 
 
+def test_the_header_limit_covers_fields_that_arrive_one_by_one(member):
+    with connect_tls(member) as connection:
+        connection.sendall(b"GET /livez HTTP/1.1\r\nP")
+        for _ in range(1000):
+            connection.sendall(b"adding: " + b"x" * 200 + b"\r\nP")
+        connection.sendall(b"adding: x\r\n\r\n")
+        assert read_error(connection) == (431, "header_too_large")
+
+
 def test_stalled_handshakes_and_headers_time_out_but_an_idle_connection_does_not(member):
     with connect_tls(member) as idle, connect_tcp(member) as silent, connect_tls(member) as slow:
         slow.sendall(b"GET /liv")

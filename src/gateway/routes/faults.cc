@@ -61,13 +61,14 @@ void render_fault(Services& services, const ExchangePtr& exchange, const FaultRe
                                {"not_found", fmt::format("fault '{}' does not exist or is no longer retained", id)}};
   for (const auto& report : services.faults.get_list().get_reports()) {
     if (report->id() != id) continue;
-    return services.renderer.send_response(exchange,
-                                           [render, report] { return render(report->id(), report->result()); });
+    return services.history.serve_read(exchange, std::nullopt, [render, report](const pb::ReplicaEvent&) {
+      return render(report->id(), report->result());
+    });
   }
   CommandIndex index = 0;
   if (!absl::SimpleAtoi(id, &index)) return send_error(*exchange, not_found);
-  render_replica_reply(
-      services, exchange, make_faults_request(index, 1),
+  services.history.serve_read(
+      exchange, make_faults_request(index, 1),
       [render, index, missing = make_error_response(*exchange, not_found)](const pb::ReplicaEvent& reply) {
         const auto& results = reply.results().results();
         return results.empty() || results[0].command_index() != index ? missing
@@ -84,8 +85,8 @@ void handle_list_faults(Services& services, const ExchangePtr& exchange) {
   const auto& retained = services.faults.get_list().get_reports();
   std::vector reports(retained.rbegin(), retained.rend());
   reports.resize(cursor ? 0 : std::min<size_t>(reports.size(), limit));
-  render_replica_reply(
-      services, exchange, make_faults_request(cursor.value_or(0), limit),
+  services.history.serve_read(
+      exchange, make_faults_request(cursor.value_or(0), limit),
       [reports, caller = exchange->caller,
        state_fields = describe_state(services.replica.get_state(), exchange->is_stale)](const pb::ReplicaEvent& reply) {
         Json::array_t items;

@@ -40,35 +40,29 @@ Response make_trimmed_response(Epoch epoch, Epoch oldest_epoch) {
             fmt::format("epoch {} is no longer retained; the oldest on this member is {}", epoch, oldest_epoch)}});
 }
 
+Response render_epochs(const EpochState& state, bool is_stale, Epoch first_epoch, bool include_changes,
+                       const pb::ReplicaEvent& reply) {
+  const Epoch oldest_epoch = reply.epochs().oldest_epoch();
+  if (first_epoch < oldest_epoch) return make_trimmed_response(first_epoch, oldest_epoch);
+  std::vector<std::string> items;
+  for (const pb::EpochDelta& delta : reply.epochs().deltas()) {
+    if (delta.epoch() <= state.epoch) items.push_back(describe_epoch(delta, state.records, include_changes));
+  }
+  const Epoch next_epoch = first_epoch + items.size();
+  return merge_json_response(describe_state(state, is_stale),
+                             fmt::format(R"({{"items":[{}],"next_cursor":"{}"}})", fmt::join(items, ","), next_epoch));
+}
+
 void send_epochs(Services& services, const ExchangePtr& exchange, Epoch first_epoch, uint32_t limit,
                  bool include_changes) {
-  render_replica_reply(services, exchange, make_epochs_request(first_epoch, limit),
-                       [first_epoch, include_changes, state = services.replica.get_state(),
-                        is_stale = exchange->is_stale || services.replica.is_stale()](const pb::ReplicaEvent& reply) {
-                         if (first_epoch < reply.epochs().oldest_epoch())
-                           return make_trimmed_response(first_epoch, reply.epochs().oldest_epoch());
-                         std::vector<std::string> items;
-                         for (const pb::EpochDelta& delta : reply.epochs().deltas()) {
-                           if (delta.epoch() <= state.epoch)
-                             items.push_back(describe_epoch(delta, state.records, include_changes));
-                         }
-                         return merge_json_response(describe_state(state, is_stale),
-                                                    fmt::format(R"({{"items":[{}],"next_cursor":"{}"}})",
-                                                                fmt::join(items, ","), first_epoch + items.size()));
-                       });
+  // Quorum may have been lost during a long poll.
+  const bool is_stale = exchange->is_stale || services.replica.is_stale();
+  services.history.serve_read(
+      exchange, make_epochs_request(first_epoch, limit),
+      std::bind_front(render_epochs, services.replica.get_state(), is_stale, first_epoch, include_changes));
 }
 
 }  // namespace
-
-void render_replica_reply(Services& services, const ExchangePtr& exchange, pb::ReplicaRequest request,
-                          std::function<Response(const pb::ReplicaEvent&)> render) {
-  services.replica.send_request(std::move(request),
-                                [&services, exchange, render = std::move(render)](pb::ReplicaEvent& reply) {
-                                  if (reply.has_error())
-                                    return exchange->send_response(make_error_response(*exchange, 503, reply.error()));
-                                  services.renderer.send_response(exchange, std::bind_front(render, std::move(reply)));
-                                });
-}
 
 Json make_page(Json state_fields, Json::array_t items, uint64_t next_index) {
   state_fields["next_cursor"] = next_index == 0 ? Json() : Json(std::to_string(next_index));
@@ -112,8 +106,8 @@ void handle_list_results(Services& services, const ExchangePtr& exchange) {
   list.set_descending(is_descending);
   list.set_limit(get_limit(parameters));
   if (!parameters["principal"].empty()) list.set_principal(parameters["principal"]);
-  render_replica_reply(
-      services, exchange, std::move(request),
+  services.history.serve_read(
+      exchange, std::move(request),
       [since, caller = exchange->caller,
        state_fields = describe_state(services.replica.get_state(), exchange->is_stale)](const pb::ReplicaEvent& reply) {
         Json::array_t items;
@@ -131,8 +125,8 @@ void handle_list_results(Services& services, const ExchangePtr& exchange) {
 
 void handle_get_epoch(Services& services, const ExchangePtr& exchange) {
   const Epoch epoch = parse_integer("epoch", exchange->path_argument, 1);
-  render_replica_reply(
-      services, exchange, make_epochs_request(epoch, 1),
+  services.history.serve_read(
+      exchange, make_epochs_request(epoch, 1),
       [epoch, state = services.replica.get_state(), is_stale = exchange->is_stale](const pb::ReplicaEvent& reply) {
         if (epoch < reply.epochs().oldest_epoch()) return make_trimmed_response(epoch, reply.epochs().oldest_epoch());
         if (reply.epochs().deltas().empty()) {

@@ -32,8 +32,8 @@ class SessionCollector final : public RelayQueries::Collector {
     Json fields = describe_state(services_.replica.get_state(), exchange_->is_stale);
     fields["complete"] = has_all_answers && std::all_of(members.begin(), members.end(),
                                                         [](const auto& member) { return member.reachable(); });
-    services_.renderer.send_response(exchange_,
-                                     std::bind_front(render_sessions, std::move(fields), std::move(answers_)));
+    services_.background.run_task(std::bind_front(render_sessions, std::move(fields), std::move(answers_)),
+                                  exchange_->send_response);
     return true;
   }
 
@@ -64,19 +64,31 @@ class SessionCollector final : public RelayQueries::Collector {
   Answers answers_;
 };
 
-// Waits for the daemons that are up at its construction. One that boots later learns that it is up only from a later
+using DaemonInstances = std::map<DaemonId, std::string>;
+
+// A record that does not decode is left out, as it is from placement.
+DaemonInstances list_up_daemons(const RecordSet& records) {
+  DaemonInstances instances;
+  records.scan_records(map::kDaemonPrefix, {}, [&](std::string_view, std::string_view value) {
+    const auto* daemon = map::decode_record<fb::Daemon>(value);
+    if (daemon != nullptr && daemon->up())
+      instances.emplace_hint(instances.end(), daemon->id(), map::to_view(daemon->instance_id()));
+    return true;
+  });
+  return instances;
+}
+
+// Waits for the daemons that are up at the request. One that boots later learns that it is up only from a later
 // epoch, so it holds the barrier's epoch before it serves anything.
 class BarrierCollector final : public RelayQueries::Collector {
  public:
-  BarrierCollector(const EpochState& state, ExchangePtr exchange, Epoch epoch, std::chrono::milliseconds timeout)
-      : state_(state), exchange_(std::move(exchange)), epoch_(epoch), timeout_(timeout) {
-    state.records.scan_records(map::kDaemonPrefix, {}, [this](std::string_view, std::string_view value) {
-      const auto* daemon = map::decode_record<fb::Daemon>(value);
-      if (daemon != nullptr && daemon->up())
-        pending_instances_.emplace(daemon->id(), map::to_view(daemon->instance_id()));
-      return true;
-    });
-  }
+  BarrierCollector(const EpochState& state, ExchangePtr exchange, Epoch epoch, std::chrono::milliseconds timeout,
+                   DaemonInstances up_daemons)
+      : state_(state),
+        exchange_(std::move(exchange)),
+        epoch_(epoch),
+        timeout_(timeout),
+        pending_instances_(std::move(up_daemons)) {}
 
   bool add_answer(const RelayQueries::ProcessId& /*process_id*/, const pb::RelayAnswer& answer) override {
     for (const pb::RelayAnswer::Session& session : answer.sessions()) {
@@ -117,35 +129,39 @@ class BarrierCollector final : public RelayQueries::Collector {
   ExchangePtr exchange_;
   Epoch epoch_;
   std::chrono::milliseconds timeout_;
-  Epoch checked_epoch_ = state_.epoch;
-  std::map<DaemonId, std::string> pending_instances_;
+  Epoch checked_epoch_ = 0;
+  DaemonInstances pending_instances_;
 };
 
-void check_query_count(const Services& services) {
-  if (services.relays.get_query_count() < kMaxRelayQueries) return;
-  throw RequestError{
-      429, {"overloaded", fmt::format("{} barrier and session requests are already in progress", kMaxRelayQueries)}};
+void start_query(Services& services, const Exchange& exchange, const pb::RelayQuery& query,
+                 std::unique_ptr<RelayQueries::Collector> collector) {
+  if (services.relays.get_query_count() < kMaxRelayQueries)
+    return services.relays.start_query(query, std::move(collector));
+  const std::string message = fmt::format("{} barrier and session requests are already in progress", kMaxRelayQueries);
+  send_error(exchange, {429, {"overloaded", message}});
 }
 
 }  // namespace
 
 void handle_list_sessions(Services& services, const ExchangePtr& exchange) {
-  check_query_count(services);
   pb::RelayQuery query;
   query.set_sessions_of_client(exchange->parameters["client"]);
-  services.relays.start_query(std::move(query), std::make_unique<SessionCollector>(services, exchange));
+  start_query(services, *exchange, query, std::make_unique<SessionCollector>(services, exchange));
 }
 
 void handle_barrier(Services& services, const ExchangePtr& exchange) {
   // On a stale map, daemons that are up could be missing.
   if (exchange->is_stale) throw make_no_quorum_error();
-  check_query_count(services);
   const EpochState& state = services.replica.get_state();
   const Epoch epoch = parse_integer("epoch", exchange->parameters["epoch"], 1, state.epoch);
   const std::chrono::milliseconds timeout(find_integer(exchange->parameters, "timeout_ms", 1, 60'000).value_or(10'000));
-  pb::RelayQuery query;
-  query.set_barrier_epoch(epoch);
-  services.relays.start_query(std::move(query), std::make_unique<BarrierCollector>(state, exchange, epoch, timeout));
+  services.background.run_task(std::bind_front(list_up_daemons, state.records), [&services, &state, exchange, epoch,
+                                                                                 timeout](DaemonInstances up_daemons) {
+    pb::RelayQuery query;
+    query.set_barrier_epoch(epoch);
+    start_query(services, *exchange, query,
+                std::make_unique<BarrierCollector>(state, exchange, epoch, timeout, std::move(up_daemons)));
+  });
 }
 
 }  // namespace clustermap::gateway

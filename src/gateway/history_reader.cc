@@ -1,0 +1,33 @@
+#include "gateway/history_reader.h"
+
+#include "gateway/responses.h"
+
+namespace clustermap::gateway {
+
+void HistoryReader::serve_read(const ExchangePtr& exchange, std::optional<pb::ReplicaRequest> request,
+                               Renderer render) {
+  const auto [queue, is_new] = queues_.try_emplace(exchange->caller.principal);
+  queue->second.push_back({exchange, std::move(request), std::move(render)});
+  if (is_new) start_read(queue);
+}
+
+void HistoryReader::start_read(Queues::iterator queue) {
+  Read& read = queue->second.front();
+  const auto handle_reply = [this, queue, &read](pb::ReplicaEvent& reply) {
+    if (reply.has_error()) return finish_read(queue, make_error_response(*read.exchange, 503, reply.error()));
+    background_.run_task(std::bind_front(std::move(read.render), std::move(reply)),
+                         std::bind_front(&HistoryReader::finish_read, this, queue));
+  };
+  if (read.request) return replica_.send_request(std::move(*read.request), handle_reply);
+  pb::ReplicaEvent empty_reply;
+  handle_reply(empty_reply);
+}
+
+void HistoryReader::finish_read(Queues::iterator queue, Response response) {
+  queue->second.front().exchange->send_response(std::move(response));
+  queue->second.pop_front();
+  if (!queue->second.empty()) return start_read(queue);
+  queues_.erase(queue);
+}
+
+}  // namespace clustermap::gateway

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <deque>
+
+#include "gateway/background_thread.h"
+#include "gateway/exchange.h"
+#include "replica_client/replica_client.h"
+
+namespace clustermap::gateway {
+
+// Serves reads of epochs, results and faults, which can be megabytes each. A principal has one in progress at a time,
+// which bounds its load on the replica and the memory of its replies.
+class HistoryReader {
+ public:
+  // Runs on the background thread, so it must use only what it owns.
+  using Renderer = std::function<Response(const pb::ReplicaEvent& reply)>;
+
+  HistoryReader(ReplicaClient& replica, BackgroundThread& background) : replica_(replica), background_(background) {}
+
+  // Sends `request` to the replica and responds with what `render` makes of the reply. Without a request, the reply is
+  // empty.
+  void serve_read(const ExchangePtr& exchange, std::optional<pb::ReplicaRequest> request, Renderer render);
+
+ private:
+  struct Read {
+    ExchangePtr exchange;
+    std::optional<pb::ReplicaRequest> request;
+    Renderer render;
+  };
+  using Queues = std::map<std::string, std::deque<Read>>;
+
+  void start_read(Queues::iterator queue);
+  void finish_read(Queues::iterator queue, Response response);
+
+  ReplicaClient& replica_;
+  BackgroundThread& background_;
+  Queues queues_;  // By principal. The first read of each queue is in progress.
+};
+
+}  // namespace clustermap::gateway
