@@ -202,9 +202,12 @@ TEST_F(InvokerTest, ReproducerOmitsALargeReadSet) {
 }
 
 TEST_F(InvokerTest, ActivationChecksTheMapWithTheNewModuleOnly) {
-  const std::string trapping_wasm = net::read_file(TRAPPING_MODULE_DIRECTORY "/module.wasm");
+  const std::string trapping_wasm = net::read_file(WASM_DIRECTORY "/trapping/module.wasm");
   const std::string probe_wasm(get_embedded_module().wasm);
-  EXPECT_EQ(apply_kind(pb::Command::ACTIVATE_MODULE, trapping_wasm).error().fault().stage(), "check_map");
+  const Outcome refusal =
+      apply_kind(pb::Command::ACTIVATE_MODULE, net::read_file(WASM_DIRECTORY "/failing_constructor/module.wasm"));
+  EXPECT_EQ(refusal.error().fault().stage(), "check_map");
+  EXPECT_EQ(refusal.error().fault().detail(), "the constructor failed");
   apply_script("put t/invalid value");
   EXPECT_EQ(apply_kind(pb::Command::ACTIVATE_MODULE, probe_wasm).error().fault().kind(), "invalid_map");
 

@@ -196,8 +196,8 @@ TEST_F(WorkerTest, ExecutorIsConfinedAndHoldsOneSocket) {
 }
 
 TEST_F(WorkerTest, LoadsAKeptModuleAndInterpretsOnceItIsCorrupt) {
-  const std::string wasm = net::read_file(TRAPPING_MODULE_DIRECTORY "/module.wasm");
-  update_module_directory(directory, {wasm, net::read_file(TRAPPING_MODULE_DIRECTORY "/module.so")}, std::nullopt);
+  const std::string wasm = net::read_file(WASM_DIRECTORY "/trapping/module.wasm");
+  update_module_directory(directory, {wasm, net::read_file(WASM_DIRECTORY "/trapping/module.so")}, std::nullopt);
   records = make_module_records(wasm);
   const auto read_worker_log = [&] {
     testing::internal::CaptureStdout();

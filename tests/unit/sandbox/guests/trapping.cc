@@ -1,12 +1,16 @@
-// A module that traps in a static constructor, and so on every command and query.
+// A module that passes its activation, and then traps on every command and query.
+#include <cstring>
 #include <stdexcept>
+#include <string>
 
 #include "module/abi.h"
 
-namespace clustermap {
-
-[[gnu::constructor, gnu::noinline]] void initialize_tables() { throw std::logic_error("this module always traps"); }
-
-}  // namespace clustermap
-
-uint32_t module_invoke(uint32_t /*input_size*/) { return static_cast<uint32_t>(clustermap::abi::Verdict::kOk); }
+uint32_t module_invoke(uint32_t input_size) {
+  namespace abi = clustermap::abi;
+  std::string input(input_size, '\0');
+  host_read_input(input.data());
+  abi::InputHeader header;
+  std::memcpy(&header, input.data(), sizeof header);
+  if (header.operation != abi::Operation::kCheckMap) throw std::logic_error("this module always traps");
+  return static_cast<uint32_t>(abi::Verdict::kOk);
+}
