@@ -2,6 +2,13 @@
 
 namespace clustermap::sandbox {
 
+SpeculativeRecords::SpeculativeRecords(const RecordSet& committed) {
+  committed.scan_records({}, {}, [this](std::string_view key, std::string_view value) {
+    committed_.put_record(key, value);
+    return true;
+  });
+}
+
 std::optional<std::string_view> SpeculativeRecords::find_record(std::string_view key) const {
   return speculative_.find_record(committed_, key);
 }
@@ -21,7 +28,9 @@ void SpeculativeRecords::add_speculative_writes(CommandIndex command_index, cons
 }
 
 void SpeculativeRecords::install_writes(CommandIndex command_index, const Writes& writes) {
-  apply_writes(committed_, writes);
+  for (const pb::Write& write : writes) {
+    write.has_value() ? committed_.put_record(write.key(), write.value()) : committed_.delete_record(write.key());
+  }
   for (; !written_keys_.empty() && written_keys_.front().first <= command_index; written_keys_.pop_front()) {
     const auto entry = speculative_.entries.find(written_keys_.front().second);
     if (entry != speculative_.entries.end() && entry->second.command_index <= command_index) {

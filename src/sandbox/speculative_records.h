@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "protocol/epoch_codec.h"
+#include "sandbox/record_table.h"
 #include "sandbox/write_layer.h"
 
 namespace clustermap::sandbox {
@@ -10,7 +11,7 @@ namespace clustermap::sandbox {
 // Committed records, overlaid with the writes of applied commands whose results are not committed yet.
 class SpeculativeRecords {
  public:
-  explicit SpeculativeRecords(RecordSet committed = {}) : committed_(std::move(committed)) {}
+  explicit SpeculativeRecords(const RecordSet& committed = {});
 
   std::optional<std::string_view> find_record(std::string_view key) const;
   // Returns the least key that starts with `prefix` and is not less than `key`, which starts with `prefix` too.
@@ -23,7 +24,7 @@ class SpeculativeRecords {
   void discard_speculative_writes();
 
  private:
-  RecordSet committed_;
+  RecordTable committed_;
   WriteLayer speculative_;
   std::deque<std::pair<CommandIndex, std::string>> written_keys_;
 };

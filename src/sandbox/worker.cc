@@ -17,12 +17,12 @@
 namespace clustermap::sandbox {
 namespace {
 
-RecordSet read_snapshot(RequestReader& reader) {
-  SnapshotDecoder decoder(kAllSections, /*verify_hash=*/false);
+// Returns at the next `start_executor` request.
+void serve_installs(RequestReader& reader, SpeculativeRecords& records) {
   while (true) {
-    auto state = decoder.add_chunk(reader.read_request().snapshot_chunk());
-    if (!state) throw std::runtime_error(state.error().message);
-    if (*state) return std::move((*state)->records);
+    const pb::WorkerRequest& request = reader.read_request();
+    if (!request.has_install()) return;
+    records.install_writes(request.install().command_index(), request.install().writes());
   }
 }
 
@@ -54,23 +54,18 @@ pid_t fork_executor(const UniqueDescriptor& socket, Invoker& invoker, Speculativ
                              const EmbeddedModule& embedded_module) {
   const UniqueDescriptor socket = receive_descriptor(control_socket);
   RequestReader reader(socket.get());
-  SpeculativeRecords records(read_snapshot(reader));
+  SpeculativeRecords records;
+  serve_installs(reader, records);
   Invoker invoker = load_native_modules(module_directory, embedded_module, records.find_record(kModuleHashKey));
   confine_zygote();
 
-  pid_t executor_id = 0;
+  pid_t executor_id = fork_executor(receive_descriptor(control_socket), invoker, records);
   while (true) {
-    const pb::WorkerRequest& request = reader.read_request();
-    if (request.has_install()) {
-      records.install_writes(request.install().command_index(), request.install().writes());
-      continue;
-    }
-    const pid_t previous_id = executor_id;
-    executor_id = fork_executor(receive_descriptor(control_socket), invoker, records);
-    if (previous_id != 0) {
-      kill(previous_id, SIGKILL);
-      waitpid(previous_id, nullptr, 0);
-    }
+    serve_installs(reader, records);
+    kill(executor_id, SIGKILL);
+    // Waiting for the exit first would delay the replacement.
+    waitpid(std::exchange(executor_id, fork_executor(receive_descriptor(control_socket), invoker, records)), nullptr,
+            0);
   }
 }
 

@@ -7,13 +7,14 @@ namespace {
 
 // The zygote needs installs only before a fork, so they are batched off the commit path.
 constexpr auto kInstallBatchDelay = std::chrono::milliseconds(20);
+constexpr size_t kChunkBytes = 64 << 10;
+constexpr size_t kMaxQueuedSnapshotBytes = 1 << 20;
 
 }  // namespace
 
 ZygoteProcess::ZygoteProcess(net::EventLoop& loop, const std::filesystem::path& module_directory, RecordSet records,
                              net::Clock::duration start_delay, net::Callback on_exit)
-    : loop_(loop) {
-  snapshot_.emplace(EpochState{.sections = kAllSections, .records = std::move(records)}, kAllSections);
+    : loop_(loop), snapshot_(std::move(records)) {
   connection_->start({.on_frame = [](std::string_view) {}, .on_close = [](const std::string&) {}});
   start_timer_.start_once(start_delay, [this, module_directory, on_exit = std::move(on_exit)] {
     try {
@@ -25,7 +26,7 @@ ZygoteProcess::ZygoteProcess(net::EventLoop& loop, const std::filesystem::path& 
       on_exit();
       return;
     }
-    send_pending_requests();
+    send_snapshot_chunk();
   });
 }
 
@@ -49,16 +50,29 @@ net::ConnectionPtr ZygoteProcess::pass_new_socket() {
   return net::adopt_unix_socket(loop_, sockets.local.release());
 }
 
-void ZygoteProcess::send_pending_requests() {
-  if (snapshot_ && !snapshot_->is_done()) {
-    // One chunk per loop iteration, so that the owner's other work continues.
-    pb::WorkerRequest request;
-    *request.mutable_snapshot_chunk() = snapshot_->encode_next_chunk();
-    connection_->send_message(request);
-    send_timer_.start_once({}, [this] { send_pending_requests(); });
-    return;
+// Sends one chunk per loop iteration, so that the owner's other work continues.
+void ZygoteProcess::send_snapshot_chunk() {
+  if (connection_->get_queued_bytes() > kMaxQueuedSnapshotBytes) {
+    return send_timer_.start_once(std::chrono::milliseconds(1), [this] { send_snapshot_chunk(); });
   }
-  snapshot_.reset();
+  pb::WorkerRequest request;
+  Writes& writes = *request.mutable_install()->mutable_writes();
+  size_t byte_count = 0;
+  snapshot_->scan_records({}, next_snapshot_key_, [&](std::string_view key, std::string_view value) {
+    add_write(writes, key, value);
+    byte_count += key.size() + value.size();
+    return byte_count < kChunkBytes;
+  });
+  if (writes.empty()) {
+    snapshot_.reset();
+    return send_pending_requests();
+  }
+  connection_->send_message(request);
+  next_snapshot_key_ = writes.rbegin()->key() + '\0';
+  send_timer_.start_once({}, [this] { send_snapshot_chunk(); });
+}
+
+void ZygoteProcess::send_pending_requests() {
   for (const pb::WorkerRequest& request : pending_requests_) connection_->send_message(request);
   pending_requests_.clear();
   pending_bytes_ = 0;

@@ -26,12 +26,14 @@ class ZygoteProcess {
 
  private:
   net::ConnectionPtr pass_new_socket();
+  void send_snapshot_chunk();
   void send_pending_requests();
 
   net::EventLoop& loop_;
   SocketPair control_ = create_socket_pair();
   net::ConnectionPtr connection_ = pass_new_socket();
-  std::optional<SnapshotEncoder> snapshot_;  // Until its last chunk is sent.
+  std::optional<RecordSet> snapshot_;  // Until its last record is sent.
+  std::string next_snapshot_key_;
   std::deque<pb::WorkerRequest> pending_requests_;
   size_t pending_bytes_ = 0;
   net::Timer start_timer_{loop_};

@@ -36,7 +36,7 @@ TEST(EnginesTest, AgreeOnOutcomeWritesAndFuel) {
   const char* configured_count = std::getenv("CLUSTERMAP_ENGINE_COMMAND_COUNT");
   const uint64_t command_count = configured_count == nullptr ? 1500 : std::stoull(configured_count);
   module_support::TestMap map = module_support::make_small_map();
-  const SpeculativeRecords initial_records(make_module_records(get_embedded_module().wasm, map.records));
+  const RecordSet initial_records = make_module_records(get_embedded_module().wasm, map.records);
   const std::vector<std::string> queries = module_support::make_sample_queries();
   Invoker native;
   ASSERT_TRUE(native.add_native_module(get_embedded_module()));
@@ -59,7 +59,10 @@ TEST(EnginesTest, AgreeOnOutcomeWritesAndFuel) {
 
   std::mt19937_64 random(command_count);
   for (uint64_t seed = 0; seed < command_count && !HasFailure(); ++seed) {
-    if (seed % kCommandsPerMap == 0) native_records = interpreter_records = initial_records;
+    if (seed % kCommandsPerMap == 0) {
+      native_records = SpeculativeRecords(initial_records);
+      interpreter_records = SpeculativeRecords(initial_records);
+    }
     pb::Command command = module_support::generate_command(seed);
     if (seed % 10 == 0) add_injection(command, random);
     if (seed % 7 == 0) compare_engines(pb::Invocation::ADMIT, command);
