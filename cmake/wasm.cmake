@@ -32,9 +32,8 @@ function(add_wasm_objects name)
             -isystem${GENERATED_DIRECTORY} -isystem${PROJECT_BINARY_DIR}/wasm/include)
   file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/wasm/${name})
   foreach(source IN LISTS ARG_SOURCES)
-    cmake_path(RELATIVE_PATH source BASE_DIRECTORY ${PROJECT_SOURCE_DIR} OUTPUT_VARIABLE relative_path)
-    string(REPLACE / - object_name ${relative_path})
-    set(object ${PROJECT_BINARY_DIR}/wasm/${name}/${object_name}.o)
+    cmake_path(GET source FILENAME file_name)
+    set(object ${PROJECT_BINARY_DIR}/wasm/${name}/${file_name}.o)
     add_custom_command(
       OUTPUT ${object}
       COMMAND ${CMAKE_CXX_COMPILER_LAUNCHER} ${WASM_CXX_COMPILER} ${flags} ${ARG_DEFINITIONS} -MD -MF ${object}.d
@@ -42,14 +41,15 @@ function(add_wasm_objects name)
       DEPENDS ${source}
       DEPFILE ${object}.d
       WORKING_DIRECTORY ${PROJECT_BINARY_DIR}
-      COMMENT "Compiling ${relative_path} to WebAssembly for ${name}")
+      COMMENT "Compiling ${file_name} to WebAssembly for ${name}")
     list(APPEND objects ${object})
   endforeach()
   add_custom_target(${name} DEPENDS ${objects})
   set_target_properties(${name} PROPERTIES OBJECTS "${objects}")
 endfunction()
 
-add_wasm_objects(wasm_runtime SOURCES ${PROJECT_SOURCE_DIR}/src/toolchain/guest_runtime.cc)
+add_wasm_objects(wasm_runtime SOURCES ${PROJECT_SOURCE_DIR}/src/toolchain/guest_runtime.cc
+                                      ${PROJECT_SOURCE_DIR}/src/toolchain/guest_memory.cc)
 
 # Links the add_wasm_objects() targets in the other arguments into wasm/NAME/module.{wasm,so}, and defines the library
 # clustermap_embedded_NAME, which implements sandbox/embedded_module.h.

@@ -1,6 +1,6 @@
 #include "sandbox/fault_bundle.h"
 
-#include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
 
@@ -131,6 +131,7 @@ int run_fault_replay(const std::filesystem::path& bundle_path) {
         fmt::format("{} is not a fault bundle of format version {}", bundle_path.string(), kFormatVersion));
   }
   const RecordSet records = decode_records(bundle);
+  spdlog::set_level(spdlog::level::off);  // The report is the only output.
   // Two workers stand in for two replicas, which exposes a divergent result.
   pb::InvocationResult result = run_in_new_worker(bundle, records);
   if (result.SerializeAsString() != run_in_new_worker(bundle, records).SerializeAsString()) {

@@ -1,7 +1,6 @@
 // Replaces the parts of the C and C++ runtimes that need an operating system or an unwinder. Each fatal error reports
 // its text to the host and traps. Compiled only to WebAssembly.
 #include <cstdlib>
-#include <cstring>
 #include <exception>
 #include <new>
 #include <string_view>
@@ -36,19 +35,7 @@ bool is_standard_exception(const std::type_info* type) {
   return *type == typeid(std::exception);
 }
 
-// The snapshot that each invocation starts from then holds an initialized allocator.
-[[gnu::constructor]] void initialize_allocator() {
-  void* volatile block = std::malloc(1);
-  std::free(block);
-}
-
 }  // namespace
-
-void* operator new(size_t size) {
-  void* block = std::malloc(size);
-  if (block == nullptr) raise_fault(FaultKind::kMemoryExhausted, {"operator new exceeded the memory limit"});
-  return block;
-}
 
 void std::__libcpp_verbose_abort(const char* format, ...) {
   // libc++ passes a constant message, or a format whose only conversion is one %s.
@@ -97,11 +84,4 @@ DEFINE_SANITIZER_HANDLER(divrem_overflow_minimal_abort, kUndefinedBehavior, "sig
 DEFINE_SANITIZER_HANDLER(shift_out_of_bounds_minimal_abort, kUndefinedBehavior, "shift count out of range")
 DEFINE_SANITIZER_HANDLER(missing_return_minimal, kUndefinedBehavior, "function ended without a return value")
 DEFINE_SANITIZER_HANDLER(builtin_unreachable_minimal, kUndefinedBehavior, "unreachable code was executed")
-
-// Each builtin is one bulk memory instruction, where wasi-libc has a loop.
-void* memcpy(void* destination, const void* source, size_t size) { return __builtin_memcpy(destination, source, size); }
-void* memmove(void* destination, const void* source, size_t size) {
-  return __builtin_memmove(destination, source, size);
-}
-void* memset(void* destination, int value, size_t size) { return __builtin_memset(destination, value, size); }
 }

@@ -91,7 +91,7 @@ def test_every_accepted_topology_can_be_evaluated(member):
 def test_reads_with_missing_and_empty_parameters(member):
     member.cluster.apply_command(POOL)
     targets = ["placement", "placement?pool", "placement?pool=volumes", "placement?pool=volumes&pg=", "pools?limit"]
-    targets += ["daemons?limit=&cursor=", "daemons/-1", "epochs/x", "barrier?epoch=", "commands?since=", "pools?%"]
+    targets += ["daemons?limit=&cursor=", "daemons/-1", "epochs/x", "barrier?epoch=", "commands?since=x", "pools?%"]
     for target, tested_member in itertools.product(targets, member.cluster.members):
         assert 400 <= tested_member.get(f"/v1/{target}").status < 500, target
 
