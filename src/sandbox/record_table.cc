@@ -20,7 +20,8 @@ std::optional<std::string_view> RecordTable::seek_key(std::string_view key) cons
 
 void RecordTable::put_record(std::string_view key, std::string_view value) {
   if (const auto existing = hashed_.find(key); existing != hashed_.end()) {
-    if ((*existing)->value_size == value.size()) {
+    if (value.size() <= (*existing)->value_capacity) {
+      (*existing)->value_size = value.size();
       std::ranges::copy(value, (*existing)->get_bytes() + key.size());
       return;
     }

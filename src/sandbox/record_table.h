@@ -29,6 +29,7 @@ class RecordTable {
   struct Record {
     uint32_t key_size;
     uint32_t value_size;
+    uint32_t value_capacity = value_size;
 
     static void operator delete(void* record) { ::operator delete(record); }  // Of unknown size.
     char* get_bytes() { return reinterpret_cast<char*>(this + 1); }

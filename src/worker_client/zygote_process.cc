@@ -8,7 +8,7 @@ namespace {
 // The zygote needs installs only before a fork, so they are batched off the commit path.
 constexpr auto kInstallBatchDelay = std::chrono::milliseconds(20);
 constexpr size_t kChunkBytes = 64 << 10;
-constexpr size_t kMaxQueuedSnapshotBytes = 1 << 20;
+constexpr size_t kMaxQueuedSnapshotBytes = 8 << 20;
 
 }  // namespace
 

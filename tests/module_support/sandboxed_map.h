@@ -15,17 +15,19 @@ struct SandboxedMap {
     }
     map.records.put_record(kModuleCodeKey, embedded_module.wasm);
     map.records.put_record(kModuleHashKey, sandbox::compute_module_hash(embedded_module.wasm));
+    records = sandbox::SpeculativeRecords(map.records);
   }
 
   // Leaves the records unchanged.
   pb::InvocationResult run_operation(pb::Invocation::Operation operation, const pb::Command& command) {
-    sandbox::SpeculativeRecords records(map.records);
+    records.discard_speculative_writes();
     return invoker.run_invocation(records, map.make_invocation(operation, command));
   }
 
   pb::InvocationResult apply_command(const pb::Command& command) {
     pb::InvocationResult result = run_operation(pb::Invocation::APPLY, command);
     apply_writes(map.records, result.writes());
+    records.install_writes(0, result.writes());
     return result;
   }
 
@@ -37,6 +39,7 @@ struct SandboxedMap {
   }
 
   TestMap map;
+  sandbox::SpeculativeRecords records;  // A copy of `map.records`.
   sandbox::Invoker invoker;
 };
 
