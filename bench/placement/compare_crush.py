@@ -66,7 +66,7 @@ def format_crush_map(daemons: list[Daemon], pool: Pool) -> str:
             bucket_id = -level - 3 * int(name.removeprefix(type_names[level]))
             lines += [f"{type_names[level]} {name} {{", f"id {bucket_id}", "alg straw2", "hash 0"]
             lines += [*(f"item {item} weight {weight / 16}" for item, weight in weights.items()), "}"]
-    lines += ["rule data {", "id 0", "type replicated", "min_size 1", "max_size 20", "step take root0"]
+    lines += ["rule data {", "id 0", "type replicated", "min_size 1", "max_size 10", "step take root0"]
     lines += ["step set_chooseleaf_tries 5", "step set_choose_tries 100"] if pool.erasure_k else []
     lines += [f"step chooseleaf {'indep' if pool.erasure_k else 'firstn'} 0 type rack", "step emit", "}", ""]
     return "\n".join(lines)
@@ -157,7 +157,7 @@ def main() -> None:
     parser.add_argument("--racks", type=int, default=20)
     parser.add_argument("--runs", type=int, default=3, help="each run changes the topology next to another daemon")
     arguments = parser.parse_args()
-    for weights, pool in [([8], Pool(3)), ([2, 4, 8, 16], Pool(3)), ([8], Pool(6, 4)), ([8], Pool(11, 8))]:
+    for weights, pool in [([8], Pool(3)), ([2, 4, 8, 16], Pool(3)), ([8], Pool(6, 4)), ([8], Pool(10, 8))]:
         daemons = make_daemons(arguments.racks, weights)
         for target in random.Random(2).sample(daemons, arguments.runs):
             for name, mapper in [("clustermap", map_with_clustermap), ("crush", map_with_crush)]:

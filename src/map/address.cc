@@ -25,9 +25,8 @@ std::string_view trim_whitespace(std::string_view text) {
 
 std::optional<uint16_t> parse_decimal(std::string_view text) {
   uint16_t number = 0;
-  const char* end = text.data() + text.size();
-  const auto result = std::from_chars(text.data(), end, number);
-  if (result.ec != std::errc() || result.ptr != end) return std::nullopt;
+  const auto result = std::from_chars(text.data(), text.data() + text.size(), number);
+  if (result.ec != std::errc() || result.ptr != text.data() + text.size()) return std::nullopt;
   return number;
 }
 

@@ -78,7 +78,8 @@ def open_client(cluster, start_program, key_file, public_key):
 
 
 def create_pool(cluster, name, **fields):
-    return cluster.apply_command({"type": "pool.create", "name": name, "pg_count": 100} | (fields or {"size": 2}))["epoch"]
+    command = {"type": "pool.create", "name": name, "pg_count": 100} | (fields or {"size": 2})
+    return cluster.apply_command(command)["epoch"]
 
 
 def get_epoch_identity(cluster, epoch):
