@@ -98,11 +98,15 @@ Candidate HostRanking::take_next(fb::FailureDomain domain_type) {
 void HostRanking::raise_limit(uint64_t factor) {
   const uint64_t limit = score_limit_ < kNoScore / factor ? score_limit_ * factor : kNoScore;
   const uint64_t seed = seed_;
+  const uint64_t max_bits = compute_max_bits(limit, topology_.get_inverse_weight_bound());
   Candidate* end = candidates_.get();
   for (const auto& bucket : topology_.get_buckets()) {
     if (!bucket) continue;
+#pragma unroll 4
     for (const Topology::Host& host : *bucket) {
-      if (compute_score_bound(seed, host.item) < limit) [[unlikely]] {
+      if (draw_bits(seed, host.item.hash) > max_bits) [[likely]]
+        continue;
+      if (compute_score_bound(seed, host.item) < limit) {
         (end++)->host = &host;
       }
     }

@@ -30,4 +30,11 @@ inline uint64_t compute_score_bound(uint64_t seed, const Topology::Item& item) {
   return (draw_bits(seed, item.hash) >> 48) * item.inverse_weight;
 }
 
+// Inverts compute_score_bound: if draw_bits exceeds the result, the bound exceeds `score_limit` for every item with at
+// least `inverse_weight`. This test takes one multiplication per item.
+inline uint64_t compute_max_bits(uint64_t score_limit, uint64_t inverse_weight) {
+  if (score_limit >> 16 >= inverse_weight) return UINT64_MAX;
+  return (score_limit / inverse_weight) << 48 | UINT64_MAX >> 16;
+}
+
 }  // namespace clustermap::map

@@ -98,6 +98,7 @@ void Topology::update_host(const Entry& entry, bool is_insertion) {
     --host_count_;
   } else {
     host->item = make_item(entry.host_hash, weight);
+    inverse_weight_bound_ = std::min(inverse_weight_bound_, host->item.inverse_weight);
   }
 }
 

@@ -13,7 +13,7 @@
 namespace clustermap::map {
 
 // The daemons of one device class with nonzero weight, grouped by host. An empty device class selects every daemon.
-// The contents do not depend on the order of updates. A copy takes constant time and is unaffected by later updates.
+// Placement does not depend on the order of updates. A copy takes constant time and is unaffected by later updates.
 class Topology {
  public:
   // A candidate in rendezvous hashing.
@@ -61,6 +61,8 @@ class Topology {
   const Buckets& get_buckets() const { return buckets_; }
   size_t get_host_count() const { return host_count_; }
   uint64_t get_total_weight() const { return total_weight_; }
+  // No host has a lower inverse weight.
+  uint64_t get_inverse_weight_bound() const { return inverse_weight_bound_; }
 
  private:
   struct Entry;
@@ -72,6 +74,7 @@ class Topology {
   Buckets buckets_;
   size_t host_count_ = 0;
   uint64_t total_weight_ = 0;
+  uint64_t inverse_weight_bound_ = UINT64_MAX;
 };
 
 }  // namespace clustermap::map
