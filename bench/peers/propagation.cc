@@ -154,9 +154,8 @@ class PropagationRun {
 
   ~PropagationRun() {
     // Receivers end first, because they report a closed connection as an error.
-    for (auto process_id = process_ids_.rbegin(); process_id != process_ids_.rend(); ++process_id) {
-      kill(*process_id, SIGKILL);
-    }
+    std::ranges::reverse(process_ids_);
+    for (const pid_t process_id : process_ids_) kill(process_id, SIGKILL);
     for (const pid_t process_id : process_ids_) waitpid(process_id, nullptr, 0);
   }
 

@@ -94,7 +94,8 @@ def find_best_etcd_interval(options: argparse.Namespace) -> int:
         return p99_by_index[index]
 
     indexes = range(len(ETCD_BATCH_INTERVALS_MS))
-    best_index = min(indexes, key=lambda index: abs(ETCD_BATCH_INTERVALS_MS[index] - options.subscribers / 256))
+    estimate_ms: float = options.subscribers / 256
+    best_index = min(indexes, key=lambda index: abs(ETCD_BATCH_INTERVALS_MS[index] - estimate_ms))
     while True:
         # The longer interval wins a tie, so the search leaves a range in which etcd is overloaded.
         neighbours = [index for index in reversed(indexes) if abs(index - best_index) <= 1]

@@ -371,6 +371,8 @@ const VerifiedEpochPtr& Session::get_epoch() const { return implementation_->epo
 
 bool Session::is_connected() const { return implementation_->is_connected_; }
 
+bool Session::has_caught_up() const { return implementation_->has_caught_up(); }
+
 bool Session::is_stale() const { return implementation_->is_stale_; }
 
 void Session::request_past_epoch(Epoch epoch) {

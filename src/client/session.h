@@ -50,8 +50,9 @@ class Session {
   const VerifiedEpochPtr& get_epoch() const;
   // The relay has accepted the hello.
   bool is_connected() const;
-  // False only while connected to a relay that has quorum and is not silent, and after catching up with the epoch that
-  // the relay held when it accepted the hello.
+  // Connected, and holds at least the epoch that the relay held when it accepted the hello.
+  bool has_caught_up() const;
+  // False only after catching up with a relay that has quorum and is not silent.
   bool is_stale() const;
   // The request is repeated on each new connection until it is answered.
   void request_past_epoch(Epoch epoch);
