@@ -1,0 +1,32 @@
+# Batching failure reports, and the controller's clock
+
+## Batching
+
+Three targets conflict: 600 reports over 2 s may make at most 4 epochs, the last must be in every cache within 1 s of
+the last report, and a single failure within 500 ms of its second report. The schedules below were compared by
+arithmetic; only the last was built.
+
+| Schedule | Epochs for 2 s of reports | Single failure | Last of the rack |
+| --- | --- | --- | --- |
+| Submit at once and rely on the 50 ms seal | 40 | 50 ms | 50 ms |
+| One batch per second, as Ceph does | 3 | up to 1 s under other load | up to 1 s, with no time left for fan-out |
+| Wait for 300 ms without a new report | 1 | 300 ms | 300 ms, but a steady trickle postpones it without bound |
+| First batch after 250 ms, then at most one per 750 ms | 4 | 250 ms | at most 750 ms |
+
+The cost: a second, unrelated failure within 500 ms of a batch waits up to 750 ms.
+
+One queue for all internal commands would let a blocklist expiry push a failure back by 750 ms, so each kind has its
+own schedule. Retries bypass the schedule for the same reason: a command that always faults must not use up the slots.
+
+`up_from_epoch` must be known when the module runs, but seals are decided later, with the results. The leader therefore
+stamps the open epoch on a controller batch and seals nothing until that batch has its results.
+
+## Clock
+
+With wall time, a service outage longer than the beacon timeout would mark every daemon down on recovery, and a clock
+step would mark down daemons out. The controller adds up its own ticks, only while its member has quorum, and counts at
+most 200 ms for one tick, so SIGSTOP adds nothing either. Followers run the down-to-out timers too; otherwise frequent
+leader changes would postpone a mark-out without bound.
+
+A quorum that no daemon can reach still advances this clock. That case is recognized by its size: over a third of the
+daemons silent together, with no report about them.
