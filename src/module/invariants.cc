@@ -5,6 +5,7 @@
 #include "map/access.h"
 #include "map/placement.h"
 #include "map/placement_score.h"
+#include "module/host_summary.h"
 #include "module/indexes.h"
 #include "module/schema.h"
 
@@ -246,7 +247,7 @@ Status check_map(const HostRecords& records) {
   }
   REQUIRE(map::encode_record(totals) == map::encode_record(stored_totals));
   REQUIRE(records.count_keys(kIndexPrefix, index_entry_count + 1) == index_entry_count);
-  return {};
+  return check_host_summaries(records, totals.daemon_count);
 }
 
 Status check_override(const RecordReader& records, const fb::Pool& pool, uint32_t pg,

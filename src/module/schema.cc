@@ -1,6 +1,7 @@
 #include "module/schema.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/encoding.h"
 #include "map/access.h"
@@ -47,6 +48,12 @@ Status validate_fields(JsonValue& object, std::span<const Field> fields, std::sp
 }
 
 Status validate_range(JsonValue& value, uint64_t minimum, uint64_t maximum) {
+  // Accepts 4096.0 and 1e12, where the conversion to double was exact.
+  if (value.kind == JsonValue::Kind::kReal && value.real >= 0 && value.real < 0x1p53 &&
+      value.real == std::floor(value.real)) {
+    value.kind = JsonValue::Kind::kUnsigned;
+    value.number = static_cast<uint64_t>(value.real);
+  }
   if (value.kind == JsonValue::Kind::kUnsigned && value.number >= minimum && value.number <= maximum) return {};
   return make_value_error("an integer from ", minimum, " to ", maximum);
 }

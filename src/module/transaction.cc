@@ -1,6 +1,7 @@
 #include "module/transaction.h"
 
 #include "module/errors.h"
+#include "module/host_summary.h"
 #include "module/indexes.h"
 #include "module/map_limits.h"
 
@@ -23,6 +24,12 @@ Status Transaction::write_record(std::string_view key, std::optional<std::string
     fb::TotalsT totals = read_totals(*this);
     derived.update_totals(totals);
     send_write(kTotalsKey, map::encode_record(totals));
+  }
+  if (key.starts_with(map::kDaemonPrefix)) {
+    const auto decode_daemon = [](OptionalValue bytes) {
+      return bytes ? map::decode_record<fb::Daemon>(*bytes) : nullptr;
+    };
+    update_host_summaries(*this, decode_daemon(change.previous_value), decode_daemon(change.value));
   }
   return check_work_limits();
 }

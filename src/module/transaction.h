@@ -12,7 +12,8 @@
 
 namespace clustermap::module {
 
-// The reads and writes of one request. Every write also updates the index entries and counters of its record.
+// The reads and writes of one request. Every write also updates the index entries, counters and host summaries of its
+// record.
 class Transaction : public HostRecords {
  public:
   // An absent value means that the record did not exist, or is deleted.
@@ -26,7 +27,7 @@ class Transaction : public HostRecords {
 
   const abi::InputHeader& get_header() const { return header_; }
   size_t get_written_bytes() const { return written_bytes_; }
-  // In write order, without index entries and counters.
+  // In write order, without derived records.
   std::span<const Change> get_changes() const { return changes_; }
 
   // Sets the version of `object`, such as an fb::DaemonT, and writes it.
@@ -41,10 +42,10 @@ class Transaction : public HostRecords {
   Status write_record(std::string_view key, std::optional<std::string> value);
   // Returns `limit_exceeded` once the request has exceeded kMaxWrittenBytes or kMaxReadCount.
   Status check_work_limits() const;
-
- private:
+  // Writes or deletes a derived record, which is not listed as a change.
   void send_write(std::string_view key, std::optional<std::string_view> value);
 
+ private:
   const abi::InputHeader& header_;
   std::vector<Change> changes_;
   size_t written_bytes_ = 0;

@@ -2,6 +2,7 @@
 
 #include "module/commands/daemon_state.h"
 #include "module/commands/table.h"
+#include "module/host_summary.h"
 #include "module/invariants.h"
 
 namespace clustermap::module {
@@ -109,18 +110,16 @@ Status delete_invalid_overrides(Transaction& transaction, DaemonId daemon_id) {
 
 Status move_host(Transaction& transaction, const Command& command) {
   const std::string_view host = command.fields.get_text("host");
-  const std::string prefix = make_host_index_prefix(host);
-  if (!transaction.seek_key(prefix)) return make_error(kNotFound, "host", "host ", host, " has no daemon");
-  uint64_t host_version = 0;
-  RETURN_IF_ERROR(
-      visit_decoded<fb::Daemon>(transaction, prefix, [&](std::string_view, const fb::Daemon& record) -> Status {
-        host_version = std::max(host_version, record.version());
-        fb::DaemonT daemon = map::unpack_record(record);
-        daemon.rack = command.fields.get_text("rack");
-        RETURN_IF_ERROR(store_daemon(transaction, daemon));
-        return delete_invalid_overrides(transaction, daemon.id);
-      }));
-  return check_version(command, host_version);
+  const fb::Daemon* host_daemon = find_host_daemon(transaction, host);
+  if (host_daemon == nullptr) return make_error(kNotFound, "host", "host ", host, " has no daemon");
+  RETURN_IF_ERROR(check_version(command, read_host_version(transaction, *host_daemon)));
+  const auto move_daemon = [&](std::string_view, const fb::Daemon& record) -> Status {
+    fb::DaemonT daemon = map::unpack_record(record);
+    daemon.rack = command.fields.get_text("rack");
+    RETURN_IF_ERROR(store_daemon(transaction, daemon));
+    return delete_invalid_overrides(transaction, daemon.id);
+  };
+  return visit_decoded<fb::Daemon>(transaction, make_host_index_prefix(host), move_daemon);
 }
 
 void estimate_move_fuel(const RecordReader& records, const JsonValue& fields, FuelEstimate& estimate) {

@@ -1,47 +1,32 @@
 #include <map>
 
+#include "module/host_summary.h"
 #include "module/queries/query.h"
 
 namespace clustermap::module {
 namespace {
 
-struct Summary {
-  void add_daemon(const fb::Daemon& daemon) {
-    weight += daemon.weight();
-    version = std::max(version, daemon.version());
-    ++daemon_count;
-    up_count += daemon.up();
-    in_count += daemon.is_in();
-  }
-
-  void write_fields(map::JsonWriter& writer) const {
-    writer.write_key("weight").write_decimal(weight);
-    writer.write_field("daemon_count", daemon_count);
-    writer.write_field("up_count", up_count);
-    writer.write_field("in_count", in_count);
-  }
-
-  uint64_t weight = 0;
-  uint64_t version = 0;
-  uint32_t daemon_count = 0;
-  uint32_t up_count = 0;
-  uint32_t in_count = 0;
-};
-
 struct Rack {
-  Summary summary;
-  std::map<std::string, Summary> hosts;
+  fb::HostSummaryT summary;
+  std::map<std::string, fb::HostSummaryT> hosts;
 };
+
+void write_summary(map::JsonWriter& writer, const fb::HostSummaryT& summary) {
+  writer.write_key("weight").write_decimal(summary.weight);
+  writer.write_field("daemon_count", summary.daemon_count);
+  writer.write_field("up_count", summary.up_count);
+  writer.write_field("in_count", summary.in_count);
+}
 
 void write_rack(map::JsonWriter& writer, std::string_view name, const Rack& rack) {
   writer.begin_object();
   writer.write_field("name", name);
-  rack.summary.write_fields(writer);
+  write_summary(writer, rack.summary);
   writer.write_key("hosts").begin_array();
   for (const auto& [host_name, host] : rack.hosts) {
     writer.begin_object();
     writer.write_field("name", host_name);
-    host.write_fields(writer);
+    write_summary(writer, host);
     writer.write_field("version", host.version);
     writer.end_object();
   }
@@ -52,20 +37,22 @@ void write_rack(map::JsonWriter& writer, std::string_view name, const Rack& rack
 Status read_topology(const Query& query) {
   // An upper bound of the JSON of one rack or host, without its name.
   constexpr size_t kSummaryBytes = 160;
-  Summary cluster;
+  fb::HostSummaryT cluster;
   std::map<std::string, Rack> racks;
   size_t response_bytes = kSummaryBytes;
-  const auto add_daemon = [&](std::string_view, const fb::Daemon& daemon) -> Status {
-    Rack& rack = racks[daemon.rack()->str()];
-    Summary& host = rack.hosts[daemon.host()->str()];
-    if (rack.summary.daemon_count == 0) response_bytes += kSummaryBytes + daemon.rack()->size();
-    if (host.daemon_count == 0) response_bytes += kSummaryBytes + daemon.host()->size();
-    for (Summary* summary : {&cluster, &rack.summary, &host}) summary->add_daemon(daemon);
+  const auto add_host = [&](std::string_view key, const fb::HostSummary& record) -> Status {
+    const HostSummaryKey names = parse_summary_key(key);
+    Rack& rack = racks[std::string(names.rack)];
+    fb::HostSummaryT& host = rack.hosts[std::string(names.host)];
+    if (rack.summary.daemon_count == 0) response_bytes += kSummaryBytes + names.rack.size();
+    if (host.daemon_count == 0) response_bytes += kSummaryBytes + names.host.size();
+    const fb::HostSummaryT summary = map::unpack_record(record);
+    for (fb::HostSummaryT* sum : {&cluster, &rack.summary, &host}) add_summary(*sum, summary);
     if (response_bytes <= abi::kMaxResponseBytes) return {};
     return make_error(kLimitExceeded, "", "the topology exceeds ", abi::kMaxResponseBytes, " bytes; read /v1/daemons");
   };
-  RETURN_IF_ERROR(visit_decoded<fb::Daemon>(query.records, map::kDaemonPrefix, add_daemon));
-  cluster.write_fields(query.writer);
+  RETURN_IF_ERROR(visit_decoded<fb::HostSummary>(query.records, kHostSummaryPrefix, add_host));
+  write_summary(query.writer, cluster);
   query.writer.write_key("racks").begin_array();
   for (const auto& [name, rack] : racks) write_rack(query.writer, name, rack);
   query.writer.end_array();

@@ -30,6 +30,15 @@ TEST_F(PoolTest, CreationChecksFieldsTogether) {
   expect_force_required(R"({"type": "pool.create", "name": "a", "pg_count": 1, "size": 1})"_json, "size");
 }
 
+TEST_F(PoolTest, IntegerMayHaveAZeroFractionOrAnExponent) {
+  EXPECT_EQ(apply_text(R"({"type": "pool.update", "name": "volumes", "pg_count": 64.5})"), "invalid_argument pg_count");
+  EXPECT_EQ(apply_text(R"({"type": "pool.update", "name": "volumes", "quota_bytes": 9007199254740993.0})"),
+            "invalid_argument quota_bytes");
+  ASSERT_EQ(apply_text(R"({"type": "pool.update", "name": "volumes", "pg_count": 128.0, "quota_bytes": 1e12})"),
+            "applied");
+  EXPECT_THAT(get_item("/v1/pools/volumes"), HasMembers(R"({"pg_count": 128, "quota_bytes": 1000000000000})"));
+}
+
 TEST_F(PoolTest, UpdateKeepsMinSizeWithinSize) {
   EXPECT_EQ(apply_text(R"({"type": "pool.update", "name": "volumes", "min_size": 4})"), "failed_precondition min_size");
   EXPECT_EQ(apply_text(R"({"type": "pool.update", "name": "archive", "min_size": 3})"), "failed_precondition min_size");

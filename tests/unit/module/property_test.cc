@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "map/placement.h"
+#include "module/indexes.h"
 #include "protocol/epoch_codec.h"
 #include "unit/module/fixture.h"
 
@@ -77,6 +79,33 @@ TEST(PropertyTest, InvariantsHoldAfterEveryCommand) {
       RC_ASSERT(describe_result(map.run_operation(abi::Operation::kCheckMap)) == "applied");
       check_references(map);
     }
+  });
+}
+
+// Compares /v1/placement, which reads host summaries, with the placement that a subscriber computes.
+void compare_placements(TestMap& map, const std::string& pool_name) {
+  const fb::Pool& pool = *module::find_pool(map.records, pool_name);
+  const map::Topology topology(map.records, map::to_view(pool.device_class()));
+  for (uint32_t pg = 0; pg < pool.pg_count(); ++pg) {
+    const auto placement = map::locate_pg(map.records, topology, pool, pg);
+    json expected = json::array();
+    for (const auto& id : placement->daemons) expected.push_back(id ? json(*id) : json());
+    RC_ASSERT(map.run_query(fmt::format("/v1/placement?pool={}&pg={}", pool_name, pg))["daemons"] == expected);
+  }
+}
+
+TEST(PropertyTest, QueriedPlacementEqualsThatOfTheFullTopology) {
+  check_property([](const Seeds& seeds) {
+    TestMap map = make_small_map();
+    DaemonId id = 100;
+    for (const uint64_t seed : seeds) {
+      if (seeds.size() % 4 == 0) map.run_operation(abi::Operation::kApply, generate_command(seed));
+      json creation = make_daemon_creation(++id, 100 + seed % 60, seed % 10);
+      creation["weight"] = seed % 7;
+      map.apply_valid_command(creation);
+      if (seed % 11 < seeds.size() % 11) map.apply_valid_command({{"type", "daemon.mark_in"}, {"id", id}});
+    }
+    for (const auto& [name, pool] : index_items(map, "/v1/pools", "name")) compare_placements(map, name);
   });
 }
 

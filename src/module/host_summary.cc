@@ -1,0 +1,95 @@
+#include "module/host_summary.h"
+
+#include <algorithm>
+
+#include "module/errors.h"
+#include "module/indexes.h"
+
+namespace clustermap::module {
+namespace {
+
+std::string make_summary_prefix(const fb::Daemon& daemon) {
+  return concatenate_text(kHostSummaryPrefix, map::to_view(daemon.rack()), "/", map::to_view(daemon.host()), "/");
+}
+
+std::string make_summary_key(const fb::Daemon& daemon) {
+  return make_summary_prefix(daemon).append(map::to_view(daemon.device_class()));
+}
+
+// `sign` is 1 to add the daemon and -1 to subtract it.
+void add_to_summary(fb::HostSummaryT& summary, const fb::Daemon& daemon, int sign) {
+  summary.weight += sign * daemon.weight();
+  summary.daemon_count += sign;
+  if (daemon.up()) summary.up_count += sign;
+  if (daemon.is_in()) summary.in_count += sign;
+}
+
+// The daemons that are not null must have one location.
+void replace_in_summary(Transaction& transaction, const fb::Daemon* previous, const fb::Daemon* current) {
+  if (previous == nullptr && current == nullptr) return;
+  const std::string key = make_summary_key(current == nullptr ? *previous : *current);
+  fb::HostSummaryT summary;
+  if (const auto* record = map::find_decoded<fb::HostSummary>(transaction, key)) record->UnPackTo(&summary);
+  if (previous != nullptr) add_to_summary(summary, *previous, -1);
+  if (current != nullptr) add_to_summary(summary, *current, 1);
+  summary.version = transaction.get_header().command_index;
+  transaction.send_write(key, summary.daemon_count == 0 ? std::nullopt : OptionalValue(map::encode_record(summary)));
+}
+
+}  // namespace
+
+HostSummaryKey parse_summary_key(std::string_view key) {
+  key.remove_prefix(kHostSummaryPrefix.size());
+  const size_t host_offset = key.find('/') + 1;
+  const size_t class_offset = key.rfind('/') + 1;
+  return {key.substr(0, host_offset - 1), key.substr(host_offset, class_offset - host_offset - 1),
+          key.substr(class_offset)};
+}
+
+void add_summary(fb::HostSummaryT& sum, const fb::HostSummaryT& summand) {
+  sum.version = std::max(sum.version, summand.version);
+  sum.weight += summand.weight;
+  sum.daemon_count += summand.daemon_count;
+  sum.up_count += summand.up_count;
+  sum.in_count += summand.in_count;
+}
+
+uint64_t read_host_version(const RecordReader& records, const fb::Daemon& daemon) {
+  uint64_t version = 0;
+  records.scan_records(make_summary_prefix(daemon), {}, [&version](std::string_view, std::string_view value) {
+    if (const auto* summary = map::decode_record<fb::HostSummary>(value))
+      version = std::max(version, summary->version());
+    return true;
+  });
+  return version;
+}
+
+void update_host_summaries(Transaction& transaction, const fb::Daemon* previous, const fb::Daemon* current) {
+  if (previous != nullptr && current != nullptr && has_same_location(*previous, *current)) {
+    replace_in_summary(transaction, previous, current);
+  } else {
+    replace_in_summary(transaction, previous, nullptr);
+    replace_in_summary(transaction, nullptr, current);
+  }
+}
+
+Status check_host_summaries(const RecordReader& records, uint32_t daemon_count) {
+  const auto check_summary = [&](std::string_view key, const fb::HostSummary& summary) -> Status {
+    fb::HostSummaryT expected;
+    expected.version = summary.version();
+    const auto add_daemon = [&](std::string_view, const fb::Daemon& daemon) {
+      if (make_summary_key(daemon) == key) add_to_summary(expected, daemon, 1);
+      return Status();
+    };
+    RETURN_IF_ERROR(
+        visit_decoded<fb::Daemon>(records, make_host_index_prefix(parse_summary_key(key).host), add_daemon));
+    daemon_count -= expected.daemon_count;
+    if (map::encode_record(expected) == map::encode_record(map::unpack_record(summary))) return {};
+    return make_error(kInvalidMap, "", "record ", key, " differs from the sum of its daemons");
+  };
+  RETURN_IF_ERROR(visit_decoded<fb::HostSummary>(records, kHostSummaryPrefix, check_summary));
+  if (daemon_count == 0) return {};
+  return make_error(kInvalidMap, "", daemon_count, " daemons are in no host summary");
+}
+
+}  // namespace clustermap::module

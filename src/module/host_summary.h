@@ -1,0 +1,28 @@
+#pragma once
+
+#include "module/transaction.h"
+
+// Per-host sums, with which /v1/placement and /v1/topology read one record per host instead of one per daemon.
+namespace clustermap::module {
+
+// Followed by RACK/HOST/CLASS.
+inline constexpr std::string_view kHostSummaryPrefix = "s/h/";
+
+struct HostSummaryKey {
+  std::string_view rack;
+  std::string_view host;
+  std::string_view device_class;
+};
+
+HostSummaryKey parse_summary_key(std::string_view key);
+// Adds the counts and the weight, and keeps the greater version.
+void add_summary(fb::HostSummaryT& sum, const fb::HostSummaryT& summand);
+// Returns the version of the host that `daemon` is on.
+uint64_t read_host_version(const RecordReader& records, const fb::Daemon& daemon);
+
+// Updates the summaries for a write of a daemon. Null means that there is no record.
+void update_host_summaries(Transaction& transaction, const fb::Daemon* previous, const fb::Daemon* current);
+// Returns `invalid_map` unless the summaries match the map's `daemon_count` daemons.
+Status check_host_summaries(const RecordReader& records, uint32_t daemon_count);
+
+}  // namespace clustermap::module
