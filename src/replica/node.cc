@@ -325,7 +325,7 @@ std::optional<Duration> Node::get_seal_delay() const {
   return seal_time ? std::optional(*seal_time - context_.now) : std::nullopt;
 }
 
-pb::ReplicaEvent::Epochs Node::read_epochs(Epoch first_epoch, uint64_t limit, SectionMask sections) const {
+pb::EncodedEpochsEvent::Epochs Node::read_epochs(Epoch first_epoch, uint64_t limit, SectionMask sections) const {
   const Epoch end_epoch = get_published_state().epoch + 1;
   return store_.get_history().read_epochs(first_epoch, std::min(limit, end_epoch - std::min(end_epoch, first_epoch)),
                                           sections);

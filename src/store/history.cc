@@ -15,16 +15,24 @@ using ListRequest = pb::ReplicaRequest::ListResults;
 
 constexpr std::string_view kFaultPrefix = "f";
 // These limits bound the time for which one read occupies the event loop.
-constexpr size_t kMaxReplyBytes = 1 << 20;
-constexpr size_t kMaxScannedResults = 20'000;
+constexpr size_t kMaxReplyBytes = 512 << 10;
+constexpr size_t kMaxScannedResults = 5000;
 constexpr uint32_t kMaxListedResults = 1000;
-constexpr uint64_t kMaxListedEpochs = 1000;
+constexpr uint64_t kMaxListedEpochs = 250;
 
 Table get_table(Series series) {
   return static_cast<Table>(static_cast<int>(Table::kCommands) + static_cast<int>(series));
 }
 
 std::string make_principal_prefix(std::string_view principal) { return "p" + make_request_key(principal, {}); }
+
+std::string encode_sections(const pb::StoredEpoch& stored, SectionMask sections) {
+  SectionDigests digests{};
+  for (size_t section = 0; section < digests.size(); ++section) {
+    stored.digests(static_cast<int>(section)).copy(digests[section].data(), digests[section].size());
+  }
+  return filter_delta(parse_row<pb::EpochDelta>(stored.delta()), digests, sections).SerializeAsString();
+}
 
 bool matches_request(const pb::CommandResult& result, const ListRequest& request, CommandIndex first_index) {
   if (request.descending() ? result.command_index() > first_index : result.command_index() < first_index) return false;
@@ -110,9 +118,9 @@ void History::index_results(uint64_t block_number, const pb::ResultBlock& block)
   if (has_fault) buffer_.put_row(Table::kAuditIndex, std::string(kFaultPrefix) + number, number);
 }
 
-uint64_t History::find_row_by_weight(Series series, uint64_t weight_offset) const {
+uint64_t History::find_row_by_weight(Series series, uint64_t weight_offset, uint64_t end_row) const {
   uint64_t low = get_range(series).first();
-  uint64_t high = get_range(series).end();
+  uint64_t high = std::min(end_row, get_range(series).end());
   while (high - low > 1) {
     const uint64_t middle = low + (high - low) / 2;
     (decode_number(read_row(series, middle)) <= weight_offset ? low : high) = middle;
@@ -123,7 +131,12 @@ uint64_t History::find_row_by_weight(Series series, uint64_t weight_offset) cons
 uint64_t History::find_first_retained_row(Series series, uint64_t retained_weight) const {
   const pb::SeriesRange& range = get_range(series);
   if (range.total_weight() <= retained_weight) return range.first();
-  return find_row_by_weight(series, range.total_weight() - retained_weight);
+  // The row is near the first one, and rows may be large, so an exponential search bounds the binary one.
+  const uint64_t weight_offset = range.total_weight() - retained_weight;
+  uint64_t end_row = range.first() + 1;
+  while (end_row < range.end() && decode_number(read_row(series, end_row)) <= weight_offset)
+    end_row += end_row - range.first();
+  return find_row_by_weight(series, weight_offset, end_row);
 }
 
 void History::trim_rows(const Retention& retention) {
@@ -229,9 +242,9 @@ pb::ReplicaEvent::Results History::list_results(const ListRequest& request) cons
   return reply;
 }
 
-pb::ReplicaEvent::Epochs History::read_epochs(Epoch first_epoch, uint64_t limit, SectionMask sections) const {
+pb::EncodedEpochsEvent::Epochs History::read_epochs(Epoch first_epoch, uint64_t limit, SectionMask sections) const {
   const pb::SeriesRange& range = get_range(Series::kEpochs);
-  pb::ReplicaEvent::Epochs reply;
+  pb::EncodedEpochsEvent::Epochs reply;
   reply.set_oldest_epoch(state_.epoch() + 1 - (range.end() - range.first()));
   if (first_epoch < reply.oldest_epoch() || first_epoch > state_.epoch()) return reply;
 
@@ -239,13 +252,10 @@ pb::ReplicaEvent::Epochs History::read_epochs(Epoch first_epoch, uint64_t limit,
   const uint64_t end_row = std::min(range.end(), first_row + std::min(limit, kMaxListedEpochs));
   size_t read_bytes = 0;
   for (uint64_t row_number = first_row; row_number < end_row && read_bytes < kMaxReplyBytes; ++row_number) {
-    const auto stored = read_message<pb::StoredEpoch>(Series::kEpochs, row_number);
-    SectionDigests digests{};
-    for (size_t section = 0; section < digests.size(); ++section) {
-      stored.digests(static_cast<int>(section)).copy(digests[section].data(), digests[section].size());
-    }
-    read_bytes += stored.ByteSizeLong();
-    *reply.add_deltas() = filter_delta(stored.delta(), digests, sections);
+    auto stored = read_message<pb::StoredEpoch>(Series::kEpochs, row_number);
+    read_bytes += stored.delta().size();
+    reply.add_deltas(sections == kPublishedSections ? std::move(*stored.mutable_delta())
+                                                    : encode_sections(stored, sections));
   }
   return reply;
 }

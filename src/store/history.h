@@ -44,7 +44,7 @@ class History {
   std::optional<pb::CommandResult> find_result(std::string_view request_key) const;
   // A result whose command is trimmed has no body.
   pb::ReplicaEvent::Results list_results(const pb::ReplicaRequest::ListResults& request) const;
-  pb::ReplicaEvent::Epochs read_epochs(Epoch first_epoch, uint64_t limit, SectionMask sections) const;
+  pb::EncodedEpochsEvent::Epochs read_epochs(Epoch first_epoch, uint64_t limit, SectionMask sections) const;
   // False only if the first `block_count` result blocks are known to end in another chain hash.
   bool matches_chain_hash(uint64_t block_count, std::string_view chain_hash) const;
 
@@ -60,7 +60,7 @@ class History {
   template <typename Message>
   Message read_message(Series series, uint64_t row_number) const;
   // Returns the last retained row that starts at or before `weight_offset`, or the first row if there is none.
-  uint64_t find_row_by_weight(Series series, uint64_t weight_offset) const;
+  uint64_t find_row_by_weight(Series series, uint64_t weight_offset, uint64_t end_row = UINT64_MAX) const;
   uint64_t find_first_retained_row(Series series, uint64_t retained_weight) const;
   void add_reproducer(const pb::ResultBlock& block, pb::CommandResult& result) const;
   std::optional<uint64_t> seek_block(const pb::ReplicaRequest::ListResults& request, uint64_t block_number) const;

@@ -53,8 +53,7 @@ void StateStore::install_write(const pb::Write& write) {
 
 pb::StateUpdate StateStore::seal_writes() {
   pb::StateUpdate update;
-  pb::StoredEpoch stored;
-  pb::EpochDelta& delta = *stored.mutable_delta();
+  pb::EpochDelta delta;
   for (const auto& [key, value] : unsealed_writes_) {
     write_record(key, value);
     add_write(contains_key(kPublishedSections, key) ? *delta.mutable_writes() : *update.mutable_system_writes(), key,
@@ -72,6 +71,8 @@ pb::StateUpdate StateStore::seal_writes() {
     };
     set_epoch_fields(state_);
     set_epoch_fields(delta);
+    pb::StoredEpoch stored;
+    stored.set_delta(delta.SerializeAsString());
     for (const Digest& digest : sealed_.digests) stored.add_digests(digest.data(), digest.size());
     history_.append_epoch(stored);
     *update.mutable_delta() = std::move(delta);

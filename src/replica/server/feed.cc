@@ -84,14 +84,14 @@ bool Feed::send_past_deltas() {
     return false;
   }
   if (missing_count == 0) return position_.hash() == catch_up_target_->hash;
-  pb::ReplicaEvent::Epochs epochs = node_.read_epochs(position_.epoch() + 1, missing_count, get_sections());
-  if (epochs.deltas().empty() || epochs.deltas(0).parent_hash() != position_.hash()) return false;
-  for (pb::EpochDelta& delta : *epochs.mutable_deltas()) {
+  const auto epochs = node_.read_epochs(position_.epoch() + 1, missing_count, get_sections());
+  for (const std::string& delta : epochs.deltas()) {
     pb::ReplicaEvent event;
-    *event.mutable_update()->mutable_delta() = std::move(delta);
+    store::parse_row(delta, *event.mutable_update()->mutable_delta());
+    if (event.update().delta().parent_hash() != position_.hash()) return false;
     send_event(event);
   }
-  return true;
+  return !epochs.deltas().empty();
 }
 
 }  // namespace clustermap::replica

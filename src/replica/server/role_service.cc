@@ -97,8 +97,17 @@ void RoleService::handle_request(SessionId id, Session& session, Request& reques
       node_.wait_for_read_barrier(std::bind_front(&RoleService::finish_barrier, this, id, tag));
       return on_node_input_();
     default:
+      if (request.has_get_epochs() && !node_.is_suspect()) return send_epochs(session, request);
       return send_reply(id, tag, read_history(session, request));
   }
+}
+
+void RoleService::send_epochs(const Session& session, const Request& request) const {
+  pb::EncodedEpochsEvent event;
+  event.set_tag(request.tag());
+  *event.mutable_epochs() =
+      node_.read_epochs(request.get_epochs().first_epoch(), request.get_epochs().limit(), kPublishedSections);
+  session.channel->connection->send_message(event);
 }
 
 pb::ReplicaEvent RoleService::read_history(Session& session, const Request& request) const {
@@ -108,10 +117,7 @@ pb::ReplicaEvent RoleService::read_history(Session& session, const Request& requ
   }
   const store::History& history = node_.get_store().get_history();
   pb::ReplicaEvent event;
-  if (request.has_get_epochs()) {
-    const Request::GetEpochs& range = request.get_epochs();
-    *event.mutable_epochs() = node_.read_epochs(range.first_epoch(), range.limit(), kPublishedSections);
-  } else if (request.has_list_results()) {
+  if (request.has_list_results()) {
     *event.mutable_results() = history.list_results(request.list_results());
   } else if (request.has_get_result()) {
     pb::ReplicaEvent::Results& results = *event.mutable_results();

@@ -29,6 +29,7 @@ class RoleService {
 
   void handle_frame(SessionId id, std::string_view payload);
   void handle_request(SessionId id, Session& session, pb::ReplicaRequest& request);
+  void send_epochs(const Session& session, const pb::ReplicaRequest& request) const;
   pb::ReplicaEvent read_history(Session& session, const pb::ReplicaRequest& request) const;
   void finish_barrier(SessionId id, uint64_t tag, bool is_passed);
   void route_message(SessionId id, pb::RoutedMessage message);

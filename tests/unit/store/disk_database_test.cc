@@ -55,7 +55,7 @@ class DiskDatabaseTest : public testing::Test {
     std::fstream(file).seekp(offset) << "damage";
   }
 
-  TemporaryDirectory root;
+  test::TemporaryDirectory root;
   DataDirectory directory{root.get_path() / "data", root.get_path() / "progress"};
   std::deque<std::promise<void>> sync_promises;
   std::optional<DiskDatabase> database;

@@ -7,23 +7,9 @@
 #include "protocol/log.pb.h"
 #include "store/blocking_database.h"
 #include "store/state_store.h"
+#include "temporary_directory.h"
 
 namespace clustermap::store {
-
-class TemporaryDirectory {
- public:
-  TemporaryDirectory() {
-    std::string pattern = testing::TempDir() + "clustermap-store-XXXXXX";
-    path_ = mkdtemp(pattern.data());
-  }
-  TemporaryDirectory(const TemporaryDirectory&) = delete;
-  ~TemporaryDirectory() { std::filesystem::remove_all(path_); }
-
-  const std::filesystem::path& get_path() const { return path_; }
-
- private:
-  std::filesystem::path path_;
-};
 
 // A StateStore on a real RocksDB.
 class TestStore {
@@ -81,7 +67,7 @@ class TestStore {
     store_.emplace(database_.emplace(directory_.get_path()).get_buffer());
   }
 
-  TemporaryDirectory directory_;
+  test::TemporaryDirectory directory_;
   std::optional<BlockingDatabase> database_;
   std::optional<StateStore> store_;
 };
