@@ -99,7 +99,7 @@ void Executor::handle_worker_loss(bool is_fault) {
 void Executor::handle_installation(const Installation& installation) {
   if (installation.entry.executions().empty()) return;
   const CommandIndex installed_index = sequencer_.get_installed_index();
-  host_.install_writes(installed_index, installation.writes);
+  host_.install_writes(installed_index, installation.write_set.writes());
   worker_fault_counts_.erase(worker_fault_counts_.begin(), worker_fault_counts_.upper_bound(installed_index));
 
   CommandIndex index = installation.entry.first_command_index();

@@ -34,8 +34,7 @@ class StagingStore {
   Epoch start_new_history(const pb::PaxosConfiguration& members, const RestoreWritesFactory& make_writes) {
     apply_remaining_entries();
     if (state_.get_state().epoch() == 0) throw std::runtime_error("the source of the restore holds no epoch");
-    const pb::WriteSet write_set = make_writes(state_.get_installed_records());
-    for (const pb::Write& write : write_set.writes()) state_.install_write(write);
+    state_.install_writes(make_writes(state_.get_installed_records()));
     // A cluster seals less than one epoch per millisecond, so the time also exceeds the epochs after an earlier restore
     // from the same backup.
     const auto now_ms = static_cast<uint64_t>(net::get_unix_time_ms());

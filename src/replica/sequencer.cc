@@ -3,6 +3,22 @@
 #include <algorithm>
 
 namespace clustermap::replica {
+namespace {
+
+// The memory of an Installation is reused unless its entry was larger.
+constexpr size_t kMaxReusedEntryBytes = 256 << 10;
+
+// The batch has no commands if `entry` is malformed.
+std::shared_ptr<CommandBatch> parse_batch(const pb::PaxosEntry& entry) {
+  auto batch = std::make_shared<CommandBatch>();
+  batch->log_index = entry.index();
+  batch->entry_hash = entry.hash();
+  auto& payload = *google::protobuf::Arena::CreateMessage<pb::LogPayload>(&batch->arena);
+  if (payload.ParseFromString(entry.payload())) batch->entry.Swap(payload.mutable_commands());
+  return batch;
+}
+
+}  // namespace
 
 bool Sequencer::holds_commands(const pb::PaxosEntry& entry) {
   constexpr char kLengthDelimitedCommandsTag = pb::LogPayload::kCommandsFieldNumber << 3 | 2;
@@ -21,9 +37,8 @@ void Sequencer::reload_state() {
   const store::History& history = store_.get_history();
   const uint64_t end_row = history.get_range(store::Series::kCommands).end();
   for (uint64_t row_number = state.first_unresolved_batch(); row_number < end_row; ++row_number) {
-    const pb::PaxosEntry entry = history.read_commands(row_number);
-    const auto batch = std::make_shared<CommandBatch>(store::parse_row<pb::LogPayload>(entry.payload()).commands(),
-                                                      entry.index(), entry.hash(), row_number);
+    const auto batch = parse_batch(history.read_commands(row_number));
+    batch->row_number = row_number;
     CommandIndex index = batch->entry.first_command_index();
     for (const pb::Command& command : batch->entry.commands()) {
       if (index++ > get_installed_index()) unresolved_.push_back({batch, &command});
@@ -33,11 +48,9 @@ void Sequencer::reload_state() {
 }
 
 void Sequencer::add_accepted_entry(const pb::PaxosEntry& entry) {
-  pb::LogPayload payload;
-  if (!holds_commands(entry) || !payload.ParseFromString(entry.payload())) return;
-  if (payload.commands().first_command_index() != get_accepted_index() + 1) return;
-  const auto batch =
-      std::make_shared<CommandBatch>(std::move(*payload.mutable_commands()), entry.index(), entry.hash());
+  if (!holds_commands(entry)) return;
+  const auto batch = parse_batch(entry);
+  if (batch->entry.first_command_index() != get_accepted_index() + 1) return;
   for (const pb::Command& command : batch->entry.commands()) unresolved_.push_back({batch, &command});
 }
 
@@ -58,16 +71,25 @@ Installation* Sequencer::apply_chosen_entry(const pb::PaxosEntry& entry) {
     commit_commands(entry);
     return nullptr;
   }
+  if (std::exchange(last_entry_bytes_, entry.payload().size()) > kMaxReusedEntryBytes) {
+    installation_ = {};
+    outcome_ = {};
+  }
   pb::LogPayload payload;
-  if (!payload.ParseFromString(entry.payload()) || !continues_installed_results(payload.results())) return nullptr;
+  installation_.entry.Clear();
+  payload.mutable_results()->Swap(&installation_.entry);
+  const bool is_parsed = payload.MergeFromString(entry.payload());
+  payload.mutable_results()->Swap(&installation_.entry);
+  if (!is_parsed || !continues_installed_results(installation_.entry)) return nullptr;
 
-  installation_.entry = std::move(*payload.mutable_results());
   installation_.block.Clear();
-  installation_.writes.Clear();
+  installation_.write_set.Clear();
   installation_.update.reset();
   const pb::Results& results = installation_.entry;
   if (!results.executions().empty()) {
-    for (const pb::Execution& execution : results.executions()) install_result(execution);
+    Epoch installed_epoch = store_.get_installed_epoch();
+    for (const pb::Execution& execution : results.executions()) add_result(execution, installed_epoch);
+    store_.install_writes(installation_.write_set);
     results.chain_hash().copy(chain_hash_.data(), chain_hash_.size());
     state.set_chain_hash(results.chain_hash());
     state.set_first_unresolved_batch(committed_count_ > 0
@@ -94,13 +116,13 @@ bool Sequencer::continues_installed_results(const pb::Results& results) const {
   return to_view(hash) == results.chain_hash();
 }
 
-void Sequencer::install_result(const pb::Execution& execution) {
+void Sequencer::add_result(const pb::Execution& execution, Epoch& installed_epoch) {
   const CommandBatch& batch = *unresolved_.front().batch;
   const pb::Command& command = *unresolved_.front().command;
   decode_outcome(execution, outcome_);
   for (pb::Write& write : *outcome_.mutable_writes()) {
-    store_.install_write(write);
-    installation_.writes.Add()->Swap(&write);
+    if (contains_key(kPublishedSections, write.key())) installed_epoch = store_.get_state().epoch() + 1;
+    installation_.write_set.add_writes()->Swap(&write);
   }
   if (!outcome_.has_error()) record_membership_change(command);
 
@@ -110,7 +132,7 @@ void Sequencer::install_result(const pb::Execution& execution) {
   result.set_principal(command.principal());
   result.set_request_id(command.request_id());
   result.set_timestamp_ms(batch.entry.timestamp_ms());
-  result.set_epoch(store_.get_installed_epoch());
+  result.set_epoch(installed_epoch);
   result.set_input_epoch(batch.entry.epoch());
   result.set_kind(command.kind());
   if (outcome_.has_error()) *result.mutable_error() = outcome_.error();

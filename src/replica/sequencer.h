@@ -14,7 +14,8 @@ inline bool is_membership_command(const pb::Command& command) {
 
 // One Commands entry.
 struct CommandBatch {
-  pb::Commands entry;
+  google::protobuf::Arena arena;
+  pb::Commands& entry = *google::protobuf::Arena::CreateMessage<pb::Commands>(&arena);
   paxos::LogIndex log_index = 0;
   uint64_t entry_hash = 0;
   uint64_t row_number = 0;  // In the history, once the entry is chosen.
@@ -30,7 +31,7 @@ struct UnresolvedCommand {
 struct Installation {
   pb::Results entry;
   pb::ResultBlock block;
-  Writes writes;                          // Of all commands, in order.
+  pb::WriteSet write_set;                 // Of all commands, in order.
   std::optional<pb::StateUpdate> update;  // Present if the entry sealed writes.
 };
 
@@ -66,7 +67,8 @@ class Sequencer {
  private:
   void commit_commands(const pb::PaxosEntry& entry);
   bool continues_installed_results(const pb::Results& results) const;
-  void install_result(const pb::Execution& execution);
+  // Moves the oldest unresolved command to installation_. `installed_epoch` holds all writes up to that command.
+  void add_result(const pb::Execution& execution, Epoch& installed_epoch);
   void record_membership_change(const pb::Command& command);
   void finish_membership_change(const pb::PaxosConfiguration& configuration);
 
@@ -77,6 +79,7 @@ class Sequencer {
   // Members only so that their memory is reused.
   Installation installation_;
   pb::Outcome outcome_;
+  size_t last_entry_bytes_ = 0;
 };
 
 }  // namespace clustermap::replica

@@ -1,13 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
 #include <stdexcept>
 #include <string>
 #include <string_view>
-#include <vector>
 
 // The only interface through which a replica reaches its disk. docs/storage.md describes the rows.
 namespace clustermap::store {
@@ -50,7 +50,7 @@ enum class Sync : uint8_t {
 struct WriteBatch {
   uint64_t sequence = 0;  // Consecutive from 1 in each process.
   Sync sync = Sync::kNone;
-  std::vector<Mutation> mutations;
+  std::deque<Mutation> mutations;
   // Once this batch is durable, the database may delete each row of kRequests and kAuditIndex whose value starts with a
   // number below this one.
   uint64_t first_retained_block = 0;

@@ -188,8 +188,8 @@ std::optional<uint64_t> History::seek_block(const ListRequest& request, uint64_t
   if (!request.faults_only() && !request.has_principal()) return block_number;
   const std::string prefix =
       request.faults_only() ? std::string(kFaultPrefix) : make_principal_prefix(request.principal());
-  const auto key = buffer_.seek_key(Table::kAuditIndex, prefix + encode_number(block_number),
-                                    request.descending() ? Direction::kDescending : Direction::kAscending);
+  const auto key = buffer_.seek_audit_key(prefix + encode_number(block_number),
+                                          request.descending() ? Direction::kDescending : Direction::kAscending);
   if (!key || !key->starts_with(prefix)) return std::nullopt;
   return keep_if_retained(decode_number(std::string_view(*key).substr(prefix.size())));
 }

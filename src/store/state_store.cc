@@ -1,11 +1,14 @@
 #include "store/state_store.h"
 
+#include <absl/container/btree_map.h>
 #include <fmt/format.h>
 
 namespace clustermap::store {
 namespace {
 
 constexpr const char* kStateKey = "replicated_state";
+
+bool is_published(const pb::Write& write) { return contains_key(kPublishedSections, write.key()); }
 
 std::string make_unsealed_key(uint64_t row_number) { return "unsealed/" + encode_number(row_number); }
 
@@ -17,11 +20,10 @@ StateStore::StateStore(WriteBuffer& buffer) : buffer_(buffer), history_(buffer, 
   load_sealed_records();
   installed_records_ = sealed_.records;
   while (const auto row = buffer_.find_row(Table::kState, make_unsealed_key(unsealed_row_count_))) {
-    const auto write_set = parse_row<pb::WriteSet>(*row);
-    for (const pb::Write& write : write_set.writes()) install_write(write);
+    install_writes(parse_row<pb::WriteSet>(*row));
     ++unsealed_row_count_;
   }
-  unstored_writes_.Clear();
+  stored_unsealed_bytes_ = unsealed_writes_.size();
 }
 
 void StateStore::load_sealed_records() {
@@ -38,26 +40,23 @@ void StateStore::load_sealed_records() {
   }
 }
 
-void StateStore::install_write(const pb::Write& write) {
-  if (write.has_value()) {
-    installed_records_.put_record(write.key(), write.value());
-    unsealed_writes_[write.key()] = write.value();
-  } else {
-    installed_records_.delete_record(write.key());
-    unsealed_writes_[write.key()] = std::nullopt;
-  }
-  has_unsealed_published_writes_ = has_unsealed_published_writes_ || contains_key(kPublishedSections, write.key());
-  unsealed_bytes_ += write.key().size() + write.value().size();
-  *unstored_writes_.add_writes() = write;
+void StateStore::install_writes(const pb::WriteSet& write_set) {
+  apply_writes(installed_records_, write_set.writes());
+  has_unsealed_published_writes_ =
+      has_unsealed_published_writes_ || std::ranges::any_of(write_set.writes(), is_published);
+  write_set.AppendToString(&unsealed_writes_);
 }
 
 pb::StateUpdate StateStore::seal_writes() {
+  auto write_set = parse_row<pb::WriteSet>(unsealed_writes_);
+absl::btree_map<std::string_view, pb::Write*> last_writes;
+for (pb::Write& write : *write_set.mutable_writes()) last_writes[write.key()] = &write;
+
   pb::StateUpdate update;
   pb::EpochDelta delta;
-  for (const auto& [key, value] : unsealed_writes_) {
-    write_record(key, value);
-    add_write(contains_key(kPublishedSections, key) ? *delta.mutable_writes() : *update.mutable_system_writes(), key,
-              value);
+  for (const auto& [key, write] : last_writes) {
+    write_record(write->key(), write->has_value() ? std::optional<std::string_view>(write->value()) : std::nullopt);
+    (is_published(*write) ? delta.add_writes() : update.add_system_writes())->Swap(write);
   }
   sealed_.records = installed_records_;
   if (has_unsealed_published_writes_) {
@@ -97,26 +96,24 @@ void StateStore::write_record(std::string key, std::optional<std::string_view> v
 
 void StateStore::clear_unsealed_writes() {
   unsealed_writes_.clear();
-  unstored_writes_.Clear();
   has_unsealed_published_writes_ = false;
-  unsealed_bytes_ = 0;
+  stored_unsealed_bytes_ = 0;
   while (unsealed_row_count_ > 0) {
     buffer_.add_mutation({Mutation::Kind::kDelete, Table::kState, make_unsealed_key(--unsealed_row_count_), {}});
   }
 }
 
 void StateStore::write_state() {
-  if (!unstored_writes_.writes().empty()) {
-    buffer_.put_row(Table::kState, make_unsealed_key(unsealed_row_count_++), unstored_writes_.SerializeAsString());
-    unstored_writes_.Clear();
+  if (stored_unsealed_bytes_ < unsealed_writes_.size()) {
+    buffer_.put_row(Table::kState, make_unsealed_key(unsealed_row_count_++),
+                    unsealed_writes_.substr(stored_unsealed_bytes_));
+    stored_unsealed_bytes_ = unsealed_writes_.size();
   }
   buffer_.put_row(Table::kState, kStateKey, state_.SerializeAsString());
 }
 
 StateSnapshot StateStore::take_snapshot() const {
-  StateSnapshot snapshot{state_, sealed_, {}};
-  for (const auto& [key, value] : unsealed_writes_) add_write(*snapshot.unsealed_writes.mutable_writes(), key, value);
-  return snapshot;
+return {state_, sealed_, parse_row<pb::WriteSet>(unsealed_writes_)};
 }
 
 void StateStore::install_snapshot(StateSnapshot snapshot) {
@@ -138,7 +135,7 @@ void StateStore::install_snapshot(StateSnapshot snapshot) {
   state_ = std::move(snapshot.state);
   sealed_ = std::move(snapshot.sealed);
   installed_records_ = sealed_.records;
-  for (const pb::Write& write : snapshot.unsealed_writes.writes()) install_write(write);
+  install_writes(snapshot.unsealed_writes);
 }
 
 }  // namespace clustermap::store

@@ -29,9 +29,9 @@ class StateStore {
   // The epoch that holds, or will hold, all installed writes to published sections.
   Epoch get_installed_epoch() const { return state_.epoch() + (has_unsealed_published_writes_ ? 1 : 0); }
   bool has_unsealed_writes() const { return !unsealed_writes_.empty(); }
-  size_t get_unsealed_bytes() const { return unsealed_bytes_; }
+  size_t get_unsealed_bytes() const { return unsealed_writes_.size(); }
 
-  void install_write(const pb::Write& write);
+  void install_writes(const pb::WriteSet& write_set);
   // Makes a new epoch unless only the system section has changed.
   pb::StateUpdate seal_writes();
   // Seals the writes into `epoch`, and trims all earlier epochs because no delta leads from them to it.
@@ -51,10 +51,9 @@ class StateStore {
   History history_;
   EpochState sealed_;
   RecordSet installed_records_;
-  absl::btree_map<std::string, std::optional<std::string>> unsealed_writes_;
+  std::string unsealed_writes_;  // An encoded WriteSet, in the order of installation.
+  size_t stored_unsealed_bytes_ = 0;
   bool has_unsealed_published_writes_ = false;
-  size_t unsealed_bytes_ = 0;
-  pb::WriteSet unstored_writes_;  // Installed since write_state().
   uint64_t unsealed_row_count_ = 0;
 };
 

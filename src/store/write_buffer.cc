@@ -21,11 +21,15 @@ void WriteBuffer::put_row(Table table, std::string key, std::string value) {
 
 void WriteBuffer::add_mutation(Mutation mutation) {
   unwritten_bytes_ += mutation.key.size() + mutation.value.size();
-  if (is_indexed(mutation)) {
-    unwritten_rows_[static_cast<size_t>(mutation.table)][mutation.key] = {open_batch_.sequence,
-                                                                          open_batch_.mutations.size()};
+  const Mutation& added = open_batch_.mutations.emplace_back(std::move(mutation));
+  if (!is_indexed(added)) return;
+  if (added.table == Table::kAuditIndex) unwritten_audit_keys_.insert(added.key);
+  const RowName name(added.table, added.key);
+  if (const auto [row, is_new] = unwritten_rows_.try_emplace(name, &added); !is_new) {
+    // The old key points into a batch that is released earlier.
+    unwritten_rows_.erase(row);
+    unwritten_rows_.emplace(name, &added);
   }
-  open_batch_.mutations.push_back(std::move(mutation));
 }
 
 void WriteBuffer::submit_batch() {
@@ -40,37 +44,32 @@ void WriteBuffer::release_batches(uint64_t written_sequence) {
     for (const Mutation& mutation : submitted_batches_.front()->mutations) {
       unwritten_bytes_ -= mutation.key.size() + mutation.value.size();
       if (!is_indexed(mutation)) continue;
-      RowIndex& index = unwritten_rows_[static_cast<size_t>(mutation.table)];
-      const auto row = index.find(mutation.key);
-      if (row != index.end() && row->second.sequence <= written_sequence) index.erase(row);
+      if (mutation.table == Table::kAuditIndex) unwritten_audit_keys_.erase(unwritten_audit_keys_.find(mutation.key));
+      const auto row = unwritten_rows_.find(RowName(mutation.table, mutation.key));
+      if (row->second == &mutation) unwritten_rows_.erase(row);
     }
     submitted_batches_.pop_front();
   }
 }
 
 std::optional<std::string> WriteBuffer::find_row(Table table, std::string_view key) const {
-  const auto row = get_index(table).find(key);
-  if (row == get_index(table).end()) return database_.find_row(table, key);
-  const auto [sequence, mutation_index] = row->second;
-  const WriteBatch& batch = sequence == open_batch_.sequence
-                                ? open_batch_
-                                : *submitted_batches_[sequence - submitted_batches_.front()->sequence];
-  return batch.mutations[mutation_index].value;
+  const auto row = unwritten_rows_.find(RowName(table, key));
+  return row == unwritten_rows_.end() ? database_.find_row(table, key) : row->second->value;
 }
 
-std::optional<std::string> WriteBuffer::seek_key(Table table, std::string_view key, Direction direction) const {
+std::optional<std::string> WriteBuffer::seek_audit_key(std::string_view key, Direction direction) const {
   std::optional<std::string> stored_key;
-  database_.scan_rows(table, key, direction, [&](std::string_view found_key, std::string_view) {
+  database_.scan_rows(Table::kAuditIndex, key, direction, [&](std::string_view found_key, std::string_view) {
     stored_key = found_key;
     return false;
   });
-  const RowIndex& index = get_index(table);
+  const auto& index = unwritten_audit_keys_;
   if (direction == Direction::kAscending) {
     const auto row = index.lower_bound(key);
-    if (row != index.end() && (!stored_key || row->first < *stored_key)) return row->first;
+    if (row != index.end() && (!stored_key || *row < *stored_key)) return *row;
   } else if (auto row = index.upper_bound(key); row != index.begin()) {
     --row;
-    if (!stored_key || row->first > *stored_key) return row->first;
+    if (!stored_key || *row > *stored_key) return *row;
   }
   return stored_key;
 }

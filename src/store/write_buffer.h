@@ -1,6 +1,7 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 #include <google/protobuf/message_lite.h>
 
 #include <array>
@@ -29,23 +30,19 @@ class WriteBuffer {
   size_t get_unwritten_bytes() const { return unwritten_bytes_; }
 
   std::optional<std::string> find_row(Table table, std::string_view key) const;
-  // Returns the first key at or after `key` in `direction`.
-  std::optional<std::string> seek_key(Table table, std::string_view key, Direction direction) const;
+  // Returns the first key of kAuditIndex at or after `key` in `direction`.
+  std::optional<std::string> seek_audit_key(std::string_view key, Direction direction) const;
   const Database& get_database() const { return database_; }
 
  private:
-  struct Location {
-    uint64_t sequence;
-    size_t mutation_index;
-  };
-  using RowIndex = absl::btree_map<std::string, Location, std::less<>>;
-
-  const RowIndex& get_index(Table table) const { return unwritten_rows_[static_cast<size_t>(table)]; }
+  using RowName = std::pair<Table, std::string_view>;
 
   Database& database_;
   WriteBatch open_batch_{.sequence = 1};
   std::deque<std::shared_ptr<const WriteBatch>> submitted_batches_;
-  std::array<RowIndex, kTableCount> unwritten_rows_;
+  // Points into the batches.
+  absl::flat_hash_map<RowName, const Mutation*> unwritten_rows_;
+  absl::btree_multiset<std::string, std::less<>> unwritten_audit_keys_;
   size_t unwritten_bytes_ = 0;
 };
 

@@ -30,9 +30,9 @@ class TestStore {
   }
 
   void install_write(std::string_view key, std::optional<std::string_view> value) {
-    Writes writes;
-    add_write(writes, key, value);
-    store_->install_write(writes[0]);
+    pb::WriteSet write_set;
+    add_write(*write_set.mutable_writes(), key, value);
+    store_->install_writes(write_set);
   }
 
   // Appends one Commands entry and its results. Command N has the request id "rN" and the body "bN" plus `padding`.
