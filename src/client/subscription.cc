@@ -30,6 +30,7 @@ Subscription::Subscription(const ClientConfig& config, SectionMask sections, Ses
   install_epoch(empty_epoch);
   if (cache_) options.cached_epoch = cache_->load_epoch(sections);
   if (options.cached_epoch) install_epoch(options.cached_epoch);
+  cached_epoch_ = newest_map_.get_epoch();
   session_.emplace(group_, std::move(options), static_cast<SessionListener&>(*this));
   publish_state();
 }
@@ -118,14 +119,20 @@ void Subscription::install_epoch(const VerifiedEpochPtr& epoch) {
   past_maps_.record_map(newest_map_);
 }
 
+bool Subscription::try_release_map() {
+  const Epoch epoch = newest_map_.get_epoch();
+  if (epoch <= published_.map.get_epoch()) return false;
+  // A relay reuses its snapshots, so one may predate this client's own grant.
+  if (published_.map.get_epoch() == 0 && epoch != cached_epoch_ && !session_->has_caught_up()) return false;
+  return !cache_ || cache_->try_raise_mark(epoch, session_->is_stale());
+}
+
 void Subscription::publish_state() {
   // This thread is the only writer of published_, so it reads without the lock.
   PublishedState state = published_;
-  const Epoch epoch = newest_map_.get_epoch();
-  const bool has_new_map =
-      epoch > state.map.get_epoch() && (!cache_ || cache_->try_raise_mark(epoch, session_->is_stale()));
+  const bool has_new_map = try_release_map();
   if (has_new_map) state.map = newest_map_;
-  const bool is_map_withheld = state.map.get_epoch() < epoch;
+  const bool is_map_withheld = state.map.get_epoch() < newest_map_.get_epoch();
   if (session_->is_connected()) connection_error_ = {};
   state.is_daemon_up = !is_map_withheld && session_->is_daemon_up();
   state.status = {.is_connected = session_->is_connected(),

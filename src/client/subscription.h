@@ -47,12 +47,15 @@ class Subscription final : private SessionListener {
   void handle_past_epoch(Epoch epoch, const pb::EpochDelta* delta) override { past_maps_.handle_delta(epoch, delta); }
 
   void install_epoch(const VerifiedEpochPtr& epoch);
+  // Returns whether the application may see newest_map_, and if so raises the cache's high-water mark.
+  bool try_release_map();
   void publish_state();
 
   // Only the network thread uses these, apart from SessionGroup::interrupt_wait().
   CallbackDispatcher& dispatcher_;
   std::unique_ptr<MapCache> cache_;
-  ClusterMap newest_map_;  // Unpublished while it is below the cache's high-water mark.
+  ClusterMap newest_map_;  // Unpublished until try_release_map() succeeds.
+  Epoch cached_epoch_ = 0;
   PastMaps past_maps_;
   Error connection_error_;
   SessionGroup group_;

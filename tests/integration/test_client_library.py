@@ -169,6 +169,15 @@ def test_follows_every_epoch_through_full_restart(cluster, open_client):
     assert wait_for_updates(driver, last_epoch) == expected
 
 
+def test_first_map_is_current_although_snapshot_is_older(cluster, open_client):
+    open_client().call_method("wait_until_fresh")
+    create_pool(cluster, "volumes")
+    epoch, _ = cluster.wait_for_convergence()
+    # Each client chooses a relay at random, and one relay reuses the snapshot of the first client.
+    for driver in [open_client() for _ in range(20)]:
+        assert wait_for_updates(driver, epoch) == [[0, epoch, True]]
+
+
 def test_cache_serves_offline_and_never_goes_backwards(cluster, open_client, tmp_path):
     driver = open_client(cache_directory=tmp_path)
     driver.call_method("wait_until_fresh")
