@@ -49,8 +49,8 @@ void StateStore::install_writes(const pb::WriteSet& write_set) {
 
 pb::StateUpdate StateStore::seal_writes() {
   auto write_set = parse_row<pb::WriteSet>(unsealed_writes_);
-absl::btree_map<std::string_view, pb::Write*> last_writes;
-for (pb::Write& write : *write_set.mutable_writes()) last_writes[write.key()] = &write;
+  absl::btree_map<std::string_view, pb::Write*> last_writes;
+  for (pb::Write& write : *write_set.mutable_writes()) last_writes[write.key()] = &write;
 
   pb::StateUpdate update;
   pb::EpochDelta delta;
@@ -112,9 +112,7 @@ void StateStore::write_state() {
   buffer_.put_row(Table::kState, kStateKey, state_.SerializeAsString());
 }
 
-StateSnapshot StateStore::take_snapshot() const {
-return {state_, sealed_, parse_row<pb::WriteSet>(unsealed_writes_)};
-}
+StateSnapshot StateStore::take_snapshot() const { return {state_, sealed_, parse_row<pb::WriteSet>(unsealed_writes_)}; }
 
 void StateStore::install_snapshot(StateSnapshot snapshot) {
   const RecordSet& new_records = snapshot.sealed.records;

@@ -119,7 +119,7 @@ TEST(HistoryTest, TrimsEpochsByCountAndBySize) {
   const auto epochs = history.read_epochs(9, 1, kPublishedSections);
   EXPECT_EQ(epochs.oldest_epoch(), 8);
   ASSERT_EQ(epochs.deltas_size(), 1);
-  EXPECT_EQ(epochs.deltas(0).epoch(), 9);
+  EXPECT_EQ(parse_row<pb::EpochDelta>(epochs.deltas(0)).epoch(), 9);
 }
 
 }  // namespace

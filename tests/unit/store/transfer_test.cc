@@ -67,7 +67,9 @@ TEST_F(TransferTest, LeavesNoGapWhenTheSenderTrimsDuringTheTransfer) {
   });
   EXPECT_EQ(destination->get_history().get_range(Series::kCommands).first(), 25);
   EXPECT_EQ(destination->get_history().list_results({}).results(0).command_index(), 26);
-  EXPECT_EQ(destination->get_history().read_epochs(26, 1, kPublishedSections).deltas(0).epoch(), 26);
+  EXPECT_EQ(
+      parse_row<pb::EpochDelta>(destination->get_history().read_epochs(26, 1, kPublishedSections).deltas(0)).epoch(),
+      26);
 }
 
 TEST_F(TransferTest, RefusesAReceiverWithAnotherHistory) {
