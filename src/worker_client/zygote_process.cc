@@ -55,8 +55,8 @@ void ZygoteProcess::send_snapshot_chunk() {
   if (connection_->get_queued_bytes() > kMaxQueuedSnapshotBytes) {
     return send_timer_.start_once(std::chrono::milliseconds(1), [this] { send_snapshot_chunk(); });
   }
-  pb::WorkerRequest request;
-  Writes& writes = *request.mutable_install()->mutable_writes();
+  Writes& writes = *snapshot_chunk_.mutable_install()->mutable_writes();
+  writes.Clear();
   size_t byte_count = 0;
   snapshot_->scan_records({}, next_snapshot_key_, [&](std::string_view key, std::string_view value) {
     add_write(writes, key, value);
@@ -65,9 +65,10 @@ void ZygoteProcess::send_snapshot_chunk() {
   });
   if (writes.empty()) {
     snapshot_.reset();
+    snapshot_chunk_.Clear();
     return send_pending_requests();
   }
-  connection_->send_message(request);
+  connection_->send_message(snapshot_chunk_);
   next_snapshot_key_ = writes.rbegin()->key() + '\0';
   send_timer_.start_once({}, [this] { send_snapshot_chunk(); });
 }

@@ -34,6 +34,7 @@ class ZygoteProcess {
   net::ConnectionPtr connection_ = pass_new_socket();
   std::optional<RecordSet> snapshot_;  // Until its last record is sent.
   std::string next_snapshot_key_;
+  pb::WorkerRequest snapshot_chunk_;  // Reused, which saves five allocations per record.
   std::deque<pb::WorkerRequest> pending_requests_;
   size_t pending_bytes_ = 0;
   net::Timer start_timer_{loop_};

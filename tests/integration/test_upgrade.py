@@ -41,9 +41,13 @@ def check_active_module(cluster, program):
         ([{"type": "test.next_only"}], NEW_PROGRAM),
     ]
     for member in cluster.get_running_members():
-        for commands, accepting_program in cases:
-            answer = member.send_command({"type": "batch", "commands": commands}).json
-            assert answer["status"] == ("applied" if program == accepting_program else "refused"), (member.id, answer)
+        for expected_status in ("applied", "refused"):
+            for commands, accepting_program in cases:
+                if (accepting_program == program) == (expected_status == "applied"):
+                    answer = member.send_command({"type": "batch", "commands": commands}).json
+                    assert answer["status"] == expected_status, (member.id, answer)
+            # Until a read, the gateway may lag behind a finalization and admit a command that the log then rejects.
+            assert member.get("/v1/pools?consistency=linearizable").status == 200
 
 
 def find_interpreting_members(cluster):
