@@ -42,8 +42,11 @@ class Agent {
         return get_progress();
       case AgentOperation::kGetMeasurements:
         return recorder_.get_measurements();
-      case AgentOperation::kStartSubscribers:
+      case AgentOperation::kStartDaemons:
         accept_assignment(argument);
+        break;
+      case AgentOperation::kStartClients:
+        enqueue_subscribers(assignment_.daemon_count + assignment_.client_count + assignment_.stalled_count);
         break;
       case AgentOperation::kBeginMeasurement:
         recorder_.begin_measurement();
@@ -58,8 +61,8 @@ class Agent {
       case AgentOperation::kRestartDaemons:
         for (const DaemonId id : std::exchange(failed_daemon_ids_, {})) start_subscriber(id, false);
         break;
-      case AgentOperation::kShutDownDaemons:
-        shut_down_daemons();
+      case AgentOperation::kStopSubscribers:
+        stop_subscribers();
         break;
     }
     return nullptr;
@@ -72,12 +75,14 @@ class Agent {
                                               assignment.cluster_id, config_file_.string(), access_.config.cluster_id));
     }
     assignment_ = assignment;
-    const uint32_t total_count = assignment.daemon_count + assignment.client_count + assignment.stalled_count;
-    for (uint32_t index = assignment.agent_index; index < total_count; index += assignment.agent_count) {
-      pending_indexes_.push_back(index);
-    }
+    next_index_ = assignment.agent_index;
+    enqueue_subscribers(assignment.daemon_count);
     map_source_.emplace(recorder_, SubscriberState{.is_live = false}, group_,
                         make_session_options(std::nullopt, std::string(kObserverName)), nullptr);
+  }
+
+  void enqueue_subscribers(uint32_t end_index) {
+    for (; next_index_ < end_index; next_index_ += assignment_.agent_count) pending_indexes_.push_back(next_index_);
   }
 
   client::SessionOptions make_session_options(std::optional<DaemonId> daemon_id, const std::string& name) {
@@ -159,10 +164,9 @@ class Agent {
     }
   }
 
-  void shut_down_daemons() {
-    for (const auto& [index, subscriber] : subscribers_) {
-      if (index < assignment_.daemon_count) subscriber->shut_down_daemon();
-    }
+  void stop_subscribers() {
+    subscribers_.erase(subscribers_.lower_bound(assignment_.daemon_count), subscribers_.end());
+    for (const auto& [index, subscriber] : subscribers_) subscriber->shut_down_daemon();
   }
 
   std::filesystem::path config_file_;
@@ -176,6 +180,7 @@ class Agent {
   // Downloads the map once. The lightweight subscribers start from its epoch, as from a cache on disk.
   std::optional<LightweightSubscriber> map_source_;
   std::map<uint32_t, std::unique_ptr<Subscriber>> subscribers_;
+  uint32_t next_index_ = 0;
   std::deque<uint32_t> pending_indexes_;
   std::vector<uint32_t> starting_indexes_;
   LightweightSubscriber::RestartQueue restart_queue_;

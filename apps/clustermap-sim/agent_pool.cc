@@ -93,10 +93,10 @@ void AgentPool::accept_agents(const Options& options) {
   }
 }
 
-void AgentPool::start_subscribers(Assignment assignment) {
+void AgentPool::start_daemons(Assignment assignment) {
   assignment.agent_count = agents_.size();
   for (const Agent& agent : agents_) {
-    send_request(agent.channel, AgentOperation::kStartSubscribers, assignment);
+    send_request(agent.channel, AgentOperation::kStartDaemons, assignment);
     receive_answer(agent);
     ++assignment.agent_index;
   }

@@ -14,7 +14,7 @@ class AgentPool {
   explicit AgentPool(const Options& options);
 
   size_t get_agent_count() const { return agents_.size(); }
-  void start_subscribers(Assignment assignment);
+  void start_daemons(Assignment assignment);
   // Returns the answer of each agent.
   std::vector<nlohmann::json> call_agents(AgentOperation operation, const nlohmann::json& argument = nullptr);
   FleetProgress get_progress();

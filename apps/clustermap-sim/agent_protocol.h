@@ -14,15 +14,16 @@
 namespace clustermap::sim {
 
 enum class AgentOperation {
-  kGetTime,           // Returns TimeNs.
-  kStartSubscribers,  // Takes Assignment.
+  kGetTime,       // Returns TimeNs.
+  kStartDaemons,  // Takes Assignment.
+  kStartClients,
   kGetProgress,       // Returns FleetProgress.
   kBeginMeasurement,  // Also suspends the stalled subscribers.
   kResumeStalled,
   kFailDaemons,  // Takes FailurePlan.
   kRestartDaemons,
   kGetMeasurements,  // Returns Measurements.
-  kShutDownDaemons,
+  kStopSubscribers,  // Closes the clients and shuts the daemons down.
 };
 
 // An agent runs each subscriber whose index, modulo `agent_count`, is `agent_index`.

@@ -74,17 +74,24 @@ class Simulation {
     submit_commands(access_, std::move(bodies), timeout_);
   }
 
-  // The timeout restarts whenever more subscribers are ready than before.
+  // The daemons boot first, so that their records are not sent to every client.
   void start_fleet() {
     if (options_.is_load_only) return;
     run_.subscriber_count = options_.daemon_count + options_.client_count;
     run_.process_count = agents_.get_agent_count();
     fmt::print("Connecting {} subscribers from {} processes\n", run_.subscriber_count, run_.process_count);
-    agents_.start_subscribers({.cluster_id = access_.config.cluster_id,
-                               .daemon_count = options_.daemon_count,
-                               .client_count = options_.client_count,
-                               .stalled_count = options_.stalled_count,
-                               .cacheless_count = options_.cacheless_count});
+    agents_.start_daemons({.cluster_id = access_.config.cluster_id,
+                           .daemon_count = options_.daemon_count,
+                           .client_count = options_.client_count,
+                           .stalled_count = options_.stalled_count,
+                           .cacheless_count = options_.cacheless_count});
+    wait_for_fleet();
+    agents_.call_agents(AgentOperation::kStartClients);
+    wait_for_fleet();
+  }
+
+  // The timeout restarts whenever more subscribers are ready than before.
+  void wait_for_fleet() {
     FleetProgress progress = agents_.get_progress();
     while (progress.current_count < progress.subscriber_count || progress.up_count < options_.daemon_count) {
       const uint32_t ready_count = progress.current_count + progress.up_count;
@@ -152,6 +159,7 @@ class Simulation {
 
   void fail_single_daemons() {
     if (options_.daemon_count < kRackCount) return;
+    wait_for_convergence("live", observer_->get_state().epoch);
     fmt::print("Failing {} daemons, one at a time\n", kSingleFailureCount);
     while (run_.single_daemon_ids.size() < kSingleFailureCount) {
       // Reports soon after others belong to the same burst, and wait for its next batch.
@@ -202,15 +210,15 @@ class Simulation {
     expect_progress(fmt::format("epoch {} is published", acknowledged_epoch),
                     [&] { return observer_->get_state().epoch >= acknowledged_epoch; });
     run_.history = observer_->take_history();
-    wait_for_convergence("live");
+    const Epoch last_epoch = run_.history.back().state.epoch;
+    wait_for_convergence("live", last_epoch);
     agents_.call_agents(AgentOperation::kResumeStalled);
-    if (options_.stalled_count > 0) wait_for_convergence("stalled");
+    if (options_.stalled_count > 0) wait_for_convergence("stalled", last_epoch);
     run_.measurements = agents_.collect_measurements();
     run_.clock_error = agents_.get_clock_error();
   }
 
-  void wait_for_convergence(std::string_view kind) {
-    const Epoch epoch = run_.history.back().state.epoch;
+  void wait_for_convergence(std::string_view kind, Epoch epoch) {
     expect_progress(fmt::format("every {} subscriber is current and holds epoch {}", kind, epoch), [&] {
       const FleetProgress progress = agents_.get_progress();
       return progress.current_count == progress.subscriber_count && progress.min_epoch >= epoch;
@@ -220,7 +228,7 @@ class Simulation {
   void clean_up_cluster() {
     if (!run_.violations.empty()) return;
     remove_temporary_records();
-    agents_.call_agents(AgentOperation::kShutDownDaemons);
+    agents_.call_agents(AgentOperation::kStopSubscribers);
     expect_progress("every daemon has shut down", [&] { return agents_.get_progress().up_count == 0; });
   }
 
@@ -237,7 +245,7 @@ class Simulation {
   // Prints a progress line once per second.
   bool wait_until(const std::function<bool()>& condition, TimeNs timeout) {
     for (const TimeNs start_time = get_time_ns(); get_time_ns() - start_time < timeout;) {
-      std::this_thread::sleep_for(std::chrono::milliseconds(25));
+      std::this_thread::sleep_for(std::chrono::milliseconds(50));
       if (get_time_ns() >= next_progress_time_) print_progress();
       if (condition()) return true;
     }

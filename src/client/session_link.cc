@@ -5,6 +5,7 @@
 #include <netinet/tcp.h>
 #include <unistd.h>
 
+#include <boost/endian/conversion.hpp>
 #include <system_error>
 
 #include "protocol/framing.h"
@@ -97,24 +98,37 @@ Status RelayLink::transfer_data(uint32_t events) {
 }
 
 Status RelayLink::read_frames() {
-  // Complete frames use the group's buffer, so an idle link holds none.
-  std::string& buffer = group_.input_buffer;
-  buffer.clear();
-  if (!partial_frame_.empty()) buffer = std::exchange(partial_frame_, std::string());
-  if (Status status = socket_.read_available(buffer); !status) return status;
+  // Complete frames stay in the group's buffer, so an idle link holds none.
+  group_.input_buffer.clear();
+  if (Status status = socket_.read_available(group_.input_buffer); !status) return status;
   last_input_time_ = group_.now;
 
-  std::string_view input = buffer;
+  std::string_view input = group_.input_buffer;
   while (!input.empty()) {
-    const auto payload = take_frame(input);
+    std::string assembled_frame;
+    const auto payload = take_next_frame(input, assembled_frame);
     if (!payload) return payload.error();
-    if (!*payload) {
-      partial_frame_ = input.size() == buffer.size() ? std::exchange(buffer, std::string()) : std::string(input);
-      break;
-    }
+    if (!*payload) continue;
     if (Status status = owner_.handle_frame(*this, **payload); !status) return status;
   }
   return {};
+}
+
+Result<std::optional<std::string_view>> RelayLink::take_next_frame(std::string_view& input, std::string& storage) {
+  if (partial_frame_.empty()) {
+    if (auto payload = take_frame(input); !payload || *payload) return payload;
+  }
+  size_t expected_size = kFrameHeaderBytes;
+  if (partial_frame_.size() >= kFrameHeaderBytes) {
+    expected_size += boost::endian::load_little_u32(reinterpret_cast<const uint8_t*>(partial_frame_.data()));
+  }
+  const std::string_view part = input.substr(0, expected_size - partial_frame_.size());
+  input.remove_prefix(part.size());
+  partial_frame_.reserve(expected_size);
+  std::string_view frame = partial_frame_.append(part);
+  if (auto payload = take_frame(frame); !payload || !*payload) return payload;
+  storage.swap(partial_frame_);
+  return std::optional(std::string_view(storage).substr(kFrameHeaderBytes));
 }
 
 void RelayLink::update_registration() {

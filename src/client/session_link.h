@@ -74,6 +74,8 @@ class RelayLink {
  private:
   Status transfer_data(uint32_t events);
   Status read_frames();
+  // Consumes at least one byte of `input`. A frame that spans reads is copied once, and ends up in the empty `storage`.
+  Result<std::optional<std::string_view>> take_next_frame(std::string_view& input, std::string& storage);
   void update_registration();
 
   SessionGroup::State& group_;
