@@ -1,0 +1,1 @@
+"""The write gap after a fault, for clustermap, etcd and ZooKeeper."""
