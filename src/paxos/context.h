@@ -34,6 +34,8 @@ struct Context {
   // Returns true, and sets `last_time` to now, if it is at least one heartbeat interval ago.
   bool poll_heartbeat(Duration& last_time) const;
   void record_contact(MemberId sender_id, const pb::PaxosMessage& message);
+  // The log cannot be extended by fetching until the disk has synced more of it.
+  bool is_disk_backlogged() const { return acceptor.get_unsynced_bytes() >= settings.max_in_flight_bytes; }
   bool is_reachable(MemberId peer_id) const;
   // An index up to which the log of the sender of `message` equals this one, if the two histories agree.
   LogIndex find_common_index(const pb::PaxosMessage& message) const;

@@ -226,7 +226,7 @@ void Core::advance_role() {
   if (auto* candidate = std::get_if<Candidate>(&role_)) {
     if (candidate->has_succeeded()) {
       role_.emplace<Leader>(context_, read_tracker_);
-    } else if (candidate->reaches_majority()) {
+    } else if (candidate->reaches_majority() && !context_.is_disk_backlogged()) {
       candidate->send_requests();
     } else {
       role_.emplace<Follower>(context_, Duration::zero());

@@ -28,7 +28,7 @@ void PreVote::handle_reply(MemberId sender_id, const pb::PaxosMessage& message) 
 }
 
 bool PreVote::has_succeeded() const {
-  return is_voter(context_.get_configuration(), context_.member_id) &&
+  return is_voter(context_.get_configuration(), context_.member_id) && !context_.is_disk_backlogged() &&
          has_majority(context_.get_configuration(), [&](MemberId voter_id) {
            return voter_id == context_.member_id ||
                   (context_.is_reachable(voter_id) && is_vote_adopted(votes_, voter_id, context_.get_log()));

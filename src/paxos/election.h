@@ -27,7 +27,7 @@ class PreVote {
 };
 
 // Phase 1 for the promised ballot, for all slots at once. It has no deadline, so it succeeds however slow the disks
-// are; it fails when a majority stops answering.
+// are; it fails when a majority stops answering, or when this member's disk cannot take their logs.
 class Candidate {
  public:
   explicit Candidate(Context& context) : context_(context), start_time_(context.now) {}

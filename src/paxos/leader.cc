@@ -237,9 +237,18 @@ bool Leader::is_removed() const {
   return !is_voter(context_.get_configuration(), context_.member_id) && !is_change_in_progress();
 }
 
+bool Leader::poll_disk_lag() {
+  const Acceptor& acceptor = context_.acceptor;
+  if (acceptor.get_durable_index() >= sampled_commit_index_) {
+    sampled_commit_index_ = acceptor.get_commit_index();
+    sample_time_ = context_.now;
+  }
+  return context_.now - sample_time_ >= context_.settings.max_disk_lag ||
+         acceptor.get_unsynced_bytes() >= context_.settings.max_unsynced_bytes;
+}
+
 void Leader::advance_transfer() {
-  const bool must_transfer =
-      is_removed() || context_.acceptor.get_unsynced_bytes() >= context_.settings.max_unsynced_bytes;
+  const bool must_transfer = is_removed() || poll_disk_lag();
   if (!transfer_ && !(must_transfer && transfer_leadership(0))) return;
   if (context_.now >= transfer_->deadline) {
     transfer_.reset();

@@ -66,6 +66,8 @@ class Leader {
   void promote_learner();
   void confirm_reads();
   void send_accepts(MemberId follower_id, Progress& progress);
+  // Whether the own disk is too far behind the majority, in time or in bytes.
+  bool poll_disk_lag();
   void advance_transfer();
 
   Context& context_;
@@ -78,6 +80,8 @@ class Leader {
   std::map<MemberId, uint64_t> waiting_reads_;
   ReadBatch confirming_reads_;
   std::optional<Transfer> transfer_;
+  LogIndex sampled_commit_index_ = 0;  // Sampled again once the own disk has reached it.
+  Duration sample_time_{};
 };
 
 }  // namespace clustermap::paxos

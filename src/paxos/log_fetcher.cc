@@ -6,7 +6,7 @@ namespace clustermap::paxos {
 
 void LogFetcher::request_segment() {
   if (context_.is_recent(request_time_) && context_.is_reachable(source_id_)) return;
-  if (context_.acceptor.get_unsynced_bytes() >= context_.settings.max_in_flight_bytes) return;
+  if (context_.is_disk_backlogged()) return;
   pb::PaxosPosition best_position = context_.get_log().get_last_position();
   source_id_ = 0;
   for (const auto& [peer_id, peer] : context_.peers) {

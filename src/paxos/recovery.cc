@@ -78,9 +78,9 @@ bool Recovery::poll_bare_majority() {
 }
 
 bool Recovery::advance_rounds() {
-  // The log of an unreachable peer cannot be adopted.
+  // The log of a peer that has stopped answering cannot be adopted.
   std::erase_if(replies_, [&](const auto& reply) {
-    return !context_.is_reachable(reply.first) && find_adopted_reply(reply.first) == nullptr;
+    return !context_.is_recent(context_.peers[reply.first].reply_time) && find_adopted_reply(reply.first) == nullptr;
   });
   if (phase_ == Phase::kProbing && (has_voting_majority() || have_all_members_replied() || poll_bare_majority())) {
     context_.acceptor.start_incarnation();

@@ -28,6 +28,9 @@ struct Settings {
   Duration election_timeout = std::chrono::milliseconds(400);
   // How long a starting member waits for all peers before it settles for a bare majority.
   Duration recovery_timeout = std::chrono::milliseconds(2000);
+  // A leader whose own disk lacks an entry this long after it was chosen transfers leadership. Commits do not need that
+  // disk, but the roles that run on the leader read only durable state.
+  Duration max_disk_lag = std::chrono::milliseconds(1500);
   // Each byte limit may be exceeded by one entry.
   size_t max_message_bytes = 1 << 20;
   size_t max_in_flight_bytes = 8 << 20;  // Sent to one follower and not yet synced there.

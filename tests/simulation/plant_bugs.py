@@ -67,7 +67,7 @@ def find_failure(program: Path, seed_count: int, job_count: int) -> str | None:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", default=list(BUGS), help="the bugs to plant; default: all")
-    parser.add_argument("--seed-count", type=int, default=2000)
+    parser.add_argument("--seed-count", type=int, default=20000)
     parser.add_argument("--job-count", type=int, default=8)
     options = parser.parse_args()
     missed_count = 0

@@ -68,6 +68,7 @@ TEST_P(Availability, SlowLeaderDiskDelaysNoWrite) {
     EXPECT_TRUE(wait_for_write(20ms));
     scheduler.run_for(200ms);
   }
+  EXPECT_NE(cluster.find_leader(), leader);
 }
 
 TEST_P(Availability, ElectionSucceedsWhenEveryFsyncTakes500Milliseconds) {

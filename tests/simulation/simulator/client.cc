@@ -16,10 +16,10 @@ pb::Command make_member_command(pb::Command::Kind kind, MemberId member_id) {
   return command;
 }
 
-const Client::Request& Client::submit_command(Machine& machine, pb::Command command) {
+const Client::Request& Client::submit_command(Machine& machine, pb::Command command, bool is_single_epoch) {
   command.set_principal("operator");
   command.set_request_id(std::to_string(requests_.size() + 1));
-  Request& request = requests_.emplace_back(std::move(command));
+  Request& request = requests_.emplace_back(std::move(command), is_single_epoch);
   send_attempt(machine, request, request.command);
   return request;
 }
@@ -50,6 +50,7 @@ void Client::send_attempt(Machine& machine, Request& request, const pb::Command&
   ++request.attempt_count;
   if (machine.get_node() == nullptr) ++request.refusal_count;
   pb::ReplicaRequest::Submit submit;
+  submit.set_single_epoch(request.is_single_epoch);
   *submit.add_commands() = command;
   machine.post_input([this, &machine, &request, submit = std::move(submit)](replica::Node& node) mutable {
     node.submit_commands(std::move(submit), [this, &machine, &request](const pb::ReplicaEvent::SubmitReply& reply) {
@@ -73,6 +74,9 @@ void Client::handle_answer(Request& request, const pb::SubmitAnswer& answer) {
   scheduler_.record_event(result.has_error() ? "answer_rejected" : "answer_applied", "request={} epoch={} {}",
                           request_id, result.epoch(), result.error().message());
   cluster_.get_checker().check_acknowledgement(request.command, result);
+  check_invariant(!request.is_single_epoch || result.has_error() || result.epoch() == result.input_epoch(),
+                  "epochs: request {} was executed for epoch {} but sealed into epoch {}", request_id,
+                  result.input_epoch(), result.epoch());
   acknowledged_epoch_ = std::max(acknowledged_epoch_, result.epoch());
   if (!result.has_error()) newest_applied_number_ = std::max(newest_applied_number_, std::stoul(request_id));
 }

@@ -12,6 +12,7 @@ class Client {
  public:
   struct Request {
     pb::Command command;
+    bool is_single_epoch = false;
     int attempt_count = 0;
     int refusal_count = 0;
     std::optional<pb::CommandResult> result{};
@@ -22,7 +23,7 @@ class Client {
   explicit Client(Cluster& cluster) : cluster_(cluster), scheduler_(cluster.get_scheduler()) {}
 
   // Assigns a new request id. The reference stays valid.
-  const Request& submit_command(Machine& machine, pb::Command command);
+  const Request& submit_command(Machine& machine, pb::Command command, bool is_single_epoch = false);
   // Sends a random earlier request, or its cancellation, under the same id.
   void repeat_random_request(Machine& machine);
   // Sends again every request whose outcome is unknown. Returns their number.
