@@ -31,7 +31,7 @@ void check_seccomp_result(int result) {
 }
 
 void install_filter(std::span<const int> additional_calls) {
-  const std::unique_ptr<void, decltype(&seccomp_release)> filter(seccomp_init(SCMP_ACT_TRAP), &seccomp_release);
+  const std::unique_ptr<void, decltype(&seccomp_release)> filter(seccomp_init(SCMP_ACT_ERRNO(EPERM)), &seccomp_release);
   for (const std::span<const int> calls : {std::span<const int>(kExecutorCalls), additional_calls}) {
     for (const int call : calls) check_seccomp_result(seccomp_rule_add(filter.get(), SCMP_ACT_ALLOW, call, 0));
   }

@@ -1,6 +1,7 @@
 #pragma once
 
-// Irreversible restrictions of a worker's processes. A forbidden system call raises SIGSYS.
+// Irreversible restrictions of a worker's processes. A forbidden system call fails with EPERM: if it were fatal, an
+// optional call inside a library, such as the allocator, would turn a valid command into a fault.
 // Both functions throw std::system_error if the kernel refuses.
 namespace clustermap::sandbox {
 

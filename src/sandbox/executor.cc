@@ -29,7 +29,7 @@ struct {
 
 // Writes the earlier results first, so that the owner can attribute the fault to one invocation.
 void report_fatal_signal(int signal_number, siginfo_t* info, void* /*context*/) {
-  // A signal from another process says nothing about the invocation. abort() raises SIGSYS, as it may not signal.
+  // A signal from another process says nothing about the invocation. abort() may not signal, so it traps.
   if (output.is_invoking && info->si_code > 0 && write_all(output.descriptor, output.frames)) {
     write_all(output.descriptor, output.fault_frames[static_cast<size_t>(HostCalls::get_latest_stage())]);
   }
@@ -49,7 +49,7 @@ void install_fatal_signal_handler() {
   struct sigaction action = {};
   action.sa_sigaction = report_fatal_signal;
   action.sa_flags = SA_SIGINFO | SA_ONSTACK;
-  for (const int signal_number : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGSYS}) {
+  for (const int signal_number : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP}) {
     check_system_call(sigaction(signal_number, &action, nullptr), "sigaction");
   }
 }

@@ -19,10 +19,12 @@ namespace {
 
 // Returns at the next `start_executor` request.
 void serve_installs(RequestReader& reader, SpeculativeRecords& records) {
+  pb::WorkerRequest::Install install;
   while (true) {
     const pb::WorkerRequest& request = reader.read_request();
-    if (!request.has_install()) return;
-    records.install_writes(request.install().command_index(), request.install().writes());
+    if (request.has_start_executor()) return;
+    if (!parse_message(request.encoded_installs(), install)) throw std::runtime_error("malformed encoded_installs");
+    records.install_writes(install.command_index(), install.writes());
   }
 }
 

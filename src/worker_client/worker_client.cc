@@ -17,6 +17,10 @@ constexpr auto kCheckInterval = 100ms;
 // Timeouts count checks, so that time in which this process was suspended too does not count.
 constexpr int kStallCheckCount = 20;
 constexpr int kDiscardCheckCount = 3;
+// Installs end the sharing of pages between the zygote and the executor. A new fork restores it.
+constexpr int kRenewalCheckCount = 100;
+constexpr size_t kRenewalWriteCount = 1000;
+constexpr int kMaxReusedRequestBytes = 256 << 10;
 constexpr size_t kMaxQueuedBytes = 512 << 20;
 constexpr net::Clock::duration kMinStartDelay = 50ms;
 constexpr net::Clock::duration kMaxStartDelay = 1s;
@@ -47,6 +51,9 @@ struct Executor {
   size_t unanswered_count = 0;
   size_t discarded_count = 0;  // The oldest of the unanswered invocations.
   int discard_check_count = 0;
+  std::optional<CommandIndex> last_speculative_index;
+  size_t installed_write_count = 0;
+  int64_t check_count = 0;
   StallDetector stall_detector;
 };
 
@@ -111,6 +118,9 @@ struct WorkerClient::State {
     } else if (executor.discarded_count > 0 && executor.process_id != 0 &&
                ++executor.discard_check_count >= kDiscardCheckCount) {
       replace_executor(Loss::kInterrupted, "still runs discarded invocations");
+    } else if (++executor.check_count >= kRenewalCheckCount && executor.installed_write_count >= kRenewalWriteCount &&
+               executor.process_id != 0 && !has_executor_work && !executor.last_speculative_index) {
+      start_executor();
     }
   }
 
@@ -138,6 +148,7 @@ struct WorkerClient::State {
   StallDetector zygote_stall_detector{};
   Executor executor{};
   net::Clock::duration start_delay{};
+  pb::WorkerRequest install_request{};  // Reused, to keep its allocations.
   uint32_t restart_count = 0;
   bool is_interpreting = false;
   std::string fault_stage{};
@@ -155,6 +166,9 @@ WorkerClient::~WorkerClient() = default;
 
 void WorkerClient::invoke(pb::Invocation invocation) {
   state_->ensure_started();
+  if (invocation.operation() == pb::Invocation::APPLY) {
+    state_->executor.last_speculative_index = invocation.command_index();
+  }
   pb::WorkerRequest request;
   *request.mutable_invocation() = std::move(invocation);
   state_->executor.connection->send_message(request);
@@ -163,11 +177,15 @@ void WorkerClient::invoke(pb::Invocation invocation) {
 
 void WorkerClient::install_writes(CommandIndex command_index, const Writes& writes) {
   if (!state_->zygote) return;
-  pb::WorkerRequest request;
-  request.mutable_install()->set_command_index(command_index);
-  *request.mutable_install()->mutable_writes() = writes;
-  state_->executor.connection->send_message(request);
-  if (!writes.empty()) state_->zygote->send_install(std::move(request));
+  pb::WorkerRequest::Install& install = *state_->install_request.mutable_install();
+  install.set_command_index(command_index);
+  *install.mutable_writes() = writes;
+  Executor& executor = state_->executor;
+  executor.connection->send_message(state_->install_request);
+  executor.installed_write_count += writes.size();
+  if (executor.last_speculative_index <= command_index) executor.last_speculative_index.reset();
+  if (!writes.empty()) state_->zygote->send_install(install);
+  if (install.GetCachedSize() > kMaxReusedRequestBytes) state_->install_request.Clear();
 }
 
 void WorkerClient::discard_speculative_writes() {

@@ -30,9 +30,13 @@ ZygoteProcess::ZygoteProcess(net::EventLoop& loop, const std::filesystem::path& 
   });
 }
 
-void ZygoteProcess::send_install(pb::WorkerRequest request) {
-  pending_bytes_ += request.ByteSizeLong();
-  pending_requests_.push_back(std::move(request));
+void ZygoteProcess::send_install(const pb::WorkerRequest::Install& install) {
+  if (pending_requests_.empty() || pending_requests_.back().has_start_executor() ||
+      pending_requests_.back().encoded_installs().size() > kChunkBytes) {
+    pending_requests_.emplace_back();
+  }
+  install.AppendToString(pending_requests_.back().mutable_encoded_installs());
+  pending_bytes_ += install.GetCachedSize();
   if (!snapshot_ && !send_timer_.is_pending()) {
     send_timer_.start_once(kInstallBatchDelay, [this] { send_pending_requests(); });
   }
@@ -55,7 +59,7 @@ void ZygoteProcess::send_snapshot_chunk() {
   if (connection_->get_queued_bytes() > kMaxQueuedSnapshotBytes) {
     return send_timer_.start_once(std::chrono::milliseconds(1), [this] { send_snapshot_chunk(); });
   }
-  Writes& writes = *snapshot_chunk_.mutable_install()->mutable_writes();
+  Writes& writes = *snapshot_chunk_.mutable_writes();
   writes.Clear();
   size_t byte_count = 0;
   snapshot_->scan_records({}, next_snapshot_key_, [&](std::string_view key, std::string_view value) {
@@ -65,10 +69,12 @@ void ZygoteProcess::send_snapshot_chunk() {
   });
   if (writes.empty()) {
     snapshot_.reset();
-    snapshot_chunk_.Clear();
+    snapshot_chunk_ = {};
     return send_pending_requests();
   }
-  connection_->send_message(snapshot_chunk_);
+  pb::WorkerRequest request;
+  request.set_encoded_installs(snapshot_chunk_.SerializeAsString());
+  connection_->send_message(request);
   next_snapshot_key_ = writes.rbegin()->key() + '\0';
   send_timer_.start_once({}, [this] { send_snapshot_chunk(); });
 }

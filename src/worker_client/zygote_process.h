@@ -17,7 +17,7 @@ class ZygoteProcess {
   ZygoteProcess(net::EventLoop& loop, const std::filesystem::path& module_directory, RecordSet records,
                 net::Clock::duration start_delay, net::Callback on_exit);
 
-  void send_install(pb::WorkerRequest request);
+  void send_install(const pb::WorkerRequest::Install& install);
   // Returns the connection, not yet started, to a new executor that holds every earlier install.
   net::ConnectionPtr start_executor();
   size_t get_queued_bytes() const { return pending_bytes_ + connection_->get_queued_bytes(); }
@@ -34,7 +34,7 @@ class ZygoteProcess {
   net::ConnectionPtr connection_ = pass_new_socket();
   std::optional<RecordSet> snapshot_;  // Until its last record is sent.
   std::string next_snapshot_key_;
-  pb::WorkerRequest snapshot_chunk_;  // Reused, which saves five allocations per record.
+  pb::WorkerRequest::Install snapshot_chunk_;  // Reused, which saves five allocations per record.
   std::deque<pb::WorkerRequest> pending_requests_;
   size_t pending_bytes_ = 0;
   net::Timer start_timer_{loop_};

@@ -179,6 +179,26 @@ TEST_F(WorkerTest, RestartedExecutorHoldsOnlyTheInstalledWrites) {
   EXPECT_EQ(snapshot_count, 1);
 }
 
+TEST_F(WorkerTest, RenewsItsExecutorOnlyWhenNoSpeculativeWriteIsLost) {
+  ASSERT_EQ(run_query("count"), "1;");
+  const pid_t executor_id = find_executor();
+  for (int index = 1; index <= 1000; ++index) install_record(index, "t/a", std::to_string(index));
+  worker.invoke(make_invocation(pb::Invocation::APPLY, "put t/b speculative", 1001));
+  net::Timer timer(loop);
+  timer.start_once(11s, [&] { send_query("get t/b"); });
+  EXPECT_THAT(wait_for_events(2), ElementsAre("", "speculative;"));
+
+  install_record(1001, "t/b", "installed");
+  const auto deadline = net::Clock::now() + 60s;
+  while (fs::exists(get_process_directory(executor_id))) {
+    ASSERT_LT(net::Clock::now(), deadline);
+    timer.start_once(50ms, [&] { send_query("get t/a\nget t/b"); });
+    ASSERT_THAT(wait_for_events(1), ElementsAre("1000;installed;"));
+  }
+  EXPECT_EQ(run_query("get t/a\nget t/b"), "1000;installed;");
+  EXPECT_EQ(worker.get_restart_count(), 0);
+}
+
 TEST_F(WorkerTest, ReloadReplacesTheRecords) {
   send_query("count");
   records.put_record("t/a", "reloaded");
@@ -226,18 +246,18 @@ TEST_F(WorkerTest, KeepsTheActiveModuleThroughManyUnfinalizedUpgrades) {
 }
 
 TEST(ConfinementDeathTest, ForbidsFilesSocketsProcessesAndNewCode) {
-  const std::function<void()> forbidden_calls[] = {
-      [] { open("/dev/null", O_RDONLY); },
-      [] { socket(AF_INET, SOCK_STREAM, 0); },
-      [] { fork(); },
-      [] { execl("/bin/true", "true", nullptr); },
-      [] { kill(getpid(), 0); },
-      [] { mmap(nullptr, 1, PROT_READ | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0); },
+  const std::function<bool()> forbidden_calls[] = {
+      [] { return open("/dev/null", O_RDONLY) >= 0; },
+      [] { return socket(AF_INET, SOCK_STREAM, 0) >= 0; },
+      [] { return fork() >= 0; },
+      [] { return execl("/bin/true", "true", nullptr) >= 0; },
+      [] { return kill(getpid(), 0) >= 0; },
+      [] { return mmap(nullptr, 1, PROT_READ | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) != MAP_FAILED; },
   };
-  for (const auto& make_call : forbidden_calls) {
-    EXPECT_EXIT((confine_zygote(), confine_executor(), make_call(), _exit(0)), testing::KilledBySignal(SIGSYS), "");
+  for (const auto& try_call : forbidden_calls) {
+    EXPECT_EXIT((confine_zygote(), confine_executor(), _exit(try_call() ? 0 : errno)), testing::ExitedWithCode(EPERM),
+                "");
   }
-  EXPECT_EXIT((confine_zygote(), confine_executor(), _exit(0)), testing::ExitedWithCode(0), "");
 }
 
 }  // namespace
