@@ -5,14 +5,27 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <system_error>
 #include <utility>
 
+#include "base/encoding.h"
 #include "net/tls_context.h"
 
 namespace clustermap::net {
+
+struct TlsSocket::Handshake {
+  ~Handshake() { OPENSSL_cleanse(&secrets, sizeof(secrets)); }
+
+  std::unique_ptr<SSL, void (*)(SSL*)> session{nullptr, SSL_free};
+  struct {
+    std::optional<TlsRecordLayer::Secret> client;
+    std::optional<TlsRecordLayer::Secret> server;
+  } secrets;
+};
+
 namespace {
 
 // The ciphertext that the current OpenSSL call of this thread consumes and produces.
@@ -44,6 +57,24 @@ BIO* create_bio() {
   return BIO_new(method);
 }
 
+int get_handshake_index() {
+  static const int index = SSL_get_ex_new_index(0, nullptr, nullptr, nullptr, nullptr);
+  return index;
+}
+
+// The key log is OpenSSL's only interface to the traffic secrets. `text` is "LABEL CLIENT_RANDOM SECRET".
+void capture_secret(const SSL* session, const char* text) {
+  auto* handshake = static_cast<TlsSocket::Handshake*>(SSL_get_ex_data(session, get_handshake_index()));
+  const std::string_view line = text;
+  const bool is_client_secret = line.starts_with("CLIENT_TRAFFIC_SECRET_0 ");
+  if (handshake == nullptr || !(is_client_secret || line.starts_with("SERVER_TRAFFIC_SECRET_0 "))) return;
+  std::string bytes = decode_hex(line.substr(line.rfind(' ') + 1)).value_or("");
+  if (bytes.size() != sizeof(TlsRecordLayer::Secret)) return;
+  auto& secret = is_client_secret ? handshake->secrets.client : handshake->secrets.server;
+  std::ranges::copy(bytes, secret.emplace().begin());
+  OPENSSL_cleanse(bytes.data(), bytes.size());
+}
+
 bool is_transient(int error_number) { return error_number == EAGAIN || error_number == EINTR; }
 
 Error make_socket_error() { return {"connection_closed", std::system_category().message(errno)}; }
@@ -58,19 +89,25 @@ Error make_tls_error(const SSL* session) {
 
 }  // namespace
 
-TlsSocket::TlsSocket(SSL_CTX* context, int descriptor) : descriptor_(descriptor), session_(SSL_new(context), SSL_free) {
+TlsSocket::TlsSocket(SSL_CTX* context, int descriptor)
+    : descriptor_(descriptor), handshake_(std::make_unique<Handshake>()) {
+  SSL_CTX_set_keylog_callback(context, capture_secret);
+  SSL* session = SSL_new(context);
+  handshake_->session.reset(session);
   BIO* bio = create_bio();
-  if (!session_ || bio == nullptr) throw std::bad_alloc();
-  SSL_set_bio(session_.get(), bio, bio);
-  SSL_set_min_proto_version(session_.get(), TLS1_3_VERSION);
-  SSL_set_mode(session_.get(), SSL_MODE_RELEASE_BUFFERS);
-  SSL_set_num_tickets(session_.get(), 0);
-  SSL_set_accept_state(session_.get());
+  if (session == nullptr || bio == nullptr) throw std::bad_alloc();
+  SSL_set_bio(session, bio, bio);
+  SSL_set_min_proto_version(session, TLS1_3_VERSION);
+  SSL_set_mode(session, SSL_MODE_RELEASE_BUFFERS);
+  SSL_set_ex_data(session, get_handshake_index(), handshake_.get());
+  // A ticket would use a sequence number that the record layer uses again.
+  SSL_set_num_tickets(session, 0);
+  SSL_set_accept_state(session);
 }
 
 TlsSocket::TlsSocket(SSL_CTX* context, int descriptor, const std::string& peer_host) : TlsSocket(context, descriptor) {
-  SSL_set_connect_state(session_.get());
-  require_peer_host(session_.get(), peer_host);
+  SSL_set_connect_state(handshake_->session.get());
+  require_peer_host(handshake_->session.get(), peer_host);
   is_connecting_ = true;
 }
 
@@ -81,39 +118,49 @@ Status TlsSocket::read_available(std::string& plaintext) {
   const ssize_t size = ::recv(descriptor_, buffer.data(), buffer.size(), 0);
   if (size == 0) return Error{"connection_closed", "the peer closed the connection"};
   if (size < 0) return is_transient(errno) ? Status() : make_socket_error();
-  return process_input({buffer.data(), static_cast<size_t>(size)}, plaintext);
+  std::string_view ciphertext(buffer.data(), static_cast<size_t>(size));
+  if (!records_) {
+    if (Status status = advance_handshake(ciphertext); !status || !records_) return status;
+  }
+  return records_->decrypt_bytes(ciphertext, plaintext);
 }
 
 Status TlsSocket::write_bytes(std::string_view plaintext) {
-  bio_output.clear();
-  size_t size = 0;
-  if (SSL_write_ex(session_.get(), plaintext.data(), plaintext.size(), &size) != 1) {
-    return make_tls_error(session_.get());
-  }
-  return send_ciphertext(bio_output);
+  thread_local std::string ciphertext;
+  ciphertext.clear();
+  records_.value().encrypt_bytes(plaintext, ciphertext);
+  return send_ciphertext(ciphertext);
 }
 
 Status TlsSocket::flush_output() {
   if (std::exchange(is_connecting_, false)) {
-    std::string plaintext;
-    return process_input({}, plaintext);
+    std::string_view no_input;
+    return advance_handshake(no_input);
   }
   std::string ciphertext;
   ciphertext.swap(unsent_);
   return send_ciphertext(ciphertext);
 }
 
-Status TlsSocket::process_input(std::string_view ciphertext, std::string& plaintext) {
+Status TlsSocket::advance_handshake(std::string_view& ciphertext) {
+  SSL* session = handshake_->session.get();
   bio_input = ciphertext;
   bio_output.clear();
   ERR_clear_error();
-  std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> buffer;
-  size_t size = 0;
-  while (SSL_read_ex(session_.get(), buffer.data(), buffer.size(), &size) == 1) plaintext.append(buffer.data(), size);
-  is_established_ = SSL_is_init_finished(session_.get()) == 1;
-  const int error = SSL_get_error(session_.get(), 0);
+  const int error = SSL_get_error(session, SSL_do_handshake(session));
+  ciphertext = bio_input;
   Status sent = send_ciphertext(bio_output);
-  if (error != SSL_ERROR_WANT_READ && error != SSL_ERROR_ZERO_RETURN) return make_tls_error(session_.get());
+  if (error == SSL_ERROR_WANT_READ) return sent;
+  if (error != SSL_ERROR_NONE) return make_tls_error(session);
+
+  const auto& [client_secret, server_secret] = handshake_->secrets;
+  if (SSL_CIPHER_get_id(SSL_get_current_cipher(session)) != TLS1_3_CK_AES_128_GCM_SHA256) {
+    return Error{"tls_error", std::string("TLS failed: unsupported cipher suite ") + SSL_get_cipher_name(session)};
+  }
+  const bool is_server = SSL_is_server(session) == 1;
+  records_.emplace((is_server ? server_secret : client_secret).value(),
+                   (is_server ? client_secret : server_secret).value());
+  handshake_.reset();
   return sent;
 }
 

@@ -3,10 +3,12 @@
 #include <openssl/types.h>
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
 #include "base/result.h"
+#include "net/tls_record_layer.h"
 
 namespace clustermap::net {
 
@@ -16,6 +18,8 @@ namespace clustermap::net {
 // Different threads may use different sockets.
 class TlsSocket {
  public:
+  struct Handshake;
+
   // The server side. Takes ownership of `descriptor`.
   TlsSocket(SSL_CTX* context, int descriptor);
   // The client side, whose connect() may be in progress. The first flush_output() starts the handshake, which fails
@@ -25,7 +29,7 @@ class TlsSocket {
   ~TlsSocket();
 
   int get_descriptor() const { return descriptor_; }
-  bool is_established() const { return is_established_; }
+  bool is_established() const { return records_.has_value(); }
   // Each of the three calls below may change this.
   bool needs_flush() const { return is_connecting_ || !unsent_.empty(); }
   size_t get_unsent_bytes() const { return unsent_.size(); }
@@ -38,14 +42,15 @@ class TlsSocket {
   Status flush_output();
 
  private:
-  Status process_input(std::string_view ciphertext, std::string& plaintext);
+  // Removes the handshake's records from `ciphertext`.
+  Status advance_handshake(std::string_view& ciphertext);
   Status send_ciphertext(std::string_view ciphertext);
 
   int descriptor_;
   bool is_connecting_ = false;
-  bool is_established_ = false;
-  std::unique_ptr<SSL, void (*)(SSL*)> session_;
   std::string unsent_;
+  std::optional<TlsRecordLayer> records_;
+  std::unique_ptr<Handshake> handshake_;  // Until `records_` replaces it.
 };
 
 }  // namespace clustermap::net

@@ -1,0 +1,187 @@
+#include "net/tls_record_layer.h"
+
+#include <fmt/format.h>
+#include <openssl/evp.h>
+#include <openssl/hmac.h>
+#include <openssl/ssl.h>
+
+#include <algorithm>
+#include <memory>
+#include <stdexcept>
+
+namespace clustermap::net {
+namespace {
+
+using namespace std::string_view_literals;
+
+constexpr size_t kHeaderBytes = SSL3_RT_HEADER_LENGTH;
+constexpr size_t kHandshakeHeaderBytes = SSL3_HM_HEADER_LENGTH;
+constexpr size_t kTagBytes = 16;
+constexpr size_t kMaxContentBytes = SSL3_RT_MAX_PLAIN_LENGTH;
+constexpr std::string_view kHeaderPrefix = "\x17\x03\x03";
+constexpr std::string_view kKeyUpdate = "\x18\0\0\1\0"sv;
+constexpr std::string_view kKeyUpdateWithRequest = "\x18\0\0\1\1"sv;
+
+const unsigned char* to_bytes(std::string_view text) { return reinterpret_cast<const unsigned char*>(text.data()); }
+
+size_t read_big_endian(std::string_view bytes) {
+  size_t value = 0;
+  for (const unsigned char byte : bytes) value = value << 8 | byte;
+  return value;
+}
+
+Error make_error(std::string_view reason) { return {"tls_error", fmt::format("TLS failed: {}", reason)}; }
+
+void check_openssl(bool is_success) {
+  if (!is_success) throw std::runtime_error("OpenSSL failed to protect a TLS record");
+}
+
+// HKDF-Expand-Label with an empty context. One HMAC block holds the output.
+template <size_t size>
+std::array<unsigned char, size> expand_label(const TlsRecordLayer::Secret& secret, std::string_view label) {
+  std::string input{0, static_cast<char>(size), static_cast<char>(label.size())};
+  input.append(label).append("\0\1"sv);
+  TlsRecordLayer::Secret block;
+  check_openssl(HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()), to_bytes(input), input.size(),
+                     block.data(), nullptr) != nullptr);
+  std::array<unsigned char, size> output;
+  std::copy_n(block.begin(), size, output.begin());
+  return output;
+}
+
+// Setting the key of one context per thread is faster than fetching a context per connection from memory.
+EVP_CIPHER_CTX* start_cipher(bool is_encryption, const unsigned char* key, const unsigned char* nonce,
+                             const unsigned char* header) {
+  thread_local const auto context = [] {
+    std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> created(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free);
+    check_openssl(created && EVP_EncryptInit_ex2(created.get(), EVP_aes_128_gcm(), nullptr, nullptr, nullptr) == 1);
+    return created;
+  }();
+  int size = 0;
+  check_openssl(EVP_CipherInit_ex2(context.get(), nullptr, key, nonce, is_encryption ? 1 : 0, nullptr) == 1 &&
+                EVP_CipherUpdate(context.get(), nullptr, &size, header, kHeaderBytes) == 1);
+  return context.get();
+}
+
+}  // namespace
+
+TlsRecordLayer::Direction::~Direction() { OPENSSL_cleanse(this, sizeof(*this)); }
+
+void TlsRecordLayer::Direction::set_secret(const Secret& traffic_secret) {
+  secret = traffic_secret;
+  key = expand_label<16>(secret, "tls13 key");
+  initialization_vector = expand_label<12>(secret, "tls13 iv");
+  sequence_number = 0;
+}
+
+void TlsRecordLayer::Direction::update_key() { set_secret(expand_label<32>(secret, "tls13 traffic upd")); }
+
+std::array<unsigned char, 12> TlsRecordLayer::Direction::take_nonce() {
+  auto nonce = initialization_vector;
+  for (size_t index = 0; index < sizeof(sequence_number); ++index) {
+    nonce[nonce.size() - 1 - index] ^= static_cast<unsigned char>(sequence_number >> (8 * index));
+  }
+  ++sequence_number;
+  return nonce;
+}
+
+TlsRecordLayer::TlsRecordLayer(const Secret& write_secret, const Secret& read_secret, uint64_t records_per_key)
+    : records_per_key_(records_per_key), write_(write_secret), read_(read_secret) {}
+
+void TlsRecordLayer::encrypt_bytes(std::string_view plaintext, std::string& ciphertext) {
+  for (size_t offset = 0; offset < plaintext.size(); offset += kMaxContentBytes) {
+    if (is_key_update_requested_ || write_.sequence_number >= records_per_key_) {
+      encrypt_record(SSL3_RT_HANDSHAKE, kKeyUpdate, ciphertext);
+      write_.update_key();
+      is_key_update_requested_ = false;
+    }
+    encrypt_record(SSL3_RT_APPLICATION_DATA, plaintext.substr(offset, kMaxContentBytes), ciphertext);
+  }
+}
+
+Status TlsRecordLayer::decrypt_bytes(std::string_view ciphertext, std::string& plaintext) {
+  std::string joined;
+  if (!partial_record_.empty()) {
+    joined.swap(partial_record_);
+    ciphertext = joined.append(ciphertext);
+  }
+  while (ciphertext.size() >= kHeaderBytes) {
+    const size_t size = read_big_endian(ciphertext.substr(kHeaderPrefix.size(), 2));
+    if (!ciphertext.starts_with(kHeaderPrefix) || size <= kTagBytes || size > kMaxContentBytes + 1 + kTagBytes) {
+      return make_error("invalid record header");
+    }
+    if (ciphertext.size() < kHeaderBytes + size) break;
+    if (Status status = decrypt_record(ciphertext.substr(0, kHeaderBytes + size), plaintext); !status) return status;
+    ciphertext.remove_prefix(kHeaderBytes + size);
+  }
+  partial_record_.append(ciphertext);
+  return {};
+}
+
+void TlsRecordLayer::encrypt_record(char content_type, std::string_view content, std::string& ciphertext) {
+  const size_t start_offset = ciphertext.size();
+  const size_t size = content.size() + 1 + kTagBytes;
+  ciphertext.append(kHeaderPrefix).append({static_cast<char>(size >> 8), static_cast<char>(size)}).append(content);
+  ciphertext.append(1, content_type).append(kTagBytes, '\0');
+
+  auto* header = reinterpret_cast<unsigned char*>(&ciphertext[start_offset]);
+  unsigned char* body = header + kHeaderBytes;
+  unsigned char* tag = body + content.size() + 1;
+  EVP_CIPHER_CTX* context = start_cipher(true, write_.key.data(), write_.take_nonce().data(), header);
+  int output_size = 0;
+  check_openssl(EVP_EncryptUpdate(context, body, &output_size, body, static_cast<int>(tag - body)) == 1 &&
+                EVP_EncryptFinal_ex(context, tag, &output_size) == 1 &&
+                EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_GET_TAG, kTagBytes, tag) == 1);
+}
+
+Status TlsRecordLayer::decrypt_record(std::string_view record, std::string& plaintext) {
+  const size_t body_size = record.size() - kHeaderBytes - kTagBytes;
+  std::array<char, kTagBytes> tag;
+  record.copy(tag.data(), kTagBytes, kHeaderBytes + body_size);
+  std::array<unsigned char, kMaxContentBytes + 1> body;
+  EVP_CIPHER_CTX* context = start_cipher(false, read_.key.data(), read_.take_nonce().data(), to_bytes(record));
+  int size = 0;
+  if (EVP_DecryptUpdate(context, body.data(), &size, to_bytes(record) + kHeaderBytes, static_cast<int>(body_size)) !=
+          1 ||
+      EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_SET_TAG, kTagBytes, tag.data()) != 1 ||
+      EVP_DecryptFinal_ex(context, body.data(), &size) != 1) {
+    return make_error("a record fails authentication");
+  }
+
+  const std::string_view padded(reinterpret_cast<const char*>(body.data()), body_size);
+  const size_t type_offset = padded.find_last_not_of('\0');
+  if (type_offset == std::string_view::npos) return make_error("a record has no content type");
+  const char content_type = padded[type_offset];
+  const std::string_view content = padded.substr(0, type_offset);
+  if (content_type == SSL3_RT_HANDSHAKE) return handle_handshake_bytes(content);
+  if (content_type == SSL3_RT_ALERT && content.size() == 2) {
+    return make_error(fmt::format("the peer sent the alert '{}'", SSL_alert_desc_string_long(content[1])));
+  }
+  if (content_type != SSL3_RT_APPLICATION_DATA || !partial_handshake_message_.empty()) {
+    return make_error(fmt::format("unexpected content type {:d}", content_type));
+  }
+  plaintext.append(content);
+  return {};
+}
+
+// Session tickets are discarded.
+Status TlsRecordLayer::handle_handshake_bytes(std::string_view bytes) {
+  std::string_view input = partial_handshake_message_.append(bytes);
+  while (input.size() >= kHandshakeHeaderBytes) {
+    const size_t size = kHandshakeHeaderBytes + read_big_endian(input.substr(1, 3));
+    if (size > kMaxContentBytes) return make_error(fmt::format("a handshake message has {} bytes", size));
+    if (input.size() < size) break;
+    // Comparing all of `input` enforces that a key update ends its record.
+    if (input == kKeyUpdate || input == kKeyUpdateWithRequest) {
+      read_.update_key();
+      is_key_update_requested_ |= input == kKeyUpdateWithRequest;
+    } else if (input[0] != SSL3_MT_NEWSESSION_TICKET) {
+      return make_error(fmt::format("unexpected handshake message of type {:d}", input[0]));
+    }
+    input.remove_prefix(size);
+  }
+  partial_handshake_message_ = std::string(input);
+  return {};
+}
+
+}  // namespace clustermap::net

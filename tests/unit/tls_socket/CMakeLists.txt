@@ -1,0 +1,1 @@
+add_clustermap_test(tls_socket clustermap_net)
