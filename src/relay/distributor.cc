@@ -13,6 +13,10 @@ constexpr size_t kMaxWriteBytes = 64 << 10;
 constexpr size_t kWritesPerSlice = 64;
 // The remainder of a slice keeps clients from starving on a relay that its daemons saturate.
 constexpr size_t kDaemonWritesPerSlice = 56;
+// Writes that are due within this time share one wakeup.
+constexpr auto kTimerSlack = 1ms;
+// A small tier is not spread over the whole interval.
+constexpr net::Clock::duration kMaxWriteSpacing = 25us;
 constexpr size_t kBacklogBytesPerSlice = 8 * kMaxWriteBytes;
 constexpr size_t kMaxSnapshotTransfers = 16;
 // A transfer that takes longer continues without counting towards the limit, so slow readers cannot block others.
@@ -26,11 +30,16 @@ constexpr auto kIntervalCheckPeriod = 50ms;
 }  // namespace
 
 Distributor::Distributor(net::EventLoop& loop, const Settings& settings, Counters& counters,
-                         ConnectionTable& connections, EpochHistory& history, SnapshotCache& snapshots)
-    : counters_(counters),
+                         ConnectionTable& connections, const SubscriberIndex& index, EpochHistory& history,
+                         SnapshotCache& snapshots)
+    : settings_(settings),
+      counters_(counters),
       connections_(connections),
+      index_(index),
       history_(history),
       snapshots_(snapshots),
+      daemons_{settings.daemon_interval},
+      clients_{settings.client_interval},
       backlog_bucket_(settings.catch_up_bytes_per_second, kBacklogBytesPerSlice),
       slice_timer_(loop),
       interval_timer_(loop) {
@@ -79,11 +88,15 @@ void Distributor::disconnect_subscriber(Subscriber& subscriber, const Error& rea
   if (subscriber.phase < Phase::kClosing) send_frame(subscriber, start_disconnect(subscriber, reason));
 }
 
+TimePoint Distributor::Tier::get_due_time() const {
+  return pending.empty() ? TimePoint::max() : std::max(pending.front().service_time + interval, pacing_time);
+}
+
 void Distributor::schedule_slice() {
   const TimePoint now = net::Clock::now();
-  TimePoint due_time = TimePoint::max();
-  if (!backlogged_.empty()) due_time = std::max(now, backlog_bucket_.get_ready_time(kMaxWriteBytes));
-  if (!daemons_.pending.empty() || !clients_.pending.empty() || can_start_snapshot_transfer()) due_time = now;
+  TimePoint due_time = std::min(daemons_.get_due_time(), clients_.get_due_time());
+  if (!backlogged_.empty()) due_time = std::min(due_time, backlog_bucket_.get_ready_time(kMaxWriteBytes));
+  if (due_time < now || can_start_snapshot_transfer()) due_time = now;
   if (due_time >= slice_time_) return;
   slice_time_ = due_time;
   slice_timer_.start_once(due_time - now, [this] { run_slice(); });
@@ -91,16 +104,23 @@ void Distributor::schedule_slice() {
 
 void Distributor::run_slice() {
   slice_time_ = TimePoint::max();
-  serve_tier(clients_, kWritesPerSlice - serve_tier(daemons_, kDaemonWritesPerSlice));
+  const size_t daemon_write_count = serve_tier(daemons_, index_.get_daemon_count(), kDaemonWritesPerSlice);
+  serve_tier(clients_, index_.get_subscriber_count() - index_.get_daemon_count(), kWritesPerSlice - daemon_write_count);
   if (can_start_snapshot_transfer()) start_snapshot_transfer();
   serve_backlogs();
   schedule_slice();
 }
 
-size_t Distributor::serve_tier(Tier& tier, size_t max_count) {
+size_t Distributor::serve_tier(Tier& tier, size_t tier_size, size_t max_count) {
   const TimePoint now = net::Clock::now();
   size_t count = 0;
-  for (; count < max_count && !tier.pending.empty(); ++count) serve_subscriber(tier.pending.front(), now);
+  for (; count < max_count && tier.get_due_time() <= now + kTimerSlack; ++count) {
+    serve_subscriber(tier.pending.front(), now);
+  }
+  if (count == 0) return 0;
+  const auto spacing = tier.interval * settings_.pacing_percent / static_cast<int64_t>(100 * tier_size);
+  tier.pacing_time =
+      std::max(tier.pacing_time, now) + std::min(spacing, kMaxWriteSpacing) * static_cast<int64_t>(count);
   return count;
 }
 

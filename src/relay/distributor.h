@@ -6,16 +6,18 @@
 #include "relay/connection_table.h"
 #include "relay/epoch_history.h"
 #include "relay/snapshot_cache.h"
+#include "relay/subscriber_index.h"
 
 namespace clustermap::relay {
 
 // Decides which subscriber is written to next, and what. A write carries everything that the subscriber lacks, up to a
 // size limit, so overload raises the number of epochs per write and never the memory in use.
+// Writes to one subscriber are an interval apart, so their cost does not depend on the rate of epochs.
 // Work is done in short slices between loop iterations: daemons, then clients, then snapshots and long backlogs.
 class Distributor {
  public:
   Distributor(net::EventLoop& loop, const Settings& settings, Counters& counters, ConnectionTable& connections,
-              EpochHistory& history, SnapshotCache& snapshots);
+              const SubscriberIndex& index, EpochHistory& history, SnapshotCache& snapshots);
 
   // Accepts a hello and starts the feed after the subscriber's cached epoch.
   void start_feed(Subscriber& subscriber);
@@ -38,14 +40,18 @@ class Distributor {
 
   // Subscribers of one priority. Both queues are ordered by service_time, and `pending` precedes `idle`.
   struct Tier {
-    SendQueue pending;
-    SendQueue idle;
+    net::Clock::duration interval;  // The minimum between two writes to one subscriber.
+    TimePoint pacing_time{};        // No write of this tier is due earlier.
+    SendQueue pending{};
+    SendQueue idle{};
+
+    TimePoint get_due_time() const;
   };
 
   void schedule_slice();
   void run_slice();
   // Returns the number of subscribers served.
-  size_t serve_tier(Tier& tier, size_t max_count);
+  size_t serve_tier(Tier& tier, size_t tier_size, size_t max_count);
   void serve_backlogs();
   void start_snapshot_transfer();
   bool can_start_snapshot_transfer() const;
@@ -62,8 +68,10 @@ class Distributor {
   bool check_cached_hash(Subscriber& subscriber) const;
   const Frame* find_next_delta(const Subscriber& subscriber);
 
+  const Settings& settings_;
   Counters& counters_;
   ConnectionTable& connections_;
+  const SubscriberIndex& index_;
   EpochHistory& history_;
   SnapshotCache& snapshots_;
   bool is_stale_ = true;

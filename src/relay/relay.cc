@@ -38,7 +38,7 @@ class Relay {
                       .on_invalid_input = std::bind_front(&Distributor::disconnect_subscriber, &distributor_),
                       .on_unblocked = std::bind_front(&Distributor::resume_feed, &distributor_),
                       .on_feed_end = std::bind_front(&SubscriberIndex::remove_subscriber, &index_)}),
-        distributor_(loop, settings_, counters_, connections_, history_, snapshots_),
+        distributor_(loop, settings_, counters_, connections_, index_, history_, snapshots_),
         notices_(loop, counters_, std::bind_front(&ReplicaClient::send_routed_message, &replica_)),
         past_epochs_(replica_, connections_, distributor_),
         startup_timer_(loop) {

@@ -13,6 +13,9 @@ struct Settings {
   size_t max_subscribers = 0;
   size_t max_handshakes = 0;
   size_t history_bytes = 0;
+  std::chrono::milliseconds daemon_interval{};
+  std::chrono::milliseconds client_interval{};
+  int64_t pacing_percent = 0;
   double catch_up_bytes_per_second = 0;
   std::chrono::milliseconds handshake_timeout{};
   std::chrono::milliseconds stall_timeout{};

@@ -315,7 +315,7 @@ def test_past_epochs(replica):
 
 def test_stalled_readers_cost_bounded_memory_and_then_catch_up(create_replica, monkeypatch):
     monkeypatch.setenv("ASAN_OPTIONS", "quarantine_size_mb=1")
-    replica = create_replica(history_kib=1024, stall_timeout_ms=600_000)
+    replica = create_replica(history_kib=1024, client_interval_ms=0, stall_timeout_ms=600_000)
     live_session, *stalled_sessions = [open_current_session(replica) for _ in range(51)]
     initial_bytes = get_resident_bytes(replica.relay_process)
     for _ in range(400):
