@@ -70,6 +70,7 @@ class Session::Implementation final : public LinkOwner {
 
   Status handle_frame(RelayLink& link, std::string_view payload) override {
     if (is_connected_ && epoch_ && &link == link_.get()) {
+      if (const auto* epochs = group_.verifier.find_successors(*epoch_, payload)) return install_epochs(*epochs);
       if (VerifiedEpochPtr epoch = group_.verifier.find_successor(*epoch_, payload)) {
         return install_epoch(std::move(epoch));
       }
@@ -115,6 +116,11 @@ class Session::Implementation final : public LinkOwner {
       case pb::RelayEvent::kDelta:
         if (!epoch_) return Error{"epoch_gap", "a delta precedes the first snapshot"};
         return install_epoch(group_.verifier.verify_delta(*epoch_, std::move(*event.mutable_delta()), payload));
+      case pb::RelayEvent::kCompressedDeltas: {
+        if (!epoch_) return Error{"epoch_gap", "a delta precedes the first snapshot"};
+        const auto epochs = group_.verifier.verify_batch(*epoch_, event.compressed_deltas(), payload);
+        return epochs ? install_epochs(*epochs) : epochs.error();
+      }
       case pb::RelayEvent::kSnapshotChunk:
         link_->set_expensive(!event.snapshot_chunk().is_last());
         return install_epoch(group_.verifier.verify_chunk(download_, event.snapshot_chunk(), payload));
@@ -153,6 +159,7 @@ class Session::Implementation final : public LinkOwner {
     hello.set_instance_id(options_.instance_id);
     hello.set_public_key(key_.get_public_key());
     hello.set_signature(key_.sign_message("clustermap subscriber v1" + group_.cluster_id + greeting.challenge()));
+    hello.set_accepts_compression(true);
     hello.set_sections(group_.sections);
     if (epoch_) {
       hello.set_epoch(epoch_->state.epoch);
@@ -177,6 +184,13 @@ class Session::Implementation final : public LinkOwner {
     if (requested_epochs_.erase(answer.epoch()) == 0) return;
     send_past_epoch_requests();
     listener_.handle_past_epoch(answer.epoch(), answer.has_delta() ? &answer.delta() : nullptr);
+  }
+
+  Status install_epochs(const std::vector<VerifiedEpochPtr>& epochs) {
+    for (const VerifiedEpochPtr& epoch : epochs) {
+      if (Status status = install_epoch(epoch); !status) return status;
+    }
+    return {};
   }
 
   // `epoch` holds nullptr while a snapshot is incomplete.

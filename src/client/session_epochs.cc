@@ -4,6 +4,10 @@
 
 #include <algorithm>
 
+#include "protocol/compression.h"
+#include "protocol/framing.h"
+#include "protocol/subscriber.pb.h"
+
 namespace clustermap::client {
 namespace {
 
@@ -18,7 +22,7 @@ struct EpochVerifier::Snapshot {
 };
 
 EpochVerifier::EpochVerifier(SectionMask sections, size_t shared_epoch_count)
-    : sections_(sections), deltas_(shared_epoch_count) {}
+    : sections_(sections), deltas_(shared_epoch_count), batches_(shared_epoch_count) {}
 
 VerifiedEpochPtr EpochVerifier::find_successor(const VerifiedEpoch& parent, std::string_view payload) const {
   if (deltas_.empty()) return nullptr;
@@ -36,6 +40,43 @@ Result<VerifiedEpochPtr> EpochVerifier::verify_delta(const VerifiedEpoch& parent
     if (!shared.epoch || shared.epoch->state.epoch < epoch->state.epoch) shared = {std::string(payload), epoch};
   }
   return VerifiedEpochPtr(std::move(epoch));
+}
+
+const std::vector<VerifiedEpochPtr>* EpochVerifier::find_successors(const VerifiedEpoch& parent,
+                                                                    std::string_view payload) const {
+  if (batches_.empty()) return nullptr;
+  const SharedBatch& shared = batches_[get_batch_index(parent, payload)];
+  if (shared.epochs.empty() || shared.epochs.front()->state.parent_hash != parent.state.hash) return nullptr;
+  return shared.payload == payload ? &shared.epochs : nullptr;
+}
+
+Result<std::vector<VerifiedEpochPtr>> EpochVerifier::verify_batch(const VerifiedEpoch& parent,
+                                                                  std::string_view compressed_deltas,
+                                                                  std::string_view payload) {
+  const std::string decompressed = decompress_bytes(compressed_deltas).value_or("");
+  std::string_view frames = decompressed;
+  std::vector<VerifiedEpochPtr> epochs;
+  do {
+    auto epoch = verify_next_frame(epochs.empty() ? parent : *epochs.back(), frames);
+    if (!epoch) return epoch.error();
+    epochs.push_back(*std::move(epoch));
+  } while (!frames.empty());
+  if (!batches_.empty()) batches_[get_batch_index(parent, payload)] = {std::string(payload), epochs};
+  return epochs;
+}
+
+Result<VerifiedEpochPtr> EpochVerifier::verify_next_frame(const VerifiedEpoch& parent, std::string_view& frames) {
+  if (const auto payload = take_frame(frames); payload && *payload) {
+    if (VerifiedEpochPtr epoch = find_successor(parent, **payload)) return epoch;
+    if (pb::RelayEvent event; parse_message(**payload, event) && event.has_delta()) {
+      return verify_delta(parent, std::move(*event.mutable_delta()), **payload);
+    }
+  }
+  return Error{"malformed", "compressed_deltas is not a compressed series of delta frames"};
+}
+
+size_t EpochVerifier::get_batch_index(const VerifiedEpoch& parent, std::string_view payload) const {
+  return (parent.state.epoch + payload.size()) % batches_.size();
 }
 
 Result<VerifiedEpochPtr> EpochVerifier::verify_chunk(Download& download, const pb::SnapshotChunk& chunk,

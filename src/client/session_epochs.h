@@ -36,6 +36,10 @@ class EpochVerifier {
   VerifiedEpochPtr find_successor(const VerifiedEpoch& parent, std::string_view payload) const;
   // `delta` is the contents of `payload`. Errors are those of apply_delta().
   Result<VerifiedEpochPtr> verify_delta(const VerifiedEpoch& parent, pb::EpochDelta delta, std::string_view payload);
+  // The same two functions for `compressed_deltas`. The list of find_successors() is valid until verify_batch().
+  const std::vector<VerifiedEpochPtr>* find_successors(const VerifiedEpoch& parent, std::string_view payload) const;
+  Result<std::vector<VerifiedEpochPtr>> verify_batch(const VerifiedEpoch& parent, std::string_view compressed_deltas,
+                                                     std::string_view payload);
   // `chunk` is the contents of `payload`. Returns nullptr before the last chunk.
   Result<VerifiedEpochPtr> verify_chunk(Download& download, const pb::SnapshotChunk& chunk, std::string_view payload);
 
@@ -45,10 +49,19 @@ class EpochVerifier {
     VerifiedEpochPtr epoch;
   };
 
+  struct SharedBatch {
+    std::string payload;
+    std::vector<VerifiedEpochPtr> epochs;
+  };
+
+  // Removes the first frame from `frames`.
+  Result<VerifiedEpochPtr> verify_next_frame(const VerifiedEpoch& parent, std::string_view& frames);
+  size_t get_batch_index(const VerifiedEpoch& parent, std::string_view payload) const;
   std::shared_ptr<Snapshot> open_snapshot(std::string_view first_payload);
 
   SectionMask sections_;
   std::vector<SharedDelta> deltas_;  // Indexed by epoch modulo its size.
+  std::vector<SharedBatch> batches_;
   std::deque<std::shared_ptr<Snapshot>> snapshots_;
 };
 

@@ -38,6 +38,8 @@ int open_listener(const NodeConfig& config, const Settings& settings) {
   const int descriptor = net::open_tcp_listener(endpoint, /*share_port=*/true);
   set_tcp_option(descriptor, TCP_NOTSENT_LOWAT, kMaxKernelUnsentBytes);
   set_tcp_option(descriptor, TCP_USER_TIMEOUT, static_cast<int>(settings.stall_timeout.count()));
+  // Without exponential backoff, a subscriber that loses a packet repeatedly is late by a second instead of a minute.
+  set_tcp_option(descriptor, TCP_THIN_LINEAR_TIMEOUTS, 1);
   return descriptor;
 }
 

@@ -7,6 +7,7 @@ namespace clustermap::relay {
 // Totals of one relay process since its start.
 struct Counters {
   uint64_t write_count = 0;
+  uint64_t slowed_write_count = 0;  // Writes at an interval that packet loss had stretched.
   uint64_t sent_bytes = 0;
   uint64_t admission_count = 0;
   uint64_t disconnect_count = 0;  // Disconnect frames, which include refusals.

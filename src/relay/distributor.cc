@@ -1,5 +1,7 @@
 #include "relay/distributor.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
@@ -15,8 +17,9 @@ constexpr size_t kWritesPerSlice = 64;
 constexpr size_t kDaemonWritesPerSlice = 56;
 // Writes that are due within this time share one wakeup.
 constexpr auto kTimerSlack = 1ms;
-// A small tier is not spread over the whole interval.
-constexpr net::Clock::duration kMaxWriteSpacing = 25us;
+// A tier that is too small to need 5,000 writes per second gets a shorter interval.
+constexpr net::Clock::duration kMaxIntervalPerSubscriber = 200us;
+constexpr size_t kSubscribersPerLossSampler = 16;
 constexpr size_t kBacklogBytesPerSlice = 8 * kMaxWriteBytes;
 constexpr size_t kMaxSnapshotTransfers = 16;
 // A transfer that takes longer continues without counting towards the limit, so slow readers cannot block others.
@@ -38,6 +41,7 @@ Distributor::Distributor(net::EventLoop& loop, const Settings& settings, Counter
       index_(index),
       history_(history),
       snapshots_(snapshots),
+      compressor_(history),
       daemons_{settings.daemon_interval},
       clients_{settings.client_interval},
       backlog_bucket_(settings.catch_up_bytes_per_second, kBacklogBytesPerSlice),
@@ -48,6 +52,7 @@ Distributor::Distributor(net::EventLoop& loop, const Settings& settings, Counter
 
 void Distributor::start_feed(Subscriber& subscriber) {
   connections_.mark_admitted(subscriber);
+  subscriber.samples_loss = subscriber.id % kSubscribersPerLossSampler == 0;
   send_frame(subscriber, take_heartbeat(subscriber));
 }
 
@@ -118,9 +123,13 @@ size_t Distributor::serve_tier(Tier& tier, size_t tier_size, size_t max_count) {
     serve_subscriber(tier.pending.front(), now);
   }
   if (count == 0) return 0;
-  const auto spacing = tier.interval * settings_.pacing_percent / static_cast<int64_t>(100 * tier_size);
-  tier.pacing_time =
-      std::max(tier.pacing_time, now) + std::min(spacing, kMaxWriteSpacing) * static_cast<int64_t>(count);
+  const double slowdown = congestion_control_.get_slowdown();
+  if (slowdown > 1) counters_.slowed_write_count += count;
+  const auto subscriber_count = static_cast<int64_t>(tier_size);
+  tier.interval = std::chrono::duration_cast<net::Clock::duration>(
+      std::min(tier.configured_interval, kMaxIntervalPerSubscriber * subscriber_count) * slowdown);
+  const auto write_spacing = tier.interval * settings_.pacing_percent / (100 * subscriber_count);
+  tier.pacing_time = std::max(tier.pacing_time, now) + write_spacing * static_cast<int64_t>(count);
   return count;
 }
 
@@ -162,6 +171,16 @@ void Distributor::check_intervals() {
   schedule_slice();
 }
 
+void Distributor::sample_loss(Subscriber& subscriber, TimePoint now) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  ::getsockopt(subscriber.socket.get_descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  // Without an acknowledgement since the last write, the peer may have failed, which is no sign of congestion.
+  if (std::chrono::milliseconds(info.tcpi_last_ack_recv) > now - subscriber.write_time && info.tcpi_unacked > 0) return;
+  const uint32_t previous_count = std::exchange(subscriber.retransmission_count, info.tcpi_total_retrans);
+  congestion_control_.add_sample(info.tcpi_total_retrans != previous_count, now);
+}
+
 void Distributor::serve_subscriber(Subscriber& subscriber, TimePoint now) {
   subscriber.send_hook.unlink();
   buffer_.clear();
@@ -172,6 +191,7 @@ void Distributor::serve_subscriber(Subscriber& subscriber, TimePoint now) {
   }
   subscriber.service_time = now;
   if (!buffer_.empty()) {
+    if (subscriber.samples_loss) sample_loss(subscriber, now);
     subscriber.write_time = now;
     if (!connections_.write_bytes(subscriber, buffer_)) return;
   }
@@ -248,12 +268,17 @@ Frame Distributor::take_snapshot_chunk(Subscriber& subscriber) {
 
 Frame Distributor::take_delta(Subscriber& subscriber) {
   if (subscriber.snapshot_hook.is_linked()) return nullptr;
-  if (const Frame* frame = find_next_delta(subscriber)) {
-    ++subscriber.sent_epoch;
-    return *frame;
+  const Frame* frame = find_next_delta(subscriber);
+  if (frame == nullptr) {
+    awaiting_snapshot_.insert(subscriber.is_daemon ? awaiting_snapshot_.begin() : awaiting_snapshot_.end(), subscriber);
+    return nullptr;
   }
-  awaiting_snapshot_.insert(subscriber.is_daemon ? awaiting_snapshot_.begin() : awaiting_snapshot_.end(), subscriber);
-  return nullptr;
+  ++subscriber.sent_epoch;
+  if (!subscriber.accepts_compression) return *frame;
+  const DeltaCompressor::Batch& batch = compressor_.get_batch(subscriber.sent_epoch, subscriber.sections);
+  if (!batch.frame) return *frame;
+  subscriber.sent_epoch = batch.last_epoch;
+  return batch.frame;
 }
 
 Frame Distributor::start_disconnect(Subscriber& subscriber, const Error& reason) {

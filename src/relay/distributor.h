@@ -3,7 +3,9 @@
 #include <array>
 #include <string>
 
+#include "relay/congestion_control.h"
 #include "relay/connection_table.h"
+#include "relay/delta_compressor.h"
 #include "relay/epoch_history.h"
 #include "relay/snapshot_cache.h"
 #include "relay/subscriber_index.h"
@@ -40,8 +42,9 @@ class Distributor {
 
   // Subscribers of one priority. Both queues are ordered by service_time, and `pending` precedes `idle`.
   struct Tier {
-    net::Clock::duration interval;  // The minimum between two writes to one subscriber.
-    TimePoint pacing_time{};        // No write of this tier is due earlier.
+    net::Clock::duration configured_interval;
+    net::Clock::duration interval{};  // The minimum between two writes to one subscriber.
+    TimePoint pacing_time{};          // No write of this tier is due earlier.
     SendQueue pending{};
     SendQueue idle{};
 
@@ -56,6 +59,7 @@ class Distributor {
   void start_snapshot_transfer();
   bool can_start_snapshot_transfer() const;
   void check_intervals();
+  void sample_loss(Subscriber& subscriber, TimePoint now);
 
   void serve_subscriber(Subscriber& subscriber, TimePoint now);
   // Returns true if the buffer holds everything that the subscriber lacks.
@@ -74,6 +78,8 @@ class Distributor {
   const SubscriberIndex& index_;
   EpochHistory& history_;
   SnapshotCache& snapshots_;
+  DeltaCompressor compressor_;
+  CongestionControl congestion_control_;
   bool is_stale_ = true;
   bool is_history_loading_ = false;
   Tier daemons_;

@@ -42,6 +42,7 @@ void report_metrics(const SubscriberIndex& index, const Counters& counters, pb::
       {"relay_subscribers", index.get_subscriber_count()},
       {"relay_daemon_subscribers", index.get_daemon_count()},
       {"relay_writes_total", counters.write_count},
+      {"relay_slowed_writes_total", counters.slowed_write_count},
       {"relay_sent_bytes_total", counters.sent_bytes},
       {"relay_admissions_total", counters.admission_count},
       {"relay_disconnects_total", counters.disconnect_count},

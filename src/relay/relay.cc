@@ -130,6 +130,7 @@ class Relay {
     subscriber.identity.instance_id = hello.instance_id();
     subscriber.identity.public_key = hello.public_key();
     subscriber.sections = hello.sections() == 0 ? kPublishedSections : hello.sections();
+    subscriber.accepts_compression = hello.accepts_compression();
     subscriber.sent_epoch = hello.epoch();
     subscriber.cached_hash = hello.hash();
     subscriber.needs_hash_check = hello.epoch() > 0;

@@ -41,6 +41,8 @@ struct Subscriber {
   QueueHook snapshot_hook;
   Phase phase = Phase::kHandshaking;
   bool is_daemon = false;
+  bool accepts_compression = false;
+  bool samples_loss = false;
   bool is_blocked = false;  // The kernel has not accepted all of the last write.
   bool was_told_stale = false;
   bool needs_held_epoch_request = false;
@@ -61,6 +63,7 @@ struct Subscriber {
   std::string cached_hash;
   int64_t connected_at_ms = 0;
   Epoch held_epoch = 0;  // As confirmed by a daemon.
+  uint32_t retransmission_count = 0;
   size_t pending_past_epoch_count = 0;
 
   std::string partial_request;

@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import io
 import os
 import socket
 import struct
@@ -9,9 +10,10 @@ import subprocess
 from pathlib import Path
 
 import pytest
+import zstandard
 
 from clustermap.map_state import MapState, Sections
-from clustermap.relay_connection import Credentials, RelayConnection
+from clustermap.relay_connection import Credentials, RelayConnection, parse_message
 from clustermap.subscriber import Subscriber, SubscriptionError
 from harness import REPOSITORY_DIRECTORY, wait_until
 from harness.scripted_replica import ScriptedReplica, get_message_type, make_identity_record
@@ -121,6 +123,23 @@ def test_large_deltas_and_one_shared_snapshot_reach_many_subscribers(replica):
     # The last one is served although the others, which started first, do not read.
     assert [session.catch_up() for session in reversed(sessions)] == [1] * 40
     assert replica.get_metric("snapshots_encoded_total") == 1
+
+
+@pytest.mark.parametrize("sections", [Sections.ALL, Sections.POOLS])
+def test_compressed_deltas_hold_every_epoch_in_fewer_bytes(replica, sections):
+    state = open_current_session(replica, state=MapState(sections)).state
+    for value_bytes in [1000] * 200 + [1 << 20] + [1000] * 5:
+        replica.publish_epoch({b"p/x": bytes(value_bytes), b"t/x": os.urandom(8)})
+    open_current_session(replica)
+    connection = Session(replica, state=state, accepts_compression=True).connection
+    batch_sizes = []
+    while state.epoch < replica.epoch:
+        batch = expect_event(connection, "compressed_deltas")
+        batch_sizes.append(len(batch))
+        frames = io.BytesIO(zstandard.decompress(batch))
+        while header := frames.read(4):
+            state.apply_delta(parse_message("RelayEvent", frames.read(*struct.unpack("<I", header))).delta)
+    assert len(batch_sizes) == 4 and sum(batch_sizes) < 20_000
 
 
 @pytest.mark.parametrize("restarts_relay", [False, True])
@@ -315,7 +334,7 @@ def test_past_epochs(replica):
 
 def test_stalled_readers_cost_bounded_memory_and_then_catch_up(create_replica, monkeypatch):
     monkeypatch.setenv("ASAN_OPTIONS", "quarantine_size_mb=1")
-    replica = create_replica(history_kib=1024, client_interval_ms=0, stall_timeout_ms=600_000)
+    replica = create_replica(history_kib=1024, stall_timeout_ms=600_000)
     live_session, *stalled_sessions = [open_current_session(replica) for _ in range(51)]
     initial_bytes = get_resident_bytes(replica.relay_process)
     for _ in range(400):

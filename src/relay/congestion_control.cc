@@ -1,0 +1,31 @@
+#include "relay/congestion_control.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace clustermap::relay {
+namespace {
+
+// Longer than TCP's minimum retransmission timeout, so that a window shows the effect of the previous one.
+constexpr std::chrono::milliseconds kWindowDuration(300);
+constexpr size_t kMinLossCount = 3;
+constexpr size_t kMaxSamplesPerLoss = 100;
+constexpr double kIncreaseFactor = 1.25;
+constexpr double kDecayPerSecond = 0.95;
+constexpr double kMaxSlowdown = 8;
+
+}  // namespace
+
+void CongestionControl::add_sample(bool was_retransmitted, net::Clock::time_point now) {
+  ++sample_count_;
+  if (was_retransmitted) ++loss_count_;
+  const std::chrono::duration<double> elapsed = now - window_start_time_;
+  if (elapsed < kWindowDuration) return;
+  const bool is_congested = loss_count_ >= kMinLossCount && loss_count_ * kMaxSamplesPerLoss >= sample_count_;
+  const double factor = is_congested ? kIncreaseFactor : std::pow(kDecayPerSecond, elapsed.count());
+  slowdown_ = std::clamp(slowdown_ * factor, 1.0, kMaxSlowdown);
+  sample_count_ = loss_count_ = 0;
+  window_start_time_ = now;
+}
+
+}  // namespace clustermap::relay
