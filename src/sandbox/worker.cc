@@ -7,6 +7,7 @@
 
 #include <csignal>
 
+#include "protocol/framing.h"
 #include "sandbox/confinement.h"
 #include "sandbox/executor.h"
 #include "sandbox/module_directory.h"
