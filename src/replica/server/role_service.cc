@@ -141,7 +141,8 @@ pb::ReplicaEvent RoleService::read_history(Session& session, const Request& requ
 }
 
 void RoleService::finish_barrier(SessionId id, uint64_t tag, bool is_passed) {
-  if (!is_passed) return send_reply(id, tag, make_error_event(make_no_quorum_error(member_id_)));
+  // The feed of a suspect member has not started, so its consumer may hold any older state.
+  if (!is_passed || node_.is_suspect()) return send_reply(id, tag, make_error_event(make_no_quorum_error(member_id_)));
   pb::ReplicaEvent event;
   event.set_tag(tag);
   event.set_read_barrier_passed(true);

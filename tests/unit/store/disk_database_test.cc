@@ -1,5 +1,8 @@
 #include "store/disk_database.h"
 
+#include <sys/resource.h>
+
+#include <csignal>
 #include <fstream>
 #include <future>
 
@@ -108,6 +111,25 @@ TEST_F(DiskDatabaseTest, ReportsACorruptTableFileOnRead) {
   overwrite_bytes(find_largest_file(".sst"), 20);
   open_database();
   EXPECT_THROW(count_entries(), CorruptionError);
+}
+
+TEST_F(DiskDatabaseTest, OpensForReadingWhileNothingCanBeWritten) {
+  append_entries(3);
+  std::promise<void> failure;
+  std::promise<void> writability;
+  rlimit original_limit{};
+  getrlimit(RLIMIT_FSIZE, &original_limit);
+  const rlimit zero_limit{0, original_limit.rlim_max};
+  std::signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &zero_limit);
+  database.emplace(directory,
+                   DiskDatabase::Handlers{.on_failure = [&](const std::exception_ptr&) { failure.set_value(); },
+                                          .on_writable = [&] { writability.set_value(); }});
+  setrlimit(RLIMIT_FSIZE, &original_limit);
+  EXPECT_EQ(count_entries(), 3);
+  EXPECT_EQ(failure.get_future().wait_for(std::chrono::minutes(1)), std::future_status::ready);
+  EXPECT_EQ(writability.get_future().wait_for(std::chrono::minutes(1)), std::future_status::ready);
+  EXPECT_FALSE(open_database().is_suspect());
 }
 
 TEST_F(DiskDatabaseTest, RefusesAnotherFormatVersionWithoutTreatingItAsDamage) {
