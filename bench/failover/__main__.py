@@ -108,7 +108,8 @@ def run_fault(fault: Fault, system_type: type[System], parent_directory: Path | 
             system.start_member(index)
         leader_index = system.wait_for_leader()
         measure_gap_ms(system, time.monotonic(), list(MEMBER_INDEXES))  # Warm-up.
-        return measure_gap_ms(system, *fault(system, leader_index))
+        gap_ms = measure_gap_ms(system, *fault(system, leader_index))
+    return gap_ms
 
 
 def main() -> None:

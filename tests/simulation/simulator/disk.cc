@@ -42,7 +42,7 @@ std::optional<std::string> Disk::find_row(store::Table table, std::string_view k
 void Disk::scan_rows(store::Table table, std::string_view first_key, store::Direction direction,
                      const store::RowVisitor& visitor) const {
   const auto& rows = get_rows(written_tables_, table);
-  const auto visit_rows = [&](auto row, auto end) {
+  const auto visit_rows = [&](auto row, const auto& end) {
     while (row != end && visitor(row->first, row->second)) ++row;
   };
   if (direction == store::Direction::kAscending) {
