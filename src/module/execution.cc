@@ -68,7 +68,7 @@ class Execution {
 
   Status apply_commands() {
     for (size_t index = 0; index < commands_.size(); ++index) {
-      const Status status = apply_command(*commands_[index].type, *commands_[index].fields);
+      Status status = apply_command(*commands_[index].type, *commands_[index].fields);
       if (status) continue;
       RETURN_IF_ERROR(finish_batch());
       if (is_batch_) command_index_ = index;

@@ -1,6 +1,6 @@
 #include "module_support/test_map.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "base/encoding.h"
 #include "map/keys.h"
@@ -14,19 +14,22 @@ void require_success(const pb::InvocationResult& result) {
   if (result.has_error()) throw std::runtime_error(result.error().code() + ": " + result.error().message());
 }
 
-void apply_in_batches(TestMap& map, uint32_t count, const std::function<json(uint32_t)>& make_element,
+// `format_command` returns JSON text, which is several times cheaper to build than a document.
+void apply_in_batches(TestMap& map, uint32_t count, const std::function<std::string(uint32_t)>& format_command,
                       std::string_view principal = "admin") {
   for (uint32_t index = 0; index < count;) {
-    json commands;
-    while (index < count && commands.size() < module::kMaxBatchSize) commands.push_back(make_element(index++));
-    map.apply_valid_command(make_batch(std::move(commands)), principal);
+    std::vector<std::string> commands;
+    while (index < count && commands.size() < module::kMaxBatchSize) commands.push_back(format_command(index++));
+    const std::string body = fmt::format(R"({{"type":"batch","commands":[{}]}})", fmt::join(commands, ","));
+    require_success(map.run_operation(abi::Operation::kApply, make_command(body, principal)));
   }
 }
 
 void add_daemons(TestMap& map, uint32_t count, uint32_t daemons_per_host, uint32_t daemons_per_rack) {
-  apply_in_batches(map, count,
-                   [&](DaemonId id) { return make_daemon_creation(id, id / daemons_per_host, id / daemons_per_rack); });
-  apply_in_batches(map, count, [](DaemonId id) { return make_daemon_boot(id); }, kControllerPrincipal);
+  apply_in_batches(map, count, [&](DaemonId id) {
+    return make_daemon_creation(id, id / daemons_per_host, id / daemons_per_rack).dump();
+  });
+  apply_in_batches(map, count, [](DaemonId id) { return make_daemon_boot(id).dump(); }, kControllerPrincipal);
 }
 
 }  // namespace
@@ -124,30 +127,24 @@ TestMap make_small_map() {
 TestMap make_reference_map(uint32_t scale) {
   constexpr uint32_t kPoolCount = 16;
   const uint32_t daemon_count = 4000 * scale;
-  const auto make_pool_name = [](uint32_t index) { return fmt::format("pool-{}", index % kPoolCount); };
   TestMap map;
   add_daemons(map, daemon_count, /*daemons_per_host=*/20, /*daemons_per_rack=*/200);
-  apply_in_batches(map, kPoolCount, [&](uint32_t index) -> json {
-    return {{"type", "pool.create"},
-            {"name", make_pool_name(index)},
-            {"pg_count", 8192 * scale},
-            {"size", 3},
-            {"failure_domain", "rack"}};
+  apply_in_batches(map, kPoolCount, [&](uint32_t index) {
+    return fmt::format(R"({{"type":"pool.create","name":"pool-{}","pg_count":{},"size":3,"failure_domain":"rack"}})",
+                       index, 8192 * scale);
   });
-  apply_in_batches(map, 60'000 * scale, [&](uint32_t index) -> json {
-    return {{"type", "client.grant"},
-            {"name", fmt::format("vm-{}", index)},
-            {"public_keys", {make_public_key(index)}},
-            {"pools", {{"pool-0", "r"}, {make_pool_name(index), "rw"}}}};
+  apply_in_batches(map, 60'000 * scale, [](uint32_t index) {
+    return fmt::format(
+        R"({{"type":"client.grant","name":"vm-{}","public_keys":["{}"],"pools":{{"pool-0":"r","pool-{}":"rw"}}}})",
+        index, make_public_key(index), 1 + index % (kPoolCount - 1));
   });
-  apply_in_batches(map, 10'000 * scale, [&](uint32_t index) -> json {
-    return {{"type", "override.set"},
-            {"pool", make_pool_name(index)},
-            {"pg", index / kPoolCount},
-            {"daemons", {index % daemon_count, (index + 200) % daemon_count, (index + 400) % daemon_count}}};
+  apply_in_batches(map, 10'000 * scale, [&](uint32_t index) {
+    return fmt::format(R"({{"type":"override.set","pool":"pool-{}","pg":{},"daemons":[{},{},{}]}})", index % kPoolCount,
+                       index / kPoolCount, index % daemon_count, (index + 200) % daemon_count,
+                       (index + 400) % daemon_count);
   });
-  apply_in_batches(map, 10'000 * scale, [](uint32_t index) -> json {
-    return {{"type", "blocklist.add"}, {"client", fmt::format("vm-{}", index)}, {"instance_id", 1}};
+  apply_in_batches(map, 10'000 * scale, [](uint32_t index) {
+    return fmt::format(R"({{"type":"blocklist.add","client":"vm-{}","instance_id":1}})", index);
   });
   return map;
 }

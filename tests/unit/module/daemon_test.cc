@@ -29,13 +29,13 @@ class DaemonTest : public ModuleTest {
 
 TEST_F(DaemonTest, NewDaemonIsDownAndOutUntilItsFirstBoot) {
   ASSERT_EQ(apply_json(make_daemon_creation(30, 20, 9)), "applied");
-  EXPECT_THAT(get_daemon(30), HasMembers(R"({"id": 30, "host": "host-20", "rack": "rack-9", "weight": 6.82,
+  EXPECT_THAT(get_daemon(30), has_members(R"({"id": 30, "host": "host-20", "rack": "rack-9", "weight": 6.82,
       "device_class": "hdd", "up": false, "in": false, "addresses": [], "up_from_epoch": 0})"));
   EXPECT_EQ(get_daemon(30)["version"], map.command_index);
   EXPECT_EQ(get_daemon(30)["public_key"], make_public_key(30));
   ASSERT_EQ(boot_daemon(30), "applied");
   EXPECT_THAT(get_daemon(30),
-              HasMembers(R"({"up": true, "in": true, "addresses": ["10.0.0.30:6800"], "up_from_epoch": 2})"));
+              has_members(R"({"up": true, "in": true, "addresses": ["10.0.0.30:6800"], "up_from_epoch": 2})"));
 }
 
 TEST_F(DaemonTest, CreationRefusesAUsedIdAndASecondRackForAHost) {
@@ -68,7 +68,7 @@ TEST_F(DaemonTest, ReplacementKeepsPlacementAndRefusesTheOldKey) {
   const DaemonId id = placement["primary"];
   ASSERT_EQ(apply_json({{"type", "daemon.replace"}, {"id", id}, {"public_key", make_public_key(99)}}), "applied");
   EXPECT_EQ(map.run_query("/v1/placement?pool=volumes&pg=5")["daemons"], placement["daemons"]);
-  EXPECT_THAT(get_daemon(id), HasMembers(R"({"up": false, "addresses": []})"));
+  EXPECT_THAT(get_daemon(id), has_members(R"({"up": false, "addresses": []})"));
   EXPECT_EQ(boot_daemon(id), "failed_precondition public_key");
 }
 

@@ -43,7 +43,7 @@ class ModuleTest : public testing::Test {
 };
 
 // Matches a JSON object that has each member of the JSON text `expected`.
-MATCHER_P(HasMembers, expected, "") {
+MATCHER_P(has_members, expected, "") {
   const json members = json::parse(expected);
   return std::ranges::all_of(members.get_ref<const json::object_t&>(), [&](const auto& member) {
     return arg.contains(member.first) && arg[member.first] == member.second;

@@ -14,9 +14,9 @@ class PoolTest : public ModuleTest {
 
 TEST_F(PoolTest, CreationAppliesDefaults) {
   EXPECT_THAT(get_item("/v1/pools/volumes"),
-              HasMembers(R"({"size": 3, "min_size": 2, "erasure": null, "failure_domain": "rack"})"));
+              has_members(R"({"size": 3, "min_size": 2, "erasure": null, "failure_domain": "rack"})"));
   EXPECT_THAT(get_item("/v1/pools/archive"),
-              HasMembers(R"({"size": 6, "min_size": 5, "erasure": {"k": 4, "m": 2}, "failure_domain": "host"})"));
+              has_members(R"({"size": 6, "min_size": 5, "erasure": {"k": 4, "m": 2}, "failure_domain": "host"})"));
 }
 
 TEST_F(PoolTest, CreationChecksFieldsTogether) {
@@ -36,7 +36,7 @@ TEST_F(PoolTest, IntegerMayHaveAZeroFractionOrAnExponent) {
             "invalid_argument quota_bytes");
   ASSERT_EQ(apply_text(R"({"type": "pool.update", "name": "volumes", "pg_count": 128.0, "quota_bytes": 1e12})"),
             "applied");
-  EXPECT_THAT(get_item("/v1/pools/volumes"), HasMembers(R"({"pg_count": 128, "quota_bytes": 1000000000000})"));
+  EXPECT_THAT(get_item("/v1/pools/volumes"), has_members(R"({"pg_count": 128, "quota_bytes": 1000000000000})"));
 }
 
 TEST_F(PoolTest, UpdateKeepsMinSizeWithinSize) {

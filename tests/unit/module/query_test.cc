@@ -93,7 +93,7 @@ TEST_F(QueryTest, NoResponseContainsATokenHash) {
 TEST_F(QueryTest, PlacementShowsOverridesAndDownDaemons) {
   ASSERT_EQ(apply_text(R"({"type": "daemon.mark_down", "id": 0})"), "applied");
   EXPECT_THAT(map.run_query("/v1/placement?pool=volumes&pg=0"),
-              HasMembers(R"({"pg": 0, "daemons": [0, 4, 8], "up": [null, 4, 8], "primary": 4})"));
+              has_members(R"({"pg": 0, "daemons": [0, 4, 8], "up": [null, 4, 8], "primary": 4})"));
   EXPECT_EQ(map.run_query("/v1/placement?pool=volumes&object=my+disk%2f1")["pg"], map::compute_pg("my disk/1", 64));
 }
 
@@ -101,9 +101,10 @@ TEST_F(QueryTest, TopologySumsDaemonsByHostAndRack) {
   ASSERT_EQ(apply_text(R"({"type": "daemon.mark_down", "id": 0})"), "applied");
   ASSERT_EQ(apply_text(R"({"type": "daemon.mark_out", "id": 2})"), "applied");
   const json topology = map.run_query("/v1/topology");
-  EXPECT_THAT(topology, HasMembers(R"({"weight": 163.68, "daemon_count": 24, "up_count": 23, "in_count": 23})"));
-  EXPECT_THAT(topology["racks"][0], HasMembers(R"({"name": "rack-0", "weight": 27.28, "up_count": 3, "in_count": 3})"));
-  EXPECT_THAT(topology["racks"][0]["hosts"][0], HasMembers(R"({"name": "host-0", "up_count": 1, "in_count": 2})"));
+  EXPECT_THAT(topology, has_members(R"({"weight": 163.68, "daemon_count": 24, "up_count": 23, "in_count": 23})"));
+  EXPECT_THAT(topology["racks"][0],
+              has_members(R"({"name": "rack-0", "weight": 27.28, "up_count": 3, "in_count": 3})"));
+  EXPECT_THAT(topology["racks"][0]["hosts"][0], has_members(R"({"name": "host-0", "up_count": 1, "in_count": 2})"));
 }
 
 TEST_F(QueryTest, HealthWarnsOfDownDaemonsAndFlags) {
