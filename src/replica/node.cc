@@ -320,9 +320,9 @@ void Node::submit_writes() {
   }
 }
 
-std::optional<Duration> Node::get_seal_delay() const {
-  const auto seal_time = leader_ ? leader_->get_proposer().get_seal_time() : std::nullopt;
-  return seal_time ? std::optional(*seal_time - context_.now) : std::nullopt;
+std::optional<Duration> Node::get_proposal_delay() const {
+  const auto due_time = leader_ ? leader_->get_proposer().get_next_proposal_time() : std::nullopt;
+  return due_time ? std::optional(*due_time - context_.now) : std::nullopt;
 }
 
 pb::EncodedEpochsEvent::Epochs Node::read_epochs(Epoch first_epoch, uint64_t limit, SectionMask sections) const {

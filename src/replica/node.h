@@ -31,7 +31,7 @@ class Node {
   Node(NodeOptions options, store::Database& database, Host& host);
   Node(const Node&) = delete;
 
-  // Call at least every 10 ms, and after get_seal_delay().
+  // Call at least every 10 ms, and after get_proposal_delay().
   void advance_time(Duration elapsed_time);
   // Ignores `routed_message`.
   void handle_peer_message(MemberId sender_id, pb::PeerMessage message);
@@ -52,8 +52,8 @@ class Node {
 
   void flush_effects();
 
-  // The time until a seal is due on this leader.
-  std::optional<Duration> get_seal_delay() const;
+  // The time until a seal or a paced entry is due on this leader.
+  std::optional<Duration> get_proposal_delay() const;
   // True until a member whose disk was suspect has caught up. Such a member must serve no records and no history.
   bool is_suspect() const { return needs_catch_up_ || core_->is_suspect(); }
   // The published state is current, as far as this member can know without a read barrier.

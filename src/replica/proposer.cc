@@ -8,8 +8,18 @@ namespace {
 // Each byte limit may be exceeded by one command.
 constexpr size_t kMaxEntryBytes = 1 << 20;
 constexpr int kMaxEntryResults = 512;
+// This many entries may follow each other without Settings::entry_interval.
+constexpr int kMaxBurstEntries = 8;
 // Sealed at once, whatever else waits, so that a delta fits in a frame.
 constexpr size_t kMaxUnsealedBytes = 16 << 20;
+
+net::TokenBucket make_pacer(const Settings& settings) {
+  return {std::chrono::duration<double>(1) / std::max(settings.entry_interval, Duration(1)), kMaxBurstEntries};
+}
+
+Duration get_ready_time(const net::TokenBucket& pacer) {
+  return std::chrono::ceil<Duration>(pacer.get_ready_time(1).time_since_epoch());
+}
 
 }  // namespace
 
@@ -22,7 +32,9 @@ paxos::MembershipChange to_membership_change(const pb::Command& command) {
 Proposer::Proposer(const Context& context)
     : context_(context),
       tally_(context),
+      command_pacer_(make_pacer(context.settings)),
       last_command_index_(context.sequencer.get_accepted_index()),
+      result_pacer_(make_pacer(context.settings)),
       sealed_epoch_(context.sequencer.get_store().get_state().epoch()),
       unsealed_bytes_(context.sequencer.get_store().get_unsealed_bytes()),
       has_unsealed_published_writes_(context.sequencer.get_store().get_installed_epoch() > sealed_epoch_) {
@@ -49,8 +61,19 @@ void Proposer::add_command(pb::Command command) {
   *command_entries_.back().mutable_commands()->add_commands() = std::move(command);
 }
 
-std::optional<Duration> Proposer::get_seal_time() const {
-  return unsealed_bytes_ > 0 && context_.now < next_seal_time_ ? std::optional(next_seal_time_) : std::nullopt;
+std::optional<Duration> Proposer::get_next_proposal_time() const {
+  std::optional<Duration> next_time;
+  for (const auto& [is_waiting, time] :
+       {std::pair(unsealed_bytes_ > 0, next_seal_time_),
+        std::pair(!command_entries_.empty(), get_ready_time(command_pacer_)),
+        std::pair(!result_entry_.results().executions().empty(), get_ready_time(result_pacer_))}) {
+    if (is_waiting && time > context_.now) next_time = std::min(time, next_time.value_or(time));
+  }
+  return next_time;
+}
+
+bool Proposer::is_result_entry_full() const {
+  return result_entry_bytes_ >= kMaxEntryBytes || result_entry_.results().executions_size() >= kMaxEntryResults;
 }
 
 void Proposer::propose_entries() {
@@ -63,8 +86,7 @@ void Proposer::propose_entries() {
 
 void Proposer::collect_results() {
   pb::Results& results = *result_entry_.mutable_results();
-  while (tally_.get_decided_index() < context_.sequencer.get_accepted_index() && result_entry_bytes_ < kMaxEntryBytes &&
-         results.executions_size() < kMaxEntryResults) {
+  while (tally_.get_decided_index() < context_.sequencer.get_accepted_index() && !is_result_entry_full()) {
     const pb::Commands& entry = context_.sequencer.get_command(tally_.get_decided_index() + 1).batch->entry;
     auto execution = entry.single_epoch() && entry.epoch() != sealed_epoch_ + 1
                          ? tally_.impose_rejection(make_retryable_error(
@@ -90,7 +112,9 @@ void Proposer::collect_results() {
 bool Proposer::propose_results() {
   pb::Results& results = *result_entry_.mutable_results();
   results.set_seal((is_seal_due() && !is_seal_blocked()) || unsealed_bytes_ >= kMaxUnsealedBytes);
-  if (results.executions().empty() && !results.seal()) return false;
+  const bool are_results_due =
+      !results.executions().empty() && (context_.now >= get_ready_time(result_pacer_) || is_result_entry_full());
+  if (!are_results_due && !results.seal()) return false;
   results.set_first_command_index(tally_.get_decided_index() + 1 - results.executions_size());
   results.set_sealed_epoch(sealed_epoch_);
   results.mutable_chain_hash()->assign(to_view(tally_.get_chain_hash()));
@@ -103,6 +127,7 @@ bool Proposer::propose_results() {
     has_unsealed_published_writes_ = false;
     unsealed_bytes_ = 0;
   }
+  result_pacer_.try_take_tokens(1, net::Clock::time_point(context_.now));
   result_entry_.Clear();
   result_entry_bytes_ = 0;
   return true;
@@ -111,11 +136,13 @@ bool Proposer::propose_results() {
 void Proposer::propose_commands() {
   for (; !command_entries_.empty(); command_entries_.pop_front()) {
     pb::Commands& entry = *command_entries_.front().mutable_commands();
+    if (command_entries_.size() == 1 && context_.now < get_ready_time(command_pacer_)) return;
     // Otherwise overlapping single-epoch entries could postpone the seal indefinitely.
     if (entry.single_epoch() && is_seal_due()) return;
     entry.set_epoch(sealed_epoch_ + 1);
     entry.set_timestamp_ms(context_.host.get_unix_time_ms());
     if (!context_.core.propose(command_entries_.front().SerializeAsString())) return;
+    command_pacer_.try_take_tokens(1, net::Clock::time_point(context_.now));
     if (entry.single_epoch()) last_single_epoch_index_ = entry.first_command_index() + entry.commands_size() - 1;
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "net/token_bucket.h"
 #include "replica/result_tally.h"
 
 namespace clustermap::replica {
@@ -17,8 +18,8 @@ class Proposer {
   void add_report(MemberId member_id, pb::ResultReport report) { tally_.add_report(member_id, std::move(report)); }
   // Whatever the core does not take stays queued for the next call.
   void propose_entries();
-  // The time at which propose_entries() will seal, if it waits for nothing else.
-  std::optional<Duration> get_seal_time() const;
+  // The earliest future time for which a seal or a paced entry waits.
+  std::optional<Duration> get_next_proposal_time() const;
 
  private:
   void collect_results();
@@ -26,6 +27,7 @@ class Proposer {
   bool propose_results();
   void propose_commands();
   void propose_membership_change();
+  bool is_result_entry_full() const;
   bool is_seal_due() const { return unsealed_bytes_ > 0 && context_.now >= next_seal_time_; }
   bool is_seal_blocked() const { return tally_.get_decided_index() < last_single_epoch_index_; }
 
@@ -36,11 +38,13 @@ class Proposer {
   bool is_last_entry_open_ = false;
   bool is_single_epoch_ = false;
   size_t last_entry_bytes_ = 0;
+  net::TokenBucket command_pacer_;
   CommandIndex last_command_index_;
   CommandIndex last_single_epoch_index_ = 0;  // Among the proposed commands.
 
   pb::LogPayload result_entry_;  // Decided and not proposed yet.
   size_t result_entry_bytes_ = 0;
+  net::TokenBucket result_pacer_;
   // The state after all decided results and proposed seals.
   Epoch sealed_epoch_;
   size_t unsealed_bytes_;

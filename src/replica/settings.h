@@ -10,6 +10,9 @@ struct Settings {
   paxos::Settings paxos;
   store::Retention retention;
   paxos::Duration seal_interval = std::chrono::milliseconds(50);
+  // Under sustained load, the leader proposes one Commands and one Results entry per interval: every entry costs each
+  // member several system calls and thread wakeups, whatever its size.
+  paxos::Duration entry_interval = std::chrono::milliseconds(1);
   // The leader rejects a command that has been the oldest without a result for this long.
   paxos::Duration result_timeout = std::chrono::seconds(5);
   // The leader refuses commands while those without a result exceed one of these limits.

@@ -117,8 +117,10 @@ void Server::flush_node() {
   node_time_ += elapsed_time;
   node_.advance_time(elapsed_time);
   node_.flush_effects();
-  if (const auto delay = node_.get_seal_delay(); delay && !seal_timer_.is_pending()) {
-    seal_timer_.start_once(*delay, [this] { schedule_flush(); });
+  if (const auto delay = node_.get_proposal_delay();
+      delay && (!proposal_timer_.is_pending() || node_time_ + *delay < proposal_time_)) {
+    proposal_time_ = node_time_ + *delay;
+    proposal_timer_.start_once(*delay, [this] { schedule_flush(); });
   }
   const std::tuple summary(node_.has_quorum(), node_.is_suspect(), node_.get_leader_id());
   if (std::exchange(published_status_, summary) != summary) {

@@ -58,7 +58,8 @@ class Server final : private Host {
   RoleService roles_;
   HandshakeListener listener_;
   net::Timer tick_timer_{loop_};
-  net::Timer seal_timer_{loop_};
+  net::Timer proposal_timer_{loop_};
+  net::Clock::time_point proposal_time_;
 
   bool is_flush_scheduled_ = false;
   net::Clock::time_point node_time_ = net::Clock::now();
