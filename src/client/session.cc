@@ -38,6 +38,8 @@ constexpr Duration kMaxDaemonReconnectDelay = 200ms;
 constexpr Backoff kRetryDelay{25ms, 2s};
 constexpr Backoff kHandshakeTimeout{3s, 12s};
 constexpr Backoff kProbeDelay{4s, 32s};
+// Between two checks that a healthy connection is to the preferred relay.
+constexpr Duration kMaxRebalanceDelay = 40s;
 
 SocketAddress parse_source_address(const std::string& text) {
   if (text.empty()) return {};
@@ -141,7 +143,10 @@ class Session::Implementation final : public LinkOwner {
   Status handle_probe_event(const pb::RelayEvent& event) {
     if (!event.has_greeting() || event.greeting().stale()) return Error{"unavailable", "the relay is stale"};
     link_ = std::move(probe_);
+    // A move between healthy relays is not reported as a disconnect, unless it fails.
+    const bool was_healthy = is_relay_healthy();
     reset_connection_state();
+    if (!was_healthy) publish_status();
     send_hello(event.greeting());
     return {};
   }
@@ -174,6 +179,7 @@ class Session::Implementation final : public LinkOwner {
       admission_epoch_ = heartbeat.epoch();
       admission_time_ = group_.now;
       link_->set_expensive(false);
+      delay_next_probe();
       unsent_epochs_.merge(requested_epochs_);
       send_past_epoch_requests();
     }
@@ -242,11 +248,14 @@ class Session::Implementation final : public LinkOwner {
 
   bool has_caught_up() const { return is_connected_ && epoch_ && epoch_->state.epoch >= admission_epoch_; }
   bool is_relay_healthy() const { return !is_relay_stale_ && !is_silent_; }
-  bool needs_attempt() const { return !link_ || (!probe_ && !is_relay_healthy()); }
+  bool needs_attempt() const { return !link_ || (!probe_ && is_connected_); }
 
-  // Opens the connection, or a probe beside a connection to a stale relay.
+  // Opens the connection, or a probe beside a connection to a relay that is stale or not the preferred one.
   void start_attempt() {
+    const bool is_rebalancing = link_ && is_relay_healthy();
+    if (is_rebalancing) failed_endpoints_.clear();
     const net::Endpoint endpoint = choose_endpoint();
+    if (is_rebalancing && (endpoint == link_->get_endpoint() || is_stale_)) return delay_next_probe();
     if (auto link = RelayLink::open_link(group_, *this, endpoint, source_)) {
       (link_ ? probe_ : link_) = std::move(*link);
     } else if (link_) {
@@ -256,7 +265,8 @@ class Session::Implementation final : public LinkOwner {
     }
   }
 
-  // Tries every relay once, in random order, before it tries any of them again.
+  // Tries every relay once before it tries any of them again. Rendezvous hashing gives each session its own stable
+  // order, so the load evens out again after a relay returns or is added.
   net::Endpoint choose_endpoint() {
     if (epoch_) group_.relays.update_from_map(epoch_->state);
     std::vector<net::Endpoint> candidates = group_.relays.list_candidates(failed_endpoints_);
@@ -264,7 +274,9 @@ class Session::Implementation final : public LinkOwner {
       failed_endpoints_.clear();
       candidates = group_.relays.list_candidates({});
     }
-    return candidates[group_.random_engine() % candidates.size()];
+    return std::ranges::max(candidates, {}, [this](const net::Endpoint& endpoint) {
+      return std::hash<std::string>()(fmt::format("{} {}", net::format_endpoint(endpoint), relay_order_seed_));
+    });
   }
 
   void fail_probe(const net::Endpoint& endpoint) {
@@ -276,7 +288,7 @@ class Session::Implementation final : public LinkOwner {
 
   // The minimum delay outlasts an election, so that a change of leader causes no probe.
   void delay_next_probe() {
-    const Duration max_delay = kProbeDelay.get_duration(probe_count_);
+    const Duration max_delay = is_relay_healthy() ? kMaxRebalanceDelay : kProbeDelay.get_duration(probe_count_);
     next_attempt_time_ = group_.now + draw_duration(max_delay / 4, max_delay);
   }
 
@@ -294,13 +306,13 @@ class Session::Implementation final : public LinkOwner {
     link_.reset();
     probe_.reset();
     reset_connection_state();
+    publish_status();
     listener_.handle_disconnect(error);
   }
 
   void reset_connection_state() {
     is_connected_ = is_relay_stale_ = is_silent_ = false;
     download_ = {};
-    publish_status();
   }
 
   Duration draw_duration(Duration minimum, Duration maximum) {
@@ -363,6 +375,7 @@ class Session::Implementation final : public LinkOwner {
   TimePoint admission_time_;
   TimePoint next_attempt_time_;
   TimePoint next_notice_time_;
+  uint64_t relay_order_seed_ = group_.random_engine();
   int failure_count_ = 0;
   int probe_count_ = 0;
   std::vector<net::Endpoint> failed_endpoints_;

@@ -37,7 +37,8 @@ class SessionListener {
 
 // One subscriber's connection to the cluster. It connects, authenticates, verifies every epoch and reconnects with
 // jitter until it is destroyed. It prefers the standalone relays that the map lists, and leaves a stale relay only for
-// one that is fresh. Use it on the thread that calls SessionGroup::process_events(); only DNS lookups block.
+// one that is fresh. After a failover it returns to its preferred relay within about 40 s of that relay's return.
+// Use it on the thread that calls SessionGroup::process_events(); only DNS lookups block.
 class Session {
  public:
   class Implementation;

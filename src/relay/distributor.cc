@@ -78,8 +78,7 @@ void Distributor::send_frame(Subscriber& subscriber, Frame frame) {
 }
 
 void Distributor::resume_feed(Subscriber& subscriber) {
-  subscriber.send_hook.unlink();
-  backlogged_.push_back(subscriber);
+  add_backlog(subscriber);
   schedule_slice();
 }
 
@@ -131,6 +130,11 @@ size_t Distributor::serve_tier(Tier& tier, size_t tier_size, size_t max_count) {
   const auto write_spacing = tier.interval * settings_.pacing_percent / (100 * subscriber_count);
   tier.pacing_time = std::max(tier.pacing_time, now) + write_spacing * static_cast<int64_t>(count);
   return count;
+}
+
+void Distributor::add_backlog(Subscriber& subscriber) {
+  subscriber.send_hook.unlink();
+  backlogged_.insert(subscriber.is_daemon ? backlogged_.begin() : backlogged_.end(), subscriber);
 }
 
 void Distributor::serve_backlogs() {
@@ -196,7 +200,7 @@ void Distributor::serve_subscriber(Subscriber& subscriber, TimePoint now) {
     if (!connections_.write_bytes(subscriber, buffer_)) return;
   }
   if (!is_complete) {
-    backlogged_.push_back(subscriber);
+    add_backlog(subscriber);
   } else if (subscriber.phase == Phase::kAdmitted) {
     (subscriber.is_daemon ? daemons_ : clients_).idle.push_back(subscriber);
   } else if (subscriber.phase == Phase::kClosing) {

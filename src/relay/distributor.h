@@ -55,6 +55,7 @@ class Distributor {
   void run_slice();
   // Returns the number of subscribers served.
   size_t serve_tier(Tier& tier, size_t tier_size, size_t max_count);
+  void add_backlog(Subscriber& subscriber);
   void serve_backlogs();
   void start_snapshot_transfer();
   bool can_start_snapshot_transfer() const;

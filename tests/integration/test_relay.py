@@ -3,12 +3,14 @@
 import contextlib
 import dataclasses
 import os
+import re
 import signal
+import subprocess
 
 import pytest
 
 from clustermap.subscriber import Subscriber, SubscriptionError
-from harness import wait_until
+from harness import BINARY_DIRECTORY, wait_until
 from harness.subscribers import encode_public_key, expect_event, grant_client, send_hello
 
 
@@ -142,3 +144,22 @@ def test_subscriber_leaves_a_silent_relay(cluster):
         relays[1].start()
         relays[0].send_signal(signal.SIGSTOP)
         expect_only_deltas(subscriber, advance_epoch(cluster))
+
+
+def test_restarted_member_regains_its_share_of_subscribers(cluster):
+    member = cluster.members[0]
+    member.kill()
+    cluster.wait_for_leader()
+
+    def count_subscribers():
+        match = re.search(rb"^clustermap_relay_subscribers (\d+)", member.get("/metrics").body, re.MULTILINE)
+        return int(match[1]) if match else 0
+
+    command = [BINARY_DIRECTORY / "clustermap-sim", "--config", cluster.client_config_file]
+    command += "--daemons 60 --clients 400 --rate 2 --duration 25 --poison-percent 0".split()
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as simulator:
+        assert any(line.startswith("Running the load") for line in simulator.stdout)
+        member.start()
+        wait_until(lambda: count_subscribers() >= 10, "subscribers on the restarted member")
+        output = simulator.stdout.read()
+    assert simulator.returncode == 0, output

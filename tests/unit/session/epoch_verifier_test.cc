@@ -1,5 +1,8 @@
 #include <gtest/gtest.h>
 
+#include "protocol/compression.h"
+#include "protocol/framing.h"
+#include "protocol/subscriber.pb.h"
 #include "unit/client/epoch_builder.h"
 
 namespace clustermap::client {
@@ -43,6 +46,28 @@ TEST_F(EpochVerifierTest, DoesNotShareACorruptDelta) {
   delta.mutable_writes(0)->set_value("corrupt");
   EXPECT_EQ(verifier.verify_delta(*parent, delta, delta.SerializeAsString()).error().code, "hash_mismatch");
   EXPECT_EQ(verifier.find_successor(*parent, delta.SerializeAsString()), nullptr);
+}
+
+TEST_F(EpochVerifierTest, SharesOnlyAValidBatchWithTheSameParent) {
+  builder.write_record("t/key", "next value");
+  std::string frames;
+  for (const pb::EpochDelta& batched_delta : {delta, *builder.seal_delta()->delta}) {
+    pb::RelayEvent event;
+    *event.mutable_delta() = batched_delta;
+    append_frame(frames, event);
+  }
+  for (const std::string& invalid :
+       {frames, compress_bytes(""), compress_bytes(frames + "x"), compress_bytes(frames + frames)}) {
+    EXPECT_FALSE(verifier.verify_batch(*parent, invalid, "batch"));
+  }
+  EXPECT_EQ(verifier.find_successors(*parent, "batch"), nullptr);
+  const std::vector<VerifiedEpochPtr> epochs = *verifier.verify_batch(*parent, compress_bytes(frames), "batch");
+  ASSERT_EQ(epochs.size(), 2);
+  EXPECT_EQ(*verifier.find_successors(*parent, "batch"), epochs);
+  EXPECT_EQ(verifier.find_successors(*parent, "other"), nullptr);
+  VerifiedEpoch other_parent = *parent;
+  other_parent.state.hash[0] ^= 1;
+  EXPECT_EQ(verifier.find_successors(other_parent, "batch"), nullptr);
 }
 
 TEST_F(EpochVerifierTest, InterleavedDownloadsShareOneSnapshot) {
