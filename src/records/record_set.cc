@@ -14,28 +14,45 @@ static_assert(std::endian::native == std::endian::little, "hashes and frames sto
 
 constexpr size_t kMaxNodeEntries = 32;
 
-// An immutable key and value in one shared allocation. The value comes first, for alignment.
+// An immutable key and value in one shared allocation. Every server process holds all records, so the count is
+// intrusive: std::shared_ptr would add 24 bytes to each.
 class Record {
  public:
   Record(std::string_view key, std::string_view value)
-      : words_(std::make_shared_for_overwrite<uint64_t[]>((key.size() + value.size()) / sizeof(uint64_t) + 1)),
-        key_size_(key.size()),
-        value_size_(value.size()) {
-    std::ranges::copy(key, std::ranges::copy(value, get_bytes()).out);
+      : header_(new(::operator new(sizeof(Header) + align_size(key.size()) + value.size()))
+                    Header{1, static_cast<uint32_t>(key.size()), static_cast<uint32_t>(value.size())}) {
+    std::ranges::copy(key, get_bytes());
+    std::ranges::copy(value, get_bytes() + align_size(key.size()));
+  }
+  Record(const Record& other) : header_(other.header_) { ++header_->reference_count; }
+  Record(Record&& other) noexcept : header_(std::exchange(other.header_, nullptr)) {}
+  Record& operator=(Record other) noexcept {
+    std::swap(header_, other.header_);
+    return *this;
+  }
+  ~Record() {
+    if (header_ != nullptr && --header_->reference_count == 0) ::operator delete(header_);
   }
 
-  std::string_view get_key() const { return {get_bytes() + value_size_, key_size_}; }
-  std::string_view get_value() const { return {get_bytes(), value_size_}; }
+  std::string_view get_key() const { return {get_bytes(), header_->key_size}; }
+  std::string_view get_value() const { return {get_bytes() + align_size(header_->key_size), header_->value_size}; }
   Digest compute_digest() const {
-    return compute_sha256({{reinterpret_cast<const char*>(&key_size_), sizeof key_size_}, get_key(), get_value()});
+    const std::string_view key_size(reinterpret_cast<const char*>(&header_->key_size), sizeof header_->key_size);
+    return compute_sha256({key_size, get_key(), get_value()});
   }
 
  private:
-  char* get_bytes() const { return reinterpret_cast<char*>(words_.get()); }
+  // Followed by the key, padding and the value.
+  struct alignas(uint64_t) Header {
+    std::atomic<uint32_t> reference_count;
+    uint32_t key_size;
+    uint32_t value_size;
+  };
 
-  std::shared_ptr<uint64_t[]> words_;
-  uint32_t key_size_;
-  uint32_t value_size_;
+  static size_t align_size(size_t size) { return (size + alignof(Header) - 1) / alignof(Header) * alignof(Header); }
+  char* get_bytes() const { return reinterpret_cast<char*>(header_ + 1); }
+
+  Header* header_;
 };
 
 // Adds `term`, multiplied by `sign` (1 or -1), to `sum`.
