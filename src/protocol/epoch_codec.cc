@@ -1,15 +1,13 @@
 #include "protocol/epoch_codec.h"
 
 #include <fmt/core.h>
-#include <zstd.h>
 
-#include "protocol/framing.h"
+#include "protocol/compression.h"
 
 namespace clustermap {
 namespace {
 
 constexpr size_t kTargetChunkBytes = 256 << 10;
-constexpr int kCompressionLevel = 1;
 
 using DigestList = google::protobuf::RepeatedPtrField<std::string>;
 
@@ -37,15 +35,6 @@ Status verify_hash(const EpochState& state) {
   if (compute_epoch_hash(state.epoch, state.digests) == state.hash) return {};
   if (state.epoch == 0 && state.hash.empty() && state.records.get_record_count() == 0) return {};
   return Error{"hash_mismatch", fmt::format("the contents of epoch {} do not match its hash", state.epoch)};
-}
-
-bool decompress_writes(const std::string& compressed, pb::WriteSet& write_set) {
-  // The error values of ZSTD_getFrameContentSize exceed the limit too.
-  const auto size = ZSTD_getFrameContentSize(compressed.data(), compressed.size());
-  if (size > kMaxFrameBytes) return false;
-  std::string encoded(size, '\0');
-  return ZSTD_decompress(encoded.data(), size, compressed.data(), compressed.size()) == size &&
-         write_set.ParseFromString(encoded);
 }
 
 }  // namespace
@@ -117,11 +106,7 @@ pb::SnapshotChunk SnapshotEncoder::encode_next_chunk() {
   chunk.set_chunk_index(chunk_index_++);
   chunk.set_is_last(is_done_);
   add_omitted_digests(state_.digests, sections_, *chunk.mutable_omitted_digests());
-  const std::string encoded = write_set.SerializeAsString();
-  std::string& compressed = *chunk.mutable_compressed_records();
-  compressed.resize(ZSTD_compressBound(encoded.size()));
-  compressed.resize(
-      ZSTD_compress(compressed.data(), compressed.size(), encoded.data(), encoded.size(), kCompressionLevel));
+  chunk.set_compressed_records(compress_bytes(write_set.SerializeAsString()));
   return chunk;
 }
 
@@ -136,7 +121,8 @@ Result<std::optional<EpochState>> SnapshotDecoder::add_chunk(const pb::SnapshotC
   }
   google::protobuf::Arena arena;
   auto& write_set = *google::protobuf::Arena::CreateMessage<pb::WriteSet>(&arena);
-  if (!decompress_writes(chunk.compressed_records(), write_set)) {
+  const auto encoded = decompress_bytes(chunk.compressed_records());
+  if (!encoded || !write_set.ParseFromString(*encoded)) {
     return Error{"malformed_snapshot", fmt::format("chunk {} is not a compressed write set", chunk.chunk_index())};
   }
   apply_writes(records_, write_set.writes());
