@@ -14,7 +14,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// At 20 epochs per second, a cluster needs 19 months for this many.
+// At 100 epochs per second, a cluster needs 115 days for this many.
 constexpr Epoch kMinEpochGap = 1'000'000'000;
 
 // The new store, while it is not in its final location.

@@ -9,7 +9,7 @@ namespace clustermap::replica {
 struct Settings {
   paxos::Settings paxos;
   store::Retention retention;
-  paxos::Duration seal_interval = std::chrono::milliseconds(50);
+  paxos::Duration seal_interval = std::chrono::milliseconds(10);
   // Under sustained load, the leader proposes one Commands and one Results entry per interval: every entry costs each
   // member several system calls and thread wakeups, whatever its size.
   paxos::Duration entry_interval = std::chrono::milliseconds(1);
