@@ -1,4 +1,4 @@
-"""Measures the CPU time of a gateway and of its workers for each command that the gateway answers, at full load.
+"""Measures the CPU time of a gateway's event loop for each command that it answers, at full load.
 
 Usage: scripts/build && PYTHONPATH=bench:tests /usr/bin/python3 -m admission.cpu_time
 """
@@ -20,25 +20,23 @@ def get_command_count(member: Member) -> float:
     return sum(map(float, re.findall(r'seconds_count{route="POST /v1/commands"} (\S+)', metrics)))
 
 
-def get_cpu_time_us(process_ids: list[int]) -> float:
-    """Counts only the main thread of each process."""
-    return sum(int(Path(f"/proc/{process_id}/schedstat").read_text().split()[0]) for process_id in process_ids) / 1000
+def get_main_thread_time_us(process_id: int) -> float:
+    return int(Path(f"/proc/{process_id}/schedstat").read_text().split()[0]) / 1000
 
 
 def main() -> None:
     with start_loaded_cluster(1) as cluster, ThreadPoolExecutor() as executor:
         member = cluster.members[0]
-        process_ids = [member.find_process_ids(role) for role in ("gateway", "worker")]
+        [process_id] = member.find_process_ids("gateway")
         initial_count = get_command_count(member)
         load = executor.submit(run_valid_load, cluster, "--writers", 1000, "--duration", 2 * MEASUREMENT_S)
         wait_until(lambda: get_command_count(member) > initial_count + WARMUP_COMMAND_COUNT, "the warmup")
-        start = [get_command_count(member), *map(get_cpu_time_us, process_ids)]
+        start_count, start_time_us = get_command_count(member), get_main_thread_time_us(process_id)
         time.sleep(MEASUREMENT_S)
-        end = [get_command_count(member), *map(get_cpu_time_us, process_ids)]
+        command_count = get_command_count(member) - start_count
+        cpu_time_us = get_main_thread_time_us(process_id) - start_time_us
         load.result()
-    count, gateway_us, workers_us = (last - first for first, last in zip(start, end))
-    print(f"One member: {count / MEASUREMENT_S:.0f} commands/s; for each, {gateway_us / count:.0f} us in the gateway")
-    print(f"and {workers_us / count:.0f} us in the workers of the gateway and the replica")
+    print(f"One gateway: {command_count / MEASUREMENT_S:.0f} commands/s, {cpu_time_us / command_count:.0f} us each")
 
 
 if __name__ == "__main__":

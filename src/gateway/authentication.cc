@@ -1,6 +1,6 @@
 #include "gateway/authentication.h"
 
-#include <strings.h>
+#include <boost/beast/core/string.hpp>
 
 #include "map/keys.h"
 #include "map/record_codec.h"
@@ -11,9 +11,9 @@ namespace clustermap::gateway {
 std::string_view get_bearer_token(std::string_view authorization) {
   constexpr std::string_view kScheme = "Bearer ";
   const size_t start = authorization.find_first_not_of(' ', kScheme.size());
-  if (start == std::string_view::npos || strncasecmp(authorization.data(), kScheme.data(), kScheme.size()) != 0)
+  if (start == std::string_view::npos || !boost::beast::iequals(authorization.substr(0, kScheme.size()), kScheme))
     return {};
-  return authorization.substr(start, authorization.size() - start);
+  return authorization.substr(start);
 }
 
 std::optional<Caller> find_caller(const RecordReader& records, std::string_view authorization) {

@@ -113,7 +113,7 @@ class Session : public std::enable_shared_from_this<Session> {
     interruption_ = error;
     deadline_ = Clock::now() + kLingerTimeout;
     error_code ignored;
-    if (phase_ != Phase::kHandshake) stream_.next_layer().cancel(ignored);
+    if (phase_ != Phase::kHandshake) std::ignore = stream_.next_layer().cancel(ignored);
     return true;
   }
 
@@ -271,8 +271,7 @@ class Session : public std::enable_shared_from_this<Session> {
   // Closing a socket with unread input resets the connection, and the client may then lose the response.
   void start_lingering() {
     enter_phase(Phase::kLingering, kLingerTimeout);
-    error_code ignored;
-    stream_.next_layer().shutdown(Socket::shutdown_send, ignored);
+    ::shutdown(stream_.next_layer().native_handle(), SHUT_WR);
     discard_input();
   }
 
@@ -364,7 +363,7 @@ HttpServer::HttpServer(net::EventLoop& loop, net::TlsContext& tls, const net::En
   });
 }
 
-HttpServer::~HttpServer() {
+HttpServer::~HttpServer() {  // NOLINT(bugprone-exception-escape): an exception from any handler ends the process.
   state_->timer.reset();
   start_draining();
   visit_sessions(*state_, [](Session& session) {
@@ -385,7 +384,7 @@ size_t HttpServer::get_connection_count() const { return state_->get_connection_
 
 void HttpServer::start_draining() {
   error_code ignored;
-  state_->acceptor.close(ignored);
+  std::ignore = state_->acceptor.close(ignored);
 }
 
 bool HttpServer::has_unanswered_writes() const { return visit_sessions(*state_, &Session::has_unanswered_write); }
