@@ -26,7 +26,7 @@ function(add_wasm_objects name)
             -fsanitize=null,array-bounds,signed-integer-overflow,shift,return,unreachable
             -fsanitize-minimal-runtime -fno-sanitize-recover=all
             -D_LIBCPP_HARDENING_MODE=_LIBCPP_HARDENING_MODE_FAST -DFLATBUFFERS_LOCALE_INDEPENDENT=0
-            -ffile-prefix-map=${PROJECT_SOURCE_DIR}/= -ffile-prefix-map=${PROJECT_BINARY_DIR}/=
+            -D__FILE__=__FILE_NAME__ -Wno-builtin-macro-redefined
             -I${PROJECT_SOURCE_DIR}/src -I${PROJECT_SOURCE_DIR}/include
             -isystem${PROJECT_SOURCE_DIR}/src/toolchain/include
             -isystem${GENERATED_DIRECTORY} -isystem${PROJECT_BINARY_DIR}/wasm/include)

@@ -1,7 +1,9 @@
 #include "sandbox/module_directory.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
+#include <fstream>
 #include <map>
 
 #include "base/encoding.h"
@@ -30,7 +32,15 @@ void write_kept_module(const fs::path& directory, std::string_view hash, const E
   kept.set_shared_object(std::string(module.shared_object));
   kept.set_checksum(compute_checksum(hash, kept));
   fs::create_directories(directory);
-  net::write_file(make_module_path(directory, hash), kept.SerializeAsString());
+  // No fsync: on a slow disk the worker would count as stalled, and the next start replaces a torn file.
+  const fs::path temporary_path = directory / fmt::format("{}.tmp", getpid());
+  std::ofstream file(temporary_path, std::ios::binary);
+  if (!kept.SerializeToOstream(&file) || !file.flush()) {
+    const int error_number = errno;
+    fs::remove(temporary_path);
+    throw std::system_error(error_number, std::generic_category(), temporary_path);
+  }
+  fs::rename(temporary_path, make_module_path(directory, hash));
 } catch (const std::system_error& error) {
   spdlog::warn("module_not_kept module={} error={}", hash, error.what());
 }

@@ -138,11 +138,13 @@ class NativeEngine final : public Engine {
 
 }  // namespace
 
-Result<std::unique_ptr<Engine>> load_native_engine(std::string_view contents) {
+Result<std::unique_ptr<Engine>> load_native_engine(std::string_view contents) try {
   SharedObject shared_object(contents);
   const auto* module = static_cast<const NativeModule*>(shared_object.find_symbol(CLUSTERMAP_NATIVE_MODULE_SYMBOL));
   if (module == nullptr) return Error{"unsupported_module", std::string("cannot load the shared object: ") + dlerror()};
   return {std::make_unique<NativeEngine>(std::move(shared_object), *module)};
+} catch (const std::system_error& error) {
+  return Error{"unsupported_module", error.what()};
 }
 
 }  // namespace clustermap::sandbox
