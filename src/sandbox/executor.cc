@@ -44,7 +44,10 @@ void install_fatal_signal_handler() {
   }
 
   static char signal_stack[kSignalStackBytes];
-  const stack_t stack{.ss_sp = signal_stack, .ss_size = sizeof signal_stack};
+  // To leave an alternate stack, AddressSanitizer would have to read /proc.
+  const stack_t stack{.ss_sp = signal_stack,
+                      .ss_flags = __has_feature(address_sanitizer) ? SS_DISABLE : 0,
+                      .ss_size = sizeof signal_stack};
   check_system_call(sigaltstack(&stack, nullptr), "sigaltstack");
   struct sigaction action = {};
   action.sa_sigaction = report_fatal_signal;

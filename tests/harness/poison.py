@@ -3,12 +3,14 @@
 import collections
 import contextlib
 import multiprocessing
+import os
 import random
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any
 
-from harness.cluster import Cluster
+from harness.cluster import Cluster, Member
 from harness.load import CommandSender
 
 # The fault that each injected kind must cause.
@@ -33,6 +35,15 @@ def make_poison(kind: str, stage: str, **injection: str) -> dict[str, Any]:
     """Without its bug, the command would add a blocklist entry."""
     command = {"type": "blocklist.add", "client": "poison", "instance_id": f"{kind}-{stage}"}
     return command | {"inject": {"kind": kind, "stage": stage} | injection}
+
+
+def signal_apply_workers(members: Sequence[Member], signal_number: int) -> None:
+    """Signals the zygote and the executor of each member's replica."""
+    for member in members:
+        for zygote_id in member.find_process_ids("worker", "replica"):
+            os.kill(zygote_id, signal_number)
+            for executor_id in Path(f"/proc/{zygote_id}/task/{zygote_id}/children").read_text().split():
+                os.kill(int(executor_id), signal_number)
 
 
 @contextlib.contextmanager

@@ -12,7 +12,7 @@ import pytest
 
 from harness import BINARY_DIRECTORY, wait_until
 from harness.load import BackgroundLoad, list_items
-from harness.poison import EXPECTED_FAULTS, STAGES, flood_with_poison, make_poison
+from harness.poison import EXPECTED_FAULTS, STAGES, flood_with_poison, make_poison, signal_apply_workers
 from harness.stability import expect_stable_cluster, restart_cluster
 from harness.tokens import create_token
 
@@ -45,11 +45,12 @@ def test_every_kind_and_stage_is_refused_or_rejected_alike_everywhere(faults_clu
                     assert answer == answers.setdefault(request_id, answer)
                 error = answer["error"]
                 assert (error["code"], error["fault"], error["retryable"]) == ("fault", expected_fault, False)
-                assert (answer["status"], error["stage"]) == (("rejected", "apply") if is_committed else ("refused", stage))
                 results = get_recorded_results(cluster, request_id)
                 if is_committed:
+                    assert (answer["status"], error["stage"]) == ("rejected", "apply")
                     assert results == [(200, answer["log_index"], error)] * 5
                 else:
+                    assert (answer["status"], error["stage"]) == ("refused", stage)
                     assert {status for status, _, _ in results} == {404}
 
     with expect_stable_cluster(cluster):
@@ -66,12 +67,7 @@ def test_every_kind_and_stage_is_refused_or_rejected_alike_everywhere(faults_clu
 def test_poison_that_is_unresolved_at_a_full_kill_gets_its_result_after_restart(faults_cluster):
     cluster = faults_cluster
     leader = cluster.wait_for_leader()
-    zygote_ids = [
-        process_id for member in cluster.members for process_id in member.find_process_ids("worker", "replica")
-    ]
-    executor_ids = subprocess.check_output(["pgrep", "--parent", ",".join(map(str, zygote_ids))]).split()
-    for process_id in [*zygote_ids, *executor_ids]:
-        os.kill(int(process_id), signal.SIGSTOP)
+    signal_apply_workers(cluster.members, signal.SIGSTOP)
 
     with ThreadPoolExecutor(len(EXPECTED_FAULTS) + 1) as executor:
         commands = {kind: make_poison(kind, "apply") for kind in EXPECTED_FAULTS} | {"valid": VALID_COMMAND}

@@ -87,7 +87,7 @@ def test_upgrade_rollback_and_second_upgrade_under_load_lose_nothing(cluster):
         # The map now has a record with a field that the subscriber's schema lacks.
         epoch, epoch_hash = cluster.wait_for_convergence()
         subscriber.wait_for_epoch(epoch)
-        assert cluster.members[0].get(f"/v1/epochs/{subscriber.state.epoch}").json["hash"] == subscriber.state.hash.hex()
+        assert (subscriber.state.epoch, subscriber.state.hash.hex()) == (epoch, epoch_hash)
 
     assert load.get_failures() == []
     for member in cluster.members:
