@@ -21,7 +21,7 @@ TARGETS = """
     /v1/commands?principal=absent /v1/epochs /v1/epochs?changes=true /v1/epochs?since=1 /v1/epochs/{latest_epoch}
     /v1/epochs/{large_epoch} /v1/faults /v1/faults/{fault} /v1/faults/{fault}/bundle /v1/sessions /v1/barrier?epoch=1
 """.split()
-DRY_RUNS = [
+DRY_RUNS: list[dict[str, object]] = [
     {"type": "blocklist.add", "address": "192.0.2.1"},
     {"type": "daemon.reweight", "id": 7, "weight": 1},
 ]
@@ -31,7 +31,8 @@ def find_arguments(cluster: Cluster) -> dict[str, object]:
     member = cluster.members[0]
     poison = DRY_RUNS[0] | {"inject": {"kind": "abort", "stage": "apply"}}
     daemon = member.get("/v1/daemons/7").json["item"]
-    epochs, cursor = [], "1"
+    epochs: list[dict[str, int]] = []
+    cursor = "1"
     while len(epochs) < 20:
         page = member.get(f"/v1/epochs?cursor={cursor}").json
         epochs += page["items"]

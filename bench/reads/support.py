@@ -13,7 +13,8 @@ from harness import BINARY_DIRECTORY, Cluster, Member, Response
 
 class TimedConnection:
     def __init__(self, member: Member, token: str) -> None:
-        self.connection = http.client.HTTPSConnection("127.0.0.1", member.https_port, context=member.cluster.tls_context)
+        context = member.cluster.tls_context
+        self.connection = http.client.HTTPSConnection("127.0.0.1", member.https_port, context=context)
         self.headers = {"Authorization": f"Bearer {token}"}
         self.last_duration_ms = 0.0
 

@@ -8,8 +8,14 @@ namespace {
 
 constexpr double kTokensPerSecond = 0.2;
 constexpr double kTokensPerAppliedCommand = 0.1;
-// A trap costs one token. A sandbox failure restarts the worker of every replica twice.
-constexpr double kSandboxFailureTokens = 16;
+constexpr uint64_t kMaxFaultTokens = 16;
+constexpr uint64_t kFuelPerToken = 2'000'000;
+
+// Approximates the time for which the fault delays the log. A sandbox failure restarts every replica's worker twice.
+uint64_t get_token_cost(const pb::Fault& fault, uint64_t fuel_limit) {
+  if (fault.kind() == "sandbox_failure") return kMaxFaultTokens;
+  return fault.kind() == "fuel_exhausted" ? std::min(1 + fuel_limit / kFuelPerToken, kMaxFaultTokens) : 1;
+}
 
 }  // namespace
 
@@ -17,7 +23,7 @@ double FaultLimiter::Bucket::get_used_tokens(net::Clock::time_point now) const {
   return std::max(0.0, used_tokens - std::chrono::duration<double>(now - update_time).count() * kTokensPerSecond);
 }
 
-void FaultLimiter::record_result(const pb::CommandResult& result, net::Clock::time_point now) {
+void FaultLimiter::record_result(const pb::CommandResult& result, uint64_t fuel_limit, net::Clock::time_point now) {
   const bool is_fault = result.error().has_fault();
   if (!is_fault && (result.has_error() || !buckets_.contains(result.principal()))) return;
   Bucket& bucket = buckets_[result.principal()];
@@ -28,7 +34,7 @@ void FaultLimiter::record_result(const pb::CommandResult& result, net::Clock::ti
     if (bucket.used_tokens <= 0) buckets_.erase(result.principal());
   } else if (result.command_index() > bucket.last_fault_index) {  // A retry is not executed again.
     bucket.last_fault_index = result.command_index();
-    bucket.used_tokens += result.error().fault().kind() == "sandbox_failure" ? kSandboxFailureTokens : 1;
+    bucket.used_tokens += static_cast<double>(get_token_cost(result.error().fault(), fuel_limit));
   }
 }
 

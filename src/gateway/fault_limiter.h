@@ -16,7 +16,7 @@ class FaultLimiter {
  public:
   explicit FaultLimiter(int64_t burst) : burst_(static_cast<double>(burst)) {}
 
-  void record_result(const pb::CommandResult& result, net::Clock::time_point now);
+  void record_result(const pb::CommandResult& result, uint64_t fuel_limit, net::Clock::time_point now);
   // Zero if `principal` may submit a command.
   std::chrono::seconds get_retry_delay(const std::string& principal, net::Clock::time_point now) const;
 

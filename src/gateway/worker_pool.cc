@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr auto kQueueTimeout = 10s;
+constexpr auto kJobTimeout = 10s;
 
 pb::InvocationResult make_sandbox_failure(const std::string& stage, const EpochState& state) {
   pb::InvocationResult result;
@@ -41,14 +41,11 @@ WorkerPool::WorkerPool(net::EventLoop& loop, const std::filesystem::path& module
             .on_loss = [this, &worker](WorkerClient::Loss loss) { handle_loss(worker, loss); },
         });
   }
-  expiry_timer_.start_periodic(1s, [this] {
-    for (Job& job : queue_.take_expired_jobs(net::Clock::now())) job.on_result(job.invocation, nullptr, state_);
-    queue_.remove_idle_flows();
-  });
+  expiry_timer_.start_periodic(1s, [this] { expire_jobs(); });
 }
 
 void WorkerPool::invoke(pb::Invocation invocation, ResultHandler on_result) {
-  queue_.push_job({std::move(invocation), std::move(on_result), net::Clock::now() + kQueueTimeout});
+  queue_.push_job({std::move(invocation), std::move(on_result), net::Clock::now() + kJobTimeout});
   schedule_dispatch();
 }
 
@@ -117,6 +114,17 @@ void WorkerPool::handle_loss(Worker& worker, WorkerClient::Loss loss) {
   pb::Invocation probe;
   probe.set_operation(pb::Invocation::QUERY);
   worker.client->invoke(probe);
+}
+
+void WorkerPool::expire_jobs() {
+  const auto now = net::Clock::now();
+  for (Worker& worker : workers_) {
+    if (!worker.batch || worker.batch->jobs.empty() || worker.batch->jobs.front().deadline > now) continue;
+    worker.client->restart_executor();
+    release_worker(worker);
+  }
+  for (Job& job : queue_.take_expired_jobs(now)) job.on_result(job.invocation, nullptr, state_);
+  queue_.remove_idle_flows();
 }
 
 void WorkerPool::release_worker(Worker& worker) {

@@ -40,6 +40,7 @@ class WorkerPool {
   void dispatch_batches();
   void handle_result(Worker& worker, const pb::InvocationResult& result);
   void handle_loss(Worker& worker, WorkerClient::Loss loss);
+  void expire_jobs();
   void release_worker(Worker& worker);
 
   net::EventLoop& loop_;

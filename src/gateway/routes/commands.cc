@@ -20,7 +20,8 @@ pb::Invocation make_invocation(pb::Invocation::Operation operation, const Exchan
 }
 
 RequestError make_worker_timeout_error() {
-  return {503, {"worker_timeout", "no worker of this member ran the request within 10 s; retry on another member"}};
+  return {503,
+          {"worker_timeout", "no worker of this member completed the request within 10 s; retry on another member"}};
 }
 
 int get_http_status(const pb::InvocationResult& result) {
@@ -134,16 +135,18 @@ void submit_command(Services& services, const ExchangePtr& exchange, pb::Command
   command.set_principal(exchange->caller.principal);
   command.set_credential(exchange->caller.credential);
   command.set_request_id(exchange->request_id);
-  services.submitter.submit_command(std::move(command), [&services, exchange](const pb::SubmitAnswer& answer) {
-    if (answer.has_refused()) {
-      return exchange->send_response(
-          make_error_response(*exchange, get_refusal_status(answer.refused()), answer.refused()));
-    }
-    if (!answer.has_result()) return exchange->send_response(make_error_response(*exchange, 504, answer.unknown()));
-    send_result(*exchange, answer.result());
-    services.fault_limiter.record_result(answer.result(), net::Clock::now());
-    if (answer.result().error().has_fault()) services.metrics.record_fault(answer.result().error().fault());
-  });
+  const uint64_t fuel_limit = command.fuel_limit();
+  services.submitter.submit_command(
+      std::move(command), [&services, exchange, fuel_limit](const pb::SubmitAnswer& answer) {
+        if (answer.has_refused()) {
+          return exchange->send_response(
+              make_error_response(*exchange, get_refusal_status(answer.refused()), answer.refused()));
+        }
+        if (!answer.has_result()) return exchange->send_response(make_error_response(*exchange, 504, answer.unknown()));
+        send_result(*exchange, answer.result());
+        services.fault_limiter.record_result(answer.result(), fuel_limit, net::Clock::now());
+        if (answer.result().error().has_fault()) services.metrics.record_fault(answer.result().error().fault());
+      });
 }
 
 void handle_command(Services& services, const ExchangePtr& exchange) {

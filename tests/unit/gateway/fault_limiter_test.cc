@@ -10,13 +10,13 @@ using namespace std::chrono_literals;
 class FaultLimiterTest : public testing::Test {
  protected:
   // An empty `fault_kind` records applied commands.
-  void record_results(int count, const std::string& fault_kind) {
+  void record_results(int count, const std::string& fault_kind, uint64_t fuel_limit = 100'000) {
     pb::CommandResult result;
     result.set_principal("sender");
     if (!fault_kind.empty()) result.mutable_error()->mutable_fault()->set_kind(fault_kind);
     for (int index = 0; index < count; ++index) {
       result.set_command_index(++command_index);
-      limiter.record_result(result, now);
+      limiter.record_result(result, fuel_limit, now);
     }
   }
 
@@ -40,6 +40,13 @@ TEST_F(FaultLimiterTest, NeverLimitsASmallShareOfFaults) {
     ASSERT_EQ(limiter.get_retry_delay("sender", now), 0s);
     record_results(49, "");
   }
+}
+
+TEST_F(FaultLimiterTest, ChargesMoreForALongerLoop) {
+  record_results(1, "fuel_exhausted", 2'000'000'000);
+  EXPECT_EQ(limiter.get_retry_delay("sender", now), 0s);
+  record_results(1, "fuel_exhausted", 2'000'000'000);
+  EXPECT_GT(limiter.get_retry_delay("sender", now), 0s);
 }
 
 TEST_F(FaultLimiterTest, DoesNotChargeForARetry) {
