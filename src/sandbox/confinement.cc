@@ -35,9 +35,6 @@ void install_filter(std::span<const int> additional_calls) {
   for (const std::span<const int> calls : {std::span<const int>(kExecutorCalls), additional_calls}) {
     for (const int call : calls) check_seccomp_result(seccomp_rule_add(filter.get(), SCMP_ACT_ALLOW, call, 0));
   }
-#if __has_feature(undefined_behavior_sanitizer)  // It tests whether memory is readable by writing it to a pipe.
-  for (const int call : {SCMP_SYS(pipe), SCMP_SYS(pipe2)}) seccomp_rule_add(filter.get(), SCMP_ACT_ALLOW, call, 0);
-#endif
   const scmp_arg_cmp is_not_executable{.arg = 2, .op = SCMP_CMP_MASKED_EQ, .datum_a = PROT_EXEC, .datum_b = 0};
   for (const int call : {SCMP_SYS(mmap), SCMP_SYS(mprotect)}) {
     check_seccomp_result(seccomp_rule_add_array(filter.get(), SCMP_ACT_ALLOW, call, 1, &is_not_executable));
