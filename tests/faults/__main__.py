@@ -1,0 +1,85 @@
+"""Runs the fault test, records a workload on an existing cluster, or checks a recorded history."""
+
+import argparse
+import contextlib
+import os
+import signal
+import sys
+from pathlib import Path
+
+from faults.checker import CHECKS
+from faults.checker.history import History, load_events
+from faults.checker.report import print_report
+from faults.injection.network import UNSHARE_COMMAND
+from faults.local_run import ALL_FAULTS, record_local_run
+from faults.recorder import Recorder
+from faults.workload.context import Context
+from faults.workload.workload import Workload
+
+
+@contextlib.contextmanager
+def open_recorder(directory):
+    directory.mkdir(parents=True, exist_ok=True)
+    with (directory / "history.jsonl").open("x") as file:
+        yield Recorder(file)
+
+
+def check_history(options):
+    return 0 if print_report(History(load_events(options.directory)), options.skip) else 1
+
+
+def run_locally(options):
+    if options.network == "namespaces" and not options.unshared:
+        os.execvp(UNSHARE_COMMAND[0], [*UNSHARE_COMMAND, *sys.orig_argv, "--unshared"])
+    with open_recorder(options.directory) as recorder:
+        simulator_status = record_local_run(options, recorder)
+    if options.simulator:
+        print((options.directory / "simulator.log").read_text(), f"simulator exit status: {simulator_status}", sep="")
+    return check_history(options) or simulator_status
+
+
+def record_workload(options):
+    stop_signals = {signal.SIGINT, signal.SIGTERM}
+    signal.pthread_sigmask(signal.SIG_BLOCK, stop_signals)
+    with open_recorder(options.directory) as recorder, Workload(Context(options.config, recorder)) as workload:
+        workload.start_clients()
+        print("Recording. Inject faults, end them all, and then send SIGINT or SIGTERM.", flush=True)
+        signal.sigwait(stop_signals)
+        workload.record_final_state()
+    return 0
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(prog="tests/faults/fault-test", description=__doc__)
+    commands = parser.add_subparsers(required=True)
+
+    def add_command(name, function, description):
+        command = commands.add_parser(name, help=description, description=description)
+        command.add_argument("directory", type=lambda text: Path(text).resolve(), help="holds the history and the logs")
+        command.set_defaults(run_command=function)
+        return command
+
+    run = add_command("run", run_locally, "start a cluster on this machine, inject faults and check the history")
+    run.add_argument("--duration", type=float, default=1, help="seconds of faults; each runs at least once")
+    run.add_argument("--seed", type=int, default=1, help="seed of the order and the targets of the faults")
+    run.add_argument("--simulator", metavar="OPTIONS", help="also run clustermap-sim, as in --simulator='--rate 200'")
+    fault_names = [fault.__name__ for fault in ALL_FAULTS]
+    run.add_argument("--faults", nargs="+", choices=fault_names, metavar="FAULT", help="only these of: %(choices)s")
+    run.add_argument(
+        "--network",
+        choices=("namespaces", "loopback"),
+        default="namespaces",
+        help="loopback needs no user namespaces, and omits network faults and the full disk",
+    )
+    run.add_argument("--unshared", action="store_true", help=argparse.SUPPRESS)
+    record = add_command("record", record_workload, "record the workload on a new cluster of clustermapd-faults")
+    record.add_argument("--config", type=Path, required=True, help="the cluster's client.toml")
+    check = add_command("check", check_history, "check a recorded history")
+    for command in (run, check):
+        command.add_argument("--skip", nargs="+", default=(), choices=CHECKS, metavar="CHECK", help="checks to omit")
+    return parser.parse_args()
+
+
+if __name__ == "__main__":
+    parsed_options = parse_options()
+    sys.exit(parsed_options.run_command(parsed_options))

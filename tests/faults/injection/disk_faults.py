@@ -1,0 +1,129 @@
+"""Empty, restored, corrupt, full and slow disks."""
+
+import contextlib
+import errno
+import shutil
+import tempfile
+
+from faults.injection.local_cluster import TMPFS_BYTES
+
+
+@contextlib.contextmanager
+def save_disk(injector, member):
+    """Yields a function that restores a copy of data/, or of the whole directory, on the stopped `member`."""
+    directory = injector.random.choice((member.data_directory, member.directory))
+    with tempfile.TemporaryDirectory(dir=injector.cluster.directory) as copy_directory:
+
+        def restore_copy():
+            shutil.rmtree(member.data_directory)
+            shutil.copytree(copy_directory, directory, dirs_exist_ok=True)
+
+        member.kill()
+        shutil.copytree(directory, copy_directory, ignore=shutil.ignore_patterns("run"), dirs_exist_ok=True)
+        member.start()
+        injector.wait_for_members(injector.cluster.members)
+        yield restore_copy
+
+
+def lose_disk_with_lagging_members(injector, members, lose_disk):
+    """Three members acknowledge writes. One loses its disk, and then runs with only the two that lack the writes."""
+    damaged_member, other_holders, lagging_members = members[0], members[1:3], members[3:]
+    injector.cluster.kill_members(lagging_members)
+    injector.workload.wait_for_applied_commands(20)
+    injector.cluster.kill_members(members)
+    lose_disk()
+    injector.cluster.start_members([damaged_member, *lagging_members])
+    injector.wait_for_gateways([damaged_member, *lagging_members])
+    injector.hold_outage(lagging_members, [damaged_member], is_total=True)
+    injector.restore_majority(other_holders[:1])
+
+
+def erase_disk_with_lagging_members(injector):
+    members = injector.shuffle_members()
+
+    def erase_disk():
+        shutil.rmtree(members[0].data_directory)
+        for file in members[0].directory.glob("*.bin"):
+            file.unlink()
+
+    lose_disk_with_lagging_members(injector, members, erase_disk)
+
+
+def restore_disk_with_lagging_members(injector):
+    members = injector.shuffle_members()
+    with save_disk(injector, members[0]) as restore_copy:
+        lose_disk_with_lagging_members(injector, members, restore_copy)
+
+
+def erase_two_disks(injector):
+    members = injector.list_members()[:2]
+    injector.cluster.kill_members(members)
+    for member in members:
+        shutil.rmtree(member.data_directory)
+
+
+def restore_disk(injector):
+    member = injector.choose_member()
+    with save_disk(injector, member) as restore_copy:
+        injector.workload.wait_for_applied_commands(20)
+        member.kill()
+        restore_copy()
+
+
+def corrupt_disk(injector):
+    """Inverts one byte of a file of the store, or truncates the file."""
+    member = injector.choose_member()
+    member.kill()
+    store_directory = member.data_directory / "store"
+    files = sorted(file for pattern in ("*.log", "*.sst", "MANIFEST-*") for file in store_directory.glob(pattern))
+    file = injector.random.choices(files, [file.stat().st_size for file in files])[0]
+    contents = bytearray(file.read_bytes())
+    offset = injector.random.randrange(len(contents))
+    contents[offset] ^= 0xFF
+    size = injector.random.choice((offset, len(contents)))
+    file.write_bytes(contents[:size])
+    injector.context.record_event("corruption", member_id=member.id, file=file.name, offset=offset, size=size)
+
+
+def fill_disk(injector):
+    member = next(member for member in injector.list_members() if member.has_tmpfs)
+    member.resize_tmpfs(shutil.disk_usage(member.directory).used + (128 << 20))
+    filler_file = member.directory / "filler"
+    with filler_file.open("wb", buffering=0) as filler:
+        try:
+            while True:
+                filler.write(bytes(1 << 20))
+        except OSError as error:
+            assert error.errno == errno.ENOSPC, error
+    injector.sleep_between(1, 2)
+    # The write-ahead log may have preallocated space, which a restart gives up.
+    member.kill()
+    member.start()
+    injector.sleep_between(1, 2)
+    filler_file.unlink()
+    member.resize_tmpfs(TMPFS_BYTES)
+
+
+def delay_fsync(injector, member):
+    member.slow_fsync_file.touch()
+    injector.sleep_between(2, 4)
+    member.slow_fsync_file.unlink()
+
+
+def delay_leader_fsync(injector):
+    delay_fsync(injector, injector.list_members()[0])
+
+
+def delay_follower_fsync(injector):
+    delay_fsync(injector, injector.list_members()[1])
+
+
+FAULTS = [
+    erase_disk_with_lagging_members,
+    restore_disk_with_lagging_members,
+    erase_two_disks,
+    restore_disk,
+    corrupt_disk,
+    delay_leader_fsync,
+    delay_follower_fsync,
+]

@@ -1,0 +1,80 @@
+"""Runs faults one after the other and records their timeline."""
+
+import contextlib
+import random
+import signal
+import time
+
+from faults.recorder import get_time
+from harness import wait_until
+
+# Longer than the checker's detection timeout plus its answer timeout.
+OUTAGE_DURATION_S = 6
+
+
+class Injector:
+    def __init__(self, cluster, workload, seed):
+        self.cluster = cluster
+        self.workload = workload
+        self.context = workload.context
+        self.random = random.Random(seed)
+        self._fault_name = None
+
+    def run_fault(self, inject_fault):
+        """Calls `inject_fault`, then ends all process and network faults and waits until every member is current."""
+        self._fault_name = inject_fault.__name__
+        print(time.strftime("%T"), self._fault_name, flush=True)
+        start_time = get_time()
+        inject_fault(self)
+        self.cluster.drop_packets([])
+        for member in self.cluster.members:
+            member.send_signal(signal.SIGCONT)
+        self.cluster.start_members(self.cluster.members)
+        self.wait_for_members(self.cluster.members)
+        self.sleep_between(0.3, 1)
+        self.context.record_event("fault", name=self._fault_name, start_time=start_time)
+
+    def wait_for_members(self, members):
+        for member in members:
+            self.context.read_current("/v1/flags", member.id)
+
+    def wait_for_gateways(self, members):
+        for member in members:
+            wait_until(lambda: self.context.send_request(member.id, "GET", "/livez")[0], f"gateway {member.id}")
+
+    def list_members(self):
+        """Returns the leader, followed by the other members in random order."""
+        leader_id = self.context.read_current("/v1/status")["leader_id"]
+        return sorted(self.shuffle_members(), key=lambda member: member.id != leader_id)
+
+    def shuffle_members(self):
+        return self.random.sample(self.cluster.members, len(self.cluster.members))
+
+    def choose_member(self):
+        """Returns the leader with probability 0.5."""
+        return self.random.choice(self.list_members()[:2])
+
+    def sleep_between(self, minimum_s, maximum_s):
+        time.sleep(self.random.uniform(minimum_s, maximum_s))
+
+    def hold_outage(self, isolated_members, suspect_members=(), is_total=False):
+        """Records a period in which `isolated_members` run without quorum. With `is_total`, no member has quorum."""
+        start_time = get_time()
+        time.sleep(OUTAGE_DURATION_S)
+        self.context.record_event(
+            "outage",
+            name=self._fault_name,
+            start_time=start_time,
+            isolated_ids=[member.id for member in isolated_members],
+            suspect_ids=[member.id for member in suspect_members],
+            is_total=is_total,
+        )
+
+    def restore_majority(self, members):
+        """Starts `members`, which completes a majority, and waits for their quorum."""
+        self.context.record_event("restart")
+        self.cluster.start_members(members)
+        # The checker reports a late quorum.
+        with contextlib.suppress(AssertionError):
+            self.wait_for_members(members)
+        self.sleep_between(0.5, 1)

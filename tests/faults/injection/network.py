@@ -1,0 +1,66 @@
+"""Addresses for the members of a cluster on one machine."""
+
+import subprocess
+from pathlib import Path
+
+from harness.cluster import MEMBER_PORT_COUNT
+from harness.ports import PortRange
+
+# One host is spare, for the replacement of a member.
+HOST_COUNT = 6
+# Needs no privileges. All processes, mounts and links end with the command.
+UNSHARE_COMMAND = ["unshare", "--map-root-user", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"]
+
+
+def run_ip_commands(commands, command_prefix=()):
+    subprocess.run([*command_prefix, "/bin/ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+
+
+class LoopbackNetwork:
+    """Supports no network fault."""
+
+    def __init__(self):
+        self._ports = PortRange()
+        self.addresses = [f"127.0.0.1:{self._ports.allocate_ports(MEMBER_PORT_COUNT)}" for _ in range(HOST_COUNT)]
+
+    def get_command_prefix(self, address):
+        return []
+
+    def drop_packets(self, address_pairs):
+        assert not address_pairs, "a network fault needs namespaces"
+
+
+class NamespaceNetwork:
+    """One network namespace per host. This process, which must run under UNSHARE_COMMAND, is their router."""
+
+    def __init__(self):
+        self.addresses = [f"10.0.{index}.2:7100" for index in range(HOST_COUNT)]
+        self._rules = set()
+        subprocess.run(["mount", "-t", "tmpfs", "tmpfs", "/run"], check=True)
+        Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+        run_ip_commands(["link set lo up"])
+        for index, address in enumerate(self.addresses):
+            run_ip_commands([
+                f"netns add host{index}",
+                f"link add veth{index} up type veth peer name eth0 netns host{index}",
+                f"address add 10.0.{index}.1/24 dev veth{index}",
+            ])
+            run_ip_commands([
+                "link set lo up",
+                "link set eth0 up",
+                f"address add 10.0.{index}.2/24 dev eth0",
+                f"route add default via 10.0.{index}.1",
+            ], self.get_command_prefix(address))
+
+    def get_command_prefix(self, address):
+        return ["nsenter", f"--net=/run/netns/host{self.addresses.index(address)}"]
+
+    def drop_packets(self, address_pairs):
+        """Silently drops the packets of each (source, destination), and no others."""
+        rules = {
+            f"from {source.partition(':')[0]} to {destination.partition(':')[0]} priority 1 blackhole"
+            for source, destination in address_pairs
+        }
+        additions = [f"rule add {rule}" for rule in rules - self._rules]
+        run_ip_commands(additions + [f"rule delete {rule}" for rule in self._rules - rules])
+        self._rules = rules

@@ -1,0 +1,83 @@
+"""Silent packet loss between members. Clients still reach every member."""
+
+import itertools
+import signal
+
+from faults.injection.process_faults import ROLES, signal_role
+
+
+def partition_members(injector, *groups):
+    injector.cluster.drop_packets(
+        [pair for group_pair in itertools.permutations(groups, 2) for pair in itertools.product(*group_pair)]
+    )
+
+
+def isolate_leader(injector):
+    """The leader is alone, or with one follower."""
+    members = injector.list_members()
+    minority_size = injector.random.choice((1, 2))
+    partition_members(injector, members[:minority_size], members[minority_size:])
+    injector.hold_outage(members[:minority_size])
+
+
+def partition_without_majority(injector):
+    members = injector.shuffle_members()
+    partition_members(injector, members[:2], members[2:4], members[4:])
+    injector.hold_outage(members, is_total=True)
+
+
+def drop_leader_output(injector):
+    leader, *followers = injector.list_members()
+    injector.cluster.drop_packets(itertools.product([leader], followers))
+    injector.sleep_between(2, 4)
+
+
+def drop_leader_input(injector):
+    leader, *followers = injector.list_members()
+    injector.cluster.drop_packets(itertools.product(followers, [leader]))
+    injector.sleep_between(2, 4)
+
+
+def cut_leader_link(injector):
+    leader, follower, *_ = injector.list_members()
+    partition_members(injector, [leader], [follower])
+    injector.sleep_between(3, 5)
+
+
+def keep_links_of_one_follower(injector):
+    *other_members, _ = injector.list_members()
+    partition_members(injector, *([member] for member in other_members))
+    injector.sleep_between(2, 4)
+
+
+def overlap_random_faults(injector):
+    """Faults in quick succession, so that they hit elections and recoveries."""
+    cluster, generator = injector.cluster, injector.random
+    links = list(itertools.permutations(cluster.members, 2))
+    for _ in range(24):
+        member = generator.choice(cluster.members)
+        match generator.choice(("kill", "pause", "kill_role", "drop_packets", "recover", "recover")):
+            case "kill":
+                member.kill()
+            case "pause":
+                member.send_signal(signal.SIGSTOP)
+            case "kill_role":
+                signal_role(member, generator.choice(ROLES), signal.SIGKILL)
+            case "drop_packets":
+                cluster.drop_packets(generator.sample(links, generator.randrange(8)))
+            case "recover":
+                cluster.start_members(cluster.members)
+                for member in cluster.members:
+                    member.send_signal(signal.SIGCONT)
+        injector.sleep_between(0, 0.6)
+
+
+FAULTS = [
+    isolate_leader,
+    partition_without_majority,
+    drop_leader_output,
+    drop_leader_input,
+    cut_leader_link,
+    keep_links_of_one_follower,
+    overlap_random_faults,
+]

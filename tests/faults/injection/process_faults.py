@@ -1,0 +1,120 @@
+"""Crashes, pauses, membership changes and upgrades."""
+
+import contextlib
+import os
+import signal
+
+from faults.injection.local_cluster import NEW_PROGRAM, OLD_PROGRAM
+from faults.recorder import get_time
+from harness import wait_until
+
+ROLES = ("replica", "worker", "gateway", "relay", "controller")
+
+
+def signal_role(member, role, signal_number):
+    for process_id in member.find_process_ids(role):
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(process_id, signal_number)
+
+
+def kill_leader(injector):
+    injector.list_members()[0].kill()
+    injector.sleep_between(1, 2)
+
+
+def kill_minority(injector):
+    injector.cluster.kill_members(injector.list_members()[:2])
+    injector.sleep_between(1, 3)
+
+
+def pause_leader(injector):
+    injector.list_members()[0].send_signal(signal.SIGSTOP)
+    injector.sleep_between(1.5, 3)
+
+
+def pause_majority(injector):
+    members = injector.shuffle_members()
+    for member in members[:3]:
+        member.send_signal(signal.SIGSTOP)
+    injector.hold_outage(members[3:], is_total=True)
+
+
+def restart_all(injector):
+    """Only a bare majority returns at first."""
+    injector.cluster.kill_members(injector.cluster.members)
+    injector.restore_majority(injector.shuffle_members()[:3])
+
+
+def kill_roles(injector):
+    for role in ROLES:
+        signal_role(injector.choose_member(), role, signal.SIGKILL)
+        injector.sleep_between(0.2, 0.6)
+
+
+def pause_role(injector):
+    signal_role(injector.choose_member(), injector.random.choice(ROLES), signal.SIGSTOP)
+    injector.sleep_between(1, 4)
+
+
+def transfer_leadership(injector):
+    for _ in range(3):
+        injector.context.resolve_request("POST", "/v1/leader/transfer")
+        injector.sleep_between(0.1, 0.4)
+
+
+def replace_member(injector):
+    """Adds a member while the leader crashes, then removes another, which keeps running."""
+    cluster = injector.cluster
+    leader = injector.list_members()[0]
+    new_member = cluster.create_member()
+    old_member = next(
+        member for member in injector.list_members() if member.id % 2 == new_member.id % 2 and member is not new_member
+    )
+    new_member.start()
+    injector.workload.add_member(new_member.id, new_member.address)
+    injector.context.apply_request("POST", "/v1/members", {"id": new_member.id, "address": new_member.address})
+    leader.kill()
+    leader.start()
+    injector.wait_for_members(cluster.members)
+    injector.context.apply_request("DELETE", f"/v1/members/{old_member.id}")
+    injector.sleep_between(1, 2)
+    cluster.delete_member(old_member)
+    injector.workload.remove_member(old_member.id)
+
+
+def upgrade_members(injector):
+    """A rolling upgrade, or a rolling downgrade if the new program runs. Also tries to finalize too early."""
+    cluster, context = injector.cluster, injector.context
+    cluster.program = NEW_PROGRAM if cluster.program == OLD_PROGRAM else OLD_PROGRAM
+    start_time = get_time()
+    early_statuses = []
+    for index, member in enumerate(members := injector.shuffle_members()):
+        member.terminate()
+        if index > 0:
+            early_statuses.append(context.send_request(members[0].id, "POST", "/v1/upgrade/finalize")[1]["status"])
+        member.start(cluster.program)
+        injector.wait_for_members(members)
+        injector.sleep_between(0.3, 0.8)
+    wait_until(lambda: context.read_current("/v1/upgrade")["can_finalize"], "every member to offer the module")
+    answer = context.apply_request("POST", "/v1/upgrade/finalize")
+    context.record_event(
+        "upgrade",
+        start_time=start_time,
+        log_index=answer["log_index"],
+        is_new_module=cluster.program == NEW_PROGRAM,
+        early_statuses=early_statuses,
+    )
+
+
+FAULTS = [
+    kill_leader,
+    kill_minority,
+    pause_leader,
+    pause_majority,
+    restart_all,
+    kill_roles,
+    pause_role,
+    transfer_leadership,
+    replace_member,
+    upgrade_members,
+]

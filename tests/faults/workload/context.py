@@ -1,0 +1,96 @@
+"""The state that the clients share, and their connections."""
+
+import http.client
+import json
+import random
+import secrets
+import ssl
+import threading
+import tomllib
+
+from clustermap.relay_connection import RelayConnection
+from harness import wait_until
+
+PRINCIPAL = "fault-test"
+CONNECT_TIMEOUT_S = 2
+ANSWER_TIMEOUT_S = 10
+FINAL_STATUSES = ("applied", "rejected")
+
+
+class Context:
+    def __init__(self, config_file, recorder):
+        config = tomllib.loads(config_file.read_text())
+        self.record_event = recorder.record_event
+        self.token = (config_file.parent / config["token_file"]).read_text().strip()
+        self.addresses = dict(enumerate(config["members"], 1))
+        self.member_ids = tuple(self.addresses)
+        self._cluster_id = config["cluster_id"]
+        self._tls_context = ssl.create_default_context(cafile=config_file.parent / config["ca_file"])
+        self._thread_state = threading.local()
+
+    def choose_member(self):
+        return random.choice(self.member_ids)
+
+    def send_request(self, member_id, method, target, body=None, request_id=None):
+        """Returns the HTTP status and the answer. Without one, they are 0 and the status `not_sent` or `no_answer`."""
+        connections = vars(self._thread_state).setdefault("connections", {})
+        connection = connections.pop(member_id, None) or http.client.HTTPSConnection(
+            *self._get_endpoint(member_id, 1), context=self._tls_context, timeout=CONNECT_TIMEOUT_S
+        )
+        headers = {"Authorization": f"Bearer {self.token}"} | ({"Idempotency-Key": request_id} if request_id else {})
+        failure_status = "not_sent"
+        try:
+            if connection.sock is None:
+                connection.connect()
+                connection.sock.settimeout(ANSWER_TIMEOUT_S)
+            failure_status = "no_answer"
+            connection.request(method, target, None if body is None else json.dumps(body).encode(), headers)
+            response = connection.getresponse()
+            payload = response.read()
+        except (OSError, http.client.HTTPException):
+            connection.close()
+            return 0, {"status": failure_status}
+        connections[member_id] = connection
+        return response.status, json.loads(payload)
+
+    def read_current(self, target, member_id=None):
+        """Repeats a read until it succeeds and is not stale."""
+
+        def try_read():
+            http_status, answer = self.send_request(member_id or self.choose_member(), "GET", target)
+            return http_status == 200 and not answer["stale"] and answer
+
+        return wait_until(try_read, f"a current answer to {target} from member {member_id or 'any'}")
+
+    def resolve_request(self, method, target, body=None):
+        """Repeats a write, with one request id, until it is applied, rejected or refused as not retryable."""
+        request_id = f"setup-{secrets.token_hex(8)}"
+
+        def try_request():
+            http_status, answer = self.send_request(self.choose_member(), method, target, body, request_id)
+            return http_status not in (0, 429, 503, 504) and answer
+
+        return wait_until(try_request, f"the outcome of {method} {target}", 120)
+
+    def apply_request(self, method, target, body=None):
+        """As resolve_request, but uses a new request id after a retryable rejection. The write must be applied."""
+
+        def try_request():
+            answer = self.resolve_request(method, target, body)
+            assert answer["status"] == "applied" or answer["error"]["retryable"], (target, body, answer)
+            return answer["status"] == "applied" and answer
+
+        return wait_until(try_request, f"{method} {target} to be applied", 120)
+
+    def apply_command(self, command):
+        return self.apply_request("POST", "/v1/commands", command)
+
+    def open_subscription(self, member_id, credentials, **hello_fields):
+        connection = RelayConnection(self._get_endpoint(member_id, 2), self._tls_context, CONNECT_TIMEOUT_S)
+        hello = credentials.make_hello(self._cluster_id, connection.greeting.challenge)
+        connection.send_request(hello=hello | hello_fields)
+        return connection
+
+    def _get_endpoint(self, member_id, port_offset):
+        host, _, port = self.addresses[member_id].rpartition(":")
+        return host, int(port) + port_offset
