@@ -32,7 +32,8 @@ def predict_error_codes(history, result, versions):
         codes.add("cancelled")
     if command.kind == "poison":
         return codes | {"fault"}
-    if command.kind == "malformed" or command.kind == "next_only" and not is_new_module_active(history, result.log_index):
+    is_unsupported = command.kind == "next_only" and not is_new_module_active(history, result.log_index)
+    if is_unsupported or command.kind == "malformed":
         return codes | {"invalid_argument"}
     if command.if_version not in (None, versions.get(command.names[1], 0)):
         return codes | {"version_mismatch"}

@@ -28,7 +28,8 @@ def check_one_hash_per_epoch(history):
             yield hasher.compute_hash(update.epoch) == update.hash, (update, "has records with another hash")
         else:
             yield update.contents_id == history.deltas[update.epoch].contents_id, (update, "has other writes")
-            yield update.epoch == 1 or update.parent_hash == hashes.get(update.epoch - 1), (update, "has another parent")
+            if update.epoch > 1:
+                yield update.parent_hash == hashes.get(update.epoch - 1), (update, "has another parent")
 
 
 def check_epochs_increase(history):
@@ -43,12 +44,19 @@ def check_epochs_increase(history):
 
 
 def check_members_never_regress(history):
-    """A member never serves a read from an older epoch than before, even after a restart or the loss of its disk."""
-    served_epochs = {}
+    """A member never serves a read from an older epoch than before, even after a restart or the loss of its disk.
+
+    The exception is a stale read after the rollback of a whole host, which the member cannot detect alone.
+    """
+    previous_reads = {}
     for read in history.served_reads:
-        served_epoch = served_epochs.get(read.member_id, 0)
-        yield read.epoch >= served_epoch, (read, "follows a read of epoch", served_epoch)
-        served_epochs[read.member_id] = read.epoch
+        previous = previous_reads.get(read.member_id, read)
+        is_exempt = read.stale and any(
+            rollback.member_id == read.member_id and previous.start_time < rollback.time < read.time
+            for rollback in history.get_events("host_rollback")
+        )
+        yield read.epoch >= previous.epoch or is_exempt, (read, "follows", previous)
+        previous_reads[read.member_id] = read
 
 
 def check_subscribers_catch_up(history):

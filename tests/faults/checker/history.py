@@ -96,7 +96,7 @@ class History:
     def contents(self):
         """The (key, value) writes for each `contents_id`. A value of None deletes the record."""
         return {
-            event.contents_id: [(key, value if value is None else base64.b64decode(value)) for key, value in event.writes]
+            event.contents_id: [(key, None if text is None else base64.b64decode(text)) for key, text in event.writes]
             for event in self.get_events("contents")
         }
 
@@ -118,7 +118,7 @@ class History:
 
     @cached_property
     def published_request_ids(self):
-        return {register.request_id for changes in self.register_changes.values() for _, register in changes if register}
+        return {value.request_id for changes in self.register_changes.values() for _, value in changes if value}
 
     def _collect_changes(self, key_prefix, parse_name, decode_value):
         changes = collections.defaultdict(list)

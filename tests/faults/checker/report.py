@@ -11,19 +11,28 @@ MAX_PRINTED_VIOLATIONS = 4
 MAX_LINE_LENGTH = 700
 
 
-def measure_write_gap(history, fault):
-    """Returns the longest time, during `fault` and its recovery, in which no member acknowledged a new command."""
-    times = [attempt.time for attempt in select_events(history.acknowledgements, fault.start_time, fault.time)]
-    return max(later - earlier for earlier, later in itertools.pairwise([fault.start_time, *times, fault.time]))
+def measure_gap_ms(fault, attempts):
+    times = [fault.start_time, *(attempt.time for attempt in attempts), fault.time]
+    return 1000 * max(later - earlier for earlier, later in itertools.pairwise(times))
 
 
-def print_measurements(history):
-    gaps_ms = collections.defaultdict(list)
+def print_write_gaps(history):
+    """A write gap is the longest time, during a fault and its recovery, without a newly acknowledged command."""
+    cluster_gaps_ms = collections.defaultdict(list)
+    member_gaps_ms = collections.defaultdict(list)
     for fault in history.get_events("fault"):
-        gaps_ms[fault.name].append(1000 * measure_write_gap(history, fault))
-    print(f"\n{'fault':36}{'count':>6}  write gap in ms: median, maximum")
-    for name, values in sorted(gaps_ms.items()):
-        print(f"{name:36}{len(values):6}{statistics.median(values):25.0f}{max(values):9.0f}")
+        attempts = select_events(history.acknowledgements, fault.start_time, fault.time)
+        cluster_gaps_ms[fault.name].append(measure_gap_ms(fault, attempts))
+        for member_id in {attempt.member_id for attempt in attempts}:
+            member_attempts = [attempt for attempt in attempts if attempt.member_id == member_id]
+            member_gaps_ms[fault.name].append(measure_gap_ms(fault, member_attempts))
+    print(f"\n{'write gap in ms':36}{'faults':>8}{'median':>8}{'maximum':>9}{'on one member':>15}")
+    for name, gaps_ms in sorted(cluster_gaps_ms.items()):
+        member_gap_ms = max(member_gaps_ms[name] + gaps_ms)
+        print(f"{name:36}{len(gaps_ms):8}{statistics.median(gaps_ms):8.0f}{max(gaps_ms):9.0f}{member_gap_ms:15.0f}")
+
+
+def print_counts(history):
     statuses = collections.Counter(event.status for event in history.get_events("attempt") if event.action == "submit")
     print(f"\nsubmissions: {dict(statuses)}")
     print(f"results in the log: {dict(collections.Counter(result.code or 'applied' for result in history.log))}")
@@ -34,7 +43,8 @@ def print_measurements(history):
 
 def print_report(history, skipped_checks=()):
     """Returns whether every check passes."""
-    print_measurements(history)
+    print_write_gaps(history)
+    print_counts(history)
     print(f"\n{'check':36}{'evidence':>10}{'violations':>12}")
     violation_count = 0
     for name in CHECKS:

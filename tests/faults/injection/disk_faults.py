@@ -3,39 +3,57 @@
 import contextlib
 import errno
 import shutil
+import signal
 import tempfile
+import time
 
 from faults.injection.local_cluster import TMPFS_BYTES
 
+SIGNAL_DELIVERY_DELAY_S = 0.2
+
 
 @contextlib.contextmanager
-def save_disk(injector, member):
-    """Yields a function that restores a copy of data/, or of the whole directory, on the stopped `member`."""
-    directory = injector.random.choice((member.data_directory, member.directory))
-    with tempfile.TemporaryDirectory(dir=injector.cluster.directory) as copy_directory:
+def save_directory(member, directory, keeps_identity):
+    """Copies `directory` while `member` is paused, and yields a function that restores it on the stopped member.
 
-        def restore_copy():
-            shutil.rmtree(member.data_directory)
+    With `keeps_identity`, the store's IDENTITY file keeps its inode, as after the rollback of a block device.
+    """
+    with tempfile.TemporaryDirectory(dir=member.cluster.directory) as copy_directory:
+        kept_names = ["IDENTITY"] if keeps_identity else []
+
+        def restore_directory():
+            for file in member.data_directory.rglob("*"):
+                if file.is_file() and file.name not in kept_names:
+                    file.unlink()
             shutil.copytree(copy_directory, directory, dirs_exist_ok=True)
 
-        member.kill()
-        shutil.copytree(directory, copy_directory, ignore=shutil.ignore_patterns("run"), dirs_exist_ok=True)
-        member.start()
-        injector.wait_for_members(injector.cluster.members)
-        yield restore_copy
+        member.send_signal(signal.SIGSTOP)
+        time.sleep(SIGNAL_DELIVERY_DELAY_S)
+        ignore_names = shutil.ignore_patterns("run", *kept_names)
+        shutil.copytree(directory, copy_directory, ignore=ignore_names, dirs_exist_ok=True)
+        member.send_signal(signal.SIGCONT)
+        yield restore_directory
 
 
-def lose_disk_with_lagging_members(injector, members, lose_disk):
+def save_disk(injector, member):
+    """Selects one of the restores that a member can detect without its peers."""
+    variants = [(member.data_directory, False), (member.data_directory, True), (member.directory, False)]
+    return save_directory(member, *injector.random.choice(variants))
+
+
+def lose_disk_with_lagging_members(injector, members, lose_disk, is_detectable_alone=True):
     """Three members acknowledge writes. One loses its disk, and then runs with only the two that lack the writes."""
-    damaged_member, other_holders, lagging_members = members[0], members[1:3], members[3:]
-    injector.cluster.kill_members(lagging_members)
+    damaged_member, intact_member, _, *lagging_members = members
     injector.workload.wait_for_applied_commands(20)
+    injector.wait_for_members(members)
+    injector.cluster.kill_members(lagging_members)
+    injector.workload.wait_for_applied_commands(40)
     injector.cluster.kill_members(members)
     lose_disk()
     injector.cluster.start_members([damaged_member, *lagging_members])
     injector.wait_for_gateways([damaged_member, *lagging_members])
-    injector.hold_outage(lagging_members, [damaged_member], is_total=True)
-    injector.restore_majority(other_holders[:1])
+    injector.hold_outage(lagging_members, [damaged_member] if is_detectable_alone else [], is_total=True)
+    injector.restore_majority([intact_member])
 
 
 def erase_disk_with_lagging_members(injector):
@@ -53,6 +71,18 @@ def restore_disk_with_lagging_members(injector):
     members = injector.shuffle_members()
     with save_disk(injector, members[0]) as restore_copy:
         lose_disk_with_lagging_members(injector, members, restore_copy)
+
+
+def revert_host_with_lagging_members(injector):
+    """progress.bin is rolled back too, so only the lagging members can contradict the disk."""
+    members = injector.shuffle_members()
+    with save_directory(members[0], members[0].directory, keeps_identity=True) as restore_copy:
+
+        def revert_host():
+            restore_copy()
+            injector.context.record_event("host_rollback", member_id=members[0].id)
+
+        lose_disk_with_lagging_members(injector, members, revert_host, is_detectable_alone=False)
 
 
 def erase_two_disks(injector):
@@ -121,6 +151,7 @@ def delay_follower_fsync(injector):
 FAULTS = [
     erase_disk_with_lagging_members,
     restore_disk_with_lagging_members,
+    revert_host_with_lagging_members,
     erase_two_disks,
     restore_disk,
     corrupt_disk,

@@ -32,7 +32,8 @@ class LocalMember(Member):
         super().start(program, self.cluster.network.get_command_prefix(self.address) + environment)
 
     def resize_tmpfs(self, size_bytes):
-        subprocess.run(["mount", "--options-mode=ignore", "-o", f"remount,size={size_bytes}", self.directory], check=True)
+        options = f"remount,size={size_bytes}"
+        subprocess.run(["mount", "--options-mode=ignore", "-o", options, self.directory], check=True)
 
 
 class LocalCluster:

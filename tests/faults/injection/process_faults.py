@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import threading
 
 from faults.injection.local_cluster import NEW_PROGRAM, OLD_PROGRAM
 from faults.recorder import get_time
@@ -56,27 +57,40 @@ def pause_role(injector):
     injector.sleep_between(1, 4)
 
 
+def pause_replica(injector):
+    """The member's gateway and relays keep running, and must notice."""
+    member = injector.choose_member()
+    signal_role(member, "replica", signal.SIGSTOP)
+    injector.hold_outage([member])
+
+
 def transfer_leadership(injector):
     for _ in range(3):
         injector.context.resolve_request("POST", "/v1/leader/transfer")
         injector.sleep_between(0.1, 0.4)
 
 
-def replace_member(injector):
-    """Adds a member while the leader crashes, then removes another, which keeps running."""
-    cluster = injector.cluster
+def change_membership(injector, *request):
+    """Kills the leader at about the time at which it proposes the change."""
     leader = injector.list_members()[0]
+    timer = threading.Timer(injector.random.uniform(0, 0.01), leader.kill)
+    timer.start()
+    injector.context.apply_request(*request)
+    timer.join()
+    leader.start()
+
+
+def replace_member(injector):
+    """Adds a member and then removes another, which keeps running for a while."""
+    cluster = injector.cluster
+    members = injector.list_members()
     new_member = cluster.create_member()
-    old_member = next(
-        member for member in injector.list_members() if member.id % 2 == new_member.id % 2 and member is not new_member
-    )
+    old_member = next(member for member in members if member.has_tmpfs == new_member.has_tmpfs)
     new_member.start()
     injector.workload.add_member(new_member.id, new_member.address)
-    injector.context.apply_request("POST", "/v1/members", {"id": new_member.id, "address": new_member.address})
-    leader.kill()
-    leader.start()
+    change_membership(injector, "POST", "/v1/members", {"id": new_member.id, "address": new_member.address})
     injector.wait_for_members(cluster.members)
-    injector.context.apply_request("DELETE", f"/v1/members/{old_member.id}")
+    change_membership(injector, "DELETE", f"/v1/members/{old_member.id}")
     injector.sleep_between(1, 2)
     cluster.delete_member(old_member)
     injector.workload.remove_member(old_member.id)
@@ -114,6 +128,7 @@ FAULTS = [
     restart_all,
     kill_roles,
     pause_role,
+    pause_replica,
     transfer_leadership,
     replace_member,
     upgrade_members,
