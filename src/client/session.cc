@@ -39,7 +39,7 @@ constexpr Backoff kRetryDelay{25ms, 2s};
 constexpr Backoff kHandshakeTimeout{3s, 12s};
 constexpr Backoff kProbeDelay{4s, 32s};
 // Between two checks that a healthy connection is to the preferred relay.
-constexpr Duration kMaxRebalanceDelay = 40s;
+constexpr Backoff kRebalanceDelay{40s, 1h};
 
 SocketAddress parse_source_address(const std::string& text) {
   if (text.empty()) return {};
@@ -254,7 +254,8 @@ class Session::Implementation final : public LinkOwner {
   void start_attempt() {
     const bool is_rebalancing = link_ && is_relay_healthy();
     if (is_rebalancing) failed_endpoints_.clear();
-    const net::Endpoint endpoint = choose_endpoint();
+    if (epoch_) group_.relays.update_from_map(epoch_->state);
+    const net::Endpoint endpoint = group_.relays.choose_endpoint(relay_order_seed_, failed_endpoints_);
     if (is_rebalancing && (endpoint == link_->get_endpoint() || is_stale_)) return delay_next_probe();
     if (auto link = RelayLink::open_link(group_, *this, endpoint, source_)) {
       (link_ ? probe_ : link_) = std::move(*link);
@@ -263,20 +264,6 @@ class Session::Implementation final : public LinkOwner {
     } else {
       fail_connection(endpoint, link.error());
     }
-  }
-
-  // Tries every relay once before it tries any of them again. Rendezvous hashing gives each session its own stable
-  // order, so the load evens out again after a relay returns or is added.
-  net::Endpoint choose_endpoint() {
-    if (epoch_) group_.relays.update_from_map(epoch_->state);
-    std::vector<net::Endpoint> candidates = group_.relays.list_candidates(failed_endpoints_);
-    if (candidates.empty()) {
-      failed_endpoints_.clear();
-      candidates = group_.relays.list_candidates({});
-    }
-    return std::ranges::max(candidates, {}, [this](const net::Endpoint& endpoint) {
-      return std::hash<std::string>()(fmt::format("{} {}", net::format_endpoint(endpoint), relay_order_seed_));
-    });
   }
 
   void fail_probe(const net::Endpoint& endpoint) {
@@ -288,12 +275,15 @@ class Session::Implementation final : public LinkOwner {
 
   // The minimum delay outlasts an election, so that a change of leader causes no probe.
   void delay_next_probe() {
-    const Duration max_delay = is_relay_healthy() ? kMaxRebalanceDelay : kProbeDelay.get_duration(probe_count_);
+    const Duration max_delay =
+        is_relay_healthy() ? kRebalanceDelay.get_duration(failed_move_count_) : kProbeDelay.get_duration(probe_count_);
     next_attempt_time_ = group_.now + draw_duration(max_delay / 4, max_delay);
   }
 
   void fail_connection(const net::Endpoint& endpoint, const Error& cause) {
     const Error error{cause.code, fmt::format("relay {}: {}", net::format_endpoint(endpoint), cause.message)};
+    // A move to a relay that greets but does not admit, such as a full one, has cost a working connection.
+    if (was_connected_ && !is_connected_) ++failed_move_count_;
     // A relay that accepts the hello and then fails at once counts toward the backoff.
     if (is_connected_ && group_.now - admission_time_ >= kRetryDelay.maximum) {
       failure_count_ = 0;
@@ -378,6 +368,7 @@ class Session::Implementation final : public LinkOwner {
   uint64_t relay_order_seed_ = group_.random_engine();
   int failure_count_ = 0;
   int probe_count_ = 0;
+  int failed_move_count_ = 0;
   std::vector<net::Endpoint> failed_endpoints_;
   EpochVerifier::Download download_;
   std::set<Epoch> unsent_epochs_;

@@ -71,6 +71,17 @@ std::vector<net::Endpoint> RelayDirectory::list_candidates(const std::vector<net
   return relays.empty() ? subtract_endpoints(members_, excluded) : relays;
 }
 
+net::Endpoint RelayDirectory::choose_endpoint(uint64_t order_seed, std::vector<net::Endpoint>& failed_endpoints) const {
+  std::vector<net::Endpoint> candidates = list_candidates(failed_endpoints);
+  if (candidates.empty()) {
+    failed_endpoints.clear();
+    candidates = list_candidates({});
+  }
+  return std::ranges::max(candidates, {}, [order_seed](const net::Endpoint& endpoint) {
+    return std::hash<std::string>()(fmt::format("{} {}", net::format_endpoint(endpoint), order_seed));
+  });
+}
+
 Result<SocketAddress> RelayDirectory::get_address(const net::Endpoint& endpoint, net::Clock::time_point now) {
   Resolution& resolution = resolutions_[net::format_endpoint(endpoint)];
   if (now >= resolution.expiry_time) {

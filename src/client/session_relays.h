@@ -30,6 +30,9 @@ class RelayDirectory {
   void update_from_map(const EpochState& state);
   // Returns the standalone relays that are not `excluded`, or else the members that are not.
   std::vector<net::Endpoint> list_candidates(const std::vector<net::Endpoint>& excluded) const;
+  // Returns the candidate that ranks first for `order_seed`, and clears `failed_endpoints` if it excludes every relay.
+  // Rendezvous hashing gives each seed a stable order, so the load evens out again after a relay returns or is added.
+  net::Endpoint choose_endpoint(uint64_t order_seed, std::vector<net::Endpoint>& failed_endpoints) const;
   // As resolve_endpoint(), with results cached for a few seconds. Successive calls rotate through the addresses.
   Result<SocketAddress> get_address(const net::Endpoint& endpoint, net::Clock::time_point now);
 
