@@ -28,6 +28,8 @@ Case = Callable[[Run], Result]
 
 ETCD_BATCH_INTERVALS_MS = (10, 25, 50, 100, 150, 200, 250, 300, 400, 500, 750, 1000)
 SEARCH_DURATION_S = 10
+# A member's relay writes to one subscriber in 16 every 25 ms, and to the others every 80 ms.
+MEAN_WRITE_INTERVAL_MS = 70
 VALID_LOAD_ONLY = ("--load-only", "--malformed-percent", 0, "--poison-percent", 0)
 DEFAULT_DURATIONS_S = {"propagation": 60, "recovery": 40, "isolation": 20, "commit": 20, "throughput": 10}
 
@@ -38,6 +40,7 @@ def list_cases(options: argparse.Namespace) -> dict[str, Case]:
             "clustermap": measure_reference,
             "etcd": lambda run: measure_etcd_propagation(run, options.etcd_batch_ms),
             "floor": partial(measure_floor, batch_ms=options.floor_batch_ms),
+            "floor-same-rate": partial(measure_floor, batch_ms=MEAN_WRITE_INTERVAL_MS),
         },
         "recovery": {
             "two-killed": lambda run: measure_recovery(run, kill_leader_and_follower),
@@ -119,7 +122,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--rounds", type=int, default=3, help="default: %(default)s")
     parser.add_argument("--seed", type=int, default=1, help="of the first round; default: %(default)s")
     parser.add_argument("--etcd-batch-ms", type=int, help="by default the best, which is searched first")
-    parser.add_argument("--floor-batch-ms", type=int, default=50, help="default: %(default)s, the seal interval")
+    parser.add_argument("--floor-batch-ms", type=int, default=50, help="default: %(default)s")
     parser.add_argument("--setting", type=parse_setting, action="append", default=[], metavar="ROLE.NAME=INTEGER")
     parser.add_argument("--output-directory", type=Path, default=REPOSITORY_DIRECTORY / "build/bench")
     return parser.parse_args()
