@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import wait_until
+from harness.poison import signal_apply_workers
 from harness.replica_connection import (
     ReplicaConnection,
     create_daemons,
@@ -22,15 +23,6 @@ from harness.scripted_replica import get_message_type
 def shared_cluster(open_cluster):
     with open_cluster(member_count=3) as cluster:
         yield cluster
-
-
-def signal_apply_workers(members, signal_number):
-    """A worker is a child of the process that the replica starts."""
-    for member in members:
-        for parent_id in member.find_process_ids("worker", "replica"):
-            with open(f"/proc/{parent_id}/task/{parent_id}/children") as children:
-                for process_id in [parent_id, *map(int, children.read().split())]:
-                    os.kill(process_id, signal_number)
 
 
 def make_local_command(body, **fields):
