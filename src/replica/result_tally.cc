@@ -6,6 +6,8 @@ namespace clustermap::replica {
 namespace {
 
 constexpr size_t kHashBytes = std::tuple_size_v<Digest>;
+// An activation checks the whole map, which takes seconds on a large one.
+constexpr int kActivationTimeoutFactor = 12;
 
 bool is_sandbox_failure(const pb::Execution& execution) {
   // The search spares the common outcomes from being parsed.
@@ -92,10 +94,13 @@ std::optional<pb::Execution> ResultTally::decide_next_result() {
   // command would make one timeout cause the next whenever commits are slow.
   if (context_.sequencer.get_installed_index() < decided_index_) return std::nullopt;
   if (!wait_start_time_) wait_start_time_ = context_.now;
-  if (context_.now - *wait_start_time_ < context_.settings.result_timeout) return std::nullopt;
+  const bool is_activation =
+      context_.sequencer.get_command(decided_index_ + 1).command->kind() == pb::Command::ACTIVATE_MODULE;
+  const Duration timeout = context_.settings.result_timeout * (is_activation ? kActivationTimeoutFactor : 1);
+  if (context_.now - *wait_start_time_ < timeout) return std::nullopt;
   return impose_rejection(make_retryable_error(
       "timeout", fmt::format("no two replicas reported a result within {} ms; send the command with a new request id",
-                             context_.settings.result_timeout / std::chrono::milliseconds(1))));
+                             timeout / std::chrono::milliseconds(1))));
 }
 
 pb::Execution ResultTally::impose_rejection(pb::CommandError error) {

@@ -6,6 +6,8 @@ namespace clustermap::store {
 namespace {
 
 constexpr size_t kMaxChunkRowBytes = 2 << 20;
+// Limits a chunk to about 1,000 small rows, whose lookups occupy the sender for a few milliseconds.
+constexpr size_t kRowOverheadBytes = 2 << 10;
 constexpr int kRecordChunksPerTransferChunk = 8;
 
 // Returns true if `chunk` now reaches the end of every series.
@@ -18,7 +20,7 @@ bool add_history_rows(const pb::TransferRequest& request, const History& history
     for (uint64_t row_number = rows.first_row(); row_number < range.end(); ++row_number) {
       if (row_bytes >= kMaxChunkRowBytes) return false;
       std::string row = history.read_row(series, row_number);
-      row_bytes += row.size();
+      row_bytes += row.size() + kRowOverheadBytes;
       rows.add_rows(std::move(row));
     }
   }
