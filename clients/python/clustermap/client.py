@@ -1,0 +1,171 @@
+"""The typed REST client. docs/python-client.md describes it."""
+
+from collections.abc import Iterator
+from typing import Literal, cast
+
+from clustermap import responses
+from clustermap.commands import Batch, Command
+from clustermap.errors import RejectedError
+from clustermap.gateway_connection import Request
+from clustermap.responses import Item, Page, Result
+from clustermap.transport import Transport, encode_body, quote_segment
+
+# Short, because a member that loses quorum reports that only at the end of a poll.
+_POLL_WAIT_MS = 2000
+
+
+class Client(Transport):
+    """Commands, reads and cluster operations. Every method raises a subclass of RequestError on failure."""
+
+    def submit_command(self, command: Command | Batch, request_id: str | None = None) -> Result:
+        """Returns only if the command is applied."""
+        return cast(Result, self.send_write("POST", "/v1/commands", command, request_id))
+
+    def preview_command(self, command: Command | Batch) -> responses.Preview:
+        """Returns the changes that the command would make, and commits nothing."""
+        request = Request("POST", "/v1/commands?dry_run=true", encode_body(command))
+        return cast(responses.Preview, self.send_request(request))
+
+    def get_result(self, request_id: str) -> Result:
+        """Returns an applied or rejected result. NotFoundError is not final: the command may still commit."""
+        return cast(Result, self.read_json(f"/v1/commands/{quote_segment(request_id)}"))
+
+    def cancel_command(self, request_id: str) -> Result:
+        """Returns the final result: the command's own if it is in the log, and otherwise the error `cancelled`."""
+        path = f"/v1/commands/{quote_segment(request_id)}/cancel"
+        try:
+            return cast(Result, self.send_write("POST", path, request_id=request_id))
+        except RejectedError as error:
+            return cast(Result, error.response)
+
+    def list_commands(
+        self,
+        *,
+        since: int | None = None,
+        principal: str | None = None,
+        order: Literal["asc", "desc"] = "asc",
+        limit: int | None = 100,
+    ) -> Page[responses.AuditEntry]:
+        """Returns the audit trail from the log index `since`."""
+        parameters = {"since": since, "principal": principal, "order": order}
+        return cast(Page[responses.AuditEntry], self.read_list("/v1/commands", parameters, limit))
+
+    def list_daemons(
+        self,
+        *,
+        host: str | None = None,
+        rack: str | None = None,
+        device_class: str | None = None,
+        up: bool | None = None,
+        is_in: bool | None = None,
+        limit: int | None = None,
+    ) -> Page[responses.Daemon]:
+        parameters = {"host": host, "rack": rack, "device_class": device_class, "up": up, "in": is_in}
+        return cast(Page[responses.Daemon], self.read_list("/v1/daemons", parameters, limit))
+
+    def get_daemon(self, daemon_id: int) -> Item[responses.Daemon]:
+        return cast(Item[responses.Daemon], self.read_json(f"/v1/daemons/{daemon_id}"))
+
+    def list_pools(self) -> Page[responses.Pool]:
+        return cast(Page[responses.Pool], self.read_list("/v1/pools"))
+
+    def get_pool(self, name: str) -> Item[responses.Pool]:
+        return cast(Item[responses.Pool], self.read_json(f"/v1/pools/{quote_segment(name)}"))
+
+    def list_clients(
+        self, *, pool: str | None = None, prefix: str | None = None, limit: int | None = None
+    ) -> Page[responses.Client]:
+        return cast(Page[responses.Client], self.read_list("/v1/clients", {"pool": pool, "prefix": prefix}, limit))
+
+    def get_client(self, name: str) -> Item[responses.Client]:
+        return cast(Item[responses.Client], self.read_json(f"/v1/clients/{quote_segment(name)}"))
+
+    def list_blocklist(
+        self, *, client: str | None = None, address: str | None = None, limit: int | None = None
+    ) -> Page[responses.BlocklistEntry]:
+        parameters = {"client": client, "address": address}
+        return cast(Page[responses.BlocklistEntry], self.read_list("/v1/blocklist", parameters, limit))
+
+    def list_overrides(
+        self, *, pool: str | None = None, daemon: int | None = None, limit: int | None = None
+    ) -> Page[responses.Override]:
+        return cast(Page[responses.Override], self.read_list("/v1/overrides", {"pool": pool, "daemon": daemon}, limit))
+
+    def list_flags(self) -> Page[responses.Flag]:
+        return cast(Page[responses.Flag], self.read_list("/v1/flags"))
+
+    def list_tokens(self) -> Page[responses.Token]:
+        return cast(Page[responses.Token], self.read_list("/v1/tokens"))
+
+    def list_relays(self) -> Page[responses.Relay]:
+        return cast(Page[responses.Relay], self.read_list("/v1/relays"))
+
+    def list_members(self) -> Page[responses.Member]:
+        return cast(Page[responses.Member], self.read_list("/v1/members"))
+
+    def get_placement(self, pool: str, *, pg: int | None = None, object_name: str | None = None) -> responses.Placement:
+        parameters = {"pool": pool, "pg": pg, "object": object_name}
+        return cast(responses.Placement, self.read_json("/v1/placement", parameters))
+
+    def get_topology(self) -> responses.Topology:
+        return cast(responses.Topology, self.read_json("/v1/topology"))
+
+    def get_health(self) -> responses.Health:
+        return cast(responses.Health, self.read_json("/v1/health"))
+
+    def get_status(self) -> responses.Status:
+        return cast(responses.Status, self.read_json("/v1/status"))
+
+    def get_upgrade(self) -> responses.Upgrade:
+        return cast(responses.Upgrade, self.read_json("/v1/upgrade"))
+
+    def get_epoch(self, epoch: int) -> responses.Epoch:
+        return cast(responses.Epoch, self.read_json(f"/v1/epochs/{epoch}"))
+
+    def list_epochs(
+        self, *, since: int | None = None, changes: bool = False, limit: int = 100
+    ) -> Page[responses.Epoch]:
+        """Returns epochs in ascending order from `since`, by default the latest."""
+        return cast(Page[responses.Epoch], self.read_list("/v1/epochs", {"since": since, "changes": changes}, limit))
+
+    def poll_epochs(self, since: int) -> Page[responses.Epoch]:
+        """Returns epochs from `since` with their changes, or no items if none appears within 2 s."""
+        parameters = {"since": since, "changes": True, "wait_ms": _POLL_WAIT_MS}
+        return cast(Page[responses.Epoch], self.read_json("/v1/epochs", parameters, _POLL_WAIT_MS / 1000))
+
+    def watch_epochs(self, since: int) -> Iterator[responses.Epoch]:
+        """Yields every epoch from `since` once, in order, and waits for new ones."""
+        while True:
+            for epoch in self.poll_epochs(since)["items"]:
+                yield epoch
+                since = epoch["epoch"] + 1
+
+    def list_faults(self, *, limit: int | None = 100) -> responses.FaultPage:
+        return cast(responses.FaultPage, self.read_list("/v1/faults", limit=limit))
+
+    def get_fault(self, fault_id: str) -> responses.FaultItem:
+        return cast(responses.FaultItem, self.read_json(f"/v1/faults/{quote_segment(fault_id)}"))
+
+    def get_fault_bundle(self, fault_id: str) -> bytes:
+        return self.read_bytes(f"/v1/faults/{quote_segment(fault_id)}/bundle")
+
+    def list_sessions(self, *, client: str | None = None) -> responses.SessionPage:
+        return cast(responses.SessionPage, self.read_json("/v1/sessions", {"client": client}))
+
+    def wait_for_barrier(self, epoch: int, timeout_s: float = 10) -> responses.Barrier:
+        """Returns once every up daemon holds `epoch`. Raises BarrierTimeoutError after `timeout_s` (at most 60)."""
+        parameters = {"epoch": epoch, "timeout_ms": max(1, round(timeout_s * 1000))}
+        return cast(responses.Barrier, self.read_json("/v1/barrier", parameters, timeout_s))
+
+    def add_member(self, member_id: int, address: str, request_id: str | None = None) -> Result:
+        return cast(Result, self.send_write("POST", "/v1/members", {"id": member_id, "address": address}, request_id))
+
+    def remove_member(self, member_id: int, request_id: str | None = None) -> Result:
+        return cast(Result, self.send_write("DELETE", f"/v1/members/{member_id}", request_id=request_id))
+
+    def transfer_leader(self, member_id: int | None = None, request_id: str | None = None) -> Result:
+        body = {} if member_id is None else {"member_id": member_id}
+        return cast(Result, self.send_write("POST", "/v1/leader/transfer", body, request_id))
+
+    def finalize_upgrade(self, request_id: str | None = None) -> Result:
+        return cast(Result, self.send_write("POST", "/v1/upgrade/finalize", request_id=request_id))

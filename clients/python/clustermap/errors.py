@@ -1,0 +1,47 @@
+"""Exceptions of the REST client."""
+
+from typing import Any
+
+
+class ConfigError(ValueError):
+    """The configuration file, the CA certificate or the token cannot be loaded."""
+
+
+class RequestError(Exception):
+    """A failed request. `response` is the answer in the REST API's format."""
+
+    def __init__(self, response: dict[str, Any]) -> None:
+        super().__init__(response)
+        self.response = response
+        self.request_id: str | None = response.get("request_id")
+        self.code: str = response["error"]["code"]
+        self.message: str = response["error"]["message"]
+        self.field: str | None = response["error"].get("field")
+        self.command_index: int | None = response["error"].get("command_index")
+
+    def __str__(self) -> str:
+        return f"{self.code}: {self.message}"
+
+
+class RefusedError(RequestError):
+    """The request is invalid or not permitted. No attempt is in the log."""
+
+
+class RejectedError(RequestError):
+    """The command is committed with this error as its result, or would be (dry run). The map is unchanged."""
+
+
+class UnavailableError(RequestError):
+    """No member could serve the request. No attempt is in the log."""
+
+
+class UnknownOutcomeError(RequestError):
+    """The command may be committed, now or later. Resubmit it with `request_id`, or cancel it."""
+
+
+class NotFoundError(RequestError):
+    """The record, epoch, fault or result to read does not exist, or is no longer retained."""
+
+
+class BarrierTimeoutError(RequestError):
+    """The daemons in `response["pending_daemons"]` did not confirm the epoch in time."""

@@ -1,0 +1,120 @@
+"""HTTPS requests to one member, without retry."""
+
+import http.client
+import json
+import selectors
+import socket
+import ssl
+from typing import Any, NamedTuple
+
+from clustermap.config import Address
+
+_HTTPS_PORT_OFFSET = 1
+
+
+class Request(NamedTuple):
+    """`request_id` is set only if the request can enter the log. The server may hold the request for `wait_s`."""
+
+    method: str
+    target: str
+    body: bytes | None = None
+    request_id: str | None = None
+    wait_s: float = 0
+    expects_json: bool = True
+
+
+class AttemptError(Exception):
+    """No valid response arrived. If `may_be_sent`, the member may have received the request."""
+
+    def __init__(self, cause: Exception, may_be_sent: bool) -> None:
+        super().__init__(_describe_failure(cause, may_be_sent))
+        self.may_be_sent = may_be_sent
+        self.is_timeout = isinstance(cause, TimeoutError)
+
+
+def _describe_failure(error: Exception, is_connected: bool) -> str:
+    if isinstance(error, TimeoutError):
+        return "timeout waiting for the response" if is_connected else "timeout in the TCP or TLS handshake"
+    if isinstance(error, ssl.SSLCertVerificationError):
+        return f"TLS certificate verification failed ({error.verify_message}); check ca_file and the member address"
+    if isinstance(error, ssl.SSLError):
+        return f"TLS error ({error.reason or error})"
+    if isinstance(error, socket.gaierror):
+        return f"cannot resolve the host name ({error.strerror})"
+    if isinstance(error, OSError):
+        return (error.strerror or str(error)).lower()
+    return f"invalid response ({error!r:.200})"
+
+
+def _is_closed_by_peer(connection: http.client.HTTPSConnection) -> bool:
+    with selectors.DefaultSelector() as selector:
+        selector.register(connection.sock, selectors.EVENT_READ)
+        return bool(selector.select(0))
+
+
+def _decode_body(status: int, data: bytes) -> Any:
+    match body := json.loads(data):
+        case {"error": {"code": str(), "message": str()}}:
+            return body
+        case dict() if status == 200:
+            return body
+    raise ValueError(f"HTTP {status} with an unexpected body")
+
+
+class Gateway:
+    """The REST endpoint of the member at `peer_address`, with a pool of idle connections. Thread-safe."""
+
+    def __init__(self, peer_address: Address, context: ssl.SSLContext, token: str) -> None:
+        self._host, self._port = peer_address[0], peer_address[1] + _HTTPS_PORT_OFFSET
+        self._context = context
+        self._token = token
+        self._idle_connections: list[http.client.HTTPSConnection] = []
+
+    def __str__(self) -> str:
+        return f"[{self._host}]:{self._port}" if ":" in self._host else f"{self._host}:{self._port}"
+
+    def close(self) -> None:
+        while connection := self._take_idle_connection():
+            connection.close()
+
+    def send_request(self, request: Request, connect_timeout_s: float, response_timeout_s: float) -> tuple[int, Any]:
+        """Returns the HTTP status and the decoded body, or raises AttemptError."""
+        headers = {"Authorization": f"Bearer {self._token}", "Content-Type": "application/json"}
+        if request.request_id is not None:
+            headers["Idempotency-Key"] = request.request_id
+        connection = self._take_idle_connection() or self._open_connection(connect_timeout_s)
+        is_reusable = False
+        try:
+            connection.sock.settimeout(response_timeout_s)
+            connection.request(request.method, request.target, request.body, headers)
+            response = connection.getresponse()
+            data = response.read()
+            body = _decode_body(response.status, data) if request.expects_json or response.status != 200 else data
+            is_reusable = connection.sock is not None
+            return response.status, body
+        except (OSError, ValueError, http.client.HTTPException) as error:
+            raise AttemptError(error, may_be_sent=True) from error
+        finally:
+            if is_reusable:
+                self._idle_connections.append(connection)
+            else:
+                connection.close()
+
+    def _open_connection(self, timeout_s: float) -> http.client.HTTPSConnection:
+        connection = http.client.HTTPSConnection(self._host, self._port, timeout=timeout_s, context=self._context)
+        try:
+            connection.connect()
+        except OSError as error:
+            connection.close()
+            raise AttemptError(error, may_be_sent=False) from error
+        return connection
+
+    def _take_idle_connection(self) -> http.client.HTTPSConnection | None:
+        while True:
+            try:
+                connection = self._idle_connections.pop()
+            except IndexError:
+                return None
+            if not _is_closed_by_peer(connection):
+                return connection
+            connection.close()

@@ -1,0 +1,139 @@
+"""Untyped requests to a cluster. `Client` adds a typed method for each route."""
+
+import json
+import os
+import re
+from collections.abc import Mapping, Sequence
+from typing import Any, Self
+from urllib.parse import quote, urlencode
+
+from clustermap.config import FilePath, create_tls_context, load_config, load_token, parse_member_address
+from clustermap.errors import ConfigError, RequestError, UnknownOutcomeError
+from clustermap.failover import Failover
+from clustermap.gateway_connection import Gateway, Request
+
+DEFAULT_TIMEOUT_S = 15.0
+_MAX_RECORD_PAGE_SIZE = 10_000
+_MAX_HISTORY_PAGE_SIZE = 1_000
+_HISTORY_PATHS = {"/v1/commands", "/v1/epochs", "/v1/faults"}
+
+Parameters = Mapping[str, object]
+
+
+def generate_request_id() -> str:
+    return os.urandom(16).hex()
+
+
+def validate_request_id(request_id: str) -> str:
+    if not re.fullmatch(r"[ -~]{1,128}", request_id) or request_id != request_id.strip():
+        raise ValueError(f"request id {request_id!r} must be 1 to 128 printable ASCII characters, without outer spaces")
+    return request_id
+
+
+def quote_segment(value: object) -> str:
+    return quote(str(value), safe="")
+
+
+class Transport:
+    """Connects to the cluster of `config_file` (client.toml; by default $CLUSTERMAP_CONFIG). Thread-safe.
+
+    Without `token`, `config.load_token` supplies it. `members` (peer addresses) replaces those of the file. A request
+    is retried for `timeout_s`. With `linearizable` or `min_epoch`, a read fails instead of returning older data.
+    """
+
+    def __init__(
+        self,
+        config_file: FilePath | None = None,
+        *,
+        token: str | None = None,
+        token_file: FilePath | None = None,
+        members: Sequence[str] | None = None,
+        timeout_s: float = DEFAULT_TIMEOUT_S,
+        linearizable: bool = False,
+        min_epoch: int | None = None,
+    ) -> None:
+        self.config = load_config(config_file)
+        self.timeout_s = timeout_s
+        self.linearizable = linearizable
+        self.min_epoch = min_epoch
+        token = (load_token(self.config, token_file) if token is None else token).strip()
+        if not re.fullmatch(r"[ -~]+", token):
+            raise ConfigError("the token must be one nonempty line of printable ASCII characters")
+        context = create_tls_context(self.config)
+        addresses = [parse_member_address(member) for member in members] if members else self.config.members
+        self._gateways = [Gateway(address, context, token) for address in addresses]
+        self._preferred_index = os.urandom(1)[0] % len(addresses)
+        self._unresolved_request_ids: set[str] = set()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        for gateway in self._gateways:
+            gateway.close()
+
+    def send_request(self, request: Request, may_be_committed: bool = False) -> Any:
+        """Starts at the member that answered last. Returns the decoded body, or raises a RequestError."""
+        failover = Failover(request, self.timeout_s, may_be_committed)
+        index = self._preferred_index
+        gateway, status, body = failover.find_response(self._gateways[index:] + self._gateways[:index])
+        self._preferred_index = self._gateways.index(gateway)
+        failover.check_response(status, body)
+        return body
+
+    def send_write(self, method: str, path: str, body: object = None, request_id: str | None = None) -> Any:
+        """Every attempt has the same request id and the same bytes, so the write takes effect at most once."""
+        request_id = generate_request_id() if request_id is None else validate_request_id(request_id)
+        request = Request(method, path, b"" if body is None else encode_body(body), request_id)
+        was_unresolved = request_id in self._unresolved_request_ids
+        self._unresolved_request_ids.add(request_id)
+        try:
+            result = self.send_request(request, was_unresolved)
+        except RequestError as error:
+            if not isinstance(error, UnknownOutcomeError):
+                self._unresolved_request_ids.discard(request_id)
+            raise
+        self._unresolved_request_ids.discard(request_id)
+        return result
+
+    def read_json(self, path: str, parameters: Parameters | None = None, wait_s: float = 0) -> Any:
+        """Omits the parameters whose value is None."""
+        consistency = "linearizable" if self.linearizable else None
+        defaults: Parameters = {"consistency": consistency, "min_epoch": self.min_epoch}
+        query = urlencode(
+            {
+                name: json.dumps(value) if isinstance(value, bool) else value
+                for name, value in {**defaults, **(parameters or {})}.items()
+                if value is not None
+            },
+            quote_via=quote,
+        )
+        return self.send_request(Request("GET", f"{path}?{query}" if query else path, wait_s=wait_s))
+
+    def read_bytes(self, path: str) -> bytes:
+        return bytes(self.send_request(Request("GET", path, expects_json=False)))
+
+    def read_list(self, path: str, parameters: Parameters | None = None, limit: int | None = None) -> Any:
+        """Joins pages up to `limit` items. `epoch` and `hash` are the first page's; later pages may be newer."""
+        max_page_size = _MAX_HISTORY_PAGE_SIZE if path in _HISTORY_PATHS else _MAX_RECORD_PAGE_SIZE
+
+        def read_page(cursor: str | None, item_count: int) -> Any:
+            page_size = max_page_size if limit is None else min(limit - item_count, max_page_size)
+            return self.read_json(path, {**(parameters or {}), "cursor": cursor, "limit": page_size})
+
+        result = read_page(None, 0)
+        while result["next_cursor"] is not None and (limit is None or len(result["items"]) < limit):
+            page = read_page(result["next_cursor"], len(result["items"]))
+            if page["next_cursor"] == result["next_cursor"]:  # The cursor of /v1/epochs is never null.
+                break
+            result["items"] += page["items"]
+            result["stale"] |= page["stale"]
+            result["next_cursor"] = page["next_cursor"]
+        return result
+
+
+def encode_body(body: object) -> bytes:
+    return json.dumps(body, separators=(",", ":"), allow_nan=False).encode()

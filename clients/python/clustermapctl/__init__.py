@@ -1,0 +1,1 @@
+"""The command-line tool for clustermap. docs/clustermapctl.md describes it."""

@@ -1,0 +1,144 @@
+"""Applies a file of commands as a sequence of batches, and resumes an import that did not finish.
+
+The request id of a batch derives from the import's id, the batch's index and its contents. The cluster's recorded
+results therefore tell which batches are applied, and only the import's id is stored locally.
+"""
+
+import contextlib
+import hashlib
+import itertools
+import os
+import sys
+import time
+from collections.abc import Iterator
+from typing import Any
+
+from clustermap import Client, NotFoundError, RequestError
+from clustermap.transport import encode_body, generate_request_id
+from clustermapctl import output
+from clustermapctl.command_files import Entry, read_commands
+from clustermapctl.operation import Invocation
+from clustermapctl.values import MAX_BATCH_SIZE
+from clustermapctl.writes import confirm_commands
+
+# Keeps a batch below the server's limits of 1 MiB and 150,000 JSON values.
+_MAX_BATCH_TEXT_LENGTH = 256 << 10
+_LOG_PROGRESS_INTERVAL_S = 2
+
+
+def import_file(invocation: Invocation) -> Any:
+    entries = read_commands(invocation.options.file)
+    batches = list(_split_batches(entries, min(invocation.options.batch_size, MAX_BATCH_SIZE)))
+    if invocation.options.dry_run:
+        return _preview_batches(invocation, batches)
+    confirm_commands(invocation, [entry.command for entry in entries])
+    summary = {"status": "applied", "command_count": len(entries), "batch_count": len(batches)}
+    with _keep_import_id(invocation) as import_id:
+        return summary | _apply_batches(invocation, batches, import_id)
+
+
+def _split_batches(entries: list[Entry], batch_size: int) -> Iterator[list[Entry]]:
+    """Batches do not nest, so a batch in the file is sent alone."""
+    batch: list[Entry] = []
+    text_length = 0
+    for entry in entries:
+        entry_length = _MAX_BATCH_TEXT_LENGTH if entry.command["type"] == "batch" else entry.text_length
+        if batch and (len(batch) == batch_size or text_length + entry_length > _MAX_BATCH_TEXT_LENGTH):
+            yield batch
+            batch, text_length = [], 0
+        batch.append(entry)
+        text_length += entry_length
+    yield batch
+
+
+def _build_batch(batch: list[Entry], is_forced: bool) -> Any:
+    command = batch[0].command
+    if command["type"] != "batch":
+        command = {"type": "batch", "commands": [entry.command for entry in batch]}
+    return command | {"force": True} if is_forced else command
+
+
+@contextlib.contextmanager
+def _locate_errors(path: str, batch: list[Entry], applied_count: int) -> Iterator[None]:
+    """Adds the line of the failed command and `applied_count` to a RequestError."""
+    try:
+        yield
+    except RequestError as error:
+        line_number = batch[min(error.command_index or 0, len(batch) - 1)].line_number
+        message = f"{path} line {line_number}: {error.message}"
+        if applied_count:
+            message += f"; the commands before line {batch[0].line_number} are applied, and a rerun resumes there"
+        details = {"error": error.response["error"] | {"message": message, "line": line_number}}
+        raise type(error)(error.response | details | {"applied_count": applied_count}) from error
+
+
+@contextlib.contextmanager
+def _keep_import_id(invocation: Invocation) -> Iterator[str]:
+    """Yields --request-id, or else an id that is stored until the import of this file to this cluster succeeds."""
+    if invocation.options.request_id:
+        yield invocation.options.request_id
+        return
+    directory = os.path.join(os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state"), "clustermapctl")
+    key = encode_body([invocation.client.config.cluster_id, os.path.abspath(invocation.options.file)])
+    link_path = os.path.join(directory, f"import-{hashlib.sha256(key).hexdigest()}")
+    import_id = generate_request_id()
+    try:
+        os.makedirs(directory, exist_ok=True)
+        # A symbolic link is created together with its contents, in one atomic step.
+        with contextlib.suppress(FileExistsError):
+            os.symlink(import_id, link_path)
+        import_id = os.readlink(link_path)
+    except OSError as error:
+        output.print_diagnostic(f"warning: {directory}: {error.strerror}; to resume, pass --request-id {import_id}")
+    yield import_id
+    if os.path.islink(link_path):
+        os.remove(link_path)
+
+
+def _apply_batches(invocation: Invocation, batches: list[list[Entry]], import_id: str) -> dict[str, object]:
+    invocation.recovery_hint = "the import is incomplete; run the same command again to resume it"
+    total_count = sum(map(len, batches))
+    applied_count = resumed_count = epoch = 0
+    next_log_time = 0.0
+    for index, batch in enumerate(batches):
+        command = _build_batch(batch, invocation.options.force)
+        digest = hashlib.sha256(encode_body([import_id, index, command])).hexdigest()
+        with _locate_errors(invocation.options.file, batch, applied_count):
+            batch_epoch, is_resumed = _apply_batch(invocation.client, command, f"import-{digest[:24]}")
+        epoch = max(epoch, batch_epoch)
+        applied_count += len(batch)
+        resumed_count += len(batch) if is_resumed else 0
+        is_last = applied_count == total_count
+        if is_last or sys.stderr.isatty() or time.monotonic() >= next_log_time:
+            progress = f"imported {applied_count}/{total_count} commands ({100 * applied_count // total_count}%)"
+            output.print_diagnostic(progress, "\r" if sys.stderr.isatty() and not is_last else "\n")
+            next_log_time = time.monotonic() + _LOG_PROGRESS_INTERVAL_S
+    return {"request_id": import_id, "resumed_count": resumed_count, "epoch": epoch}
+
+
+def _apply_batch(client: Client, command: Any, request_id_prefix: str) -> tuple[int, bool]:
+    """Returns the batch's epoch, and whether an earlier run applied it. A rejected request id cannot be used again."""
+    attempt_indexes = itertools.count()
+    while True:
+        request_id = f"{request_id_prefix}-{next(attempt_indexes)}"
+        try:
+            result = client.get_result(request_id)
+        except NotFoundError:
+            return client.submit_command(command, request_id)["epoch"], False
+        if result["status"] == "applied":
+            return result["epoch"], True
+
+
+def _preview_batches(invocation: Invocation, batches: list[list[Entry]]) -> Any:
+    if len(batches) > 1:
+        output.print_diagnostic(f"warning: each of the {len(batches)} batches is previewed without the earlier ones")
+    previews: list[Any] = []
+    for batch in batches:
+        with _locate_errors(invocation.options.file, batch, applied_count=0):
+            previews.append(invocation.client.preview_command(_build_batch(batch, invocation.options.force)))
+    return previews[0] | {
+        "changes": [change for preview in previews for change in preview["changes"]],
+        "change_count": sum(preview["change_count"] for preview in previews),
+        "moved_pg_count": sum(preview["moved_pg_count"] for preview in previews),
+        "moved_pg_count_is_estimate": len(previews) > 1 or previews[0]["moved_pg_count_is_estimate"],
+    }

@@ -1,0 +1,147 @@
+"""Reads commands from JSON lines, a JSON array, or a CSV table of daemons."""
+
+import csv
+import io
+import itertools
+import json
+import math
+import re
+import sys
+from collections.abc import Callable, Iterator
+from typing import Any, NamedTuple
+
+from clustermapctl.operation import UsageError
+from clustermapctl.values import parse_integer, parse_weight
+
+_REQUIRED_COLUMNS: dict[str, Callable[[str], object]] = {
+    "id": parse_integer,
+    "host": str,
+    "rack": str,
+    "weight": parse_weight,
+}
+_COLUMNS = _REQUIRED_COLUMNS | {"device_class": str, "public_key": str}
+_HEADER_DESCRIPTION = "id, host, rack, weight and optionally device_class and public_key"
+_NON_WHITESPACE = re.compile(r"\S")
+
+
+class Entry(NamedTuple):
+    """`text_length` is the command's length in the file."""
+
+    line_number: int
+    text_length: int
+    command: dict[str, Any]
+
+
+def read_commands(path: str) -> list[Entry]:
+    """Parses the whole file ("-" is standard input), so that a syntax error is found before anything is sent."""
+    try:
+        with open(sys.stdin.fileno() if path == "-" else path, encoding="utf-8-sig", closefd=path != "-") as file:
+            text = file.read()
+        is_json = text.startswith(("{", "["), _skip_whitespace(text, 0)) or not text.strip()
+        entries = list(_parse_json(text) if is_json else _parse_csv(text))
+    except OSError as error:
+        raise UsageError(f"cannot read {path}: {error.strerror}") from error
+    except UnicodeError as error:
+        raise UsageError(f"{path} is not UTF-8 text; save it as UTF-8") from error
+    except (ValueError, csv.Error) as error:
+        raise UsageError(f"{path}: {error}") from error
+    if not entries:
+        raise UsageError(f"{path} contains no commands")
+    return entries
+
+
+def _skip_whitespace(text: str, offset: int) -> int:
+    match = _NON_WHITESPACE.search(text, offset)
+    return match.start() if match else len(text)
+
+
+def _build_object(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
+    if len(fields := dict(pairs)) < len(pairs):
+        names = sorted(name for name, _ in pairs)
+        raise ValueError(f"duplicate key {next(name for name, other in zip(names, names[1:]) if name == other)!r}")
+    return fields
+
+
+def _parse_finite_number(text: str) -> float:
+    if not math.isfinite(number := float(text)):
+        raise ValueError(f"{text} is not a finite number")
+    return number
+
+
+def _check_command(command: Any) -> None:
+    if not isinstance(command, dict) or not isinstance(command.get("type"), str):
+        raise ValueError('expected a command: a JSON object with the string field "type"')
+    if command["type"] == "batch":
+        if not isinstance(command.get("commands"), list):
+            raise ValueError('expected the array "commands" in a batch')
+        for part in command["commands"]:
+            _check_command(part)
+
+
+def _parse_json(text: str) -> Iterator[Entry]:
+    """Decodes one command at a time, to know the line of each. A comma after a command is optional."""
+    decoder = json.JSONDecoder(
+        object_pairs_hook=_build_object, parse_float=_parse_finite_number, parse_constant=_parse_finite_number
+    )
+    offset = _skip_whitespace(text, 0)
+    if text.startswith("[", offset):
+        if not text.rstrip().endswith("]"):
+            raise ValueError("expected ']' at the end of the JSON array")
+        text, offset = text.rstrip()[:-1], _skip_whitespace(text, offset + 1)
+    line_number = text.count("\n", 0, offset) + 1
+    while offset < len(text):
+        try:
+            command, end_offset = decoder.raw_decode(text, offset)
+            _check_command(command)
+        except (ValueError, RecursionError) as error:
+            raise ValueError(f"command at line {line_number}: {error}") from error
+        yield Entry(line_number, end_offset - offset, command)
+        end_offset = _skip_whitespace(text, end_offset)
+        if text.startswith(",", end_offset):
+            end_offset = _skip_whitespace(text, end_offset + 1)
+        line_number += text.count("\n", offset, end_offset)
+        offset = end_offset
+
+
+def _find_header(text: str) -> tuple[int, str, list[str]]:
+    """Returns the line number, the delimiter and the column names of the header, which may follow title lines."""
+    for line_number, line in enumerate(text.split("\n", 20)[:20], 1):
+        for delimiter in ",;\t|":
+            cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
+            names = [re.sub(r"[\s-]+", "_", cell.strip().lower()) for cell in cells]
+            if len(_REQUIRED_COLUMNS.keys() & names) < 2:
+                continue
+            for name in filter(None, [*names, *_REQUIRED_COLUMNS]):
+                if name not in _COLUMNS or names.count(name) != 1:
+                    problem = "unknown" if name not in _COLUMNS else "repeated" if name in names else "missing"
+                    raise ValueError(f"line {line_number}: {problem} column {name!r}; expected {_HEADER_DESCRIPTION}")
+            return line_number, delimiter, names
+    raise ValueError(f"expected JSON commands, or CSV with the columns {_HEADER_DESCRIPTION}")
+
+
+def _parse_csv(text: str) -> Iterator[Entry]:
+    header_line_number, delimiter, names = _find_header(text)
+    lines = io.StringIO(text).readlines()[header_line_number:]
+    reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True)
+    for row in reader:
+        line_number = header_line_number + reader.line_num
+        if any(cells := [cell.strip() for cell in row]):
+            try:
+                yield Entry(line_number, sum(map(len, cells)), _parse_daemon(names, cells))
+            except ValueError as error:
+                raise ValueError(f"line {line_number}: {error}") from error
+
+
+def _parse_daemon(names: list[str], cells: list[str]) -> dict[str, Any]:
+    command: dict[str, Any] = {"type": "daemon.create"}
+    for name, cell in itertools.zip_longest(names, cells):
+        if cell and not name:
+            raise ValueError(f"value {cell!r} is in a column without a header")
+        try:
+            if cell:
+                command[name] = _COLUMNS[name](cell)
+            elif name in _REQUIRED_COLUMNS:
+                raise ValueError("the value is missing")
+        except ValueError as error:
+            raise ValueError(f"column {name}: {error}") from error
+    return command

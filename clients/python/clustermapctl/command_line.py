@@ -1,0 +1,158 @@
+"""Parsing, help and completion of a command line, from the operation table."""
+
+import argparse
+from collections.abc import Callable, Sequence
+from typing import Any, NoReturn
+
+from clustermapctl.arguments import GLOBAL_OPTIONS, IF_VERSION, REQUEST_ID, WAIT_TIMEOUT
+from clustermapctl.completion import FILE_MARKER
+from clustermapctl.operation import Argument, Invocation, Operation, UsageError
+from clustermapctl.table import NOUN_ALIASES, OPERATIONS, VERB_ALIASES
+
+_LEADING_OPTIONS = [*GLOBAL_OPTIONS, IF_VERSION, REQUEST_ID, WAIT_TIMEOUT]
+_EPILOG = """exit codes:
+  0 success, 1 local failure, 2 usage, 3 refused, 4 rejected, 5 unavailable,
+  6 unknown outcome, 7 not found, 8 barrier not reached"""
+
+
+class _Parser(argparse.ArgumentParser):
+    def error(self, message: str) -> NoReturn:
+        raise UsageError(f"{message}; see `{self.prog} --help`")
+
+
+def parse_command_line(words: list[str]) -> Invocation:
+    """Exits after printing help or the version. Raises UsageError."""
+    indexes = _find_positional_indexes(words, _LEADING_OPTIONS)
+    if indexes and words[indexes[0]] in ("help", "version"):
+        words = [*words[:indexes[0]], *words[indexes[0] + 1:], f"--{words[indexes[0]]}"]
+    name, remaining_words = _split_operation_name(words or ["--help"])
+    if name not in OPERATIONS:
+        _report_incomplete_name(name, remaining_words)
+    operation = OPERATIONS[name]
+    parser = _create_parser(name, operation.arguments, usage=_format_usage(operation), description=operation.summary + ".")
+    options = parser.parse_intermixed_args([_normalize_option(word) for word in remaining_words])
+    return Invocation(operation, options, list(OPERATIONS.values()))
+
+
+def list_completions(words: list[str]) -> list[str]:
+    """Returns the candidates for the last of `words`, which may be empty."""
+    *typed_words, prefix = words or [""]
+    name, remaining_words = _split_operation_name([word for word in typed_words if word != "="])  # Bash splits at "=".
+    operation = OPERATIONS.get(name)
+    arguments = [*(operation.arguments if operation else []), *GLOBAL_OPTIONS]
+    argument = _find_value_option(remaining_words[-1], arguments) if remaining_words else None
+    candidates: Sequence[str] = []
+    if not argument and prefix.startswith("-"):
+        candidates = [option.names[0] for option in arguments if option.is_option]
+    elif not argument and operation:
+        argument = _find_next_positional(operation, len(_find_positional_indexes(remaining_words, arguments)))
+    elif not argument:
+        candidates = _list_next_words(name)
+    if argument:
+        if argument.settings.get("metavar", "").endswith("FILE"):
+            return [FILE_MARKER]
+        candidates = argument.settings.get("choices", [])
+    return [candidate for candidate in candidates if candidate.startswith(prefix)]
+
+
+def _find_next_positional(operation: Operation, typed_count: int) -> Argument | None:
+    positionals = [argument for argument in operation.arguments if not argument.is_option]
+    return positionals[typed_count] if typed_count < len(positionals) else None
+
+
+def _normalize_option(word: str) -> str:
+    name, separator, value = word.partition("=")
+    return name.replace("_", "-") + separator + value if word.startswith("--") else word
+
+
+def _find_value_option(word: str, arguments: Sequence[Argument]) -> Argument | None:
+    name = _normalize_option(word)
+    return next((item for item in arguments if item.is_option and item.takes_value and name in item.names), None)
+
+
+def _find_positional_indexes(words: list[str], arguments: Sequence[Argument]) -> list[int]:
+    return [
+        index
+        for index, (previous_word, word) in enumerate(zip(["", *words], words))
+        if not word.startswith("-") and not _find_value_option(previous_word, arguments)
+    ]
+
+
+def _split_operation_name(words: list[str]) -> tuple[str, list[str]]:
+    """Returns the noun and verb in their canonical spelling, as far as they are given, and the other words."""
+    name = ""
+    name_indexes = []
+    for index in _find_positional_indexes(words, _LEADING_OPTIONS)[:2]:
+        if name not in OPERATIONS:
+            word = words[index].replace("_", "-")
+            name = f"{name} {VERB_ALIASES.get(word, word)}" if name else NOUN_ALIASES.get(word, word)
+            name_indexes.append(index)
+    return name, [word for index, word in enumerate(words) if index not in name_indexes]
+
+
+def _list_next_words(noun: str) -> list[str]:
+    """Returns the verbs of `noun`, or all nouns if it is empty."""
+    if not noun:
+        return list(dict.fromkeys(name.split()[0] for name in OPERATIONS))
+    return [name.split()[1] for name in OPERATIONS if name.startswith(f"{noun} ")]
+
+
+def _report_incomplete_name(name: str, words: list[str]) -> NoReturn:
+    noun, _, verb = name.partition(" ")
+    next_words = _list_next_words(noun)
+    if not next_words:
+        raise UsageError(f"unknown command {noun!r}; expected one of: {', '.join(_list_next_words(''))}")
+    lines = ["commands:"]
+    for word in next_words:
+        operation = OPERATIONS.get(f"{noun} {word}".strip())
+        lines.append(f"  {word:15}{operation.summary if operation else ', '.join(_list_next_words(word))}")
+    usage = f"%(prog)s [OPTION ...] {'VERB' if noun else 'NOUN [VERB]'} [ARGUMENT ...]"
+    parser = _create_parser(noun, [], usage=usage, description="\n".join(lines), epilog=_EPILOG)
+    parser.parse_known_args(words)
+    problem = f"unknown verb {verb!r}" if verb else "incomplete command"
+    parser.error(f"{problem}; expected one of: {', '.join(next_words)}")
+
+
+def _format_usage(operation: Operation) -> str:
+    words = ["%(prog)s"]
+    for argument in operation.arguments:
+        metavar = argument.settings.get("metavar", argument.destination.upper())
+        if not argument.is_option:
+            words.append({"?": f"[{metavar}]", "+": f"{metavar}..."}.get(argument.settings.get("nargs", ""), metavar))
+        elif argument.settings.get("required"):
+            words += [argument.names[0], metavar]
+    return " ".join([*words, "[OPTION ...]"])
+
+
+def _create_parser(name: str, arguments: Sequence[Argument], **settings: Any) -> _Parser:
+    parser = _Parser(
+        f"clustermapctl {name}".strip(),
+        formatter_class=argparse.RawDescriptionHelpFormatter,
+        add_help=False,
+        allow_abbrev=False,
+        **settings,
+    )
+    for group, members in ((parser, arguments), (parser.add_argument_group("global options"), GLOBAL_OPTIONS)):
+        for argument in members:
+            argument_settings = dict(argument.settings, help=argument.description)
+            if argument.takes_value:
+                argument_settings["type"] = _adapt_value_parser(argument.settings.get("type", str))
+            if not argument.is_option and "choices" not in argument_settings:
+                argument_settings.setdefault("metavar", argument.destination.upper())
+            group.add_argument(*argument.names, **argument_settings)
+    return parser
+
+
+def _adapt_value_parser(parse: Callable[[str], object]) -> Callable[[str], object]:
+    """argparse shows the message only of an ArgumentTypeError."""
+
+    def parse_value(text: str) -> object:
+        try:
+            # An unset shell variable must not select a default, such as another cluster or token.
+            if not text.encode():
+                raise ValueError("the value is empty")
+            return parse(text)
+        except (ValueError, OverflowError) as error:
+            raise argparse.ArgumentTypeError(str(error)) from error
+
+    return parse_value

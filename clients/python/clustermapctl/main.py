@@ -1,0 +1,84 @@
+"""Runs one operation, prints its result or error, and chooses the exit code."""
+
+import gc
+import os
+import signal
+import sys
+
+from clustermap import errors
+from clustermapctl import output
+from clustermapctl.command_line import list_completions, parse_command_line
+from clustermapctl.operation import Invocation, UsageError
+
+_EXIT_LOCAL_FAILURE = 1
+_EXIT_USAGE = 2
+_EXIT_SIGNAL_BASE = 128
+_LABELS_AND_EXIT_CODES: dict[type[errors.RequestError], tuple[str, int]] = {
+    errors.RefusedError: ("refused", 3),
+    errors.RejectedError: ("rejected", 4),
+    errors.UnavailableError: ("unavailable", 5),
+    errors.UnknownOutcomeError: ("unknown outcome", 6),
+    errors.NotFoundError: ("error", 7),
+    errors.BarrierTimeoutError: ("barrier not reached", 8),
+}
+
+
+def main() -> int:
+    # Decoded JSON has no cycles, and repeated collections dominate the time to load a large list.
+    gc.set_threshold(1_000_000)
+    try:
+        if sys.argv[1:2] == ["__complete"]:
+            output.print_lines(list_completions(sys.argv[2:]))
+            return 0
+        return _run_invocation(parse_command_line(sys.argv[1:]))
+    except (UsageError, errors.ConfigError) as error:
+        output.print_diagnostic(str(error))
+        return _EXIT_USAGE
+    except KeyboardInterrupt:
+        return _EXIT_SIGNAL_BASE + signal.SIGINT
+    except BrokenPipeError:
+        # The interpreter flushes standard output again at exit.
+        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
+        return _EXIT_SIGNAL_BASE + signal.SIGPIPE
+    except OSError as error:
+        output.print_diagnostic(f"{error.filename}: {error.strerror}" if error.filename else str(error))
+        return _EXIT_LOCAL_FAILURE
+
+
+def _run_invocation(invocation: Invocation) -> int:
+    try:
+        document = invocation.operation.run(invocation)
+    except errors.RequestError as error:
+        return _report_error(invocation, error)
+    except KeyboardInterrupt:
+        if invocation.recovery_hint:
+            output.print_diagnostic(f"interrupted: {invocation.recovery_hint}")
+        raise
+    if document is None:
+        return 0
+    if invocation.options.output == "json":
+        output.print_json(document)
+    else:
+        output.print_lines(invocation.operation.render(document))
+    _warn_if_stale(document)
+    return _EXIT_LOCAL_FAILURE if document.get("reproduced") is False else 0
+
+
+def _warn_if_stale(document: dict[str, object]) -> None:
+    if document.get("stale"):
+        output.print_diagnostic("warning: this answer is stale: no member with quorum answered")
+
+
+def _report_error(invocation: Invocation, error: errors.RequestError) -> int:
+    label, exit_code = _LABELS_AND_EXIT_CODES[type(error)]
+    if invocation.options.output == "json":
+        output.print_json(error.response)
+    if error.response.get("status") == "dry_run":
+        label = "would be rejected"
+    output.print_diagnostic(f"{label}: {error}".replace('"force": true', "--force"))
+    if pending_daemons := error.response.get("barrier", error.response).get("pending_daemons"):
+        output.print_diagnostic(f"pending daemons: {output.format_value(pending_daemons)}")
+    if invocation.recovery_hint and isinstance(error, (errors.UnknownOutcomeError, errors.BarrierTimeoutError)):
+        output.print_diagnostic(invocation.recovery_hint)
+    _warn_if_stale(error.response)
+    return exit_code

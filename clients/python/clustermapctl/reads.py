@@ -1,0 +1,159 @@
+"""Operations that change nothing in the cluster."""
+
+import contextlib
+import time
+from typing import Any
+
+from clustermap import Client, NotFoundError, RequestError, UnavailableError
+from clustermapctl import output, views
+from clustermapctl.operation import Invocation, UsageError
+
+_EPOCH_WINDOW_SIZE = 1000
+_WATCH_RETRY_DELAY_S = 1
+_SUMMARY_TIMEOUT_S = 1
+
+
+def read_document(invocation: Invocation) -> Any:
+    return invocation.client.read_json(invocation.get_path(), invocation.get_fields())
+
+
+def read_list(invocation: Invocation) -> Any:
+    parameters = invocation.get_fields()
+    limit = parameters.pop("limit", None)
+    page = invocation.client.read_list(invocation.get_path(), parameters, limit)
+    if page["next_cursor"] is not None:
+        output.print_diagnostic(f"the list ends at --limit {limit}; more items may exist")
+    return page
+
+
+def list_commands(invocation: Invocation) -> Any:
+    options = invocation.options
+    options.order = options.order or ("desc" if options.since is None else "asc")
+    return read_list(invocation)
+
+
+def list_epochs(invocation: Invocation) -> Any:
+    return invocation.client.list_epochs(**invocation.get_fields())
+
+
+def list_sessions(invocation: Invocation) -> Any:
+    page = read_document(invocation)
+    if not page["complete"]:
+        output.print_diagnostic("warning: a member or a relay did not answer, so sessions may be missing")
+    if page["truncated"]:
+        output.print_diagnostic("warning: the list is truncated; select one client with --client")
+    return page
+
+
+def get_status(invocation: Invocation) -> Any:
+    """Adds daemon counts if the module can supply them. The status itself does not depend on the module."""
+    status = read_document(invocation)
+    invocation.client.timeout_s = _SUMMARY_TIMEOUT_S
+    with contextlib.suppress(RequestError):
+        topology = dict(invocation.client.get_topology())
+        status["daemons"] = {name: topology[name] for name in ("daemon_count", "up_count", "in_count", "weight")}
+    return status
+
+
+def get_metrics(invocation: Invocation) -> Any:
+    return {"metrics": invocation.client.read_bytes(invocation.get_path()).decode()}
+
+
+def get_tree(invocation: Invocation) -> Any:
+    topology: Any = invocation.client.get_topology()
+    filters = invocation.get_fields()
+    daemons_by_host: dict[str, list[Any]] = {}
+    if filters or not invocation.options.no_daemons:
+        for daemon in invocation.client.list_daemons(**filters)["items"]:
+            daemons_by_host.setdefault(daemon["host"], []).append(daemon)
+    for rack in topology["racks"]:
+        rack["hosts"] = [
+            host if invocation.options.no_daemons else host | {"daemons": daemons_by_host.get(host["name"], [])}
+            for host in rack["hosts"]
+            if not filters or host["name"] in daemons_by_host
+        ]
+    topology["racks"] = [rack for rack in topology["racks"] if rack["hosts"]]
+    return topology
+
+
+def wait_for_barrier(invocation: Invocation) -> Any:
+    epoch = invocation.options.epoch or _get_current_epoch(invocation.client)
+    return invocation.client.wait_for_barrier(epoch, invocation.options.wait_timeout)
+
+
+def _get_current_epoch(client: Client) -> int:
+    """A barrier on the epoch of a stale member would not cover the latest commands."""
+    return int(client.read_json("/v1/status", {"consistency": "linearizable"})["epoch"])
+
+
+def get_epoch(invocation: Invocation) -> Any:
+    return invocation.client.get_epoch(invocation.options.epoch or invocation.client.get_status()["epoch"])
+
+
+def diff_epochs(invocation: Invocation) -> Any:
+    client, options = invocation.client, invocation.options
+    from_epoch, to_epoch = options.from_epoch, options.to_epoch or client.get_status()["epoch"]
+    if from_epoch > to_epoch:
+        raise UsageError(f"FROM_EPOCH {from_epoch} is greater than TO_EPOCH {to_epoch}")
+    is_stale = client.get_epoch(to_epoch)["stale"]
+    changes = _read_net_changes(client, from_epoch + 1, to_epoch)
+    with contextlib.suppress(NotFoundError):  # Earlier epochs may be trimmed.
+        _add_previous_items(client, changes, from_epoch, max(1, from_epoch + 1 - options.lookback))
+    differences = [change for _, change in sorted(changes.items()) if not _is_unchanged(change)]
+    return {"from_epoch": from_epoch, "to_epoch": to_epoch, "stale": is_stale, "changes": differences}
+
+
+def _is_unchanged(change: Any) -> bool:
+    if "previous_item" not in change:
+        return False
+    return {**(change["previous_item"] or {}), "version": 0} == {**(change["item"] or {}), "version": 0}
+
+
+def _read_net_changes(client: Client, first_epoch: int, last_epoch: int) -> dict[str, Any]:
+    """Returns the last change of each key in the inclusive range."""
+    changes = {}
+    for since in range(first_epoch, last_epoch + 1, _EPOCH_WINDOW_SIZE):
+        parameters = {"since": since, "changes": True, "min_epoch": last_epoch}
+        page = client.read_list("/v1/epochs", parameters, min(_EPOCH_WINDOW_SIZE, last_epoch + 1 - since))
+        changes.update({change["key"]: change for epoch in page["items"] for change in epoch["changes"]})
+    return changes
+
+
+def _add_previous_items(client: Client, changes: dict[str, Any], from_epoch: int, oldest_epoch: int) -> None:
+    """Epochs hold only new values, so a record's value in `from_epoch` is that of its last earlier change."""
+    pending_keys = set(changes)
+    for last_epoch in range(from_epoch, oldest_epoch - 1, -_EPOCH_WINDOW_SIZE):
+        if not pending_keys:
+            return
+        earlier_changes = _read_net_changes(client, max(oldest_epoch, last_epoch + 1 - _EPOCH_WINDOW_SIZE), last_epoch)
+        for key in pending_keys & earlier_changes.keys():
+            changes[key]["previous_item"] = earlier_changes[key]["item"]
+            pending_keys.remove(key)
+    if oldest_epoch == 1:
+        for key in pending_keys:
+            changes[key]["previous_item"] = None
+
+
+def watch_epochs(invocation: Invocation) -> None:
+    """Prints each epoch as it appears, and continues through outages."""
+    client, options = invocation.client, invocation.options
+    current_epoch = client.get_status()["epoch"]
+    next_epoch = options.since or current_epoch + 1
+    end_epoch = next_epoch + (options.count or 1 << 63)
+    previous_warning = None
+    while next_epoch < end_epoch:
+        try:
+            page = client.poll_epochs(next_epoch)
+            epochs, warning = page["items"], "no member has quorum" if page["stale"] else None
+        except UnavailableError as error:
+            epochs, warning = [], str(error)
+            time.sleep(_WATCH_RETRY_DELAY_S)
+        if warning != previous_warning:
+            output.print_diagnostic(f"warning: {warning}; retrying" if warning else "the cluster is available again")
+        previous_warning = warning
+        for epoch in epochs[:end_epoch - next_epoch]:
+            if options.output == "json":
+                output.print_json(epoch, is_compact=True)
+            else:
+                output.print_lines(views.render_epoch(epoch))
+            next_epoch = epoch["epoch"] + 1

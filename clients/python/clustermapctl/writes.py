@@ -1,0 +1,164 @@
+"""Commands and cluster operations."""
+
+import collections
+import hashlib
+import os
+import sys
+from collections.abc import Sequence
+from typing import Any
+
+from clustermap import BarrierTimeoutError, RejectedError, RequestError, UnknownOutcomeError
+from clustermapctl import output
+from clustermapctl.command_files import read_commands
+from clustermapctl.keys import write_private_file
+from clustermapctl.operation import Invocation, UsageError
+
+_TOKEN_BYTE_COUNT = 32
+
+
+def confirm_action(invocation: Invocation, description: str) -> None:
+    """Raises UsageError unless --yes is given or the user confirms on a terminal."""
+    if invocation.options.yes:
+        return
+    if not (sys.stdin and sys.stdin.isatty() and sys.stderr.isatty()):
+        raise UsageError(f"{description}; pass --yes to confirm")
+    output.print_diagnostic(f"{description}. Continue on cluster {invocation.client.config.cluster_id}? [y/N]", " ")
+    if sys.stdin.readline().strip().lower() not in ("y", "yes"):
+        raise UsageError("not confirmed; nothing was sent")
+
+
+def confirm_commands(invocation: Invocation, commands: Sequence[Any]) -> None:
+    """Asks once for all destructive commands in `commands` and in the batches among them."""
+    consequences = {operation.command_type: operation.consequence for operation in invocation.operations}
+    targets_by_type = collections.defaultdict(list)
+    for command in commands:
+        for part in command["commands"] if command["type"] == "batch" else [command]:
+            if consequences.get(part["type"]):
+                targets_by_type[part["type"]].append(str(part.get("name", part.get("id"))))
+    descriptions = []
+    for command_type, targets in targets_by_type.items():
+        remainder = f" and {len(targets) - 10} more" if len(targets) > 10 else ""
+        descriptions.append(f"{command_type} of {', '.join(targets[:10])}{remainder} {consequences[command_type]}")
+    if descriptions:
+        confirm_action(invocation, "; ".join(descriptions))
+
+
+def submit_command(invocation: Invocation, command: Any) -> Any:
+    if invocation.options.force:
+        command["force"] = True
+    if invocation.options.dry_run:
+        return invocation.client.preview_command(command)
+    confirm_commands(invocation, [command])
+    return invocation.client.submit_command(command, invocation.begin_write())
+
+
+def build_command(invocation: Invocation, **fields: Any) -> dict[str, Any]:
+    return {"type": invocation.operation.command_type, **invocation.get_fields(), **fields}
+
+
+def submit_and_wait(invocation: Invocation, command: Any) -> Any:
+    result = submit_command(invocation, command)
+    if not invocation.options.wait or invocation.options.dry_run:
+        return result
+    epoch = result["epoch"]
+    invocation.recovery_hint = f"the command is applied in epoch {epoch}; wait with `clustermapctl barrier {epoch}`"
+    try:
+        return result | {"barrier": invocation.client.wait_for_barrier(epoch, invocation.options.wait_timeout)}
+    except RequestError as error:
+        # Any other exit code would state that the command had no effect.
+        response = result | {"barrier": error.response, "error": error.response["error"]}
+        raise BarrierTimeoutError(response) from error
+
+
+def run_command(invocation: Invocation) -> Any:
+    return submit_and_wait(invocation, build_command(invocation))
+
+
+def run_daemon_command(invocation: Invocation) -> Any:
+    """Several ids become one batch."""
+    ids = dict.fromkeys(daemon_id for group in invocation.options.id for daemon_id in group)
+    commands = [build_command(invocation, id=daemon_id) for daemon_id in ids]
+    return submit_and_wait(invocation, _combine_commands(commands))
+
+
+def run_confirmed_pool_command(invocation: Invocation) -> Any:
+    return submit_and_wait(invocation, build_command(invocation, confirm=invocation.options.name))
+
+
+def run_blocklist_command(invocation: Invocation) -> Any:
+    command = build_command(invocation)
+    if command.keys() & {"address", "client", "instance_id"} not in ({"address"}, {"client", "instance_id"}):
+        raise UsageError("expected either ADDRESS, or --client and --instance-id (see `clustermapctl session list`)")
+    return submit_and_wait(invocation, command)
+
+
+def set_override(invocation: Invocation) -> Any:
+    daemons = [daemon_id for group in invocation.options.daemons for daemon_id in group]
+    return submit_and_wait(invocation, build_command(invocation, daemons=daemons))
+
+
+def grant_client(invocation: Invocation) -> Any:
+    grants = invocation.options.pools
+    if len(dict(grants)) < len(set(grants)):
+        raise UsageError("--pool gives one pool two access modes; use POOL:rw for both")
+    return submit_and_wait(invocation, build_command(invocation, pools=dict(grants)))
+
+
+def create_token(invocation: Invocation) -> Any:
+    """Only the hash of the secret is sent. The secret is kept whenever the token may exist."""
+    options = invocation.options
+    if options.token_sha256:
+        if options.secret_file:
+            raise UsageError("--secret-file and --token-sha256 exclude each other")
+        return submit_command(invocation, build_command(invocation))
+    token = os.urandom(_TOKEN_BYTE_COUNT).hex()
+    command = build_command(invocation, token_sha256=hashlib.sha256(token.encode()).hexdigest())
+    if options.dry_run:
+        return submit_command(invocation, command)
+    client, request_id = invocation.client, invocation.begin_write()
+    invocation.recovery_hint = f"the token is valid if `clustermapctl command cancel {request_id}` reports applied"
+    secret_fields = {"secret_file": options.secret_file} if options.secret_file else {"token": token}
+    if options.secret_file:
+        write_private_file(options.secret_file, f"{token}\n".encode())
+    try:
+        return client.send_write("POST", invocation.get_path(), command, request_id) | secret_fields
+    except UnknownOutcomeError as error:
+        error.response.update(secret_fields)
+        if options.output != "json" and not options.secret_file:
+            output.print_lines([token])
+        raise
+    except RequestError:
+        if options.secret_file:
+            os.remove(options.secret_file)
+        raise
+
+
+def submit_file(invocation: Invocation) -> Any:
+    commands = [entry.command for entry in read_commands(invocation.options.file)]
+    return submit_and_wait(invocation, _combine_commands(commands))
+
+
+def run_cluster_operation(invocation: Invocation) -> Any:
+    operation = invocation.operation
+    if operation.consequence:
+        confirm_action(invocation, operation.consequence.format_map(vars(invocation.options)))
+    method, path = operation.route.split()[0], invocation.get_path()
+    return invocation.client.send_write(method, path, invocation.get_fields(), invocation.begin_write())
+
+
+def get_result(invocation: Invocation) -> Any:
+    return _check_applied(invocation.client.get_result(invocation.options.request_id))
+
+
+def cancel_command(invocation: Invocation) -> Any:
+    return _check_applied(invocation.client.cancel_command(invocation.options.request_id))
+
+
+def _check_applied(result: Any) -> Any:
+    if result["status"] == "rejected":
+        raise RejectedError(result)
+    return result
+
+
+def _combine_commands(commands: list[dict[str, Any]]) -> dict[str, Any]:
+    return commands[0] if len(commands) == 1 else {"type": "batch", "commands": commands}
