@@ -29,7 +29,7 @@ L is the leader and R the member that lost its disk; A, B and C are the others.
 
 Both were liveness bugs. No seed has violated safety in the consensus core.
 
-- Catch-up fetched one message per round trip, and took 22 s for 518 entries with small messages and a slow link (2 of 20,000 seeds). A `Fetch` is now answered with a whole window, 8 times as much.
+- Catch-up fetched one message per round trip, and took 22 s for 518 entries with small messages and a slow link (2 of 20,000 seeds). A `Fetch` is now answered with a whole window, by default 8 messages.
 - A member waited forever for the log of a peer that had answered once and could then only send (1 of 30,000 seeds).
 
 ## Cost

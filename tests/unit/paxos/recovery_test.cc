@@ -60,9 +60,12 @@ TEST_F(DiskRecovery, WipedMemberAdoptsAnAcceptedValueThatNoPeerKnowsToBeChosen) 
   };
   propose(1, "a");
   ASSERT_THAT(members[1].chosen_payloads, ElementsAre("a"));
-  partition_network({{2, 3}, {2, 4, 5}});
+  is_delivered = [](const Packet& packet) { return packet.sender_id != 1 && !packet.message.has_fetch_reply(); };
   wipe_member(2);
   run_for(200ms);
+  EXPECT_TRUE(get_core(2).is_suspect());
+  deliver_withheld_messages(3, 2);
+  run_for(100ms);
   partition_network({{2, 4, 5}});
   run_for(1s);
   EXPECT_THAT(members[5].chosen_payloads, ElementsAre("a"));
@@ -103,21 +106,21 @@ TEST_F(DiskRecovery, RepliesOfAllMembersDoNotSufficeAcrossAPeerRestart) {
   start_cluster();
   partition_network({{1, 2, 3}});
   propose(1, "a");
-  // Members 4 and 5 never obtain the entry, and member 3 hears from no member that has it.
-  const LogIndex index = get_core(1).get_commit_index();
-  is_delivered = [&](const Packet& packet) {
-    if (packet.receiver_id == 3) return packet.message.last_position().index() < index;
-    return packet.message.has_recover() || (packet.receiver_id <= 2 && !packet.message.has_pre_vote_reply());
-  };
   wipe_member(3);
-  for (const MemberId id : {1, 2, 1, 2}) {
-    wipe_member(id);
-    const auto is_normally_delivered = is_delivered;
-    is_delivered = [&](const Packet& packet) { return !packet.message.has_fetch() && is_normally_delivered(packet); };
+  for (int round = 0; round < 2; ++round) {
+    partition_network({{3, 4, 5}});
     run_for(200ms);
-    is_delivered = is_normally_delivered;
-    run_for(1s);
-    ASSERT_FALSE(get_core(id).is_suspect());
+    for (const MemberId id : {1, 2}) {
+      wipe_member(id);
+      partition_network({{id, 3}});
+      run_for(200ms);
+      // Only this member's recovery proceeds, so members 4 and 5 never obtain the entry.
+      is_delivered = [id](const Packet& packet) {
+        return packet.receiver_id == id || (packet.receiver_id != 3 && packet.message.recovering());
+      };
+      run_for(1s);
+      ASSERT_FALSE(get_core(id).is_suspect());
+    }
   }
   EXPECT_TRUE(get_core(3).is_suspect());
 }
