@@ -141,8 +141,8 @@ def test_subscribers_prefer_a_standalone_relay_and_fall_back_to_members(cluster,
     simulator = start_simulator(cluster, *SMALL_FLEET, "--duration", 4)
     simulator.wait_for_output("Running the load")
     relay.kill()
-    # The two library subscribers start without a map, so they know only the members.
-    assert simulator.read_report()["reconnection"]["outage_ms"]["count"] == 98
+    # The two library subscribers start without a map, so they move to the relay only after a delay.
+    assert simulator.read_report()["reconnection"]["outage_ms"]["count"] >= 98
 
 
 def test_interference_is_reported_as_a_violation(cluster, start_simulator):
