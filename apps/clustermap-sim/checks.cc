@@ -70,8 +70,11 @@ void check_status(const Command& command, CommandStatus expected_status, Violati
 // Compares each epoch with the newest applied command on every record that the epoch or its commands change.
 class EffectChecker {
  public:
-  EffectChecker(const Commands& commands, Violations& violations)
+  EffectChecker(const Commands& commands, const RecordReader& initial_records, Violations& violations)
       : commands_(sort_by_log_index(commands)), violations_(violations) {
+    for (const Command& command : commands) {
+      if (!command.is_applied()) expect_initial_records(command, initial_records);
+    }
     std::erase_if(commands_, [](const Command* command) { return !command->is_applied(); });
   }
 
@@ -97,6 +100,16 @@ class EffectChecker {
     const Effect* effect;
   };
 
+  // The records of a failed command keep their initial values until another command is applied to them.
+  void expect_initial_records(const Command& command, const RecordReader& initial_records) {
+    for (const Effect& effect : command.effects) {
+      const auto value = initial_records.find_record(effect.key);
+      initial_effects_.push_back(value ? Effect{kPut, effect.key, read_marker(effect.key, *value)}
+                                       : Effect{kDelete, effect.key});
+      newest_writes_[effect.key] = {&command, &initial_effects_.back()};
+    }
+  }
+
   // Returns the keys that the commands up to `epoch` write.
   std::set<std::string_view> advance_to_epoch(Epoch epoch) {
     std::set<std::string_view> keys;
@@ -117,7 +130,7 @@ class EffectChecker {
     const std::optional<std::string_view> value = transition.records.find_record(key);
     const bool has_expected_marker = !value || !effect->marker || effect->marker == read_marker(key, *value);
     if (value.has_value() == (effect->operation != kDelete) && has_expected_marker) return;
-    add_violation(violations_, "applied_in_map",
+    add_violation(violations_, command->is_applied() ? "applied_in_map" : "failed_command_writes_nothing",
                   fmt::format("record '{}' of epoch {} contradicts its newest command; {}", key, transition.epoch,
                               describe_command(*command)));
     newest_writes_.erase(entry);
@@ -125,6 +138,7 @@ class EffectChecker {
 
   std::vector<const Command*> commands_;
   size_t next_index_ = 0;
+  std::deque<Effect> initial_effects_;
   std::unordered_map<std::string_view, Write> newest_writes_;
   Violations& violations_;
 };
@@ -156,8 +170,8 @@ void check_outcomes(const Commands& commands, const RecordReader& initial_record
 }
 
 void check_effects(const Commands& commands, const History& history, Violations& violations) {
-  EffectChecker checker(commands, violations);
   const EpochState& initial_state = history.front().state;
+  EffectChecker checker(commands, initial_state.records, violations);
   // A command that changes nothing may name the initial epoch.
   checker.check_epoch({initial_state.epoch, initial_state.records, initial_state.records, nullptr});
   replay_history(history, [&](const EpochTransition& transition) { checker.check_epoch(transition); });

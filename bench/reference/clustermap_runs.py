@@ -42,6 +42,8 @@ def run_simulator(
 def measure_load(run: Run, *arguments: object) -> Result:
     with start_cluster(run) as cluster:
         result, report = run_simulator(run, cluster, list(arguments))
+    if unavailable_count := result.figures.get("unavailable_commands"):
+        result.violations.append(f"{unavailable_count} commands met no quorum or an overload, although nothing failed")
     if report and report["subscriber_count"]:
         result.figures["fence_p99_ms"] = report["fence_ms"]["p99"]
         result.figures["commit_p99_ms"] = report["commit_ms"]["p99"]

@@ -98,6 +98,11 @@ TEST_F(ReportTest, DetectsAWriteOfAFailedCommand) {
   EXPECT_THAT(find_violations(), ElementsAre(StartsWith("failed_command_writes_nothing")));
 }
 
+TEST_F(ReportTest, DetectsACommandThatIsAppliedAfterItsRefusal) {
+  run.commands[0].outcome = {.status = CommandStatus::kRefused, .is_unavailable = true};
+  EXPECT_THAT(find_violations(), ElementsAre(StartsWith("failed_command_writes_nothing")));
+}
+
 TEST_F(ReportTest, DetectsTwoHashesOfOneEpoch) {
   run.measurements.hashes[2] = "another hash";
   EXPECT_THAT(find_violations(), ElementsAre(StartsWith("one_hash_per_epoch")));
