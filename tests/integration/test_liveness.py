@@ -66,20 +66,22 @@ def test_stopped_daemon_is_marked_out_and_its_boot_marks_it_in(fleet):
     assert fleet.get_daemons()[0]["in"]
 
 
-def test_outage_longer_than_the_beacon_timeout_marks_nobody_down(create_cluster):
-    settings = {"controller": {"beacon_timeout_seconds": 25, "down_out_seconds": 1}}
+def test_outage_of_the_service_advances_no_timer(create_cluster):
+    settings = {"controller": {"beacon_timeout_seconds": 25, "down_out_seconds": 20}}
     fleet = Fleet(create_cluster(member_count=3, settings=settings))
+    fleet.repeat_notice([0], {"shutdown": True}, expected_down_ids=[0])
     for member in fleet.cluster.members:
         member.send_signal(signal.SIGSTOP)
     time.sleep(27)
     for member in fleet.cluster.members:
         member.send_signal(signal.SIGCONT)
     fleet.cluster.wait_for_leader()
-    # Daemon 4 stays silent, so it would be marked down with daemon 0 if the outage counted.
-    fleet.repeat_notice([1, 2, 3], {"beacon": True}, expected_down_ids=[])
-    fleet.repeat_notice([0], {"shutdown": True}, expected_down_ids=[0])
+    time.sleep(3)
+    assert [(daemon["up"], daemon["in"]) for daemon in fleet.get_daemons()] == [(False, True)] + [(True, True)] * 4
+
+    # Both timers do expire once the service has run for long enough. Daemon 4 stays silent.
+    fleet.repeat_notice([1, 2, 3], {"beacon": True}, expected_down_ids=[0, 4])
     wait_until(lambda: not fleet.get_daemons()[0]["in"], "daemon 0 out")
-    assert fleet.get_daemons()[4]["up"]
 
 
 def test_blocklist_entry_expires(create_cluster):

@@ -112,8 +112,15 @@ def test_new_certificate_is_served_without_a_restart(create_cluster):
     assert status["quorum"] and set(status["restart_counts"].values()) == {0}
 
 
-@pytest.mark.parametrize("mismatch", ["certificate_authority", "certificate_name", "cluster_id"])
-def test_peer_port_refuses_a_member_with_wrong_credentials(create_cluster, mismatch):
+@pytest.mark.parametrize(
+    "mismatch, expected_log_text",
+    [
+        ("certificate_authority", "certificate verify failed"),
+        ("certificate_name", "certificate has the name"),
+        ("cluster_id", "refused this member"),
+    ],
+)
+def test_peer_port_refuses_a_member_with_wrong_credentials(create_cluster, mismatch, expected_log_text):
     cluster = create_cluster(member_count=3)
     *others, member = cluster.members
     member.kill()
@@ -125,7 +132,7 @@ def test_peer_port_refuses_a_member_with_wrong_credentials(create_cluster, misma
         member.config_file.write_text(member.config_file.read_text().replace(cluster.cluster_id, "0" * 32))
         shutil.rmtree(member.data_directory)
     member.start()
-    wait_until(lambda: ssl.get_server_certificate(("127.0.0.1", member.port)), "the peer port")
+    wait_until(lambda: expected_log_text in others[0].log_file.read_text(), "the refusal in the log")
     cluster.wait_for_leader(others)
 
     others[1].kill()
