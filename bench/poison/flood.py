@@ -30,7 +30,7 @@ def measure_p99_ms(cluster: Cluster, label: str, duration_s: float) -> float:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--duration", type=float, default=15)
+    parser.add_argument("--duration", type=float, default=60)
     parser.add_argument("--connections", type=int, default=10)
     parser.add_argument("--stage", choices=STAGES, action="append")
     options = parser.parse_args()
