@@ -6,6 +6,8 @@ namespace clustermap::gateway {
 namespace {
 
 constexpr size_t kMaxBatchBytes = 64 << 10;
+constexpr net::Clock::duration kMinCrashBackoff = std::chrono::milliseconds(5);
+constexpr net::Clock::duration kMaxCrashBackoff = std::chrono::milliseconds(250);
 
 }  // namespace
 
@@ -15,12 +17,12 @@ void FairQueue::push_job(Job job) {
   flow.jobs.push_back(std::move(job));
 }
 
-std::optional<Batch> FairQueue::take_batch(size_t idle_worker_count) {
+std::optional<Batch> FairQueue::take_batch(size_t idle_worker_count, net::Clock::time_point now) {
   decltype(flows_)::pointer next = nullptr;
   for (auto& entry : flows_) {
     const auto& [id, flow] = entry;
     const size_t occupied_count = id.is_read ? read_worker_count_ : flow.worker_count;
-    if (flow.jobs.empty() || idle_worker_count < (occupied_count == 0 ? 1 : 2)) continue;
+    if (flow.jobs.empty() || now < flow.resume_time || idle_worker_count < (occupied_count == 0 ? 1 : 2)) continue;
     if (next == nullptr || flow.virtual_time < next->second.virtual_time) next = &entry;
   }
   if (next == nullptr) return std::nullopt;
@@ -51,6 +53,12 @@ void FairQueue::finish_batch(const Batch& batch, net::Clock::duration worker_tim
   flow.virtual_time += worker_time;
   flow.is_recently_used = true;
   flow.time_per_job = std::max(worker_time / static_cast<int64_t>(batch.initial_job_count), net::Clock::duration(1));
+  if (batch.has_crashed) {
+    flow.resume_time = net::Clock::now() + flow.crash_backoff;
+    flow.crash_backoff = std::clamp(2 * flow.crash_backoff, kMinCrashBackoff, kMaxCrashBackoff);
+  } else {
+    flow.crash_backoff = {};
+  }
   --flow.worker_count;
   if (batch.flow_id.is_read) --read_worker_count_;
 }

@@ -33,6 +33,7 @@ struct Batch {
   FlowId flow_id;
   std::deque<Job> jobs;
   size_t initial_job_count = 0;
+  bool has_crashed = false;  // A job crashed the worker process.
 };
 
 // Decides which jobs an idle worker runs next: those of the flow that has used the least worker time. The last idle
@@ -41,10 +42,10 @@ struct Batch {
 class FairQueue {
  public:
   void push_job(Job job);
-  std::optional<Batch> take_batch(size_t idle_worker_count);
+  std::optional<Batch> take_batch(size_t idle_worker_count, net::Clock::time_point now = net::Clock::now());
   // Moves the jobs that remain in `batch` to the front of their flow.
   void requeue_jobs(Batch& batch);
-  // Must be called once for each batch taken.
+  // Must be called once for each batch taken. Consecutive crashes suspend the flow, with exponential backoff.
   void finish_batch(const Batch& batch, net::Clock::duration worker_time);
   std::vector<Job> take_expired_jobs(net::Clock::time_point now);
   // Discards the usage history of the flows that have been idle since the previous call.
@@ -58,6 +59,8 @@ class FairQueue {
     std::deque<Job> jobs;
     net::Clock::duration virtual_time{};
     net::Clock::duration time_per_job = kBatchTime;
+    net::Clock::duration crash_backoff{};
+    net::Clock::time_point resume_time;
     size_t worker_count = 0;
     bool is_recently_used = false;
   };

@@ -8,6 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kJobTimeout = 10s;
+constexpr auto kBackoffCheckInterval = 5ms;
 
 pb::InvocationResult make_sandbox_failure(const std::string& stage, const EpochState& state) {
   pb::InvocationResult result;
@@ -31,7 +32,7 @@ std::string get_active_module(const EpochState& state) {
 
 WorkerPool::WorkerPool(net::EventLoop& loop, const std::filesystem::path& module_directory, size_t worker_count,
                        const EpochState& state)
-    : loop_(loop), state_(state), workers_(worker_count), expiry_timer_(loop) {
+    : loop_(loop), state_(state), workers_(worker_count), expiry_timer_(loop), backoff_timer_(loop) {
   for (Worker& worker : workers_) {
     worker.client = std::make_unique<WorkerClient>(
         loop, module_directory,
@@ -77,7 +78,7 @@ void WorkerPool::dispatch_batches() {
   for (Worker& worker : workers_) {
     if (worker.batch) continue;
     worker.batch = queue_.take_batch(idle_count--);
-    if (!worker.batch) return;
+    if (!worker.batch) break;
     worker.state = state_;
     worker.start_time = net::Clock::now();
     const int64_t timestamp_ms = net::get_unix_time_ms();
@@ -86,6 +87,9 @@ void WorkerPool::dispatch_batches() {
       job.invocation.set_timestamp_ms(timestamp_ms);
       worker.client->invoke(job.invocation);
     }
+  }
+  if (queue_.get_queued_count() > 0 && !backoff_timer_.is_pending()) {
+    backoff_timer_.start_once(kBackoffCheckInterval, [this] { schedule_dispatch(); });
   }
 }
 
@@ -104,6 +108,7 @@ void WorkerPool::handle_loss(Worker& worker, WorkerClient::Loss loss) {
   std::deque<Job>& jobs = worker.batch->jobs;
   if (jobs.empty()) return release_worker(worker);
   if (loss == WorkerClient::Loss::kFaulted) {
+    worker.batch->has_crashed = true;
     const pb::InvocationResult result = make_sandbox_failure(worker.client->get_fault_stage(), worker.state);
     jobs.front().on_result(jobs.front().invocation, &result, worker.state);
     jobs.pop_front();

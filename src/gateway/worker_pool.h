@@ -48,6 +48,7 @@ class WorkerPool {
   FairQueue queue_;
   std::vector<Worker> workers_;
   net::Timer expiry_timer_;
+  net::Timer backoff_timer_;
   bool is_interpreting_ = false;
   bool is_dispatch_scheduled_ = false;
 };

@@ -79,6 +79,19 @@ TEST_F(FairQueueTest, RequeuedJobsKeepTheirOrder) {
   for (size_t index = 0; index < 9; ++index) EXPECT_EQ(batch.jobs[index].invocation.command_index(), index + 1);
 }
 
+TEST_F(FairQueueTest, SuspendsAFlowOnlyAfterConsecutiveCrashes) {
+  push_jobs("a", 10);
+  net::Clock::time_point time_before_crash;
+  for (const bool has_crashed : {true, false, true, true}) {
+    Batch batch = queue.take_batch(1).value();
+    batch.has_crashed = has_crashed;
+    time_before_crash = net::Clock::now();
+    queue.finish_batch(batch, 10ms);
+  }
+  EXPECT_FALSE(queue.take_batch(1, time_before_crash));
+  EXPECT_TRUE(queue.take_batch(1, net::Clock::now() + 1s));
+}
+
 TEST_F(FairQueueTest, ExpiresOnlyJobsPastTheirDeadline) {
   push_jobs("a", 10);
   EXPECT_EQ(queue.take_expired_jobs(net::Clock::time_point(2s)).size(), 3);
