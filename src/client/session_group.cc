@@ -25,34 +25,33 @@ int compute_wait_ms(const SessionGroup::State& state, milliseconds max_wait) {
   return static_cast<int>(std::clamp(max_wait, milliseconds(0), kMaxWait).count());
 }
 
-// Returns nullptr if an earlier event of the batch has closed the link.
-RelayLink* find_link(const SessionGroup::State& state, const epoll_event& event) { return state.links[event.data.fd]; }
+void handle_link_event(const SessionGroup::State& state, const epoll_event& event) {
+  // An earlier event of the batch may have closed the link.
+  if (RelayLink* link = state.links[event.data.fd]) link->handle_events(event.events);
+}
 
-// Moves the events of expensive links to the front of `events` and returns them.
-std::span<epoll_event> handle_cheap_events(SessionGroup::State& state, std::span<epoll_event> events) {
-  size_t deferred_count = 0;
-  for (const epoll_event event : events) {
+void handle_expensive_events(const SessionGroup::State& state) {
+  const auto deadline = net::Clock::now() + kTimeSlice;
+  epoll_event event{};
+  while (epoll_wait(state.expensive_epoll_descriptor, &event, 1, 0) == 1) {
+    handle_link_event(state, event);
+    if (net::Clock::now() >= deadline) return;
+  }
+}
+
+void handle_events(const SessionGroup::State& state, std::span<const epoll_event> events) {
+  bool has_expensive_events = false;
+  for (const epoll_event& event : events) {
     if (event.data.fd == state.interrupt_descriptor) {
       eventfd_t count = 0;
       eventfd_read(state.interrupt_descriptor, &count);
-    } else if (RelayLink* link = find_link(state, event); link != nullptr && !link->is_expensive()) {
-      link->handle_events(event.events);
+    } else if (event.data.fd == state.expensive_epoll_descriptor) {
+      has_expensive_events = true;
     } else {
-      events[deferred_count++] = event;
+      handle_link_event(state, event);
     }
   }
-  return events.first(deferred_count);
-}
-
-// Level-triggered epoll reports the remaining events again. The random first index prevents starvation.
-void handle_expensive_events(SessionGroup::State& state, std::span<epoll_event> events) {
-  const auto deadline = net::Clock::now() + kTimeSlice;
-  const size_t first_index = static_cast<uint32_t>(state.random_engine());
-  for (size_t offset = 0; offset < events.size(); ++offset) {
-    const epoll_event& event = events[(first_index + offset) % events.size()];
-    if (RelayLink* link = find_link(state, event)) link->handle_events(event.events);
-    if (net::Clock::now() >= deadline) return;
-  }
+  if (has_expensive_events) handle_expensive_events(state);
 }
 
 void run_timers(SessionGroup::State& state) {
@@ -72,19 +71,22 @@ SessionGroup::State::State(const ClientConfig& config, SectionMask requested_sec
       relays(config),
       verifier(requested_sections, shared_epoch_count),
       epoll_descriptor(epoll_create1(EPOLL_CLOEXEC)),
+      expensive_epoll_descriptor(epoll_create1(EPOLL_CLOEXEC)),
       interrupt_descriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {}
 
 SessionGroup::State::~State() {
   close(interrupt_descriptor);
+  close(expensive_epoll_descriptor);
   close(epoll_descriptor);
 }
 
 SessionGroup::SessionGroup(const ClientConfig& config, SectionMask sections, size_t shared_epoch_count)
     : state_(std::make_unique<State>(config, sections, shared_epoch_count)) {
-  epoll_event event{EPOLLIN, {.fd = state_->interrupt_descriptor}};
-  if (state_->epoll_descriptor < 0 || state_->interrupt_descriptor < 0 ||
-      epoll_ctl(state_->epoll_descriptor, EPOLL_CTL_ADD, state_->interrupt_descriptor, &event) != 0) {
-    throw std::system_error(errno, std::system_category(), "cannot create the epoll instance of a session group");
+  for (const int descriptor : {state_->interrupt_descriptor, state_->expensive_epoll_descriptor}) {
+    epoll_event event{EPOLLIN, {.fd = descriptor}};
+    if (epoll_ctl(state_->epoll_descriptor, EPOLL_CTL_ADD, descriptor, &event) != 0) {
+      throw std::system_error(errno, std::system_category(), "cannot create the epoll instance of a session group");
+    }
   }
 }
 
@@ -98,7 +100,7 @@ size_t SessionGroup::process_events(milliseconds max_wait) {
   // After EINTR, such as from SIGSTOP and SIGCONT, no timeout may be judged before the sockets are read.
   if (event_count < 0) return 0;
   state.now = net::Clock::now();
-  handle_expensive_events(state, handle_cheap_events(state, std::span(state.events).first(event_count)));
+  handle_events(state, std::span(state.events).first(event_count));
   run_timers(state);
   return event_count;
 }

@@ -43,7 +43,7 @@ Result<std::unique_ptr<RelayLink>> RelayLink::open_link(SessionGroup::State& gro
   if (!target) return target.error();
   const int descriptor = socket(target->storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
   if (descriptor < 0) return make_socket_error("socket");
-  if (const Status status = connect_socket(descriptor, source, *target, group.epoll_descriptor); !status) {
+  if (const Status status = connect_socket(descriptor, source, *target, group.expensive_epoll_descriptor); !status) {
     close(descriptor);
     return status.error();
   }
@@ -62,8 +62,15 @@ RelayLink::RelayLink(SessionGroup::State& group, LinkOwner& owner, const net::En
 
 RelayLink::~RelayLink() {
   // close() alone leaves the registration in place while a forked child holds the descriptor.
-  epoll_ctl(group_.epoll_descriptor, EPOLL_CTL_DEL, socket_.get_descriptor(), nullptr);
+  control_epoll(EPOLL_CTL_DEL);
   group_.links[socket_.get_descriptor()] = nullptr;
+}
+
+void RelayLink::set_expensive(bool is_expensive) {
+  if (is_expensive_ == is_expensive) return;
+  control_epoll(EPOLL_CTL_DEL);
+  is_expensive_ = is_expensive;
+  control_epoll(EPOLL_CTL_ADD);
 }
 
 void RelayLink::send_request(const pb::SubscriberRequest& request) {
@@ -134,8 +141,13 @@ Result<std::optional<std::string_view>> RelayLink::take_next_frame(std::string_v
 void RelayLink::update_registration() {
   if (awaits_writable_ == socket_.needs_flush()) return;
   awaits_writable_ = socket_.needs_flush();
+  control_epoll(EPOLL_CTL_MOD);
+}
+
+void RelayLink::control_epoll(int operation) const {
   epoll_event event{EPOLLIN | (awaits_writable_ ? EPOLLOUT : 0U), {.fd = socket_.get_descriptor()}};
-  epoll_ctl(group_.epoll_descriptor, EPOLL_CTL_MOD, socket_.get_descriptor(), &event);
+  epoll_ctl(is_expensive_ ? group_.expensive_epoll_descriptor : group_.epoll_descriptor, operation,
+            socket_.get_descriptor(), &event);
 }
 
 }  // namespace clustermap::client

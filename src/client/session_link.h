@@ -48,6 +48,8 @@ struct SessionGroup::State {
   std::vector<epoll_event> events;
   std::string input_buffer;
   int epoll_descriptor = -1;
+  // Nested in the other, so that a batch does not poll the expensive links that it has no time for.
+  int expensive_epoll_descriptor = -1;
   int interrupt_descriptor = -1;
 };
 
@@ -63,8 +65,7 @@ class RelayLink {
   const net::Endpoint& get_endpoint() const { return endpoint_; }
   net::Clock::time_point get_last_input_time() const { return last_input_time_; }
   // A link is expensive during its handshake and during a snapshot. The group serves the other links first.
-  bool is_expensive() const { return is_expensive_; }
-  void set_expensive(bool is_expensive) { is_expensive_ = is_expensive; }
+  void set_expensive(bool is_expensive);
 
   // A failure closes the link in a later batch of events.
   void send_request(const pb::SubscriberRequest& request);
@@ -77,6 +78,7 @@ class RelayLink {
   // Consumes at least one byte of `input`. A frame that spans reads is copied once, and ends up in the empty `storage`.
   Result<std::optional<std::string_view>> take_next_frame(std::string_view& input, std::string& storage);
   void update_registration();
+  void control_epoll(int operation) const;
 
   SessionGroup::State& group_;
   LinkOwner& owner_;

@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kMinBatchBytes = 512;
 constexpr size_t kFullBatchBytes = 128 << 10;
+constexpr Epoch kBacklogAlignment = 32;
 constexpr size_t kMaxCachedBytes = 4 << 20;
 
 }  // namespace
@@ -29,6 +30,8 @@ const DeltaCompressor::Batch& DeltaCompressor::get_batch(Epoch first_epoch, Sect
 
 DeltaCompressor::Batch DeltaCompressor::encode_batch(Epoch first_epoch, SectionMask sections) {
   Batch batch{.last_epoch = first_epoch - 1};
+  // A backlog is cut at fixed epochs, so subscribers that resume at different times share its batches.
+  const bool is_backlog = first_epoch + kBacklogAlignment <= newest_epoch_;
   std::string frames;
   for (; !batch.is_full; ++batch.last_epoch) {
     const Frame* frame = history_.find_frame(batch.last_epoch + 1, sections);
@@ -37,6 +40,7 @@ DeltaCompressor::Batch DeltaCompressor::encode_batch(Epoch first_epoch, SectionM
     batch.is_full = frames.size() + (*frame)->size() > kFullBatchBytes;
     if (batch.is_full && !frames.empty()) break;
     frames += **frame;
+    if (is_backlog && (batch.last_epoch + 1) % kBacklogAlignment == 0) batch.is_full = true;
   }
   if (frames.size() < kMinBatchBytes) return batch;
   pb::RelayEvent event;

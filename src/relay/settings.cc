@@ -38,7 +38,7 @@ Settings load_settings(const NodeConfig& config) {
       static_cast<int>(table.take_integer("process_count", get_default_process_count(config), 1, 64));
   settings.max_subscribers = table.take_integer("max_subscribers", subscriber_limit, 1, subscriber_limit);
   settings.max_handshakes = max_handshakes;
-  settings.history_bytes = table.take_integer("history_kib", 16 << 10, 1, 1 << 20) << 10;
+  settings.history_bytes = table.take_integer("history_kib", 8 << 10, 1, 1 << 20) << 10;
   settings.daemon_interval = take_duration("daemon_interval_ms", 25, 0, 1000);
   settings.client_interval = take_duration("client_interval_ms", config.member_id == 0 ? 50 : 80, 0, 1000);
   settings.pacing_percent = table.take_integer("pacing_percent", 75, 0, 100);

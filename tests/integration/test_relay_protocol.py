@@ -139,7 +139,7 @@ def test_compressed_deltas_hold_every_epoch_in_fewer_bytes(replica, sections):
         frames = io.BytesIO(zstandard.decompress(batch))
         while header := frames.read(4):
             state.apply_delta(parse_message("RelayEvent", frames.read(*struct.unpack("<I", header))).delta)
-    assert len(batch_sizes) == 4 and sum(batch_sizes) < 20_000
+    assert len(batch_sizes) == 9 and sum(batch_sizes) < 20_000
 
 
 @pytest.mark.parametrize("restarts_relay", [False, True])
