@@ -6,4 +6,4 @@ target_link_libraries(clustermap_sim PUBLIC clustermap_client nlohmann_json::nlo
                                             absl::strings)
 
 add_executable(clustermap-sim main.cc)
-target_link_libraries(clustermap-sim PRIVATE clustermap_sim CLI11::CLI11)
+target_link_libraries(clustermap-sim PRIVATE clustermap_sim CLI11::CLI11 PkgConfig::jemalloc)

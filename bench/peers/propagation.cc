@@ -84,7 +84,7 @@ class Receiver {
       ++starting_count_;
       connection->watch_key(kMapKey, [this, &cursor](const etcd::WatchResponse& response) {
         if (response.created()) --starting_count_;
-        for (const auto& event : response.events()) consume_bytes(cursor, event.kv().value());
+        for (const auto& event : response.events()) consume_batch(cursor, event.kv().value());
       });
       handlers_.push_back(std::move(connection));
     } else {
@@ -108,6 +108,7 @@ class Receiver {
   struct Cursor {
     size_t position = 0;
     size_t batch_index = 0;
+    std::vector<bool> has_batch;
   };
 
   class PlainSubscriber final : public InputHandler {
@@ -128,8 +129,24 @@ class Receiver {
     cursor.position += bytes.size();
     for (size_t& index = cursor.batch_index;
          index < plan_.batches.size() && plan_.batches[index].end_position <= cursor.position; ++index) {
-      if (++holder_counts_[index] == cursors_.size()) times_.arrival_times[index] = get_time_ns();
+      count_holder(index);
     }
+  }
+
+  // Batches that are written to different members may commit in either order.
+  void consume_batch(Cursor& cursor, std::string_view bytes) {
+    const size_t batch_count = plan_.batches.size();
+    cursor.has_batch.resize(batch_count);
+    size_t index = cursor.batch_index;
+    while (index < batch_count && (cursor.has_batch[index] || plan_.get_bytes(index, index + 1) != bytes)) ++index;
+    if (index == batch_count) throw std::runtime_error("a subscriber received a wrong or repeated batch");
+    cursor.has_batch[index] = true;
+    while (cursor.batch_index < batch_count && cursor.has_batch[cursor.batch_index]) ++cursor.batch_index;
+    count_holder(index);
+  }
+
+  void count_holder(size_t batch_index) {
+    if (++holder_counts_[batch_index] == cursors_.size()) times_.arrival_times[batch_index] = get_time_ns();
   }
 
   const Plan& plan_;
@@ -179,7 +196,7 @@ class PropagationRun {
                                                 [this, index] { commit_times_[index] = get_time_ns(); });
     }
     for (const ReceiverTimes& times : receivers_) {
-      wait_until_set(times.arrival_times.back(), kDrainTimeoutSeconds, "receive every command");
+      for (const auto& time : times.arrival_times) wait_until_set(time, kDrainTimeoutSeconds, "receive every command");
     }
     return collect_samples();
   }

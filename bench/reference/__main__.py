@@ -147,8 +147,9 @@ def main() -> int:
 
     output_stem = options.output_directory / options.scenario
     output_stem.with_suffix(".json").write_text(json.dumps(results, default=dataclasses.asdict) + "\n")
+    print(f"\n{title}\n{format_table(results)}", end="", flush=True)
     plot_latency(results, title, output_stem.with_suffix(".png"))
-    print(f"\n{title}\n{format_table(results)}Wrote {output_stem}.json and .png")
+    print(f"Wrote {output_stem}.json and .png")
     return int(any(result.violations for runs in results.values() for result in runs))
 
 

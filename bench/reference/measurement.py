@@ -8,7 +8,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from reference.resources import compute_usage, sample_usage
+from reference.resources import compute_usage, measure_server_memory, sample_usage
 
 LOAD_START_LINE = "Running the load"
 # The last usage sample precedes the end of the load by this much, while every process still runs.
@@ -46,7 +46,7 @@ def run_load(run: Run, command: list[object], inject_faults: Callable[[], None] 
                 first_sample = sample_usage()
                 inject_faults()
                 time.sleep(max(0, first_sample.time_s + run.duration_s - USAGE_MARGIN_S - time.monotonic()))
-                result.figures = compute_usage(first_sample, sample_usage())
+                result.figures = compute_usage(first_sample, sample_usage()) | measure_server_memory()
             result.violations = [line.strip() for line in process.stdout if line.startswith("VIOLATION")]
             if exit_status := process.wait():
                 result.violations.append(f"{Path(str(command[0])).name} exited with status {exit_status}")

@@ -41,9 +41,7 @@ def plot_latency(results: Results, title: str, plot_file: Path) -> None:
     for case_index, (case, runs) in enumerate(results.items()):
         for round_index, result in enumerate(runs):
             axes.plot(result.timeline_ms, color=f"C{case_index}", linewidth=1, label=None if round_index else case)
-    axes.set(title=title, xlabel="Seconds of load", ylabel="Highest latency of each second (ms)", yscale="log")
-    axes.yaxis.set_major_formatter("{x:g}")
-    axes.yaxis.set_minor_formatter(lambda value, _: f"{value:g}" if f"{value:e}"[0] in "25" else "")
-    axes.grid(which="both", alpha=0.3)
-    axes.legend()
+    axes.set(title=title, xlabel="Seconds of load", ylabel="Highest latency of each second (ms)", ylim=(0, None))
+    axes.grid(alpha=0.3)
+    axes.legend(loc="upper left", bbox_to_anchor=(1, 1))
     figure.savefig(plot_file, dpi=110)

@@ -31,28 +31,37 @@ class UsageSample:
     time_s: float
     steal_s: float
     cpu_s: dict[tuple[int, str], float]  # By process id and role.
-    server_memory_bytes: int
 
 
 def sample_usage() -> UsageSample:
-    sample = UsageSample(time.monotonic(), psutil.cpu_times().steal, {}, 0)
+    sample = UsageSample(time.monotonic(), psutil.cpu_times().steal, {})
     for process, role in list_processes():
         with contextlib.suppress(psutil.NoSuchProcess):
             cpu_times = process.cpu_times()
             sample.cpu_s[process.pid, role] = cpu_times.user + cpu_times.system
-            sample.server_memory_bytes += 0 if role == LOAD_ROLE else process.memory_info().rss
     return sample
 
 
+def measure_server_memory() -> dict[str, float]:
+    """Reads only counters: a walk of the page tables for PSS would stall the servers during the load."""
+    resident_bytes = anonymous_bytes = 0
+    for process, role in list_processes():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if role != LOAD_ROLE:
+                memory = process.memory_info()
+                resident_bytes += memory.rss
+                anonymous_bytes += memory.rss - memory.shared
+    return {"server_mib": resident_bytes / 2**20, "server_anonymous_mib": anonymous_bytes / 2**20}
+
+
 def compute_usage(first: UsageSample, last: UsageSample) -> dict[str, float]:
-    """Returns mean core counts between two samples, and the servers' resident memory at the last."""
+    """Returns mean core counts between two samples."""
     elapsed_s = last.time_s - first.time_s
     cores: dict[str, float] = collections.defaultdict(float)
     for (process_id, role), cpu_s in last.cpu_s.items():
         cores[role] += (cpu_s - first.cpu_s.get((process_id, role), 0)) / elapsed_s
     return {
         "server_cores": sum(count for role, count in cores.items() if role != LOAD_ROLE),
-        "server_mib": last.server_memory_bytes / 2**20,
         "steal_cores": (last.steal_s - first.steal_s) / elapsed_s,
         **{f"{role}_cores": cores[role] for role in (LOAD_ROLE, "replica", "relay") if role in cores},
     }
