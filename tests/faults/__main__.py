@@ -16,6 +16,8 @@ from faults.recorder import Recorder
 from faults.workload.context import Context
 from faults.workload.workload import Workload
 
+SIMULATOR_REPORT_LINE_COUNT = 14
+
 
 @contextlib.contextmanager
 def open_recorder(directory):
@@ -34,7 +36,8 @@ def run_locally(options):
     with open_recorder(options.directory) as recorder:
         simulator_status = record_local_run(options, recorder)
     if options.simulator:
-        print((options.directory / "simulator.log").read_text(), f"simulator exit status: {simulator_status}", sep="")
+        last_lines = (options.directory / "simulator.log").read_text().splitlines()[-SIMULATOR_REPORT_LINE_COUNT:]
+        print(*last_lines, f"simulator exit status: {simulator_status}", sep="\n")
     return check_history(options) or simulator_status
 
 

@@ -7,13 +7,14 @@ from faults.injection import disk_faults, network_faults, process_faults
 from faults.injection.injector import Injector
 from faults.injection.local_cluster import LocalCluster
 from faults.injection.network import LoopbackNetwork, NamespaceNetwork
+from faults.injection.overlapping_faults import overlap_random_faults
 from faults.recorder import get_time
 from faults.workload.context import Context
 from faults.workload.workload import Workload
 from harness import BINARY_DIRECTORY, wait_until
 
 LOOPBACK_FAULTS = process_faults.FAULTS + disk_faults.FAULTS
-ALL_FAULTS = [*LOOPBACK_FAULTS, *network_faults.FAULTS, disk_faults.fill_disk]
+ALL_FAULTS = [*LOOPBACK_FAULTS, *network_faults.FAULTS, disk_faults.fill_disk, overlap_random_faults]
 
 
 @contextlib.contextmanager

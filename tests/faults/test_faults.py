@@ -1,7 +1,9 @@
 """One run of every fault, then each check on its history and on corrupted copies of that history."""
 
+import multiprocessing
 import shutil
 import subprocess
+import warnings
 from pathlib import Path
 
 import pytest
@@ -16,31 +18,38 @@ pytestmark = pytest.mark.timeout(1200)
 
 
 @pytest.fixture(scope="module")
-def run_directory(tmp_path_factory, request):
-    """The directory remains after a failure, for `fault-test check`."""
+def events(tmp_path_factory):
+    """The history of a run that passes every check. After a violation its directory remains, for `fault-test check`."""
     directory = tmp_path_factory.mktemp("faults")
-    has_namespaces = subprocess.run([*UNSHARE_COMMAND, "true"]).returncode == 0
-    network = "namespaces" if has_namespaces else "loopback"
-    failure_count = request.session.testsfailed
+    network = "namespaces"
+    if subprocess.run([*UNSHARE_COMMAND, "/bin/ip", "link", "add", "type", "veth"]).returncode != 0:
+        warnings.warn("user namespaces or veth are unavailable, so the fault test omits network faults")
+        network = "loopback"
     subprocess.run([Path(__file__).with_name("fault-test"), "run", directory, "--network", network], check=True)
-    yield directory
-    if request.session.testsfailed == failure_count:
-        shutil.rmtree(directory)
+    yield load_events(directory)
+    shutil.rmtree(directory)
 
 
-def test_history_covers_the_faults_and_passes_every_check(run_directory):
-    history = History(load_events(run_directory))
-    assert {name: run_check(name, history).violations for name in CHECKS} == {name: [] for name in CHECKS}
-    lost_disk_faults = {outage.name for outage in history.get_events("outage") if outage.suspect_ids}
-    assert lost_disk_faults == {"erase_disk_with_lagging_members", "restore_disk_with_lagging_members"}
+@pytest.mark.parametrize("disk_loss", ["erase_disk", "restore_disk", "revert_host"])
+def test_lost_disk_with_two_lagging_members_loses_no_acknowledged_write(events, disk_loss):
+    history = History(events)
+    assert f"{disk_loss}_with_lagging_members" in [outage.name for outage in history.get_events("outage")]
+    for check_name in ("no_epoch_without_quorum", "acknowledged_commands_survive"):
+        assert run_check(check_name, history).violations == []
 
 
 @pytest.mark.parametrize("check_name, corrupt_history", CORRUPTIONS)
-def test_check_detects_corruption(run_directory, check_name, corrupt_history):
-    events = load_events(run_directory)
-    corrupt_history(History(events))
-    violations = run_check(check_name, History(events)).violations
-    assert violations and NO_EVIDENCE not in violations
+def test_check_detects_corruption(events, check_name, corrupt_history):
+    def expect_violation():
+        corrupt_history(History(events))
+        violations = run_check(check_name, History(events)).violations
+        assert violations and NO_EVIDENCE not in violations
+
+    # The child process corrupts its own copy of `events`.
+    process = multiprocessing.get_context("fork").Process(target=expect_violation)
+    process.start()
+    process.join()
+    assert process.exitcode == 0
 
 
 def test_every_check_has_a_corruption():

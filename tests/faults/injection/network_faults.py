@@ -1,9 +1,6 @@
 """Silent packet loss between members. Clients still reach every member."""
 
 import itertools
-import signal
-
-from faults.injection.process_faults import ROLES, signal_role
 
 
 def partition_members(injector, *groups):
@@ -50,28 +47,6 @@ def keep_links_of_one_follower(injector):
     injector.sleep_between(2, 4)
 
 
-def overlap_random_faults(injector):
-    """Faults in quick succession, so that they hit elections and recoveries."""
-    cluster, generator = injector.cluster, injector.random
-    links = list(itertools.permutations(cluster.members, 2))
-    for _ in range(24):
-        member = generator.choice(cluster.members)
-        match generator.choice(("kill", "pause", "kill_role", "drop_packets", "recover", "recover")):
-            case "kill":
-                member.kill()
-            case "pause":
-                member.send_signal(signal.SIGSTOP)
-            case "kill_role":
-                signal_role(member, generator.choice(ROLES), signal.SIGKILL)
-            case "drop_packets":
-                cluster.drop_packets(generator.sample(links, generator.randrange(8)))
-            case "recover":
-                cluster.start_members(cluster.members)
-                for member in cluster.members:
-                    member.send_signal(signal.SIGCONT)
-        injector.sleep_between(0, 0.6)
-
-
 FAULTS = [
     isolate_leader,
     partition_without_majority,
@@ -79,5 +54,4 @@ FAULTS = [
     drop_leader_input,
     cut_leader_link,
     keep_links_of_one_follower,
-    overlap_random_faults,
 ]
