@@ -33,8 +33,13 @@ def check_history(options):
 def run_locally(options):
     if options.network == "namespaces" and not options.unshared:
         os.execvp(UNSHARE_COMMAND[0], [*UNSHARE_COMMAND, *sys.orig_argv, "--unshared"])
-    with open_recorder(options.directory) as recorder:
-        simulator_status = record_local_run(options, recorder)
+    try:
+        with open_recorder(options.directory) as recorder:
+            simulator_status = record_local_run(options, recorder)
+    except AssertionError:
+        # The cluster did not recover. The partial history may show why.
+        check_history(options)
+        raise
     if options.simulator:
         last_lines = (options.directory / "simulator.log").read_text().splitlines()[-SIMULATOR_REPORT_LINE_COUNT:]
         print(*last_lines, f"simulator exit status: {simulator_status}", sep="\n")
