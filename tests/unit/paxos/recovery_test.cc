@@ -53,6 +53,7 @@ TEST_F(DiskRecovery, MarkThatTheLeaderRelayedExposesARollback) {
 }
 
 TEST_F(DiskRecovery, WipedMemberAdoptsAnAcceptedValueThatNoPeerKnowsToBeChosen) {
+  settings.max_message_bytes = 1;
   start_cluster();
   const LogIndex commit_index = get_core(1).get_commit_index();
   is_delivered = [&](const Packet& packet) {
@@ -60,7 +61,9 @@ TEST_F(DiskRecovery, WipedMemberAdoptsAnAcceptedValueThatNoPeerKnowsToBeChosen) 
   };
   propose(1, "a");
   ASSERT_THAT(members[1].chosen_payloads, ElementsAre("a"));
-  is_delivered = [](const Packet& packet) { return packet.sender_id != 1 && !packet.message.has_fetch_reply(); };
+  is_delivered = [&](const Packet& packet) {
+    return packet.sender_id != 1 && packet.message.fetch_reply().segment().previous_index() < commit_index;
+  };
   wipe_member(2);
   run_for(200ms);
   EXPECT_TRUE(get_core(2).is_suspect());
