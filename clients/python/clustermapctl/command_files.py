@@ -1,6 +1,7 @@
 """Reads commands from JSON lines, a JSON array, or a CSV table of daemons."""
 
 import csv
+import difflib
 import io
 import itertools
 import json
@@ -11,6 +12,7 @@ from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
 from clustermapctl.operation import UsageError
+from clustermapctl.output import print_diagnostic
 from clustermapctl.values import parse_integer, parse_weight
 
 _REQUIRED_COLUMNS: dict[str, Callable[[str], object]] = {
@@ -109,18 +111,27 @@ def _find_header(text: str) -> tuple[int, str, list[str]]:
         for delimiter in ",;\t|":
             cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
             names = [re.sub(r"[\s-]+", "_", cell.strip().lower()) for cell in cells]
-            if len(_REQUIRED_COLUMNS.keys() & names) < 2:
-                continue
-            for name in filter(None, [*names, *_REQUIRED_COLUMNS]):
-                if name not in _COLUMNS or names.count(name) != 1:
-                    problem = "unknown" if name not in _COLUMNS else "repeated" if name in names else "missing"
-                    raise ValueError(f"line {line_number}: {problem} column {name!r}; expected {_HEADER_DESCRIPTION}")
-            return line_number, delimiter, names
+            if len(_REQUIRED_COLUMNS.keys() & names) >= 2:
+                return line_number, delimiter, names
     raise ValueError(f"expected JSON commands, or CSV with the columns {_HEADER_DESCRIPTION}")
+
+
+def _check_columns(names: list[str]) -> None:
+    """Other columns are ignored, unless they resemble an absent optional one and so may be misspelled."""
+    for name in _COLUMNS:
+        if names.count(name) > 1 or (name in _REQUIRED_COLUMNS and name not in names):
+            problem = "repeated" if name in names else "missing"
+            raise ValueError(f"{problem} column {name!r}; expected {_HEADER_DESCRIPTION}")
+    for name in names:
+        if name and name not in _COLUMNS:
+            if similar_names := difflib.get_close_matches(name, list(_COLUMNS.keys() - names), cutoff=0.45):
+                raise ValueError(f"unknown column {name!r}; rename it to {similar_names[0]!r} or remove it")
+            print_diagnostic(f"warning: ignoring column {name!r}")
 
 
 def _parse_csv(text: str) -> Iterator[Entry]:
     header_line_number, delimiter, names = _find_header(text)
+    _check_columns(names)
     lines = io.StringIO(text).readlines()[header_line_number:]
     reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True)
     for row in reader:
@@ -138,7 +149,7 @@ def _parse_daemon(names: list[str], cells: list[str]) -> dict[str, Any]:
         if cell and not name:
             raise ValueError(f"value {cell!r} is in a column without a header")
         try:
-            if cell:
+            if cell and name in _COLUMNS:
                 command[name] = _COLUMNS[name](cell)
             elif name in _REQUIRED_COLUMNS:
                 raise ValueError("the value is missing")

@@ -80,5 +80,7 @@ def _report_error(invocation: Invocation, error: errors.RequestError) -> int:
         output.print_diagnostic(f"pending daemons: {output.format_value(pending_daemons)}")
     if invocation.recovery_hint and isinstance(error, (errors.UnknownOutcomeError, errors.BarrierTimeoutError)):
         output.print_diagnostic(invocation.recovery_hint)
+    if error.response.get("status") == "refused" and vars(invocation.options).get("request_id"):
+        output.print_diagnostic("this describes only this run: an earlier run with this request id may take effect")
     _warn_if_stale(error.response)
     return exit_code

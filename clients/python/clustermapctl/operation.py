@@ -2,6 +2,7 @@
 
 import argparse
 import functools
+import shlex
 from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
@@ -78,7 +79,7 @@ class Invocation:
         """Returns the request id for the invocation's write."""
         request_id: str = self.options.request_id or generate_request_id()
         self.recovery_hint = (
-            f"the command may take effect. Repeat it with `--request-id {request_id}`, "
-            f"or get a final result with `clustermapctl command cancel {request_id}`"
+            f"the command may take effect. Repeat it with `--request-id {shlex.quote(request_id)}`, "
+            f"or get a final result with `clustermapctl command cancel {shlex.quote(request_id)}`"
         )
         return request_id

@@ -12,9 +12,9 @@ MAX_BATCH_SIZE = 1000
 
 
 def parse_integer(text: str) -> int:
-    if not re.fullmatch(r"\d{1,19}", text.strip()):
+    if not (match := re.fullmatch(r"(\d{1,19})(\.00?)?", text.strip())):
         raise ValueError(f"expected a nonnegative integer without separators, got {text!r}")
-    return int(text)
+    return int(match[1])
 
 
 def parse_positive_integer(text: str) -> int:
@@ -70,8 +70,9 @@ def parse_size(text: str) -> int:
 def parse_weight(text: str) -> float:
     """Parses TiB, or a size with a unit. A decimal comma is accepted unless it could separate thousands."""
     normalized = text.strip().lower()
-    if not re.match(r"[1-9]\d{0,2},\d{3}(?!\d)", normalized):
-        normalized = normalized.replace(",", ".")
+    if re.match(r"[1-9]\d{0,2},\d{3}(?!\d)", normalized):
+        raise ValueError(f"the comma in {text!r} is ambiguous; use a decimal point and no thousands separator")
+    normalized = normalized.replace(",", ".")
     if re.fullmatch(_NUMBER + r"(e[+-]?\d{1,2})?", normalized):
         return float(normalized)
     try:

@@ -151,6 +151,7 @@ def get_result(invocation: Invocation) -> Any:
 
 
 def cancel_command(invocation: Invocation) -> Any:
+    invocation.recovery_hint = "the command is not known to be cancelled; repeat the cancellation"
     return _check_applied(invocation.client.cancel_command(invocation.options.request_id))
 
 

@@ -1,0 +1,197 @@
+"""Typed values for the records of a subscription. Each class lists the fields of src/map/records.fbs in order."""
+
+import functools
+import struct
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass
+from typing import Annotated, Any, TypeVar, get_type_hints
+
+import flatbuffers  # type: ignore[import]
+
+from clustermap.commands import Access, FailureDomain
+
+_PUBLIC_KEY_FORMAT = "32s"
+_FIRST_VTABLE_OFFSET = 4
+_ACCESS_BY_BITS: dict[int, Access] = {1: "r", 2: "w", 3: "rw"}
+
+# Takes a flatbuffers.Table and the field's offset in it, which is 0 if the field is absent.
+_FieldReader = Callable[[Any, int], Any]
+
+
+def _make_scalar_reader(code: str, default: int = 0, convert: Callable[[int], object] = int) -> _FieldReader:
+    unpack = struct.Struct(f"<{code}").unpack_from
+    return lambda table, offset: convert(unpack(table.Bytes, table.Pos + offset)[0] if offset else default)
+
+
+def _read_bytes(table: Any, offset: int, element_size: int = 1) -> bytes:
+    if not offset:
+        return b""
+    start = table.Vector(offset)
+    return bytes(table.Bytes[start:start + element_size * table.VectorLen(offset)])
+
+
+def _read_string(table: Any, offset: int) -> str | None:
+    return _read_bytes(table, offset).decode() or None
+
+
+def _read_strings(table: Any, offset: int) -> tuple[str, ...]:
+    indexes = range(table.VectorLen(offset) if offset else 0)
+    return tuple(table.String(table.Vector(offset) + 4 * index).decode() for index in indexes)
+
+
+def _read_ids(table: Any, offset: int) -> tuple[int, ...]:
+    return tuple(value for (value,) in struct.iter_unpack("<I", _read_bytes(table, offset, 4)))
+
+
+def _read_public_key(table: Any, offset: int) -> bytes | None:
+    return _read_bytes(table, offset) or None
+
+
+def _read_public_keys(table: Any, offset: int) -> tuple[bytes, ...]:
+    return tuple(key for (key,) in struct.iter_unpack(_PUBLIC_KEY_FORMAT, _read_bytes(table, offset)))
+
+
+def _read_grants(table: Any, offset: int) -> dict[int, Access]:
+    grants = struct.iter_unpack("<II", _read_bytes(table, offset, 8))
+    return {pool_id: _ACCESS_BY_BITS[bits & 3] for pool_id, bits in grants if bits & 3}
+
+
+_UInt32 = Annotated[int, _make_scalar_reader("I")]
+_UInt64 = Annotated[int, _make_scalar_reader("Q")]
+_Int64 = Annotated[int, _make_scalar_reader("q")]
+_Bool = Annotated[bool, _make_scalar_reader("B", convert=bool)]
+_String = Annotated[str, _read_string]
+_OptionalString = Annotated[str | None, _read_string]
+
+
+@dataclass(frozen=True)
+class Record:
+    """`version` is the log index of the record's last write."""
+
+    version: _UInt64
+
+
+@dataclass(frozen=True)
+class Daemon(Record):
+    """`weight` is in TiB."""
+
+    id: _UInt32
+    host: _String
+    rack: _String
+    weight: Annotated[float, _make_scalar_reader("Q", convert=lambda millionths: millionths / 1e6)]
+    device_class: _OptionalString
+    public_key: Annotated[bytes | None, _read_public_key]
+    up: _Bool
+    is_in: _Bool
+    addresses: Annotated[tuple[str, ...], _read_strings]
+    up_from_epoch: _UInt64
+    instance_id: _OptionalString
+    down_since_ms: _Int64
+    mark_in_on_boot: _Bool
+    recent_down_count: _UInt32
+
+
+@dataclass(frozen=True)
+class Member(Record):
+    id: _UInt32
+    address: _String
+
+
+@dataclass(frozen=True)
+class Relay(Record):
+    name: _String
+    address: _String
+
+
+@dataclass(frozen=True)
+class Flag(Record):
+    flag: _String
+    scope: _String
+
+
+@dataclass(frozen=True)
+class Pool(Record):
+    """`erasure_k` is 0 in a replicated pool."""
+
+    id: _UInt32
+    name: _String
+    pg_count: _UInt32
+    size: _UInt32
+    min_size: _UInt32
+    erasure_k: _UInt32
+    erasure_m: _UInt32
+    failure_domain: Annotated[FailureDomain, _make_scalar_reader("B", convert=lambda index: ("host", "rack")[index])]
+    device_class: _OptionalString
+    quota_bytes: _UInt64
+    placement_version: Annotated[int, _make_scalar_reader("I", default=1)]
+
+
+@dataclass(frozen=True)
+class Override(Record):
+    pool_id: _UInt32
+    pg: _UInt32
+    daemons: Annotated[tuple[int, ...], _read_ids]
+
+
+@dataclass(frozen=True)
+class Client(Record):
+    """`grants` is keyed by pool id."""
+
+    name: _String
+    public_keys: Annotated[tuple[bytes, ...], _read_public_keys]
+    grants: Annotated[Mapping[int, Access], _read_grants]
+
+
+@dataclass(frozen=True)
+class BlocklistEntry(Record):
+    """`expires_at_ms` is 0 if the entry has no expiry."""
+
+    address: _OptionalString
+    client: _OptionalString
+    instance_id: _OptionalString
+    expires_at_ms: _Int64
+
+
+RecordType = TypeVar("RecordType", bound=Record)
+
+KEY_PREFIXES: dict[type[Record], bytes] = {
+    Daemon: b"t/daemon/",
+    Member: b"t/member/",
+    Relay: b"t/relay/",
+    Flag: b"t/flag/",
+    Pool: b"p/pool/",
+    Override: b"p/override/",
+    Client: b"a/client/",
+    BlocklistEntry: b"a/block/",
+}
+
+
+def decode_record(key: bytes, value: bytes) -> Record | None:
+    """Returns None for a kind that this version does not know. Raises ValueError if `value` is malformed."""
+    for record_type, prefix in KEY_PREFIXES.items():
+        if key.startswith(prefix):
+            return _decode_value(record_type, value)
+    return None
+
+
+def select_records(records: Mapping[bytes, bytes | None], record_type: type[RecordType]) -> Iterator[RecordType]:
+    """Yields the records of one type from `MapState.records` or `Update.writes`. Skips deletions."""
+    prefix = KEY_PREFIXES[record_type]
+    for key, value in records.items():
+        if value is not None and key.startswith(prefix):
+            yield _decode_value(record_type, value)
+
+
+@functools.cache
+def _list_field_readers(record_type: type) -> list[tuple[int, _FieldReader]]:
+    """Returns the vtable offset and the reader of each field."""
+    hints = get_type_hints(record_type, include_extras=True).values()
+    return [(_FIRST_VTABLE_OFFSET + 2 * index, hint.__metadata__[0]) for index, hint in enumerate(hints)]
+
+
+def _decode_value(record_type: type[RecordType], value: bytes) -> RecordType:
+    try:
+        table = flatbuffers.Table(value, struct.unpack_from("<I", value)[0])
+        return record_type(*[read(table, table.Offset(offset)) for offset, read in _list_field_readers(record_type)])
+    except (struct.error, IndexError, TypeError) as error:
+        raise ValueError(f"malformed {record_type.__name__} record: {error}") from error

@@ -1,0 +1,162 @@
+"""Failover and retry of the REST client and clustermapctl, with failed members and with scripted responses."""
+
+import contextlib
+import http.server
+import json
+import signal
+import ssl
+import threading
+
+import pytest
+
+from clustermap import Client, UnavailableError, UnknownOutcomeError
+from harness import wait_until
+from harness.clustermapctl import Clustermapctl
+
+COMMAND = {"type": "pool.create", "name": "volumes", "pg_count": 8, "size": 3}
+NO_QUORUM = (503, {"status": "refused", "error": {"code": "no_quorum", "message": "no majority"}})
+UNAUTHORIZED = (401, {"status": "refused", "error": {"code": "unauthorized", "message": "revoked"}})
+UNKNOWN = (504, {"status": "unknown", "error": {"code": "unknown", "message": "lost contact"}})
+
+
+@pytest.fixture
+def ctl(create_cluster):
+    return Clustermapctl(create_cluster(member_count=3))
+
+
+@pytest.fixture
+def stopped_cluster(create_cluster):
+    return create_cluster(member_count=3, start=False)
+
+
+@contextlib.contextmanager
+def serve_responses(cluster, respond):
+    """Yields a peer address. `respond(request_id, body)` returns (status, document), or None to disconnect."""
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            if response := respond(self.headers["Idempotency-Key"], body):
+                self.send_response(response[0])
+                self.end_headers()
+                self.wfile.write(json.dumps(response[1]).encode())
+
+        do_GET = do_POST
+
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(cluster.members[0].directory / "identity.pem")
+    port = cluster.ports.allocate_ports(2)
+    with http.server.HTTPServer(("127.0.0.1", port + 1), Handler) as server:
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever, args=(0.05,)).start()
+        try:
+            yield f"127.0.0.1:{port}"
+        finally:
+            server.shutdown()
+
+
+def test_lost_response_is_retried_and_the_command_is_applied_once(ctl):
+    results = []
+
+    def forward_request(request_id, body):
+        response = ctl.cluster.resolve_command(body, request_id)
+        results.append(response.json)
+        return (response.status, response.json) if len(results) > 1 else None
+
+    with serve_responses(ctl.cluster, forward_request) as address:
+        assert results == [ctl.get_json(f"pool create volumes --pg-count 8 --size 3 --member {address}")] * 2
+
+
+@pytest.mark.parametrize("first_response", [None, UNKNOWN, (502, "a proxy's error page")])
+@pytest.mark.parametrize("later_response", [NO_QUORUM, UNAUTHORIZED])
+def test_refusal_after_an_unanswered_attempt_is_an_unknown_outcome(stopped_cluster, first_response, later_response):
+    attempts = []
+
+    def respond(request_id, body):
+        attempts.append((request_id, body))
+        return first_response if len(attempts) == 1 else later_response
+
+    with serve_responses(stopped_cluster, respond) as address:
+        result = Clustermapctl(stopped_cluster).run_command(f"flag set noout --member {address} --timeout 2 -ojson", 6)
+    assert len(attempts) > 1 and len(set(attempts)) == 1
+    assert json.loads(result.stdout)["status"] == "unknown"
+    assert f"--request-id {attempts[0][0]}" in result.stderr
+
+
+def test_client_remembers_an_unknown_outcome_across_calls(stopped_cluster):
+    responses = iter([UNKNOWN])
+    with serve_responses(stopped_cluster, lambda *_: next(responses, NO_QUORUM)) as address:
+        client = Client(stopped_cluster.client_config_file, members=[address], timeout_s=1)
+        for request_id, error_type in [("a", UnknownOutcomeError), ("a", UnknownOutcomeError), ("b", UnavailableError)]:
+            with pytest.raises(error_type):
+                client.submit_command(COMMAND, request_id)
+
+
+@pytest.mark.parametrize("output_format", ["table", "json"])
+def test_control_characters_from_the_server_are_escaped(stopped_cluster, output_format):
+    text = "\x1b[2J\x9b\x7f\r\u202e\nforged"
+    for command, exit_code, response in [
+        ("pool list", 0, (200, {"items": [{"name": text}], "next_cursor": None})),
+        ("pool show a", 0, (200, {"item": {text: [text]}})),
+        ("pool show a", 3, (400, {"error": {"code": text, "message": text}})),
+    ]:
+        with serve_responses(stopped_cluster, lambda *_: response) as address:
+            arguments = f"{command} --member {address} -o {output_format}"
+            result = Clustermapctl(stopped_cluster).run_command(arguments, exit_code)
+        output = result.stdout + result.stderr
+        assert r"\nforged" in output and "\nforged" not in output and output.replace("\n", "").isprintable()
+
+
+def test_connection_failures_name_their_cause(ctl, stopped_cluster):
+    other_ctl = Clustermapctl(stopped_cluster)
+    assert "connection refused" in other_ctl.run_command("flag set noout", 5).stderr
+    result = other_ctl.run_command(f"flag set noout --member {ctl.cluster.members[0].address}", 5)
+    assert "TLS certificate verification failed" in result.stderr
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGSTOP, signal.SIGKILL])
+def test_new_and_open_connections_fail_over(ctl, signal_number):
+    """Each client starts at a random member, so some of the twelve use the failed one."""
+    clients = [Client(ctl.cluster.client_config_file, timeout_s=60) for _ in range(12)]
+    for client in clients[:6]:
+        client.get_status()
+    ctl.cluster.wait_for_leader().send_signal(signal_number)
+    for index, client in enumerate(clients):
+        with client:
+            client.submit_command(COMMAND | {"name": f"pool{index}"})
+            assert len(client.list_pools()["items"]) == index + 1
+
+
+def test_current_response_is_preferred_to_a_stale_one(ctl):
+    stale_page = {"epoch": 1, "stale": True, "items": [], "next_cursor": None}
+    ctl.cluster.apply_command(COMMAND)
+    with serve_responses(ctl.cluster, lambda *_: (200, stale_page)) as address:
+        for _ in range(20):
+            with Client(ctl.cluster.client_config_file, members=[address, ctl.cluster.members[0].address]) as client:
+                assert client.list_pools()["items"]
+
+
+def test_without_quorum_reads_are_stale_and_writes_are_unavailable(ctl):
+    ctl.cluster.apply_command(COMMAND)
+    ctl.cluster.wait_for_convergence()
+    ctl.cluster.kill_nodes(ctl.cluster.members[1:])
+    wait_until(lambda: not ctl.cluster.members[0].get_status()["quorum"], "the loss of quorum")
+    result = ctl.run_command("pool list")
+    assert "volumes" in result.stdout and "stale" in result.stderr
+    assert "no_quorum" in ctl.run_command("status").stdout
+    for command in ("flag set noout", "pool list --consistency linearizable", "barrier"):
+        assert ctl.get_json(f"{command} --timeout 1", 5)["error"]["code"] == "no_quorum"
+
+
+def test_watch_continues_through_a_full_restart(ctl):
+    process = ctl.start_process("watch --since 1 -o json")
+    try:
+        assert json.loads(process.stdout.readline())["epoch"] == 1
+        ctl.cluster.kill_nodes()
+        ctl.cluster.start()
+        for name in ("first", "second"):
+            epoch = ctl.cluster.apply_command(COMMAND | {"name": name})["epoch"]
+            assert json.loads(process.stdout.readline())["epoch"] == epoch
+    finally:
+        process.terminate()
+        process.communicate()
