@@ -29,7 +29,7 @@ def resolve_reference(node):
 
 
 def list_field_names(operation):
-    return {argument.destination for argument in operation.arguments if argument.is_field}
+    return {item.destination for item in operation.arguments if item.is_field or item.names == ["--force"]}
 
 
 def test_table_covers_every_route_and_parameter():

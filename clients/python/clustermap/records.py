@@ -1,6 +1,5 @@
 """Typed values for the records of a subscription. Each class lists the fields of src/map/records.fbs in order."""
 
-import functools
 import struct
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
@@ -182,16 +181,18 @@ def select_records(records: Mapping[bytes, bytes | None], record_type: type[Reco
             yield _decode_value(record_type, value)
 
 
-@functools.cache
 def _list_field_readers(record_type: type) -> list[tuple[int, _FieldReader]]:
     """Returns the vtable offset and the reader of each field."""
     hints = get_type_hints(record_type, include_extras=True).values()
     return [(_FIRST_VTABLE_OFFSET + 2 * index, hint.__metadata__[0]) for index, hint in enumerate(hints)]
 
 
+_FIELD_READERS = {record_type: _list_field_readers(record_type) for record_type in KEY_PREFIXES}
+
+
 def _decode_value(record_type: type[RecordType], value: bytes) -> RecordType:
     try:
         table = flatbuffers.Table(value, struct.unpack_from("<I", value)[0])
-        return record_type(*[read(table, table.Offset(offset)) for offset, read in _list_field_readers(record_type)])
+        return record_type(*[read(table, table.Offset(offset)) for offset, read in _FIELD_READERS[record_type]])
     except (struct.error, IndexError, TypeError) as error:
         raise ValueError(f"malformed {record_type.__name__} record: {error}") from error

@@ -29,7 +29,7 @@ def parse_command_line(words: list[str]) -> Invocation:
     if name not in OPERATIONS:
         _report_incomplete_name(name, remaining_words)
     operation = OPERATIONS[name]
-    parser = _create_parser(name, operation.arguments, usage=_format_usage(operation), description=operation.summary + ".")
+    parser = _create_parser(name, operation.arguments, usage=_format_usage(operation), description=operation.summary)
     options = parser.parse_intermixed_args([_normalize_option(word) for word in remaining_words])
     return Invocation(operation, options, list(OPERATIONS.values()))
 
