@@ -49,7 +49,7 @@ def test_table_covers_every_command_and_field():
     schemas = [resolve_reference(reference)["properties"] for reference in SCHEMAS["Command"]["oneOf"]]
     expected_fields = {schema["type"]["const"]: schema.keys() - {"type", "confirm"} for schema in schemas}
     fields = {item.command_type: list_field_names(item) for item in OPERATIONS.values() if item.command_type}
-    assert fields == expected_fields | {"batch": {"file"}}
+    assert fields == expected_fields | {"batch": {"file", "force"}}
     assert len(typing.get_args(commands.Command)) == len(schemas)
 
 

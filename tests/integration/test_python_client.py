@@ -3,13 +3,17 @@
 import base64
 import itertools
 import json
+import re
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from clustermap import Client, NotFoundError, RefusedError, RejectedError, records
 from clustermap.subscriber import Subscriber
-from harness import wait_until
+from harness import REPOSITORY_DIRECTORY, wait_until
+from harness.clustermapctl import Clustermapctl
 from harness.poison import make_poison
 from harness.subscribers import create_daemon
 
@@ -126,3 +130,19 @@ def test_subscription_records_decode_to_typed_values(client, shared_cluster):
     assert records.decode_record(b"t/later_kind/1", b"") is None
     with pytest.raises(ValueError):
         records.decode_record(b"t/daemon/1", b"\xff" * 8)
+
+
+def test_documented_examples_run_as_written(create_cluster):
+    ctl = Clustermapctl(create_cluster(member_count=3))
+    manual = (REPOSITORY_DIRECTORY / "docs/python-client.md").read_text()
+    rest_example, subscriber_example = re.findall(r"```python\n(.*?)```", manual, re.DOTALL)
+    options = {"cwd": ctl.cluster.directory, "env": {"PYTHONPATH": REPOSITORY_DIRECTORY / "clients/python"}}
+    # With -S, only the standard library is importable.
+    assert subprocess.check_output([sys.executable, "-S", "-c", rest_example], **options) == b"images 256\n"
+    ctl.run_command("key generate vm-17.pem")
+    ctl.run_command("client grant vm-17 --public-key vm-17.pem --pool images:rw")
+    with subprocess.Popen([sys.executable, "-c", subscriber_example], stdout=subprocess.PIPE, **options) as process:
+        try:
+            assert process.stdout.readline() == b"images 256\n"
+        finally:
+            process.kill()

@@ -24,10 +24,10 @@ class ClientConfig(NamedTuple):
     token_file: str | None
 
 
-def parse_member_address(text: object) -> Address:
+def parse_address(text: object, max_port: int = _MAX_PEER_PORT) -> Address:
     match = re.fullmatch(r"(\[[\w:.%]+\]|(?:[\w-]{1,63}\.)*[\w-]{1,63}\.?):(\d{1,5})", str(text).strip(), re.ASCII)
-    if not match or not 1 <= int(match[2]) <= _MAX_PEER_PORT:
-        raise ConfigError(f"member address {text!r} must be HOST:PORT with a port from 1 to {_MAX_PEER_PORT}")
+    if not match or not 1 <= int(match[2]) <= max_port:
+        raise ConfigError(f"address {text!r} must be HOST:PORT with a port from 1 to {max_port}")
     return match[1].strip("[]"), int(match[2])
 
 
@@ -84,7 +84,7 @@ def _parse_config(text: str, directory: str) -> ClientConfig:
 
     return ClientConfig(
         get_string("cluster_id"),
-        [parse_member_address(member) for member in table["members"]],
+        [parse_address(member) for member in table["members"]],
         os.path.join(directory, get_string("ca_file")),
         os.path.join(directory, get_string("token_file")) if "token_file" in table else None,
     )

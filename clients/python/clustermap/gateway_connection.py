@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 from clustermap.config import Address
 
 _HTTPS_PORT_OFFSET = 1
+_PORT_HINT = "check that the member address has the peer port, which is the HTTPS port minus 1"
 
 
 class Request(NamedTuple):
@@ -38,12 +39,12 @@ def _describe_failure(error: Exception, is_connected: bool) -> str:
     if isinstance(error, ssl.SSLCertVerificationError):
         return f"TLS certificate verification failed ({error.verify_message}); check ca_file and the member address"
     if isinstance(error, ssl.SSLError):
-        return f"TLS error ({error.reason or error})"
+        return f"TLS error ({error.reason or error}); {_PORT_HINT}"
     if isinstance(error, socket.gaierror):
         return f"cannot resolve the host name ({error.strerror})"
     if isinstance(error, OSError):
         return (error.strerror or str(error)).lower()
-    return f"invalid response ({error!r:.200})"
+    return f"invalid response ({error!r:.200}); {_PORT_HINT}"
 
 
 def _is_closed_by_peer(connection: http.client.HTTPSConnection) -> bool:

@@ -7,10 +7,12 @@ import struct
 import time
 from dataclasses import dataclass, field
 from importlib import resources
+from pathlib import Path
 from typing import Any
 
+from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
+from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat, PublicFormat
 from google.protobuf import descriptor_pb2, message, message_factory  # type: ignore[import]
 
 MAX_FRAME_BYTES = 64 << 20
@@ -57,6 +59,14 @@ class Credentials:
             "public_key": self.get_public_key(),
             "signature": key.sign(b"clustermap subscriber v1" + cluster_id.encode() + challenge),
         }
+
+
+def load_private_key(key_file: str | Path) -> bytes:
+    """Returns the `private_key` of Credentials from an unencrypted PKCS #8 PEM file."""
+    key = serialization.load_pem_private_key(Path(key_file).read_bytes(), password=None)
+    if not isinstance(key, Ed25519PrivateKey):
+        raise ValueError(f"{key_file} is not an Ed25519 private key")
+    return key.private_bytes(Encoding.Raw, PrivateFormat.Raw, NoEncryption())
 
 
 def parse_message(type_name: str, payload: bytes) -> Any:

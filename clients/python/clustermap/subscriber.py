@@ -3,22 +3,17 @@
 import contextlib
 import math
 import random
-import ssl
-import struct
 import time
-import tomllib
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
-import flatbuffers  # type: ignore[import]
-
+from clustermap.config import Address, create_tls_context, load_config, parse_address
 from clustermap.map_state import MapState, Sections, Update
-from clustermap.relay_connection import Credentials, RelayConnection, SubscriptionError
+from clustermap.records import Member, Relay, select_records
+from clustermap.relay_connection import Credentials, RelayConnection, SubscriptionError, load_private_key
 
-__all__ = ["Credentials", "Sections", "Subscriber", "SubscriptionError", "Update"]
-
-Address = tuple[str, int]
+__all__ = ["Credentials", "Sections", "Subscriber", "SubscriptionError", "Update", "load_private_key"]
 
 _SUBSCRIBER_PORT_OFFSET = 2
 _SILENCE_TIMEOUT_S = 5.0
@@ -27,19 +22,14 @@ _PROBE_DELAY_RANGE_S = (1.0, 5.0)
 _RETRYABLE_CODES = {"overloaded", "unavailable", "invalid_data"}
 
 
-def _parse_address(text: str, port_offset: int) -> Address:
-    host, _, port = text.rpartition(":")
-    return host.strip("[]"), int(port) + port_offset
-
-
 def _list_relay_addresses(records: dict[bytes, bytes]) -> Iterator[Address]:
-    address_field_offset = 8  # In the vtable of both Member and Relay; see src/map/records.fbs.
-    for key, value in records.items():
-        if key.startswith((b"t/member/", b"t/relay/")):
-            with contextlib.suppress(struct.error, ValueError, TypeError):
-                table = flatbuffers.Table(value, struct.unpack_from("<I", value)[0])
-                text = table.String(table.Pos + table.Offset(address_field_offset)).decode()
-                yield _parse_address(text, _SUBSCRIBER_PORT_OFFSET if key.startswith(b"t/member/") else 0)
+    with contextlib.suppress(ValueError):
+        for member in select_records(records, Member):
+            host, port = parse_address(member.address)
+            yield host, port + _SUBSCRIBER_PORT_OFFSET
+        for relay in select_records(records, Relay):
+            with contextlib.suppress(ValueError):
+                yield parse_address(relay.address, max_port=65535)
 
 
 class Subscriber:
@@ -56,14 +46,14 @@ class Subscriber:
         sections: Sections = Sections.ALL,
         addresses: Sequence[Address] | None = None,
     ) -> None:
-        config = tomllib.loads(Path(config_file).read_text())
+        config = load_config(config_file)
         self.state = MapState(sections)
         self.last_error: Exception | None = None
-        self._cluster_id: str = config["cluster_id"]
-        self._tls_context = ssl.create_default_context(cafile=Path(config_file).parent / config["ca_file"])
+        self._cluster_id = config.cluster_id
+        self._tls_context = create_tls_context(config)
         self._credentials = credentials
         self._fixed_addresses = addresses
-        self._member_addresses = [_parse_address(member, _SUBSCRIBER_PORT_OFFSET) for member in config["members"]]
+        self._member_addresses = [(host, port + _SUBSCRIBER_PORT_OFFSET) for host, port in config.members]
         self._untried_addresses: list[Address] = []
         self._connection: RelayConnection | None = None
         self._heartbeat: Any = None

@@ -7,7 +7,7 @@ from collections.abc import Mapping, Sequence
 from typing import Any, Self
 from urllib.parse import quote, urlencode
 
-from clustermap.config import FilePath, create_tls_context, load_config, load_token, parse_member_address
+from clustermap.config import FilePath, create_tls_context, load_config, load_token, parse_address
 from clustermap.errors import ConfigError, RequestError, UnknownOutcomeError
 from clustermap.failover import Failover
 from clustermap.gateway_connection import Gateway, Request
@@ -60,7 +60,7 @@ class Transport:
         if not re.fullmatch(r"[ -~]+", token):
             raise ConfigError("the token must be one nonempty line of printable ASCII characters")
         context = create_tls_context(self.config)
-        addresses = [parse_member_address(member) for member in members] if members else self.config.members
+        addresses = [parse_address(member) for member in members] if members else self.config.members
         self._gateways = [Gateway(address, context, token) for address in addresses]
         self._preferred_index = os.urandom(1)[0] % len(addresses)
         self._unresolved_request_ids: set[str] = set()

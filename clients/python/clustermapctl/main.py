@@ -51,8 +51,7 @@ def _run_invocation(invocation: Invocation) -> int:
     except errors.RequestError as error:
         return _report_error(invocation, error)
     except KeyboardInterrupt:
-        if invocation.recovery_hint:
-            output.print_diagnostic(f"interrupted: {invocation.recovery_hint}")
+        output.print_diagnostic("; ".join(filter(None, ["interrupted", invocation.recovery_hint])))
         raise
     if document is None:
         return 0
