@@ -49,8 +49,7 @@ ReplicaClient::ReplicaClient(net::EventLoop& loop, const NodeConfig& config, pb:
 }
 
 bool ReplicaClient::is_stale() const {
-  return !status_.quorum() ||
-         (sections_ != 0 && (state_.epoch < std::max<Epoch>(quorum_epoch_, 1) || state_.hash != feed_state_.hash));
+  return !status_.quorum() || (sections_ != 0 && (state_.epoch < std::max<Epoch>(quorum_epoch_, 1) || lagging_state_));
 }
 
 void ReplicaClient::send_request(pb::ReplicaRequest request, ReplyHandler on_reply) {
@@ -74,7 +73,7 @@ void ReplicaClient::send_read_barrier() {
   pb::ReplicaRequest request;
   request.set_read_barrier(true);
   send_request(std::move(request), [this, handlers = std::exchange(barrier_handlers_, {})](pb::ReplicaEvent& reply) {
-    const bool is_current = reply.read_barrier_passed() && state_.hash == feed_state_.hash;
+    const bool is_current = reply.read_barrier_passed() && !lagging_state_;
     for (const BarrierHandler& handler : handlers) handler(is_current);
   });
 }
@@ -111,7 +110,7 @@ void ReplicaClient::connect_to_replica() {
   hello.set_role(role_);
   connection_->send_message(hello);
   if (sections_ == 0) return;
-  feed_state_ = state_;
+  lagging_state_.reset();
   pb::ReplicaRequest request;
   request.mutable_subscribe()->set_sections(sections_);
   request.mutable_subscribe()->set_epoch(state_.epoch);
@@ -167,28 +166,29 @@ Status ReplicaClient::handle_snapshot_chunk(const pb::SnapshotChunk& chunk) {
   auto snapshot = snapshot_decoder_.add_chunk(chunk);
   if (!snapshot) return snapshot.error();
   if (!*snapshot) return {};
-  feed_state_ = **std::move(snapshot);
-  if (feed_state_.epoch > state_.epoch || feed_state_.hash == state_.hash) {
-    state_ = feed_state_;
-    handlers_.on_snapshot();
-  }
+  lagging_state_ = *std::move(snapshot);
+  adopt_state_if_caught_up();
   return {};
 }
 
 Status ReplicaClient::handle_update(const pb::StateUpdate& update) {
-  const bool was_following = feed_state_.hash == state_.hash;
+  EpochState& state = lagging_state_ ? *lagging_state_ : state_;
   if (update.has_delta()) {
-    if (Status status = apply_delta(feed_state_, update.delta()); !status) return status;
+    if (Status status = apply_delta(state, update.delta()); !status) return status;
   }
-  apply_writes(feed_state_.records, update.system_writes());
-  if (was_following) {
-    state_ = feed_state_;
+  apply_writes(state.records, update.system_writes());
+  if (lagging_state_) {
+    adopt_state_if_caught_up();
+  } else {
     handlers_.on_update(update);
-  } else if (feed_state_.hash == state_.hash) {
-    state_ = feed_state_;
-    handlers_.on_snapshot();
   }
   return {};
+}
+
+void ReplicaClient::adopt_state_if_caught_up() {
+  if (lagging_state_->epoch <= state_.epoch && lagging_state_->hash != state_.hash) return;
+  state_ = *std::exchange(lagging_state_, std::nullopt);
+  handlers_.on_snapshot();
 }
 
 void ReplicaClient::check_liveness() {

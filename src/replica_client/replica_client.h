@@ -55,6 +55,7 @@ class ReplicaClient {
   void handle_status(pb::ReplicaStatus& status);
   Status handle_snapshot_chunk(const pb::SnapshotChunk& chunk);
   Status handle_update(const pb::StateUpdate& update);
+  void adopt_state_if_caught_up();
   void check_liveness();
   void clear_quorum();
   void send_read_barrier();
@@ -80,9 +81,9 @@ class ReplicaClient {
   std::string last_disconnect_reason_;
 
   SnapshotDecoder snapshot_decoder_;
-  // Follows the connected replica, which may be behind state_.
-  EpochState feed_state_;
   EpochState state_;
+  // Follows the connected replica for as long as that is behind state_.
+  std::optional<EpochState> lagging_state_;
   pb::ReplicaStatus status_;
   // The replica's epoch when it last gained quorum. Earlier epochs are stale.
   Epoch quorum_epoch_ = 0;
