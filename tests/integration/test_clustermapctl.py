@@ -219,7 +219,7 @@ def test_cluster_operations(create_cluster):
     member = cluster.create_member()
     member.start()
     ctl.run_command(f"member add 4 {member.address} --timeout 60")
-    cluster.wait_for_leader()
+    assert ctl.get_json(f"member wait --member {cluster.members[0].address}")["member_ids"] == [1, 2, 3, 4]
     ctl.run_command("leader transfer 2 --timeout 60")
     wait_until(lambda: ctl.get_json("status")["leader_id"] == 2, "member 2 as the leader")
     ctl.run_command("member remove 1 --yes --timeout 60")

@@ -160,3 +160,14 @@ def test_watch_continues_through_a_full_restart(ctl):
     finally:
         process.terminate()
         process.communicate()
+
+
+def test_member_wait_spans_a_first_start_and_names_a_stopped_member(stopped_cluster):
+    ctl = Clustermapctl(stopped_cluster)
+    with ctl.start_process("member wait --wait-timeout 120") as process:
+        assert "connection refused" in process.stderr.readline()
+        stopped_cluster.start()
+        assert "members 1,2,3 vote" in process.communicate()[0]
+    stopped_cluster.members[2].kill()
+    stopped_cluster.wait_for_leader()
+    assert "member 3: connection refused" in ctl.get_json("member wait --wait-timeout 2", 5)["error"]["message"]

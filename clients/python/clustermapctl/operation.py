@@ -56,10 +56,13 @@ class Invocation:
 
     @functools.cached_property
     def client(self) -> Client:
+        return self.create_client(self.options.member)
+
+    def create_client(self, members: Sequence[str] | None) -> Client:
         return Client(
             self.options.config,
             token_file=self.options.token_file,
-            members=self.options.member,
+            members=members,
             timeout_s=self.options.timeout,
             linearizable=self.options.consistency is not None,
             min_epoch=self.options.min_epoch,

@@ -5,7 +5,7 @@ from typing import Any, get_args
 
 from clustermap import commands
 from clustermapctl import arguments as shared
-from clustermapctl import bulk_import, completion, faults, keys, reads, values, views, writes
+from clustermapctl import bulk_import, completion, faults, keys, readiness, reads, values, views, writes
 from clustermapctl.arguments import make_integer, make_limit, make_public_key, make_state_filter, make_switch
 from clustermapctl.operation import Argument, Invocation, Operation
 
@@ -305,6 +305,14 @@ _HISTORY = [
 
 _SERVICE = [
     _define_list("member list", "List members", "/v1/members", "id address version"),
+    _define_read(
+        "member wait", "Wait until every member votes, has quorum and is current", "/v1/status",
+        Argument(
+            "--wait-timeout", "how long to wait (default: 10m)",
+            is_field=False, type=values.parse_duration, default=600, metavar="DURATION",
+        ),
+        run=readiness.wait_for_members, render=views.render_readiness,
+    ),
     _define_cluster_operation(
         "member add", "Add a member that `clustermapd join` prepared", "POST /v1/members",
         shared.MEMBER_ID, Argument("address", "its peer address", metavar="HOST:PORT"),

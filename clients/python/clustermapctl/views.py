@@ -43,6 +43,10 @@ def render_barrier(barrier: Any) -> list[str]:
     return [f"every up daemon holds epoch {barrier['barrier_epoch']}"]
 
 
+def render_readiness(readiness: Any) -> list[str]:
+    return [f"members {format_value(readiness['member_ids'])} vote, have quorum and are current"]
+
+
 def render_status(status: Any) -> list[str]:
     reachable_count = sum(member["reachable"] for member in status["members"])
     fields = {
