@@ -1,15 +1,19 @@
 #include "cluster_directory.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 #include <toml++/toml.h>
 
+#include <nlohmann/json.hpp>
 #include <regex>
+#include <set>
 #include <sstream>
 
 #include "base/encoding.h"
 #include "certificates.h"
 #include "config/config.h"
+#include "file_owner.h"
 #include "net/files.h"
 #include "records/sha256.h"
 
@@ -37,6 +41,32 @@ void write_toml(const fs::path& file, const toml::table& table) {
   net::write_file(file, text.str(), kPublicFileMode);
 }
 
+// Edits lines, because serializing the parsed file would drop the operator's comments.
+void replace_members_table(const fs::path& file, const toml::table& members) {
+  const std::string old_text = net::read_file(file);
+  const toml::table config = toml::parse(old_text);
+  const toml::table& old_members = *config["members"].as_table();
+  if (old_members == members) return;
+  std::set<size_t> replaced_lines;
+  for (const auto& [id, address] : old_members) replaced_lines.insert(address.source().begin.line);
+  const bool has_header = !replaced_lines.contains(old_members.source().begin.line);
+  std::string new_text;
+  size_t line_number = 0;
+  for (const absl::string_view line : absl::StrSplit(absl::StripTrailingAsciiWhitespace(old_text), '\n')) {
+    if (!replaced_lines.contains(++line_number)) new_text += std::string(line) + '\n';
+    if (line_number != *replaced_lines.begin()) continue;
+    for (const auto& [id, address] : members) {
+      new_text += fmt::format("{}{} = \"{}\"\n", has_header ? "" : "members.", id.str(), address.value_or(""));
+    }
+  }
+  net::write_file(file, new_text, kPublicFileMode);
+}
+
+toml::table read_inventory(const fs::path& directory) {
+  switch_to_owner(directory / kInventoryFile, RootAccess::kKeep);
+  return toml::parse(net::read_file(directory / kInventoryFile));
+}
+
 class ClusterDirectory {
  public:
   ClusterDirectory(fs::path directory, const std::string& cluster_id)
@@ -46,7 +76,7 @@ class ClusterDirectory {
 
   explicit ClusterDirectory(fs::path directory)
       : directory_(std::move(directory)),
-        inventory_(toml::parse(net::read_file(directory_ / kInventoryFile))),
+        inventory_(read_inventory(directory_)),
         authority_{net::read_file(directory_ / "ca.pem"), net::read_file(directory_ / "ca.key")} {
     if (!inventory_["cluster_id"].is_string() || !inventory_["members"].is_table() ||
         !inventory_["relays"].is_table()) {
@@ -56,6 +86,23 @@ class ClusterDirectory {
 
   toml::table& get_members() { return *inventory_["members"].as_table(); }
   toml::table& get_relays() { return *inventory_["relays"].as_table(); }
+
+  std::string get_cluster_id() const { return inventory_["cluster_id"].value_or(""); }
+
+  // The highest id that any member has had.
+  MemberId get_last_member_id() {
+    MemberId last_id = inventory_["last_member_id"].value_or(MemberId{0});
+    for (const auto& [id, address] : get_members()) last_id = std::max<MemberId>(last_id, std::stoul(id.data()));
+    return last_id;
+  }
+
+  void replace_members(const toml::table& members) {
+    inventory_.insert_or_assign("last_member_id", get_last_member_id());
+    get_members() = members;
+    for (const auto& [id, address] : members) update_node(make_member_name(id));
+    for (const auto& [name, address] : get_relays()) update_node(fmt::format("relay-{}", name.str()));
+    write_inventory();
+  }
 
   void write_authority() const {
     net::write_file(directory_ / "ca.pem", authority_.certificate, kPublicFileMode);
@@ -100,6 +147,11 @@ class ClusterDirectory {
   }
 
  private:
+  void update_node(const std::string& node_name) {
+    const fs::path file = directory_ / node_name / "config.toml";
+    if (fs::exists(file)) replace_members_table(load_node_config(file).file, get_members());
+  }
+
   net::Endpoint find_address(const std::string& node_name) {
     const std::string key = std::regex_replace(node_name, std::regex("^(member|relay)-"), "$1s.");
     const auto address = inventory_.at_path(key).value<std::string>();
@@ -172,15 +224,13 @@ std::vector<fs::path> list_member_configs(const fs::path& directory) {
 
 fs::path create_joining_member(const fs::path& directory, MemberId member_id, const std::string& address) {
   ClusterDirectory cluster(directory);
-  toml::table& members = cluster.get_members();
-  if (member_id == 0) {
-    for (const auto& [id, value] : members)
-      member_id = std::max<MemberId>(member_id, std::stoul(std::string(id.str())) + 1);
+  const MemberId last_id = cluster.get_last_member_id();
+  if (member_id == 0) member_id = last_id + 1;
+  if (member_id <= last_id) {
+    throw std::runtime_error(fmt::format("--id {} must be above {}: member ids are never reused", member_id, last_id));
   }
   const std::string id = std::to_string(member_id);
-  if (!members.insert(id, net::format_endpoint(get_or_throw(net::parse_member_endpoint(address)))).second) {
-    throw std::runtime_error(fmt::format("member id {} is taken; ids are never reused", id));
-  }
+  cluster.get_members().insert(id, net::format_endpoint(get_or_throw(net::parse_member_endpoint(address))));
   fs::path member_directory =
       cluster.write_node(make_member_name(id), toml::table{{"member_id", member_id}, {"joins_cluster", true}});
   cluster.write_inventory();
@@ -196,6 +246,26 @@ fs::path create_relay_directory(const fs::path& directory, const std::string& na
   fs::path relay_directory = cluster.write_node("relay-" + name, {});
   cluster.write_inventory();
   return relay_directory;
+}
+
+void update_members(const fs::path& directory, std::istream& status_json) try {
+  ClusterDirectory cluster(directory);
+  const auto status = nlohmann::json::parse(status_json);
+  if (status.at("cluster_id") != cluster.get_cluster_id()) {
+    throw std::runtime_error(fmt::format("the status has cluster_id {}, and {} has \"{}\"",
+                                         status.at("cluster_id").dump(), directory.string(), cluster.get_cluster_id()));
+  }
+  if (status.at("stale") != false || status.at("members").empty()) {
+    throw std::runtime_error("the status is stale; repeat when the cluster has quorum");
+  }
+  toml::table members;
+  for (const nlohmann::json& member : status.at("members")) {
+    const auto endpoint = get_or_throw(net::parse_member_endpoint(member.at("address").get<std::string>()));
+    members.insert(std::to_string(member.at("id").get<MemberId>()), net::format_endpoint(endpoint));
+  }
+  cluster.replace_members(members);
+} catch (const nlohmann::json::exception& error) {
+  throw std::runtime_error(fmt::format("expected the output of `clustermapctl status -o json`: {}", error.what()));
 }
 
 fs::path renew_certificate(const fs::path& directory, const std::string& node_name, int validity_days) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <istream>
 #include <string>
 #include <vector>
 
@@ -25,6 +26,10 @@ std::filesystem::path create_joining_member(const std::filesystem::path& directo
                                             const std::string& address);
 std::filesystem::path create_relay_directory(const std::filesystem::path& directory, const std::string& name,
                                              const std::string& address);
+
+// Writes the members in `status_json`, a /v1/status document, to client.toml, nodes.toml and the config.toml of each
+// current node. Refuses a status that is stale or from another cluster.
+void update_members(const std::filesystem::path& directory, std::istream& status_json);
 
 // Replaces the key and certificate of `node_name`, such as "member-1", and returns their file.
 std::filesystem::path renew_certificate(const std::filesystem::path& directory, const std::string& node_name,

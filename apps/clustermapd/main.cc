@@ -3,17 +3,20 @@
 
 #include <CLI/CLI.hpp>
 #include <csignal>
+#include <iostream>
 #include <nlohmann/json.hpp>
 
 #include "base/encoding.h"
 #include "certificates.h"
 #include "cluster_directory.h"
+#include "file_owner.h"
 #include "initial_records.h"
 #include "local_admin.h"
 #include "logging.h"
 #include "net/child_process.h"
 #include "node.h"
 #include "replica/backup.h"
+#include "replica/server/member_files.h"
 #include "sandbox/fault_bundle.h"
 #include "sandbox/worker.h"
 
@@ -30,8 +33,24 @@ void print_backup_summary(const replica::BackupSummary& summary) {
   fmt::print("{}\n", fields.dump(2));
 }
 
-void restore_cluster(const NodeConfig& config, const std::filesystem::path& backup_file) {
+// config.toml may predate a membership change, so the voters that the member last recorded take precedence.
+std::map<MemberId, net::Endpoint> find_last_voters(const NodeConfig& config) {
+  const auto recorded = replica::read_recorded_members(config);
+  if (!recorded) return config.members;
+  std::map<MemberId, net::Endpoint> voters{*config.members.find(config.member_id)};
+  for (const pb::PaxosMember& member : recorded->members()) {
+    if (member.learner()) continue;
+    const auto endpoint = net::parse_endpoint(member.address());
+    if (!endpoint) throw std::runtime_error("members.bin: " + endpoint.error().message);
+    voters[member.id()] = config.members.contains(member.id()) ? config.members.at(member.id()) : *endpoint;
+  }
+  return voters;
+}
+
+void restore_cluster(NodeConfig config, const std::filesystem::path& backup_file) {
+  switch_to_owner(config.file.parent_path(), RootAccess::kKeep);
   lock_node(config);
+  config.members = find_last_voters(config);
   const Epoch epoch = replica::restore_member(
       config, backup_file, [&](const RecordSet& records) { return make_restore_writes(config, records); });
   nlohmann::ordered_json fields{{"epoch", epoch}};
@@ -99,6 +118,15 @@ class CommandLine {
     relay->add_option("--name", name_, "The relay's name")->required();
     relay->add_option("--address", address_, "HOST:PORT for subscribers")->required();
     relay->callback([this] { fmt::print("{}\n", create_relay_directory(directory_, name_, address_).string()); });
+
+    add_directory_command(app_, "update-members",
+                          "Copy the members from `clustermapctl status -o json`, on standard input, into the "
+                          "cluster directory")
+        ->callback([this] {
+          if (isatty(STDIN_FILENO) == 1)
+            throw std::runtime_error("expected a pipe from `clustermapctl status -o json`");
+          update_members(directory_, std::cin);
+        });
 
     CLI::App* certificate = app_.add_subcommand("certificate", "Manage node certificates")->require_subcommand(1);
     CLI::App* issue =

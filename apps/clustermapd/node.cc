@@ -10,6 +10,7 @@
 
 #include "cluster_directory.h"
 #include "controller/controller.h"
+#include "file_owner.h"
 #include "gateway/gateway.h"
 #include "initial_records.h"
 #include "logging.h"
@@ -98,6 +99,7 @@ void lock_node(const NodeConfig& config) {
 }
 
 void run_node(const NodeConfig& config) {
+  switch_to_owner(config.file.parent_path(), RootAccess::kDrop);
   configure_logging("supervisor", config.member_id);
   std::vector<ChildSpecification> children;
   for (const std::string& role : list_roles(config))

@@ -1,7 +1,10 @@
 #include "supervisor.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/socket.h>
+#include <sys/un.h>
 #include <sys/wait.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <list>
@@ -26,6 +29,20 @@ std::string describe_exit(int wait_status) {
   return fmt::format("exit_status={}", WEXITSTATUS(wait_status));
 }
 
+// The readiness message of sd_notify(3), so that `systemctl start` fails for a bad configuration.
+void notify_service_manager() {
+  const char* path = std::getenv("NOTIFY_SOCKET");
+  if (path == nullptr) return;
+  sockaddr_un address{.sun_family = AF_UNIX};
+  const size_t path_size = std::string_view(path).copy(address.sun_path, sizeof address.sun_path);
+  if (address.sun_path[0] == '@') address.sun_path[0] = '\0';
+  constexpr std::string_view kMessage = "READY=1";
+  const int descriptor = socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
+  sendto(descriptor, kMessage.data(), kMessage.size(), 0, reinterpret_cast<const sockaddr*>(&address),
+         offsetof(sockaddr_un, sun_path) + path_size);
+  close(descriptor);
+}
+
 class Supervisor {
  public:
   explicit Supervisor(std::filesystem::path restart_counts_file)
@@ -39,6 +56,7 @@ class Supervisor {
     }
     write_restart_counts();
     for (Child& child : children_) start_child(child);
+    notify_service_manager();
     loop_.run();
   }
 

@@ -1,0 +1,49 @@
+#!/usr/bin/env bash
+# Replaces the commands with which the runbooks administer machines, so that they run without privileges.
+# A host is a loopback address and the directory $HOSTS_DIRECTORY/ADDRESS. A package is a file that holds the path of a
+# clustermapd build. Each host runs one unit, whose process id is in its file `pid`.
+
+ssh() (
+  cd "$HOSTS_DIRECTORY/$1" || exit
+  shift
+  eval "${*//\/var\/lib\/clustermap/$PWD}"
+)
+
+scp() { cp "$1" "$HOSTS_DIRECTORY/${2/://}"; }
+
+sudo() {
+  [[ $1 != -u ]] || shift 2
+  "$@"
+}
+
+chown() { test -e "$2"; }
+
+apt-get() {
+  [[ $1 == install && $PWD == "$HOSTS_DIRECTORY"/* ]] || return 0
+  mkdir -p member relay
+  ln -sf "$(<"${!#}")" clustermapd
+  [[ ! -e pid ]] || systemctl restart "$(<unit)"
+}
+
+start_unit() {
+  local subcommand=run
+  [[ $1 == clustermap-member ]] || subcommand=relay
+  setsid ./clustermapd "$subcommand" --config "${1#clustermap-}/config.toml" </dev/null >>log 2>&1 &
+  echo $! >pid
+  echo "$1" >unit
+}
+
+stop_unit() {
+  kill "$(<pid)"
+  while pgrep --pgroup "$(<pid)" --runstates D,R,S >/dev/null; do sleep 0.05; done
+  rm pid
+}
+
+systemctl() {
+  case ${*:1:$#-1} in
+    start | 'enable --now') start_unit "${!#}" ;;
+    stop | 'disable --now') stop_unit ;;
+    restart) stop_unit && start_unit "$2" ;;
+    *) return 2 ;;
+  esac
+}
