@@ -1,21 +1,27 @@
 """`clustermapd init`, configuration errors, and the commands on a member's own host."""
 
 import base64
+import json
+import os
+import re
 import shutil
 import signal
 import ssl
 import subprocess
 import time
+import tomllib
 
 import pytest
 
 from harness import BINARY_DIRECTORY, wait_until
+from harness.cluster import REPOSITORY_DIRECTORY
 from harness.ports import PortRange
 from harness.rest import send_request
 
 
-def run_clustermapd(*arguments):
-    return subprocess.run([BINARY_DIRECTORY / "clustermapd", *arguments], capture_output=True, text=True, timeout=60)
+def run_clustermapd(*arguments, input_text=""):
+    command = [BINARY_DIRECTORY / "clustermapd", *arguments]
+    return subprocess.run(command, input=input_text, capture_output=True, text=True, timeout=60)
 
 
 def test_init_keeps_secrets_private_and_refuses_to_overwrite(tmp_path):
@@ -55,6 +61,52 @@ def test_run_names_a_bad_setting(create_cluster, line, expected_error):
     result = run_clustermapd("run", "--config", config_file)
     assert result.returncode == 1
     assert expected_error in result.stderr
+
+
+def test_every_subcommand_is_documented():
+    subcommands = re.findall(r"^  ([a-z-]+) ", run_clustermapd("--help").stdout.split("Subcommands:")[1], re.MULTILINE)
+    section = (REPOSITORY_DIRECTORY / "docs/configuration.md").read_text().split("## Subcommands")[1].split("##")[0]
+    assert set(re.findall(r"^\| `([a-z-]+) ", section, re.MULTILINE)) == set(subcommands)
+
+
+def test_update_members_keeps_comments_and_never_frees_an_id(tmp_path):
+    run_clustermapd("init", "--dir", tmp_path, "--members", "a:7100,b:7100,c:7100")
+    config_file = tmp_path / "member-1/config.toml"
+    text = f"{config_file.read_text()}\n# A comment.\n[relay]\nprocess_count = 2\n"
+    config_file.write_text(text)
+    members = [{"id": 1, "address": "a:7100"}, {"id": 2, "address": "b:7100"}]
+    status = {"cluster_id": tomllib.loads(text)["cluster_id"], "stale": False, "members": members}
+    for change, message in [({"stale": True}, "stale"), ({"cluster_id": "0"}, "cluster_id"), ({"members": 1}, "json")]:
+        result = run_clustermapd("update-members", "--dir", tmp_path, input_text=json.dumps(status | change))
+        assert result.returncode == 1 and message in result.stderr
+        assert config_file.read_text() == text
+    assert run_clustermapd("update-members", "--dir", tmp_path, input_text=json.dumps(status)).returncode == 0
+    assert config_file.read_text() == text.replace('3 = "c:7100"\n', "")
+    assert "never reused" in run_clustermapd("join", "--dir", tmp_path, "--id", "3", "--address", "d:7100").stderr
+    assert run_clustermapd("join", "--dir", tmp_path, "--address", "d:7100").stdout.endswith("member-4\n")
+
+
+def test_restore_omits_a_removed_member_that_config_toml_lists(create_cluster):
+    cluster = create_cluster(member_count=3)
+    survivor, other, _ = cluster.members
+    assert survivor.send_request("DELETE", "/v1/members/3").status == 200
+    cluster.wait_for_leader([survivor, other])
+    wait_until(lambda: len(survivor.get_status()["members"]) == 2, "the new membership")
+    survivor.terminate()
+    output = cluster.run_program("backup", "restore", "--config", survivor.config_file, "--from-survivor")
+    assert json.loads(output)["members"] == {"1": survivor.address, "2": other.address}
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_root_leaves_only_files_of_the_directory_owner(create_cluster, tmp_path):
+    cluster = create_cluster(member_count=1)
+    config = ["--config", cluster.members[0].config_file]
+    cluster.run_program("backup", "save", *config, tmp_path / "backup")
+    cluster.kill_nodes()
+    subprocess.run(["chown", "--recursive", "4321:4322", cluster.directory], check=True)
+    cluster.run_program("backup", "restore", *config, "--file", tmp_path / "backup")
+    cluster.run_program("certificate", "issue", "--dir", cluster.directory, "--node", "member-1")
+    assert {(file.stat().st_uid, file.stat().st_gid) for file in cluster.directory.rglob("*")} == {(4321, 4322)}
 
 
 def test_member_cannot_run_twice(create_cluster):

@@ -1,0 +1,182 @@
+"""Executes the command blocks of docs/runbooks/ on real members, with simulated_hosts.sh for SSH, apt and systemd."""
+
+import contextlib
+import json
+import os
+import re
+import shutil
+import signal
+import ssl
+import subprocess
+import tomllib
+
+import pytest
+
+from clustermap.subscriber import Credentials, Subscriber, SubscriptionError
+from harness.cluster import BINARY_DIRECTORY, REPOSITORY_DIRECTORY
+from harness.ports import PortRange
+from harness.subscribers import encode_public_key
+
+RUNBOOK_DIRECTORY = REPOSITORY_DIRECTORY / "docs/runbooks"
+
+
+class Site:
+    """An admin machine, hosts 1 to 6 for members, and a host for a relay."""
+
+    prelude = f"source '{REPOSITORY_DIRECTORY}/tests/harness/simulated_hosts.sh'"
+    hosts = {member_id: f"127.0.1.{member_id}" for member_id in range(1, 7)}
+    relay_host = "127.0.1.7"
+
+    def __init__(self, directory, port):
+        self.directory = directory
+        self.port = port
+        self.cluster_directory = directory / "cluster"
+        for host in [*self.hosts.values(), self.relay_host]:
+            self.get_state_directory(host).mkdir(parents=True, exist_ok=True)
+        for program in ["clustermapd", "clustermapd-faults", "clustermapd-next"]:
+            (directory / program).mkdir()
+            (directory / program / "clustermap-server_1.deb").write_text(str(BINARY_DIRECTORY.resolve() / program))
+
+    def get_state_directory(self, host):
+        return self.directory / "hosts" / host
+
+    def format_hosts(self, *member_ids):
+        return "(" + " ".join(f"[{member_id}]={self.hosts[member_id]}" for member_id in member_ids) + ")"
+
+    def run_script(self, *lines):
+        environment = os.environ | {
+            "PATH": f"{BINARY_DIRECTORY.resolve()}:{os.environ['PATH']}",
+            "HOSTS_DIRECTORY": str(self.directory / "hosts"),
+        }
+        script = "\n".join([self.prelude, *read_blocks("README"), *lines])
+        return subprocess.check_output(["bash", "-euc", script], cwd=self.directory, env=environment, text=True)
+
+    def run_runbook(self, runbook_name, blocks=slice(None), **variables):
+        """Runs `blocks` of those after the first, whose assignments `variables` override."""
+        assignments, *commands = read_blocks(runbook_name)
+        variables = {"port": self.port, "packages": "clustermapd"} | variables
+        overrides = [f"{name}={value}" for name, value in variables.items()]
+        return self.run_script(assignments, *overrides, *commands[blocks])
+
+    def run_clustermapctl(self, arguments):
+        return json.loads(self.run_script(f"clustermapctl -o json {arguments}"))
+
+    def list_values(self, noun, field):
+        return [item[field] for item in self.run_clustermapctl(f"{noun} list")["items"]]
+
+    def install_cluster(self, program="clustermapd"):
+        self.run_runbook("install", hosts=self.format_hosts(1, 2, 3, 4, 5), packages=program)
+
+    def connect_subscriber(self, host):
+        credentials = Credentials(os.urandom(32), client_name="vm-17")
+        key = encode_public_key(credentials)
+        epoch = self.run_clustermapctl(f"client grant vm-17 --pool volumes:rw --public-key {key}")["epoch"]
+        subscriber = Subscriber(self.cluster_directory / "client.toml", credentials, addresses=[(host, self.port + 2)])
+        subscriber.wait_for_epoch(epoch)
+        return subscriber
+
+    def erase_disk(self, member_id):
+        data_directory = self.get_state_directory(self.hosts[member_id]) / "member/data"
+        shutil.rmtree(data_directory)
+        return data_directory
+
+    def replace_member_2(self, relay_hosts="()"):
+        hosts = self.format_hosts(1, 3, 4, 5, 6)
+        self.run_runbook("replace-member", old_host=self.hosts[2], hosts=hosts, relay_hosts=relay_hosts)
+
+
+def read_blocks(runbook_name):
+    return re.findall(r"```sh\n(.*?)```", (RUNBOOK_DIRECTORY / f"{runbook_name}.md").read_text(), re.DOTALL)
+
+
+@pytest.fixture
+def site(tmp_path):
+    with contextlib.closing(PortRange()) as ports:
+        yield Site(tmp_path, ports.allocate_ports(3))
+        for pid_file in tmp_path.glob("hosts/*/pid"):
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(int(pid_file.read_text()), signal.SIGKILL)
+    for log_file in sorted(tmp_path.glob("hosts/*/log")):
+        print(f"--- {log_file}", *log_file.read_text().splitlines()[-20:], sep="\n")
+    shutil.rmtree(tmp_path, ignore_errors=True)
+
+
+def test_relay_follows_a_member_replacement_and_is_removed(site):
+    site.install_cluster()
+    relay_variables = {"host": site.relay_host, "port": site.port + 2}
+    site.run_runbook("add-relay", slice(0, -1), **relay_variables)
+    site.connect_subscriber(site.relay_host).close()
+
+    site.replace_member_2(f"([edge1]={site.relay_host})")
+    assert site.list_values("member", "id") == [1, 3, 4, 5, 6]
+    addresses = site.list_values("member", "address")
+    assert tomllib.loads((site.cluster_directory / "client.toml").read_text())["members"] == addresses
+    for host, node in [(site.hosts[1], "member"), (site.hosts[6], "member"), (site.relay_host, "relay")]:
+        config = tomllib.loads((site.get_state_directory(host) / node / "config.toml").read_text())
+        assert list(config["members"].values()) == addresses
+        site.connect_subscriber(host).close()
+
+    site.run_runbook("add-relay", slice(-1, None), **relay_variables)
+    assert site.list_values("relay", "name") == []
+
+
+def test_disks_are_replaced(site):
+    site.install_cluster()
+    site.run_clustermapctl("daemon create 17 --host h --rack r --weight 1")
+    site.run_runbook("replace-disk", slice(0, -1), host=site.hosts[3])
+    site.erase_disk(3).mkdir()
+    site.run_runbook("replace-disk", slice(-1, None), host=site.hosts[3])
+    daemon = site.run_clustermapctl(f"--member {site.hosts[3]}:{site.port} daemon show 17")["item"]
+    assert daemon["public_key"] == site.run_clustermapctl("key show daemon-17.pem")["public_key"]
+
+
+def test_vm_is_fenced(site):
+    site.install_cluster()
+    with site.connect_subscriber(site.hosts[1]) as subscriber:
+        (instance_id,) = site.list_values("session", "instance_id")
+        assert instance_id in site.run_runbook("fence-vm", slice(0, -1), instance_id=instance_id)
+        with pytest.raises(SubscriptionError, match="blocklist"):
+            subscriber.wait_for_epoch(site.run_clustermapctl("status")["epoch"])
+    site.run_runbook("fence-vm", slice(-1, None), instance_id=instance_id)
+    assert site.list_values("blocklist", "version") == []
+
+
+def test_fault_is_reproduced_and_its_sender_is_revoked(site):
+    site.install_cluster("clustermapd-faults")
+    command = {"type": "blocklist.add", "address": "10.0.0.1", "inject": {"kind": "abort", "stage": "apply"}}
+    site.run_script(f"! clustermapctl --token-file orchestrator.token command submit - <<<'{json.dumps(command)}'")
+    (fault_id,) = site.list_values("fault", "id")
+    assert re.search(r"reproduced:? +yes", site.run_runbook("handle-fault", fault_id=fault_id))
+    assert site.list_values("token", "name") == ["admin"]
+
+
+def test_upgrade_is_finalized_and_rolled_back(site):
+    site.install_cluster()
+    for program in ["clustermapd-next", "clustermapd"]:
+        site.run_runbook("upgrade", hosts=site.format_hosts(1, 2, 3, 4, 5), packages=program)
+        module_hash = subprocess.check_output([BINARY_DIRECTORY / program, "--version"], text=True).split()[-1]
+        assert site.run_clustermapctl("upgrade status")["active_module"] == module_hash
+
+
+def test_backup_from_before_a_member_replacement_is_restored(site):
+    site.install_cluster()
+    variables = {"host": site.hosts[1], "other_hosts": site.format_hosts(3, 4, 5, 6), "backup": "map.backup"}
+    site.run_runbook("backup-and-restore", slice(0, 1), **variables)
+    site.replace_member_2()
+    site.run_clustermapctl("pool create later --pg-count 8 --size 3")
+    for member_id in (1, 3, 6):
+        site.erase_disk(member_id)
+    site.run_runbook("backup-and-restore", slice(1, None), **variables)
+    assert site.list_values("member", "id") == [1, 3, 4, 5, 6]
+    assert (site.list_values("pool", "name"), site.list_values("flag", "flag")) == (["volumes"], [])
+
+
+def test_certificate_is_renewed_and_admin_token_is_recovered(site):
+    site.install_cluster()
+    assert "member-1" in site.run_runbook("renew-certificate", host=site.hosts[1], port=site.port + 2)
+    identity = (site.cluster_directory / "member-1/identity.pem").read_text()
+    assert ssl.get_server_certificate((site.hosts[1], site.port + 1)) in identity
+
+    (site.cluster_directory / "admin.token").unlink()
+    site.run_runbook("recover-admin-token", host=site.hosts[1])
+    assert sorted(name.split("-")[0] for name in site.list_values("token", "name")) == ["orchestrator", "recovered"]
