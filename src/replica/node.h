@@ -60,6 +60,7 @@ class Node {
   bool has_quorum() const;
   MemberId get_leader_id() const { return storage_failure_ ? 0 : core_->get_leader_id(); }
   bool has_open_submissions() const { return !forwarder_.is_idle(); }
+  bool has_unresolved_commands() const { return sequencer_.get_accepted_index() > sequencer_.get_installed_index(); }
   pb::ReplicaStatus get_status() const;
   // The newest sealed state that is durable on this member.
   const EpochState& get_published_state() const { return publisher_.get_state(); }

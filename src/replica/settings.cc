@@ -14,6 +14,7 @@ Settings parse_settings(RoleSettings table) {
   Settings settings;
   take_duration("seal_interval_ms", settings.seal_interval, 1, 1000);
   take_duration("entry_interval_ms", settings.entry_interval, 0, 100);
+  take_duration("busy_poll_ms", settings.busy_poll_time, 0, 100);
   take_duration("result_timeout_ms", settings.result_timeout, 100, 600'000);
   take_duration("election_timeout_ms", settings.paxos.election_timeout, 200, 60'000);
   take_number("retained_log_bytes", settings.paxos.retained_bytes, 0, 1LL << 32);

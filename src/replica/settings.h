@@ -13,6 +13,8 @@ struct Settings {
   // Under sustained load, the leader proposes one Commands and one Results entry per interval: every entry costs each
   // member several system calls and thread wakeups, whatever its size.
   paxos::Duration entry_interval = std::chrono::milliseconds(1);
+  // While a command is in progress, the server polls for this long after each input instead of sleeping.
+  paxos::Duration busy_poll_time{};
   // The leader rejects a command that has been the oldest without a result for this long.
   paxos::Duration result_timeout = std::chrono::seconds(5);
   // The leader refuses commands while those without a result exceed one of these limits.

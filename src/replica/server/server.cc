@@ -26,6 +26,7 @@ NodeOptions add_disk_verdict(NodeOptions options, const store::DiskDatabase& dat
 
 Server::Server(const NodeConfig& config, NodeOptions options)
     : config_(config),
+      busy_poll_time_(options.settings.busy_poll_time),
       tls_context_(config.tls, net::TlsContext::Mode::kVerifyPeer),
       database_(get_data_directory(config), make_database_handlers()),
       node_(add_disk_verdict(std::move(options), database_), database_, *this),
@@ -117,6 +118,9 @@ void Server::flush_node() {
   node_time_ += elapsed_time;
   node_.advance_time(elapsed_time);
   node_.flush_effects();
+  const bool expects_input = node_.has_open_submissions() || node_.has_unresolved_commands();
+  poll_deadline_ = node_time_ + (expects_input ? busy_poll_time_ : Duration());
+  if (!is_polling_) poll_for_input();
   if (const auto delay = node_.get_proposal_delay();
       delay && (!proposal_timer_.is_pending() || node_time_ + *delay < proposal_time_)) {
     proposal_time_ = node_time_ + *delay;
@@ -128,6 +132,15 @@ void Server::flush_node() {
                  node_.get_leader_id(), node_.get_core().get_ballot());
     publish_status();
   }
+}
+
+void Server::poll_for_input() {
+  is_polling_ = net::Clock::now() < poll_deadline_;
+  if (!is_polling_) return;
+  loop_.post([this] {
+    if (!is_flush_scheduled_) std::this_thread::yield();
+    poll_for_input();
+  });
 }
 
 void Server::handle_tick() {

@@ -42,6 +42,8 @@ class Server final : private Host {
   // Flushes the Node once, after all input that is ready in this iteration of the event loop.
   void schedule_flush();
   void flush_node();
+  // Keeps the event loop from sleeping until poll_deadline_: waking a thread takes longer than most steps of a commit.
+  void poll_for_input();
   void handle_tick();
   pb::ReplicaStatus get_status() const;
   void publish_status();
@@ -49,6 +51,7 @@ class Server final : private Host {
   void begin_shutdown();
 
   const NodeConfig& config_;
+  const Duration busy_poll_time_;
   net::EventLoop loop_;
   net::TlsContext tls_context_;
   store::DiskDatabase database_;
@@ -62,6 +65,8 @@ class Server final : private Host {
   net::Clock::time_point proposal_time_;
 
   bool is_flush_scheduled_ = false;
+  bool is_polling_ = false;
+  net::Clock::time_point poll_deadline_;
   net::Clock::time_point node_time_ = net::Clock::now();
   net::Clock::time_point next_status_time_;
   std::tuple<bool, bool, MemberId> published_status_;  // Quorum, suspicion and leader.
