@@ -34,11 +34,7 @@ def get_replica_process(member: Member) -> psutil.Process:
 def get_cpu_seconds(member: Member) -> Figures:
     replica = get_replica_process(member)
     loop_s = next(thread.user_time + thread.system_time for thread in replica.threads() if thread.id == replica.pid)
-    return {
-        "loop": loop_s,
-        "store": sum(replica.cpu_times()[:2]) - loop_s,
-        "worker": max(sum(worker.cpu_times()[:2]) for worker in replica.children(recursive=True)),
-    }
+    return {"loop": loop_s, "store": sum(replica.cpu_times()[:2]) - loop_s}
 
 
 def measure_load(cluster: Cluster, command_count: int, *arguments: object) -> Figures:
@@ -65,6 +61,11 @@ def time_first_write(cluster: Cluster, member_count: int) -> float:
 def measure_commit(cluster: Cluster) -> Iterator[Figures]:
     while True:
         yield measure_load(cluster, 2000, "--rate", 200)
+
+
+def measure_burst(cluster: Cluster) -> Iterator[Figures]:
+    while True:
+        yield measure_load(cluster, 15_000, "--rate", 3000)
 
 
 def measure_throughput(cluster: Cluster) -> Iterator[Figures]:
@@ -109,6 +110,7 @@ def measure_soak(cluster: Cluster) -> Iterator[Figures]:
 
 SCENARIOS: dict[str, Callable[[Cluster], Iterator[Figures]]] = {
     "commit": measure_commit,
+    "burst": measure_burst,
     "throughput": measure_throughput,
     "restart": measure_restart,
     "soak": measure_soak,

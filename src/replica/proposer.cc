@@ -10,6 +10,10 @@ constexpr size_t kMaxEntryBytes = 1 << 20;
 constexpr int kMaxEntryResults = 512;
 // This many entries may follow each other without Settings::entry_interval.
 constexpr int kMaxBurstEntries = 8;
+// An epoch costs every process of every member a copy of the changed tree nodes. Above 5,000 commands per second, the
+// seal interval therefore grows, up to this factor.
+constexpr Duration kSealIntervalPerCommand = std::chrono::microseconds(200);
+constexpr int kMaxSealIntervalFactor = 5;
 // Sealed at once, whatever else waits, so that a delta fits in a frame.
 constexpr size_t kMaxUnsealedBytes = 16 << 20;
 
@@ -36,6 +40,7 @@ Proposer::Proposer(const Context& context)
       last_command_index_(context.sequencer.get_accepted_index()),
       result_pacer_(make_pacer(context.settings)),
       sealed_epoch_(context.sequencer.get_store().get_state().epoch()),
+      sealed_command_index_(tally_.get_decided_index()),
       unsealed_bytes_(context.sequencer.get_store().get_unsealed_bytes()),
       has_unsealed_published_writes_(context.sequencer.get_store().get_installed_epoch() > sealed_epoch_) {
   for (CommandIndex index = tally_.get_decided_index() + 1; index <= last_command_index_; ++index) {
@@ -122,7 +127,12 @@ bool Proposer::propose_results() {
   if (results.seal()) {
     if (has_unsealed_published_writes_) {
       ++sealed_epoch_;
-      next_seal_time_ = context_.now + context_.settings.seal_interval;
+      const CommandIndex decided_index = tally_.get_decided_index();
+      const auto command_count =
+          static_cast<int64_t>(decided_index - std::exchange(sealed_command_index_, decided_index));
+      const Duration interval = context_.settings.seal_interval;
+      next_seal_time_ = context_.now + std::clamp(command_count * kSealIntervalPerCommand, interval,
+                                                  kMaxSealIntervalFactor * interval);
     }
     has_unsealed_published_writes_ = false;
     unsealed_bytes_ = 0;

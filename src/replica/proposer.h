@@ -47,6 +47,7 @@ class Proposer {
   net::TokenBucket result_pacer_;
   // The state after all decided results and proposed seals.
   Epoch sealed_epoch_;
+  CommandIndex sealed_command_index_;
   size_t unsealed_bytes_;
   bool has_unsealed_published_writes_;
   Duration next_seal_time_{};

@@ -32,7 +32,7 @@ void Publisher::publish_synced_states(uint64_t synced_sequence) {
 }
 
 void Publisher::add_barrier(BarrierHandler handler) {
-  const Duration deadline = context_.now + context_.settings.seal_interval + kBarrierTimeout;
+  const Duration deadline = context_.now + kBarrierTimeout;
   barriers_.push_back({context_.core.request_read(), deadline, std::move(handler)});
 }
 

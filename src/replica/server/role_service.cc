@@ -206,8 +206,10 @@ void RoleService::publish_update(const pb::StateUpdate& update) {
   std::map<SectionMask, Feed::EventPointer> events;
   for (auto& [id, session] : sessions_) {
     if (!session.feed) continue;
-    Feed::EventPointer& event = events[session.feed->get_sections()];
-    if (!event) event = make_event(session.feed->get_sections());
+    const SectionMask sections =
+        session.feed->get_sections() & (update.system_writes().empty() ? kPublishedSections : kAllSections);
+    Feed::EventPointer& event = events[sections];
+    if (!event) event = make_event(sections);
     if (event->has_update()) session.feed->add_update(event);
   }
   send_feed_events();
