@@ -21,11 +21,8 @@ include(cmake/targets.cmake)
 set(LIBRARY_ORDER base map module records protocol net config worker_client paxos store sandbox replica
                   replica_client client relay gateway controller)
 foreach(library IN LISTS LIBRARY_ORDER)
-  if(EXISTS ${PROJECT_SOURCE_DIR}/src/${library}/CMakeLists.txt)
-    add_subdirectory(src/${library})
-  endif()
+  add_subdirectory(src/${library})
 endforeach()
-file(GLOB library_lists CONFIGURE_DEPENDS src/*/CMakeLists.txt)
 
 add_subdirectories(apps/*)
 add_custom_target(installed_programs)
