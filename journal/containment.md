@@ -36,7 +36,7 @@ workload that happens about every 12 s, so the restart time decides the p99.
 | --- | --- | --- |
 | A new process, which receives all records | 200-400 ms | Kept for a lost zygote and for snapshots |
 | A standby worker | Not built | The retry kills the standby too |
-| A zygote holds the records, never runs a module, and forks the executor | 5-9 ms; the fork's page table copy is the largest part | Chosen |
+| A zygote holds the records, never runs a module, and forks the executor | 4-9 ms; the fork's page table copy is the largest part | Chosen |
 | The owner builds an immutable image of the records in shared memory | Not built | Would also share memory between the gateway's workers, but needs a background rebuild and a replay log |
 
 The zygote at first doubled the memory, because both processes apply every install and so stop sharing pages. An idle
@@ -62,10 +62,27 @@ load average of 65 on 32 cores, so steps under about 20% are within the noise.
 | In-place updates; reused messages in the owner | 21.2, 17.8, 18.4 | 18.4, 14.0, 18.3 | 238, 325, 390 |
 | jemalloc | 10.3, 18.6, 17.9 | 9.9, 16.4, 15.4 | 204, 322, 317 |
 
+At a load average of 45 the last row took 11.7, 11.0 and 8.3 us, 10.0, 8.6 and 8.4 us, and 158 to 190 ms.
+
 A wrong guess: dropping zstd and SHA-256 from the start was to shorten it, and doubled it. The owner spent over half of its
 time in glibc's `malloc`, building one message per record; reusing the message fixed that. The single translation unit gains
 no measurable speed and stays because it shortens the build. About 40% of what remains is the module, of which a quarter is
 the JSON lexer; the largest host cost is the lookup among speculative writes.
+
+## A poison flood
+
+`bench/poison/flood.py` compares another principal's commit p99 with and without a flood of every kind and stage; the target
+is a ratio of 2. All runs were on a machine with a load average of 25 to 55.
+
+| Method | Ratios |
+| --- | --- |
+| One cluster, alternating for 8 s; for 15 s | 1.96, 1.38, 1.62; 1.65, 2.92, 1.72 |
+| One cluster, alternating for 60 s | 1.46, 10.5, 14.6 |
+| Two clusters at the same time, 60 s, two runs | 1.31, 1.26, 1.35; 1.41, 1.72, 2.17 |
+
+The two ratios above 10 did not recur and are unexplained. In the first simultaneous run, each stall of the normal cluster
+fell in the same second as one of the flooded cluster, which points to the machine, so the benchmark now uses that method.
+The flood's own cost is highest in its first second, in which the sender spends its allowance of about 190 faults after commit.
 
 ## What went wrong
 

@@ -15,7 +15,7 @@ only the last was built.
 | --- | --- |
 | Run wasm2c and a C compiler on the member | A compiler in production, and over 20 s per module |
 | Replicate the shared object | Whoever can write the log can run native code, and all members need one architecture |
-| Always interpret | 1.7 ms per command against about 15 us: a third of a core at 200 commands/s, and no room for a burst |
+| Always interpret | 1.7 ms per command against about 10 us: a third of a core at 200 commands/s, and no room for a burst |
 | Keep the shared object of each binary that the member has run, and interpret only without it | Chosen. An ordinary upgrade or rollback never interprets |
 
 `dlopen` needs files and executable mappings, which the seccomp filter forbids. Restarting the worker whenever the active
