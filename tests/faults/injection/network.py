@@ -38,6 +38,8 @@ class NamespaceNetwork:
         self._rules = set()
         subprocess.run(["mount", "-t", "tmpfs", "tmpfs", "/run"], check=True)
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+        # A large simulated fleet may gather on one member.
+        Path("/proc/sys/net/ipv4/ip_local_port_range").write_text("1024 65535")
         run_ip_commands(["link set lo up"])
         for index, address in enumerate(self.addresses):
             run_ip_commands([
