@@ -6,7 +6,6 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
-#include <array>
 #include <cstring>
 #include <system_error>
 
@@ -118,12 +117,11 @@ bool ConnectionTable::write_bytes(Subscriber& subscriber, std::string_view bytes
 
 void ConnectionTable::poll_sockets() {
   const TimePoint deadline = net::Clock::now() + kPollBudget;
-  std::array<epoll_event, 4> events{};
-  int event_count = 0;
-  do {
-    event_count = ::epoll_wait(epoll_descriptor_, events.data(), events.size(), 0);
-    for (int index = 0; index < event_count; ++index) handle_event(events[index]);
-  } while (event_count > 0 && net::Clock::now() < deadline);
+  epoll_event event{};
+  while (::epoll_wait(epoll_descriptor_, &event, 1, 0) == 1) {
+    handle_event(event);
+    if (net::Clock::now() >= deadline) return;
+  }
 }
 
 void ConnectionTable::handle_event(const epoll_event& event) {

@@ -181,8 +181,11 @@ void Distributor::sample_loss(Subscriber& subscriber, TimePoint now) {
   ::getsockopt(subscriber.socket.get_descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size);
   // Without an acknowledgement since the last write, the peer may have failed, which is no sign of congestion.
   if (std::chrono::milliseconds(info.tcpi_last_ack_recv) > now - subscriber.write_time && info.tcpi_unacked > 0) return;
-  const uint32_t previous_count = std::exchange(subscriber.retransmission_count, info.tcpi_total_retrans);
-  congestion_control_.add_sample(info.tcpi_total_retrans != previous_count, now);
+  const std::optional<uint32_t> previous_count =
+      std::exchange(subscriber.retransmission_count, info.tcpi_total_retrans);
+  // Longer intervals would not prevent the retransmissions of a handshake or a snapshot.
+  if (subscriber.snapshot) subscriber.retransmission_count.reset();
+  if (previous_count) congestion_control_.add_sample(info.tcpi_total_retrans != previous_count, now);
 }
 
 void Distributor::serve_subscriber(Subscriber& subscriber, TimePoint now) {

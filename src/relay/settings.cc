@@ -40,7 +40,7 @@ Settings load_settings(const NodeConfig& config) {
   settings.max_handshakes = max_handshakes;
   settings.history_bytes = table.take_integer("history_kib", 8 << 10, 1, 1 << 20) << 10;
   settings.daemon_interval = take_duration("daemon_interval_ms", 25, 0, 1000);
-  settings.client_interval = take_duration("client_interval_ms", config.member_id == 0 ? 50 : 80, 0, 1000);
+  settings.client_interval = take_duration("client_interval_ms", config.member_id == 0 ? 50 : 100, 0, 1000);
   settings.pacing_percent = table.take_integer("pacing_percent", 75, 0, 100);
   settings.catch_up_bytes_per_second =
       static_cast<double>(table.take_integer("catch_up_mib_per_second", 256, 1, 1 << 20) << 20);
