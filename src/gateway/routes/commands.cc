@@ -70,9 +70,11 @@ void refuse_unless_recorded(Services& services, const ExchangePtr& exchange, std
                 {"request_id_reused",
                  fmt::format("the request id is bound to another command, at log_index {}", result.command_index())}});
   };
-  services.quorum_gate.wait_for_read_barrier([&services, exchange, on_reply = std::move(on_reply)](bool) {
+  auto request_result = [&services, exchange, on_reply = std::move(on_reply)](bool /*is_current*/) {
     services.replica.send_request(make_result_request(exchange->caller.principal, exchange->request_id), on_reply);
-  });
+  };
+  if (!exchange->is_stale) return request_result(true);
+  services.quorum_gate.wait_for_read_barrier(std::move(request_result));
 }
 
 void submit_unless_limited(Services& services, const ExchangePtr& exchange, pb::Command command) {
