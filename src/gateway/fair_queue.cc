@@ -6,6 +6,7 @@ namespace clustermap::gateway {
 namespace {
 
 constexpr size_t kMaxBatchBytes = 64 << 10;
+constexpr uint64_t kJobOverheadFuel = 2000;
 constexpr net::Clock::duration kMinCrashBackoff = std::chrono::milliseconds(5);
 constexpr net::Clock::duration kMaxCrashBackoff = std::chrono::milliseconds(250);
 
@@ -32,7 +33,7 @@ std::optional<Batch> FairQueue::take_batch(size_t idle_worker_count, net::Clock:
   ++flow.worker_count;
   if (id.is_read) ++read_worker_count_;
   // The cost of a read does not predict that of the next one.
-  const size_t max_job_count = id.is_read ? 1 : std::max<size_t>(1, kBatchTime / flow.time_per_job);
+  const size_t max_job_count = id.is_read ? 1 : std::max<size_t>(1, kBatchFuel / flow.fuel_per_job);
   Batch batch{.flow_id = id};
   for (size_t size = 0; !flow.jobs.empty() && batch.jobs.size() < max_job_count && size < kMaxBatchBytes;) {
     size += flow.jobs.front().invocation.command().body().size();
@@ -52,7 +53,7 @@ void FairQueue::finish_batch(const Batch& batch, net::Clock::duration worker_tim
   Flow& flow = flows_.at(batch.flow_id);
   flow.virtual_time += worker_time;
   flow.is_recently_used = true;
-  flow.time_per_job = std::max(worker_time / static_cast<int64_t>(batch.initial_job_count), net::Clock::duration(1));
+  flow.fuel_per_job = batch.has_crashed ? kBatchFuel : kJobOverheadFuel + batch.fuel_used / batch.initial_job_count;
   if (batch.has_crashed) {
     flow.resume_time = net::Clock::now() + flow.crash_backoff;
     flow.crash_backoff = std::clamp(2 * flow.crash_backoff, kMinCrashBackoff, kMaxCrashBackoff);

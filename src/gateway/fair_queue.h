@@ -10,7 +10,8 @@
 
 namespace clustermap::gateway {
 
-// `result` is null if no worker answered in time. `state` is exactly what the module read.
+// `result` is null if no worker answered in time. `state` has the epoch and the hash of what the module read, but no
+// records: a copy of them would make each update copy the tree nodes that it changes.
 using ResultHandler =
     std::function<void(pb::Invocation& invocation, const pb::InvocationResult* result, const EpochState& state)>;
 
@@ -33,6 +34,7 @@ struct Batch {
   FlowId flow_id;
   std::deque<Job> jobs;
   size_t initial_job_count = 0;
+  uint64_t fuel_used = 0;
   bool has_crashed = false;  // A job crashed the worker process.
 };
 
@@ -53,12 +55,14 @@ class FairQueue {
   size_t get_queued_count() const;
 
  private:
-  static constexpr net::Clock::duration kBatchTime = std::chrono::milliseconds(4);
+  // A few milliseconds of a worker. Elapsed time cannot size a batch: it includes scheduling delays, which do not
+  // decrease with the batch, so batches would shrink to one job on a busy machine.
+  static constexpr uint64_t kBatchFuel = 1'000'000;
 
   struct Flow {
     std::deque<Job> jobs;
     net::Clock::duration virtual_time{};
-    net::Clock::duration time_per_job = kBatchTime;
+    uint64_t fuel_per_job = kBatchFuel;
     net::Clock::duration crash_backoff{};
     net::Clock::time_point resume_time;
     size_t worker_count = 0;

@@ -10,7 +10,7 @@ using namespace std::chrono_literals;
 constexpr auto kJobTimeout = 10s;
 constexpr auto kBackoffCheckInterval = 5ms;
 
-pb::InvocationResult make_sandbox_failure(const std::string& stage, const EpochState& state) {
+pb::InvocationResult make_sandbox_failure(const std::string& stage, const std::string& module_hash) {
   pb::InvocationResult result;
   result.set_verdict(pb::InvocationResult::FAULT);
   pb::CommandError& error = *result.mutable_error();
@@ -19,7 +19,7 @@ pb::InvocationResult make_sandbox_failure(const std::string& stage, const EpochS
   pb::Fault& fault = *error.mutable_fault();
   fault.set_stage(stage);
   fault.set_kind("sandbox_failure");
-  fault.set_module_hash(get_active_module(state));
+  fault.set_module_hash(module_hash);
   fault.set_detail(error.message());
   return result;
 }
@@ -79,7 +79,9 @@ void WorkerPool::dispatch_batches() {
     if (worker.batch) continue;
     worker.batch = queue_.take_batch(idle_count--);
     if (!worker.batch) break;
-    worker.state = state_;
+    worker.state.epoch = state_.epoch;
+    worker.state.hash = state_.hash;
+    worker.active_module = get_active_module(state_);
     worker.start_time = net::Clock::now();
     const int64_t timestamp_ms = net::get_unix_time_ms();
     for (Job& job : worker.batch->jobs) {
@@ -95,6 +97,7 @@ void WorkerPool::dispatch_batches() {
 
 void WorkerPool::handle_result(Worker& worker, const pb::InvocationResult& result) {
   is_interpreting_ = worker.client->is_interpreting();
+  worker.batch->fuel_used += result.fuel_used();
   std::deque<Job>& jobs = worker.batch->jobs;
   if (!jobs.empty()) {  // Otherwise this answers the probe of handle_loss().
     jobs.front().on_result(jobs.front().invocation, &result, worker.state);
@@ -109,7 +112,7 @@ void WorkerPool::handle_loss(Worker& worker, WorkerClient::Loss loss) {
   if (jobs.empty()) return release_worker(worker);
   if (loss == WorkerClient::Loss::kFaulted) {
     worker.batch->has_crashed = true;
-    const pb::InvocationResult result = make_sandbox_failure(worker.client->get_fault_stage(), worker.state);
+    const pb::InvocationResult result = make_sandbox_failure(worker.client->get_fault_stage(), worker.active_module);
     jobs.front().on_result(jobs.front().invocation, &result, worker.state);
     jobs.pop_front();
   }
@@ -136,7 +139,6 @@ void WorkerPool::release_worker(Worker& worker) {
   queue_.requeue_jobs(*worker.batch);
   queue_.finish_batch(*worker.batch, net::Clock::now() - worker.start_time);
   worker.batch.reset();
-  worker.state.records = {};
   schedule_dispatch();
 }
 

@@ -32,7 +32,8 @@ class WorkerPool {
   struct Worker {
     std::unique_ptr<WorkerClient> client;
     std::optional<Batch> batch;  // Holds the unanswered jobs.
-    EpochState state;            // What `batch` runs against.
+    EpochState state;            // What `batch` runs against, without the records.
+    std::string active_module;
     net::Clock::time_point start_time;
   };
 

@@ -23,9 +23,10 @@ class FairQueueTest : public testing::Test {
   auto run_batches(int batch_count, const std::map<std::string, net::Clock::duration>& time_per_job) {
     std::map<std::string, net::Clock::duration> worker_times;
     for (int index = 0; index < batch_count; ++index) {
-      const Batch batch = queue.take_batch(1).value();
+      Batch batch = queue.take_batch(1).value();
       const net::Clock::duration time = time_per_job.at(batch.flow_id.principal) * std::ssize(batch.jobs);
       worker_times[batch.flow_id.principal] += time;
+      batch.fuel_used = time / 4ns;
       queue.finish_batch(batch, time);
     }
     return worker_times;
@@ -39,6 +40,16 @@ TEST_F(FairQueueTest, SharesWorkerTimeEquallyWhateverAJobCosts) {
   push_jobs("cheap", 100'000);
   auto times = run_batches(200, {{"expensive", 20ms}, {"cheap", 20us}});
   EXPECT_LE(std::chrono::abs(times["expensive"] - times["cheap"]), 20ms);
+}
+
+TEST_F(FairQueueTest, SchedulingDelaysDoNotShrinkBatches) {
+  push_jobs("writer", 10'000);
+  for (int index = 0; index < 20; ++index) {
+    Batch batch = queue.take_batch(1).value();
+    batch.fuel_used = 5000 * batch.jobs.size();
+    queue.finish_batch(batch, 20ms);
+  }
+  EXPECT_GE(queue.take_batch(1).value().jobs.size(), 100U);
 }
 
 TEST_F(FairQueueTest, GivesNoCreditForIdleTime) {
