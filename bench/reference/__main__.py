@@ -28,8 +28,8 @@ Case = Callable[[Run], Result]
 
 ETCD_BATCH_INTERVALS_MS = (10, 25, 50, 100, 150, 200, 250, 300, 400, 500, 750, 1000)
 SEARCH_DURATION_S = 10
-# A member's relay writes to one subscriber in 16 every 25 ms, and to the others every 80 ms.
-MEAN_WRITE_INTERVAL_MS = 70
+# A member's relay writes to one subscriber in 16 every 25 ms, and to the others every 100 ms.
+MEAN_WRITE_INTERVAL_MS = 84
 VALID_LOAD_ONLY = ("--load-only", "--malformed-percent", 0, "--poison-percent", 0)
 DEFAULT_DURATIONS_S = {"propagation": 60, "recovery": 40, "isolation": 20, "commit": 20, "throughput": 10}
 
