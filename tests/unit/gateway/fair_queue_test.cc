@@ -7,6 +7,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr auto kTimePerFuelUnit = 4ns;
+
 class FairQueueTest : public testing::Test {
  protected:
   void push_jobs(const std::string& principal, int count, pb::Invocation::Operation operation = pb::Invocation::ADMIT) {
@@ -26,7 +28,7 @@ class FairQueueTest : public testing::Test {
       Batch batch = queue.take_batch(1).value();
       const net::Clock::duration time = time_per_job.at(batch.flow_id.principal) * std::ssize(batch.jobs);
       worker_times[batch.flow_id.principal] += time;
-      batch.fuel_used = time / 4ns;
+      batch.fuel_used = time / kTimePerFuelUnit;
       queue.finish_batch(batch, time);
     }
     return worker_times;
@@ -96,6 +98,7 @@ TEST_F(FairQueueTest, SuspendsAFlowOnlyAfterConsecutiveCrashes) {
   for (const bool has_crashed : {true, false, true, true}) {
     Batch batch = queue.take_batch(1).value();
     batch.has_crashed = has_crashed;
+    batch.fuel_used = 10ms / kTimePerFuelUnit;
     time_before_crash = net::Clock::now();
     queue.finish_batch(batch, 10ms);
   }
