@@ -33,7 +33,7 @@ constexpr size_t kMaxPastEpochRequests = 64;
 constexpr Duration kSilenceTimeout = 5s;
 constexpr Duration kNoticeInterval = 1s;
 // Spreads the subscribers of a failed relay over time.
-constexpr Duration kMaxClientReconnectDelay = 1500ms;
+constexpr Duration kMaxClientReconnectDelay = 3s;
 constexpr Duration kMaxDaemonReconnectDelay = 200ms;
 constexpr Backoff kRetryDelay{25ms, 2s};
 constexpr Backoff kHandshakeTimeout{3s, 12s};

@@ -16,9 +16,9 @@ constexpr double kMaxSlowdown = 8;
 
 }  // namespace
 
-void CongestionControl::add_sample(bool was_retransmitted, net::Clock::time_point now) {
+void CongestionControl::add_sample(bool was_lost, net::Clock::time_point now) {
   ++sample_count_;
-  if (was_retransmitted) ++loss_count_;
+  if (was_lost) ++loss_count_;
   const std::chrono::duration<double> elapsed = now - window_start_time_;
   if (elapsed < kWindowDuration) return;
   const bool is_congested = loss_count_ >= kMinLossCount && loss_count_ * kMaxSamplesPerLoss >= sample_count_;

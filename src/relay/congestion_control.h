@@ -10,8 +10,8 @@ namespace clustermap::relay {
 // per round is always within its congestion window. See journal/fan-out-pacing.md.
 class CongestionControl {
  public:
-  // One sample is one write. `was_retransmitted` must not count a peer that has stopped answering.
-  void add_sample(bool was_retransmitted, net::Clock::time_point now);
+  // One sample is one write. `was_lost` must not count a peer that has stopped answering.
+  void add_sample(bool was_lost, net::Clock::time_point now);
   // The factor, at least 1, by which to stretch the intervals between writes.
   double get_slowdown() const { return slowdown_; }
 

@@ -1,7 +1,7 @@
 #include "relay/distributor.h"
 
+#include <linux/tcp.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
@@ -181,11 +181,12 @@ void Distributor::sample_loss(Subscriber& subscriber, TimePoint now) {
   ::getsockopt(subscriber.socket.get_descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size);
   // Without an acknowledgement since the last write, the peer may have failed, which is no sign of congestion.
   if (std::chrono::milliseconds(info.tcpi_last_ack_recv) > now - subscriber.write_time && info.tcpi_unacked > 0) return;
-  const std::optional<uint32_t> previous_count =
-      std::exchange(subscriber.retransmission_count, info.tcpi_total_retrans);
+  // A retransmission that the peer reports as a duplicate followed a late acknowledgement, not a loss.
+  const int64_t loss_count = int64_t{info.tcpi_total_retrans} - info.tcpi_dsack_dups;
+  const std::optional<int64_t> previous_count = std::exchange(subscriber.loss_count, loss_count);
   // Longer intervals would not prevent the retransmissions of a handshake or a snapshot.
-  if (subscriber.snapshot) subscriber.retransmission_count.reset();
-  if (previous_count) congestion_control_.add_sample(info.tcpi_total_retrans != previous_count, now);
+  if (subscriber.snapshot) subscriber.loss_count.reset();
+  if (previous_count) congestion_control_.add_sample(loss_count > *previous_count, now);
 }
 
 void Distributor::serve_subscriber(Subscriber& subscriber, TimePoint now) {

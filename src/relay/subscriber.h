@@ -62,8 +62,8 @@ struct Subscriber {
   std::string challenge;
   std::string cached_hash;
   int64_t connected_at_ms = 0;
-  Epoch held_epoch = 0;                          // As confirmed by a daemon.
-  std::optional<uint32_t> retransmission_count;  // At the previous loss sample.
+  Epoch held_epoch = 0;               // As confirmed by a daemon.
+  std::optional<int64_t> loss_count;  // Lost packets as of the previous sample.
   size_t pending_past_epoch_count = 0;
 
   std::string partial_request;
