@@ -8,6 +8,7 @@
 #include "base/ids.h"
 #include "base/section.h"
 #include "map/address.h"
+#include "net/shared_buffer.h"
 #include "net/tls_socket.h"
 #include "net/token_bucket.h"
 #include "relay/frame.h"
@@ -55,6 +56,7 @@ struct Subscriber {
   size_t partial_frame_offset = 0;
   std::vector<Frame> control_frames;  // Greeting, first heartbeat, past epochs and disconnect.
   std::shared_ptr<const Snapshot> snapshot;
+  std::unique_ptr<net::SharedBuffer> shared_buffer;
   net::TlsSocket socket;
 
   SubscriberId id;
