@@ -167,7 +167,6 @@ class Session::Implementation final : public LinkOwner {
     hello.set_accepts_compression(true);
     hello.set_sections(group_.sections);
     if (epoch_) {
-      if (std::getenv("CLUSTERMAP_SHARED_MEMORY") != nullptr) link_->offer_shared_buffer(hello);
       hello.set_epoch(epoch_->state.epoch);
       hello.set_hash(epoch_->state.hash);
     }

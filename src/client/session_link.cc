@@ -61,7 +61,6 @@ RelayLink::RelayLink(SessionGroup::State& group, LinkOwner& owner, const net::En
 }
 
 RelayLink::~RelayLink() {
-  if (shared_buffer_) epoll_ctl(group_.epoll_descriptor, EPOLL_CTL_DEL, shared_buffer_->event_descriptor, nullptr);
   // close() alone leaves the registration in place while a forked child holds the descriptor.
   control_epoll(EPOLL_CTL_DEL);
   group_.links[socket_.get_descriptor()] = nullptr;
@@ -72,16 +71,6 @@ void RelayLink::set_expensive(bool is_expensive) {
   control_epoll(EPOLL_CTL_DEL);
   is_expensive_ = is_expensive;
   control_epoll(EPOLL_CTL_ADD);
-}
-
-void RelayLink::offer_shared_buffer(pb::SubscriberHello& hello) {
-  shared_buffer_ = net::SharedBuffer::create_buffer();
-  if (!shared_buffer_) return;
-  epoll_event event{EPOLLIN | EPOLLET, {.fd = socket_.get_descriptor()}};
-  epoll_ctl(group_.epoll_descriptor, EPOLL_CTL_ADD, shared_buffer_->event_descriptor, &event);
-  for (const int number : {getpid(), shared_buffer_->memory_descriptor, shared_buffer_->event_descriptor}) {
-    hello.add_shared_buffer(number);
-  }
 }
 
 void RelayLink::send_request(const pb::SubscriberRequest& request) {
@@ -118,9 +107,7 @@ Status RelayLink::transfer_data(uint32_t events) {
 Status RelayLink::read_frames() {
   // Complete frames stay in the group's buffer, so an idle link holds none.
   group_.input_buffer.clear();
-  if (!shared_buffer_ || !shared_buffer_->read_available(group_.input_buffer)) {
-    if (Status status = socket_.read_available(group_.input_buffer); !status) return status;
-  }
+  if (Status status = socket_.read_available(group_.input_buffer); !status) return status;
   last_input_time_ = group_.now;
 
   std::string_view input = group_.input_buffer;

@@ -10,7 +10,6 @@
 #include "client/session_epochs.h"
 #include "client/session_group.h"
 #include "client/session_relays.h"
-#include "net/shared_buffer.h"
 #include "net/tls_socket.h"
 #include "protocol/subscriber.pb.h"
 
@@ -68,7 +67,6 @@ class RelayLink {
   // A link is expensive during its handshake and during a snapshot. The group serves the other links first.
   void set_expensive(bool is_expensive);
 
-  void offer_shared_buffer(pb::SubscriberHello& hello);
   // A failure closes the link in a later batch of events.
   void send_request(const pb::SubscriberRequest& request);
   // May destroy this link through its owner.
@@ -89,7 +87,6 @@ class RelayLink {
   bool awaits_writable_ = true;
   std::unique_ptr<Error> send_error_;
   std::string partial_frame_;
-  std::unique_ptr<net::SharedBuffer> shared_buffer_;
   net::TlsSocket socket_;
   net::Endpoint endpoint_;
 };

@@ -107,8 +107,7 @@ void ConnectionTable::mark_closing(Subscriber& subscriber) {
 bool ConnectionTable::write_bytes(Subscriber& subscriber, std::string_view bytes) {
   ++counters_.write_count;
   counters_.sent_bytes += bytes.size();
-  if (subscriber.shared_buffer ? !subscriber.shared_buffer->write_bytes(bytes)
-                               : !subscriber.socket.write_bytes(bytes)) {
+  if (!subscriber.socket.write_bytes(bytes)) {
     close_connection(subscriber);
     return false;
   }

@@ -131,10 +131,6 @@ class Relay {
     subscriber.identity.public_key = hello.public_key();
     subscriber.sections = hello.sections() == 0 ? kPublishedSections : hello.sections();
     subscriber.accepts_compression = hello.accepts_compression();
-    if (const auto& numbers = hello.shared_buffer(); numbers.size() == 3 && std::getenv("CLUSTERMAP_SHARED_MEMORY")) {
-      subscriber.shared_buffer = net::SharedBuffer::open_buffer(numbers[0], numbers[1], numbers[2]);
-      if (!subscriber.shared_buffer) return Error{"malformed", "cannot map shared_buffer"};
-    }
     subscriber.sent_epoch = hello.epoch();
     subscriber.cached_hash = hello.hash();
     subscriber.needs_hash_check = hello.epoch() > 0;

@@ -8,7 +8,6 @@
 #include "base/ids.h"
 #include "base/section.h"
 #include "map/address.h"
-#include "net/shared_buffer.h"
 #include "net/tls_socket.h"
 #include "net/token_bucket.h"
 #include "relay/frame.h"
@@ -56,7 +55,6 @@ struct Subscriber {
   size_t partial_frame_offset = 0;
   std::vector<Frame> control_frames;  // Greeting, first heartbeat, past epochs and disconnect.
   std::shared_ptr<const Snapshot> snapshot;
-  std::unique_ptr<net::SharedBuffer> shared_buffer;
   net::TlsSocket socket;
 
   SubscriberId id;
