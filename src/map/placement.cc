@@ -12,8 +12,6 @@
 namespace clustermap::map {
 namespace {
 
-constexpr uint64_t kPoolHashSeed = 1;
-
 // Selects the daemons of one PG, each in another failure domain.
 class Selector {
  public:
@@ -22,7 +20,7 @@ class Selector {
         domain_type_(pool.failure_domain()),
         is_erasure_(pool.erasure_k() > 0),
         size_(pool.size()),
-        pg_seed_(derive_hash(derive_hash(kPoolHashSeed, pool.id()), pg)),
+        pg_seed_(compute_pg_seed(pool.id(), pg)),
         placement_{pg, DaemonList(size_), DaemonList(size_), std::nullopt} {}
 
   // Fixes the daemon at `index` and excludes its failure domain from selection.

@@ -11,6 +11,7 @@
 namespace clustermap::map {
 namespace {
 
+constexpr uint64_t kPoolHashSeed = 1;
 // Variates and logarithms have this many fractional bits.
 constexpr int kFractionBitCount = 26;
 constexpr uint64_t kOne = uint64_t{1} << kFractionBitCount;
@@ -55,6 +56,8 @@ uint64_t derive_hash(uint64_t seed, uint32_t index) {
   const uint32_t little_endian_index = flatbuffers::EndianScalar(index);
   return XXH64(&little_endian_index, sizeof(little_endian_index), seed);
 }
+
+uint64_t compute_pg_seed(PoolId pool_id, uint32_t pg) { return derive_hash(derive_hash(kPoolHashSeed, pool_id), pg); }
 
 Topology::Item make_item(uint64_t hash, uint64_t weight) {
   return {.hash = hash, .weight = weight, .inverse_weight = (kOne << (kScoreShift - kBoundBitCount)) / weight};

@@ -12,6 +12,7 @@ namespace clustermap::map {
 uint64_t hash_name(std::string_view name);
 // Derives an independent hash from `seed` for each `index`.
 uint64_t derive_hash(uint64_t seed, uint32_t index);
+uint64_t compute_pg_seed(PoolId pool_id, uint32_t pg);
 
 // `weight` must not be 0.
 Topology::Item make_item(uint64_t hash, uint64_t weight);

@@ -7,6 +7,7 @@
 
 #include "base/section.h"
 #include "map/placement.h"
+#include "map/placement_filter.h"
 #include "map/record_json.h"
 #include "module/errors.h"
 #include "module/indexes.h"
@@ -88,8 +89,8 @@ class MovementCounter {
       : transaction_(transaction), previous_records_(previous_records) {
     for (const auto& [key, value] : previous_records.get_changed_values()) {
       if (key.starts_with(map::kDaemonPrefix)) {
-        is_topology_changed_ |= !is_placed_identically(map::find_decoded<fb::Daemon>(transaction, key),
-                                                       map::find_decoded<fb::Daemon>(previous_records, key));
+        add_daemon_change(map::find_decoded<fb::Daemon>(previous_records, key),
+                          map::find_decoded<fb::Daemon>(transaction, key));
       } else if (key.starts_with(map::kOverridePrefix)) {
         const auto* entry =
             value ? map::decode_record<fb::Override>(*value) : map::find_decoded<fb::Override>(transaction, key);
@@ -135,6 +136,18 @@ class MovementCounter {
     std::string_view get_device_class() const { return map::to_view(current->device_class()); }
   };
 
+  void add_daemon_change(const fb::Daemon* previous, const fb::Daemon* current) {
+    if (is_placed_identically(previous, current)) return;
+    is_topology_changed_ = true;
+    const fb::Daemon* daemon = current == nullptr ? previous : current;
+    if (daemon == nullptr) return;
+    std::ignore = visit_decoded<fb::Override>(transaction_, make_override_index_prefix(daemon->id()),
+                                              [this](std::string_view, const fb::Override& entry) {
+                                                overridden_pgs_[entry.pool_id()].insert(entry.pg());
+                                                return Status();
+                                              });
+  }
+
   // A created or deleted pool moves no data.
   std::vector<PoolChange> find_affected_pools() const {
     std::vector<PoolChange> pools;
@@ -158,8 +171,15 @@ class MovementCounter {
     };
     if (!pool.is_remapped) return std::ranges::count_if(overridden_pgs_[pool.current->id()], is_moved);
     const uint64_t pg_count = pool.get_pg_count();
+    const map::PlacementFilter filter(topology.previous, topology.current);
+    const std::set<uint32_t>& overridden_pgs = overridden_pgs_[pool.current->id()];
+    // The filter applies to the PGs that exist in both versions of the pool, with the same size.
+    const uint64_t filtered_count = pool.current->size() == pool.previous->size()
+                                        ? std::min(pool.current->pg_count(), pool.previous->pg_count())
+                                        : 0;
     uint64_t moved_count = 0;
     for (uint64_t pg = 0; pg < pg_count; pg += stride) {
+      if (pg < filtered_count && !filter.may_move_pg(*pool.current, pg) && !overridden_pgs.contains(pg)) continue;
       if (is_moved(pg)) moved_count += std::min(stride, pg_count - pg);
     }
     return moved_count;
@@ -182,7 +202,7 @@ class MovementCounter {
   const Transaction& transaction_;
   const PreviousRecords& previous_records_;
   bool is_topology_changed_ = false;
-  std::map<PoolId, std::set<uint32_t>> overridden_pgs_;
+  std::map<PoolId, std::set<uint32_t>> overridden_pgs_;  // The override, or a daemon in it, changed.
 };
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include <random>
 #include <set>
 
+#include "map/placement_filter.h"
 #include "map/placement_score.h"
 #include "unit/placement/map_builder.h"
 
@@ -98,6 +99,31 @@ class PlacementTest : public testing::TestWithParam<bool> {
   RecordSet records;
   fb::PoolT pool = GetParam() ? make_pool(1, 8192, 6, 4) : make_pool(1, 8192, 3);
 };
+
+TEST_P(PlacementTest, FilterExcludesOnlyPgsThatDoNotMove) {
+  std::mt19937 random(1);
+  size_t excluded_count = 0;
+  for (int round = 0; round < 40; ++round) {
+    pool.failure_domain = round % 2 == 0 ? fb::FailureDomain::Rack : fb::FailureDomain::Host;
+    const Topology previous(records, pool.device_class);
+    const DaemonId first_id = random() % (kDaemonCount + kDaemonsPerRack);
+    update_daemons(first_id, first_id + 1 + random() % 6, [&](fb::DaemonT& daemon) {
+      daemon.weight *= random() % 4;
+      daemon.is_in = random() % 4 != 0;
+    });
+    const Topology current(records, pool.device_class);
+    const Table before = compute_table(previous);
+    const Table after = compute_table(current);
+    const PlacementFilter filter(previous, current);
+    const fb::Pool& stored_pool = store_pool();
+    for (uint32_t pg = 0; pg < pool.pg_count; ++pg) {
+      if (filter.may_move_pg(stored_pool, pg)) continue;
+      ++excluded_count;
+      ASSERT_EQ(before[pg], after[pg]) << "round " << round << ", pg " << pg;
+    }
+  }
+  EXPECT_GT(excluded_count, 4 * pool.pg_count);
+}
 
 INSTANTIATE_TEST_SUITE_P(Pools, PlacementTest, testing::Bool(),
                          [](const auto& info) { return info.param ? "Erasure" : "Replicated"; });

@@ -1,0 +1,73 @@
+#include "map/placement_filter.h"
+
+#include <algorithm>
+#include <span>
+
+#include "map/placement.h"
+#include "map/placement_score.h"
+
+namespace clustermap::map {
+namespace {
+
+using Hosts = std::span<const Topology::Host>;
+
+Hosts get_bucket_hosts(const Topology& topology, size_t bucket_index) {
+  const auto& bucket = topology.get_buckets()[bucket_index];
+  return bucket ? Hosts(*bucket) : Hosts();
+}
+
+bool contains_equal_host(Hosts hosts, const Topology::Host& host) {
+  const auto get_hash = [](const Topology::Host& other) { return other.item.hash; };
+  const auto other = std::ranges::lower_bound(hosts, host.item.hash, {}, get_hash);
+  return other != hosts.end() && other->item == host.item && other->rack_hash == host.rack_hash &&
+         *other->daemons == *host.daemons;
+}
+
+}  // namespace
+
+PlacementFilter::PlacementFilter(const Topology& previous, const Topology& current) {
+  for (size_t index = 0; index < current.get_buckets().size(); ++index) {
+    const Hosts previous_hosts = get_bucket_hosts(previous, index);
+    const Hosts current_hosts = get_bucket_hosts(current, index);
+    for (const Topology::Host& host : previous_hosts) {
+      if (!contains_equal_host(current_hosts, host)) changed_hosts_.push_back(host.item);
+    }
+    for (const Topology::Host& host : current_hosts) {
+      if (!contains_equal_host(previous_hosts, host)) {
+        changed_hosts_.push_back(host.item);
+      } else if (host.in_count == host.daemons->size()) {
+        unchanged_hosts_.push_back(&host);
+      }
+    }
+  }
+}
+
+bool PlacementFilter::may_move_pg(const fb::Pool& pool, uint32_t pg) const {
+  const uint32_t pool_size = pool.size();
+  if (pool_size == 0 || pool_size > kMaxPlacementSize) return true;
+  const uint64_t seed = compute_pg_seed(pool.id(), pg);
+  if (pool.erasure_k() == 0) return may_select_changed_host(seed, pool_size, pool.failure_domain());
+  for (uint32_t shard = 0; shard < pool_size; ++shard) {
+    if (may_select_changed_host(derive_hash(seed, shard), pool_size, pool.failure_domain())) return true;
+  }
+  return false;
+}
+
+bool PlacementFilter::may_select_changed_host(uint64_t seed, uint32_t pool_size, fb::FailureDomain domain_type) const {
+  uint64_t score_limit = UINT64_MAX;
+  for (const Topology::Item& item : changed_hosts_)
+    score_limit = std::min(score_limit, compute_score_bound(seed, item));
+  std::array<uint64_t, kMaxPlacementSize> domains;
+  size_t domain_count = 0;
+  for (const Topology::Host* host : unchanged_hosts_) {
+    if (compute_score_bound(seed, host->item) >= score_limit) continue;
+    const uint64_t domain = host->get_domain(domain_type);
+    if (std::ranges::count(std::span(domains.data(), domain_count), domain) > 0) continue;
+    if (compute_score(seed, host->item.hash, host->item.weight) >= score_limit) continue;
+    domains[domain_count++] = domain;
+    if (domain_count == pool_size) return false;
+  }
+  return true;
+}
+
+}  // namespace clustermap::map

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <vector>
+
+#include "map/placement_topology.h"
+
+namespace clustermap::map {
+
+// Excludes most PGs that a topology change cannot move, at a fraction of the cost of a placement: a changed host is not
+// selected if unchanged hosts in as many failure domains as the pool's size rank before it.
+class PlacementFilter {
+ public:
+  // `current` must outlive the filter and stay unchanged.
+  PlacementFilter(const Topology& previous, const Topology& current);
+
+  // If false, select_daemons() has the same result on both topologies. So has locate_pg(), unless the override of `pg`
+  // or a daemon in it changed.
+  bool may_move_pg(const fb::Pool& pool, uint32_t pg) const;
+
+ private:
+  bool may_select_changed_host(uint64_t seed, uint32_t pool_size, fb::FailureDomain domain_type) const;
+
+  std::vector<Topology::Item> changed_hosts_;           // From both topologies.
+  std::vector<const Topology::Host*> unchanged_hosts_;  // Only those whose daemons are all in.
+};
+
+}  // namespace clustermap::map
