@@ -1,7 +1,9 @@
 // Reads of one record, and paginated lists.
 #include <map>
+#include <set>
 
 #include "base/encoding.h"
+#include "module/host_summary.h"
 #include "module/queries/query.h"
 
 namespace clustermap::module {
@@ -67,7 +69,9 @@ Status list_records(const Query& query, std::string_view prefix, Filter is_selec
 Status list_selected_records(const Query& query, const std::map<std::string, std::string>& keys_by_position) {
   PageWriter page(query);
   for (const auto& [position, key] : keys_by_position) {
-    if (position >= page.get_first_position() && !page.add_item(position, key, *query.records.find_record(key))) break;
+    if (position >= page.get_first_position() &&
+        !page.add_item(position, key, query.records.find_record(key).value_or("")))
+      break;
   }
   return page.finish_page();
 }
@@ -90,11 +94,48 @@ bool is_daemon_selected(const JsonValue& parameters, std::string_view value) {
          matches_text("rack", daemon->rack()) && matches_text("device_class", daemon->device_class());
 }
 
+// Returns the hosts whose summaries match the filters, or nullopt if they have so many daemons that a scan is cheaper.
+std::optional<std::set<std::string>> find_matching_hosts(const Query& query) {
+  const size_t max_daemon_count = std::min<size_t>(read_totals(query.records).daemon_count / 4, kMaxPageSize);
+  std::set<std::string> hosts;
+  size_t daemon_count = 0;
+  bool is_selective = true;
+  query.records.scan_records(kHostSummaryPrefix, {}, [&](std::string_view key, std::string_view value) {
+    const HostSummaryKey names = parse_summary_key(key);
+    if (query.parameters.get_text("device_class", names.device_class) != names.device_class) return true;
+    const auto* summary = map::decode_record<fb::HostSummary>(value);
+    const auto matches_state = [&](std::string_view name, uint32_t true_count) {
+      const JsonValue* state = query.parameters.find_member(name);
+      return state == nullptr || (state->number != 0 ? true_count > 0 : true_count < summary->daemon_count());
+    };
+    if (summary != nullptr && matches_state("up", summary->up_count()) && matches_state("in", summary->in_count())) {
+      hosts.emplace(names.host);
+      daemon_count += summary->daemon_count();
+    }
+    is_selective = summary != nullptr && daemon_count <= max_daemon_count;
+    return is_selective;
+  });
+  return is_selective ? std::optional(std::move(hosts)) : std::nullopt;
+}
+
+Status list_host_daemons(const Query& query, const std::set<std::string>& hosts) {
+  std::map<std::string, std::string> keys_by_id;
+  const auto add_daemon = [&](std::string_view key, std::string_view value) {
+    if (is_daemon_selected(query.parameters, value)) keys_by_id.emplace(key.substr(map::kDaemonPrefix.size()), key);
+    return Status();
+  };
+  for (const std::string& host : hosts) {
+    RETURN_IF_ERROR(visit_records(query.records, make_host_index_prefix(host), add_daemon));
+  }
+  return list_selected_records(query, keys_by_id);
+}
+
 Status list_daemons(const Query& query) {
   const std::string_view host = query.parameters.get_text("host");
   if (!host.empty()) return list_records(query, make_host_index_prefix(host), is_daemon_selected);
   const std::string_view rack = query.parameters.get_text("rack");
   if (!rack.empty()) return list_records(query, make_rack_index_prefix(rack), is_daemon_selected);
+  if (const auto hosts = find_matching_hosts(query)) return list_host_daemons(query, *hosts);
   return list_records(query, map::kDaemonPrefix, is_daemon_selected);
 }
 

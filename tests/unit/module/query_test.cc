@@ -55,6 +55,19 @@ TEST_F(QueryTest, FiltersSelectRecords) {
   EXPECT_EQ(list_field("/v1/blocklist?client=vm-1", "instance_id"), json::array());
 }
 
+TEST_F(QueryTest, StateFilterIsOrderedAndPaginatedForAnyCountOfMatches) {
+  json expected_ids = json::array();
+  for (const int id : {21, 11, 4, 3, 0}) {
+    map.apply_valid_command({{"type", "daemon.mark_down"}, {"id", id}});
+    const json cursor = map.run_query("/v1/daemons?up=false&limit=1")["next_cursor"];
+    EXPECT_EQ(
+        cursor.is_null() ? json::array() : list_field("/v1/daemons?up=false&cursor=" + cursor.get<std::string>(), "id"),
+        expected_ids);
+    expected_ids.insert(expected_ids.begin(), id);
+    EXPECT_EQ(list_field("/v1/daemons?up=false", "id"), expected_ids);
+  }
+}
+
 TEST_F(QueryTest, BadTargetsNameTheParameter) {
   const std::pair<const char*, const char*> cases[] = {
       {"/v1/absent", "not_found"},
