@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "map/record_codec.h"
 #include "sandbox/module_directory.h"
 
 namespace clustermap::sandbox {
@@ -47,6 +48,19 @@ Outcome run_write_set(const SpeculativeRecords& records, const pb::Command& comm
   return result;
 }
 
+// The version of a record is the index of the command that wrote it, which the gateway cannot know in advance.
+Outcome add_member(const SpeculativeRecords& records, const pb::Invocation& invocation) {
+  Outcome result = run_write_set(records, invocation.command());
+  for (pb::Write& write : *result.mutable_writes()) {
+    const auto* record = map::decode_record<fb::Member>(write.value());
+    if (record == nullptr) continue;
+    fb::MemberT member = map::unpack_record(*record);
+    member.version = invocation.command_index();
+    write.set_value(map::encode_record(member));
+  }
+  return result;
+}
+
 }  // namespace
 
 Status Invoker::add_native_module(const EmbeddedModule& module) {
@@ -64,8 +78,9 @@ Outcome Invoker::run_invocation(SpeculativeRecords& records, const pb::Invocatio
         return run_active_module(records, invocation);
       case pb::Command::ACTIVATE_MODULE:
         return activate_module(records, invocation);
-      case pb::Command::BOOTSTRAP:
       case pb::Command::ADD_MEMBER:
+        return add_member(records, invocation);
+      case pb::Command::BOOTSTRAP:
       case pb::Command::REMOVE_MEMBER:
       case pb::Command::REPAIR:
         return run_write_set(records, invocation.command());
