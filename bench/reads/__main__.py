@@ -18,6 +18,7 @@ TARGETS = """
     /v1/clients?limit=10000 /v1/clients?pool={pool} /v1/blocklist /v1/blocklist?address=198.18.0.1 /v1/overrides
     /v1/overrides?daemon=7 /v1/flags /v1/tokens /v1/relays /v1/members /v1/placement?pool={pool}&object=disk
     /v1/commands/poison /v1/commands?order=desc /v1/commands?order=desc&limit=1000 /v1/commands?since=1
+    /v1/daemons?in=false /v1/commands?since=2001-01-01
     /v1/commands?principal=absent /v1/epochs /v1/epochs?changes=true /v1/epochs?since=1 /v1/epochs/{latest_epoch}
     /v1/epochs/{large_epoch} /v1/faults /v1/faults/{fault} /v1/faults/{fault}/bundle /v1/sessions /v1/barrier?epoch=1
 """.split()

@@ -8,5 +8,5 @@ foreach(asset IN LISTS assets)
 endforeach()
 
 add_clustermap_library(gateway USES map replica_client sandbox
-                       LINKS absl::strings absl::random_random Boost::headers nlohmann_json::nlohmann_json OpenSSL::SSL
-                             PkgConfig::prometheus spdlog::spdlog)
+                       LINKS absl::strings absl::random_random absl::time Boost::headers nlohmann_json::nlohmann_json
+                             OpenSSL::SSL PkgConfig::prometheus spdlog::spdlog)

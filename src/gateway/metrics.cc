@@ -2,6 +2,8 @@
 
 #include <prometheus/text_serializer.h>
 
+#include "gateway/metric_descriptions.h"
+
 namespace clustermap::gateway {
 
 Metrics::Metrics()
@@ -40,6 +42,7 @@ std::string Metrics::serialize_with(const std::vector<Sample>& samples) const {
   for (const Sample& sample : samples) {
     prometheus::MetricFamily& family = sampled_families[sample.name];
     family.name = "clustermap_" + sample.name;
+    family.help = get_metric_description(sample.name);
     family.type = sample.name.ends_with("_total") ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge;
     family.metric.push_back({.label = sample.labels, .counter = {sample.value}, .gauge = {sample.value}});
   }

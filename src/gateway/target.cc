@@ -1,6 +1,7 @@
 #include "gateway/target.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/time/time.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -91,6 +92,18 @@ std::optional<uint64_t> find_integer(const Parameters& parameters, const std::st
   const auto entry = parameters.find(name);
   if (entry == parameters.end() || entry->second.empty()) return std::nullopt;
   return parse_integer(name, entry->second, minimum, maximum);
+}
+
+std::optional<int64_t> parse_time_ms(std::string text) {
+  constexpr size_t kDateLength = std::string_view("YYYY-MM-DD").size();
+  if (text.size() < kDateLength || text[4] != '-') return std::nullopt;
+  if (text[kDateLength] == ' ') text[kDateLength] = 'T';
+  std::ranges::replace(text, ' ', '+');  // An unescaped '+' in a URL decodes to a space.
+  for (const char* format :
+       {"%Y-%m-%d%ET%H:%M:%E*S%Ez", "%Y-%m-%d%ET%H:%M:%E*S", "%Y-%m-%d%ET%H:%M%Ez", "%Y-%m-%d%ET%H:%M", "%Y-%m-%d"}) {
+    if (absl::Time time; absl::ParseTime(format, text, &time, nullptr)) return absl::ToUnixMillis(time);
+  }
+  return std::nullopt;
 }
 
 bool get_boolean(const Parameters& parameters, const std::string& name) {

@@ -27,6 +27,9 @@ uint64_t parse_integer(const std::string& name, const std::string& text, uint64_
                        uint64_t maximum = kMaxInteger);
 std::optional<uint64_t> find_integer(const Parameters& parameters, const std::string& name, uint64_t minimum = 0,
                                      uint64_t maximum = kMaxInteger);
+// Returns the Unix time in milliseconds of an RFC 3339 time. The seconds, the time of day and the offset (UTC) are
+// optional.
+std::optional<int64_t> parse_time_ms(std::string text);
 // An absent parameter is false, and one without a value is true.
 bool get_boolean(const Parameters& parameters, const std::string& name);
 uint32_t get_limit(const Parameters& parameters);

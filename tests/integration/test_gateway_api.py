@@ -1,5 +1,6 @@
 """Commands, authentication, history and faults through the REST API."""
 
+import datetime
 import json
 from concurrent.futures import ThreadPoolExecutor
 
@@ -146,6 +147,28 @@ def test_the_audit_trail_is_filtered_and_paginated(cluster, member):
             bodies += [json.loads(item["body"]) for item in page.json["items"]]
             cursor = page.json["next_cursor"]
         assert bodies == expected
+
+
+def test_the_audit_trail_starts_at_a_time(member):
+    for index in range(6):
+        assert member.send_command(make_pool_command(f"timed{index}")).status == 200
+    items = member.get("/v1/commands?order=desc").json["items"]
+    time_ms = items[3]["timestamp_ms"]
+    expected = [item for item in items if item["timestamp_ms"] >= time_ms]
+    since = datetime.datetime.fromisoformat("1970-01-01T02:00+02:00") + datetime.timedelta(milliseconds=time_ms)
+    assert member.get(f"/v1/commands?since={since.isoformat()}").json["items"] == expected[::-1]
+    assert member.get(f"/v1/commands?since={since.isoformat()}&order=desc").json["items"] == expected
+    assert member.get("/v1/commands?since=2001-01-01").json["items"] == member.get("/v1/commands").json["items"]
+    for text in ("2999-01-01", "2999-01-01%2014:30", "2999-01-01t14:30:00z", "2999-01-01T14:30-05:00"):
+        assert member.get(f"/v1/commands?since={text}").json["items"] == []
+    for text in ("yesterday", "2027-13-01", "-1", "infinite-past"):
+        assert member.get(f"/v1/commands?since={text}").json["error"]["field"] == "since"
+
+
+def test_every_metric_has_help_text(member):
+    wait_until(lambda: b"clustermap_relay_processes" in member.get("/metrics").body, "the relay metrics")
+    lines = [line.split() for line in member.get("/metrics").body.decode().splitlines() if line.startswith("#")]
+    assert {line[2] for line in lines if line[1] == "TYPE"} == {line[2] for line in lines if line[1] == "HELP"}
 
 
 def test_only_an_admin_sees_token_hashes(cluster, member):

@@ -1,9 +1,10 @@
 """The gateway while quorum, its replica or its workers are unavailable."""
 
+import contextlib
 import os
 import signal
 import socket
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -37,6 +38,59 @@ def test_without_quorum_writes_are_refused_and_reads_are_stale(cluster):
 
     cluster.start()
     assert member.get("/v1/commands/refused").status == 404
+
+
+def test_a_restarted_minority_refuses_writes_and_serves_stale_reads(create_cluster):
+    cluster = create_cluster()
+    cluster.apply_command(COMMAND)
+    epoch, epoch_hash = cluster.wait_for_convergence()
+    survivors = cluster.members[:2]
+    cluster.kill_nodes(cluster.members[2:])
+    wait_until(lambda: all(member.get("/readyz").status == 503 for member in survivors), "loss of quorum")
+    cluster.kill_nodes(survivors)
+    for member in survivors:
+        member.start()
+    for member in survivors:
+        wait_until(lambda: member.get("/v1/blocklist").status == 200, "a read after the restart")
+        read = member.get("/v1/blocklist").json
+        assert (read["epoch"], read["hash"], read["stale"], len(read["items"])) == (epoch, epoch_hash, True, 1)
+        answer = member.send_command(COMMAND, request_id="refused").json
+        assert (answer["status"], answer["error"]["code"]) == ("refused", "no_quorum")
+    cluster.start()
+    assert cluster.wait_for_convergence() == (epoch, epoch_hash)
+    assert survivors[0].get("/v1/commands/refused").status == 404
+
+
+def test_an_added_member_has_the_log_index_as_its_version(cluster):
+    member = cluster.create_member()
+    fields = {"id": member.id, "address": f"127.0.0.1:{member.https_port - 1}"}
+    member.start()
+    answer = cluster.members[0].send_request("POST", "/v1/members", fields).json
+    assert cluster.members[0].get("/v1/members").json["items"][-1] == fields | {"version": answer["log_index"]}
+
+
+def test_a_request_that_runs_for_10_seconds_times_out_and_causes_no_fault(cluster):
+    member = cluster.members[0]
+    assert member.send_command(COMMAND).status == 200
+    process_ids = member.find_process_ids("worker")
+    body = COMMAND | {"inject": {"kind": "infinite_loop", "stage": "dry_run"}}
+
+    def signal_workers(*signal_numbers):
+        for process_id in process_ids:
+            with contextlib.suppress(ProcessLookupError):
+                for signal_number in signal_numbers:
+                    os.kill(process_id, signal_number)
+
+    signal_workers(signal.SIGSTOP)
+    with ThreadPoolExecutor() as executor:
+        request = executor.submit(member.send_request, "POST", "/v1/commands?dry_run=true", body, timeout_s=60)
+        while wait([request], 0.25).not_done:
+            # A worker that consumes any CPU time is not replaced as stalled.
+            signal_workers(signal.SIGCONT, signal.SIGSTOP)
+    signal_workers(signal.SIGCONT)
+    assert (request.result().status, request.result().json["error"]["code"]) == (503, "worker_timeout")
+    assert member.send_command(COMMAND).status == 200
+    assert member.get("/v1/faults").json["items"] == []
 
 
 def test_a_member_without_records_serves_only_its_status(create_cluster):

@@ -41,12 +41,12 @@ class Client(Transport):
     def list_commands(
         self,
         *,
-        since: int | None = None,
+        since: int | str | None = None,
         principal: str | None = None,
         order: Literal["asc", "desc"] = "asc",
         limit: int | None = 100,
     ) -> Page[responses.AuditEntry]:
-        """Returns the audit trail from the log index `since`."""
+        """Returns the audit trail from `since`, a log index or an RFC 3339 time."""
         parameters = {"since": since, "principal": principal, "order": order}
         return cast(Page[responses.AuditEntry], self.read_list("/v1/commands", parameters, limit))
 

@@ -264,7 +264,7 @@ _HISTORY = [
     ),
     _define_read(
         "command list", "Show the audit trail (also: audit)", "/v1/commands",
-        make_integer("--since", "the lowest log index"),
+        Argument("--since", "the lowest log index, or a time such as 2027-01-31T14:30 (UTC without an offset)"),
         Argument("--principal", "only commands of this token name"),
         Argument("--order", "the order of log indexes (default: desc, or asc with --since)", choices=("asc", "desc")),
         make_limit(100),

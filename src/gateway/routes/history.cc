@@ -93,36 +93,6 @@ void handle_get_result(Services& services, const ExchangePtr& exchange) {
       });
 }
 
-void handle_list_results(Services& services, const ExchangePtr& exchange) {
-  Parameters& parameters = exchange->parameters;
-  const std::string& order = parameters.try_emplace("order", "asc").first->second;
-  if (order != "asc" && order != "desc") throw_invalid_parameter("order", "must be 'asc' or 'desc'");
-  const bool is_descending = order == "desc";
-  const CommandIndex since = find_integer(parameters, "since").value_or(0);
-
-  pb::ReplicaRequest request;
-  pb::ReplicaRequest::ListResults& list = *request.mutable_list_results();
-  list.set_first_command_index(find_integer(parameters, "cursor").value_or(is_descending ? 0 : since));
-  list.set_descending(is_descending);
-  list.set_limit(get_limit(parameters));
-  if (!parameters["principal"].empty()) list.set_principal(parameters["principal"]);
-  services.history.serve_read(
-      exchange, std::move(request),
-      [since, caller = exchange->caller,
-       state_fields = describe_state(services.replica.get_state(), exchange->is_stale)](const pb::ReplicaEvent& reply) {
-        Json::array_t items;
-        for (const pb::CommandResult& result : reply.results().results()) {
-          if (result.command_index() < since) continue;
-          Json& item = items.emplace_back(describe_result(result));
-          item["principal"] = result.principal();
-          item["timestamp_ms"] = result.timestamp_ms();
-          add_command_body(item, result.body(), caller);
-        }
-        const CommandIndex next_index = reply.results().next_command_index();
-        return make_json_response(make_page(state_fields, std::move(items), next_index < since ? 0 : next_index));
-      });
-}
-
 void handle_get_epoch(Services& services, const ExchangePtr& exchange) {
   const Epoch epoch = parse_integer("epoch", exchange->path_argument, 1);
   services.history.serve_read(
