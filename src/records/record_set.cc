@@ -36,6 +36,7 @@ class Record {
 
   std::string_view get_key() const { return {get_bytes(), header_->key_size}; }
   std::string_view get_value() const { return {get_bytes() + align_size(header_->key_size), header_->value_size}; }
+  void prefetch_key() const { __builtin_prefetch(header_); }
   Digest compute_digest() const {
     const std::string_view key_size(reinterpret_cast<const char*>(&header_->key_size), sizeof header_->key_size);
     return compute_sha256({key_size, get_key(), get_value()});
@@ -81,12 +82,19 @@ namespace {
 
 using Node = RecordSet::Node;
 
+// A binary search would otherwise wait for one cache miss after another.
+void prefetch_keys(const Node& node) {
+  for (const Record& record : node.entries) record.prefetch_key();
+}
+
 ptrdiff_t find_child_index(const Node& node, std::string_view key) {
+  prefetch_keys(node);
   const auto first_bound = node.entries.begin() + 1;
   return std::ranges::upper_bound(first_bound, node.entries.end(), key, {}, &Record::get_key) - first_bound;
 }
 
 auto find_lower_bound(auto& leaf, std::string_view key) {
+  prefetch_keys(leaf);
   return std::ranges::lower_bound(leaf.entries, key, {}, &Record::get_key);
 }
 
