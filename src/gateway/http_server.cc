@@ -194,6 +194,7 @@ class Session : public std::enable_shared_from_this<Session> {
     exchange_->method = request.method() == http::verb::head ? "GET" : request.method_string();
     exchange_->target = request.target();
     exchange_->authorization = request[http::field::authorization];
+    exchange_->cluster_id = request["Clustermap-Cluster-Id"];
     if (exchange_->is_write()) {
       const auto key = request.find("Idempotency-Key");
       exchange_->has_idempotency_key = key != request.end();

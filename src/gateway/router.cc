@@ -52,6 +52,14 @@ void check_parameter_names(const Route& route, const Exchange& exchange) {
   }
 }
 
+void check_cluster_id(const Services& services, const Exchange& exchange) {
+  if (exchange.cluster_id.empty() || exchange.cluster_id == services.config.cluster_id) return;
+  throw RequestError{
+      400,
+      {"wrong_cluster", fmt::format("this member does not belong to cluster_id '{}'", exchange.cluster_id),
+       "Clustermap-Cluster-Id"}};
+}
+
 void check_consistency(const Services& services, const Exchange& exchange) {
   if (const auto entry = exchange.parameters.find("consistency"); entry != exchange.parameters.end()) {
     if (entry->second != "linearizable") throw_invalid_parameter(entry->first, "must be 'linearizable' or absent");
@@ -128,6 +136,10 @@ void route_request(Services& services, const ExchangePtr& exchange) {
   try {
     const Route* route = find_route(*exchange);
     if (route == nullptr) return;
+    if (exchange->is_write() && route->name.find("{request_id}") != std::string_view::npos) {
+      exchange->request_id = exchange->path_argument;
+    }
+    check_cluster_id(services, *exchange);
     exchange->parameters = parse_parameters(exchange->target);
     check_parameter_names(*route, *exchange);
     if (exchange->has_idempotency_key) check_request_id(exchange->request_id);

@@ -165,6 +165,23 @@ def test_the_audit_trail_starts_at_a_time(member):
         assert member.get(f"/v1/commands?since={text}").json["error"]["field"] == "since"
 
 
+def test_a_request_for_another_cluster_is_refused(member):
+    headers = {"Clustermap-Cluster-Id": "other"}
+    assert_refused(member.send_command(make_pool_command("misdirected"), headers=headers), 400, "wrong_cluster")
+    assert member.get("/v1/pools", headers=headers).json["error"]["code"] == "wrong_cluster"
+    headers = {"Clustermap-Cluster-Id": member.get_status()["cluster_id"]}
+    assert member.get("/v1/pools/misdirected", headers=headers).status == 404
+
+
+def test_a_refused_cancellation_names_its_request_id(member):
+    assert member.send_request("POST", "/v1/commands/named/cancel", token="wrong").json["request_id"] == "named"
+
+
+def test_a_barrier_requires_an_epoch(member):
+    assert member.get("/v1/barrier").json["error"]["message"] == "parameter 'epoch' is required"
+    assert member.get("/v1/barrier?epoch=0").json["reached"]
+
+
 def test_every_metric_has_help_text(member):
     wait_until(lambda: b"clustermap_relay_processes" in member.get("/metrics").body, "the relay metrics")
     lines = [line.split() for line in member.get("/metrics").body.decode().splitlines() if line.startswith("#")]

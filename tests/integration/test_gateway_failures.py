@@ -69,7 +69,8 @@ def test_an_added_member_has_the_log_index_as_its_version(cluster):
     assert cluster.members[0].get("/v1/members").json["items"][-1] == fields | {"version": answer["log_index"]}
 
 
-def test_a_request_that_runs_for_10_seconds_times_out_and_causes_no_fault(cluster):
+def test_a_request_that_runs_for_10_seconds_times_out_and_causes_no_fault(create_cluster):
+    cluster = create_cluster("clustermapd-faults", member_count=3)
     member = cluster.members[0]
     assert member.send_command(COMMAND).status == 200
     process_ids = member.find_process_ids("worker")

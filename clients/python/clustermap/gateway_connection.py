@@ -5,6 +5,7 @@ import json
 import selectors
 import socket
 import ssl
+import urllib.parse
 from typing import Any, NamedTuple
 
 from clustermap.config import Address
@@ -65,10 +66,14 @@ def _decode_body(status: int, data: bytes) -> Any:
 class Gateway:
     """The REST endpoint of the member at `peer_address`, with a pool of idle connections. Thread-safe."""
 
-    def __init__(self, peer_address: Address, context: ssl.SSLContext, token: str) -> None:
+    def __init__(self, peer_address: Address, context: ssl.SSLContext, token: str, cluster_id: str) -> None:
         self._host, self._port = peer_address[0], peer_address[1] + _HTTPS_PORT_OFFSET
         self._context = context
-        self._token = token
+        self._headers = {
+            "Authorization": f"Bearer {token}",
+            "Clustermap-Cluster-Id": urllib.parse.quote(cluster_id),
+            "Content-Type": "application/json",
+        }
         self._idle_connections: list[http.client.HTTPSConnection] = []
 
     def __str__(self) -> str:
@@ -80,7 +85,7 @@ class Gateway:
 
     def send_request(self, request: Request, connect_timeout_s: float, response_timeout_s: float) -> tuple[int, Any]:
         """Returns the HTTP status and the decoded body, or raises AttemptError."""
-        headers = {"Authorization": f"Bearer {self._token}", "Content-Type": "application/json"}
+        headers = dict(self._headers)
         if request.request_id is not None:
             headers["Idempotency-Key"] = request.request_id
         connection = self._take_idle_connection() or self._open_connection(connect_timeout_s)

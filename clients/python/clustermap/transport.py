@@ -61,7 +61,7 @@ class Transport:
             raise ConfigError("the token must be one nonempty line of printable ASCII characters")
         context = create_tls_context(self.config)
         addresses = [parse_address(member) for member in members] if members else self.config.members
-        self._gateways = [Gateway(address, context, token) for address in addresses]
+        self._gateways = [Gateway(address, context, token, self.config.cluster_id) for address in addresses]
         self._preferred_index = os.urandom(1)[0] % len(addresses)
         self._unresolved_request_ids: set[str] = set()
 

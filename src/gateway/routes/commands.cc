@@ -160,7 +160,6 @@ void handle_command(Services& services, const ExchangePtr& exchange) {
 }
 
 void handle_cancel(Services& services, const ExchangePtr& exchange) {
-  exchange->request_id = exchange->path_argument;
   check_request_id(exchange->request_id);
   pb::Command command;
   command.set_kind(pb::Command::CANCEL);

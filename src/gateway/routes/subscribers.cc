@@ -153,7 +153,8 @@ void handle_barrier(Services& services, const ExchangePtr& exchange) {
   // On a stale map, daemons that are up could be missing.
   if (exchange->is_stale) throw make_no_quorum_error();
   const EpochState& state = services.replica.get_state();
-  const Epoch epoch = parse_integer("epoch", exchange->parameters["epoch"], 1, state.epoch);
+  if (!exchange->parameters.contains("epoch")) throw_invalid_parameter("epoch", "is required");
+  const Epoch epoch = parse_integer("epoch", exchange->parameters["epoch"], 0, state.epoch);
   const std::chrono::milliseconds timeout(find_integer(exchange->parameters, "timeout_ms", 1, 60'000).value_or(10'000));
   services.background.run_task(std::bind_front(list_up_daemons, state.records), [&services, &state, exchange, epoch,
                                                                                  timeout](DaemonInstances up_daemons) {
