@@ -13,7 +13,9 @@ struct Settings {
   // Under sustained load, the leader proposes one Commands and one Results entry per interval: every entry costs each
   // member several system calls and thread wakeups, whatever its size.
   paxos::Duration entry_interval = std::chrono::milliseconds(1);
-  // While a command is in progress, the server polls for this long after each input instead of sleeping.
+  // While a command is in progress, the server polls for this long after each input instead of sleeping. 1 ms saves
+  // about 0.3 ms per commit. It is off because it costs 0.14 cores per member at 200 commands per second; turn it on if
+  // the replica has a core to itself. See journal/accept-time-apply.md.
   paxos::Duration busy_poll_time{};
   // The leader rejects a command that has been the oldest without a result for this long.
   paxos::Duration result_timeout = std::chrono::seconds(5);
