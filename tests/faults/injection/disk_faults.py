@@ -52,6 +52,7 @@ def lose_disk_with_lagging_members(injector, members, lose_disk, is_detectable_a
     lose_disk()
     injector.cluster.start_members([damaged_member, *lagging_members])
     injector.wait_for_gateways([damaged_member, *lagging_members])
+    injector.wait_for_subscribers(lagging_members)
     injector.hold_outage(lagging_members, [damaged_member] if is_detectable_alone else [], is_total=True)
     injector.restore_majority([intact_member])
 

@@ -31,12 +31,18 @@ class Injector:
             member.send_signal(signal.SIGCONT)
         self.cluster.start_members(self.cluster.members)
         self.wait_for_members(self.cluster.members)
+        self.wait_for_subscribers(self.cluster.members)
         self.sleep_between(0.3, 1)
         self.context.record_event("fault", name=self._fault_name, start_time=start_time)
 
     def wait_for_members(self, members):
         for member in members:
             self.context.read_current("/v1/flags", member.id)
+
+    def wait_for_subscribers(self, members):
+        """Only a connected subscriber can observe the heartbeats of an outage."""
+        for member in members:
+            self.workload.wait_for_subscriber(member.id)
 
     def wait_for_gateways(self, members):
         for member in members:

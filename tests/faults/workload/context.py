@@ -14,6 +14,8 @@ from harness import wait_until
 PRINCIPAL = "fault-test"
 CONNECT_TIMEOUT_S = 2
 ANSWER_TIMEOUT_S = 10
+# As in the client library. A relay queues connections while a large fleet reconnects.
+HANDSHAKE_TIMEOUT_S = 12
 FINAL_STATUSES = ("applied", "rejected")
 
 
@@ -86,7 +88,7 @@ class Context:
         return self.apply_request("POST", "/v1/commands", command)
 
     def open_subscription(self, member_id, credentials, **hello_fields):
-        connection = RelayConnection(self._get_endpoint(member_id, 2), self._tls_context, CONNECT_TIMEOUT_S)
+        connection = RelayConnection(self._get_endpoint(member_id, 2), self._tls_context, HANDSHAKE_TIMEOUT_S)
         hello = credentials.make_hello(self._cluster_id, connection.greeting.challenge)
         connection.send_request(hello=hello | hello_fields)
         return connection

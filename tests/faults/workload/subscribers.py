@@ -43,6 +43,7 @@ class Subscription:
         self.member_id = member_id
         self.epoch = 0
         self.is_accepted = False
+        self.event_time = 0
         self._context = context
         self._fixed_member_id = member_id
         self._sections = sections
@@ -67,7 +68,7 @@ class Subscription:
                 self.close()
                 time.sleep(RECONNECT_DELAY_S)
             return None
-        self._input_time = get_time()
+        self._input_time = self.event_time = get_time()
         self.is_accepted |= event.HasField("heartbeat")
         if header := get_epoch_header(event):
             self.epoch, self._hash = header.epoch, header.hash

@@ -65,6 +65,10 @@ class Workload(contextlib.ExitStack):
         expected_count = self._registers.applied_count + command_count
         wait_until(lambda: self._registers.applied_count >= expected_count, f"{command_count} applied commands")
 
+    def wait_for_subscriber(self, member_id):
+        subscription, start_time = self._subscribers[member_id].subscription, get_time()
+        wait_until(lambda: subscription.event_time > start_time, f"a frame from the relay of member {member_id}")
+
     def record_final_state(self):
         """Requires that every fault has ended."""
         for threads in (self._request_threads, *self._writer_threads.values()):
