@@ -10,7 +10,7 @@ did not build one.
 ## Design
 
 - **Fair queueing by measured worker time** over flows: a principal's commands are one flow, its reads another. A worker
-  runs about 4 ms of one flow at a time.
+  runs about a million units of fuel of one flow at a time; see [command-throughput.md](command-throughput.md).
 - **The last idle worker is reserved** for a principal whose commands hold none; all reads count as one such principal.
 - **Every refusal is confirmed after a read barrier.** The plan was to confirm only traps and role errors, but after an
   upgrade is finalized a schema error depends on the gateway's lag too. One rule is less code. The cost is a second

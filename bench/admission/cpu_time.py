@@ -1,42 +1,55 @@
-"""Measures the CPU time of a gateway's event loop for each command that it answers, at full load.
+"""Measures the CPU time of every role for each command, at full load.
 
 Usage: scripts/build && PYTHONPATH=bench:tests /usr/bin/python3 -m admission.cpu_time
 """
 
+import contextlib
+import os
 import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from harness import Member, wait_until
+from harness import Cluster, wait_until
 from reads.support import run_valid_load, start_loaded_cluster
 
 MEASUREMENT_S = 3
-WARMUP_COMMAND_COUNT = 3000
+WARMUP_COMMAND_COUNT = 15_000
+ROLES = ("gateway", "replica", "worker", "relay", "controller")
 
 
-def get_command_count(member: Member) -> float:
-    metrics = member.get("/metrics").body.decode()
+def get_command_count(cluster: Cluster) -> float:
+    metrics = "".join(member.get("/metrics").body.decode() for member in cluster.members)
     return sum(map(float, re.findall(r'seconds_count{route="POST /v1/commands"} (\S+)', metrics)))
 
 
-def get_main_thread_time_us(process_id: int) -> float:
-    return int(Path(f"/proc/{process_id}/schedstat").read_text().split()[0]) / 1000
+def read_cpu_times_us(cluster: Cluster, role: str) -> tuple[float, float]:
+    """Returns the sums for all threads and for the main threads. Only the first includes replaced executors."""
+    total_us = main_thread_us = 0.0
+    for member in cluster.members:
+        for process_id in member.find_process_ids(role):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
+                total_us += sum(map(int, fields[11:15])) * 1e6 / os.sysconf("SC_CLK_TCK")
+                main_thread_us += int(Path(f"/proc/{process_id}/schedstat").read_text().split()[0]) / 1000
+    return total_us, main_thread_us
 
 
 def main() -> None:
     with start_loaded_cluster(1) as cluster, ThreadPoolExecutor() as executor:
-        member = cluster.members[0]
-        [process_id] = member.find_process_ids("gateway")
-        initial_count = get_command_count(member)
+        initial_count = get_command_count(cluster)
         load = executor.submit(run_valid_load, cluster, "--writers", 1000, "--duration", 2 * MEASUREMENT_S)
-        wait_until(lambda: get_command_count(member) > initial_count + WARMUP_COMMAND_COUNT, "the warmup")
-        start_count, start_time_us = get_command_count(member), get_main_thread_time_us(process_id)
+        wait_until(lambda: get_command_count(cluster) > initial_count + WARMUP_COMMAND_COUNT, "the warmup")
+        start_count, start_time = get_command_count(cluster), time.monotonic()
+        start_times_us = [read_cpu_times_us(cluster, role) for role in ROLES]
         time.sleep(MEASUREMENT_S)
-        command_count = get_command_count(member) - start_count
-        cpu_time_us = get_main_thread_time_us(process_id) - start_time_us
+        command_count, duration_s = get_command_count(cluster) - start_count, time.monotonic() - start_time
+        end_times_us = [read_cpu_times_us(cluster, role) for role in ROLES]
         load.result()
-    print(f"One gateway: {command_count / MEASUREMENT_S:.0f} commands/s, {cpu_time_us / command_count:.0f} us each")
+    print(f"{command_count / duration_s:.0f} commands/s. CPU time for each, summed over the members:")
+    for role, start_us, end_us in zip(ROLES, start_times_us, end_times_us):
+        total_us, main_thread_us = ((end - start) / command_count for start, end in zip(start_us, end_us))
+        print(f"{role}: {total_us:.0f} us" + ("" if role == "worker" else f", {main_thread_us:.0f} us in event loops"))
 
 
 if __name__ == "__main__":
