@@ -72,8 +72,9 @@ class Session::Implementation final : public LinkOwner {
 
   Status handle_frame(RelayLink& link, std::string_view payload) override {
     if (is_connected_ && epoch_ && &link == link_.get()) {
-      if (const auto* epochs = group_.verifier.find_successors(*epoch_, payload)) return install_epochs(*epochs);
-      if (VerifiedEpochPtr epoch = group_.verifier.find_successor(*epoch_, payload)) {
+      if (const auto* epochs = group_.verifier.find_successors(get_link_epoch(), payload))
+        return install_epochs(*epochs);
+      if (VerifiedEpochPtr epoch = group_.verifier.find_successor(get_link_epoch(), payload)) {
         return install_epoch(std::move(epoch));
       }
     }
@@ -110,17 +111,18 @@ class Session::Implementation final : public LinkOwner {
     pb::SubscriberRequest request;
     switch (event.body_case()) {
       case pb::RelayEvent::kGreeting:
-        send_hello(event.greeting());
+        send_hello(*link_, event.greeting());
         return {};
       case pb::RelayEvent::kHeartbeat:
         handle_heartbeat(event.heartbeat());
         return {};
       case pb::RelayEvent::kDelta:
         if (!epoch_) return Error{"epoch_gap", "a delta precedes the first snapshot"};
-        return install_epoch(group_.verifier.verify_delta(*epoch_, std::move(*event.mutable_delta()), payload));
+        return install_epoch(
+            group_.verifier.verify_delta(get_link_epoch(), std::move(*event.mutable_delta()), payload));
       case pb::RelayEvent::kCompressedDeltas: {
         if (!epoch_) return Error{"epoch_gap", "a delta precedes the first snapshot"};
-        const auto epochs = group_.verifier.verify_batch(*epoch_, event.compressed_deltas(), payload);
+        const auto epochs = group_.verifier.verify_batch(get_link_epoch(), event.compressed_deltas(), payload);
         return epochs ? install_epochs(*epochs) : epochs.error();
       }
       case pb::RelayEvent::kSnapshotChunk:
@@ -141,17 +143,41 @@ class Session::Implementation final : public LinkOwner {
   }
 
   Status handle_probe_event(const pb::RelayEvent& event) {
+    if (event.has_heartbeat() && !event.heartbeat().stale() && probe_epoch_) {
+      complete_move();
+      return {};
+    }
     if (!event.has_greeting() || event.greeting().stale()) return Error{"unavailable", "the relay is stale"};
-    link_ = std::move(probe_);
-    // A move between healthy relays is not reported as a disconnect, unless it fails.
-    const bool was_healthy = is_relay_healthy();
-    reset_connection_state();
-    if (!was_healthy) publish_status();
-    send_hello(event.greeting());
+    send_hello(*probe_, event.greeting());
+    if (is_relay_healthy()) {
+      // A healthy connection is kept until the other relay accepts the hello.
+      probe_epoch_ = epoch_;
+    } else {
+      link_ = std::move(probe_);
+      reset_connection_state();
+    }
     return {};
   }
 
-  void send_hello(const pb::RelayEvent::Greeting& greeting) {
+  void complete_move() {
+    link_ = std::move(probe_);
+    repeated_epoch_ = std::exchange(probe_epoch_, nullptr);
+    download_ = {};
+    start_using_link();
+    set_relay_health(false, false);
+  }
+
+  void start_using_link() {
+    link_->set_expensive(false);
+    delay_next_probe();
+    unsent_epochs_.merge(requested_epochs_);
+    send_past_epoch_requests();
+  }
+
+  // The epoch that the next delta of `link_` follows.
+  const VerifiedEpoch& get_link_epoch() const { return repeated_epoch_ ? *repeated_epoch_ : *epoch_; }
+
+  void send_hello(RelayLink& link, const pb::RelayEvent::Greeting& greeting) {
     pb::SubscriberRequest request;
     pb::SubscriberHello& hello = *request.mutable_hello();
     hello.set_protocol_version(kProtocolVersion);
@@ -170,7 +196,7 @@ class Session::Implementation final : public LinkOwner {
       hello.set_epoch(epoch_->state.epoch);
       hello.set_hash(epoch_->state.hash);
     }
-    link_->send_request(request);
+    link.send_request(request);
   }
 
   void handle_heartbeat(const pb::RelayEvent::Heartbeat& heartbeat) {
@@ -178,10 +204,7 @@ class Session::Implementation final : public LinkOwner {
       is_connected_ = true;
       admission_epoch_ = heartbeat.epoch();
       admission_time_ = group_.now;
-      link_->set_expensive(false);
-      delay_next_probe();
-      unsent_epochs_.merge(requested_epochs_);
-      send_past_epoch_requests();
+      start_using_link();
     }
     set_relay_health(heartbeat.stale(), false);
   }
@@ -202,6 +225,11 @@ class Session::Implementation final : public LinkOwner {
   // `epoch` holds nullptr while a snapshot is incomplete.
   Status install_epoch(Result<VerifiedEpochPtr> epoch) {
     if (!epoch) return epoch.error();
+    if (*epoch && repeated_epoch_) {
+      const EpochState& state = (*epoch)->state;
+      const bool is_repeated = state.epoch < epoch_->state.epoch || state.hash == epoch_->state.hash;
+      repeated_epoch_ = is_repeated ? std::exchange(*epoch, nullptr) : nullptr;
+    }
     if (*epoch) {
       if (epoch_ && (*epoch)->state.epoch <= epoch_->state.epoch) {
         return Error{"epoch_regression",
@@ -269,6 +297,7 @@ class Session::Implementation final : public LinkOwner {
   void fail_probe(const net::Endpoint& endpoint) {
     failed_endpoints_.push_back(endpoint);
     probe_.reset();
+    probe_epoch_.reset();
     ++probe_count_;
     delay_next_probe();
   }
@@ -296,13 +325,14 @@ class Session::Implementation final : public LinkOwner {
     link_.reset();
     probe_.reset();
     reset_connection_state();
-    publish_status();
     listener_.handle_disconnect(error);
   }
 
   void reset_connection_state() {
     is_connected_ = is_relay_stale_ = is_silent_ = false;
     download_ = {};
+    repeated_epoch_ = probe_epoch_ = nullptr;
+    publish_status();
   }
 
   Duration draw_duration(Duration minimum, Duration maximum) {
@@ -353,6 +383,7 @@ class Session::Implementation final : public LinkOwner {
   SessionGroup::State& group_;
   SessionListener& listener_;
   VerifiedEpochPtr epoch_;
+  VerifiedEpochPtr repeated_epoch_;  // Set after a move, until the new relay passes `epoch_`.
   std::unique_ptr<RelayLink> link_;
   bool is_connected_ = false;
   bool is_relay_stale_ = false;
@@ -361,6 +392,7 @@ class Session::Implementation final : public LinkOwner {
   bool was_connected_ = false;  // Likewise.
 
   std::unique_ptr<RelayLink> probe_;
+  VerifiedEpochPtr probe_epoch_;  // That of the probe's hello.
   Epoch admission_epoch_ = 0;
   TimePoint admission_time_;
   TimePoint next_attempt_time_;

@@ -156,7 +156,7 @@ def test_restarted_member_regains_its_share_of_subscribers(cluster):
         return int(match[1]) if match else 0
 
     command = [BINARY_DIRECTORY / "clustermap-sim", "--config", cluster.client_config_file]
-    command += "--daemons 60 --clients 400 --rate 2 --duration 25 --poison-percent 0".split()
+    command += "--daemons 60 --clients 400 --rate 100 --duration 25 --poison-percent 0".split()
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as simulator:
         assert any(line.startswith("Running the load") for line in simulator.stdout)
         member.start()
