@@ -6,15 +6,12 @@ Usage: scripts/build && PYTHONPATH=bench:tests /usr/bin/python3 -m admission.cpu
 import contextlib
 import os
 import re
-import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from harness import Cluster, wait_until
+from harness import Cluster
 from reads.support import run_valid_load, start_loaded_cluster
 
-MEASUREMENT_S = 3
-WARMUP_COMMAND_COUNT = 15_000
+DURATION_S = 10
 ROLES = ("gateway", "replica", "worker", "relay", "controller")
 
 
@@ -36,17 +33,13 @@ def read_cpu_times_us(cluster: Cluster, role: str) -> tuple[float, float]:
 
 
 def main() -> None:
-    with start_loaded_cluster(1) as cluster, ThreadPoolExecutor() as executor:
-        initial_count = get_command_count(cluster)
-        load = executor.submit(run_valid_load, cluster, "--writers", 1000, "--duration", 2 * MEASUREMENT_S)
-        wait_until(lambda: get_command_count(cluster) > initial_count + WARMUP_COMMAND_COUNT, "the warmup")
-        start_count, start_time = get_command_count(cluster), time.monotonic()
+    with start_loaded_cluster(1) as cluster:
+        start_count = get_command_count(cluster)
         start_times_us = [read_cpu_times_us(cluster, role) for role in ROLES]
-        time.sleep(MEASUREMENT_S)
-        command_count, duration_s = get_command_count(cluster) - start_count, time.monotonic() - start_time
+        run_valid_load(cluster, "--writers", 1000, "--duration", DURATION_S)
         end_times_us = [read_cpu_times_us(cluster, role) for role in ROLES]
-        load.result()
-    print(f"{command_count / duration_s:.0f} commands/s. CPU time for each, summed over the members:")
+        command_count = get_command_count(cluster) - start_count
+    print(f"{command_count / DURATION_S:.0f} commands/s. CPU time for each, summed over the members:")
     for role, start_us, end_us in zip(ROLES, start_times_us, end_times_us):
         total_us, main_thread_us = ((end - start) / command_count for start, end in zip(start_us, end_us))
         print(f"{role}: {total_us:.0f} us" + ("" if role == "worker" else f", {main_thread_us:.0f} us in event loops"))
