@@ -47,7 +47,7 @@ def test_table_covers_every_route_and_parameter():
 
 def test_table_covers_every_command_and_field():
     schemas = [resolve_reference(reference)["properties"] for reference in SCHEMAS["Command"]["oneOf"]]
-    expected_fields = {schema["type"]["const"]: schema.keys() - {"type", "confirm"} for schema in schemas}
+    expected_fields = {schema["type"]["const"]: schema.keys() - {"type"} for schema in schemas}
     fields = {item.command_type: list_field_names(item) for item in OPERATIONS.values() if item.command_type}
     assert fields == expected_fields | {"batch": {"file", "force"}}
     assert len(typing.get_args(commands.Command)) == len(schemas)
@@ -74,6 +74,29 @@ def test_every_operation_has_help_and_documentation(capsys):
             parse_command_line([*name.split(), "--help"])
         assert operation.summary in capsys.readouterr().out
         assert f"`{name}" in manual
+
+
+@pytest.mark.parametrize(
+    "line, canonical_line",
+    [
+        ("pool add --name=volumes --pg_count 8 --size 3", "pool create volumes --pg-count 8 --size 3"),
+        ("daemon reweight --id 1 2 --id 5-7 --weight 2", "daemon reweight 1 2 5-7 2"),
+        ("daemon reweight 1 2 --weight 3", "daemon reweight 1 2 3"),
+        ("override set --pool volumes --pg 1 --daemons 1,2,3", "override set volumes 1 1,2,3"),
+        ("flag set noout --scope rack:a", "flag set noout rack:a"),
+        ("leader transfer --member_id 2", "leader transfer 2"),
+        ("daemons delete 1", "daemon remove 1"),
+        ("-o json daemons --rack show", "daemon list --rack show -o json"),
+        ("audit list --principal ci", "command list --principal ci"),
+        ("placement my_pool --pg 1", "placement show my_pool --pg 1"),
+        ("placement --pool volumes --pg 1", "placement show volumes --pg 1"),
+        ("barrier --epoch 5", "barrier wait 5"),
+        ("barrier", "barrier wait"),
+    ],
+)
+def test_alternative_spelling_is_the_same_invocation(line, canonical_line):
+    invocation, expected = parse_command_line(line.split()), parse_command_line(canonical_line.split())
+    assert (invocation.operation.name, invocation.options) == (expected.operation.name, expected.options)
 
 
 @pytest.mark.parametrize(

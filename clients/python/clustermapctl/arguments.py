@@ -24,9 +24,9 @@ def make_limit(default: int | None = None) -> Argument:
     return make_integer("--limit", f"the maximum number of items (default: {default or 'all'})", True, default=default)
 
 
-def make_public_key(note: str = "", **settings: Any) -> Argument:
+def make_public_key(names: str = "--public-key", note: str = "", **settings: Any) -> Argument:
     description = f"an Ed25519 public key in base64, or a PEM file{note}"
-    return Argument("--public-key", description, type=keys.parse_public_key, metavar="KEY_OR_FILE", **settings)
+    return Argument(names, description, type=keys.parse_public_key, metavar="KEY_OR_FILE", **settings)
 
 
 def make_state_filter(state: str, field: str, value: bool) -> Argument:
@@ -78,6 +78,7 @@ DAEMON_IDS = Argument("id", "ids or ranges, such as 7 or 10-19; all or nothing",
 WEIGHT_DESCRIPTION = "the capacity in TiB, or with a unit, such as 6.82 or 7.5TB"
 LOCATION_FILTERS = [Argument("--rack", "only this rack"), Argument("--host", "only this host")]
 POOL_NAME = Argument("name", "the pool name")
+POOL_CONFIRMATION = Argument("--confirm", "the pool name again, instead of --yes", metavar="NAME")
 POOL = Argument("pool", "the pool name")
 PG = make_integer("pg", "the PG number")
 POOL_SETTINGS = [

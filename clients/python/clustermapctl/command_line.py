@@ -7,7 +7,7 @@ from typing import Any, NoReturn
 from clustermapctl.arguments import GLOBAL_OPTIONS, IF_VERSION, REQUEST_ID, WAIT_TIMEOUT
 from clustermapctl.completion import FILE_MARKER
 from clustermapctl.operation import Argument, Invocation, Operation, UsageError
-from clustermapctl.table import NOUN_ALIASES, OPERATIONS, VERB_ALIASES
+from clustermapctl.table import DEFAULT_VERBS, NOUN_ALIASES, OPERATIONS, VERB_SYNONYMS
 
 _LEADING_OPTIONS = [*GLOBAL_OPTIONS, IF_VERSION, REQUEST_ID, WAIT_TIMEOUT]
 _EPILOG = """exit codes:
@@ -26,11 +26,15 @@ def parse_command_line(words: list[str]) -> Invocation:
     if indexes and words[indexes[0]] in ("help", "version"):
         words = [*words[:indexes[0]], *words[indexes[0] + 1:], f"--{words[indexes[0]]}"]
     name, remaining_words = _split_operation_name(words or ["--help"])
+    if name in DEFAULT_VERBS and not {"--help", "-h"} & set(remaining_words):
+        name = f"{name} {DEFAULT_VERBS[name]}"
     if name not in OPERATIONS:
         _report_incomplete_name(name, remaining_words)
     operation = OPERATIONS[name]
-    parser = _create_parser(name, operation.arguments, usage=_format_usage(operation), description=operation.summary)
-    options = parser.parse_intermixed_args([_normalize_option(word) for word in remaining_words])
+    remaining_words = [_normalize_option(word) for word in remaining_words]
+    arguments = [_select_argument_form(argument, remaining_words) for argument in operation.arguments]
+    parser = _create_parser(name, arguments, usage=_format_usage(operation), description=operation.summary)
+    options = parser.parse_intermixed_args(remaining_words)
     return Invocation(operation, options, list(OPERATIONS.values()))
 
 
@@ -65,6 +69,16 @@ def _normalize_option(word: str) -> str:
     return name.replace("_", "-") + separator + value if word.startswith("--") else word
 
 
+def _select_argument_form(argument: Argument, words: list[str]) -> Argument:
+    """Returns a positional argument as an option if `words` has an option with the name of its field."""
+    option_name = _normalize_option(f"--{argument.destination}")
+    if argument.is_option or all(word.partition("=")[0] != option_name for word in words):
+        return argument
+    is_list = argument.settings.get("nargs") == "+"
+    settings = dict(argument.settings, action="extend" if is_list else "store", nargs="+" if is_list else None)
+    return Argument(option_name, argument.description, **settings)
+
+
 def _find_value_option(word: str, arguments: Sequence[Argument]) -> Argument | None:
     name = _normalize_option(word)
     return next((item for item in arguments if item.is_option and item.takes_value and name in item.names), None)
@@ -80,14 +94,26 @@ def _find_positional_indexes(words: list[str], arguments: Sequence[Argument]) ->
 
 def _split_operation_name(words: list[str]) -> tuple[str, list[str]]:
     """Returns the noun and verb in their canonical spelling, as far as they are given, and the other words."""
-    name = ""
-    name_indexes = []
-    for index in _find_positional_indexes(words, _LEADING_OPTIONS)[:2]:
-        if name not in OPERATIONS:
-            word = words[index].replace("_", "-")
-            name = f"{name} {VERB_ALIASES.get(word, word)}" if name else NOUN_ALIASES.get(word, word)
-            name_indexes.append(index)
-    return name, [word for index, word in enumerate(words) if index not in name_indexes]
+    noun, words = _split_first_positional(words, _LEADING_OPTIONS)
+    noun = NOUN_ALIASES.get(noun, noun)
+    default_operation = OPERATIONS.get(f"{noun} {DEFAULT_VERBS.get(noun)}")
+    default_arguments = default_operation.arguments if default_operation else []
+    verb, remaining_words = _split_first_positional(words, [*_LEADING_OPTIONS, *default_arguments])
+    if noun in OPERATIONS or not verb:
+        return noun, words
+    for synonym in next((group for group in VERB_SYNONYMS if verb in group), (verb,)):
+        if f"{noun} {synonym}" in OPERATIONS:
+            return f"{noun} {synonym}", remaining_words
+    if default_operation and _find_next_positional(default_operation, 0):
+        return default_operation.name, words
+    return f"{noun} {verb}", remaining_words
+
+
+def _split_first_positional(words: list[str], arguments: Sequence[Argument]) -> tuple[str, list[str]]:
+    """Returns that word with "-" for "_", or "" if there is none, and the other words."""
+    if not (indexes := _find_positional_indexes(words, arguments)):
+        return "", words
+    return words[indexes[0]].replace("_", "-"), words[:indexes[0]] + words[indexes[0] + 1:]
 
 
 def _list_next_words(noun: str) -> list[str]:

@@ -58,13 +58,13 @@ _OVERVIEW = [
         run=reads.watch_epochs,
     ),
     _define_read(
-        "placement", "Locate a PG or an object", "/v1/placement",
+        "placement show", "Locate a PG or an object", "/v1/placement",
         shared.POOL,
         make_integer("--pg", "the PG number"),
         Argument("--object", "the object name, instead of --pg"),
     ),
     _define_read(
-        "barrier", "Wait until every up daemon holds an epoch", "/v1/barrier",
+        "barrier wait", "Wait until every up daemon holds an epoch", "/v1/barrier",
         shared.OPTIONAL_EPOCH, shared.WAIT_TIMEOUT,
         run=reads.wait_for_barrier, render=views.render_barrier,
     ),
@@ -158,11 +158,11 @@ _POOLS = [
         Argument("--new-name", "the new pool name"),
     ),
     _define_command(
-        "pool delete", "Delete a pool", shared.POOL_NAME,
+        "pool delete", "Delete a pool", shared.POOL_NAME, shared.POOL_CONFIRMATION,
         run=writes.run_confirmed_pool_command, consequence="permanently deletes the pool, its overrides and its grants",
     ),
     _define_command(
-        "pool revoke-grants", "Remove up to 5,000 of a pool's grants", shared.POOL_NAME,
+        "pool revoke-grants", "Remove up to 5,000 of a pool's grants", shared.POOL_NAME, shared.POOL_CONFIRMATION,
         run=writes.run_confirmed_pool_command, consequence="ends the access of up to 5,000 clients to the pool",
     ),
     _define_list(
@@ -189,7 +189,9 @@ _ACCESS = [
     _define_command(
         "client grant", "Set a client's keys and pools, replacing any earlier grant",
         shared.CLIENT_NAME,
-        make_public_key(note="; repeatable", dest="public_keys", action="append", required=True),
+        make_public_key(
+            "--public-key --public-keys", note="; repeatable", dest="public_keys", action="append", required=True
+        ),
         Argument(
             "--pool --pools", "a pool and its access: r, w or rw; repeatable",
             dest="pools", type=values.parse_grants, action="extend", required=True, metavar="POOL:ACCESS",
@@ -349,5 +351,8 @@ _SERVICE = [
 ]
 
 OPERATIONS = {operation.name: operation for operation in _OVERVIEW + _DAEMONS + _POOLS + _ACCESS + _HISTORY + _SERVICE}
-NOUN_ALIASES = {"audit": "command list", "batch": "command submit", "sessions": "session list"}
-VERB_ALIASES = {"ls": "list", "get": "show"}
+_LISTED_NOUNS = [name.removesuffix(" list") for name in OPERATIONS if name.endswith(" list")]
+NOUN_ALIASES = {f"{noun}s": noun for noun in _LISTED_NOUNS} | {"audit": "command", "batch": "command submit"}
+DEFAULT_VERBS = dict.fromkeys(_LISTED_NOUNS, "list") | {"placement": "show", "barrier": "wait", "upgrade": "status"}
+# A noun has at most one verb of each group.
+VERB_SYNONYMS = [("list", "ls"), ("show", "get", "status"), ("create", "add"), ("remove", "delete", "rm")]

@@ -82,7 +82,11 @@ def run_daemon_command(invocation: Invocation) -> Any:
 
 
 def run_confirmed_pool_command(invocation: Invocation) -> Any:
-    return submit_and_wait(invocation, build_command(invocation, confirm=invocation.options.name))
+    options = invocation.options
+    if options.confirm not in (None, options.name):
+        raise UsageError(f"--confirm {options.confirm!r} differs from the pool name {options.name!r}")
+    options.yes |= options.confirm is not None
+    return submit_and_wait(invocation, build_command(invocation, confirm=options.name))
 
 
 def run_blocklist_command(invocation: Invocation) -> Any:
