@@ -6,15 +6,19 @@
 namespace clustermap::gateway {
 namespace {
 
-constexpr double kTokensPerSecond = 0.2;
+constexpr double kTokensPerSecond = 6;
 constexpr double kTokensPerAppliedCommand = 0.1;
-constexpr uint64_t kMaxFaultTokens = 16;
-constexpr uint64_t kFuelPerToken = 2'000'000;
+constexpr double kSandboxFailureTokens = 16;
+constexpr double kDivergenceTokens = 0.25;
+constexpr double kFuelPerToken = 4'000'000;
 
 // Approximates the time for which the fault delays the log. A sandbox failure restarts every replica's worker twice.
-uint64_t get_token_cost(const pb::Fault& fault, uint64_t fuel_limit) {
-  if (fault.kind() == "sandbox_failure") return kMaxFaultTokens;
-  return fault.kind() == "fuel_exhausted" ? std::min(1 + fuel_limit / kFuelPerToken, kMaxFaultTokens) : 1;
+// An ordinary trap takes no longer than a valid command.
+double get_token_cost(const pb::Fault& fault, uint64_t fuel_limit) {
+  if (fault.kind() == "sandbox_failure") return kSandboxFailureTokens;
+  if (fault.kind() == "divergent") return kDivergenceTokens;
+  const bool is_exhaustion = fault.kind() == "fuel_exhausted" || fault.kind() == "memory_exhausted";
+  return is_exhaustion ? static_cast<double>(fuel_limit) / kFuelPerToken : 0;
 }
 
 }  // namespace
@@ -34,15 +38,15 @@ void FaultLimiter::record_result(const pb::CommandResult& result, uint64_t fuel_
     if (bucket.used_tokens <= 0) buckets_.erase(result.principal());
   } else if (result.command_index() > bucket.last_fault_index) {  // A retry is not executed again.
     bucket.last_fault_index = result.command_index();
-    bucket.used_tokens += static_cast<double>(get_token_cost(result.error().fault(), fuel_limit));
+    bucket.used_tokens += get_token_cost(result.error().fault(), fuel_limit);
   }
 }
 
-std::chrono::seconds FaultLimiter::get_retry_delay(const std::string& principal, net::Clock::time_point now) const {
+std::chrono::milliseconds FaultLimiter::get_delay(const std::string& principal, net::Clock::time_point now) const {
   const auto entry = buckets_.find(principal);
   if (entry == buckets_.end()) return {};
-  const double missing_tokens = std::max(0.0, entry->second.get_used_tokens(now) + 1 - burst_);
-  return std::chrono::seconds(std::lround(std::ceil(missing_tokens / kTokensPerSecond)));
+  const double missing_tokens = std::max(0.0, entry->second.get_used_tokens(now) - burst_);
+  return std::chrono::milliseconds(std::lround(std::ceil(1000 * missing_tokens / kTokensPerSecond)));
 }
 
 }  // namespace clustermap::gateway

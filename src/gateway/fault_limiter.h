@@ -18,7 +18,14 @@ class FaultLimiter {
 
   void record_result(const pb::CommandResult& result, uint64_t fuel_limit, net::Clock::time_point now);
   // Zero if `principal` may submit a command.
-  std::chrono::seconds get_retry_delay(const std::string& principal, net::Clock::time_point now) const;
+  std::chrono::milliseconds get_delay(const std::string& principal, net::Clock::time_point now) const;
+
+  // One command of a principal at a time may wait for that delay, on the returned timer. Remove it once answered.
+  net::Timer& add_delayed_command(const std::string& principal, net::EventLoop& loop) {
+    return delay_timers_.try_emplace(principal, loop).first->second;
+  }
+  void remove_delayed_command(const std::string& principal) { delay_timers_.erase(principal); }
+  bool has_delayed_command(const std::string& principal) const { return delay_timers_.contains(principal); }
 
  private:
   struct Bucket {
@@ -31,6 +38,7 @@ class FaultLimiter {
 
   double burst_;
   std::unordered_map<std::string, Bucket> buckets_;  // A full bucket is absent.
+  std::unordered_map<std::string, net::Timer> delay_timers_;
 };
 
 }  // namespace clustermap::gateway

@@ -230,11 +230,24 @@ def test_a_worker_crash_fails_only_the_command_that_caused_it(member):
 
 def test_repeated_faults_after_commit_limit_only_their_principal(cluster, member):
     token = create_token(cluster, "repeater", "operator")
-    poison = make_pool_command("poison", inject={"kind": "abort", "stage": "apply"})
+    poison = make_pool_command("poison", inject={"kind": "worker_crash", "stage": "apply"})
     first_answer = member.send_command(poison, token=token, request_id="first").json
-    wait_until(lambda: member.send_command(poison, token=token).status == 429, "the fault rate limit")
+
+    def send_concurrent_poison():
+        with ThreadPoolExecutor(4) as executor:
+            return set(executor.map(lambda _: member.send_command(poison, token=token).status, range(4)))
+
+    wait_until(lambda: 429 in send_concurrent_poison(), "the fault rate limit")
     assert member.send_command(poison, token=token, request_id="first").json == first_answer
     assert member.send_command(make_pool_command("unlimited")).status == 200
+
+
+@pytest.mark.parametrize("kind, count", [("throw", 150), ("infinite_loop", 150), ("worker_crash", 6)])
+def test_faults_after_commit_never_cause_a_refusal_of_a_sequential_client(cluster, member, kind, count):
+    token = create_token(cluster, f"sequential_{kind}", "operator")
+    poison = make_pool_command("poison", inject={"kind": kind, "stage": "apply"})
+    assert [member.send_command(poison, token=token).status for _ in range(count)] == [409] * count
+    assert member.send_command(make_pool_command(f"after_{kind}"), token=token).status == 200
 
 
 def test_a_long_poll_returns_the_next_epoch(cluster, member):

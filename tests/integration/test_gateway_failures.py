@@ -20,13 +20,15 @@ def cluster(create_cluster):
 
 def test_without_quorum_writes_are_refused_and_reads_are_stale(cluster):
     member = cluster.members[0]
-    epoch = cluster.apply_command(COMMAND)["epoch"]
+    result = cluster.apply_command(COMMAND)
+    epoch = result["epoch"]
     assert member.get(f"/v1/blocklist?min_epoch={epoch}").status == 200
     cluster.kill_nodes(cluster.members[1:])
     wait_until(lambda: member.get("/readyz").status == 503, "loss of quorum")
 
     response = member.send_command(COMMAND, request_id="refused")
     assert (response.status, response.json["status"], response.json["error"]["code"]) == (503, "refused", "no_quorum")
+    assert member.send_command(COMMAND, request_id=result["request_id"]).json == result
     for target in ("/v1/blocklist", "/v1/status", f"/v1/epochs/{epoch}", "/v1/commands", "/v1/upgrade"):
         read = member.get(target).json
         assert (read["epoch"], read["stale"]) == (epoch, True)

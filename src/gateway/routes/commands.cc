@@ -8,6 +8,8 @@ namespace {
 
 using Verdict = pb::InvocationResult;
 
+constexpr std::chrono::seconds kMaxFaultDelay{3};
+
 pb::Invocation make_invocation(pb::Invocation::Operation operation, const Exchange& exchange, std::string body) {
   pb::Invocation invocation;
   invocation.set_operation(operation);
@@ -77,14 +79,34 @@ void refuse_unless_recorded(Services& services, const ExchangePtr& exchange, std
   services.quorum_gate.wait_for_read_barrier(std::move(request_result));
 }
 
+void submit_after_delay(Services& services, const ExchangePtr& exchange, pb::Command command,
+                        std::chrono::milliseconds delay) {
+  exchange->send_response = [&services, principal = command.principal(),
+                             send_response = std::move(exchange->send_response)](Response response) {
+    services.fault_limiter.remove_delayed_command(principal);
+    send_response(std::move(response));
+  };
+  services.fault_limiter.add_delayed_command(exchange->caller.principal, services.loop)
+      .start_once(delay,
+                  [&services, exchange, command = std::move(command)] { submit_command(services, exchange, command); });
+}
+
 void submit_unless_limited(Services& services, const ExchangePtr& exchange, pb::Command command) {
-  const auto delay = services.fault_limiter.get_retry_delay(command.principal(), net::Clock::now());
-  if (delay.count() == 0) return submit_command(services, exchange, std::move(command));
+  if (services.quorum_gate.is_quorum_lost()) {
+    return refuse_unless_recorded(services, exchange, command.body(),
+                                  make_error_response(*exchange, make_no_quorum_error()));
+  }
+  const auto delay = services.fault_limiter.get_delay(command.principal(), net::Clock::now());
+  if (!services.fault_limiter.has_delayed_command(command.principal())) {
+    if (delay.count() == 0) return submit_command(services, exchange, std::move(command));
+    if (delay <= kMaxFaultDelay) return submit_after_delay(services, exchange, std::move(command), delay);
+  }
+  const auto retry_seconds = delay / std::chrono::seconds(1) + 1;
   const std::string message =
       fmt::format("too many commands of principal '{}' faulted after commit; see GET /v1/faults and retry in {} s",
-                  command.principal(), delay.count());
+                  command.principal(), retry_seconds);
   Response refusal = make_error_response(*exchange, {429, {"fault_rate_limited", message}});
-  refusal.extra_headers = fmt::format("Retry-After: {}\r\n", delay.count());
+  refusal.extra_headers = fmt::format("Retry-After: {}\r\n", retry_seconds);
   refuse_unless_recorded(services, exchange, command.body(), std::move(refusal));
 }
 

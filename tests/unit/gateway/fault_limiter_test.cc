@@ -25,28 +25,33 @@ class FaultLimiterTest : public testing::Test {
   CommandIndex command_index = 0;
 };
 
-TEST_F(FaultLimiterTest, LimitsOnlyTheSenderAndOnlyUntilTheRetryDelayHasPassed) {
-  record_results(31, "abort");
-  EXPECT_EQ(limiter.get_retry_delay("sender", now), 0s);
-  record_results(1, "abort");
-  EXPECT_EQ(limiter.get_retry_delay("sender", now), 5s);
-  EXPECT_EQ(limiter.get_retry_delay("sender", now + 5s), 0s);
-  EXPECT_EQ(limiter.get_retry_delay("other", now), 0s);
+TEST_F(FaultLimiterTest, LimitsOnlyTheSenderAndOnlyUntilTheDelayHasPassed) {
+  record_results(2, "sandbox_failure");
+  EXPECT_EQ(limiter.get_delay("sender", now), 0s);
+  record_results(1, "sandbox_failure");
+  EXPECT_EQ(limiter.get_delay("sender", now), 2667ms);
+  EXPECT_EQ(limiter.get_delay("sender", now + 2667ms), 0s);
+  EXPECT_EQ(limiter.get_delay("other", now), 0s);
+}
+
+TEST_F(FaultLimiterTest, DoesNotChargeForAnOrdinaryTrap) {
+  record_results(10'000, "abort");
+  EXPECT_EQ(limiter.get_delay("sender", now), 0s);
 }
 
 TEST_F(FaultLimiterTest, NeverLimitsASmallShareOfFaults) {
   for (int round = 0; round < 1000; ++round) {
     record_results(1, round % 12 == 0 ? "sandbox_failure" : "abort");
-    ASSERT_EQ(limiter.get_retry_delay("sender", now), 0s);
+    ASSERT_EQ(limiter.get_delay("sender", now), 0s);
     record_results(49, "");
   }
 }
 
 TEST_F(FaultLimiterTest, ChargesMoreForALongerLoop) {
+  record_results(100, "fuel_exhausted");
+  EXPECT_EQ(limiter.get_delay("sender", now), 0s);
   record_results(1, "fuel_exhausted", 2'000'000'000);
-  EXPECT_EQ(limiter.get_retry_delay("sender", now), 0s);
-  record_results(1, "fuel_exhausted", 2'000'000'000);
-  EXPECT_GT(limiter.get_retry_delay("sender", now), 0s);
+  EXPECT_GT(limiter.get_delay("sender", now), 0s);
 }
 
 TEST_F(FaultLimiterTest, DoesNotChargeForARetry) {
@@ -54,7 +59,7 @@ TEST_F(FaultLimiterTest, DoesNotChargeForARetry) {
     command_index = 0;
     record_results(1, "sandbox_failure");
   }
-  EXPECT_EQ(limiter.get_retry_delay("sender", now), 0s);
+  EXPECT_EQ(limiter.get_delay("sender", now), 0s);
 }
 
 }  // namespace
