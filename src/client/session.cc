@@ -36,6 +36,7 @@ constexpr Duration kNoticeInterval = 1s;
 constexpr Duration kMaxClientReconnectDelay = 3s;
 constexpr Duration kMaxDaemonReconnectDelay = 200ms;
 constexpr Backoff kRetryDelay{25ms, 2s};
+constexpr Backoff kDaemonRetryDelay{25ms, 500ms};
 constexpr Backoff kHandshakeTimeout{3s, 12s};
 constexpr Backoff kProbeDelay{4s, 32s};
 // Between two checks that a healthy connection is to the preferred relay.
@@ -91,6 +92,8 @@ class Session::Implementation final : public LinkOwner {
     }
     schedule_timer();
   }
+
+  bool is_daemon() const override { return options_.daemon_id.has_value(); }
 
   void handle_timer() override {
     if (probe_ && group_.now >= get_deadline(*probe_)) fail_probe(probe_->get_endpoint());
@@ -318,7 +321,7 @@ class Session::Implementation final : public LinkOwner {
       failure_count_ = 0;
       failed_endpoints_.clear();
     }
-    Duration max_delay = kRetryDelay.get_duration(++failure_count_);
+    Duration max_delay = (is_daemon() ? kDaemonRetryDelay : kRetryDelay).get_duration(++failure_count_);
     if (is_connected_) max_delay = std::max(max_delay, notices_ ? kMaxDaemonReconnectDelay : kMaxClientReconnectDelay);
     next_attempt_time_ = group_.now + draw_duration(1ms, max_delay);
     failed_endpoints_.push_back(endpoint);

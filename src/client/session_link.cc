@@ -8,6 +8,7 @@
 #include <boost/endian/conversion.hpp>
 #include <system_error>
 
+#include "protocol/daemon_hint.h"
 #include "protocol/framing.h"
 
 namespace clustermap::client {
@@ -54,10 +55,11 @@ RelayLink::RelayLink(SessionGroup::State& group, LinkOwner& owner, const net::En
     : group_(group),
       owner_(owner),
       last_input_time_(group.now),
-      socket_(group.tls_context.get_current(), descriptor, endpoint.host),
+      socket_(group.tls_context.get_current(), descriptor, endpoint.host, owner.is_daemon() ? kDaemonAlpnList : ""),
       endpoint_(endpoint) {
   group_.links.resize(std::max(group_.links.size(), static_cast<size_t>(descriptor) + 1));
   group_.links[descriptor] = this;
+  set_expensive(!owner.is_daemon());
 }
 
 RelayLink::~RelayLink() {

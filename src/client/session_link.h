@@ -27,6 +27,7 @@ class LinkOwner {
   // Destroys `link`.
   virtual void handle_close(RelayLink& link, const Error& error) = 0;
   virtual void handle_timer() = 0;
+  virtual bool is_daemon() const = 0;
 };
 
 struct SessionGroup::State {
@@ -64,7 +65,7 @@ class RelayLink {
 
   const net::Endpoint& get_endpoint() const { return endpoint_; }
   net::Clock::time_point get_last_input_time() const { return last_input_time_; }
-  // A link is expensive during its handshake and during a snapshot. The group serves the other links first.
+  // A link is expensive during a client's handshake and during a snapshot. The group serves the other links first.
   void set_expensive(bool is_expensive);
 
   // A failure closes the link in a later batch of events.

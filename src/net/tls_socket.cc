@@ -105,9 +105,12 @@ TlsSocket::TlsSocket(SSL_CTX* context, int descriptor)
   SSL_set_accept_state(session);
 }
 
-TlsSocket::TlsSocket(SSL_CTX* context, int descriptor, const std::string& peer_host) : TlsSocket(context, descriptor) {
+TlsSocket::TlsSocket(SSL_CTX* context, int descriptor, const std::string& peer_host, std::string_view alpn_list)
+    : TlsSocket(context, descriptor) {
   SSL_set_connect_state(handshake_->session.get());
   require_peer_host(handshake_->session.get(), peer_host);
+  SSL_set_alpn_protos(handshake_->session.get(), reinterpret_cast<const unsigned char*>(alpn_list.data()),
+                      alpn_list.size());
   is_connecting_ = true;
 }
 

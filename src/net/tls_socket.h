@@ -24,7 +24,7 @@ class TlsSocket {
   TlsSocket(SSL_CTX* context, int descriptor);
   // The client side, whose connect() may be in progress. The first flush_output() starts the handshake, which fails
   // unless the peer's certificate is for `peer_host`.
-  TlsSocket(SSL_CTX* context, int descriptor, const std::string& peer_host);
+  TlsSocket(SSL_CTX* context, int descriptor, const std::string& peer_host, std::string_view alpn_list = {});
   TlsSocket(const TlsSocket&) = delete;
   ~TlsSocket();
 

@@ -6,10 +6,12 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <array>
 #include <cstring>
 #include <system_error>
 
 #include "net/connection.h"
+#include "protocol/daemon_hint.h"
 
 namespace clustermap::relay {
 namespace {
@@ -19,11 +21,14 @@ using Phase = Subscriber::Phase;
 
 constexpr size_t kMaxRequestBytes = 4096;
 constexpr int kMaxKernelUnsentBytes = 32 << 10;
+constexpr size_t kAcceptsPerEvent = 512;
 constexpr auto kPollBudget = 500us;
 constexpr auto kTimeoutCheckInterval = 100ms;
 constexpr auto kClosingTimeout = 2s;
-// While other connections wait to be accepted, the handshake timeout is this many times shorter.
-constexpr int kCongestedTimeoutDivisor = 4;
+// While other connections wait, the handshake timeout is this many times shorter.
+constexpr int kCongestedTimeoutDivisor = 2;
+// Connections wait here instead of in the kernel, so that daemons can pass and abandoned ones cost no handshake.
+constexpr size_t kConnectionsPerHandshake = 32;
 
 void set_tcp_option(int descriptor, int option, int value) {
   if (::setsockopt(descriptor, IPPROTO_TCP, option, &value, sizeof(value)) != 0) {
@@ -56,6 +61,12 @@ map::SocketAddress to_socket_address(const sockaddr_storage& storage) {
   std::memcpy(address.ip.bytes.data(), std::end(ipv6.sin6_addr.s6_addr) - size, size);
   address.port = ntohs(ipv6.sin6_port);
   return address;
+}
+
+bool has_daemon_hint(int descriptor) {
+  std::array<char, 4096> buffer;
+  const ssize_t size = ::recv(descriptor, buffer.data(), buffer.size(), MSG_PEEK);
+  return size > 0 && std::string_view(buffer.data(), size).find(kDaemonAlpnList) != std::string_view::npos;
 }
 
 template <typename Queue>
@@ -120,14 +131,16 @@ void ConnectionTable::poll_sockets() {
   epoll_event event{};
   while (::epoll_wait(epoll_descriptor_, &event, 1, 0) == 1) {
     handle_event(event);
+    start_queued_handshakes();
     if (net::Clock::now() >= deadline) return;
   }
 }
 
 void ConnectionTable::handle_event(const epoll_event& event) {
   auto* subscriber = static_cast<Subscriber*>(event.data.ptr);
-  if (subscriber == nullptr) return accept_connection();
-  if (subscriber->phase == Phase::kClosed) return;
+  if (subscriber == nullptr) return accept_connections();
+  if (subscriber->phase == Phase::kAccepted) return queue_handshake(*subscriber);
+  if (subscriber->phase == Phase::kQueued) return close_connection(*subscriber);
   if ((event.events & EPOLLOUT) != 0) {
     if (!subscriber->socket.flush_output()) return close_connection(*subscriber);
     update_blocked_state(*subscriber);
@@ -135,7 +148,14 @@ void ConnectionTable::handle_event(const epoll_event& event) {
   if (event.events != EPOLLOUT) read_requests(*subscriber);
 }
 
-void ConnectionTable::accept_connection() {
+// The listener gets one turn among all readable sockets, so it accepts several connections in each.
+void ConnectionTable::accept_connections() {
+  for (size_t count = 0; count < kAcceptsPerEvent && is_accepting_; ++count) {
+    if (!accept_connection()) return;
+  }
+}
+
+bool ConnectionTable::accept_connection() {
   sockaddr_storage address{};
   socklen_t address_size = sizeof(address);
   const int descriptor = ::accept4(listener_descriptor_, reinterpret_cast<sockaddr*>(&address), &address_size,
@@ -146,12 +166,30 @@ void ConnectionTable::accept_connection() {
     subscriber->connected_at_ms = net::get_unix_time_ms();
     watch_descriptor(EPOLL_CTL_ADD, descriptor, EPOLLIN, subscriber.get());
     start_timeout(handshaking_, *subscriber);
+    ++unstarted_count_;
     subscribers_.emplace(next_id_++, std::move(subscriber));
   } else if (errno != EAGAIN && errno != ECONNABORTED) {
     spdlog::warn("accept_failed error={}", std::system_category().message(errno));
     has_accept_failed_ = true;
   }
   update_listener();
+  return descriptor >= 0;
+}
+
+void ConnectionTable::queue_handshake(Subscriber& subscriber) {
+  set_phase(subscriber, Phase::kQueued);
+  queued_.insert(has_daemon_hint(subscriber.socket.get_descriptor()) ? queued_.begin() : queued_.end(), subscriber);
+  watch_descriptor(EPOLL_CTL_MOD, subscriber.socket.get_descriptor(), EPOLLRDHUP, &subscriber);
+}
+
+void ConnectionTable::start_handshake(Subscriber& subscriber) {
+  set_phase(subscriber, Phase::kHandshaking);
+  start_timeout(handshaking_, subscriber);
+  watch_descriptor(EPOLL_CTL_MOD, subscriber.socket.get_descriptor(), EPOLLIN, &subscriber);
+}
+
+void ConnectionTable::start_queued_handshakes() {
+  while (!queued_.empty() && get_handshake_count() < settings_.max_handshakes) start_handshake(queued_.front());
 }
 
 void ConnectionTable::read_requests(Subscriber& subscriber) {
@@ -201,7 +239,9 @@ void ConnectionTable::update_blocked_state(Subscriber& subscriber) {
 }
 
 void ConnectionTable::update_listener() {
-  const bool should_accept = is_started_ && !has_accept_failed_ && !is_handshake_limit_reached();
+  const bool should_accept = is_started_ && !has_accept_failed_ &&
+                             subscribers_.size() < settings_.max_subscribers + settings_.max_handshakes &&
+                             unstarted_count_ < kConnectionsPerHandshake * settings_.max_handshakes;
   if (std::exchange(is_accepting_, should_accept) == should_accept) return;
   watch_descriptor(EPOLL_CTL_MOD, listener_descriptor_, should_accept ? uint32_t{EPOLLIN} : 0, nullptr);
 }
@@ -215,9 +255,10 @@ void ConnectionTable::watch_descriptor(int operation, int descriptor, uint32_t e
 
 void ConnectionTable::enforce_timeouts() {
   close_expired(handshaking_,
-                settings_.handshake_timeout / (is_handshake_limit_reached() ? kCongestedTimeoutDivisor : 1));
+                settings_.handshake_timeout / (is_accepting_ && queued_.empty() ? 1 : kCongestedTimeoutDivisor));
   close_expired(blocked_, settings_.stall_timeout);
   close_expired(closing_, kClosingTimeout);
+  start_queued_handshakes();
   has_accept_failed_ = false;
   update_listener();
 }
@@ -240,6 +281,7 @@ void ConnectionTable::close_connection(Subscriber& subscriber) {
 }
 
 void ConnectionTable::set_phase(Subscriber& subscriber, Phase phase) {
+  if (subscriber.phase < Phase::kHandshaking && phase >= Phase::kHandshaking) --unstarted_count_;
   if (std::exchange(subscriber.phase, phase) == Phase::kAdmitted) {
     --admitted_count_;
     handlers_.on_feed_end(subscriber);
@@ -249,9 +291,7 @@ void ConnectionTable::set_phase(Subscriber& subscriber, Phase phase) {
   update_listener();
 }
 
-// Closing connections count too, which bounds the number of descriptors.
-bool ConnectionTable::is_handshake_limit_reached() const {
-  return subscribers_.size() - admitted_count_ >= settings_.max_handshakes;
-}
+// Closing connections count too.
+size_t ConnectionTable::get_handshake_count() const { return subscribers_.size() - admitted_count_ - unstarted_count_; }
 
 }  // namespace clustermap::relay

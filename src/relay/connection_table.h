@@ -48,7 +48,12 @@ class ConnectionTable {
 
   void poll_sockets();
   void handle_event(const epoll_event& event);
-  void accept_connection();
+  void accept_connections();
+  bool accept_connection();
+  // For a connection that has sent its first bytes. Until its turn, only a hangup raises an event.
+  void queue_handshake(Subscriber& subscriber);
+  void start_handshake(Subscriber& subscriber);
+  void start_queued_handshakes();
   void read_requests(Subscriber& subscriber);
   Status dispatch_requests(Subscriber& subscriber, std::string_view& input);
   void update_blocked_state(Subscriber& subscriber);
@@ -58,7 +63,7 @@ class ConnectionTable {
   void close_expired(TimeoutQueue& queue, net::Clock::duration timeout);
   void close_connection(Subscriber& subscriber);
   void set_phase(Subscriber& subscriber, Subscriber::Phase phase);
-  bool is_handshake_limit_reached() const;
+  size_t get_handshake_count() const;
 
   const Settings& settings_;
   Counters& counters_;
@@ -71,6 +76,8 @@ class ConnectionTable {
   bool has_accept_failed_ = false;
   SubscriberId next_id_ = 1;
   size_t admitted_count_ = 0;
+  size_t unstarted_count_ = 0;  // Connections before their handshake.
+  TimeoutQueue queued_;
   TimeoutQueue handshaking_;
   TimeoutQueue blocked_;
   TimeoutQueue closing_;

@@ -31,7 +31,16 @@ struct Identity {
 
 // One connection. It has a cursor into shared frames instead of a queue of its own.
 struct Subscriber {
-  enum class Phase : uint8_t { kHandshaking, kAwaitingHello, kAuthorizing, kAdmitted, kClosing, kClosed };
+  enum class Phase : uint8_t {
+    kAccepted,
+    kQueued,
+    kHandshaking,
+    kAwaitingHello,
+    kAuthorizing,
+    kAdmitted,
+    kClosing,
+    kClosed
+  };
 
   Subscriber(SubscriberId subscriber_id, SSL_CTX* context, int descriptor)
       : socket(context, descriptor), id(subscriber_id) {}
@@ -39,7 +48,7 @@ struct Subscriber {
   // Every write reads the fields down to `socket`, so they are adjacent.
   QueueHook send_hook;
   QueueHook snapshot_hook;
-  Phase phase = Phase::kHandshaking;
+  Phase phase = Phase::kAccepted;
   bool is_daemon = false;
   bool accepts_compression = false;
   bool samples_loss = false;

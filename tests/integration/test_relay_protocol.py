@@ -4,7 +4,9 @@ import contextlib
 import dataclasses
 import io
 import os
+import select
 import socket
+import ssl
 import struct
 import subprocess
 from pathlib import Path
@@ -236,14 +238,38 @@ def test_invalid_first_frame_is_refused(replica, data):
 
 
 def test_silent_connections_time_out_and_cannot_exclude_subscribers(create_replica):
-    replica = create_replica(max_handshakes=4, handshake_timeout_ms=2000)
+    replica = create_replica(max_handshakes=1, handshake_timeout_ms=2000)
     with contextlib.ExitStack() as stack:
         sockets = [stack.enter_context(connect_without_hello(replica)).socket]
         sockets[0].sendall(b"\x10\0")
         address = ("127.0.0.1", replica.member.subscriber_port)
-        sockets += [stack.enter_context(socket.create_connection(address, 60)) for _ in range(7)]
+        sockets += [stack.enter_context(socket.create_connection(address, 60)) for _ in range(40)]
         open_current_session(replica)
-        assert [silent_socket.recv(1) for silent_socket in sockets] == [b""] * 8
+        assert [silent_socket.recv(1) for silent_socket in sockets] == [b""] * 41
+
+
+def test_daemon_handshake_passes_waiting_clients(create_replica):
+    replica = create_replica(max_handshakes=1, handshake_timeout_ms=600_000)
+    with contextlib.ExitStack() as stack:
+
+        def send_client_hello(alpn_name):
+            context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+            context.set_alpn_protocols([alpn_name])
+            output = ssl.MemoryBIO()
+            with contextlib.suppress(ssl.SSLWantReadError):
+                context.wrap_bio(ssl.MemoryBIO(), output, server_hostname="127.0.0.1").do_handshake()
+            plain_socket = stack.enter_context(socket.create_connection(("127.0.0.1", replica.member.subscriber_port)))
+            plain_socket.sendall(output.read())
+            return plain_socket
+
+        admitted_connection = open_current_session(replica).connection
+        with connect_without_hello(replica):
+            sockets = [send_client_hello(name) for name in ["client"] * 5 + ["clustermap-daemon", "client"]]
+            # Sockets are served in turn, so the relay has queued all of them after a few round trips.
+            for _ in range(3):
+                admitted_connection.send_request(get_past_epoch=1)
+                expect_event(admitted_connection, "past_epoch")
+        assert select.select(sockets, [], [], 60)[0] == [sockets[5]]
 
 
 def test_subscriber_limit(create_replica):
