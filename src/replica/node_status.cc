@@ -101,13 +101,18 @@ void Node::add_warnings(pb::ReplicaStatus& status) const {
     add_warning(status, "history_conflict", fmt::format("member {} holds another history than this member", peer.id()),
                 "after a restore, every member but the restored one must start with an empty data directory");
   }
+  const char* const recovery_remedy =
+      "run every member: a new cluster needs all of them once, and a member of an existing one recovers from the "
+      "others";
   if (!status.quorum()) {
     add_warning(status, "no_quorum", make_no_quorum_error(options_.member_id).message(),
-                fmt::format("make sure that {} members are running and connected", context_.get_majority_size()));
+                status.suspect()
+                    ? recovery_remedy
+                    : fmt::format("make sure that {} members are running and connected", context_.get_majority_size()));
   }
   if (status.suspect()) {
     add_warning(status, "disk_suspect", "this member's disk is empty, restored or damaged, so it serves no data",
-                "keep the other members running; this member recovers from them");
+                recovery_remedy);
   }
   if (context_.find_member(options_.member_id) == nullptr) {
     add_warning(status, "not_a_member", fmt::format("member {} is not in the configuration", options_.member_id),

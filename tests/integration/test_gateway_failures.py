@@ -101,6 +101,7 @@ def test_a_member_without_records_serves_only_its_status(create_cluster):
     member.start()
     status = wait_until(member.get_status, "the gateway")
     assert (status["quorum"], status["epoch"], status["stale"]) == (False, 0, True)
+    wait_until(lambda: "a new cluster needs all" in str(member.get_status()["health"]), "the remedy")
     assert member.get("/v1/pools").json["error"]["code"] == "recovering"
     assert member.send_command(COMMAND).json["error"]["code"] == "no_quorum"
 
@@ -150,3 +151,13 @@ def test_a_leader_transfer_fails_no_command(cluster):
         assert leader.send_request("POST", "/v1/leader/transfer", {"member_id": successor.id}).status == 200
         assert [response.body for response in responses if response.status != 200] == []
     wait_until(lambda: cluster.wait_for_leader() is successor, "the new leader")
+
+
+def test_the_status_reflects_an_acknowledged_membership_change(create_cluster):
+    cluster = create_cluster()
+    for member_id in (5, 4):
+        target = f"/v1/members/{member_id}"
+        wait_until(lambda: cluster.members[0].send_request("DELETE", target).status == 200, "the removal")
+        for member in cluster.members[:3]:
+            status = member.get_status()
+            assert status["stale"] or [entry["id"] for entry in status["members"]] == list(range(1, member_id))

@@ -47,11 +47,12 @@ pb::ReplicaEvent make_status_event(pb::ReplicaStatus status) {
 }  // namespace
 
 RoleService::RoleService(net::EventLoop& loop, MemberId member_id, Node& node, PeerNetwork& peers,
-                         net::Callback on_node_input)
+                         net::Callback on_node_input, net::Callback on_barrier_passed)
     : member_id_(member_id),
       node_(node),
       peers_(peers),
       on_node_input_(std::move(on_node_input)),
+      on_barrier_passed_(std::move(on_barrier_passed)),
       // A message for a connection of an earlier process must reach nobody.
       last_session_id_(SessionId{std::random_device()()} << 20),
       feed_timer_(loop) {}
@@ -143,6 +144,7 @@ pb::ReplicaEvent RoleService::read_history(Session& session, const Request& requ
 void RoleService::finish_barrier(SessionId id, uint64_t tag, bool is_passed) {
   // The feed of a suspect member has not started, so its consumer may hold any older state.
   if (!is_passed || node_.is_suspect()) return send_reply(id, tag, make_error_event(make_no_quorum_error(member_id_)));
+  on_barrier_passed_();
   pb::ReplicaEvent event;
   event.set_tag(tag);
   event.set_read_barrier_passed(true);

@@ -8,8 +8,10 @@ namespace clustermap::replica {
 // Serves protocol/local.proto to this member's roles and to relays on other machines.
 class RoleService {
  public:
-  // `on_node_input` is called after each request that needs Node::flush_effects().
-  RoleService(net::EventLoop& loop, MemberId member_id, Node& node, PeerNetwork& peers, net::Callback on_node_input);
+  // `on_node_input` is called after each request that needs Node::flush_effects(), and `on_barrier_passed` before
+  // the reply to a read barrier.
+  RoleService(net::EventLoop& loop, MemberId member_id, Node& node, PeerNetwork& peers, net::Callback on_node_input,
+              net::Callback on_barrier_passed);
 
   void adopt_channel(pb::Role role, std::unique_ptr<Channel> channel, pb::ReplicaStatus status);
   void publish_status(pb::ReplicaStatus status);
@@ -41,6 +43,7 @@ class RoleService {
   Node& node_;
   PeerNetwork& peers_;
   net::Callback on_node_input_;
+  net::Callback on_barrier_passed_;
   std::map<SessionId, Session> sessions_;
   SessionId last_session_id_;
   net::Timer feed_timer_;

@@ -32,7 +32,9 @@ Server::Server(const NodeConfig& config, NodeOptions options)
       node_(add_disk_verdict(std::move(options), database_), database_, *this),
       worker_(loop_, config.module_directory, make_worker_handlers()),
       peers_(loop_, tls_context_, config, make_peer_handlers()),
-      roles_(loop_, config.member_id, node_, peers_, [this] { schedule_flush(); }),
+      roles_(
+          loop_, config.member_id, node_, peers_, [this] { schedule_flush(); },
+          [this] { publish_status_if_reconfigured(); }),
       listener_(loop_, tls_context_, config, std::bind_front(&Server::adopt_channel, this)) {}
 
 Server::Exit Server::run_event_loop() {
@@ -187,6 +189,15 @@ pb::ReplicaStatus Server::get_status() const {
         "check the disk, and delete the kept files once the member has recovered from its peers");
   }
   return status;
+}
+
+// A status that is read after a barrier must reflect every acknowledged cluster operation.
+void Server::publish_status_if_reconfigured() {
+  std::string configuration = node_.get_core().get_configuration().SerializeAsString();
+  configuration += node_.get_published_state().records.find_record(kModuleHashKey).value_or("");
+  if (configuration == published_configuration_) return;
+  published_configuration_ = std::move(configuration);
+  publish_status();
 }
 
 void Server::publish_status() {

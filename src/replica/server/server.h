@@ -46,6 +46,7 @@ class Server final : private Host {
   void poll_for_input();
   void handle_tick();
   pb::ReplicaStatus get_status() const;
+  void publish_status_if_reconfigured();
   void publish_status();
   void record_configuration();
   void begin_shutdown();
@@ -70,6 +71,7 @@ class Server final : private Host {
   net::Clock::time_point node_time_ = net::Clock::now();
   net::Clock::time_point next_status_time_;
   std::tuple<bool, bool, MemberId> published_status_;  // Quorum, suspicion and leader.
+  std::string published_configuration_;                // Members and active module.
   std::string recorded_configuration_;
   std::optional<net::Clock::time_point> shutdown_deadline_;
   bool is_transferring_ = false;
