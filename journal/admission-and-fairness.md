@@ -50,6 +50,10 @@ refused commands a run. Backoff cut those to 120, and the ratio to 1.10, 1.15 an
 
 ## Wrong guesses
 
+- We took a principal with many faults for a flooder, charged every fault, refilled one token in 5 s and refused all its
+  commands; the table above is from that version. But one orchestrator token carries both a retried poison command and
+  the fences. Of 1,140 sequential apply-stage faults, 56 got a recorded result, most valid commands between them got 429,
+  and a worker crash cost 80 s of refusals. Ordinary traps are now free, and a sequential client is delayed, not refused.
 - We expected the workers to be the contended resource. In the first run, with the queue, the reservation and the fault
   budget in place, an endless loop raised p99 from 7.0 to only 7.9 ms, but epoch lists raised it to 167 ms and
   handshakes to 57 ms. Both ran on event loops: the replica parsed stored epochs, and the gateway did P-384 key exchanges.
