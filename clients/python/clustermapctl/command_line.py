@@ -26,7 +26,8 @@ def parse_command_line(words: list[str]) -> Invocation:
     if indexes and words[indexes[0]] in ("help", "version"):
         words = [*words[:indexes[0]], *words[indexes[0] + 1:], f"--{words[indexes[0]]}"]
     name, remaining_words = _split_operation_name(words or ["--help"])
-    if name in DEFAULT_VERBS and not {"--help", "-h"} & set(remaining_words):
+    lists_verbs = bool({"--help", "-h"} & set(remaining_words)) and len(_list_next_words(name)) > 1
+    if name in DEFAULT_VERBS and not lists_verbs:
         name = f"{name} {DEFAULT_VERBS[name]}"
     if name not in OPERATIONS:
         _report_incomplete_name(name, remaining_words)
