@@ -30,8 +30,13 @@ constexpr std::string_view kInventoryFile = "nodes.toml";
 
 std::string make_member_name(std::string_view member_id) { return fmt::format("member-{}", member_id); }
 
-net::Endpoint get_or_throw(Result<net::Endpoint> endpoint) {
+net::Endpoint require_node_endpoint(Result<net::Endpoint> endpoint) {
   if (!endpoint) throw std::runtime_error(endpoint.error().message);
+  if (endpoint->host == "0.0.0.0" || endpoint->host == "::") {
+    throw std::runtime_error(
+        fmt::format("address {} is a wildcard; expected the address to which other machines connect",
+                    net::format_endpoint(*endpoint)));
+  }
   return *std::move(endpoint);
 }
 
@@ -159,7 +164,7 @@ class ClusterDirectory {
       throw std::runtime_error(fmt::format("{} lists no node '{}'; expected member-ID or relay-NAME",
                                            (directory_ / kInventoryFile).string(), node_name));
     }
-    return get_or_throw(net::parse_endpoint(*address));
+    return require_node_endpoint(net::parse_endpoint(*address));
   }
 
   fs::path directory_;
@@ -174,7 +179,8 @@ std::vector<net::Endpoint> parse_member_addresses(const std::vector<std::string>
   }
   std::vector<net::Endpoint> endpoints;
   for (const std::string& address : addresses) {
-    const auto endpoint = get_or_throw(net::parse_member_endpoint(std::string(absl::StripAsciiWhitespace(address))));
+    const auto endpoint =
+        require_node_endpoint(net::parse_member_endpoint(std::string(absl::StripAsciiWhitespace(address))));
     for (const net::Endpoint& other : endpoints) {
       if (other.host == endpoint.host && std::abs(other.port - endpoint.port) < kMemberPortCount) {
         throw std::runtime_error(fmt::format("members {} and {} overlap: each uses PORT, PORT+1 and PORT+2",
@@ -230,7 +236,7 @@ fs::path create_joining_member(const fs::path& directory, MemberId member_id, co
     throw std::runtime_error(fmt::format("--id {} must be above {}: member ids are never reused", member_id, last_id));
   }
   const std::string id = std::to_string(member_id);
-  cluster.get_members().insert(id, net::format_endpoint(get_or_throw(net::parse_member_endpoint(address))));
+  cluster.get_members().insert(id, net::format_endpoint(require_node_endpoint(net::parse_member_endpoint(address))));
   fs::path member_directory =
       cluster.write_node(make_member_name(id), toml::table{{"member_id", member_id}, {"joins_cluster", true}});
   cluster.write_inventory();
@@ -242,7 +248,8 @@ fs::path create_relay_directory(const fs::path& directory, const std::string& na
     throw std::runtime_error(fmt::format("relay name '{}' is not 1 to 50 letters, digits, '_' or '-'", name));
   }
   ClusterDirectory cluster(directory);
-  cluster.get_relays().insert_or_assign(name, net::format_endpoint(get_or_throw(net::parse_endpoint(address))));
+  cluster.get_relays().insert_or_assign(name,
+                                        net::format_endpoint(require_node_endpoint(net::parse_endpoint(address))));
   fs::path relay_directory = cluster.write_node("relay-" + name, {});
   cluster.write_inventory();
   return relay_directory;
@@ -260,7 +267,7 @@ void update_members(const fs::path& directory, std::istream& status_json) try {
   }
   toml::table members;
   for (const nlohmann::json& member : status.at("members")) {
-    const auto endpoint = get_or_throw(net::parse_member_endpoint(member.at("address").get<std::string>()));
+    const auto endpoint = require_node_endpoint(net::parse_member_endpoint(member.at("address").get<std::string>()));
     members.insert(std::to_string(member.at("id").get<MemberId>()), net::format_endpoint(endpoint));
   }
   cluster.replace_members(members);

@@ -113,6 +113,8 @@ void run_node(const NodeConfig& config) {
   raise_open_file_limit();
   spdlog::info("starting listen={} module={}", net::format_endpoint(config.listen), get_embedded_module_hash());
   supervise_children(children, config.restart_counts_file);
+  // Some tools fail to copy a directory that holds a socket.
+  std::filesystem::remove(config.replica_socket);
 }
 
 int run_role(const NodeConfig& config, const std::string& role) {

@@ -1,6 +1,6 @@
 #include "config/config.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <toml++/toml.h>
 
 #include <algorithm>
@@ -24,7 +24,9 @@ class ConfigFile {
       throw_error(fmt::format("line {}", error.source().begin.line), error.description());
     }
     for (const auto& [key, value] : table_) {
-      if (std::ranges::count(known_keys, key.str()) == 0) throw_error(key, "unknown key");
+      if (std::ranges::count(known_keys, key.str()) == 0) {
+        throw_error(key, fmt::format("unknown key; expected {}", fmt::join(known_keys, ", ")));
+      }
     }
   }
 

@@ -37,7 +37,14 @@ def test_init_keeps_secrets_private_and_refuses_to_overwrite(tmp_path):
 
 @pytest.mark.parametrize(
     "members, expected_error",
-    [("host", "HOST:PORT"), ("host:65534", "1 to 65533"), ("host:7100,host:7102", "overlap"), ("a b:1", "HOST:PORT")],
+    [
+        ("host", "HOST:PORT"),
+        ("host:65534", "1 to 65533"),
+        ("host:7100,host:7102", "overlap"),
+        ("a b:1", "HOST:PORT"),
+        ("host:7100,0.0.0.0:7100", "wildcard"),
+        ("[::]:7100", "wildcard"),
+    ],
 )
 def test_init_names_a_bad_address_and_writes_nothing(tmp_path, members, expected_error):
     result = run_clustermapd("init", "--dir", tmp_path, "--members", members)
@@ -48,7 +55,7 @@ def test_init_names_a_bad_address_and_writes_nothing(tmp_path, members, expected
 @pytest.mark.parametrize(
     "line, expected_error",
     [
-        ("lisen = 1", "lisen: unknown key"),
+        ("lisen = 1", "lisen: unknown key; expected cluster_id, member_id, listen"),
         ("relay.proces_count = 1", "relay.proces_count: unknown key"),
         ("controller.down_out_seconds = 0", "controller.down_out_seconds: 0 is outside"),
         ("replica.seal_interval_ms = '50'", "replica.seal_interval_ms: expected an integer"),

@@ -1,4 +1,5 @@
 import os
+import shutil
 import signal
 
 from harness import wait_until
@@ -25,3 +26,10 @@ def test_roles_end_when_the_supervisor_is_killed(create_cluster):
     assert member.find_process_ids("worker", parent_role="replica")
     member.process.kill()
     wait_until(lambda: not member.find_process_ids(), "exit of every role")
+
+
+def test_the_directory_of_a_stopped_member_can_be_copied(create_cluster, tmp_path):
+    cluster = create_cluster(member_count=1)
+    cluster.members[0].terminate()
+    copy_directory = shutil.copytree(cluster.directory / "member-1", tmp_path / "copy")
+    assert (copy_directory / "data").is_dir()
