@@ -39,6 +39,10 @@ size_t File::check_result(ssize_t result, const char* action) const {
 
 std::string read_file(const std::filesystem::path& path) { return File(path, O_RDONLY).read_all(); }
 
+void sync_parent_directory(const std::filesystem::path& path) {
+  File(std::filesystem::absolute(path).parent_path(), O_RDONLY | O_DIRECTORY).sync_to_disk();
+}
+
 void write_file(const std::filesystem::path& path, std::string_view contents, mode_t permissions) {
   const std::string temporary_path = path.string() + ".tmp" + std::to_string(gettid());
   try {
@@ -50,7 +54,7 @@ void write_file(const std::filesystem::path& path, std::string_view contents, mo
     unlink(temporary_path.c_str());
     throw;
   }
-  File(std::filesystem::absolute(path).parent_path(), O_RDONLY | O_DIRECTORY).sync_to_disk();
+  sync_parent_directory(path);
 }
 
 }  // namespace clustermap::net

@@ -31,6 +31,8 @@ class File {
 };
 
 std::string read_file(const std::filesystem::path& path);
+// Makes the creation or renaming of `path` durable.
+void sync_parent_directory(const std::filesystem::path& path);
 // Replaces `path` atomically and durably.
 void write_file(const std::filesystem::path& path, std::string_view contents, mode_t permissions = 0600);
 

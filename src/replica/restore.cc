@@ -1,4 +1,3 @@
-#include <fcntl.h>
 #include <fmt/format.h>
 
 #include "net/files.h"
@@ -114,7 +113,7 @@ Epoch restore_member(const NodeConfig& config, const fs::path& backup_file, cons
   record_members(config, members);
   if (has_store) directory.archive_store("before-restore");
   fs::rename(staging_path, directory.get_store_path());
-  net::File(directory.get_path(), O_RDONLY | O_DIRECTORY).sync_to_disk();
+  net::sync_parent_directory(directory.get_store_path());
   return epoch;
 }
 

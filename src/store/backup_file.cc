@@ -1,6 +1,5 @@
 #include "store/backup_file.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -82,7 +81,7 @@ void BackupWriter::write_frame(const google::protobuf::MessageLite& message) {
 void BackupWriter::finish_file() {
   if (std::fflush(stream_) != 0 || fsync(fileno(stream_)) != 0) throw_file_error(path_);
   std::filesystem::rename(temporary_path_, path_);
-  net::File(std::filesystem::absolute(path_).parent_path(), O_RDONLY | O_DIRECTORY).sync_to_disk();
+  net::sync_parent_directory(path_);
 }
 
 BackupContents read_backup(const std::filesystem::path& path, const TransferReceiver::RowHandler& on_row) {

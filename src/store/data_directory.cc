@@ -6,7 +6,6 @@
 #include <unistd.h>
 
 #include "net/event_loop.h"
-#include "net/files.h"
 
 namespace clustermap::store {
 namespace {
@@ -78,14 +77,19 @@ bool DataDirectory::is_store_current(std::string_view stored_mark) const {
 }
 
 void DataDirectory::record_progress(std::string_view mark) {
-  if (!progress_stream_) {
-    net::write_file(progress_file_, read_store_identity().append(mark));
-    FILE* stream = std::fopen(progress_file_.c_str(), "r+e");
-    if (stream == nullptr) throw std::system_error(errno, std::generic_category(), progress_file_);
-    progress_stream_.reset(stream, std::fclose);
-  } else if (pwrite(fileno(progress_stream_.get()), mark.data(), mark.size(), kIdentityBytes) != std::ssize(mark)) {
-    throw std::system_error(errno, std::generic_category(), progress_file_);
+  if (progress_output_) {
+    const ssize_t size = pwrite(progress_output_->get_descriptor(), mark.data(), mark.size(), kIdentityBytes);
+    progress_output_->check_result(size, "cannot write ");
+    return;
   }
+  // Overwriting needs no free space, so a full file system outside `path_` does not stop this member from voting.
+  const auto file = std::make_shared<net::File>(progress_file_, O_WRONLY | O_CREAT, 0600);
+  const std::string contents = read_store_identity().append(mark);
+  file->write_all(contents);
+  file->check_result(ftruncate(file->get_descriptor(), std::ssize(contents)), "cannot truncate ");
+  file->sync_to_disk();
+  net::sync_parent_directory(progress_file_);
+  progress_output_ = file;
 }
 
 bool DataDirectory::accepts_writes() const try {

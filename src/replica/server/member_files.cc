@@ -35,7 +35,9 @@ std::optional<pb::PaxosConfiguration> read_recorded_members(const NodeConfig& co
 }
 
 void record_members(const NodeConfig& config, const pb::PaxosConfiguration& members) {
-  net::write_file(get_members_file(config), members.SerializeAsString());
+  const std::filesystem::path file = get_members_file(config);
+  const std::string contents = members.SerializeAsString();
+  if (!std::filesystem::exists(file) || net::read_file(file) != contents) net::write_file(file, contents);
 }
 
 }  // namespace clustermap::replica

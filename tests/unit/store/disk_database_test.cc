@@ -72,6 +72,24 @@ TEST_F(DiskDatabaseTest, TrustsOnlyAStoreThatItHasSynced) {
   EXPECT_FALSE(open_database().is_suspect());
 }
 
+// A replacement would fail while the file system that holds the progress file is full.
+TEST_F(DiskDatabaseTest, OverwritesTheProgressFileAfterARestart) {
+  append_entries(1);
+  fs::create_hard_link(root.get_path() / "progress", root.get_path() / "link");
+  append_entries(1);
+  EXPECT_TRUE(fs::equivalent(root.get_path() / "progress", root.get_path() / "link"));
+}
+
+TEST_F(DiskDatabaseTest, SuspectsADamagedProgressFileUntilTheNextSync) {
+  append_entries(1);
+  for (const size_t size_bytes : {0, 1000}) {
+    fs::resize_file(root.get_path() / "progress", size_bytes);
+    EXPECT_TRUE(open_database().is_suspect());
+    append_entries(1);
+    EXPECT_FALSE(open_database().is_suspect());
+  }
+}
+
 TEST_F(DiskDatabaseTest, SuspectsAnExactCopy) {
   append_entries(10);
   fs::copy(directory.archive_store("original"), directory.get_store_path());
