@@ -2,8 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "net/connection.h"
 #include "protocol/framing.h"
-#include "replica/server/handshake.h"
+#include "protocol/hello.h"
 #include "store/backup_file.h"
 
 namespace clustermap::replica {
@@ -27,7 +28,7 @@ class AdminConnection {
                               throw std::runtime_error(fmt::format("{}: {}; is the member running?",
                                                                    config.replica_socket.string(), reason));
                             }});
-    connection_->send_message(make_hello(config, pb::ROLE_ADMIN));
+    connection_->send_message(make_hello(config.cluster_id, pb::ROLE_ADMIN));
   }
 
   pb::ReplicaEvent send_request(const pb::ReplicaRequest& request) {

@@ -5,13 +5,13 @@
 #include <random>
 
 #include "protocol/framing.h"
+#include "protocol/hello.h"
 
 namespace clustermap {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr uint32_t kLocalProtocolVersion = 1;
 constexpr auto kReconnectDelay = 20ms;
 constexpr auto kTickInterval = 100ms;
 constexpr int kStaleAfterSilentTicks = 1500ms / kTickInterval;
@@ -104,11 +104,7 @@ void ReplicaClient::connect_to_replica() {
   stale_tick_count_ = 0;
   liveness_timer_.start_periodic(kTickInterval, [this] { check_liveness(); });
 
-  pb::Hello hello;
-  hello.set_protocol_version(kLocalProtocolVersion);
-  hello.set_cluster_id(config_.cluster_id);
-  hello.set_role(role_);
-  connection_->send_message(hello);
+  connection_->send_message(make_hello(config_.cluster_id, role_));
   if (sections_ == 0) return;
   lagging_state_.reset();
   pb::ReplicaRequest request;

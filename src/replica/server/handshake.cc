@@ -5,6 +5,7 @@
 #include <charconv>
 
 #include "protocol/framing.h"
+#include "protocol/hello.h"
 #include "protocol/peer.pb.h"
 #include "replica/outcome.h"
 
@@ -15,14 +16,6 @@ constexpr std::chrono::seconds kHelloTimeout{3};
 constexpr size_t kMaxHandshakes = 256;
 
 }  // namespace
-
-pb::Hello make_hello(const NodeConfig& config, pb::Role role) {
-  pb::Hello hello;
-  hello.set_protocol_version(kProtocolVersion);
-  hello.set_cluster_id(config.cluster_id);
-  hello.set_role(role);
-  return hello;
-}
 
 MemberId parse_member_name(std::string_view certificate_name) {
   constexpr std::string_view kPrefix = "member-";
@@ -88,9 +81,9 @@ void HandshakeListener::handle_hello(std::list<Handshake>::iterator handshake, s
 
 Status HandshakeListener::check_hello(const pb::Hello& hello, const std::string& certificate_name,
                                       bool is_local) const {
-  if (hello.protocol_version() != kProtocolVersion) {
+  if (hello.protocol_version() != kReplicaProtocolVersion) {
     return Error{"unsupported_version",
-                 fmt::format("protocol_version is {}, expected {}", hello.protocol_version(), kProtocolVersion)};
+                 fmt::format("protocol_version is {}, expected {}", hello.protocol_version(), kReplicaProtocolVersion)};
   }
   if (hello.cluster_id() != config_.cluster_id) {
     return Error{"wrong_cluster",

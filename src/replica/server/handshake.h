@@ -8,9 +8,6 @@
 
 namespace clustermap::replica {
 
-inline constexpr uint32_t kProtocolVersion = 1;
-
-pb::Hello make_hello(const NodeConfig& config, pb::Role role);
 // Returns 0 unless `certificate_name` is "member-ID".
 MemberId parse_member_name(std::string_view certificate_name);
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "protocol/framing.h"
+#include "protocol/hello.h"
 
 namespace clustermap::replica {
 namespace {
@@ -38,7 +39,7 @@ void PeerNetwork::connect_to_peer(MemberId peer_id, const net::Endpoint& endpoin
               return close_outbound(peer_id, "its certificate has the name " + name, kRefusedReconnectDelay);
             }
             peer.is_outbound_open = true;
-            peer.outbound->send_message(make_hello(config_, pb::ROLE_REPLICA));
+            peer.outbound->send_message(make_hello(config_.cluster_id, pb::ROLE_REPLICA));
           },
       .on_partial_frame = [this, peer_id] { handlers_.on_partial_message(peer_id); },
   });
