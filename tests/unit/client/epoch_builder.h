@@ -4,6 +4,7 @@
 
 #include "client/session_epochs.h"
 #include "unit/placement/map_builder.h"
+#include "unit/protocol/seal_epoch.h"
 
 namespace clustermap::test {
 
@@ -18,12 +19,7 @@ class EpochBuilder {
   client::VerifiedEpochPtr seal_delta() {
     pb::EpochDelta delta;
     for (const auto& [key, value] : std::exchange(writes_, {})) add_write(*delta.mutable_writes(), key, value);
-    apply_writes(state_.records, delta.writes());
-    state_.digests = get_published_digests(state_.records);
-    state_.parent_hash = std::exchange(state_.hash, compute_epoch_hash(++state_.epoch, state_.digests));
-    delta.set_epoch(state_.epoch);
-    delta.set_hash(state_.hash);
-    delta.set_parent_hash(state_.parent_hash);
+    test::seal_epoch(state_, delta);
     return std::make_shared<client::VerifiedEpoch>(state_, std::move(delta));
   }
   client::VerifiedEpochPtr seal_snapshot() { return std::make_shared<client::VerifiedEpoch>(seal_delta()->state); }

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "unit/protocol/seal_epoch.h"
+
 namespace clustermap {
 namespace {
 
@@ -17,12 +19,7 @@ class EpochCodec : public testing::Test {
   pb::EpochDelta seal_write(std::string_view key, std::optional<std::string_view> value) {
     pb::EpochDelta delta;
     add_write(*delta.mutable_writes(), key, value);
-    apply_writes(source.records, delta.writes());
-    source.digests = get_published_digests(source.records);
-    source.parent_hash = std::exchange(source.hash, compute_epoch_hash(++source.epoch, source.digests));
-    delta.set_epoch(source.epoch);
-    delta.set_hash(source.hash);
-    delta.set_parent_hash(source.parent_hash);
+    test::seal_epoch(source, delta);
     return delta;
   }
 
