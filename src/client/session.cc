@@ -203,9 +203,9 @@ class Session::Implementation final : public LinkOwner {
   }
 
   void handle_heartbeat(const pb::RelayEvent::Heartbeat& heartbeat) {
+    heartbeat_epoch_ = heartbeat.epoch();
     if (!is_connected_) {
       is_connected_ = true;
-      admission_epoch_ = heartbeat.epoch();
       admission_time_ = group_.now;
       start_using_link();
     }
@@ -277,7 +277,7 @@ class Session::Implementation final : public LinkOwner {
     listener_.handle_status_change();
   }
 
-  bool has_caught_up() const { return is_connected_ && epoch_ && epoch_->state.epoch >= admission_epoch_; }
+  bool has_caught_up() const { return is_connected_ && epoch_ && epoch_->state.epoch >= heartbeat_epoch_; }
   bool is_relay_healthy() const { return !is_relay_stale_ && !is_silent_; }
   bool needs_attempt() const { return !link_ || (!probe_ && is_connected_); }
 
@@ -396,7 +396,7 @@ class Session::Implementation final : public LinkOwner {
 
   std::unique_ptr<RelayLink> probe_;
   VerifiedEpochPtr probe_epoch_;  // That of the probe's hello.
-  Epoch admission_epoch_ = 0;
+  Epoch heartbeat_epoch_ = 0;
   TimePoint admission_time_;
   TimePoint next_attempt_time_;
   TimePoint next_notice_time_;

@@ -51,7 +51,7 @@ class Session {
   const VerifiedEpochPtr& get_epoch() const;
   // The relay has accepted the hello.
   bool is_connected() const;
-  // Connected, and holds at least the epoch that the relay held when it accepted the hello.
+  // Connected, and holds at least the epoch of the relay's latest heartbeat.
   bool has_caught_up() const;
   // False only after catching up with a relay that has quorum and is not silent.
   bool is_stale() const;

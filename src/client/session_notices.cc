@@ -28,7 +28,7 @@ bool DaemonNotices::is_up(const RecordReader& records) const {
 
 void DaemonNotices::request_boot(std::vector<std::string> addresses) {
   goal_ = Goal::kUp;
-  has_booted_ = false;
+  replacement_epoch_limit_ = UINT64_MAX;
   addresses_ = std::move(addresses);
 }
 
@@ -63,7 +63,11 @@ void DaemonNotices::repeat_own_state(const RecordReader& records) {
   if (goal_ == Goal::kNone || daemon == nullptr) return;
   const bool is_own_boot = map::to_view(daemon->instance_id()) == instance_id_;
   const bool is_running = is_own_boot && daemon->up();
-  has_booted_ = has_booted_ || is_own_boot;
+  if (is_own_boot) {
+    replacement_epoch_limit_ = daemon->up_from_epoch();
+  } else if (daemon->up_from_epoch() >= replacement_epoch_limit_) {
+    replacement_epoch_limit_ = 0;
+  }
 
   pb::DaemonNotice notice;
   if (goal_ == Goal::kDown) {
@@ -71,7 +75,7 @@ void DaemonNotices::repeat_own_state(const RecordReader& records) {
   } else if (is_running) {
     repeats_since_beacon_ = (repeats_since_beacon_ + 1) % kRepeatsPerBeacon;
     if (repeats_since_beacon_ == 0) notice.set_beacon(true);
-  } else if (is_own_boot || !has_booted_) {
+  } else if (is_own_boot || daemon->up_from_epoch() < replacement_epoch_limit_) {
     notice.mutable_boot()->mutable_addresses()->Assign(addresses_.begin(), addresses_.end());
     notice.mutable_boot()->set_previous_up_from_epoch(daemon->up_from_epoch());
   }

@@ -44,7 +44,9 @@ class DaemonNotices {
   std::string instance_id_;
   Sender sender_;
   Goal goal_ = Goal::kNone;
-  bool has_booted_ = false;
+  // This instance replaces another only if that has a lower `up_from_epoch`: any until its own boot, then an earlier
+  // one, which a restored map can name, and none once it has been replaced itself.
+  Epoch replacement_epoch_limit_ = 0;
   int repeats_since_beacon_ = 0;
   std::vector<std::string> addresses_;
   std::map<DaemonId, Report> reports_;

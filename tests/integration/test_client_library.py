@@ -10,7 +10,9 @@ import subprocess
 import pytest
 from cryptography.hazmat.primitives import serialization
 
+from clustermap.relay_connection import Credentials
 from harness import BINARY_DIRECTORY, REPOSITORY_DIRECTORY, wait_until
+from harness.scripted_replica import ScriptedReplica, make_identity_record
 from harness.subscribers import create_daemon
 
 
@@ -167,6 +169,60 @@ def test_follows_every_epoch_through_full_restart(cluster, open_client):
     last_epoch = create_pool(cluster, "after")
     expected = [[0, first_epoch, True]] + [[epoch, epoch + 1, False] for epoch in range(first_epoch, last_epoch)]
     assert wait_for_updates(driver, last_epoch) == expected
+
+
+class HistoryWithholdingReplica(ScriptedReplica):
+    """While it ignores get_epochs, its relay sends no snapshot, as if other subscribers held all transfer slots."""
+
+    withholds_history = False
+
+    def _handle_request(self, request):
+        if not (self.withholds_history and request.HasField("get_epochs")):
+            super()._handle_request(request)
+
+
+def test_is_stale_while_waiting_for_a_snapshot(create_cluster, start_program, key_file, public_key):
+    replica = HistoryWithholdingReplica(create_cluster(start=False))
+    private_key = serialization.load_pem_private_key(key_file.read_bytes(), None)
+    seed = private_key.private_bytes(
+        serialization.Encoding.Raw, serialization.PrivateFormat.Raw, serialization.NoEncryption()
+    )
+    first_epoch = replica.publish_epoch(make_identity_record(Credentials(seed, client_name="vm")))
+    replica.start_relay()
+    try:
+        driver = start_program("client-driver")
+        config_file = replica.cluster.client_config_file
+        driver.call_method("open_client", config_file=config_file, key_file=key_file, client_name="vm")
+        driver.call_method("wait_until_fresh")
+        replica.withholds_history = True
+        announced_epoch = replica.publish_epoch({b"p/x": b"1"}, as_snapshot=True)
+        wait_until(lambda: driver.call_method("get_status")["is_stale"], "a stale map")
+        assert driver.call_method("get_map")["epoch"] == first_epoch
+        replica.withholds_history = False
+        replica.publish_epoch({b"p/x": b"2"}, as_snapshot=True)
+        assert driver.call_method("wait_until_fresh")["epoch"] >= announced_epoch
+    finally:
+        replica.stop_relay()
+
+
+def test_running_daemon_boots_again_after_a_restore_that_predates_its_boot(cluster, open_client, public_key, tmp_path):
+    create_daemon(cluster, 0, public_key=public_key)
+    config = ["--config", cluster.members[0].config_file]
+    cluster.run_program("backup", "save", *config, tmp_path / "backup")
+    driver = open_client(client_name="", daemon_id=0)
+    driver.call_method("boot_daemon", addresses=["10.0.0.1:6800"])
+    # A reconnection makes the session examine its own record at once.
+    cluster.kill_nodes()
+    wait_until(lambda: driver.call_method("get_status")["is_stale"], "a stale map")
+    cluster.start()
+    driver.call_method("wait_until_fresh")
+
+    cluster.kill_nodes()
+    for member in cluster.members:
+        shutil.rmtree(member.data_directory)
+    cluster.run_program("backup", "restore", *config, "--file", tmp_path / "backup")
+    cluster.start()
+    wait_until(lambda: cluster.members[0].get("/v1/daemons/0").json["item"]["up"], "daemon 0 up")
 
 
 def test_first_map_is_current_although_snapshot_is_older(cluster, open_client):

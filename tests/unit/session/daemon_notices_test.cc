@@ -53,8 +53,18 @@ TEST_F(DaemonNoticesTest, YieldsToALaterInstance) {
   advance_seconds(1);
   put_daemon(kOwnId, true, 12, "later");
   EXPECT_TRUE(advance_seconds(20).empty());
+  put_daemon(kOwnId, true, 5, "earlier");
+  EXPECT_TRUE(advance_seconds(20).empty());
   notices.request_shutdown();
   EXPECT_TRUE(advance_seconds(20).empty());
+}
+
+TEST_F(DaemonNoticesTest, ReplacesAnEarlierInstanceInARestoredMap) {
+  notices.request_boot({"10.0.0.1:6800"});
+  put_daemon(kOwnId, true, 9, "own");
+  advance_seconds(1);
+  put_daemon(kOwnId, true, 5, "earlier");
+  EXPECT_EQ(advance_seconds(1).at(0).boot().previous_up_from_epoch(), 5);
 }
 
 TEST_F(DaemonNoticesTest, RepeatsShutdownUntilDown) {
