@@ -38,7 +38,7 @@ enum class Channel : uint32_t {
   kErrorCode,
   kErrorMessage,
   kErrorField,
-  kErrorCommandIndex,  // Decimal index in a batch.
+  kErrorCommandIndex,  // Decimal index of the running command of a batch, or empty. A write replaces it.
   kFaultDetail,        // Exception or assertion text, written before a trap.
 };
 

@@ -39,22 +39,18 @@ Status authorize_command(Role role, const CommandType& type) {
 // One request. A single command is handled as a batch of one, so batch boundaries cannot change an outcome.
 class Execution {
  public:
-  Execution(Transaction& transaction, JsonValue& document, Role role, std::optional<size_t>& command_index)
-      : transaction_(transaction),
-        document_(document),
-        role_(role),
-        is_batch_(document.get_text("type") == "batch"),
-        command_index_(command_index) {}
+  Execution(Transaction& transaction, JsonValue& document, Role role)
+      : transaction_(transaction), document_(document), role_(role), is_batch_(document.get_text("type") == "batch") {}
 
   Status validate_commands() {
     if (!is_batch_) return validate_command(document_);
     RETURN_IF_ERROR(validate_fields(document_, kBatchFields, std::span(kCommonFields).subspan(1)));
     auto& elements = std::ranges::find(document_.children, "commands", &JsonValue::key)->children;
     for (size_t index = 0; index < elements.size(); ++index) {
-      command_index_ = index;
+      set_batch_index(index);
       RETURN_IF_ERROR(validate_command(elements[index]));
     }
-    command_index_.reset();
+    set_batch_index(std::nullopt);
     return inject_bug(transaction_, document_, InjectionPoint::kValidation);
   }
 
@@ -68,10 +64,11 @@ class Execution {
 
   Status apply_commands() {
     for (size_t index = 0; index < commands_.size(); ++index) {
+      if (is_batch_) set_batch_index(index);
       Status status = apply_command(*commands_[index].type, *commands_[index].fields);
       if (status) continue;
       RETURN_IF_ERROR(finish_batch());
-      if (is_batch_) command_index_ = index;
+      if (is_batch_) set_batch_index(index);
       return status;
     }
     return finish_batch();
@@ -108,26 +105,27 @@ class Execution {
   }
 
   Status finish_batch() {
-    return is_batch_ ? inject_bug(transaction_, document_, InjectionPoint::kBatchEnd) : Status();
+    if (!is_batch_) return {};
+    set_batch_index(std::nullopt);
+    return inject_bug(transaction_, document_, InjectionPoint::kBatchEnd);
   }
 
   Transaction& transaction_;
   JsonValue& document_;
   Role role_;
   bool is_batch_;
-  std::optional<size_t>& command_index_;
   std::vector<ValidCommand> commands_;
 };
 
 }  // namespace
 
-Status run_command(const Request& request, std::optional<size_t>& command_index) {
+Status run_command(const Request& request) {
   Transaction transaction(request.header);
   const auto role = authenticate_request(transaction, request);
   RETURN_IF_ERROR(role);
-  auto document = parse_json(request.body, command_index);
+  auto document = parse_json(request.body);
   RETURN_IF_ERROR(document);
-  Execution execution(transaction, *document, *role, command_index);
+  Execution execution(transaction, *document, *role);
   RETURN_IF_ERROR(execution.validate_commands());
 
   const bool is_preview = request.header.operation == abi::Operation::kPreview;

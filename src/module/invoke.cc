@@ -20,7 +20,7 @@ Request decode_request(std::string_view input) {
   return request;
 }
 
-Status run_operation(const Request& request, std::optional<size_t>& command_index) {
+Status run_operation(const Request& request) {
   switch (request.header.operation) {
     case abi::Operation::kQuery:
       host_add_fuel(abi::kMaxFuel);
@@ -29,7 +29,7 @@ Status run_operation(const Request& request, std::optional<size_t>& command_inde
       host_add_fuel(abi::kMaxFuel);
       return check_map(HostRecords());
     default:
-      return run_command(request, command_index);
+      return run_command(request);
   }
 }
 
@@ -46,15 +46,13 @@ abi::Verdict handle_input(uint32_t input_size) {
   const auto input = std::make_unique_for_overwrite<char[]>(input_size);
   host_read_input(input.get());
   const Request request = decode_request({input.get(), input_size});
-  std::optional<size_t> command_index;
-  const Status status = run_operation(request, command_index);
+  const Status status = run_operation(request);
   if (status) return abi::Verdict::kOk;
 
   const Error& error = status.error();
   write_output(abi::Channel::kErrorCode, error.code);
   write_output(abi::Channel::kErrorMessage, error.message);
   write_output(abi::Channel::kErrorField, error.field);
-  if (command_index) write_output(abi::Channel::kErrorCommandIndex, std::to_string(*command_index));
   return get_verdict(request.header.operation, error.code);
 }
 

@@ -6,6 +6,7 @@
 
 #include "module/errors.h"
 #include "module/map_limits.h"
+#include "module/request.h"
 
 namespace clustermap::module {
 namespace {
@@ -19,8 +20,6 @@ constexpr size_t kTypicalMemberCount = 6;
 class DocumentBuilder {
  public:
   using Kind = JsonValue::Kind;
-
-  explicit DocumentBuilder(std::optional<size_t>& command_index) : command_index_(command_index) {}
 
   bool null() { return add_value(Kind::kNull); }
   bool boolean(bool value) { return add_number(Kind::kBoolean, value, 0); }
@@ -114,7 +113,7 @@ class DocumentBuilder {
     std::string_view field = get_open_key(0);
     if (field == "commands" && !get_open_key(2).empty()) {
       field = get_open_key(2);
-      command_index_ = containers_[1]->children.size() - 1;
+      set_batch_index(containers_[1]->children.size() - 1);
     }
     error_ = make_error(kInvalidArgument, field, field.empty() ? "the body" : field, " ", problem);
     return false;
@@ -127,7 +126,6 @@ class DocumentBuilder {
   size_t value_count_ = 0;
   size_t real_count_ = 0;
   std::optional<Error> error_;
-  std::optional<size_t>& command_index_;
 };
 
 }  // namespace
@@ -149,12 +147,12 @@ uint64_t JsonValue::get_number(std::string_view name, uint64_t fallback) const {
   return member == nullptr ? fallback : member->number;
 }
 
-Result<JsonValue> parse_json(std::string_view body, std::optional<size_t>& command_index) {
+Result<JsonValue> parse_json(std::string_view body) {
   // The library would treat a NUL byte as the end of the input.
   if (const size_t offset = body.find('\0'); offset != std::string_view::npos) {
     return make_error(kMalformedJson, "", "the body must be JSON in UTF-8, but has a NUL byte at offset ", offset);
   }
-  DocumentBuilder builder(command_index);
+  DocumentBuilder builder;
   nlohmann::json::sax_parse(body.data(), body.data() + body.size(), &builder);
   return builder.take_result();
 }

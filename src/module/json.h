@@ -31,7 +31,7 @@ struct JsonValue {
 };
 
 // Parses `body` in bounded depth, memory and fuel. An exceeded limit is `invalid_argument` with the field at which
-// parsing stopped; if that field is in a batch, sets `command_index`.
-Result<JsonValue> parse_json(std::string_view body, std::optional<size_t>& command_index);
+// parsing stopped; if that field is in a batch, calls set_batch_index().
+Result<JsonValue> parse_json(std::string_view body);
 
 }  // namespace clustermap::module

@@ -22,4 +22,8 @@ void write_output(abi::Channel channel, std::string_view text) {
   host_write_output(static_cast<uint32_t>(channel), text.data(), text.size());
 }
 
+void set_batch_index(std::optional<size_t> index) {
+  write_output(abi::Channel::kErrorCommandIndex, index ? std::to_string(*index) : "");
+}
+
 }  // namespace clustermap::module

@@ -23,5 +23,7 @@ enum class Role : uint8_t { kReader, kOrchestrator, kOperator, kAdmin, kControll
 Result<Role> authenticate_request(const RecordReader& records, const Request& request);
 
 void write_output(abi::Channel channel, std::string_view text);
+// The host attributes a later error or trap to this command of a batch.
+void set_batch_index(std::optional<size_t> index);
 
 }  // namespace clustermap::module

@@ -192,6 +192,7 @@ void HostCalls::write_record(std::string_view key, std::optional<std::string_vie
 
 void HostCalls::write_output(abi::Channel channel, std::string_view data) {
   std::string& output = outputs_[static_cast<size_t>(channel)];
+  if (channel == abi::Channel::kErrorCommandIndex) output.clear();
   if (channel != abi::Channel::kResponse) data = data.substr(0, abi::kMaxErrorBytes - output.size());
   if (output.size() + data.size() > abi::kMaxResponseBytes) throw HostTrap{FaultKind::kOutputLimit};
   output += data;

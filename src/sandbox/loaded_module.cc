@@ -43,6 +43,14 @@ void set_fault(pb::InvocationResult& result, pb::Fault fault, const HostCalls& h
   *error.mutable_fault() = std::move(fault);
 }
 
+void take_batch_index(HostCalls& host, pb::CommandError& error) {
+  const std::string digits = host.take_output(Channel::kErrorCommandIndex);
+  uint32_t command_index = 0;
+  if (std::from_chars(digits.data(), digits.data() + digits.size(), command_index).ec == std::errc()) {
+    error.set_command_index(command_index);
+  }
+}
+
 pb::CommandError take_module_error(HostCalls& host) {
   pb::CommandError error;
   error.set_code(host.take_output(Channel::kErrorCode));
@@ -50,11 +58,7 @@ pb::CommandError take_module_error(HostCalls& host) {
   if (error.code().empty() || error.code() == "fault") error.set_code("module_error");
   error.set_message(host.take_output(Channel::kErrorMessage));
   error.set_field(host.take_output(Channel::kErrorField));
-  const std::string digits = host.take_output(Channel::kErrorCommandIndex);
-  uint32_t command_index = 0;
-  if (std::from_chars(digits.data(), digits.data() + digits.size(), command_index).ec == std::errc()) {
-    error.set_command_index(command_index);
-  }
+  take_batch_index(host, error);
   return error;
 }
 
@@ -78,6 +82,7 @@ pb::InvocationResult LoadedModule::run_instance(HostCalls& host) {
   result.set_fuel_used(host.get_fuel_limit() - std::max<int64_t>(execution.fuel, 0));
   if (const auto kind = classify_execution(execution, host)) {
     set_fault(result, describe_fault(*kind, execution, host), host);
+    take_batch_index(host, *result.mutable_error());
   } else if (execution.return_value == pb::InvocationResult::OK) {
     if (std::string response = host.take_output(Channel::kResponse); !response.empty()) {
       result.set_response(std::move(response));

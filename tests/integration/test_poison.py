@@ -150,3 +150,16 @@ def test_replay_names_a_file_that_is_not_a_bundle(tmp_path, contents):
     (tmp_path / "file").write_bytes(contents)
     replay = replay_bundle(tmp_path / "file")
     assert replay.returncode != 0 and replay.stdout == "" and "bundle" in replay.stderr
+
+
+@pytest.mark.parametrize("stage", STAGES)
+def test_a_fault_in_a_batch_names_the_command(faults_cluster, stage):
+    member = faults_cluster.members[0]
+    valid_command = {"type": "flag.set", "flag": "noout", "scope": "cluster"}
+    for kind in EXPECTED_FAULTS.keys() - {"worker_crash", "divergent_result"}:
+        poison = make_poison(kind, stage)
+        error = member.send_command({"type": "batch", "commands": [valid_command, poison, valid_command]}).json["error"]
+        assert (error["fault"], error["command_index"]) == (EXPECTED_FAULTS[kind], 1)
+        batch = {"type": "batch", "commands": [valid_command], "inject": poison["inject"]}
+        error = member.send_command(batch).json["error"]
+        assert (error["fault"], error.get("command_index")) == (EXPECTED_FAULTS[kind], None)

@@ -103,6 +103,7 @@ void host_delete_record(const char* key, uint32_t key_size) {
 
 void host_write_output(uint32_t channel, const char* data, uint32_t size) {
   const auto typed_channel = static_cast<abi::Channel>(channel);
+  if (typed_channel == abi::Channel::kErrorCommandIndex) host.outputs[typed_channel].clear();
   check_limit(host.outputs[typed_channel].append(data, size).size(),
               typed_channel == abi::Channel::kResponse ? abi::kMaxResponseBytes : abi::kMaxErrorBytes);
 }
