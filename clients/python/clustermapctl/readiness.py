@@ -4,7 +4,7 @@ import time
 from typing import Any
 
 from clustermap import RequestError, UnavailableError
-from clustermap.responses import MemberStatus
+from clustermap.responses import MemberStatus, Status
 from clustermapctl.operation import Invocation
 from clustermapctl.output import print_diagnostic
 
@@ -27,8 +27,10 @@ def wait_for_members(invocation: Invocation) -> Any:
                 for member in status["members"]
                 if (cause := _find_unready_cause(invocation, member))
             ]
-            if not causes and not status["stale"]:
-                return {"epoch": status["epoch"], "member_ids": [member["id"] for member in status["members"]]}
+            member_ids = _list_member_ids(status)
+            # The membership may have changed during the checks.
+            if not causes and not status["stale"] and member_ids == _list_member_ids(invocation.client.get_status()):
+                return {"epoch": status["epoch"], "member_ids": member_ids}
         except UnavailableError as error:
             causes = [error.message]
         description = "; ".join(causes) or "the member list is stale"
@@ -39,6 +41,10 @@ def wait_for_members(invocation: Invocation) -> Any:
             print_diagnostic(f"waiting: {description}")
         previous_causes = causes
         time.sleep(_POLL_INTERVAL_S)
+
+
+def _list_member_ids(status: Status) -> list[int]:
+    return [member["id"] for member in status["members"]]
 
 
 def _find_unready_cause(invocation: Invocation, member: MemberStatus) -> str | None:
