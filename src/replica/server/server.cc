@@ -128,8 +128,7 @@ void Server::flush_node() {
     proposal_time_ = node_time_ + *delay;
     proposal_timer_.start_once(*delay, [this] { schedule_flush(); });
   }
-  const std::tuple summary(node_.has_quorum(), node_.is_suspect(), node_.get_leader_id(),
-                           node_.get_core().get_configuration().members_size());
+  const std::tuple summary(node_.has_quorum(), node_.is_suspect(), node_.get_leader_id());
   if (std::exchange(published_status_, summary) != summary) {
     spdlog::info("replica_state quorum={} suspect={} leader_id={} ballot={}", node_.has_quorum(), node_.is_suspect(),
                  node_.get_leader_id(), node_.get_core().get_ballot());

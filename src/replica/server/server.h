@@ -70,8 +70,8 @@ class Server final : private Host {
   net::Clock::time_point poll_deadline_;
   net::Clock::time_point node_time_ = net::Clock::now();
   net::Clock::time_point next_status_time_;
-  std::tuple<bool, bool, MemberId, int> published_status_;  // Quorum, suspicion, leader and member count.
-  std::string published_configuration_;                     // Members and active module.
+  std::tuple<bool, bool, MemberId> published_status_;  // Quorum, suspicion and leader.
+  std::string published_configuration_;                // Members and active module.
   std::string recorded_configuration_;
   std::optional<net::Clock::time_point> shutdown_deadline_;
   bool is_transferring_ = false;
