@@ -9,6 +9,7 @@
 #include "client/session_notices.h"
 #include "net/ed25519.h"
 #include "protocol/framing.h"
+#include "protocol/subscriber_handshake.h"
 
 namespace clustermap::client {
 namespace {
@@ -27,7 +28,6 @@ struct Backoff {
   }
 };
 
-constexpr uint32_t kProtocolVersion = 1;
 constexpr size_t kMaxPastEpochRequests = 64;
 // A relay sends a frame at least every 2 s.
 constexpr Duration kSilenceTimeout = 5s;
@@ -183,7 +183,7 @@ class Session::Implementation final : public LinkOwner {
   void send_hello(RelayLink& link, const pb::RelayEvent::Greeting& greeting) {
     pb::SubscriberRequest request;
     pb::SubscriberHello& hello = *request.mutable_hello();
-    hello.set_protocol_version(kProtocolVersion);
+    hello.set_protocol_version(kSubscriberProtocolVersion);
     hello.set_cluster_id(group_.cluster_id);
     if (options_.daemon_id) {
       hello.set_daemon_id(*options_.daemon_id);
@@ -192,7 +192,7 @@ class Session::Implementation final : public LinkOwner {
     }
     hello.set_instance_id(options_.instance_id);
     hello.set_public_key(key_.get_public_key());
-    hello.set_signature(key_.sign_message("clustermap subscriber v1" + group_.cluster_id + greeting.challenge()));
+    hello.set_signature(key_.sign_message(make_signed_message(group_.cluster_id, greeting.challenge())));
     hello.set_accepts_compression(true);
     hello.set_sections(group_.sections);
     if (epoch_) {
@@ -307,8 +307,8 @@ class Session::Implementation final : public LinkOwner {
 
   // The minimum delay outlasts an election, so that a change of leader causes no probe.
   void delay_next_probe() {
-    const Duration max_delay =
-        is_relay_healthy() ? kRebalanceDelay.get_duration(failed_move_count_) : kProbeDelay.get_duration(probe_count_);
+    const Duration max_delay = is_relay_healthy() ? kRebalanceDelay.get_duration(failed_move_count_)
+                                                  : kProbeDelay.get_duration(is_silent_ ? 0 : probe_count_);
     next_attempt_time_ = group_.now + draw_duration(max_delay / 4, max_delay);
   }
 

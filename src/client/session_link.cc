@@ -8,8 +8,8 @@
 #include <boost/endian/conversion.hpp>
 #include <system_error>
 
-#include "protocol/daemon_hint.h"
 #include "protocol/framing.h"
+#include "protocol/subscriber_handshake.h"
 
 namespace clustermap::client {
 namespace {
@@ -23,6 +23,11 @@ Error make_socket_error(std::string_view call) {
 Status connect_socket(int descriptor, const SocketAddress& source, const SocketAddress& target, int epoll_descriptor) {
   const int enabled = 1;
   setsockopt(descriptor, IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof enabled);
+  // A client writes nothing after its hello, so only keepalive ends a connection to a host that has lost power.
+  setsockopt(descriptor, SOL_SOCKET, SO_KEEPALIVE, &enabled, sizeof enabled);
+  for (const auto& [option, value] : {std::pair{TCP_KEEPIDLE, 5}, {TCP_KEEPINTVL, 1}, {TCP_KEEPCNT, 10}}) {
+    setsockopt(descriptor, IPPROTO_TCP, option, &value, sizeof value);
+  }
   if (source.size != 0) {
     // The port is then chosen by connect(), and needs to be unique only per target.
     setsockopt(descriptor, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &enabled, sizeof enabled);

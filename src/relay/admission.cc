@@ -8,11 +8,11 @@
 #include "map/access.h"
 #include "map/keys.h"
 #include "net/ed25519.h"
+#include "protocol/subscriber_handshake.h"
 
 namespace clustermap::relay {
 namespace {
 
-constexpr uint32_t kProtocolVersion = 1;
 constexpr int kChallengeBytes = 32;
 
 std::string describe_identity(const Identity& identity) {
@@ -31,9 +31,9 @@ std::string create_challenge() {
 }
 
 Status authenticate_hello(const pb::SubscriberHello& hello, const std::string& cluster_id, std::string_view challenge) {
-  if (hello.protocol_version() != kProtocolVersion) {
+  if (hello.protocol_version() != kSubscriberProtocolVersion) {
     return Error{"unsupported_version", fmt::format("protocol_version is {}, but this relay supports only {}",
-                                                    hello.protocol_version(), kProtocolVersion)};
+                                                    hello.protocol_version(), kSubscriberProtocolVersion)};
   }
   if (hello.cluster_id() != cluster_id) {
     return Error{"wrong_cluster",
@@ -50,7 +50,7 @@ Status authenticate_hello(const pb::SubscriberHello& hello, const std::string& c
   if ((hello.sections() & ~kPublishedSections) != 0) {
     return Error{"forbidden", fmt::format("sections {:#b} includes a section that is not published", hello.sections())};
   }
-  const std::string message = fmt::format("clustermap subscriber v1{}{}", cluster_id, challenge);
+  const std::string message = make_signed_message(cluster_id, challenge);
   if (!net::verify_signature(hello.public_key(), message, hello.signature())) {
     return Error{"unauthenticated", "signature does not verify with public_key"};
   }

@@ -11,7 +11,7 @@
 #include <system_error>
 
 #include "net/connection.h"
-#include "protocol/daemon_hint.h"
+#include "protocol/subscriber_handshake.h"
 
 namespace clustermap::relay {
 namespace {
