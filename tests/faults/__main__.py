@@ -1,7 +1,6 @@
 """Runs the fault test, records a workload on an existing cluster, or checks a recorded history."""
 
 import argparse
-import contextlib
 import os
 import signal
 import sys
@@ -12,18 +11,9 @@ from faults.checker.history import History, load_events
 from faults.checker.report import print_report
 from faults.injection.network import UNSHARE_COMMAND
 from faults.local_run import ALL_FAULTS, record_local_run
-from faults.recorder import Recorder
-from faults.workload.context import Context
 from faults.workload.workload import Workload
 
 SIMULATOR_REPORT_LINE_COUNT = 14
-
-
-@contextlib.contextmanager
-def open_recorder(directory):
-    directory.mkdir(parents=True, exist_ok=True)
-    with (directory / "history.jsonl").open("x") as file:
-        yield Recorder(file)
 
 
 def check_history(options):
@@ -34,8 +24,7 @@ def run_locally(options):
     if options.network == "namespaces" and not options.unshared:
         os.execvp(UNSHARE_COMMAND[0], [*UNSHARE_COMMAND, *sys.orig_argv, "--unshared"])
     try:
-        with open_recorder(options.directory) as recorder:
-            simulator_status = record_local_run(options, recorder)
+        simulator_status = record_local_run(options)
     except AssertionError:
         # The cluster did not recover. The partial history may show why.
         check_history(options)
@@ -49,7 +38,8 @@ def run_locally(options):
 def record_workload(options):
     stop_signals = {signal.SIGINT, signal.SIGTERM}
     signal.pthread_sigmask(signal.SIG_BLOCK, stop_signals)
-    with open_recorder(options.directory) as recorder, Workload(Context(options.config, recorder)) as workload:
+    options.directory.mkdir(parents=True, exist_ok=True)
+    with Workload(options.config, options.directory) as workload:
         workload.start_clients()
         print("Recording. Inject faults, end them all, and then send SIGINT or SIGTERM.", flush=True)
         signal.sigwait(stop_signals)

@@ -9,7 +9,6 @@ from faults.injection.local_cluster import LocalCluster
 from faults.injection.network import LoopbackNetwork, NamespaceNetwork
 from faults.injection.overlapping_faults import overlap_random_faults
 from faults.recorder import get_time
-from faults.workload.context import Context
 from faults.workload.workload import Workload
 from harness import BINARY_DIRECTORY, wait_until
 
@@ -45,7 +44,7 @@ def inject_faults(injector, faults, duration_s):
         is_first_round = False
 
 
-def record_local_run(options, recorder):
+def record_local_run(options):
     """Returns the exit status of the simulator, or 0 without one."""
     has_namespaces = options.network == "namespaces"
     faults = ALL_FAULTS if has_namespaces else LOOPBACK_FAULTS
@@ -54,7 +53,7 @@ def record_local_run(options, recorder):
     with LocalCluster(options.directory / "cluster", network, has_namespaces) as cluster:
         cluster.start_members(cluster.members)
         config_file = cluster.directory / "client.toml"
-        with Workload(Context(config_file, recorder)) as workload:
+        with Workload(config_file, options.directory) as workload:
             workload.start_clients()
             with run_simulator(options, config_file) if options.simulator else contextlib.nullcontext() as simulator:
                 inject_faults(Injector(cluster, workload, options.seed), faults, options.duration)

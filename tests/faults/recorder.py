@@ -1,4 +1,4 @@
-"""The history file: one JSON object per line, whose `type` names the kind of event."""
+"""A history file: one JSON object per line, whose `type` names the kind of event."""
 
 import json
 import threading

@@ -49,6 +49,7 @@ def lose_disk_with_lagging_members(injector, members, lose_disk, is_detectable_a
     injector.cluster.kill_members(lagging_members)
     injector.workload.wait_for_applied_commands(40)
     injector.cluster.kill_members(members)
+    injector.workload.subscribers.wait_for_disconnection()
     lose_disk()
     injector.cluster.start_members([damaged_member, *lagging_members])
     injector.wait_for_gateways([damaged_member, *lagging_members])

@@ -31,7 +31,6 @@ class Injector:
             member.send_signal(signal.SIGCONT)
         self.cluster.start_members(self.cluster.members)
         self.wait_for_members(self.cluster.members)
-        self.wait_for_subscribers(self.cluster.members)
         self.sleep_between(0.3, 1)
         self.context.record_event("fault", name=self._fault_name, start_time=start_time)
 
@@ -41,8 +40,7 @@ class Injector:
 
     def wait_for_subscribers(self, members):
         """Only a connected subscriber can observe the heartbeats of an outage."""
-        for member in members:
-            self.workload.wait_for_subscriber(member.id)
+        self.workload.subscribers.wait_for_frames([member.id for member in members])
 
     def wait_for_gateways(self, members):
         for member in members:

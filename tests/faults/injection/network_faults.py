@@ -11,6 +11,7 @@ def partition_members(injector, *groups):
 
 def isolate_leader(injector):
     """The leader is alone, or with one follower."""
+    injector.wait_for_subscribers(injector.cluster.members)
     members = injector.list_members()
     minority_size = injector.random.choice((1, 2))
     partition_members(injector, members[:minority_size], members[minority_size:])
@@ -18,6 +19,7 @@ def isolate_leader(injector):
 
 
 def partition_without_majority(injector):
+    injector.wait_for_subscribers(injector.cluster.members)
     members = injector.shuffle_members()
     partition_members(injector, members[:2], members[2:4], members[4:])
     injector.hold_outage(members, is_total=True)

@@ -34,6 +34,7 @@ def pause_leader(injector):
 
 
 def pause_majority(injector):
+    injector.wait_for_subscribers(injector.cluster.members)
     members = injector.shuffle_members()
     for member in members[:3]:
         member.send_signal(signal.SIGSTOP)
@@ -59,6 +60,7 @@ def pause_role(injector):
 
 def pause_replica(injector):
     """The member's gateway and relays keep running, and must notice."""
+    injector.wait_for_subscribers(injector.cluster.members)
     member = injector.choose_member()
     signal_role(member, "replica", signal.SIGSTOP)
     injector.hold_outage([member])

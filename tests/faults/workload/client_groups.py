@@ -1,0 +1,106 @@
+"""Groups of clients that each need a process: one Python interpreter cannot keep up with all their frames."""
+
+import contextlib
+
+from faults.recorder import Recorder, get_time
+from faults.workload.context import Context
+from faults.workload.daemons import Fleet
+from faults.workload.subscribers import EpochLog, RecordingSubscriber, Subscription, grant_client
+from faults.workload.threads import ThreadGroup
+from harness import wait_until
+
+
+class ClientGroup(contextlib.ExitStack):
+    def __init__(self, config_file, history_file):
+        super().__init__()
+        self.context = Context(config_file, Recorder(self.enter_context(history_file.open("x"))))
+        self._background_threads = self.enter_context(ThreadGroup())
+
+    def add_member(self, member_id, address):
+        self.context.addresses[member_id] = address
+        self.context.member_ids += (member_id,)
+
+    def remove_member(self, member_id):
+        self.context.member_ids = tuple(other_id for other_id in self.context.member_ids if other_id != member_id)
+
+
+class DaemonGroup(ClientGroup):
+    def start_clients(self):
+        fleet = Fleet(self.context)
+        fleet.start_reporters(self._background_threads)
+        fleet.fail_rack()
+        self._background_threads.start_loop(fleet.request_barrier, 0.3)
+
+
+class SubscriberGroup(ClientGroup):
+    """One subscriber for each member, and one that keeps changing its member."""
+
+    def __init__(self, config_file, history_file):
+        super().__init__(config_file, history_file)
+        self._epoch_log = EpochLog(self.context)
+        self._credentials = grant_client(self.context, "fault-test-subscriber")
+        self._roaming_subscriber = self._create_subscriber(connection_lifetime_s=1)
+        self._subscriptions = {}
+        self._member_threads = {}
+
+    def start_clients(self):
+        self._background_threads.start_loop(self._roaming_subscriber.process_event)
+        for member_id in self.context.member_ids:
+            self._start_subscriber(member_id)
+
+    def add_member(self, member_id, address):
+        super().add_member(member_id, address)
+        self._start_subscriber(member_id)
+
+    def remove_member(self, member_id):
+        super().remove_member(member_id)
+        self._member_threads.pop(member_id).stop_threads()
+        self._subscriptions.pop(member_id).close()
+
+    def wait_for_frames(self, member_ids):
+        start_time = get_time()
+        for member_id in member_ids:
+            subscription = self._subscriptions[member_id]
+            wait_until(lambda: subscription.event_time > start_time, f"a frame from the relay of member {member_id}")
+
+    def wait_for_disconnection(self):
+        """Waits until every subscriber has read the last frames of the killed members."""
+        subscriptions = [self._roaming_subscriber.subscription, *self._subscriptions.values()]
+        wait_until(lambda: not any(item.is_accepted for item in subscriptions), "every subscriber to disconnect")
+
+    def record_final_state(self):
+        epoch = self.context.read_current("/v1/status")["epoch"]
+        subscriptions = self._subscriptions.values()
+        # The checker reports a subscriber that stays behind.
+        with contextlib.suppress(AssertionError):
+            wait_until(lambda: all(subscription.epoch >= epoch for subscription in subscriptions), "the last epoch")
+        self.context.record_event("end", epoch=epoch, held_epochs=[item.epoch for item in subscriptions])
+        for threads in (self._background_threads, *self._member_threads.values()):
+            threads.stop_threads()
+        for member_id in self.context.member_ids:
+            self._record_snapshot(member_id)
+
+    def _create_subscriber(self, member_id=None, **options):
+        subscription = Subscription(self.context, self._credentials, member_id)
+        return RecordingSubscriber(self.context, self._epoch_log, subscription, **options)
+
+    def _start_subscriber(self, member_id):
+        subscriber = self._create_subscriber(member_id)
+        self._subscriptions[member_id] = subscriber.subscription
+        self._member_threads[member_id] = self.enter_context(ThreadGroup())
+        self._member_threads[member_id].start_loop(subscriber.process_event)
+
+    def _record_snapshot(self, member_id):
+        """A new subscriber gets the member's records, and then the deltas that all other subscribers skipped."""
+        subscriber = self._create_subscriber(member_id)
+        self._process_events_until(subscriber, lambda: subscriber.subscription.epoch, "a snapshot")
+        for epoch in set(range(1, subscriber.subscription.epoch + 1)) - self._epoch_log.delta_epochs:
+            subscriber.subscription.send_request(get_past_epoch=epoch)
+            self._process_events_until(subscriber, lambda: epoch in self._epoch_log.delta_epochs, f"epoch {epoch}")
+
+    @staticmethod
+    def _process_events_until(subscriber, is_complete, description):
+        deadline = get_time() + 60
+        while not is_complete():
+            assert get_time() < deadline, f"member {subscriber.subscription.member_id} did not send {description}"
+            subscriber.process_event()
