@@ -87,6 +87,13 @@ def measure_restart(cluster: Cluster) -> Iterator[Figures]:
         yield figures | {"empty_disk_recovery_s": time.monotonic() - start_time}
 
 
+def get_resident_bytes(process_id: int) -> int:
+    try:
+        return int(psutil.Process(process_id).memory_info().rss)
+    except psutil.NoSuchProcess:
+        return 0
+
+
 def measure_soak(cluster: Cluster) -> Iterator[Figures]:
     """Member 1 never restarts and has a subscriber that reads nothing. Member 5 restarts in each round."""
     observed, restarted = cluster.members[0], cluster.members[-1]
@@ -100,8 +107,10 @@ def measure_soak(cluster: Cluster) -> Iterator[Figures]:
                 "epoch": observed.get_status()["epoch"],
                 "disk_mib": wait_until(lambda: sum(file.stat().st_size for file in files()), "a listing") / 2**20,
                 "replica_mib": get_replica_process(observed).memory_info().rss / 2**20,
-                "member_mib": sum(psutil.Process(id).memory_info().rss for id in observed.find_process_ids()) / 2**20,
+                "member_mib": sum(map(get_resident_bytes, observed.find_process_ids())) / 2**20,
             }
+            restart_counts = observed.get_status()["restart_counts"]
+            figures |= {f"{role}_restarts": count for role, count in restart_counts.items() if count}
             restarted.kill()
             start_time = time.monotonic()
             cluster.start()
