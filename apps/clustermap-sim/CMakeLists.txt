@@ -6,6 +6,7 @@ target_link_libraries(clustermap_sim PUBLIC clustermap_client nlohmann_json::nlo
                                             absl::strings)
 
 add_executable(clustermap-sim main.cc)
+target_compile_definitions(clustermap-sim PRIVATE CLUSTERMAP_VERSION="${PROJECT_VERSION}")
 target_link_libraries(clustermap-sim PRIVATE clustermap_sim CLI11::CLI11)
 if(NOT CMAKE_CXX_FLAGS_RELEASE MATCHES "-fsanitize=address")
   target_link_libraries(clustermap-sim PRIVATE PkgConfig::jemalloc)

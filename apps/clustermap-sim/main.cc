@@ -102,6 +102,7 @@ int run_program(int argument_count, char** arguments) {
   CLI::App app(
       "Runs a simulated fleet and a command load against a cluster, and checks every answer.\n"
       "Exit status: 0 if every check holds, 1 after a violation, 2 if the run could not be made.");
+  app.set_version_flag("--version", "clustermap-sim " CLUSTERMAP_VERSION);
   Options options;
   std::string coordinator_address;
   bool is_agent = false;

@@ -166,3 +166,8 @@ def test_interference_is_reported_as_a_violation(cluster, start_simulator):
 def test_errors_name_their_cause(create_cluster, start_simulator, arguments, expected_message):
     simulator = start_simulator(create_cluster(start=False), *arguments)
     assert expected_message in simulator.wait_for_exit(expected_status=2)
+
+
+def test_the_version_needs_no_configuration():
+    output = subprocess.check_output([BINARY_DIRECTORY / "clustermap-sim", "--version"], text=True)
+    assert output.split()[1] in subprocess.check_output([BINARY_DIRECTORY / "clustermapd", "--version"], text=True)
