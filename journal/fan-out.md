@@ -70,6 +70,7 @@ in a storm; backlogs are now cut at multiples of 32 epochs.
 | The same, 6 processes per member | 4.6 s; 308 against 102 ms | |
 | Interval 100 ms, one socket per poll (lightly shared machine) | 3.4 s; 252 against 120 ms | 9.4, 10.6 s |
 | The same, idle machine | 4.5 s; 253 against 127 ms | 9.9 s; 20.5 s with snapshots |
+| With the three fixes below (steal up to 0.8 cores) | 4.7, 4.0 s; 297, 281 against 132, 124 ms | 10.2, 10.2 s; 23.6 s with snapshots |
 
 A restart saturates the machine, and the subscribers spend a third of their time in OpenSSL's handshake. TLS resumption
 would mostly speed up the simulator, since a real client pays its 1 ms on its own host, and was not built.
@@ -80,6 +81,7 @@ Fault tests found three flaws:
   first version dropped the working connection at the other relay's greeting, so a slow hello caused an outage; it now
   waits for the acceptance.
 - Daemons waited behind clients in the kernel's accept queue. The relay now accepts at once and keeps its own queue.
+  After a full restart the servers then held 420 MiB more, probably the OpenSSL sessions of the queued connections.
 - A client never noticed that its relay's host had lost power. It now uses TCP keepalive.
 
 ## Not solved
