@@ -74,11 +74,27 @@ command, on a map of 400 daemons, three alternating runs on the same loaded mach
 With jemalloc, `send` is 19% of the profile and TLS records 11%. Following the map is 28%, because every gateway applies
 the writes of all five and passes them to its workers. Routing with authentication is 4%.
 
+## On an idle machine
+
+Commit p99 in ms, with the fault budget that delays instead of refusing:
+
+| Flood | Rounds | Without a flood, same rounds |
+| --- | --: | --: |
+| worker crash after commit | 5.8, 5.2, 6.6 | 4.9, 7.7, 4.7 |
+| endless loop after commit | **26.2**, 6.4, **18.5** | 4.9, 7.7, 4.7 |
+| malformed | 4.7, 4.5 | 5.3, 4.9 |
+| endless loop before commit | 5.5, 4.9 | 5.3, 4.9 |
+| worker crash before commit | 6.1, 5.3 | 5.3, 4.9 |
+| pages of 10,000 clients | 9.7, 9.7 | 5.3, 4.9 |
+| megabyte epoch lists | 8.2, 8.4 | 5.3, 4.9 |
+| a handshake for each request | 11.5, 11.4 | 5.3, 4.9 |
+
+That build admitted over 1,000 endless loops a second. Their cost in the budget was then raised 8 times.
+
+The first budget was checked before a command and charged at its result, so every concurrent command passed once one token
+returned. That is the probable cause of the single 3.7-fold result for crashes after commit.
+
 ## Open
 
-- Floods of large reads or of handshakes still gave 1.3 to 4.4 times the normal p99. These runs cannot separate the
-  competition for cores from the event loop's time in copying and encrypting megabyte responses.
-- At 116 µs, one event loop serves 8,600 commands/s. If an idle machine does not bring that under the 54 µs that 92,000
-  commands/s over five gateways allow, the next step is to move whole connections to I/O threads, which would also take
-  large responses off the loop.
+- Floods of large reads or of handshakes give 1.5 to 2.3 times the normal p99.
 - As many abusive principals as there are workers can occupy all of them. Another principal then waits for one request.

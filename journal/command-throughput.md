@@ -39,10 +39,23 @@ Microseconds of CPU time for each command, summed over five members (`python3 -m
 | Machine | Gateway | Replica | Workers | Relays | Controller |
 | --- | --: | --: | --: | --: | --: |
 | loaded | 153 | 375 | 365 | 73 | 20 |
+| idle | 135 | 321 | 311 | 39 | 8 |
 
 On one machine, each write is installed in 75 copies of the records: for each member in the replica, the gateway, the
 controller, four relays, and the zygote and the executor of four workers. In the workers' profile the module is 19%, and
 the record table's lookups, insertions and deletions are over 40%.
+
+## Result
+
+Three alternating rounds on an idle 32-core machine. Both targets are missed.
+
+| | clustermap | etcd |
+| --- | --: | --: |
+| Commands/s (`bench/run throughput --duration 5`) | 20,774, 19,238, 20,184 | 46,901, 47,458, 48,723 |
+| Commit p99 in ms (`bench/run commit --duration 6`) | 4.97, 5.27, 5.49 | 3.17, 4.14, 3.50 |
+
+At 19,400 commands/s a replica's event loop is busy 76% of the time on average, and a gateway's 50%, so the replica is the
+probable limit. At 814 µs for each command, etcd's rate would also take 38 cores.
 
 ## Open
 

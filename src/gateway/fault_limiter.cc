@@ -10,7 +10,8 @@ constexpr double kTokensPerSecond = 6;
 constexpr double kTokensPerAppliedCommand = 0.1;
 constexpr double kSandboxFailureTokens = 16;
 constexpr double kDivergenceTokens = 0.25;
-constexpr double kFuelPerToken = 4'000'000;
+constexpr double kFuelPerToken = 500'000;
+constexpr double kMaxExhaustionTokens = 500;
 
 // Approximates the time for which the fault delays the log. A sandbox failure restarts every replica's worker twice.
 // An ordinary trap takes no longer than a valid command.
@@ -18,7 +19,7 @@ double get_token_cost(const pb::Fault& fault, uint64_t fuel_limit) {
   if (fault.kind() == "sandbox_failure") return kSandboxFailureTokens;
   if (fault.kind() == "divergent") return kDivergenceTokens;
   const bool is_exhaustion = fault.kind() == "fuel_exhausted" || fault.kind() == "memory_exhausted";
-  return is_exhaustion ? static_cast<double>(fuel_limit) / kFuelPerToken : 0;
+  return is_exhaustion ? std::min(static_cast<double>(fuel_limit) / kFuelPerToken, kMaxExhaustionTokens) : 0;
 }
 
 }  // namespace
