@@ -31,7 +31,8 @@ def test_restored_cluster_continues_above_the_epochs_of_its_subscribers(create_c
         summary = run_backup_command(cluster, "save", "--config", other_members[0].config_file, tmp_path / "backup")
         assert (summary["epoch"], summary["stale"]) == (last_answer["epoch"], False)
         assert run_backup_command(cluster, "inspect", tmp_path / "backup") == summary
-        subscriber.wait_for_epoch(create_daemons(cluster, range(10, 15))["epoch"])
+        lost_epoch = create_daemons(cluster, range(10, 15))["epoch"]
+        subscriber.wait_for_epoch(lost_epoch)
 
         for _ in range(2):
             cluster.wait_for_convergence()
@@ -46,6 +47,7 @@ def test_restored_cluster_continues_above_the_epochs_of_its_subscribers(create_c
             assert cluster.wait_for_convergence() == (epoch, subscriber.state.hash.hex())
             assert [flag["flag"] for flag in other_members[0].get("/v1/flags").json["items"]] == ["pause"]
             assert list_daemon_ids(other_members[1]) == list(range(10 if source == "backup" else 15))
+            assert [other.get(f"/v1/barrier?epoch={lost_epoch}").status for other in cluster.members] == [410] * 3
             assert create_daemons(cluster, [9]) == last_answer
         assert create_daemons(cluster, [20])["epoch"] == epoch + 1
 

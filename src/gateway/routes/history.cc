@@ -26,20 +26,6 @@ std::string describe_epoch(const pb::EpochDelta& delta, const RecordSet& records
   return text + '}';
 }
 
-pb::ReplicaRequest make_epochs_request(Epoch first_epoch, uint32_t limit) {
-  pb::ReplicaRequest request;
-  request.mutable_get_epochs()->set_first_epoch(first_epoch);
-  request.mutable_get_epochs()->set_limit(limit);
-  return request;
-}
-
-Response make_trimmed_response(Epoch epoch, Epoch oldest_epoch) {
-  return make_error_response(
-      {}, {410,
-           {"epoch_trimmed",
-            fmt::format("epoch {} is no longer retained; the oldest on this member is {}", epoch, oldest_epoch)}});
-}
-
 Response render_epochs(const EpochState& state, bool is_stale, Epoch first_epoch, bool include_changes,
                        const pb::ReplicaEvent& reply) {
   const Epoch oldest_epoch = reply.epochs().oldest_epoch();
@@ -63,6 +49,20 @@ void send_epochs(Services& services, const ExchangePtr& exchange, Epoch first_ep
 }
 
 }  // namespace
+
+pb::ReplicaRequest make_epochs_request(Epoch first_epoch, uint32_t limit) {
+  pb::ReplicaRequest request;
+  request.mutable_get_epochs()->set_first_epoch(first_epoch);
+  request.mutable_get_epochs()->set_limit(limit);
+  return request;
+}
+
+Response make_trimmed_response(Epoch epoch, Epoch oldest_epoch) {
+  return make_error_response(
+      {}, {410,
+           {"epoch_trimmed",
+            fmt::format("epoch {} is no longer retained; the oldest on this member is {}", epoch, oldest_epoch)}});
+}
 
 Json make_page(Json state_fields, Json::array_t items, uint64_t next_index) {
   state_fields["next_cursor"] = next_index == 0 ? Json() : Json(std::to_string(next_index));

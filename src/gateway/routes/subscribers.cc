@@ -141,6 +141,17 @@ void start_query(Services& services, const Exchange& exchange, const pb::RelayQu
   send_error(exchange, {429, {"overloaded", message}});
 }
 
+void start_barrier(Services& services, const ExchangePtr& exchange, Epoch epoch, std::chrono::milliseconds timeout) {
+  const EpochState& state = services.replica.get_state();
+  services.background.run_task(std::bind_front(list_up_daemons, state.records), [&services, &state, exchange, epoch,
+                                                                                 timeout](DaemonInstances up_daemons) {
+    pb::RelayQuery query;
+    query.set_barrier_epoch(epoch);
+    start_query(services, *exchange, query,
+                std::make_unique<BarrierCollector>(state, exchange, epoch, timeout, std::move(up_daemons)));
+  });
+}
+
 }  // namespace
 
 void handle_list_sessions(Services& services, const ExchangePtr& exchange) {
@@ -156,13 +167,17 @@ void handle_barrier(Services& services, const ExchangePtr& exchange) {
   if (!exchange->parameters.contains("epoch")) throw_invalid_parameter("epoch", "is required");
   const Epoch epoch = parse_integer("epoch", exchange->parameters["epoch"], 0, state.epoch);
   const std::chrono::milliseconds timeout(find_integer(exchange->parameters, "timeout_ms", 1, 60'000).value_or(10'000));
-  services.background.run_task(std::bind_front(list_up_daemons, state.records), [&services, &state, exchange, epoch,
-                                                                                 timeout](DaemonInstances up_daemons) {
-    pb::RelayQuery query;
-    query.set_barrier_epoch(epoch);
-    start_query(services, *exchange, query,
-                std::make_unique<BarrierCollector>(state, exchange, epoch, timeout, std::move(up_daemons)));
-  });
+  services.replica.send_request(make_epochs_request(kMaxInteger, 1),
+                                [&services, exchange, epoch, timeout](const pb::ReplicaEvent& reply) {
+                                  if (reply.has_error())
+                                    return exchange->send_response(make_error_response(*exchange, 503, reply.error()));
+                                  // An epoch before the parent of the oldest one may belong to a history that a restore
+                                  // discarded.
+                                  const Epoch oldest_epoch = reply.epochs().oldest_epoch();
+                                  if (epoch != 0 && epoch + 1 < oldest_epoch)
+                                    return exchange->send_response(make_trimmed_response(epoch, oldest_epoch));
+                                  start_barrier(services, exchange, epoch, timeout);
+                                });
 }
 
 }  // namespace clustermap::gateway
