@@ -39,6 +39,16 @@ std::map<std::string, double> RelayQueries::get_metrics(MemberId member_id) cons
   return sums;
 }
 
+double RelayQueries::get_max_subscriber_count() const {
+  double count = 0;
+  for (const auto& [id, process] : processes_) {
+    const auto& metrics = process.metrics_answer.metrics();
+    if (const auto entry = metrics.find("relay_subscribers"); entry != metrics.end())
+      count = std::max(count, entry->second);
+  }
+  return count;
+}
+
 void RelayQueries::repeat_query(Query& query, std::chrono::milliseconds interval) {
   if (query.collector->check_completion(net::Clock::now() - query.start_time)) {
     queries_.erase(query.message.query_id());

@@ -33,6 +33,8 @@ class RelayQueries {
   std::set<ProcessId> get_processes() const;
   // Summed over the processes that `member_id` feeds.
   std::map<std::string, double> get_metrics(MemberId member_id) const;
+  // Of the busiest process.
+  double get_max_subscriber_count() const;
 
  private:
   struct Query {

@@ -25,6 +25,7 @@ ReplicaClient::Handlers make_replica_handlers(Services& services) {
     services.epoch_waiters.notify_waiters(services.replica.get_state().epoch);
   };
   handlers.on_update = [&services](const pb::StateUpdate& update) {
+    services.change_limiter.record_epoch(update.delta().writes_size(), net::Clock::now());
     services.workers.install_writes(update.delta().writes());
     services.workers.install_writes(update.system_writes());
     services.epoch_waiters.notify_waiters(services.replica.get_state().epoch);
@@ -58,12 +59,19 @@ Services::Services(net::EventLoop& event_loop, const NodeConfig& node_config, st
       quorum_gate(loop, replica),
       submitter(loop, replica, quorum_gate),
       fault_limiter(settings.fault_burst),
+      change_limiter(settings.relay_capacity),
+      capacity_timer(loop),
       faults(loop, replica),
       health(loop, replica, workers, faults, tls),
       relays(loop, replica),
       epoch_waiters(loop),
       background(loop),
       history(replica, background),
-      server(loop, tls, net::get_https_endpoint(config.listen), settings, make_http_handlers(*this)) {}
+      server(loop, tls, net::get_https_endpoint(config.listen), settings, make_http_handlers(*this)) {
+  capacity_timer.start_periodic(std::chrono::milliseconds(250), [this] {
+    change_limiter.update_capacity(relays.get_max_subscriber_count(), replica.get_status().members_size(),
+                                   net::Clock::now());
+  });
+}
 
 }  // namespace clustermap::gateway

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "gateway/change_limiter.h"
 #include "gateway/epoch_waiters.h"
 #include "gateway/fault_limiter.h"
 #include "gateway/health.h"
@@ -30,6 +31,8 @@ struct Services {
   QuorumGate quorum_gate;
   Submitter submitter;
   FaultLimiter fault_limiter;
+  ChangeLimiter change_limiter;
+  net::Timer capacity_timer;
   FaultTracker faults;
   HealthMonitor health;
   RelayQueries relays;

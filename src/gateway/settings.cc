@@ -10,6 +10,7 @@ Settings load_settings(RoleSettings table) {
       .request_timeout = milliseconds(table.take_integer("request_timeout_ms", 10'000, 100, 600'000)),
       .idle_timeout = milliseconds(table.take_integer("idle_timeout_ms", 300'000, 100, 86'400'000)),
       .fault_burst = table.take_integer("fault_burst", 64, 1, 1'000'000'000),
+      .relay_capacity = table.take_integer("relay_capacity", 2'240'000, 1, 1'000'000'000),
   };
   table.reject_unknown_settings();
   return settings;

@@ -13,6 +13,7 @@ struct Settings {
   std::chrono::milliseconds request_timeout;
   std::chrono::milliseconds idle_timeout;
   int64_t fault_burst;
+  int64_t relay_capacity;
 };
 
 // Throws std::runtime_error for an unknown or out-of-range setting.

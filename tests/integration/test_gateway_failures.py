@@ -1,6 +1,7 @@
 """The gateway while quorum, its replica or its workers are unavailable."""
 
 import contextlib
+import itertools
 import os
 import signal
 import socket
@@ -8,7 +9,10 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
+from clustermap.subscriber import Subscriber
 from harness import wait_until
+from harness.subscribers import grant_client
+from harness.tokens import create_token
 
 COMMAND = {"type": "blocklist.add", "address": "192.0.2.1"}
 
@@ -94,6 +98,26 @@ def test_a_request_that_runs_for_10_seconds_times_out_and_causes_no_fault(create
     assert (request.result().status, request.result().json["error"]["code"]) == (503, "worker_timeout")
     assert member.send_command(COMMAND).status == 200
     assert member.get("/v1/faults").json["items"] == []
+
+
+def test_changes_above_the_relay_capacity_refuse_only_the_busy_principal(create_cluster):
+    cluster = create_cluster(member_count=3, settings={"gateway": {"relay_capacity": 10}})
+    member = cluster.members[0]
+    token = create_token(cluster, "busy", "operator")
+    batch_numbers = itertools.count()
+
+    def send_batch():
+        prefix = f"2001:db8:{next(batch_numbers):x}::"
+        commands = [COMMAND | {"address": f"{prefix}{index}"} for index in range(1000)]
+        return member.send_command({"type": "batch", "commands": commands}, token=token)
+
+    with Subscriber(cluster.client_config_file, grant_client(cluster, "vm")) as subscriber:
+        subscriber.wait_for_epoch(1)
+        error = wait_until(lambda: send_batch().json.get("error"), "a refusal")
+        assert (error["code"], error["retryable"]) == ("overloaded", True)
+        assert "only 10 map changes per second" in error["message"]
+        assert member.send_command(COMMAND).status == 200
+    wait_until(lambda: send_batch().status == 200, "admission without subscribers")
 
 
 def test_a_member_without_records_serves_only_its_status(create_cluster):

@@ -178,6 +178,15 @@ void handle_command(Services& services, const ExchangePtr& exchange) {
     return authenticate_after_barrier(services, exchange,
                                       [&services, exchange] { preview_command(services, exchange); });
   }
+  if (!services.change_limiter.try_admit_command(exchange->caller.principal, exchange->body.size(),
+                                                 net::Clock::now())) {
+    return send_error(*exchange,
+                      {429,
+                       {"overloaded", fmt::format("the relays can deliver only {:.0f} map changes per second, and "
+                                                  "principal '{}' sends this member more than {} commands per second",
+                                                  services.change_limiter.get_change_rate(), exchange->caller.principal,
+                                                  ChangeLimiter::kGuaranteedRate)}});
+  }
   admit_command(services, exchange, make_invocation(pb::Invocation::ADMIT, *exchange, std::move(exchange->body)));
 }
 
