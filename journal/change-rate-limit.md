@@ -1,0 +1,33 @@
+# Limiting the rate of map changes
+
+## Problem
+
+With 64,000 subscribers, 3,000 commands/s from one principal need 7 GB/s from the relays, and raised another principal's
+propagation p99 to 7.9 s on an idle machine.
+
+## Options
+
+- **A bucket for each principal on each gateway.** Not built: one gateway must admit 200 commands/s, so five would admit
+  1,000 from a burst.
+- **One budget for the cluster, charged with the writes of each epoch.** Chosen. Every gateway sees every epoch, so it
+  needs no messages, and a batch is charged by its real size. While it is exhausted, a gateway refuses the principals that
+  send it over 300 commands/s. Refused commands count, so a burst gets no guaranteed share.
+
+## Measurements
+
+`bench/run isolation --cases normal,burst --rounds 2 --duration 15`. The benchmark itself uses 24 to 26 of the 32 cores,
+and other jobs ran on the machine, so the latencies do not separate the burst from CPU contention.
+
+| Budget, changes/s | Burst commands/s admitted | p99 in ms with the burst | p99 without |
+| --- | --: | --: | --: |
+| 700, heavily loaded machine | 541, 537 | 4,147, 4,330 | 2,527, 925 |
+| 700 | 525, 536 | 1,085, 3,678 | 144, 172 |
+| 400 (`--setting gateway.relay_capacity=1280000`) | 217, 234 | 1,119, 866 | not run |
+
+The budget is enforced, and no command of the other principal was refused. The target of twice the normal p99 was
+**missed** in these runs. The default of 700 is an estimate that an idle machine has yet to confirm.
+
+## Open
+
+- A principal that sends just under 300 commands/s to each of five gateways is never refused, nor are many slow principals.
+- The budget counts records, not bytes.
