@@ -89,7 +89,8 @@ Commit p99 in ms, with the fault budget that delays instead of refusing:
 | megabyte epoch lists | 8.2, 8.4 | 5.3, 4.9 |
 | a handshake for each request | 11.5, 11.4 | 5.3, 4.9 |
 
-That build admitted over 1,000 endless loops a second. Their cost in the budget was then raised 8 times.
+That build admitted over 1,000 endless loops a second. Their cost in the budget was then raised 8 times, which cut the
+admitted loops from 7,300 to 880 a run. On a loaded machine the ratios were then 1.4, 0.4 and 1.1.
 
 The first budget was checked before a command and charged at its result, so every concurrent command passed once one token
 returned. That is the probable cause of the single 3.7-fold result for crashes after commit.
