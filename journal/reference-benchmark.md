@@ -7,7 +7,7 @@ steal was at most 0.17 cores.
 
 `bench/run propagation`, three alternating rounds. clustermap ran for 60 s, etcd for 20 s, each floor for 5 s.
 
-![Latency over time](../docs/propagation.png)
+![Latency over time](propagation.png)
 
 | | p50, ms | p99, ms | Server cores | Server MiB |
 | --- | --- | --- | --- | --- |

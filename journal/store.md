@@ -67,3 +67,13 @@ large bodies, which compress well. One subscriber reads nothing throughout. All 
 | Replica memory, MiB | 129 | 154 | 160 | 162 | 160 | 168 | 158 | 171 | 163 |
 | Member memory, MiB | 425 | 467 | 483 | 490 | 500 | 508 | 498 | 513 | 503 |
 | Restart of one member, s | 0.70 | 0.75 | 1.29 | 0.67 | 0.61 | 0.65 | 0.71 | 0.74 | 1.80 |
+
+One soak with the default limits, on a busy machine: `bench/replica/run soak --rounds 24`, or 12 million commands. The
+limits on results and on bodies are passed by round 10. The store then grows more slowly and falls back in round 22,
+probably when the deltas reach 2 GiB. The limit on the number of epochs was not reached. No role restarted.
+
+| Round | 1 | 4 | 8 | 10 | 12 | 16 | 20 | 21 | 22 | 24 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Store, MiB | 123 | 370 | 720 | 814 | 906 | 927 | 1,034 | 1,181 | 946 | 980 |
+| Replica memory, MiB | 150 | 172 | 167 | 160 | 172 | 169 | 170 | 178 | 169 | 158 |
+| Restart of one member, s | 0.88 | 0.84 | 0.83 | 0.70 | 0.64 | 0.87 | 0.77 | 0.91 | 0.73 | 0.89 |
