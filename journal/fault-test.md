@@ -45,7 +45,7 @@ refusal waits for a read barrier, which waits for that disk.
 
 ## What failed
 
-Both failures came from one run with 64,000 subscribers on the members' own relays and a fault every 6 s.
+### 64,000 subscribers on the members' own relays, with a fault every 6 s
 
 - `stale_heartbeats_without_quorum` failed twice. The test was wrong: its subscriber gave up each handshake after 2 s,
   was not admitted for 25 s while the fleet reconnected, and so could see no heartbeat. The check is unchanged. The
@@ -53,3 +53,18 @@ Both failures came from one run with 64,000 subscribers on the members' own rela
 - The simulator's `progress` check failed: in the last 35 s of its 60 s timeout, 150 to 450 subscribers were not current
   at any one moment. A second run converged, which does not clear it. The suspected cause is that a client that moves to
   its preferred relay closes its working connection before the new relay has admitted it.
+  Moves now keep the old connection until admission. Of two reruns with the same seed, one passed. The other, on a busy
+  machine, was ended after 180 s with 58,894 subscribers current and that count still rising.
+- Daemons had no priority while the fleet reconnected, so a fence took 31 s (p50) to reach all of them. With priority it
+  takes 1.9 s. Clients seem to pay for it: they returned at about 1,800 per second instead of 4,000, in one run each.
+
+### Five separate machines
+
+- After a power loss of the relays, which sends no RST, some clients got no epoch for 81 to 131 s, although they
+  reported that they were stale. A client never writes, so it kept the dead connection and only probed, with a backoff
+  of up to 32 s. No named check failed; the simulator's propagation times showed it. With TCP keepalive and a 4 s cap on
+  the probe delay, the slowest client took 10.5 s under the faults that had caused the 81 s.
+- `stale_heartbeats_without_quorum` failed 10 times, and in a local run `lost_disk_serves_nothing` failed 235 times. Both
+  were the recorder's fault. Epochs had become five times as frequent, one Python process read frames up to 68 s late,
+  and it recorded the time of reading. Subscribers and daemons now have their own processes, and sockets are drained
+  before a disk is erased. The checks are unchanged.
