@@ -25,7 +25,10 @@ and other jobs ran on the machine, so the latencies do not separate the burst fr
 | 400 (`--setting gateway.relay_capacity=1280000`) | 217, 234 | 1,119, 866 | not run |
 
 The budget is enforced, and no command of the other principal was refused. The target of twice the normal p99 was
-**missed** in these runs. The default of 700 is an estimate that an idle machine has yet to confirm.
+**missed** in these runs.
+
+On an idle machine (`e006e30`, 12 s), the default of 700 gave p99 307, 295 and 662 ms, against about 122 ms without a
+burst and 7,879 ms without the limit. That is still over twice normal.
 
 ## Open
 
