@@ -68,3 +68,10 @@ refusal waits for a read barrier, which waits for that disk.
   were the recorder's fault. Epochs had become five times as frequent, one Python process read frames up to 68 s late,
   and it recorded the time of reading. Subscribers and daemons now have their own processes, and sockets are drained
   before a disk is erased. The checks are unchanged.
+
+## Runs after the last fix, at e6ad137
+
+| Run | Faults | Recorded | Result |
+| --- | --- | --- | --- |
+| Five machines of 2 cores, 20 minutes, beside 200 commands/s and 1,000 subscribers | 92: power loss (5 times of all five), partitions, pauses, slow disks, clock steps, one replaced machine | 64,456 applied commands, 81,193 reads, 84,700 epochs | No violation. A new command at most 1.8 s after each of 24 restarts of a majority. The upgrade and lost-disk checks had no evidence and were skipped |
+| One machine, 5 minutes, beside 200 commands/s and 64,000 subscribers | 42, of all 27 kinds | 20,776 applied commands, 25,508 reads, 23,749 epochs | No violation in 24 checks. With a fault every 7 s the clients never all caught up: the slowest was 158 s behind, and the slowest daemon 17 s |
