@@ -27,10 +27,10 @@ endfunction()
 # Defines the GoogleTest program NAME_test from every .cc file in the current directory, linked to the other arguments.
 function(add_clustermap_test name)
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
-  add_executable(${name}_test ${sources})
+  add_executable(${name}_test ${sources} ${PROJECT_SOURCE_DIR}/tests/enable_invariant_checks.cc)
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  target_link_libraries(${name}_test PRIVATE ${ARGN} clustermap_base GTest::gmock GTest::gtest_main)
   gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
 endfunction()
 

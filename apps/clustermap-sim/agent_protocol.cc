@@ -26,7 +26,7 @@ void transfer_all(auto transfer, int descriptor, void* data, size_t size) {
 
 }  // namespace
 
-void record_hash(Measurements& measurements, Epoch epoch, const std::string& hash) {
+void record_hash(Measurements& measurements, EpochNumber epoch, const std::string& hash) {
   const std::string& known_hash = measurements.hashes.try_emplace(epoch, hash).first->second;
   if (known_hash == hash) return;
   add_violation(measurements.violations, "one_hash_per_epoch",

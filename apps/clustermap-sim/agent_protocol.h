@@ -44,7 +44,7 @@ struct FleetProgress {
   uint32_t subscriber_count = 0;
   uint32_t current_count = 0;  // Connected and not stale.
   uint32_t up_count = 0;       // Daemons that see themselves as up.
-  Epoch min_epoch = UINT64_MAX;
+  EpochNumber min_epoch = UINT64_MAX;
   std::string last_error;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FleetProgress, subscriber_count, current_count, up_count, min_epoch, last_error)
@@ -78,8 +78,8 @@ struct Outage {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outage, start_time, end_time)
 
 struct Measurements {
-  std::unordered_map<Epoch, EpochArrival> arrivals;
-  std::unordered_map<Epoch, std::string> hashes;
+  std::unordered_map<EpochNumber, EpochArrival> arrivals;
+  std::unordered_map<EpochNumber, std::string> hashes;
   std::vector<FailureReport> reports;
   std::vector<Outage> outages;
   std::map<std::string, uint64_t> disconnect_counts;  // By error code; includes failed attempts.
@@ -91,7 +91,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Measurements, arrivals, hashes, reports, outa
                                    library_subscriber_count, violations)
 
 // Records `hash`, and a violation if `epoch` is known with another hash.
-void record_hash(Measurements& measurements, Epoch epoch, const std::string& hash);
+void record_hash(Measurements& measurements, EpochNumber epoch, const std::string& hash);
 // Adds `part`, whose clock is `clock_offset` ahead of that of `total`.
 void merge_measurements(Measurements& total, const Measurements& part, TimeNs clock_offset);
 // Keeps the first 100 violations, which bounds the report.

@@ -32,7 +32,7 @@ Outcome parse_outcome(const http::response<http::string_body>& response) {
   if (name == kStatusNames.end()) throw std::runtime_error("undefined status in " + response.body());
   Outcome outcome{.status = static_cast<CommandStatus>(name - kStatusNames.begin()),
                   .log_index = answer.value("log_index", CommandIndex{0}),
-                  .epoch = answer.value("epoch", Epoch{0})};
+                  .epoch = answer.value("epoch", EpochNumber{0})};
   if (const auto error = answer.find("error"); error != answer.end()) {
     outcome.error_code = error->value("code", "");
     outcome.error_message = error->value("message", "");

@@ -111,7 +111,7 @@ class EffectChecker {
   }
 
   // Returns the keys that the commands up to `epoch` write.
-  std::set<std::string_view> advance_to_epoch(Epoch epoch) {
+  std::set<std::string_view> advance_to_epoch(EpochNumber epoch) {
     std::set<std::string_view> keys;
     for (; next_index_ < commands_.size() && commands_[next_index_]->outcome.epoch <= epoch; ++next_index_) {
       for (const Effect& effect : commands_[next_index_]->effects) {
@@ -148,7 +148,7 @@ class EffectChecker {
 void check_outcomes(const Commands& commands, const RecordReader& initial_records, Violations& violations) {
   PresenceModel model(initial_records);
   CommandIndex previous_index = 0;
-  Epoch previous_epoch = 0;
+  EpochNumber previous_epoch = 0;
   for (const Command* command : sort_by_log_index(commands)) {
     const Outcome& outcome = command->outcome;
     check_status(*command, model.predict_status(*command), violations);

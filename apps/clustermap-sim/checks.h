@@ -20,8 +20,8 @@ void check_effects(const Commands& commands, const History& history, Violations&
 
 // The epochs in which the daemons with ids below a limit went down or booted.
 struct LivenessChanges {
-  std::multimap<DaemonId, Epoch> downs;
-  std::multimap<DaemonId, Epoch> boots;
+  std::multimap<DaemonId, EpochNumber> downs;
+  std::multimap<DaemonId, EpochNumber> boots;
 };
 LivenessChanges find_liveness_changes(const History& history, DaemonId daemon_count);
 

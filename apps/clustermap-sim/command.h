@@ -45,7 +45,7 @@ struct Outcome {
   std::string error_code{};
   std::string error_message{};
   CommandIndex log_index = 0;
-  Epoch epoch = 0;
+  EpochNumber epoch = 0;
 };
 
 struct Command {

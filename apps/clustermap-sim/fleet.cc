@@ -5,7 +5,7 @@
 
 #include "base/encoding.h"
 #include "net/ed25519.h"
-#include "net/files.h"
+#include "os/files.h"
 #include "records/sha256.h"
 
 namespace clustermap::sim {
@@ -41,7 +41,7 @@ std::string ClusterAccess::derive_public_key(std::string_view name) const {
 ClusterAccess load_cluster_access(const std::filesystem::path& config_file) {
   const ClientConfig config = load_client_config(config_file);
   if (config.token_file.empty()) throw std::runtime_error(config_file.string() + ": token_file is not set");
-  return {config, std::string(absl::StripAsciiWhitespace(net::read_file(config.token_file)))};
+  return {config, std::string(absl::StripAsciiWhitespace(os::read_file(config.token_file)))};
 }
 
 }  // namespace clustermap::sim

@@ -120,8 +120,8 @@ Commands submit_commands(const ClusterAccess& access, std::vector<std::string> b
   }
 }
 
-Epoch apply_commands(const ClusterAccess& access, std::vector<std::string> bodies, TimeNs timeout) {
-  Epoch epoch = 0;
+EpochNumber apply_commands(const ClusterAccess& access, std::vector<std::string> bodies, TimeNs timeout) {
+  EpochNumber epoch = 0;
   for (const Command& command : submit_commands(access, std::move(bodies), timeout)) {
     if (!command.is_applied()) throw std::runtime_error("a setup command failed: " + describe_command(command));
     epoch = std::max(epoch, command.outcome.epoch);

@@ -38,6 +38,6 @@ class LoadGenerator {
 // Submits `bodies` in any order, and resubmits those that meet an unavailable service for up to `timeout`.
 Commands submit_commands(const ClusterAccess& access, std::vector<std::string> bodies, TimeNs timeout);
 // As submit_commands(). Returns the epoch that holds them all, and throws std::runtime_error unless all are applied.
-Epoch apply_commands(const ClusterAccess& access, std::vector<std::string> bodies, TimeNs timeout);
+EpochNumber apply_commands(const ClusterAccess& access, std::vector<std::string> bodies, TimeNs timeout);
 
 }  // namespace clustermap::sim

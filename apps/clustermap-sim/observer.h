@@ -15,7 +15,7 @@ namespace clustermap::sim {
 using History = std::deque<client::VerifiedEpoch>;
 
 struct EpochTransition {
-  Epoch epoch;
+  EpochNumber epoch;
   const RecordSet& previous_records;
   const RecordSet& records;
   const pb::EpochDelta* delta;  // nullptr after a gap.

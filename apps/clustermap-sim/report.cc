@@ -22,7 +22,7 @@ struct Sample {
 };
 
 // Returns nullopt if no subscriber of `kind` received `epoch` during the measurement.
-Latency measure_arrival(const RunRecord& run, Epoch epoch, TimeNs EpochArrival::* kind, TimeNs start_time) {
+Latency measure_arrival(const RunRecord& run, EpochNumber epoch, TimeNs EpochArrival::* kind, TimeNs start_time) {
   const auto entry = run.measurements.arrivals.find(epoch);
   if (entry == run.measurements.arrivals.end() || entry->second.*kind == 0) return std::nullopt;
   // A command that changes nothing names an epoch that may have arrived before it.
@@ -113,16 +113,17 @@ std::vector<TimeNs> list_report_times(const RunRecord& run, const std::vector<Da
 }
 
 // Counts the `changes` of the failed rack and their epochs, and times the last of those from `start_time`.
-Json describe_rack_changes(const RunRecord& run, const std::multimap<DaemonId, Epoch>& changes,
+Json describe_rack_changes(const RunRecord& run, const std::multimap<DaemonId, EpochNumber>& changes,
                            const std::string& count_name, TimeNs start_time) {
-  std::set<Epoch> epochs;
+  std::set<EpochNumber> epochs;
   size_t change_count = 0;
   for (const auto& [id, epoch] : changes) {
     if (std::ranges::count(run.rack_daemon_ids, id) == 0) continue;
     epochs.insert(epoch);
     ++change_count;
   }
-  const Latency latency = measure_arrival(run, epochs.empty() ? 0 : *epochs.rbegin(), &EpochArrival::live, start_time);
+  const Latency latency =
+      measure_arrival(run, epochs.empty() ? EpochNumber{} : *epochs.rbegin(), &EpochArrival::live, start_time);
   return {{count_name, change_count},
           {"epoch_count", epochs.size()},
           {"latency_ms", latency ? Json(to_milliseconds(*latency)) : Json()}};

@@ -61,7 +61,7 @@ class Simulation {
 
   // Returns when the observer's map holds the effects of `bodies`.
   void apply_setup_commands(std::vector<std::string> bodies) {
-    const Epoch epoch = apply_commands(access_, std::move(bodies), timeout_);
+    const EpochNumber epoch = apply_commands(access_, std::move(bodies), timeout_);
     if (!observer_) observer_.emplace(access_);
     if (!wait_until([&] { return observer_->get_state().epoch >= epoch; }, timeout_)) {
       throw std::runtime_error(fmt::format("no relay delivered epoch {} within --timeout", epoch));
@@ -116,7 +116,7 @@ class Simulation {
     if (options_.mix.poison_percent > 0 && !run_.supports_injection) {
       fmt::print("This build refuses \"inject\": commands that are refused or rejected replace the poison\n");
     }
-    const Epoch fleet_epoch = run_.subscriber_count == 0 ? 0 : agents_.get_progress().min_epoch;
+    const EpochNumber fleet_epoch = run_.subscriber_count == 0 ? EpochNumber{} : agents_.get_progress().min_epoch;
     wait_until([&] { return observer_->get_state().epoch >= fleet_epoch; }, timeout_);
     observer_->begin_history();
     agents_.begin_measurement();
@@ -203,14 +203,14 @@ class Simulation {
   }
 
   void collect_results() {
-    Epoch acknowledged_epoch = 0;
+    EpochNumber acknowledged_epoch = 0;
     for (const Command& command : run_.commands) {
       if (command.is_applied()) acknowledged_epoch = std::max(acknowledged_epoch, command.outcome.epoch);
     }
     expect_progress(fmt::format("epoch {} is published", acknowledged_epoch),
                     [&] { return observer_->get_state().epoch >= acknowledged_epoch; });
     run_.history = observer_->take_history();
-    const Epoch last_epoch = run_.history.back().state.epoch;
+    const EpochNumber last_epoch = run_.history.back().state.epoch;
     wait_for_convergence("live", last_epoch);
     agents_.call_agents(AgentOperation::kResumeStalled);
     if (options_.stalled_count > 0) wait_for_convergence("stalled", last_epoch);
@@ -218,7 +218,7 @@ class Simulation {
     run_.clock_error = agents_.get_clock_error();
   }
 
-  void wait_for_convergence(std::string_view kind, Epoch epoch) {
+  void wait_for_convergence(std::string_view kind, EpochNumber epoch) {
     expect_progress(fmt::format("every {} subscriber is current and holds epoch {}", kind, epoch), [&] {
       const FleetProgress progress = agents_.get_progress();
       return progress.current_count == progress.subscriber_count && progress.min_epoch >= epoch;

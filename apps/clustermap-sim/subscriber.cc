@@ -13,7 +13,7 @@ namespace {
 constexpr std::array<std::string_view, 5> kTransientCodes{"connection_closed", "connection_failed", "timeout",
                                                           "overloaded", "unavailable"};
 // Bounds the work for a jump in epoch numbers, such as a restore causes.
-constexpr Epoch kMaxSkippedEpochs = 100'000;
+constexpr EpochNumber kMaxSkippedEpochs = 100'000;
 
 class LibrarySubscriber final : public Subscriber {
  public:
@@ -62,25 +62,25 @@ class LibrarySubscriber final : public Subscriber {
   }
 
   std::optional<DaemonId> daemon_id_;
-  Epoch start_epoch_;
+  EpochNumber start_epoch_;
   Client client_;
 };
 
 }  // namespace
 
-void Recorder::record_epoch(SubscriberState& subscriber, Epoch epoch, const std::string& hash, bool is_snapshot) {
+void Recorder::record_epoch(SubscriberState& subscriber, EpochNumber epoch, const std::string& hash, bool is_snapshot) {
   const std::lock_guard lock(mutex_);
   if (epoch <= subscriber.epoch || (!is_snapshot && epoch != subscriber.epoch + 1)) {
     add_violation(measurements_.violations, "increasing_epochs",
                   fmt::format("a subscriber received epoch {} after epoch {}", epoch, subscriber.epoch));
   }
   record_hash(measurements_, epoch, hash);
-  const Epoch previous_epoch = std::exchange(subscriber.epoch, epoch);
+  const EpochNumber previous_epoch = std::exchange(subscriber.epoch, epoch);
   if (!is_measuring_) return;
   measurements_.snapshot_count += is_snapshot ? 1 : 0;
   if (!subscriber.is_live) return;
   const TimeNs now = get_time_ns();
-  for (Epoch covered = epoch; covered > previous_epoch && epoch - covered < kMaxSkippedEpochs; --covered) {
+  for (EpochNumber covered = epoch; covered > previous_epoch && epoch - covered < kMaxSkippedEpochs; --covered) {
     EpochArrival& arrival = measurements_.arrivals[covered];
     arrival.live = now;
     if (subscriber.is_daemon) arrival.daemons = now;
@@ -88,7 +88,7 @@ void Recorder::record_epoch(SubscriberState& subscriber, Epoch epoch, const std:
   }
 }
 
-void Recorder::record_repeated_epoch(Epoch epoch, const std::string& hash, bool is_snapshot) {
+void Recorder::record_repeated_epoch(EpochNumber epoch, const std::string& hash, bool is_snapshot) {
   const std::lock_guard lock(mutex_);
   record_hash(measurements_, epoch, hash);
   measurements_.snapshot_count += is_snapshot ? 1 : 0;
@@ -174,7 +174,7 @@ void LightweightSubscriber::handle_status_change() {
 }
 
 void LightweightSubscriber::handle_disconnect(const Error& error) {
-  recorder_.record_disconnect(error.code, error.message);
+  recorder_.record_disconnect(get_name(error.code), error.message);
 }
 
 std::unique_ptr<Subscriber> create_library_subscriber(Recorder& recorder, SubscriberState state,

@@ -10,7 +10,7 @@ namespace clustermap::sim {
 
 // What the Recorder knows of one subscriber.
 struct SubscriberState {
-  Epoch epoch = 0;
+  EpochNumber epoch = 0;
   TimeNs outage_start_time = 0;  // 0 outside an outage.
   bool is_daemon = false;
   bool is_live = true;  // Counts toward latency. A stalled subscriber or a restarted daemon does not.
@@ -21,9 +21,9 @@ struct SubscriberState {
 // Checks and times what the subscribers of one agent receive. Thread-safe; it guards their SubscriberState too.
 class Recorder {
  public:
-  void record_epoch(SubscriberState& subscriber, Epoch epoch, const std::string& hash, bool is_snapshot);
+  void record_epoch(SubscriberState& subscriber, EpochNumber epoch, const std::string& hash, bool is_snapshot);
   // For an epoch that the subscriber had held before it dropped its cache.
-  void record_repeated_epoch(Epoch epoch, const std::string& hash, bool is_snapshot);
+  void record_repeated_epoch(EpochNumber epoch, const std::string& hash, bool is_snapshot);
   void record_status(SubscriberState& subscriber, bool is_connected, bool is_stale);
   void record_disconnect(const std::string& code, const std::string& message);
   void record_report(DaemonId reporter_id, DaemonId target_id);

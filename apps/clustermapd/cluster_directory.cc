@@ -14,7 +14,7 @@
 #include "certificates.h"
 #include "config/config.h"
 #include "file_owner.h"
-#include "net/files.h"
+#include "os/files.h"
 #include "records/sha256.h"
 
 namespace clustermap::server {
@@ -43,12 +43,12 @@ net::Endpoint require_node_endpoint(Result<net::Endpoint> endpoint) {
 void write_toml(const fs::path& file, const toml::table& table) {
   std::ostringstream text;
   text << toml::toml_formatter(table, toml::format_flags::indent_array_elements) << '\n';
-  net::write_file(file, text.str(), kPublicFileMode);
+  os::write_file(file, text.str(), kPublicFileMode);
 }
 
 // Edits lines, because serializing the parsed file would drop the operator's comments.
 void replace_members_table(const fs::path& file, const toml::table& members) {
-  const std::string old_text = net::read_file(file);
+  const std::string old_text = os::read_file(file);
   const toml::table config = toml::parse(old_text);
   const toml::table& old_members = *config["members"].as_table();
   if (old_members == members) return;
@@ -64,12 +64,12 @@ void replace_members_table(const fs::path& file, const toml::table& members) {
       new_text += fmt::format("{}{} = \"{}\"\n", has_header ? "" : "members.", id.str(), address.value_or(""));
     }
   }
-  net::write_file(file, new_text, kPublicFileMode);
+  os::write_file(file, new_text, kPublicFileMode);
 }
 
 toml::table read_inventory(const fs::path& directory) {
   switch_to_owner(directory / kInventoryFile, RootAccess::kKeep);
-  return toml::parse(net::read_file(directory / kInventoryFile));
+  return toml::parse(os::read_file(directory / kInventoryFile));
 }
 
 class ClusterDirectory {
@@ -82,7 +82,7 @@ class ClusterDirectory {
   explicit ClusterDirectory(fs::path directory)
       : directory_(std::move(directory)),
         inventory_(read_inventory(directory_)),
-        authority_{net::read_file(directory_ / "ca.pem"), net::read_file(directory_ / "ca.key")} {
+        authority_{os::read_file(directory_ / "ca.pem"), os::read_file(directory_ / "ca.key")} {
     if (!inventory_["cluster_id"].is_string() || !inventory_["members"].is_table() ||
         !inventory_["relays"].is_table()) {
       throw std::runtime_error(fmt::format("{} lacks cluster_id, [members] or [relays]", kInventoryFile));
@@ -110,8 +110,8 @@ class ClusterDirectory {
   }
 
   void write_authority() const {
-    net::write_file(directory_ / "ca.pem", authority_.certificate, kPublicFileMode);
-    net::write_file(directory_ / "ca.key", authority_.private_key);
+    os::write_file(directory_ / "ca.pem", authority_.certificate, kPublicFileMode);
+    os::write_file(directory_ / "ca.key", authority_.private_key);
   }
 
   fs::path write_identity(const std::string& node_name, int validity_days) {
@@ -119,7 +119,7 @@ class ClusterDirectory {
     fs::create_directory(directory_ / node_name);
     fs::permissions(directory_ / node_name, fs::perms::owner_all);
     fs::path file = directory_ / node_name / "identity.pem";
-    net::write_file(file, identity.certificate + identity.private_key);
+    os::write_file(file, identity.certificate + identity.private_key);
     return file;
   }
 
@@ -128,7 +128,7 @@ class ClusterDirectory {
     fs::path node_directory = directory_ / node_name;
     if (fs::exists(node_directory)) throw std::runtime_error(node_directory.string() + " already exists");
     write_identity(node_name, kDefaultCertificateDays);
-    net::write_file(node_directory / "ca.pem", authority_.certificate, kPublicFileMode);
+    os::write_file(node_directory / "ca.pem", authority_.certificate, kPublicFileMode);
     // Debian resolves a machine's own name to a loopback address, which no other machine could reach.
     net::Endpoint listen = find_address(node_name);
     if (!net::is_ip_address(listen.host) && !net::is_loopback_host(listen.host)) listen.host = "0.0.0.0";
@@ -214,7 +214,7 @@ void create_cluster_directory(const fs::path& directory, const std::vector<std::
                        toml::table{{"member_id", id}, {"admin_token_sha256", admin_token_sha256}});
   }
   cluster.write_authority();
-  net::write_file(directory / "admin.token", admin_token + "\n");
+  os::write_file(directory / "admin.token", admin_token + "\n");
   cluster.write_inventory();
 }
 

@@ -35,7 +35,7 @@ pb::ReplicaEvent send_local_request(const NodeConfig& config, const pb::ReplicaR
   return reply;
 }
 
-Epoch apply_command(const NodeConfig& config, pb::Command command) {
+EpochNumber apply_command(const NodeConfig& config, pb::Command command) {
   command.set_principal(std::string(kLocalPrincipal));
   command.set_request_id(generate_random_hex(16));
   pb::ReplicaRequest request;
@@ -63,8 +63,8 @@ std::string create_admin_token(const NodeConfig& config, const std::string& name
   return token;
 }
 
-Epoch repair_records(const NodeConfig& config, const std::vector<std::string>& assignments,
-                     const std::vector<std::string>& deleted_keys) {
+EpochNumber repair_records(const NodeConfig& config, const std::vector<std::string>& assignments,
+                           const std::vector<std::string>& deleted_keys) {
   std::map<std::string, std::optional<std::string>> values;
   for (const std::string& key : deleted_keys) values[key] = std::nullopt;
   for (const std::string& assignment : assignments) {

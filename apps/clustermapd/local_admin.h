@@ -12,7 +12,7 @@ namespace clustermap::server {
 std::string create_admin_token(const NodeConfig& config, const std::string& name);
 
 // Writes records without the module and returns the epoch that holds them. An assignment is KEY=BASE64.
-Epoch repair_records(const NodeConfig& config, const std::vector<std::string>& assignments,
-                     const std::vector<std::string>& deleted_keys);
+EpochNumber repair_records(const NodeConfig& config, const std::vector<std::string>& assignments,
+                           const std::vector<std::string>& deleted_keys);
 
 }  // namespace clustermap::server

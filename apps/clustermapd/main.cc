@@ -51,7 +51,7 @@ void restore_cluster(NodeConfig config, const std::filesystem::path& backup_file
   switch_to_owner(config.file.parent_path(), RootAccess::kKeep);
   lock_node(config);
   config.members = find_last_voters(config);
-  const Epoch epoch = replica::restore_member(
+  const EpochNumber epoch = replica::restore_member(
       config, backup_file, [&](const RecordSet& records) { return make_restore_writes(config, records); });
   nlohmann::ordered_json fields{{"epoch", epoch}};
   for (const auto& [id, endpoint] : config.members)

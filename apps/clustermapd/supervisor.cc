@@ -10,17 +10,17 @@
 #include <list>
 #include <nlohmann/json.hpp>
 
+#include "base/backoff.h"
 #include "net/child_process.h"
-#include "net/files.h"
+#include "os/files.h"
 
 namespace clustermap::server {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::chrono::milliseconds kFirstRestartDelay = 20ms;
-constexpr std::chrono::milliseconds kMaxRestartDelay = 2s;
-// A child that has run this long restarts with kFirstRestartDelay again.
+constexpr Backoff kRestartBackoff{20ms, 2s};
+// A child that has run this long restarts with the initial delay again.
 constexpr auto kStableRunTime = 10s;
 constexpr auto kShutdownTimeout = 5s;
 
@@ -69,7 +69,7 @@ class Supervisor {
     std::optional<net::ChildProcess> process;
     net::Timer restart_timer;
     net::Clock::time_point start_time;
-    std::chrono::milliseconds restart_delay = kFirstRestartDelay;
+    Backoff::Duration restart_delay = kRestartBackoff.initial;
   };
 
   void start_child(Child& child) {
@@ -85,17 +85,17 @@ class Supervisor {
   void handle_exit(Child& child, const std::string& cause) {
     child.process.reset();
     if (shutdown_timer_.is_pending()) return stop_if_all_exited();
-    if (net::Clock::now() - child.start_time >= kStableRunTime) child.restart_delay = kFirstRestartDelay;
+    if (net::Clock::now() - child.start_time >= kStableRunTime) child.restart_delay = kRestartBackoff.initial;
     spdlog::error("role_exited role={} {} restart_delay_ms={}", child.specification.role, cause,
-                  child.restart_delay.count());
+                  child.restart_delay / 1ms);
     child.restart_timer.start_once(child.restart_delay, [this, &child] { start_child(child); });
-    child.restart_delay = std::min(2 * child.restart_delay, kMaxRestartDelay);
+    child.restart_delay = kRestartBackoff.get_next_delay(child.restart_delay);
     ++restart_counts_[child.specification.role];
     write_restart_counts();
   }
 
   void write_restart_counts() const try {
-    if (!restart_counts_file_.empty()) net::write_file(restart_counts_file_, nlohmann::json(restart_counts_).dump());
+    if (!restart_counts_file_.empty()) os::write_file(restart_counts_file_, nlohmann::json(restart_counts_).dump());
   } catch (const std::system_error& error) {
     // A full disk must not end the roles that can still serve.
     spdlog::warn("restart_counts_not_written error={}", error.what());

@@ -3,7 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <random>
 
-#include "net/files.h"
+#include "os/files.h"
 #include "peer_bench.h"
 
 namespace clustermap::bench {
@@ -53,7 +53,7 @@ int main(int argument_count, char** arguments) try {
     text += fmt::format("{},{},{}\n", sim::to_milliseconds(sample.offset), sim::to_milliseconds(sample.commit),
                         sample.propagation ? fmt::to_string(sim::to_milliseconds(*sample.propagation)) : "");
   }
-  net::write_file(samples_file, text, 0644);
+  os::write_file(samples_file, text, 0644);
   return 0;
 } catch (const std::exception& error) {
   std::fprintf(stderr, "peer_bench: %s\n", error.what());

@@ -3,12 +3,14 @@
 #include <cstdint>
 #include <string_view>
 
+#include "base/distinct_number.h"
+
 namespace clustermap {
 
 // Number of a published map, from 1. 0 means "no map yet".
-using Epoch = uint64_t;
+using EpochNumber = DistinctNumber<struct EpochTag>;
 // Ordinal of a command in the log, from 1, independent of batching. The REST API calls it `log_index`.
-using CommandIndex = uint64_t;
+using CommandIndex = DistinctNumber<struct CommandIndexTag>;
 // From 1, never reused. 0 means "none".
 using MemberId = uint32_t;
 using DaemonId = uint32_t;

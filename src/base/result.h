@@ -4,10 +4,12 @@
 #include <utility>
 #include <variant>
 
+#include "base/error_code.h"
+
 namespace clustermap {
 
 struct Error {
-  std::string code;     // Stable and machine-readable, such as "not_found".
+  ErrorCode code = ErrorCode::kUnknown;
   std::string message;  // Names the cause and the values.
   std::string field{};  // The input field at fault, if there is one.
 };

@@ -81,8 +81,7 @@ std::string generate_instance_id() {
 std::unique_ptr<client::MapCache> open_cache(const std::filesystem::path& directory, const std::string& cluster_id) {
   if (directory.empty()) return nullptr;
   try {
-    return std::make_unique<client::MapCache>(directory / cluster_id,
-                                              net::read_file("/proc/sys/kernel/random/boot_id"));
+    return std::make_unique<client::MapCache>(directory / cluster_id, os::read_file("/proc/sys/kernel/random/boot_id"));
   } catch (const std::system_error& error) {
     throw ClientError("io_error", error.what());
   }

@@ -16,7 +16,7 @@ namespace {
 constexpr Digest kCleanShutdown{};
 
 struct Record {
-  Epoch epoch = 0;
+  EpochNumber epoch = 0;
   Digest boot_id_hash{};
   Digest checksum{};
 };
@@ -35,7 +35,7 @@ HighWaterMark::HighWaterMark(const std::filesystem::path& path, std::string_view
   }
   file_.check_result(lock_result, "cannot lock ");
   Record record;
-  const std::string contents = net::read_file(path);
+  const std::string contents = os::read_file(path);
   contents.copy(reinterpret_cast<char*>(&record), sizeof(record));
   const bool is_current = record.boot_id_hash == kCleanShutdown || record.boot_id_hash == boot_id_hash_;
   if (contents.empty() || (is_current && record.checksum == compute_checksum(record))) epoch_ = record.epoch;
@@ -50,7 +50,7 @@ HighWaterMark::~HighWaterMark() {
   }
 }
 
-void HighWaterMark::set_epoch(Epoch epoch) {
+void HighWaterMark::set_epoch(EpochNumber epoch) {
   epoch_ = epoch;
   try {
     write_record(boot_id_hash_);

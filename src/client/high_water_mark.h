@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "base/ids.h"
-#include "net/files.h"
+#include "os/files.h"
 #include "records/sha256.h"
 
 namespace clustermap::client {
@@ -18,15 +18,15 @@ class HighWaterMark {
   ~HighWaterMark();
 
   // 0 if the file is empty. nullopt if it is corrupt, or may have lost updates in a machine crash.
-  std::optional<Epoch> get_epoch() const { return epoch_; }
-  void set_epoch(Epoch epoch);
+  std::optional<EpochNumber> get_epoch() const { return epoch_; }
+  void set_epoch(EpochNumber epoch);
 
  private:
   void write_record(const Digest& boot_id_hash) const;
 
-  net::File file_;
+  os::File file_;
   Digest boot_id_hash_;
-  std::optional<Epoch> epoch_;
+  std::optional<EpochNumber> epoch_;
   bool is_dirty_ = false;
 };
 

@@ -39,7 +39,7 @@ template <typename Message>
 size_t read_messages(const Path& path, const std::function<void(const Message&)>& visitor) {
   std::string contents;
   try {
-    contents = net::read_file(path);
+    contents = os::read_file(path);
   } catch (const std::system_error&) {
     return 0;
   }
@@ -57,7 +57,7 @@ size_t write_snapshot(const Path& path, const EpochState& state, const std::set<
   for (SnapshotEncoder encoder(state, state.sections); !encoder.is_done();) {
     append_frame(contents, encoder.encode_next_chunk());
   }
-  net::write_file(path, contents);
+  os::write_file(path, contents);
   for (const Path& obsolete_path : obsolete_paths) std::filesystem::remove(obsolete_path);
   return contents.size();
 }
@@ -69,7 +69,7 @@ MapCache::MapCache(const Path& directory, std::string_view boot_id)
       mark_(create_mark_path(directory_), boot_id),
       minimum_epoch_(mark_.get_epoch()) {
   // An empty mark beside a snapshot may have been deleted or truncated.
-  if (minimum_epoch_ == Epoch{0} && std::filesystem::exists(directory_ / kSnapshotName)) minimum_epoch_.reset();
+  if (minimum_epoch_ == EpochNumber{0} && std::filesystem::exists(directory_ / kSnapshotName)) minimum_epoch_.reset();
   for (const Path& path : list_files(directory_, kPartialSnapshotPrefix)) std::filesystem::remove(path);
 }
 
@@ -108,7 +108,7 @@ void MapCache::store_epoch(const VerifiedEpoch& epoch) {
   }
 }
 
-bool MapCache::try_raise_mark(Epoch epoch, bool is_stale) {
+bool MapCache::try_raise_mark(EpochNumber epoch, bool is_stale) {
   if (minimum_epoch_ ? epoch < *minimum_epoch_ : is_stale) return false;
   minimum_epoch_ = epoch;
   try {

@@ -23,7 +23,7 @@ class MapCache {
   void store_epoch(const VerifiedEpoch& epoch);
   // Raises the high-water mark to `epoch`, before the application sees it. Returns false if an earlier process saw a
   // higher epoch, or if that is unknown and `epoch` is stale.
-  bool try_raise_mark(Epoch epoch, bool is_stale);
+  bool try_raise_mark(EpochNumber epoch, bool is_stale);
 
   // The last I/O error, until writing is retried; otherwise empty.
   const std::string& get_error() const { return error_; }
@@ -37,8 +37,8 @@ class MapCache {
 
   std::filesystem::path directory_;
   HighWaterMark mark_;
-  std::optional<Epoch> minimum_epoch_;
-  std::optional<net::File> segment_;
+  std::optional<EpochNumber> minimum_epoch_;
+  std::optional<os::File> segment_;
   size_t delta_bytes_ = 0;
   size_t snapshot_bytes_ = 0;
   std::string error_;

@@ -28,7 +28,7 @@ bool is_successor(const ClusterMap& previous, const VerifiedEpoch& epoch);
 
 template <typename T>
 T get_value_or_throw(Result<T> result) {
-  if (!result) throw ClientError(result.error().code, result.error().message);
+  if (!result) throw ClientError(get_name(result.error().code), result.error().message);
   return *std::move(result);
 }
 

@@ -6,7 +6,7 @@ namespace clustermap::client {
 namespace {
 
 // A checkpoint costs the memory of the records that have changed since.
-constexpr Epoch kCheckpointInterval = 256;
+constexpr EpochNumber kCheckpointInterval = 256;
 constexpr size_t kMaxCheckpointCount = 8;
 // A relay disconnects a subscriber with 64 unanswered requests.
 constexpr size_t kMaxUnansweredCount = 16;
@@ -28,14 +28,14 @@ void PastMaps::record_map(const ClusterMap& map) {
 void PastMaps::add_request(Request request) {
   if (request.base_map.get_epoch() > request.epoch) request.base_map = checkpoints_.front();
   for (const ClusterMap& checkpoint : checkpoints_) {
-    const Epoch epoch = checkpoint.get_epoch();
+    const EpochNumber epoch = checkpoint.get_epoch();
     if (request.base_map.get_epoch() <= epoch && epoch <= request.epoch) request.base_map = checkpoint;
   }
   requests_.push_back(std::move(request));
   serve_requests();
 }
 
-void PastMaps::handle_delta(Epoch epoch, const pb::EpochDelta* delta) {
+void PastMaps::handle_delta(EpochNumber epoch, const pb::EpochDelta* delta) {
   if (unanswered_epochs_.erase(epoch) == 0) return;
   deltas_[epoch] = delta == nullptr ? std::nullopt : std::optional(*delta);
   serve_requests();
@@ -58,8 +58,9 @@ std::optional<Result<ClusterMap>> PastMaps::advance_request(Request& request) {
   while (map.get_epoch() < request.epoch && deltas_.contains(map.get_epoch() + 1)) {
     auto answer = deltas_.extract(map.get_epoch() + 1);
     if (!answer.mapped()) {
-      return Error{"not_found", fmt::format("epoch {} needs the delta of epoch {}, which the cluster no longer retains",
-                                            request.epoch, answer.key())};
+      return Error{ErrorCode::kNotFound,
+                   fmt::format("epoch {} needs the delta of epoch {}, which the cluster no longer retains",
+                               request.epoch, answer.key())};
     }
     VerifiedEpoch next{map.get_state().epoch->state, std::move(answer.mapped())};
     if (const Status status = apply_delta(next.state, *next.delta); !status) return status.error();
@@ -67,8 +68,8 @@ std::optional<Result<ClusterMap>> PastMaps::advance_request(Request& request) {
   }
   if (map.get_epoch() == request.epoch) return map;
 
-  const Epoch last_epoch = std::min<Epoch>(request.epoch, map.get_epoch() + kMaxUnansweredCount);
-  for (Epoch epoch = map.get_epoch() + 1; epoch <= last_epoch && unanswered_epochs_.size() < kMaxUnansweredCount;
+  const EpochNumber last_epoch = std::min<EpochNumber>(request.epoch, map.get_epoch() + kMaxUnansweredCount);
+  for (EpochNumber epoch = map.get_epoch() + 1; epoch <= last_epoch && unanswered_epochs_.size() < kMaxUnansweredCount;
        ++epoch) {
     if (!deltas_.contains(epoch) && unanswered_epochs_.insert(epoch).second) request_delta_(epoch);
   }

@@ -14,31 +14,31 @@ namespace clustermap::client {
 class PastMaps {
  public:
   struct Request {
-    Epoch epoch = 0;  // Must not exceed the last recorded epoch.
+    EpochNumber epoch = 0;  // Must not exceed the last recorded epoch.
     ClusterMap base_map;
     std::chrono::steady_clock::time_point deadline;  // After it, the request may be dropped without a result.
     std::function<void(Result<ClusterMap>)> on_result;
   };
 
   // Each call of `request_delta` must lead to one later call of handle_delta().
-  explicit PastMaps(std::function<void(Epoch)> request_delta) : request_delta_(std::move(request_delta)) {}
+  explicit PastMaps(std::function<void(EpochNumber)> request_delta) : request_delta_(std::move(request_delta)) {}
 
   // Takes every map in ascending order, starting with that of epoch 0.
   void record_map(const ClusterMap& map);
   void add_request(Request request);
   // `delta` is nullptr if the cluster does not retain `epoch`.
-  void handle_delta(Epoch epoch, const pb::EpochDelta* delta);
+  void handle_delta(EpochNumber epoch, const pb::EpochDelta* delta);
 
  private:
   void serve_requests();
   // Returns nullopt while a delta is missing.
   std::optional<Result<ClusterMap>> advance_request(Request& request);
 
-  std::function<void(Epoch)> request_delta_;
+  std::function<void(EpochNumber)> request_delta_;
   std::deque<ClusterMap> checkpoints_;  // The first is epoch 0 and the last is the newest map.
   std::deque<Request> requests_;
-  std::set<Epoch> unanswered_epochs_;
-  std::map<Epoch, std::optional<pb::EpochDelta>> deltas_;
+  std::set<EpochNumber> unanswered_epochs_;
+  std::map<EpochNumber, std::optional<pb::EpochDelta>> deltas_;
 };
 
 }  // namespace clustermap::client

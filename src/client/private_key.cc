@@ -10,7 +10,7 @@
 
 #include "base/encoding.h"
 #include "net/ed25519.h"
-#include "net/files.h"
+#include "os/files.h"
 
 namespace clustermap::inline v1 {
 namespace {
@@ -63,7 +63,7 @@ PrivateKey PrivateKey::generate() {
 
 PrivateKey PrivateKey::load_file(const std::filesystem::path& key_file) {
   try {
-    if (const auto seed = decode_pem(net::read_file(key_file)))
+    if (const auto seed = decode_pem(os::read_file(key_file)))
       return PrivateKey(std::string(seed->begin(), seed->end()));
   } catch (const std::system_error& error) {
     throw ClientError("io_error", error.what());
@@ -74,8 +74,8 @@ PrivateKey PrivateKey::load_file(const std::filesystem::path& key_file) {
 void PrivateKey::save_file(const std::filesystem::path& key_file) const {
   try {
     // O_EXCL reserves the name, so an existing key is never replaced.
-    const net::File reservation(key_file, O_WRONLY | O_CREAT | O_EXCL, 0600);
-    net::write_file(key_file, encode_pem(seed_));
+    const os::File reservation(key_file, O_WRONLY | O_CREAT | O_EXCL, 0600);
+    os::write_file(key_file, encode_pem(seed_));
   } catch (const std::system_error& error) {
     throw ClientError(error.code() == std::errc::file_exists ? "already_exists" : "io_error", error.what());
   }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/backoff.h"
 #include "client/session_link.h"
 #include "client/session_notices.h"
 #include "net/ed25519.h"
@@ -17,16 +18,6 @@ namespace {
 using namespace std::chrono_literals;
 using Duration = net::Clock::duration;
 using TimePoint = net::Clock::time_point;
-
-// A duration that doubles with each failure.
-struct Backoff {
-  Duration initial;
-  Duration maximum;
-
-  Duration get_duration(int failure_count) const {
-    return std::min(initial * (1 << std::min(failure_count, 10)), maximum);
-  }
-};
 
 constexpr size_t kMaxPastEpochRequests = 64;
 // A relay sends a frame at least every 2 s.
@@ -80,7 +71,7 @@ class Session::Implementation final : public LinkOwner {
       }
     }
     pb::RelayEvent event;
-    if (!parse_message(payload, event)) return Error{"malformed", "a frame is not a RelayEvent"};
+    if (!parse_message(payload, event)) return Error{ErrorCode::kMalformed, "a frame is not a RelayEvent"};
     return &link == probe_.get() ? handle_probe_event(event) : handle_event(event, payload);
   }
 
@@ -120,11 +111,11 @@ class Session::Implementation final : public LinkOwner {
         handle_heartbeat(event.heartbeat());
         return {};
       case pb::RelayEvent::kDelta:
-        if (!epoch_) return Error{"epoch_gap", "a delta precedes the first snapshot"};
+        if (!epoch_) return Error{ErrorCode::kEpochGap, "a delta precedes the first snapshot"};
         return install_epoch(
             group_.verifier.verify_delta(get_link_epoch(), std::move(*event.mutable_delta()), payload));
       case pb::RelayEvent::kCompressedDeltas: {
-        if (!epoch_) return Error{"epoch_gap", "a delta precedes the first snapshot"};
+        if (!epoch_) return Error{ErrorCode::kEpochGap, "a delta precedes the first snapshot"};
         const auto epochs = group_.verifier.verify_batch(get_link_epoch(), event.compressed_deltas(), payload);
         return epochs ? install_epochs(*epochs) : epochs.error();
       }
@@ -132,9 +123,9 @@ class Session::Implementation final : public LinkOwner {
         link_->set_expensive(!event.snapshot_chunk().is_last());
         return install_epoch(group_.verifier.verify_chunk(download_, event.snapshot_chunk(), payload));
       case pb::RelayEvent::kDisconnect:
-        return Error{event.disconnect().code(), event.disconnect().message()};
+        return Error{parse_error_code(event.disconnect().code()), event.disconnect().message()};
       case pb::RelayEvent::kReportHeldEpoch:
-        request.set_held_epoch(epoch_ ? epoch_->state.epoch : 0);
+        request.set_held_epoch(epoch_ ? epoch_->state.epoch : EpochNumber{});
         link_->send_request(request);
         return {};
       case pb::RelayEvent::kPastEpoch:
@@ -150,7 +141,7 @@ class Session::Implementation final : public LinkOwner {
       complete_move();
       return {};
     }
-    if (!event.has_greeting() || event.greeting().stale()) return Error{"unavailable", "the relay is stale"};
+    if (!event.has_greeting() || event.greeting().stale()) return Error{ErrorCode::kUnavailable, "the relay is stale"};
     send_hello(*probe_, event.greeting());
     if (is_relay_healthy()) {
       // A healthy connection is kept until the other relay accepts the hello.
@@ -235,7 +226,7 @@ class Session::Implementation final : public LinkOwner {
     }
     if (*epoch) {
       if (epoch_ && (*epoch)->state.epoch <= epoch_->state.epoch) {
-        return Error{"epoch_regression",
+        return Error{ErrorCode::kEpochRegression,
                      fmt::format("received epoch {} after epoch {}", (*epoch)->state.epoch, epoch_->state.epoch)};
       }
       epoch_ = std::move(*epoch);
@@ -249,7 +240,7 @@ class Session::Implementation final : public LinkOwner {
     if (is_connected_) {
       set_relay_health(is_relay_stale_, true);
     } else {
-      fail_connection(link_->get_endpoint(), {"timeout", "the handshake timed out"});
+      fail_connection(link_->get_endpoint(), {ErrorCode::kTimeout, "the handshake timed out"});
     }
   }
 
@@ -307,8 +298,8 @@ class Session::Implementation final : public LinkOwner {
 
   // The minimum delay outlasts an election, so that a change of leader causes no probe.
   void delay_next_probe() {
-    const Duration max_delay = is_relay_healthy() ? kRebalanceDelay.get_duration(failed_move_count_)
-                                                  : kProbeDelay.get_duration(is_silent_ ? 0 : probe_count_);
+    const Duration max_delay = is_relay_healthy() ? kRebalanceDelay.get_delay(failed_move_count_)
+                                                  : kProbeDelay.get_delay(is_silent_ ? 0 : probe_count_);
     next_attempt_time_ = group_.now + draw_duration(max_delay / 4, max_delay);
   }
 
@@ -321,7 +312,7 @@ class Session::Implementation final : public LinkOwner {
       failure_count_ = 0;
       failed_endpoints_.clear();
     }
-    Duration max_delay = (is_daemon() ? kDaemonRetryDelay : kRetryDelay).get_duration(++failure_count_);
+    Duration max_delay = (is_daemon() ? kDaemonRetryDelay : kRetryDelay).get_delay(++failure_count_);
     if (is_connected_) max_delay = std::max(max_delay, notices_ ? kMaxDaemonReconnectDelay : kMaxClientReconnectDelay);
     next_attempt_time_ = group_.now + draw_duration(1ms, max_delay);
     failed_endpoints_.push_back(endpoint);
@@ -344,8 +335,7 @@ class Session::Implementation final : public LinkOwner {
 
   TimePoint get_deadline(const RelayLink& link) const {
     const bool is_admitted = is_connected_ && &link == link_.get();
-    return link.get_last_input_time() +
-           (is_admitted ? kSilenceTimeout : kHandshakeTimeout.get_duration(failure_count_));
+    return link.get_last_input_time() + (is_admitted ? kSilenceTimeout : kHandshakeTimeout.get_delay(failure_count_));
   }
 
   // Input only postpones deadlines, so frames need not call this: the timer then fires early and is set again.
@@ -396,7 +386,7 @@ class Session::Implementation final : public LinkOwner {
 
   std::unique_ptr<RelayLink> probe_;
   VerifiedEpochPtr probe_epoch_;  // That of the probe's hello.
-  Epoch heartbeat_epoch_ = 0;
+  EpochNumber heartbeat_epoch_ = 0;
   TimePoint admission_time_;
   TimePoint next_attempt_time_;
   TimePoint next_notice_time_;
@@ -406,8 +396,8 @@ class Session::Implementation final : public LinkOwner {
   int failed_move_count_ = 0;
   std::vector<net::Endpoint> failed_endpoints_;
   EpochVerifier::Download download_;
-  std::set<Epoch> unsent_epochs_;
-  std::set<Epoch> requested_epochs_;
+  std::set<EpochNumber> unsent_epochs_;
+  std::set<EpochNumber> requested_epochs_;
   std::unique_ptr<DaemonNotices> notices_;
   net::SigningKey key_;
   SocketAddress source_;
@@ -428,7 +418,7 @@ bool Session::has_caught_up() const { return implementation_->has_caught_up(); }
 
 bool Session::is_stale() const { return implementation_->is_stale_; }
 
-void Session::request_past_epoch(Epoch epoch) {
+void Session::request_past_epoch(EpochNumber epoch) {
   if (!implementation_->requested_epochs_.contains(epoch)) implementation_->unsent_epochs_.insert(epoch);
   implementation_->send_past_epoch_requests();
 }

@@ -32,7 +32,7 @@ class SessionListener {
   // RelayEvent.Disconnect (such as `revoked`), `connection_failed`, `timeout`, `malformed`, or a verification error.
   virtual void handle_disconnect(const Error& /*error*/) {}
   // Answers request_past_epoch(). `delta` is unverified, and nullptr if the relay does not retain the epoch.
-  virtual void handle_past_epoch(Epoch /*epoch*/, const pb::EpochDelta* /*delta*/) {}
+  virtual void handle_past_epoch(EpochNumber /*epoch*/, const pb::EpochDelta* /*delta*/) {}
 };
 
 // One subscriber's connection to the cluster. It connects, authenticates, verifies every epoch and reconnects with
@@ -56,7 +56,7 @@ class Session {
   // False only after catching up with a relay that has quorum and is not silent.
   bool is_stale() const;
   // The request is repeated on each new connection until it is answered.
-  void request_past_epoch(Epoch epoch);
+  void request_past_epoch(EpochNumber epoch);
 
   // The remaining functions are for daemons. Each notice is repeated every second until the map shows its effect.
 

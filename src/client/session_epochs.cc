@@ -72,7 +72,7 @@ Result<VerifiedEpochPtr> EpochVerifier::verify_next_frame(const VerifiedEpoch& p
       return verify_delta(parent, std::move(*event.mutable_delta()), **payload);
     }
   }
-  return Error{"malformed", "compressed_deltas is not a compressed series of delta frames"};
+  return Error{ErrorCode::kMalformed, "compressed_deltas is not a compressed series of delta frames"};
 }
 
 size_t EpochVerifier::get_batch_index(const VerifiedEpoch& parent, std::string_view payload) const {
@@ -83,7 +83,8 @@ Result<VerifiedEpochPtr> EpochVerifier::verify_chunk(Download& download, const p
                                                      std::string_view payload) {
   if (chunk.chunk_index() == 0) download = {open_snapshot(payload)};
   if (!download.snapshot) {
-    return Error{"malformed_snapshot", fmt::format("a snapshot starts with chunk_index {}", chunk.chunk_index())};
+    return Error{ErrorCode::kMalformedSnapshot,
+                 fmt::format("a snapshot starts with chunk_index {}", chunk.chunk_index())};
   }
   const std::shared_ptr<Snapshot> snapshot = download.snapshot;
   const size_t index = download.chunk_count++;
@@ -99,7 +100,8 @@ Result<VerifiedEpochPtr> EpochVerifier::verify_chunk(Download& download, const p
     if (*state) snapshot->epoch = std::make_shared<VerifiedEpoch>(std::move(**state));
   } else if (snapshot->payloads[index] != payload) {
     std::erase(snapshots_, snapshot);
-    return Error{"malformed_snapshot", fmt::format("two copies of epoch {} differ in chunk {}", chunk.epoch(), index)};
+    return Error{ErrorCode::kMalformedSnapshot,
+                 fmt::format("two copies of epoch {} differ in chunk {}", chunk.epoch(), index)};
   }
   return chunk.is_last() ? snapshot->epoch : nullptr;
 }

@@ -17,7 +17,7 @@ namespace {
 constexpr size_t kMaxUnsentBytes = 1 << 20;
 
 Error make_socket_error(std::string_view call) {
-  return {"connection_failed", fmt::format("{}: {}", call, std::system_category().message(errno))};
+  return {ErrorCode::kConnectionFailed, fmt::format("{}: {}", call, std::system_category().message(errno))};
 }
 
 Status connect_socket(int descriptor, const SocketAddress& source, const SocketAddress& target, int epoll_descriptor) {
@@ -86,7 +86,7 @@ void RelayLink::send_request(const pb::SubscriberRequest& request) {
   append_frame(frame, request);
   Status status = socket_.write_bytes(frame);
   if (socket_.get_unsent_bytes() > kMaxUnsentBytes) {
-    status = Error{"timeout", fmt::format("the relay has left over {} bytes unread", kMaxUnsentBytes)};
+    status = Error{ErrorCode::kTimeout, fmt::format("the relay has left over {} bytes unread", kMaxUnsentBytes)};
   }
   if (!status) {
     send_error_ = std::make_unique<Error>(status.error());

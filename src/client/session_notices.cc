@@ -11,7 +11,7 @@ const fb::Daemon* find_daemon(const RecordReader& records, DaemonId id) {
 }
 
 // Returns 0 unless the daemon is up.
-Epoch get_current_boot(const RecordReader& records, DaemonId id) {
+EpochNumber get_current_boot(const RecordReader& records, DaemonId id) {
   const fb::Daemon* daemon = find_daemon(records, id);
   return daemon != nullptr && daemon->up() ? daemon->up_from_epoch() : 0;
 }

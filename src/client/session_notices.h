@@ -33,7 +33,7 @@ class DaemonNotices {
  private:
   enum class Goal { kNone, kUp, kDown };
   struct Report {
-    Epoch target_up_from_epoch = 0;
+    EpochNumber target_up_from_epoch = 0;
     int withdrawal_count = 0;  // The number of withdrawals sent.
   };
 
@@ -46,7 +46,7 @@ class DaemonNotices {
   Goal goal_ = Goal::kNone;
   // This instance replaces another only if that has a lower `up_from_epoch`: any until its own boot, then an earlier
   // one, which a restored map can name, and none once it has been replaced itself.
-  Epoch replacement_epoch_limit_ = 0;
+  EpochNumber replacement_epoch_limit_ = 0;
   int repeats_since_beacon_ = 0;
   std::vector<std::string> addresses_;
   std::map<DaemonId, Report> reports_;

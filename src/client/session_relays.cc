@@ -38,7 +38,8 @@ Result<std::vector<SocketAddress>> resolve_endpoint(const net::Endpoint& endpoin
   const addrinfo hints{.ai_socktype = SOCK_STREAM};
   addrinfo* list = nullptr;
   if (const int code = getaddrinfo(endpoint.host.c_str(), std::to_string(endpoint.port).c_str(), &hints, &list)) {
-    return Error{"connection_failed", fmt::format("cannot resolve '{}': {}", endpoint.host, gai_strerror(code))};
+    return Error{ErrorCode::kConnectionFailed,
+                 fmt::format("cannot resolve '{}': {}", endpoint.host, gai_strerror(code))};
   }
   std::vector<SocketAddress> addresses;
   for (const addrinfo* entry = list; entry != nullptr; entry = entry->ai_next) {

@@ -46,7 +46,7 @@ class RelayDirectory {
   std::vector<net::Endpoint> configured_members_;
   std::vector<net::Endpoint> members_;
   std::vector<net::Endpoint> standalone_relays_;
-  Epoch map_epoch_ = 0;
+  EpochNumber map_epoch_ = 0;
   std::map<std::string, Resolution> resolutions_;
 };
 

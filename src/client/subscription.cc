@@ -8,7 +8,8 @@ namespace {
 constexpr size_t kMaxQueuedTaskCount = 4096;
 
 bool is_denial(const Error& error) {
-  return error.code == "revoked" || error.code == "blocklisted" || error.code == "unauthenticated";
+  return error.code == ErrorCode::kRevoked || error.code == ErrorCode::kBlocklisted ||
+         error.code == ErrorCode::kUnauthenticated;
 }
 
 std::string describe_status(const ClientStatus& status) {
@@ -23,7 +24,7 @@ Subscription::Subscription(const ClientConfig& config, SectionMask sections, Ses
                            std::unique_ptr<MapCache> cache, CallbackDispatcher& dispatcher)
     : dispatcher_(dispatcher),
       cache_(std::move(cache)),
-      past_maps_([this](Epoch epoch) { session_->request_past_epoch(epoch); }),
+      past_maps_([this](EpochNumber epoch) { session_->request_past_epoch(epoch); }),
       group_(config, sections) {
   const auto empty_epoch = std::make_shared<VerifiedEpoch>();
   empty_epoch->state.sections = sections;
@@ -81,12 +82,12 @@ ClusterMap Subscription::wait_until(const std::function<bool(const PublishedStat
                         [&] { return is_satisfied(published_) || is_stopping_ || last_denial_ != previous_denial; });
   if (is_satisfied(published_)) return published_.map;
   if (is_stopping_) throw ClientError("cancelled", fmt::format("the client closed while waiting for {}", description));
-  if (last_denial_ != previous_denial) throw ClientError(last_denial_->code, last_denial_->message);
+  if (last_denial_ != previous_denial) throw ClientError(get_name(last_denial_->code), last_denial_->message);
   throw ClientError("timeout", fmt::format("timeout waiting for {}; the client has epoch {} and {}", description,
                                            published_.map.get_epoch(), describe_status(published_.status)));
 }
 
-ClusterMap Subscription::fetch_past_map(Epoch epoch, const ClusterMap& base_map, Deadline deadline) {
+ClusterMap Subscription::fetch_past_map(EpochNumber epoch, const ClusterMap& base_map, Deadline deadline) {
   const auto result = std::make_shared<std::optional<Result<ClusterMap>>>();
   const auto store_result = [this, result](Result<ClusterMap> value) {
     const std::lock_guard lock(mutex_);
@@ -120,7 +121,7 @@ void Subscription::install_epoch(const VerifiedEpochPtr& epoch) {
 }
 
 bool Subscription::try_release_map() {
-  const Epoch epoch = newest_map_.get_epoch();
+  const EpochNumber epoch = newest_map_.get_epoch();
   if (epoch <= published_.map.get_epoch()) return false;
   // A relay reuses its snapshots, so one may predate this client's own grant.
   if (published_.map.get_epoch() == 0 && epoch != cached_epoch_ && !session_->has_caught_up()) return false;
@@ -138,7 +139,7 @@ void Subscription::publish_state() {
   state.status = {.is_connected = session_->is_connected(),
                   .is_stale = is_map_withheld || session_->is_stale(),
                   .is_denied = is_denial(connection_error_),
-                  .error_code = connection_error_.code,
+                  .error_code = connection_error_.message.empty() ? "" : get_name(connection_error_.code),
                   .error_message = connection_error_.message,
                   .cache_error = cache_ ? cache_->get_error() : ""};
   {

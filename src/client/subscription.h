@@ -38,13 +38,15 @@ class Subscription final : private SessionListener {
   ClusterMap wait_until(const std::function<bool(const PublishedState&)>& is_satisfied, Deadline deadline,
                         std::string_view description);
   // `epoch` must not exceed the published epoch.
-  ClusterMap fetch_past_map(Epoch epoch, const ClusterMap& base_map, Deadline deadline);
+  ClusterMap fetch_past_map(EpochNumber epoch, const ClusterMap& base_map, Deadline deadline);
 
  private:
   void handle_epoch(const VerifiedEpochPtr& epoch) override;
   void handle_status_change() override { publish_state(); }
   void handle_disconnect(const Error& error) override;
-  void handle_past_epoch(Epoch epoch, const pb::EpochDelta* delta) override { past_maps_.handle_delta(epoch, delta); }
+  void handle_past_epoch(EpochNumber epoch, const pb::EpochDelta* delta) override {
+    past_maps_.handle_delta(epoch, delta);
+  }
 
   void install_epoch(const VerifiedEpochPtr& epoch);
   // Returns whether the application may see newest_map_, and if so raises the cache's high-water mark.
@@ -55,7 +57,7 @@ class Subscription final : private SessionListener {
   CallbackDispatcher& dispatcher_;
   std::unique_ptr<MapCache> cache_;
   ClusterMap newest_map_;  // Unpublished until try_release_map() succeeds.
-  Epoch cached_epoch_ = 0;
+  EpochNumber cached_epoch_ = 0;
   PastMaps past_maps_;
   Error connection_error_;
   SessionGroup group_;

@@ -7,7 +7,7 @@
 #include <charconv>
 
 #include "base/encoding.h"
-#include "net/files.h"
+#include "os/files.h"
 
 namespace clustermap {
 namespace {
@@ -19,7 +19,7 @@ class ConfigFile {
   ConfigFile(const std::filesystem::path& file, std::initializer_list<std::string_view> known_keys)
       : file_(std::filesystem::absolute(file).lexically_normal()) {
     try {
-      table_ = toml::parse(net::read_file(file_));
+      table_ = toml::parse(os::read_file(file_));
     } catch (const toml::parse_error& error) {
       throw_error(fmt::format("line {}", error.source().begin.line), error.description());
     }

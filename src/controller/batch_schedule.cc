@@ -28,8 +28,8 @@ CommandBodies BatchSchedule::select_batch(const CommandBodies& pending, ServiceT
   batch.resize(std::min(batch.size(), kMaxBatchSize));
   for (const std::string& body : batch) {
     Retry& retry = retries_[body];
-    retry.delay = std::clamp(2 * retry.delay, kFirstRetryDelay, kMaxRetryDelay);
-    retry.time = now + retry.delay;
+    retry.delay = kRetryBackoff.get_next_delay(retry.delay);
+    retry.time = now + duration_cast<ServiceTime>(retry.delay);
   }
   return batch;
 }

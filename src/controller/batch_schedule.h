@@ -3,6 +3,7 @@
 #include <optional>
 #include <unordered_map>
 
+#include "base/backoff.h"
 #include "controller/liveness_tracker.h"
 
 namespace clustermap::controller {
@@ -15,8 +16,7 @@ class BatchSchedule {
   static constexpr ServiceTime kGatherDelay{250};
   static constexpr ServiceTime kMinBatchInterval{750};
   static constexpr size_t kMaxBatchSize = 1000;
-  static constexpr ServiceTime kFirstRetryDelay{1000};
-  static constexpr ServiceTime kMaxRetryDelay{30'000};
+  static constexpr Backoff kRetryBackoff{std::chrono::seconds(1), std::chrono::seconds(30)};
 
   // `pending` is every command that has not taken effect. Returns those to submit at `now`.
   // A command that stays pending after submission is returned again with backoff and delays no other.
@@ -25,7 +25,7 @@ class BatchSchedule {
  private:
   struct Retry {
     ServiceTime time;
-    ServiceTime delay;
+    Backoff::Duration delay;
   };
 
   std::unordered_map<std::string, Retry> retries_;

@@ -42,7 +42,7 @@ class LivenessTracker {
 
  private:
   struct FailureEvidence {
-    Epoch up_from_epoch = 0;
+    EpochNumber up_from_epoch = 0;
     std::map<DaemonId, ServiceTime> report_times;
     bool is_shutting_down = false;
     bool has_beacon_timed_out = false;
@@ -53,7 +53,7 @@ class LivenessTracker {
   };
   // Restarted whenever the daemon boots or goes down.
   struct DaemonTimers {
-    Epoch up_from_epoch = 0;
+    EpochNumber up_from_epoch = 0;
     bool is_up = false;
     ServiceTime state_start{};
     ServiceTime last_beacon{};

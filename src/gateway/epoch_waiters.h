@@ -13,12 +13,12 @@ class EpochWaiters {
   explicit EpochWaiters(net::EventLoop& loop) : loop_(loop) {}
 
   // Calls `callback` once: when notify_waiters() reports `epoch` or a later one, or after `timeout`.
-  void wait_for_epoch(Epoch epoch, net::Clock::duration timeout, net::Callback callback) {
+  void wait_for_epoch(EpochNumber epoch, net::Clock::duration timeout, net::Callback callback) {
     const auto entry = waiters_.emplace(epoch, Waiter{std::move(callback), std::make_unique<net::Timer>(loop_)});
     entry->second.timer->start_once(timeout, [this, entry] { waiters_.extract(entry).mapped().callback(); });
   }
 
-  void notify_waiters(Epoch current_epoch) {
+  void notify_waiters(EpochNumber current_epoch) {
     while (!waiters_.empty() && waiters_.begin()->first <= current_epoch) {
       waiters_.extract(waiters_.begin()).mapped().callback();
     }
@@ -31,7 +31,7 @@ class EpochWaiters {
   };
 
   net::EventLoop& loop_;
-  std::multimap<Epoch, Waiter> waiters_;
+  std::multimap<EpochNumber, Waiter> waiters_;
 };
 
 }  // namespace clustermap::gateway

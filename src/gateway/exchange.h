@@ -20,11 +20,6 @@ struct Response {
 };
 
 // A failed request. A route's handler may throw it, but not from a callback.
-struct RequestError {
-  int status;
-  Error error;
-};
-
 struct Caller {
   std::string principal;
   std::string credential;  // SHA-256 of the token.

@@ -2,13 +2,14 @@
 
 #include <algorithm>
 
+#include "base/backoff.h"
+
 namespace clustermap::gateway {
 namespace {
 
 constexpr size_t kMaxBatchBytes = 64 << 10;
 constexpr uint64_t kJobOverheadFuel = 2000;
-constexpr net::Clock::duration kMinCrashBackoff = std::chrono::milliseconds(5);
-constexpr net::Clock::duration kMaxCrashBackoff = std::chrono::milliseconds(250);
+constexpr Backoff kCrashBackoff{std::chrono::milliseconds(5), std::chrono::milliseconds(250)};
 
 }  // namespace
 
@@ -56,7 +57,7 @@ void FairQueue::finish_batch(const Batch& batch, net::Clock::duration worker_tim
   flow.fuel_per_job = batch.has_crashed ? kBatchFuel : kJobOverheadFuel + batch.fuel_used / batch.initial_job_count;
   if (batch.has_crashed) {
     flow.resume_time = net::Clock::now() + flow.crash_backoff;
-    flow.crash_backoff = std::clamp(2 * flow.crash_backoff, kMinCrashBackoff, kMaxCrashBackoff);
+    flow.crash_backoff = kCrashBackoff.get_next_delay(flow.crash_backoff);
   } else {
     flow.crash_backoff = {};
   }

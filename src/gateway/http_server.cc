@@ -73,12 +73,11 @@ std::string serialize_response(const Response& response, bool keep_alive, bool o
       keep_alive ? "keep-alive" : "close", response.extra_headers, omit_body ? std::string_view() : response.body);
 }
 
-RequestError make_buffer_error() {
+Error make_buffer_error() {
   return {
-      429,
-      {"overloaded",
-       fmt::format("large requests and responses in progress exceed {} bytes for this principal or {} bytes in total",
-                   BufferBudget::kMaxPrincipalBytes, BufferBudget::kMaxTotalBytes)}};
+      ErrorCode::kOverloaded,
+      fmt::format("large requests and responses in progress exceed {} bytes for this principal or {} bytes in total",
+                  BufferBudget::kMaxPrincipalBytes, BufferBudget::kMaxTotalBytes)};
 }
 
 // One connection. Its pending operation or its unanswered request owns it.
@@ -104,11 +103,11 @@ class Session : public std::enable_shared_from_this<Session> {
     if (phase_ == Phase::kHandling || now < deadline_) return;
     if (phase_ != Phase::kReading) return shut_down_socket();
     interrupt_request(
-        {408, {"request_timeout", fmt::format("the request was incomplete after {} ms", timeout.count())}});
+        {ErrorCode::kRequestTimeout, fmt::format("the request was incomplete after {} ms", timeout.count())});
   }
 
   // Answers with `error` in place of reading a request. Returns false if the session is past that point.
-  bool interrupt_request(const RequestError& error) {
+  bool interrupt_request(const Error& error) {
     if (interruption_ || phase_ > Phase::kReading) return false;
     interruption_ = error;
     deadline_ = Clock::now() + kLingerTimeout;
@@ -152,7 +151,7 @@ class Session : public std::enable_shared_from_this<Session> {
 
   void check_protocol() {
     if (first_byte_ == kTlsHandshakeRecordType) return start_handshake();
-    const RequestError error{400, {"tls_required", "this port serves HTTPS; use an https:// URL"}};
+    const Error error{ErrorCode::kTlsRequired, "this port serves HTTPS; use an https:// URL"};
     output_ = serialize_response(make_error_response({}, error), false, false);
     asio::async_write(stream_.next_layer(), asio::buffer(output_), continue_with(&Session::start_lingering));
   }
@@ -211,11 +210,11 @@ class Session : public std::enable_shared_from_this<Session> {
   void handle_input(error_code error) {
     if (!error || interruption_) return read_body();
     if (error == http::error::body_limit) {
-      refuse_request({413, {"body_too_large", fmt::format("the request body exceeds {} bytes", kMaxBodyBytes)}});
+      refuse_request({ErrorCode::kBodyTooLarge, fmt::format("the request body exceeds {} bytes", kMaxBodyBytes)});
     } else if (error == http::error::header_limit) {
-      refuse_request({431, {"header_too_large", fmt::format("the request header exceeds {} bytes", kMaxHeaderBytes)}});
+      refuse_request({ErrorCode::kHeaderTooLarge, fmt::format("the request header exceeds {} bytes", kMaxHeaderBytes)});
     } else if (parser_->got_some()) {
-      refuse_request({400, {"malformed_request", "the request is not valid HTTP/1.1: " + error.message()}});
+      refuse_request({ErrorCode::kMalformedRequest, "the request is not valid HTTP/1.1: " + error.message()});
     }
   }
 
@@ -249,7 +248,7 @@ class Session : public std::enable_shared_from_this<Session> {
     server_->handlers.on_request(exchange_);
   }
 
-  void refuse_request(const RequestError& error) { write_response(make_error_response(*exchange_, error), false, {}); }
+  void refuse_request(const Error& error) { write_response(make_error_response(*exchange_, error), false, {}); }
 
   void write_response(const Response& response, bool keep_alive, Clock::duration duration) {
     enter_phase(Phase::kWriting, server_->settings.request_timeout * (1 + response.body.size() / kMaxBodyBytes));
@@ -296,7 +295,7 @@ class Session : public std::enable_shared_from_this<Session> {
   ExchangePtr exchange_;
   std::string output_;
   std::optional<BufferBudget::Reservation> reservation_;
-  std::optional<RequestError> interruption_;
+  std::optional<Error> interruption_;
 };
 
 // Calls `visitor` until it returns true, first on the sessions that have never completed a request. Returns whether it
@@ -316,8 +315,7 @@ void admit_connection(const std::shared_ptr<HttpServer::State>& server, Socket s
   const auto session = std::make_shared<Session>(server, std::move(socket));
   session->start();
   if (server->get_connection_count() <= limit) return;
-  const RequestError error{503,
-                           {"too_many_connections", fmt::format("this member has reached max_connections {}", limit)}};
+  const Error error{ErrorCode::kTooManyConnections, fmt::format("this member has reached max_connections {}", limit)};
   if (!visit_sessions(*server,
                       [&](Session& other) { return &other != session.get() && other.interrupt_request(error); })) {
     session->interrupt_request(error);

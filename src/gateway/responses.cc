@@ -90,20 +90,21 @@ Response make_error_response(const Exchange& exchange, int status, const pb::Com
   return response;
 }
 
-Response make_error_response(const Exchange& exchange, const RequestError& error) {
+Response make_error_response(const Exchange& exchange, const Error& error) {
   pb::CommandError converted;
-  converted.set_code(error.error.code);
-  converted.set_message(error.error.message);
-  converted.set_field(error.error.field);
-  return make_error_response(exchange, error.status, converted);
+  converted.set_code(get_name(error.code));
+  converted.set_message(error.message);
+  converted.set_field(error.field);
+  return make_error_response(exchange, get_http_status(error.code), converted);
 }
 
-void send_error(const Exchange& exchange, const RequestError& error) {
+void send_error(const Exchange& exchange, const Error& error) {
   exchange.send_response(make_error_response(exchange, error));
 }
 
-RequestError make_no_quorum_error() {
-  return {503, {"no_quorum", "this member is not in contact with a majority of the members; retry on another member"}};
+Error make_no_quorum_error() {
+  return {ErrorCode::kNoQuorum,
+          "this member is not in contact with a majority of the members; retry on another member"};
 }
 
 }  // namespace clustermap::gateway

@@ -30,12 +30,12 @@ const Route* find_route(Exchange& exchange) {
     allowed_methods.push_back(method);
   }
   if (allowed_methods.empty()) {
-    send_error(exchange, {404, {"unknown_route", fmt::format("no route matches '{}'; see /v1/openapi.json", path)}});
+    send_error(exchange, {ErrorCode::kUnknownRoute, fmt::format("no route matches '{}'; see /v1/openapi.json", path)});
     return nullptr;
   }
   const std::string allowed = fmt::to_string(fmt::join(allowed_methods, ", "));
   Response response = make_error_response(
-      exchange, {405, {"method_not_allowed", fmt::format("'{}' takes {}, not {}", path, allowed, exchange.method)}});
+      exchange, {ErrorCode::kMethodNotAllowed, fmt::format("'{}' takes {}, not {}", path, allowed, exchange.method)});
   response.extra_headers = fmt::format("Allow: {}\r\n", allowed);
   exchange.send_response(std::move(response));
   return nullptr;
@@ -54,10 +54,9 @@ void check_parameter_names(const Route& route, const Exchange& exchange) {
 
 void check_cluster_id(const Services& services, const Exchange& exchange) {
   if (exchange.cluster_id.empty() || exchange.cluster_id == services.config.cluster_id) return;
-  throw RequestError{
-      400,
-      {"wrong_cluster", fmt::format("this member does not belong to cluster_id '{}'", exchange.cluster_id),
-       "Clustermap-Cluster-Id"}};
+  throw Error{ErrorCode::kWrongCluster,
+              fmt::format("this member does not belong to cluster_id '{}'", exchange.cluster_id),
+              "Clustermap-Cluster-Id"};
 }
 
 void check_consistency(const Services& services, const Exchange& exchange) {
@@ -65,12 +64,11 @@ void check_consistency(const Services& services, const Exchange& exchange) {
     if (entry->second != "linearizable") throw_invalid_parameter(entry->first, "must be 'linearizable' or absent");
     if (exchange.is_stale) throw make_no_quorum_error();
   }
-  const Epoch epoch = services.replica.get_state().epoch;
-  const Epoch min_epoch = find_integer(exchange.parameters, "min_epoch").value_or(0);
+  const EpochNumber epoch = services.replica.get_state().epoch;
+  const EpochNumber min_epoch = find_integer(exchange.parameters, "min_epoch").value_or(0);
   if (epoch < min_epoch) {
-    throw RequestError{503,
-                       {"epoch_not_reached",
-                        fmt::format("this member has epoch {}, below min_epoch {}", epoch, min_epoch), "min_epoch"}};
+    throw Error{ErrorCode::kEpochNotReached,
+                fmt::format("this member has epoch {}, below min_epoch {}", epoch, min_epoch), "min_epoch"};
   }
 }
 
@@ -78,7 +76,7 @@ void call_handler(Services& services, const ExchangePtr& exchange, const Route& 
   try {
     if (!exchange->is_write()) check_consistency(services, *exchange);
     route.handler(services, exchange);
-  } catch (const RequestError& error) {
+  } catch (const Error& error) {
     send_error(*exchange, error);
   }
 }
@@ -90,16 +88,14 @@ bool authenticate_caller(const Services& services, Exchange& exchange) {
   return caller.has_value();
 }
 
-std::optional<RequestError> check_caller(const Services& services, Exchange& exchange) {
+std::optional<Error> check_caller(const Services& services, Exchange& exchange) {
   if (exchange.is_write() && exchange.is_stale) return make_no_quorum_error();
   if (!services.has_records()) {
-    return RequestError{503,
-                        {"recovering", "this member serves no records until it has caught up; use another member"}};
+    return Error{ErrorCode::kRecovering, "this member serves no records until it has caught up; use another member"};
   }
   if (authenticate_caller(services, exchange)) return std::nullopt;
-  return RequestError{401,
-                      {"unauthorized", exchange.is_stale ? "the bearer token is not in this member's stale records"
-                                                         : "the bearer token is unknown or revoked"}};
+  return Error{ErrorCode::kUnauthorized, exchange.is_stale ? "the bearer token is not in this member's stale records"
+                                                           : "the bearer token is unknown or revoked"};
 }
 
 void authorize_request(Services& services, const ExchangePtr& exchange, const Route& route) {
@@ -107,16 +103,16 @@ void authorize_request(Services& services, const ExchangePtr& exchange, const Ro
     return call_handler(services, exchange, route);
   }
   if (get_bearer_token(exchange->authorization).empty()) {
-    throw RequestError{401, {"unauthorized", "the request needs the header 'Authorization: Bearer TOKEN'"}};
+    throw Error{ErrorCode::kUnauthorized, "the request needs the header 'Authorization: Bearer TOKEN'"};
   }
   if (route.access == Access::kCommand && authenticate_caller(services, *exchange)) {
     return call_handler(services, exchange, route);
   }
   authenticate_after_barrier(services, exchange, [&services, exchange, &route] {
     if (route.access != Access::kAdmin || exchange->caller.is_admin) return call_handler(services, exchange, route);
-    send_error(*exchange, {403,
-                           {"forbidden", fmt::format("{} requires the admin role, which principal '{}' does not have",
-                                                     route.name, exchange->caller.principal)}});
+    send_error(*exchange,
+               {ErrorCode::kForbidden, fmt::format("{} requires the admin role, which principal '{}' does not have",
+                                                   route.name, exchange->caller.principal)});
   });
 }
 
@@ -125,10 +121,9 @@ void authorize_request(Services& services, const ExchangePtr& exchange, const Ro
 void check_request_id(std::string_view request_id) {
   const auto is_printable = [](char character) { return character >= ' ' && character <= '~'; };
   if (request_id.empty() || request_id.size() > kMaxRequestIdBytes || !std::ranges::all_of(request_id, is_printable)) {
-    throw RequestError{400,
-                       {"invalid_request_id",
-                        fmt::format("a request id must have 1 to {} printable ASCII characters", kMaxRequestIdBytes),
-                        "Idempotency-Key"}};
+    throw Error{ErrorCode::kInvalidRequestId,
+                fmt::format("a request id must have 1 to {} printable ASCII characters", kMaxRequestIdBytes),
+                "Idempotency-Key"};
   }
 }
 
@@ -144,7 +139,7 @@ void route_request(Services& services, const ExchangePtr& exchange) {
     check_parameter_names(*route, *exchange);
     if (exchange->has_idempotency_key) check_request_id(exchange->request_id);
     authorize_request(services, exchange, *route);
-  } catch (const RequestError& error) {
+  } catch (const Error& error) {
     send_error(*exchange, error);
   }
 }

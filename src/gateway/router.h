@@ -9,7 +9,7 @@ namespace clustermap::gateway {
 
 struct Services;
 
-// Responds to `exchange`, now or later, or throws RequestError.
+// Responds to `exchange`, now or later, or throws Error.
 using RouteHandler = void(Services& services, const ExchangePtr& exchange);
 
 enum class Access {
@@ -33,7 +33,7 @@ std::span<const Route> get_routes();
 // Finds the route, authenticates the caller, enforces `consistency` and `min_epoch`, and calls the route's handler.
 void route_request(Services& services, const ExchangePtr& exchange);
 
-// Throws RequestError unless `request_id` is valid.
+// Throws Error unless `request_id` is valid.
 void check_request_id(std::string_view request_id);
 
 // Passes a read barrier and checks the caller's token on the resulting state, then calls `on_success`. A read proceeds

@@ -9,16 +9,16 @@ constexpr size_t kMaxBatchCommands = 256;
 constexpr size_t kMaxBatchBytes = 1 << 20;
 
 pb::SubmitAnswer make_no_quorum_answer() {
-  const Error error = make_no_quorum_error().error;
+  const Error error = make_no_quorum_error();
   pb::SubmitAnswer answer;
-  answer.mutable_refused()->set_code(error.code);
+  answer.mutable_refused()->set_code(get_name(error.code));
   answer.mutable_refused()->set_message(error.message);
   return answer;
 }
 
 // The answer for each command of a Submit that has no SubmitReply.
 pb::SubmitAnswer make_failure_answer(const pb::CommandError& error) {
-  if (error.code() == "not_connected") return make_no_quorum_answer();
+  if (error.code() == ErrorCode::kNotConnected) return make_no_quorum_answer();
   pb::SubmitAnswer answer;
   *answer.mutable_unknown() = error;
   return answer;

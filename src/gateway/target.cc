@@ -17,7 +17,7 @@ std::string decode_component(std::string_view text) {
   for (size_t index = text.find('%'); index != std::string_view::npos; index = text.find('%')) {
     const auto byte = decode_hex(text.substr(index + 1, 2));
     if (!byte || byte->empty()) {
-      throw RequestError{400, {"malformed_request", "'%' in the URL must be followed by two hexadecimal digits"}};
+      throw Error{ErrorCode::kMalformedRequest, "'%' in the URL must be followed by two hexadecimal digits"};
     }
     decoded.append(text.substr(0, index)).append(*byte);
     text.remove_prefix(index + 3);
@@ -119,7 +119,7 @@ bool get_boolean(const Parameters& parameters, const std::string& name) {
 uint32_t get_limit(const Parameters& parameters) { return find_integer(parameters, "limit", 1, 1000).value_or(100); }
 
 void throw_invalid_parameter(const std::string& name, std::string_view requirement) {
-  throw RequestError{400, {"invalid_parameter", fmt::format("parameter '{}' {}", name, requirement), name}};
+  throw Error{ErrorCode::kInvalidParameter, fmt::format("parameter '{}' {}", name, requirement), name};
 }
 
 }  // namespace clustermap::gateway

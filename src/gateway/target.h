@@ -5,7 +5,7 @@
 
 #include "gateway/exchange.h"
 
-// The path and the query parameters of a request target. Malformed input throws RequestError.
+// The path and the query parameters of a request target. Malformed input throws Error.
 namespace clustermap::gateway {
 
 using Parameters = decltype(Exchange::parameters);

@@ -14,7 +14,7 @@ pb::InvocationResult make_sandbox_failure(const std::string& stage, const std::s
   pb::InvocationResult result;
   result.set_verdict(pb::InvocationResult::FAULT);
   pb::CommandError& error = *result.mutable_error();
-  error.set_code("fault");
+  error.set_code(get_name(ErrorCode::kFault));
   error.set_message("the worker process crashed while it ran this request");
   pb::Fault& fault = *error.mutable_fault();
   fault.set_stage(stage);

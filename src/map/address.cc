@@ -14,7 +14,7 @@ constexpr std::array<uint8_t, 12> kIpv4MappedPrefix = {0, 0, 0, 0, 0, 0, 0, 0, 0
 constexpr uint32_t kIpv4MappedPrefixLength = 96;
 
 Error make_syntax_error(std::string_view expected) {
-  return {.code = "invalid_argument", .message = "expected " + std::string(expected)};
+  return {.code = ErrorCode::kInvalidArgument, .message = "expected " + std::string(expected)};
 }
 
 std::string_view trim_whitespace(std::string_view text) {

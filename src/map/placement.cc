@@ -125,23 +125,23 @@ class Selector {
   size_t used_count_ = 0;
 };
 
-Error make_pool_error(const char* code, const fb::Pool& pool, const std::string& problem) {
+Error make_pool_error(ErrorCode code, const fb::Pool& pool, const std::string& problem) {
   return {.code = code, .message = "pool " + std::string(to_view(pool.name())) + " has " + problem};
 }
 
 Status check_arguments(const Topology& topology, const fb::Pool& pool, uint32_t pg) {
   if (pool.placement_version() != kPlacementVersion) {
-    return make_pool_error("unsupported_version", pool,
+    return make_pool_error(ErrorCode::kUnsupportedVersion, pool,
                            "the unsupported placement_version " + std::to_string(pool.placement_version()));
   }
   if (pool.size() == 0 || pool.size() > kMaxPlacementSize || pool.failure_domain() > fb::FailureDomain::MAX) {
-    return make_pool_error("malformed_record", pool, "an invalid size or failure_domain");
+    return make_pool_error(ErrorCode::kMalformedRecord, pool, "an invalid size or failure_domain");
   }
   if (to_view(pool.device_class()) != topology.get_device_class()) {
-    return make_pool_error("invalid_argument", pool, "another device_class than the topology");
+    return make_pool_error(ErrorCode::kInvalidArgument, pool, "another device_class than the topology");
   }
   if (pg >= pool.pg_count()) {
-    Error error = make_pool_error("invalid_argument", pool,
+    Error error = make_pool_error(ErrorCode::kInvalidArgument, pool,
                                   "no pg " + std::to_string(pg) + ": pg_count is " + std::to_string(pool.pg_count()));
     error.field = "pg";
     return error;
@@ -154,7 +154,7 @@ Status pin_override(Selector& selector, const RecordReader& records, const fb::P
   if (!value) return {};
   const auto* record = decode_record<fb::Override>(*value);
   if (record == nullptr) {
-    return make_pool_error("malformed_record", pool, "a malformed override for pg " + std::to_string(pg));
+    return make_pool_error(ErrorCode::kMalformedRecord, pool, "a malformed override for pg " + std::to_string(pg));
   }
   for (uint32_t index = 0; index < std::min(record->daemons()->size(), pool.size()); ++index) {
     const auto* daemon = find_decoded<fb::Daemon>(records, make_daemon_key(record->daemons()->Get(index)));

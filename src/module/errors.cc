@@ -4,9 +4,8 @@
 
 namespace clustermap::module {
 
-Error assemble_error(std::string_view code, std::string_view field,
-                     std::initializer_list<std::string_view> message_parts) {
-  return {.code = std::string(code), .message = map::join_parts(message_parts), .field = std::string(field)};
+Error assemble_error(ErrorCode code, std::string_view field, std::initializer_list<std::string_view> message_parts) {
+  return {.code = code, .message = map::join_parts(message_parts), .field = std::string(field)};
 }
 
 std::string_view truncate_input(std::string_view text) {

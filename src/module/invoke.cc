@@ -33,7 +33,7 @@ Status run_operation(const Request& request) {
   }
 }
 
-abi::Verdict get_verdict(abi::Operation operation, std::string_view error_code) {
+abi::Verdict get_verdict(abi::Operation operation, ErrorCode error_code) {
   if (error_code == kMalformedJson || error_code == kInvalidParameter) return abi::Verdict::kMalformed;
   if (error_code == kInvalidArgument) return abi::Verdict::kInvalid;
   if (error_code == kForbidden) return abi::Verdict::kForbidden;
@@ -50,7 +50,7 @@ abi::Verdict handle_input(uint32_t input_size) {
   if (status) return abi::Verdict::kOk;
 
   const Error& error = status.error();
-  write_output(abi::Channel::kErrorCode, error.code);
+  write_output(abi::Channel::kErrorCode, get_name(error.code));
   write_output(abi::Channel::kErrorMessage, error.message);
   write_output(abi::Channel::kErrorField, error.field);
   return get_verdict(request.header.operation, error.code);

@@ -15,7 +15,7 @@ constexpr uint16_t kSubscriberPortOffset = 2;
 constexpr size_t kMaxHostBytes = 253;
 
 Result<Endpoint> parse_with_port_limit(std::string_view text, uint16_t max_port) {
-  const Error error{"invalid_address",
+  const Error error{ErrorCode::kInvalidAddress,
                     fmt::format("address '{}' is not HOST:PORT with a port from 1 to {}", text, max_port)};
   const size_t separator_index = text.rfind(':');
   if (separator_index == std::string_view::npos) return error;

@@ -4,7 +4,7 @@
 #include <openssl/ssl.h>
 #include <spdlog/spdlog.h>
 
-#include "net/files.h"
+#include "os/files.h"
 
 namespace clustermap::net {
 namespace {
@@ -12,7 +12,7 @@ namespace {
 constexpr std::chrono::seconds kReloadCheckInterval{1};
 
 std::string read_contents(const TlsFiles& files) {
-  return read_file(files.ca_file) + (files.identity_file.empty() ? "" : read_file(files.identity_file));
+  return os::read_file(files.ca_file) + (files.identity_file.empty() ? "" : os::read_file(files.identity_file));
 }
 
 void check_loaded(int result, std::string_view item, const std::filesystem::path& file) {

@@ -30,7 +30,7 @@ size_t read_big_endian(std::string_view bytes) {
   return value;
 }
 
-Error make_error(std::string_view reason) { return {"tls_error", fmt::format("TLS failed: {}", reason)}; }
+Error make_error(std::string_view reason) { return {ErrorCode::kTlsError, fmt::format("TLS failed: {}", reason)}; }
 
 void check_openssl(bool is_success) {
   if (!is_success) throw std::runtime_error("OpenSSL failed to protect a TLS record");

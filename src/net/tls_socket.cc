@@ -77,14 +77,14 @@ void capture_secret(const SSL* session, const char* text) {
 
 bool is_transient(int error_number) { return error_number == EAGAIN || error_number == EINTR; }
 
-Error make_socket_error() { return {"connection_closed", std::system_category().message(errno)}; }
+Error make_socket_error() { return {ErrorCode::kConnectionClosed, std::system_category().message(errno)}; }
 
 Error make_tls_error(const SSL* session) {
   const long verify_result = SSL_get_verify_result(session);
   const char* reason = verify_result == X509_V_OK ? ERR_reason_error_string(ERR_peek_error())
                                                   : X509_verify_cert_error_string(verify_result);
   ERR_clear_error();
-  return {"tls_error", std::string("TLS failed: ") + (reason == nullptr ? "unknown reason" : reason)};
+  return {ErrorCode::kTlsError, std::string("TLS failed: ") + (reason == nullptr ? "unknown reason" : reason)};
 }
 
 }  // namespace
@@ -119,7 +119,7 @@ TlsSocket::~TlsSocket() { ::close(descriptor_); }
 Status TlsSocket::read_available(std::string& plaintext) {
   std::array<char, 64 << 10> buffer;
   const ssize_t size = ::recv(descriptor_, buffer.data(), buffer.size(), 0);
-  if (size == 0) return Error{"connection_closed", "the peer closed the connection"};
+  if (size == 0) return Error{ErrorCode::kConnectionClosed, "the peer closed the connection"};
   if (size < 0) return is_transient(errno) ? Status() : make_socket_error();
   std::string_view ciphertext(buffer.data(), static_cast<size_t>(size));
   if (!records_) {
@@ -158,7 +158,8 @@ Status TlsSocket::advance_handshake(std::string_view& ciphertext) {
 
   const auto& [client_secret, server_secret] = handshake_->secrets;
   if (SSL_CIPHER_get_id(SSL_get_current_cipher(session)) != TLS1_3_CK_AES_128_GCM_SHA256) {
-    return Error{"tls_error", std::string("TLS failed: unsupported cipher suite ") + SSL_get_cipher_name(session)};
+    return Error{ErrorCode::kTlsError,
+                 std::string("TLS failed: unsupported cipher suite ") + SSL_get_cipher_name(session)};
   }
   const bool is_server = SSL_is_server(session) == 1;
   records_.emplace((is_server ? server_secret : client_secret).value(),

@@ -56,7 +56,7 @@ bool Context::is_reachable(MemberId peer_id) const {
 LogIndex Context::find_common_index(const pb::PaxosMessage& message) const {
   const pb::PaxosPosition& last = message.last_position();
   if (get_log().contains(last.index(), last.hash())) return last.index();
-  return std::min(message.commit_position().index(), get_log().get_last_index());
+  return std::min<LogIndex>(message.commit_position().index(), get_log().get_last_index());
 }
 
 pb::PaxosMessage& Context::queue_message(MemberId receiver_id) {

@@ -163,7 +163,7 @@ void Core::report_partial_message(MemberId peer_id) {
 }
 
 Error Core::make_not_leader_error() const {
-  return {"not_leader", fmt::format("member {} is not the leader", context_.member_id)};
+  return {ErrorCode::kNotLeader, fmt::format("member {} is not the leader", context_.member_id)};
 }
 
 Result<LogIndex> Core::propose(std::string payload, const std::optional<MembershipChange>& change) {

@@ -57,8 +57,8 @@ bool Follower::handle_accept(pb::PaxosMessage& message) {
   const Acceptor::MergeResult result = context_.acceptor.merge_segment(segment);
   if (result == Acceptor::MergeResult::kContradictsChosenEntry) return false;
   if (result == Acceptor::MergeResult::kMerged) {
-    match_index_ = std::max(match_index_, segment.previous_index() + segment.entries_size());
-    context_.acceptor.advance_commit_index(std::min(match_index_, message.commit_position().index()));
+    match_index_ = std::max<LogIndex>(match_index_, segment.previous_index() + segment.entries_size());
+    context_.acceptor.advance_commit_index(std::min<LogIndex>(match_index_, message.commit_position().index()));
   } else {
     context_.request_snapshot(get_proposer_id(), segment);
   }

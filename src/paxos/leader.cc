@@ -12,16 +12,19 @@ Result<pb::PaxosConfiguration> apply_change(pb::PaxosConfiguration configuration
   auto& members = *configuration.mutable_members();
   const auto existing = std::ranges::find(members, change.member_id, &pb::PaxosMember::id);
   if (change.kind == MembershipChange::Kind::kRemove) {
-    if (existing == members.end()) return Error{"not_found", fmt::format("member {} does not exist", change.member_id)};
+    if (existing == members.end())
+      return Error{ErrorCode::kNotFound, fmt::format("member {} does not exist", change.member_id)};
     members.erase(existing);
     return configuration;
   }
   if (change.member_id == 0 || change.member_id > kMaxMemberId) {
-    return Error{"invalid_argument", fmt::format("member id {} is outside [1, {}]", change.member_id, kMaxMemberId)};
+    return Error{ErrorCode::kInvalidArgument,
+                 fmt::format("member id {} is outside [1, {}]", change.member_id, kMaxMemberId)};
   }
   for (const pb::PaxosMember& member : members) {
     if (member.id() == change.member_id || member.address() == change.address) {
-      return Error{"already_exists", fmt::format("member {} already exists at {}", member.id(), member.address())};
+      return Error{ErrorCode::kAlreadyExists,
+                   fmt::format("member {} already exists at {}", member.id(), member.address())};
     }
   }
   pb::PaxosMember& member = *members.Add();
@@ -60,13 +63,14 @@ LogIndex Leader::append_configuration(std::string payload, const pb::PaxosConfig
 }
 
 Result<LogIndex> Leader::propose(std::string payload, const std::optional<MembershipChange>& change) {
-  if (transfer_) return Error{"not_leader", fmt::format("leadership is moving to member {}", transfer_->target_id)};
+  if (transfer_)
+    return Error{ErrorCode::kNotLeader, fmt::format("leadership is moving to member {}", transfer_->target_id)};
   const Log& log = context_.get_log();
   const size_t unchosen_bytes = log.count_bytes(context_.acceptor.get_commit_index(), log.get_last_index());
   const size_t unsynced_bytes = context_.acceptor.get_unsynced_bytes();
   if (unchosen_bytes >= context_.settings.max_unchosen_bytes ||
       unsynced_bytes >= context_.settings.max_unsynced_bytes) {
-    return Error{"overloaded",
+    return Error{ErrorCode::kOverloaded,
                  fmt::format("the leader's log has {} unchosen and {} unsynced bytes", unchosen_bytes, unsynced_bytes)};
   }
   if (!change) return context_.acceptor.append_entry(std::move(payload), nullptr);
@@ -94,12 +98,12 @@ bool Leader::is_change_in_progress() const {
 
 Result<pb::PaxosConfiguration> Leader::plan_membership_change(const MembershipChange& change) const {
   if (is_change_in_progress()) {
-    return Error{"change_in_progress", "the previous membership change or election is not committed yet"};
+    return Error{ErrorCode::kChangeInProgress, "the previous membership change or election is not committed yet"};
   }
   Result<pb::PaxosConfiguration> configuration = apply_change(context_.get_configuration(), change);
   if (configuration && !has_responsive_majority(*configuration)) {
     return Error{
-        "would_lose_quorum",
+        ErrorCode::kWouldLoseQuorum,
         fmt::format("after the change of member {}, the responsive voters would not be a majority", change.member_id)};
   }
   return configuration;
@@ -127,9 +131,9 @@ void Leader::handle_accepted(MemberId sender_id, const pb::PaxosMessage& message
   const pb::PaxosMessage::Accepted& accepted = message.accepted();
   progress.reply_time = context_.now;
   progress.acknowledged_round = std::max(progress.acknowledged_round, accepted.heartbeat_round());
-  progress.durable_index = std::max(progress.durable_index, accepted.durable_index());
-  progress.window_index = std::max(progress.window_index, accepted.durable_index());
-  progress.sent_index = std::max(progress.sent_index, accepted.durable_index());
+  progress.durable_index = std::max<LogIndex>(progress.durable_index, accepted.durable_index());
+  progress.window_index = std::max<LogIndex>(progress.window_index, accepted.durable_index());
+  progress.sent_index = std::max<LogIndex>(progress.sent_index, accepted.durable_index());
   if (accepted.mismatch() && accepted.generation() == progress.generation) {
     ++progress.generation;
     progress.window_index = progress.sent_index = context_.find_common_index(message);
@@ -222,11 +226,12 @@ MemberId Leader::find_successor() const {
 
 Status Leader::transfer_leadership(MemberId target_id) {
   if (target_id == 0) target_id = find_successor();
-  if (target_id == 0) return Error{"unavailable", "no other voter is responsive"};
+  if (target_id == 0) return Error{ErrorCode::kUnavailable, "no other voter is responsive"};
   if (!is_voter(context_.get_configuration(), target_id)) {
-    return Error{"not_found", fmt::format("member {} is not a voter", target_id)};
+    return Error{ErrorCode::kNotFound, fmt::format("member {} is not a voter", target_id)};
   }
-  if (!is_responsive(target_id)) return Error{"unavailable", fmt::format("member {} is not responsive", target_id)};
+  if (!is_responsive(target_id))
+    return Error{ErrorCode::kUnavailable, fmt::format("member {} is not responsive", target_id)};
   if (target_id != context_.member_id) {
     transfer_ = Transfer{.target_id = target_id, .deadline = context_.now + context_.settings.election_timeout};
   }

@@ -125,7 +125,7 @@ void Log::truncate_from(LogIndex index) {
 }
 
 void Log::trim(pb::PaxosCheckpoint checkpoint) {
-  const LogIndex index = std::min(checkpoint.position().index(), get_last_index());
+  const LogIndex index = std::min<LogIndex>(checkpoint.position().index(), get_last_index());
   base_offset_ = get_end_offset(index);
   slots_.erase(slots_.begin(), slots_.begin() + static_cast<ptrdiff_t>(index - get_base_index()));
   std::erase_if(configuration_indexes_, [&](LogIndex configuration_index) { return configuration_index <= index; });

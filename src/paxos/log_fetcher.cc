@@ -25,8 +25,8 @@ void LogFetcher::request_segment() {
 void LogFetcher::handle_fetch(MemberId sender_id, const pb::PaxosMessage& message) {
   const Log& log = context_.get_log();
   const pb::PaxosPosition& cursor = message.fetch().cursor();
-  const LogIndex common_index =
-      std::max(context_.find_common_index(message), log.contains(cursor.index(), cursor.hash()) ? cursor.index() : 0);
+  const LogIndex common_index = std::max<LogIndex>(context_.find_common_index(message),
+                                                   log.contains(cursor.index(), cursor.hash()) ? cursor.index() : 0);
   LogIndex sent_index = common_index;
   for (bool has_more = true; has_more;) {
     pb::PaxosMessage::FetchReply& reply = *context_.queue_message(sender_id).mutable_fetch_reply();

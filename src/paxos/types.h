@@ -13,9 +13,9 @@
 namespace clustermap::paxos {
 
 // Position of an entry in the log, from 1.
-using LogIndex = uint64_t;
+using LogIndex = DistinctNumber<struct LogIndexTag>;
 // round * (kMaxMemberId + 1) + the proposer's id, so that no two members use the same ballot.
-using Ballot = uint64_t;
+using Ballot = DistinctNumber<struct BallotTag>;
 using WriteSequence = uint64_t;
 using ReadTicket = uint64_t;
 using Duration = std::chrono::microseconds;

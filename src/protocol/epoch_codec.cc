@@ -47,7 +47,7 @@ EpochState make_state(const auto& header, SectionMask sections, RecordSet record
 Status verify_hash(const EpochState& state) {
   if (compute_epoch_hash(state.epoch, state.digests) == state.hash) return {};
   if (state.epoch == 0 && state.hash.empty() && state.records.get_record_count() == 0) return {};
-  return Error{"hash_mismatch", fmt::format("the contents of epoch {} do not match its hash", state.epoch)};
+  return Error{ErrorCode::kHashMismatch, fmt::format("the contents of epoch {} do not match its hash", state.epoch)};
 }
 
 }  // namespace
@@ -64,10 +64,10 @@ void add_write(Writes& writes, std::string_view key, std::optional<std::string_v
 
 Status apply_delta(EpochState& state, const pb::EpochDelta& delta) {
   if (delta.epoch() != state.epoch + 1) {
-    return Error{"epoch_gap", fmt::format("epoch {} does not follow epoch {}", delta.epoch(), state.epoch)};
+    return Error{ErrorCode::kEpochGap, fmt::format("epoch {} does not follow epoch {}", delta.epoch(), state.epoch)};
   }
   if (delta.parent_hash() != state.hash) {
-    return Error{"hash_mismatch",
+    return Error{ErrorCode::kHashMismatch,
                  fmt::format("parent_hash of epoch {} is not the hash of epoch {}", delta.epoch(), state.epoch)};
   }
   // Keeping the previous values is cheaper than keeping a copy of the records, which would copy every changed node.
@@ -134,14 +134,15 @@ Result<std::optional<EpochState>> SnapshotDecoder::add_chunk(const pb::SnapshotC
     next_chunk_index_ = 0;
   }
   if (chunk.chunk_index() != next_chunk_index_) {
-    return Error{"malformed_snapshot",
+    return Error{ErrorCode::kMalformedSnapshot,
                  fmt::format("chunk_index is {}, expected {}", chunk.chunk_index(), next_chunk_index_)};
   }
   google::protobuf::Arena arena;
   auto& write_set = *google::protobuf::Arena::CreateMessage<pb::WriteSet>(&arena);
   const auto encoded = decompress_bytes(chunk.compressed_records());
   if (!encoded || !write_set.ParseFromString(*encoded)) {
-    return Error{"malformed_snapshot", fmt::format("chunk {} is not a compressed write set", chunk.chunk_index())};
+    return Error{ErrorCode::kMalformedSnapshot,
+                 fmt::format("chunk {} is not a compressed write set", chunk.chunk_index())};
   }
   apply_writes(records_, write_set.writes());
   ++next_chunk_index_;

@@ -19,7 +19,7 @@ Result<std::optional<std::string_view>> take_frame(std::string_view& input, size
   uint32_t payload_size = 0;
   std::memcpy(&payload_size, input.data(), kFrameHeaderBytes);
   if (payload_size > max_payload_bytes) {
-    return Error{"frame_too_large",
+    return Error{ErrorCode::kFrameTooLarge,
                  fmt::format("frame of {} bytes exceeds the limit of {}", payload_size, max_payload_bytes)};
   }
   if (input.size() - kFrameHeaderBytes < payload_size) return {std::nullopt};

@@ -11,7 +11,7 @@ using SectionDigests = std::array<Digest, kPublishedSectionCount>;
 
 // The records of some sections as of one epoch. A copy takes constant time.
 struct EpochState {
-  Epoch epoch = 0;
+  EpochNumber epoch = 0;
   std::string hash;  // 32 bytes; empty in epoch 0.
   std::string parent_hash;
   SectionMask sections = kPublishedSections;
@@ -22,6 +22,6 @@ struct EpochState {
 SectionDigests get_published_digests(const RecordSet& records);
 
 // SHA-256(epoch as little-endian uint64 | topology digest | pools digest | access digest).
-std::string compute_epoch_hash(Epoch epoch, const SectionDigests& digests);
+std::string compute_epoch_hash(EpochNumber epoch, const SectionDigests& digests);
 
 }  // namespace clustermap

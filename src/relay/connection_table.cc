@@ -215,11 +215,11 @@ Status ConnectionTable::dispatch_requests(Subscriber& subscriber, std::string_vi
   pb::SubscriberRequest request;
   while (subscriber.phase < Phase::kClosing) {
     const auto payload = take_frame(input, kMaxRequestBytes);
-    if (!payload) return Error{"malformed", payload.error().message};
+    if (!payload) return Error{ErrorCode::kMalformed, payload.error().message};
     if (!*payload) break;
-    if (!parse_message(**payload, request)) return Error{"malformed", "a frame is not a SubscriberRequest"};
+    if (!parse_message(**payload, request)) return Error{ErrorCode::kMalformed, "a frame is not a SubscriberRequest"};
     if (!subscriber.request_bucket.try_take_tokens(1, net::Clock::now())) {
-      return Error{"overloaded", "the connection exceeds the request rate limit"};
+      return Error{ErrorCode::kOverloaded, "the connection exceeds the request rate limit"};
     }
     if (Status status = handlers_.on_request(subscriber, request); !status) return status;
   }

@@ -7,12 +7,12 @@ namespace {
 
 constexpr size_t kMinBatchBytes = 512;
 constexpr size_t kFullBatchBytes = 128 << 10;
-constexpr Epoch kBacklogAlignment = 32;
+constexpr EpochNumber kBacklogAlignment = 32;
 constexpr size_t kMaxCachedBytes = 4 << 20;
 
 }  // namespace
 
-const DeltaCompressor::Batch& DeltaCompressor::get_batch(Epoch first_epoch, SectionMask sections) {
+const DeltaCompressor::Batch& DeltaCompressor::get_batch(EpochNumber first_epoch, SectionMask sections) {
   if (newest_epoch_ != history_.get_newest_epoch()) {
     newest_epoch_ = history_.get_newest_epoch();
     std::erase_if(batches_, [](const auto& entry) { return !entry.second.is_full; });
@@ -28,7 +28,7 @@ const DeltaCompressor::Batch& DeltaCompressor::get_batch(Epoch first_epoch, Sect
   return batch;
 }
 
-DeltaCompressor::Batch DeltaCompressor::encode_batch(Epoch first_epoch, SectionMask sections) {
+DeltaCompressor::Batch DeltaCompressor::encode_batch(EpochNumber first_epoch, SectionMask sections) {
   Batch batch{.last_epoch = first_epoch - 1};
   // A backlog is cut at fixed epochs, so subscribers that resume at different times share its batches.
   const bool is_backlog = first_epoch + kBacklogAlignment <= newest_epoch_;

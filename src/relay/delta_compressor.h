@@ -12,22 +12,22 @@ class DeltaCompressor {
  public:
   struct Batch {
     Frame frame;  // nullptr if the deltas are better sent as they are.
-    Epoch last_epoch = 0;
+    EpochNumber last_epoch = 0;
     bool is_full = false;  // A later epoch would not extend it.
   };
 
   explicit DeltaCompressor(EpochHistory& history) : history_(history) {}
 
   // Returns a batch of the deltas from `first_epoch`, valid until the next call.
-  const Batch& get_batch(Epoch first_epoch, SectionMask sections);
+  const Batch& get_batch(EpochNumber first_epoch, SectionMask sections);
 
  private:
-  Batch encode_batch(Epoch first_epoch, SectionMask sections);
+  Batch encode_batch(EpochNumber first_epoch, SectionMask sections);
 
   EpochHistory& history_;
-  Epoch newest_epoch_ = 0;
+  EpochNumber newest_epoch_ = 0;
   size_t added_bytes_ = 0;  // Since `batches_` was last pruned.
-  std::map<std::pair<Epoch, SectionMask>, Batch> batches_;
+  std::map<std::pair<EpochNumber, SectionMask>, Batch> batches_;
 };
 
 }  // namespace clustermap::relay

@@ -239,9 +239,9 @@ Frame Distributor::take_next_frame(Subscriber& subscriber) {
   if (is_stale_ && !subscriber.was_told_stale) return take_heartbeat(subscriber);
   if (subscriber.snapshot) return take_snapshot_chunk(subscriber);
   if (subscriber.needs_hash_check && !check_cached_hash(subscriber)) {
-    return start_disconnect(
-        subscriber,
-        {"hash_mismatch", fmt::format("the cached hash of epoch {} is not the cluster's", subscriber.sent_epoch)});
+    return start_disconnect(subscriber,
+                            {ErrorCode::kHashMismatch,
+                             fmt::format("the cached hash of epoch {} is not the cluster's", subscriber.sent_epoch)});
   }
   if (subscriber.sent_epoch < history_.get_newest_epoch()) return take_delta(subscriber);
   if (subscriber.was_told_stale != is_stale_) return take_heartbeat(subscriber);
@@ -292,14 +292,14 @@ Frame Distributor::take_delta(Subscriber& subscriber) {
 Frame Distributor::start_disconnect(Subscriber& subscriber, const Error& reason) {
   if (log_bucket_.try_take_tokens(1, net::Clock::now())) {
     spdlog::info("subscriber_disconnected address={} code={} reason={}",
-                 map::format_socket_address(subscriber.identity.address), reason.code, reason.message);
+                 map::format_socket_address(subscriber.identity.address), get_name(reason.code), reason.message);
   }
   ++counters_.disconnect_count;
   connections_.mark_closing(subscriber);
   subscriber.control_frames.clear();
   subscriber.snapshot_hook.unlink();
   pb::RelayEvent event;
-  event.mutable_disconnect()->set_code(reason.code);
+  event.mutable_disconnect()->set_code(get_name(reason.code));
   event.mutable_disconnect()->set_message(reason.message);
   event.mutable_disconnect()->set_epoch(history_.get_newest_epoch());
   return encode_event(event);

@@ -88,8 +88,8 @@ class Distributor {
   SendQueue backlogged_;  // Subscribers that lack more than one write can carry.
   SnapshotQueue awaiting_snapshot_;
   SnapshotQueue snapshot_transfers_;
-  net::TokenBucket backlog_bucket_;
-  net::TokenBucket log_bucket_{10, 100};
+  TokenBucket backlog_bucket_;
+  TokenBucket log_bucket_{10, 100};
   Frame heartbeat_;
   std::string buffer_;
   TimePoint slice_time_ = TimePoint::max();

@@ -13,7 +13,7 @@ Frame encode_delta(pb::EpochDelta delta) {
 
 }  // namespace
 
-void EpochHistory::reset_to_epoch(Epoch epoch, const std::string& hash) {
+void EpochHistory::reset_to_epoch(EpochNumber epoch, const std::string& hash) {
   entries_.clear();
   newest_epoch_ = epoch;
   newest_hash_ = hash;
@@ -36,12 +36,12 @@ bool EpochHistory::prepend_history(EpochHistory older) {
   return true;
 }
 
-const std::string* EpochHistory::find_hash(Epoch epoch) const {
+const std::string* EpochHistory::find_hash(EpochNumber epoch) const {
   if (epoch < get_base_epoch() || epoch > newest_epoch_) return nullptr;
   return epoch == newest_epoch_ ? &newest_hash_ : &entries_[epoch - get_base_epoch()].parent_hash;
 }
 
-const Frame* EpochHistory::find_frame(Epoch epoch, SectionMask sections) {
+const Frame* EpochHistory::find_frame(EpochNumber epoch, SectionMask sections) {
   if (epoch <= get_base_epoch() || epoch > newest_epoch_) return nullptr;
   Entry& entry = entries_[epoch - get_base_epoch() - 1];
   if (!entry.frames[sections]) {
@@ -53,7 +53,7 @@ const Frame* EpochHistory::find_frame(Epoch epoch, SectionMask sections) {
   return &entry.frames[sections];
 }
 
-std::optional<size_t> EpochHistory::count_bytes_after(Epoch epoch) const {
+std::optional<size_t> EpochHistory::count_bytes_after(EpochNumber epoch) const {
   if (epoch < get_base_epoch()) return std::nullopt;
   return epoch >= newest_epoch_ ? 0 : end_offset_ - entries_[epoch - get_base_epoch()].start_offset;
 }

@@ -17,7 +17,7 @@ class EpochHistory {
   explicit EpochHistory(size_t max_bytes) : max_bytes_(max_bytes) {}
 
   // Discards all deltas. The next one must follow `epoch`.
-  void reset_to_epoch(Epoch epoch, const std::string& hash);
+  void reset_to_epoch(EpochNumber epoch, const std::string& hash);
   // `digests` are those of the epoch that `delta` produces; without them it serves only receivers of all sections.
   // Returns false and does nothing unless `delta` follows the newest epoch and its hash.
   bool append_delta(const pb::EpochDelta& delta, const std::optional<SectionDigests>& digests);
@@ -25,13 +25,13 @@ class EpochHistory {
   bool prepend_history(EpochHistory older);
 
   // The parent of the oldest delta, which is the oldest epoch that a subscriber can resume from.
-  Epoch get_base_epoch() const { return newest_epoch_ - entries_.size(); }
-  Epoch get_newest_epoch() const { return newest_epoch_; }
+  EpochNumber get_base_epoch() const { return newest_epoch_ - entries_.size(); }
+  EpochNumber get_newest_epoch() const { return newest_epoch_; }
   // The pointers are valid until the history changes, and nullptr for an epoch outside it.
-  const std::string* find_hash(Epoch epoch) const;
-  const Frame* find_frame(Epoch epoch, SectionMask sections);
+  const std::string* find_hash(EpochNumber epoch) const;
+  const Frame* find_frame(EpochNumber epoch, SectionMask sections);
   // The size of the deltas after `epoch`, or nullopt if some of them are not retained.
-  std::optional<size_t> count_bytes_after(Epoch epoch) const;
+  std::optional<size_t> count_bytes_after(EpochNumber epoch) const;
 
  private:
   struct Entry {
@@ -44,7 +44,7 @@ class EpochHistory {
   void append_entry(Entry entry);
 
   size_t max_bytes_;
-  Epoch newest_epoch_ = 0;
+  EpochNumber newest_epoch_ = 0;
   std::string newest_hash_;
   size_t end_offset_ = 0;
   std::deque<Entry> entries_;

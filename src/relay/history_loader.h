@@ -19,16 +19,16 @@ class HistoryLoader {
   void start_loading();
 
  private:
-  void request_deltas(Epoch first_epoch);
+  void request_deltas(EpochNumber first_epoch);
   // Returns the first epoch of the next request, or nullopt if there is none.
-  std::optional<Epoch> add_deltas(Epoch first_epoch, const pb::ReplicaEvent::Epochs& epochs);
+  std::optional<EpochNumber> add_deltas(EpochNumber first_epoch, const pb::ReplicaEvent::Epochs& epochs);
 
   ReplicaClient& replica_;
   const Settings& settings_;
   EpochHistory& history_;
   net::Callback on_done_;
   uint64_t load_number_ = 0;
-  Epoch last_epoch_ = 0;
+  EpochNumber last_epoch_ = 0;
   std::optional<EpochHistory> loaded_;
 };
 

@@ -10,7 +10,7 @@ constexpr int kMaxBatchEntries = 256;
 
 void NoticeForwarder::forward_notice(const Identity& daemon, const pb::DaemonNotice& notice) {
   RateLimits& limits = rate_limits_[*daemon.daemon_id];
-  net::TokenBucket& bucket = notice.has_failure_report() ? limits.failure_reports : limits.other_notices;
+  TokenBucket& bucket = notice.has_failure_report() ? limits.failure_reports : limits.other_notices;
   if (!bucket.try_take_tokens(1, net::Clock::now())) {
     ++counters_.dropped_notice_count;
     return;

@@ -25,8 +25,8 @@ class NoticeForwarder {
  private:
   // Separate, so that failure reports cannot displace a beacon or a boot.
   struct RateLimits {
-    net::TokenBucket failure_reports{500, 1000};
-    net::TokenBucket other_notices{20, 40};
+    TokenBucket failure_reports{500, 1000};
+    TokenBucket other_notices{20, 40};
   };
 
   void flush_batch();

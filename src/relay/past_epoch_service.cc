@@ -11,13 +11,15 @@ constexpr size_t kMaxUnsentBytes = 64 << 20;
 
 }  // namespace
 
-Status PastEpochService::request_epoch(Subscriber& subscriber, Epoch epoch) {
+Status PastEpochService::request_epoch(Subscriber& subscriber, EpochNumber epoch) {
   if (subscriber.pending_past_epoch_count + subscriber.control_frames.size() >= kMaxRequestsPerSubscriber) {
-    return Error{"overloaded", fmt::format("a connection may have at most {} unanswered get_past_epoch requests",
-                                           kMaxRequestsPerSubscriber)};
+    return Error{
+        ErrorCode::kOverloaded,
+        fmt::format("a connection may have at most {} unanswered get_past_epoch requests", kMaxRequestsPerSubscriber)};
   }
   if (requests_.size() >= kMaxRequests) {
-    return Error{"overloaded", fmt::format("the relay has {} unanswered get_past_epoch requests", kMaxRequests)};
+    return Error{ErrorCode::kOverloaded,
+                 fmt::format("the relay has {} unanswered get_past_epoch requests", kMaxRequests)};
   }
   ++subscriber.pending_past_epoch_count;
   requests_.push_back({subscriber.id, epoch});
@@ -47,12 +49,12 @@ Subscriber* PastEpochService::find_requester(const Request& request) const {
   return subscriber != nullptr && subscriber->phase == Subscriber::Phase::kAdmitted ? subscriber : nullptr;
 }
 
-Status PastEpochService::send_answer(Subscriber& subscriber, Epoch epoch, pb::ReplicaEvent& reply) {
+Status PastEpochService::send_answer(Subscriber& subscriber, EpochNumber epoch, pb::ReplicaEvent& reply) {
   if (!reply.has_epochs()) {
-    return Error{"unavailable", fmt::format("cannot read epoch {}: {}", epoch, reply.error().message())};
+    return Error{ErrorCode::kUnavailable, fmt::format("cannot read epoch {}: {}", epoch, reply.error().message())};
   }
   if (*unsent_bytes_ >= kMaxUnsentBytes) {
-    return Error{"overloaded", fmt::format("the relay holds {} bytes of unsent past epochs", *unsent_bytes_)};
+    return Error{ErrorCode::kOverloaded, fmt::format("the relay holds {} bytes of unsent past epochs", *unsent_bytes_)};
   }
   pb::RelayEvent event;
   event.mutable_past_epoch()->set_epoch(epoch);

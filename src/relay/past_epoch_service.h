@@ -17,17 +17,17 @@ class PastEpochService {
       : replica_(replica), connections_(connections), distributor_(distributor) {}
 
   // Returns `overloaded` if too many requests are unanswered.
-  Status request_epoch(Subscriber& subscriber, Epoch epoch);
+  Status request_epoch(Subscriber& subscriber, EpochNumber epoch);
 
  private:
   struct Request {
     SubscriberId subscriber_id;
-    Epoch epoch;
+    EpochNumber epoch;
   };
 
   void fetch_next_epoch();
   Subscriber* find_requester(const Request& request) const;
-  Status send_answer(Subscriber& subscriber, Epoch epoch, pb::ReplicaEvent& reply);
+  Status send_answer(Subscriber& subscriber, EpochNumber epoch, pb::ReplicaEvent& reply);
 
   ReplicaClient& replica_;
   ConnectionTable& connections_;

@@ -7,7 +7,8 @@ namespace {
 
 constexpr size_t kMaxListedSessions = 1000;
 
-void answer_barrier(Epoch epoch, const SubscriberIndex& index, Distributor& distributor, pb::RelayAnswer& answer) {
+void answer_barrier(EpochNumber epoch, const SubscriberIndex& index, Distributor& distributor,
+                    pb::RelayAnswer& answer) {
   for (Subscriber* daemon : index.find_by_key_prefix(map::kDaemonPrefix)) {
     if (daemon->held_epoch < epoch) {
       distributor.request_held_epoch(*daemon);

@@ -77,7 +77,7 @@ class Relay {
       const Status status = authorize_identity(replica_.get_state().records, subscriber->identity);
       if (status) continue;
       Error reason = status.error();
-      if (reason.code == "unauthenticated") reason.code = "revoked";
+      if (reason.code == ErrorCode::kUnauthenticated) reason.code = ErrorCode::kRevoked;
       distributor_.disconnect_subscriber(*subscriber, reason);
     }
   }
@@ -106,16 +106,17 @@ class Relay {
   // A request of an unknown kind is ignored, so that later subscribers work with this relay.
   Status handle_request(Subscriber& subscriber, const pb::SubscriberRequest& request) {
     if (request.has_hello() != (subscriber.phase == Phase::kAwaitingHello)) {
-      return Error{"malformed", "the first request, and no other, must be a hello"};
+      return Error{ErrorCode::kMalformed, "the first request, and no other, must be a hello"};
     }
     if (request.has_hello()) return handle_hello(subscriber, request.hello());
     if (subscriber.phase != Phase::kAdmitted) {
-      return Error{"malformed", "a request was sent before a heartbeat accepted the hello"};
+      return Error{ErrorCode::kMalformed, "a request was sent before a heartbeat accepted the hello"};
     }
     if (request.has_get_past_epoch()) return past_epochs_.request_epoch(subscriber, request.get_past_epoch());
-    if (request.has_held_epoch()) subscriber.held_epoch = std::min(request.held_epoch(), subscriber.sent_epoch);
+    if (request.has_held_epoch())
+      subscriber.held_epoch = std::min<EpochNumber>(request.held_epoch(), subscriber.sent_epoch);
     if (request.has_notice()) {
-      if (!subscriber.is_daemon) return Error{"forbidden", "only a daemon may send a notice"};
+      if (!subscriber.is_daemon) return Error{ErrorCode::kForbidden, "only a daemon may send a notice"};
       notices_.forward_notice(subscriber.identity, request.notice());
     }
     return {};
@@ -150,12 +151,14 @@ class Relay {
     Status status = authorize_identity(replica_.get_state().records, subscriber.identity);
     if (status) return admit_subscriber(subscriber);
     if (is_current) return status;
-    return Error{"unavailable", fmt::format("the relay has no quorum, and in its epoch {}", status.error().message)};
+    return Error{ErrorCode::kUnavailable,
+                 fmt::format("the relay has no quorum, and in its epoch {}", status.error().message)};
   }
 
   Status admit_subscriber(Subscriber& subscriber) {
     if (index_.get_subscriber_count() >= settings_.max_subscribers) {
-      return Error{"overloaded", fmt::format("the relay process has max_subscribers ({})", settings_.max_subscribers)};
+      return Error{ErrorCode::kOverloaded,
+                   fmt::format("the relay process has max_subscribers ({})", settings_.max_subscribers)};
     }
     ++counters_.admission_count;
     index_.add_subscriber(subscriber);

@@ -13,7 +13,7 @@
 namespace clustermap::relay {
 
 struct Snapshot {
-  Epoch epoch = 0;
+  EpochNumber epoch = 0;
   std::vector<Frame> chunks;
   size_t byte_count = 0;
 };

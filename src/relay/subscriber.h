@@ -7,9 +7,10 @@
 
 #include "base/ids.h"
 #include "base/section.h"
+#include "base/token_bucket.h"
 #include "map/address.h"
+#include "net/event_loop.h"
 #include "net/tls_socket.h"
-#include "net/token_bucket.h"
 #include "relay/frame.h"
 
 namespace clustermap::relay {
@@ -57,7 +58,7 @@ struct Subscriber {
   bool needs_held_epoch_request = false;
   bool needs_hash_check = false;
   SectionMask sections = kPublishedSections;
-  Epoch sent_epoch = 0;  // The newest epoch that the subscriber cached or was sent.
+  EpochNumber sent_epoch = 0;  // The newest epoch that the subscriber cached or was sent.
   TimePoint service_time;
   TimePoint write_time;
   Frame partial_frame;
@@ -71,12 +72,12 @@ struct Subscriber {
   std::string challenge;
   std::string cached_hash;
   int64_t connected_at_ms = 0;
-  Epoch held_epoch = 0;               // As confirmed by a daemon.
+  EpochNumber held_epoch = 0;         // As confirmed by a daemon.
   std::optional<int64_t> loss_count;  // Lost packets as of the previous sample.
   size_t pending_past_epoch_count = 0;
 
   std::string partial_request;
-  net::TokenBucket request_bucket{10'000, 20'000};
+  TokenBucket request_bucket{10'000, 20'000};
   QueueHook timeout_hook;
   TimePoint timeout_start_time;
 

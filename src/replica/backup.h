@@ -11,7 +11,7 @@ struct BackupSummary {
   std::string cluster_id;
   int64_t created_ms = 0;  // Unix time.
   bool is_stale = false;   // The member had no quorum, so acknowledged commands may be missing.
-  Epoch epoch = 0;
+  EpochNumber epoch = 0;
   std::string hash;  // 32 bytes.
   CommandIndex last_command_index = 0;
   size_t record_count = 0;
@@ -31,7 +31,7 @@ using RestoreWritesFactory = std::function<pb::WriteSet(const RecordSet& records
 // `backup_file` or, if that is empty, from the member's own store. The previous store is kept in the data directory.
 // The other members must then start with empty data directories. Returns the new epoch, which is above every epoch of
 // the old history.
-Epoch restore_member(const NodeConfig& config, const std::filesystem::path& backup_file,
-                     const RestoreWritesFactory& make_writes);
+EpochNumber restore_member(const NodeConfig& config, const std::filesystem::path& backup_file,
+                           const RestoreWritesFactory& make_writes);
 
 }  // namespace clustermap::replica

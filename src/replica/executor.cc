@@ -62,7 +62,7 @@ void Executor::add_results_without_worker() {
     const bool is_cancellation =
         sequencer_.get_command(get_computed_index() + 1).command->kind() == pb::Command::CANCEL;
     add_result(encode_rejection(
-        is_cancellation ? make_error("cancelled", "the request id was cancelled before a command used it")
+        is_cancellation ? make_error(ErrorCode::kCancelled, "the request id was cancelled before a command used it")
                         : make_fault(kSandboxFailure, "the worker process faulted twice while it applied the command",
                                      sequencer_.get_active_module())));
   }

@@ -25,8 +25,8 @@ bool is_repeatable(const pb::Forward& forward) {
 }  // namespace
 
 pb::CommandError make_no_quorum_error(MemberId member_id) {
-  return make_retryable_error("no_quorum",
-                              fmt::format("member {} is not in contact with a leader that has a quorum", member_id));
+  return make_error(ErrorCode::kNoQuorum,
+                    fmt::format("member {} is not in contact with a leader that has a quorum", member_id));
 }
 
 void Forwarder::add_submission(pb::ReplicaRequest::Submit submit, SubmitHandler on_reply) {
@@ -43,12 +43,12 @@ std::optional<pb::CommandError> Forwarder::find_reason_to_fail(const Submission&
                                                                Duration last_leader_time) const {
   const Duration age = context_.now - submission.start_time;
   if (submission.size_bytes > kMaxSubmitBytes) {
-    return make_error("too_large", fmt::format("the submitted commands have {} bytes, and the limit is {}",
-                                               submission.size_bytes, kMaxSubmitBytes));
+    return make_error(ErrorCode::kTooLarge, fmt::format("the submitted commands have {} bytes, and the limit is {}",
+                                                        submission.size_bytes, kMaxSubmitBytes));
   }
   if (submission.message.forward().attempt() == 0 && submission_bytes_ > kMaxPendingBytes) {
-    return make_retryable_error("overloaded",
-                                fmt::format("{} bytes of commands wait for the leader", submission_bytes_));
+    return make_error(ErrorCode::kOverloaded,
+                      fmt::format("{} bytes of commands wait for the leader", submission_bytes_));
   }
   if (leader_id == 0 && context_.now - last_leader_time >= kElectionWaitTimeout) {
     return make_no_quorum_error(context_.member_id);
@@ -58,8 +58,8 @@ std::optional<pb::CommandError> Forwarder::find_reason_to_fail(const Submission&
     return submission.decline_reason.value_or(make_no_quorum_error(context_.member_id));
   }
   if (age >= context_.settings.result_timeout + kReplyTimeoutMargin) {
-    return make_retryable_error("timeout",
-                                fmt::format("the leader sent no result within {} ms", age / milliseconds(1)));
+    return make_error(ErrorCode::kTimeout,
+                      fmt::format("the leader sent no result within {} ms", age / milliseconds(1)));
   }
   return std::nullopt;
 }
@@ -128,7 +128,7 @@ void Forwarder::finish_submission(Submissions::iterator position, pb::ReplicaEve
   submission_bytes_ -= submission.size_bytes;
   if (submission.is_in_flight || submission.has_unanswered_attempt) {
     for (pb::SubmitAnswer& answer : *reply.mutable_answers()) {
-      if (!answer.has_refused() || answer.refused().code() == "request_id_reused") continue;
+      if (!answer.has_refused() || answer.refused().code() == ErrorCode::kRequestIdReused) continue;
       pb::CommandError error = std::move(*answer.mutable_refused());
       error.set_retryable(true);
       *answer.mutable_unknown() = std::move(error);

@@ -26,7 +26,7 @@ std::optional<Digest> compute_retry_hash(const pb::Command& command) {
 void set_answer(pb::SubmitAnswer& answer, const pb::CommandResult& result, const std::optional<Digest>& retry_hash) {
   if (retry_hash && result.kind() != pb::Command::CANCEL && result.body_sha256() != to_view(*retry_hash)) {
     *answer.mutable_refused() =
-        make_error("request_id_reused",
+        make_error(ErrorCode::kRequestIdReused,
                    fmt::format("the request id belongs to another command, at log_index {}", result.command_index()));
   } else {
     *answer.mutable_result() = result;
@@ -83,11 +83,11 @@ std::optional<pb::CommandError> Leader::find_reason_to_decline(const pb::Replica
       context_.core.get_configuration().members(),
       [&](const pb::PaxosMember& member) { return !member.learner() && context_.is_reachable(member.id()); });
   if (reachable_count < context_.get_majority_size()) {
-    return make_retryable_error("no_quorum", fmt::format("{} members are reachable, and a quorum needs {}",
-                                                         reachable_count, context_.get_majority_size()));
+    return make_error(ErrorCode::kNoQuorum, fmt::format("{} members are reachable, and a quorum needs {}",
+                                                        reachable_count, context_.get_majority_size()));
   }
   if (context_.sequencer.get_store().get_installed_epoch() == 0) {
-    return make_retryable_error("no_quorum", "the cluster has not committed its first epoch");
+    return make_error(ErrorCode::kNoQuorum, "the cluster has not committed its first epoch");
   }
   if (submit.commands_size() == 1 && is_membership_command(submit.commands(0)) && is_membership_changing()) {
     const std::string request_key = make_request_key(submit.commands(0));
@@ -119,14 +119,15 @@ void Leader::handle_forward(MemberId origin_id, pb::Forward forward) {
 
 void Leader::handle_command(pb::Command& command, Waiter waiter, bool is_overloaded, pb::SubmitAnswer& answer) {
   if (std::max(command.principal().size(), command.request_id().size()) > kMaxIdentifierBytes) {
-    *answer.mutable_refused() = make_error(
-        "invalid_argument", fmt::format("principal and request_id may have at most {} bytes", kMaxIdentifierBytes));
+    *answer.mutable_refused() =
+        make_error(ErrorCode::kInvalidArgument,
+                   fmt::format("principal and request_id may have at most {} bytes", kMaxIdentifierBytes));
     return;
   }
   std::string request_key = make_request_key(command);
   if (const auto first = admitted_by_request_key_.find(request_key); first != admitted_by_request_key_.end()) {
     if (waiter_count_ >= admitted_.size() + context_.settings.max_unresolved_commands) {
-      *answer.mutable_unknown() = make_retryable_error("overloaded", "too many retries wait for unresolved commands");
+      *answer.mutable_unknown() = make_error(ErrorCode::kOverloaded, "too many retries wait for unresolved commands");
       return;
     }
     waiter.body_hash = compute_retry_hash(command);
@@ -136,9 +137,10 @@ void Leader::handle_command(pb::Command& command, Waiter waiter, bool is_overloa
   } else if (auto error = find_reason_to_refuse(command)) {
     *answer.mutable_refused() = std::move(*error);
   } else if (is_overloaded) {
-    *answer.mutable_refused() = make_retryable_error(
-        "overloaded", fmt::format("{} commands with {} bytes and a fuel limit of {} are waiting for their results",
-                                  admitted_.size(), admitted_bytes_, admitted_fuel_));
+    *answer.mutable_refused() =
+        make_error(ErrorCode::kOverloaded,
+                   fmt::format("{} commands with {} bytes and a fuel limit of {} are waiting for their results",
+                               admitted_.size(), admitted_bytes_, admitted_fuel_));
   } else {
     track_command(command, std::move(request_key));
     add_waiter(admitted_.back(), std::move(waiter));
@@ -184,7 +186,7 @@ bool Leader::is_membership_changing() const {
 
 std::optional<pb::CommandError> Leader::find_reason_to_refuse(const pb::Command& command) const {
   if (!pb::Command::Kind_IsValid(command.kind()) || command.kind() == pb::Command::BOOTSTRAP) {
-    return make_error("invalid_argument",
+    return make_error(ErrorCode::kInvalidArgument,
                       fmt::format("command kind {} cannot be submitted", static_cast<int>(command.kind())));
   }
   if (command.kind() == pb::Command::ACTIVATE_MODULE) return check_activation(command);
@@ -206,36 +208,34 @@ std::optional<pb::CommandError> Leader::check_activation(const pb::Command& comm
     }
   }
   if (reasons.empty()) return std::nullopt;
-  return make_error("upgrade_blocked",
+  return make_error(ErrorCode::kUpgradeBlocked,
                     fmt::format("every member must offer module {}: {}", module_hash, fmt::join(reasons, "; ")));
 }
 
 std::optional<pb::CommandError> Leader::check_membership_change(const pb::Command& command) const {
-  if (is_membership_changing()) return make_retryable_error("change_in_progress", "a membership change is in progress");
+  if (is_membership_changing()) return make_error(ErrorCode::kChangeInProgress, "a membership change is in progress");
   if (command.kind() == pb::Command::ADD_MEMBER) {
     const auto& removed_ids = context_.sequencer.get_store().get_state().removed_member_ids();
     if (std::ranges::count(removed_ids, command.member_id()) > 0) {
-      return make_error("already_exists",
+      return make_error(ErrorCode::kAlreadyExists,
                         fmt::format("member id {} belonged to a removed member; use a new id", command.member_id()));
     }
     const auto endpoint = net::parse_member_endpoint(command.member_address());
-    if (!endpoint) return make_error("invalid_argument", endpoint.error().message);
+    if (!endpoint) return make_error(ErrorCode::kInvalidArgument, endpoint.error().message);
   }
   const Status status = context_.core.check_membership_change(to_membership_change(command));
   if (status) return std::nullopt;
-  pb::CommandError error = make_error(status.error().code, status.error().message);
-  error.set_retryable(error.code() == "change_in_progress" || error.code() == "not_leader");
-  return error;
+  return make_error(status.error().code, status.error().message);
 }
 
 std::optional<pb::CommandError> Leader::check_transfer(const pb::Command& command) const {
   const MemberId target_id = command.member_id();
   if (target_id == 0 || target_id == context_.member_id) return std::nullopt;
   const pb::PaxosMember* target = context_.find_member(target_id);
-  if (target == nullptr) return make_error("not_found", fmt::format("member {} does not exist", target_id));
+  if (target == nullptr) return make_error(ErrorCode::kNotFound, fmt::format("member {} does not exist", target_id));
   const paxos::PeerStatus status = context_.core.get_peer_status(target_id);
   if (target->learner() || !context_.is_reachable(target_id) || !status.is_reachable || status.is_recovering) {
-    return make_retryable_error("unavailable", fmt::format("member {} is unreachable or catching up", target_id));
+    return make_error(ErrorCode::kUnavailable, fmt::format("member {} is unreachable or catching up", target_id));
   }
   return std::nullopt;
 }

@@ -229,7 +229,7 @@ void Node::drop_truncated_commands() {
 void Node::add_accepted_entries() {
   const paxos::LogIndex applied_index = store_.get_state().applied_index();
   if (last_accepted_entry_ && last_accepted_entry_->index() <= applied_index) last_accepted_entry_.reset();
-  paxos::LogIndex index = last_accepted_entry_ ? last_accepted_entry_->index() : applied_index;
+  paxos::LogIndex index = last_accepted_entry_ ? paxos::LogIndex(last_accepted_entry_->index()) : applied_index;
   while (paxos::EntryPointer entry = core_->get_entry(++index)) {
     sequencer_.add_accepted_entry(*entry);
     last_accepted_entry_ = std::move(entry);
@@ -325,8 +325,8 @@ std::optional<Duration> Node::get_proposal_delay() const {
   return due_time ? std::optional(*due_time - context_.now) : std::nullopt;
 }
 
-pb::EncodedEpochsEvent::Epochs Node::read_epochs(Epoch first_epoch, uint64_t limit, SectionMask sections) const {
-  const Epoch end_epoch = get_published_state().epoch + 1;
+pb::EncodedEpochsEvent::Epochs Node::read_epochs(EpochNumber first_epoch, uint64_t limit, SectionMask sections) const {
+  const EpochNumber end_epoch = get_published_state().epoch + 1;
   return store_.get_history().read_epochs(first_epoch, std::min(limit, end_epoch - std::min(end_epoch, first_epoch)),
                                           sections);
 }

@@ -65,7 +65,7 @@ class Node {
   // The newest sealed state that is durable on this member.
   const EpochState& get_published_state() const { return publisher_.get_state(); }
   // As store::History::read_epochs, up to the published epoch.
-  pb::EncodedEpochsEvent::Epochs read_epochs(Epoch first_epoch, uint64_t limit, SectionMask sections) const;
+  pb::EncodedEpochsEvent::Epochs read_epochs(EpochNumber first_epoch, uint64_t limit, SectionMask sections) const;
   const store::StateStore& get_store() const { return store_; }
   const paxos::Core& get_core() const { return *core_; }
   const SnapshotExchange& get_snapshot_exchange() const { return snapshots_; }

@@ -43,7 +43,7 @@ pb::MemberStatus Node::make_member_status() const {
   const pb::PaxosMember* member = context_.find_member(options_.member_id);
   pb::MemberStatus status;
   status.set_offered_module(options_.offered_module_hash);
-  status.set_epoch(is_suspect() ? 0 : get_published_state().epoch);
+  status.set_epoch(is_suspect() ? EpochNumber{} : get_published_state().epoch);
   status.set_executes_commands(quorum_seal_count_.has_value());
   if (storage_failure_ || role == paxos::Role::kHalted) {
     status.set_state("failed");

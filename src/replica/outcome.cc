@@ -4,21 +4,16 @@
 
 namespace clustermap::replica {
 
-pb::CommandError make_error(std::string_view code, std::string message) {
+pb::CommandError make_error(ErrorCode code, std::string message) {
   pb::CommandError error;
-  error.set_code(std::string(code));
+  error.set_code(get_name(code));
   error.set_message(std::move(message));
-  return error;
-}
-
-pb::CommandError make_retryable_error(std::string_view code, std::string message) {
-  pb::CommandError error = make_error(code, std::move(message));
-  error.set_retryable(true);
+  error.set_retryable(is_retryable(code));
   return error;
 }
 
 pb::CommandError make_fault(std::string_view kind, std::string message, std::string_view module_hash) {
-  pb::CommandError error = make_error("fault", std::move(message));
+  pb::CommandError error = make_error(ErrorCode::kFault, std::move(message));
   pb::Fault& fault = *error.mutable_fault();
   fault.set_stage("apply");
   fault.set_kind(std::string(kind));
@@ -46,7 +41,7 @@ pb::Execution encode_rejection(pb::CommandError error) {
 
 void decode_outcome(const pb::Execution& execution, pb::Outcome& outcome) {
   if (!outcome.ParseFromString(execution.outcome())) {
-    *outcome.mutable_error() = make_error("malformed_outcome", "the committed outcome is not a valid message");
+    *outcome.mutable_error() = make_error(ErrorCode::kMalformedOutcome, "the committed outcome is not a valid message");
   }
   if (outcome.has_error()) outcome.clear_writes();
   if (outcome.error().has_fault()) {

@@ -2,6 +2,7 @@
 
 #include <string_view>
 
+#include "base/result.h"
 #include "protocol/log.pb.h"
 #include "records/sha256.h"
 
@@ -9,8 +10,7 @@ namespace clustermap::replica {
 
 inline constexpr std::string_view kSandboxFailure = "sandbox_failure";
 
-pb::CommandError make_error(std::string_view code, std::string message);
-pb::CommandError make_retryable_error(std::string_view code, std::string message);
+pb::CommandError make_error(ErrorCode code, std::string message);
 // A fault of the stage `apply`.
 pb::CommandError make_fault(std::string_view kind, std::string message, std::string_view module_hash);
 

@@ -17,11 +17,11 @@ constexpr int kMaxSealIntervalFactor = 5;
 // Sealed at once, whatever else waits, so that a delta fits in a frame.
 constexpr size_t kMaxUnsealedBytes = 16 << 20;
 
-net::TokenBucket make_pacer(const Settings& settings) {
+TokenBucket make_pacer(const Settings& settings) {
   return {std::chrono::duration<double>(1) / std::max(settings.entry_interval, Duration(1)), kMaxBurstEntries};
 }
 
-Duration get_ready_time(const net::TokenBucket& pacer) {
+Duration get_ready_time(const TokenBucket& pacer) {
   return std::chrono::ceil<Duration>(pacer.get_ready_time(1).time_since_epoch());
 }
 
@@ -94,8 +94,8 @@ void Proposer::collect_results() {
   while (tally_.get_decided_index() < context_.sequencer.get_accepted_index() && !is_result_entry_full()) {
     const pb::Commands& entry = context_.sequencer.get_command(tally_.get_decided_index() + 1).batch->entry;
     auto execution = entry.single_epoch() && entry.epoch() != sealed_epoch_ + 1
-                         ? tally_.impose_rejection(make_retryable_error(
-                               "epoch_full",
+                         ? tally_.impose_rejection(make_error(
+                               ErrorCode::kEpochFull,
                                fmt::format("epoch {} reached its limit of {} bytes", entry.epoch(), kMaxUnsealedBytes)))
                          : tally_.decide_next_result();
     if (!execution) return;

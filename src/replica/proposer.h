@@ -1,6 +1,6 @@
 #pragma once
 
-#include "net/token_bucket.h"
+#include "base/token_bucket.h"
 #include "replica/result_tally.h"
 
 namespace clustermap::replica {
@@ -38,15 +38,15 @@ class Proposer {
   bool is_last_entry_open_ = false;
   bool is_single_epoch_ = false;
   size_t last_entry_bytes_ = 0;
-  net::TokenBucket command_pacer_;
+  TokenBucket command_pacer_;
   CommandIndex last_command_index_;
   CommandIndex last_single_epoch_index_ = 0;  // Among the proposed commands.
 
   pb::LogPayload result_entry_;  // Decided and not proposed yet.
   size_t result_entry_bytes_ = 0;
-  net::TokenBucket result_pacer_;
+  TokenBucket result_pacer_;
   // The state after all decided results and proposed seals.
-  Epoch sealed_epoch_;
+  EpochNumber sealed_epoch_;
   CommandIndex sealed_command_index_;
   size_t unsealed_bytes_;
   bool has_unsealed_published_writes_;

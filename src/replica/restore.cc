@@ -1,6 +1,6 @@
 #include <fmt/format.h>
 
-#include "net/files.h"
+#include "os/files.h"
 #include "replica/backup.h"
 #include "replica/sequencer.h"
 #include "replica/server/member_files.h"
@@ -14,7 +14,7 @@ namespace {
 namespace fs = std::filesystem;
 
 // At 100 epochs per second, a cluster needs 115 days for this many.
-constexpr Epoch kMinEpochGap = 1'000'000'000;
+constexpr EpochNumber kMinEpochGap = 1'000'000'000;
 
 // The new store, while it is not in its final location.
 class StagingStore {
@@ -30,7 +30,7 @@ class StagingStore {
     state_.install_snapshot(std::move(contents.transfer.snapshot));
   }
 
-  Epoch start_new_history(const pb::PaxosConfiguration& members, const RestoreWritesFactory& make_writes) {
+  EpochNumber start_new_history(const pb::PaxosConfiguration& members, const RestoreWritesFactory& make_writes) {
     apply_remaining_entries();
     if (state_.get_state().epoch() == 0) throw std::runtime_error("the source of the restore holds no epoch");
     state_.install_writes(make_writes(state_.get_installed_records()));
@@ -88,7 +88,8 @@ class StagingStore {
 
 }  // namespace
 
-Epoch restore_member(const NodeConfig& config, const fs::path& backup_file, const RestoreWritesFactory& make_writes) {
+EpochNumber restore_member(const NodeConfig& config, const fs::path& backup_file,
+                           const RestoreWritesFactory& make_writes) {
   const store::DataDirectory directory = get_data_directory(config);
   const bool has_store = fs::exists(directory.get_store_path());
   const fs::path staging_path = directory.get_path() / "restoring";
@@ -107,13 +108,13 @@ Epoch restore_member(const NodeConfig& config, const fs::path& backup_file, cons
   const pb::PaxosConfiguration members = get_configured_members(founder_config);
   auto staging_store = std::make_unique<StagingStore>(config.member_id, staging_path);
   if (!backup_file.empty()) staging_store->import_backup(backup_file);
-  const Epoch epoch = staging_store->start_new_history(members, make_writes);
+  const EpochNumber epoch = staging_store->start_new_history(members, make_writes);
   staging_store.reset();
 
   record_members(config, members);
   if (has_store) directory.archive_store("before-restore");
   fs::rename(staging_path, directory.get_store_path());
-  net::sync_parent_directory(directory.get_store_path());
+  os::sync_parent_directory(directory.get_store_path());
   return epoch;
 }
 

@@ -35,7 +35,7 @@ void ResultTally::add_report(MemberId member_id, pb::ResultReport report) {
   if (end_index <= decided_index_ + 1) return;
   votes_.resize(std::max(votes_.size(), end_index - decided_index_ - 1));
   const auto shared_report = std::make_shared<Report>(std::move(report));
-  for (CommandIndex index = std::max(first_index, decided_index_ + 1); index < end_index; ++index) {
+  for (CommandIndex index = std::max<CommandIndex>(first_index, decided_index_ + 1); index < end_index; ++index) {
     Votes& votes = votes_[index - decided_index_ - 1];
     auto* vote = std::ranges::find(votes, member_id, &Vote::member_id);
     if (vote == votes.end()) vote = &votes.emplace_back();
@@ -98,8 +98,9 @@ std::optional<pb::Execution> ResultTally::decide_next_result() {
       context_.sequencer.get_command(decided_index_ + 1).command->kind() == pb::Command::ACTIVATE_MODULE;
   const Duration timeout = context_.settings.result_timeout * (is_activation ? kActivationTimeoutFactor : 1);
   if (context_.now - *wait_start_time_ < timeout) return std::nullopt;
-  return impose_rejection(make_retryable_error(
-      "timeout", fmt::format("no two replicas reported a result within {} ms; send the command with a new request id",
+  return impose_rejection(
+      make_error(ErrorCode::kTimeout,
+                 fmt::format("no two replicas reported a result within {} ms; send the command with a new request id",
                              timeout / std::chrono::milliseconds(1))));
 }
 

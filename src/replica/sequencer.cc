@@ -87,7 +87,7 @@ Installation* Sequencer::apply_chosen_entry(const pb::PaxosEntry& entry) {
   installation_.update.reset();
   const pb::Results& results = installation_.entry;
   if (!results.executions().empty()) {
-    Epoch installed_epoch = store_.get_installed_epoch();
+    EpochNumber installed_epoch = store_.get_installed_epoch();
     for (const pb::Execution& execution : results.executions()) add_result(execution, installed_epoch);
     store_.install_writes(installation_.write_set);
     results.chain_hash().copy(chain_hash_.data(), chain_hash_.size());
@@ -116,7 +116,7 @@ bool Sequencer::continues_installed_results(const pb::Results& results) const {
   return to_view(hash) == results.chain_hash();
 }
 
-void Sequencer::add_result(const pb::Execution& execution, Epoch& installed_epoch) {
+void Sequencer::add_result(const pb::Execution& execution, EpochNumber& installed_epoch) {
   const CommandBatch& batch = *unresolved_.front().batch;
   const pb::Command& command = *unresolved_.front().command;
   decode_outcome(execution, outcome_);

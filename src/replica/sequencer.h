@@ -68,7 +68,7 @@ class Sequencer {
   void commit_commands(const pb::PaxosEntry& entry);
   bool continues_installed_results(const pb::Results& results) const;
   // Moves the oldest unresolved command to installation_. `installed_epoch` holds all writes up to that command.
-  void add_result(const pb::Execution& execution, Epoch& installed_epoch);
+  void add_result(const pb::Execution& execution, EpochNumber& installed_epoch);
   void record_membership_change(const pb::Command& command);
   void finish_membership_change(const pb::PaxosConfiguration& configuration);
 

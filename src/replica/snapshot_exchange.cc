@@ -30,7 +30,7 @@ void SnapshotExchange::handle_request(MemberId receiver_id, const pb::TransferRe
 paxos::LogIndex SnapshotExchange::get_releasable_index() const {
   paxos::LogIndex index = store_.get_state().applied_index();
   for (const auto& [receiver_id, upload] : uploads_) {
-    index = std::min(index, upload.sender.get_snapshot_index().value_or(index));
+    index = std::min<paxos::LogIndex>(index, upload.sender.get_snapshot_index().value_or(index));
   }
   return index;
 }

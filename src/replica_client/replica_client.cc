@@ -18,9 +18,9 @@ constexpr int kStaleAfterSilentTicks = 1500ms / kTickInterval;
 constexpr int kDisconnectAfterSilentTicks = 10s / kTickInterval;
 constexpr int kChangeMemberAfterStaleTicks = 2s / kTickInterval;
 
-pb::ReplicaEvent make_error_event(const std::string& code, const std::string& message) {
+pb::ReplicaEvent make_error_event(ErrorCode code, const std::string& message) {
   pb::ReplicaEvent event;
-  event.mutable_error()->set_code(code);
+  event.mutable_error()->set_code(get_name(code));
   event.mutable_error()->set_message(message);
   event.mutable_error()->set_retryable(true);
   return event;
@@ -49,13 +49,14 @@ ReplicaClient::ReplicaClient(net::EventLoop& loop, const NodeConfig& config, pb:
 }
 
 bool ReplicaClient::is_stale() const {
-  return !status_.quorum() || (sections_ != 0 && (state_.epoch < std::max<Epoch>(quorum_epoch_, 1) || lagging_state_));
+  return !status_.quorum() ||
+         (sections_ != 0 && (state_.epoch < std::max<EpochNumber>(quorum_epoch_, 1) || lagging_state_));
 }
 
 void ReplicaClient::send_request(pb::ReplicaRequest request, ReplyHandler on_reply) {
   if (!connection_ || silent_tick_count_ >= kStaleAfterSilentTicks) {
     return loop_.post([on_reply = std::move(on_reply)] {
-      pb::ReplicaEvent reply = make_error_event("not_connected", "the replica process does not answer");
+      pb::ReplicaEvent reply = make_error_event(ErrorCode::kNotConnected, "the replica process does not answer");
       on_reply(reply);
     });
   }
@@ -132,7 +133,7 @@ Status ReplicaClient::handle_event(pb::ReplicaEvent& event) {
     if (const auto handler = reply_handlers_.extract(event.tag())) handler.mapped()(event);
     return {};
   }
-  if (event.has_error()) return Error{event.error().code(), event.error().message()};
+  if (event.has_error()) return Error{parse_error_code(event.error().code()), event.error().message()};
   const bool was_stale = is_stale();
   Status status;
   if (event.has_status()) handle_status(*event.mutable_status());
@@ -206,7 +207,8 @@ void ReplicaClient::clear_quorum() {
 
 void ReplicaClient::fail_pending_requests(const std::string& reason) {
   for (const auto& [tag, handler] : std::exchange(reply_handlers_, {})) {
-    pb::ReplicaEvent reply = make_error_event("connection_lost", "lost the connection to the replica: " + reason);
+    pb::ReplicaEvent reply =
+        make_error_event(ErrorCode::kConnectionLost, "lost the connection to the replica: " + reason);
     handler(reply);
   }
 }

@@ -86,7 +86,7 @@ class ReplicaClient {
   std::optional<EpochState> lagging_state_;
   pb::ReplicaStatus status_;
   // The replica's epoch when it last gained quorum. Earlier epochs are stale.
-  Epoch quorum_epoch_ = 0;
+  EpochNumber quorum_epoch_ = 0;
 
   uint64_t next_tag_ = 1;
   std::unordered_map<uint64_t, ReplyHandler> reply_handlers_;

@@ -9,7 +9,7 @@
 #include <memory>
 #include <span>
 
-#include "worker_client/system_call.h"
+#include "os/system_call.h"
 
 namespace clustermap::sandbox {
 namespace {

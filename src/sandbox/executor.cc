@@ -6,11 +6,11 @@
 #include <chrono>
 #include <csignal>
 
+#include "os/descriptors.h"
+#include "os/system_call.h"
 #include "protocol/framing.h"
 #include "sandbox/confinement.h"
 #include "sandbox/request_reader.h"
-#include "worker_client/descriptors.h"
-#include "worker_client/system_call.h"
 
 namespace clustermap::sandbox {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "net/files.h"
+#include "os/files.h"
 #include "sandbox/module_directory.h"
 #include "worker_client/worker_client.h"
 
@@ -100,9 +100,10 @@ Result<std::string> export_fault_bundle(const pb::CommandResult& faulted, const 
   }
   const auto wasm = find_module_code(fault.module_hash(), current_records, module_directory);
   if (!wasm) {
-    return Error{"module_unavailable", fmt::format("module {} is no longer active and this member has no copy of it; "
-                                                   "another member may have one",
-                                                   fault.module_hash())};
+    return Error{ErrorCode::kModuleUnavailable,
+                 fmt::format("module {} is no longer active and this member has no copy of it; "
+                             "another member may have one",
+                             fault.module_hash())};
   }
 
   pb::Reproducer reproducer;
@@ -126,7 +127,7 @@ Result<std::string> export_fault_bundle(const pb::CommandResult& faulted, const 
 
 int run_fault_replay(const std::filesystem::path& bundle_path) {
   pb::FaultBundle bundle;
-  if (!bundle.ParseFromString(net::read_file(bundle_path)) || bundle.format_version() != kFormatVersion) {
+  if (!bundle.ParseFromString(os::read_file(bundle_path)) || bundle.format_version() != kFormatVersion) {
     throw std::runtime_error(
         fmt::format("{} is not a fault bundle of format version {}", bundle_path.string(), kFormatVersion));
   }

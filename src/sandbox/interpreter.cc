@@ -214,7 +214,7 @@ Result<std::unique_ptr<Engine>> load_interpreter(std::string_view wasm) try {
   }
   return {std::make_unique<Interpreter>(std::move(description))};
 } catch (const UnsupportedModule& error) {
-  return Error{"unsupported_module", error.what()};
+  return Error{ErrorCode::kUnsupportedModule, error.what()};
 }
 
 std::unordered_map<uint32_t, std::string> read_function_names(std::string_view wasm) {

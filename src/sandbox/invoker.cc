@@ -15,7 +15,7 @@ static_assert(static_cast<int>(abi::Operation::kQuery) == pb::Invocation::QUERY)
 Outcome make_error_result(Outcome::Verdict verdict, const Error& error) {
   Outcome result;
   result.set_verdict(verdict);
-  result.mutable_error()->set_code(error.code);
+  result.mutable_error()->set_code(get_name(error.code));
   result.mutable_error()->set_message(error.message);
   return result;
 }
@@ -23,23 +23,26 @@ Outcome make_error_result(Outcome::Verdict verdict, const Error& error) {
 // For the kinds whose body is a WriteSet. They need no module.
 Outcome run_write_set(const SpeculativeRecords& records, const pb::Command& command) {
   if (command.kind() == pb::Command::BOOTSTRAP && records.find_record(kModuleHashKey)) {
-    return make_error_result(Outcome::CONFLICT, {"already_bootstrapped", "the cluster already has an active module"});
+    return make_error_result(Outcome::CONFLICT,
+                             {ErrorCode::kAlreadyBootstrapped, "the cluster already has an active module"});
   }
   pb::WriteSet write_set;
   if (!write_set.ParseFromString(command.body())) {
-    return make_error_result(Outcome::MALFORMED, {"malformed", "the body is not a WriteSet"});
+    return make_error_result(Outcome::MALFORMED, {ErrorCode::kMalformed, "the body is not a WriteSet"});
   }
   WriteLayer writes;
   for (const pb::Write& write : write_set.writes()) {
     const bool is_module_key = write.key() == kModuleCodeKey || write.key() == kModuleHashKey;
     if (is_module_key && command.kind() != pb::Command::BOOTSTRAP) {
-      return make_error_result(Outcome::INVALID, {"invalid", "only an upgrade can change the record " + write.key()});
+      return make_error_result(Outcome::INVALID,
+                               {ErrorCode::kInvalid, "only an upgrade can change the record " + write.key()});
     }
     if (write.key().empty() || write.key().size() > abi::kMaxKeyBytes ||
         (!is_module_key && write.value().size() > abi::kMaxValueBytes)) {
-      return make_error_result(Outcome::INVALID,
-                               {"invalid", fmt::format("a key must have 1 to {} bytes, and a value at most {} bytes",
-                                                       abi::kMaxKeyBytes, abi::kMaxValueBytes)});
+      return make_error_result(
+          Outcome::INVALID,
+          {ErrorCode::kInvalid, fmt::format("a key must have 1 to {} bytes, and a value at most {} bytes",
+                                            abi::kMaxKeyBytes, abi::kMaxValueBytes)});
     }
     writes.add_write(write);
   }
@@ -87,7 +90,7 @@ Outcome Invoker::run_invocation(SpeculativeRecords& records, const pb::Invocatio
       case pb::Command::TRANSFER_LEADER:
         return Outcome();
       default:
-        return make_error_result(Outcome::INVALID, {"invalid", "a worker cannot run this kind of command"});
+        return make_error_result(Outcome::INVALID, {ErrorCode::kInvalid, "a worker cannot run this kind of command"});
     }
   }();
   if (invocation.operation() != pb::Invocation::APPLY) result.clear_writes();
@@ -97,7 +100,8 @@ Outcome Invoker::run_invocation(SpeculativeRecords& records, const pb::Invocatio
 
 Outcome Invoker::run_active_module(const SpeculativeRecords& records, const pb::Invocation& invocation) {
   const auto hash = records.find_record(kModuleHashKey);
-  if (!hash) return make_error_result(Outcome::CONFLICT, {"no_module", "the cluster has no active module yet"});
+  if (!hash)
+    return make_error_result(Outcome::CONFLICT, {ErrorCode::kNoModule, "the cluster has no active module yet"});
   const auto module = load_module(*hash, [&] { return records.find_record(kModuleCodeKey).value_or(""); });
   if (!module) return make_error_result(Outcome::CONFLICT, module.error());
 

@@ -6,7 +6,7 @@
 #include <cstring>
 
 #include "module/abi.h"
-#include "worker_client/system_call.h"
+#include "os/system_call.h"
 
 namespace clustermap::sandbox {
 namespace {

@@ -37,7 +37,7 @@ void set_fault(pb::InvocationResult& result, pb::Fault fault, const HostCalls& h
   fault.set_reproducer(host.make_reproducer().SerializeAsString());
   result.set_verdict(pb::InvocationResult::FAULT);
   pb::CommandError& error = *result.mutable_error();
-  error.set_code("fault");
+  error.set_code(get_name(ErrorCode::kFault));
   error.set_message(
       fmt::format("the module faulted with {} in stage {}; the map is unchanged", fault.kind(), fault.stage()));
   *error.mutable_fault() = std::move(fault);
@@ -55,7 +55,7 @@ pb::CommandError take_module_error(HostCalls& host) {
   pb::CommandError error;
   error.set_code(host.take_output(Channel::kErrorCode));
   // The code `fault` promises a Fault.
-  if (error.code().empty() || error.code() == "fault") error.set_code("module_error");
+  if (error.code().empty() || error.code() == ErrorCode::kFault) error.set_code(get_name(ErrorCode::kModuleError));
   error.set_message(host.take_output(Channel::kErrorMessage));
   error.set_field(host.take_output(Channel::kErrorField));
   take_batch_index(host, error);

@@ -7,7 +7,7 @@
 #include <map>
 
 #include "base/encoding.h"
-#include "net/files.h"
+#include "os/files.h"
 #include "records/sha256.h"
 
 namespace clustermap::sandbox {
@@ -52,8 +52,7 @@ std::string compute_module_hash(std::string_view wasm) { return encode_hex(to_vi
 std::optional<pb::KeptModule> read_kept_module(const fs::path& directory, std::string_view hash) try {
   const fs::path path = make_module_path(directory, hash);
   pb::KeptModule module;
-  if (module.ParseFromString(net::read_file(path)) && module.checksum() == compute_checksum(hash, module))
-    return module;
+  if (module.ParseFromString(os::read_file(path)) && module.checksum() == compute_checksum(hash, module)) return module;
   spdlog::warn("kept_module_corrupt path={}", path.string());
   return std::nullopt;
 } catch (const std::system_error&) {

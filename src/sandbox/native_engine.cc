@@ -8,10 +8,10 @@
 #include <cstring>
 #include <vector>
 
+#include "os/descriptors.h"
+#include "os/system_call.h"
 #include "sandbox/engine.h"
 #include "sandbox/linear_memory.h"
-#include "worker_client/descriptors.h"
-#include "worker_client/system_call.h"
 
 namespace clustermap::sandbox {
 namespace {
@@ -141,10 +141,11 @@ class NativeEngine final : public Engine {
 Result<std::unique_ptr<Engine>> load_native_engine(std::string_view contents) try {
   SharedObject shared_object(contents);
   const auto* module = static_cast<const NativeModule*>(shared_object.find_symbol(CLUSTERMAP_NATIVE_MODULE_SYMBOL));
-  if (module == nullptr) return Error{"unsupported_module", std::string("cannot load the shared object: ") + dlerror()};
+  if (module == nullptr)
+    return Error{ErrorCode::kUnsupportedModule, std::string("cannot load the shared object: ") + dlerror()};
   return {std::make_unique<NativeEngine>(std::move(shared_object), *module)};
 } catch (const std::system_error& error) {
-  return Error{"unsupported_module", error.what()};
+  return Error{ErrorCode::kUnsupportedModule, error.what()};
 }
 
 }  // namespace clustermap::sandbox

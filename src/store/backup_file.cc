@@ -5,7 +5,7 @@
 
 #include <fstream>
 
-#include "net/files.h"
+#include "os/files.h"
 #include "protocol/framing.h"
 
 namespace clustermap::store {
@@ -81,7 +81,7 @@ void BackupWriter::write_frame(const google::protobuf::MessageLite& message) {
 void BackupWriter::finish_file() {
   if (std::fflush(stream_) != 0 || fsync(fileno(stream_)) != 0) throw_file_error(path_);
   std::filesystem::rename(temporary_path_, path_);
-  net::sync_parent_directory(path_);
+  os::sync_parent_directory(path_);
 }
 
 BackupContents read_backup(const std::filesystem::path& path, const TransferReceiver::RowHandler& on_row) {

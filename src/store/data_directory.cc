@@ -71,7 +71,7 @@ std::string DataDirectory::read_store_identity() const {
 
 bool DataDirectory::is_store_current(std::string_view stored_mark) const {
   if (!fs::exists(progress_file_)) return false;
-  const std::string recorded = net::read_file(progress_file_);
+  const std::string recorded = os::read_file(progress_file_);
   return recorded.starts_with(read_store_identity()) && recorded.size() == kIdentityBytes + stored_mark.size() &&
          std::string_view(recorded).substr(kIdentityBytes) <= stored_mark;
 }
@@ -83,19 +83,19 @@ void DataDirectory::record_progress(std::string_view mark) {
     return;
   }
   // Overwriting needs no free space, so a full file system outside `path_` does not stop this member from voting.
-  const auto file = std::make_shared<net::File>(progress_file_, O_WRONLY | O_CREAT, 0600);
+  const auto file = std::make_shared<os::File>(progress_file_, O_WRONLY | O_CREAT, 0600);
   const std::string contents = read_store_identity().append(mark);
   file->write_all(contents);
   file->check_result(ftruncate(file->get_descriptor(), std::ssize(contents)), "cannot truncate ");
   file->sync_to_disk();
-  net::sync_parent_directory(progress_file_);
+  os::sync_parent_directory(progress_file_);
   progress_output_ = file;
 }
 
 bool DataDirectory::accepts_writes() const try {
   if (fs::space(path_).available < kProbeBytes) return false;
   const fs::path probe_file = path_ / "probe";
-  net::write_file(probe_file, std::string(kProbeBytes, '\0'));
+  os::write_file(probe_file, std::string(kProbeBytes, '\0'));
   return fs::remove(probe_file);
 } catch (const std::system_error&) {
   return false;

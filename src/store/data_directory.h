@@ -1,6 +1,6 @@
 #pragma once
 
-#include "net/files.h"
+#include "os/files.h"
 #include "store/rocks_tables.h"
 
 namespace clustermap::store {
@@ -39,7 +39,7 @@ class DataDirectory {
 
   std::filesystem::path path_;
   std::filesystem::path progress_file_;
-  std::shared_ptr<net::File> progress_output_;
+  std::shared_ptr<os::File> progress_output_;
 };
 
 }  // namespace clustermap::store

@@ -242,7 +242,8 @@ pb::ReplicaEvent::Results History::list_results(const ListRequest& request) cons
   return reply;
 }
 
-pb::EncodedEpochsEvent::Epochs History::read_epochs(Epoch first_epoch, uint64_t limit, SectionMask sections) const {
+pb::EncodedEpochsEvent::Epochs History::read_epochs(EpochNumber first_epoch, uint64_t limit,
+                                                    SectionMask sections) const {
   const pb::SeriesRange& range = get_range(Series::kEpochs);
   pb::EncodedEpochsEvent::Epochs reply;
   reply.set_oldest_epoch(state_.epoch() + 1 - (range.end() - range.first()));

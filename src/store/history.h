@@ -44,7 +44,7 @@ class History {
   std::optional<pb::CommandResult> find_result(std::string_view request_key) const;
   // A result whose command is trimmed has no body.
   pb::ReplicaEvent::Results list_results(const pb::ReplicaRequest::ListResults& request) const;
-  pb::EncodedEpochsEvent::Epochs read_epochs(Epoch first_epoch, uint64_t limit, SectionMask sections) const;
+  pb::EncodedEpochsEvent::Epochs read_epochs(EpochNumber first_epoch, uint64_t limit, SectionMask sections) const;
   // False only if the first `block_count` result blocks are known to end in another chain hash.
   bool matches_chain_hash(uint64_t block_count, std::string_view chain_hash) const;
 

@@ -82,7 +82,7 @@ pb::StateUpdate StateStore::seal_writes() {
   return update;
 }
 
-void StateStore::seal_writes_after_gap(Epoch epoch) {
+void StateStore::seal_writes_after_gap(EpochNumber epoch) {
   state_.set_epoch(epoch - 1);
   has_unsealed_published_writes_ = true;
   history_.discard_rows_before(Series::kEpochs, history_.get_range(Series::kEpochs).end());

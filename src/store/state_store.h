@@ -27,7 +27,7 @@ class StateStore {
   const EpochState& get_sealed_state() const { return sealed_; }
   const RecordSet& get_installed_records() const { return installed_records_; }
   // The epoch that holds, or will hold, all installed writes to published sections.
-  Epoch get_installed_epoch() const { return state_.epoch() + (has_unsealed_published_writes_ ? 1 : 0); }
+  EpochNumber get_installed_epoch() const { return state_.epoch() + (has_unsealed_published_writes_ ? 1 : 0); }
   bool has_unsealed_writes() const { return !unsealed_writes_.empty(); }
   size_t get_unsealed_bytes() const { return unsealed_writes_.size(); }
 
@@ -35,7 +35,7 @@ class StateStore {
   // Makes a new epoch unless only the system section has changed.
   pb::StateUpdate seal_writes();
   // Seals the writes into `epoch`, and trims all earlier epochs because no delta leads from them to it.
-  void seal_writes_after_gap(Epoch epoch);
+  void seal_writes_after_gap(EpochNumber epoch);
   void write_state();
 
   StateSnapshot take_snapshot() const;

@@ -32,12 +32,12 @@ bool add_history_rows(const pb::TransferRequest& request, const History& history
 Result<pb::TransferChunk> TransferSender::make_chunk(const pb::TransferRequest& request, const StateStore& store,
                                                      const CheckpointFactory& make_checkpoint) {
   if (request.next_rows_size() != kAllSeries.size()) {
-    return Error{"invalid_argument",
+    return Error{ErrorCode::kInvalidArgument,
                  fmt::format("next_rows has {} elements, expected {}", request.next_rows_size(), kAllSeries.size())};
   }
   if (!store.get_history().matches_chain_hash(request.result_block_count(), request.chain_hash())) {
-    return Error{"history_diverged", fmt::format("the receiver has another chain hash after {} result blocks",
-                                                 request.result_block_count())};
+    return Error{ErrorCode::kHistoryDiverged, fmt::format("the receiver has another chain hash after {} result blocks",
+                                                          request.result_block_count())};
   }
   pb::TransferChunk chunk;
   chunk.set_request_number(request.request_number());
@@ -90,14 +90,15 @@ void TransferReceiver::add_rows(Series series, pb::TransferChunk::Rows& rows, co
 Result<std::optional<TransferReceiver::Completion>> TransferReceiver::add_chunk(pb::TransferChunk chunk,
                                                                                 const RowHandler& on_row) {
   if (chunk.format_version() != kFormatVersion) {
-    return Error{"unsupported_version", fmt::format("the snapshot has store format version {}, expected {}",
-                                                    chunk.format_version(), kFormatVersion)};
+    return Error{ErrorCode::kUnsupportedVersion, fmt::format("the snapshot has store format version {}, expected {}",
+                                                             chunk.format_version(), kFormatVersion)};
   }
   const bool lacks_state = !chunk.has_state() && !chunk.record_chunks().empty() &&
                            (!decoder_ || chunk.snapshot_id() != request_.snapshot_id());
   if (lacks_state || std::cmp_greater(chunk.series_size(), kAllSeries.size()) ||
       (chunk.has_state() && chunk.state().series_size() != kAllSeries.size())) {
-    return Error{"malformed_snapshot", "a transfer chunk has records without a state, or a wrong number of series"};
+    return Error{ErrorCode::kMalformedSnapshot,
+                 "a transfer chunk has records without a state, or a wrong number of series"};
   }
   for (int index = 0; index < chunk.series_size(); ++index) {
     add_rows(kAllSeries.at(index), *chunk.mutable_series(index), on_row);

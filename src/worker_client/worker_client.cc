@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ctime>
 
+#include "base/backoff.h"
 #include "protocol/framing.h"
 #include "worker_client/zygote_process.h"
 
@@ -22,8 +23,7 @@ constexpr int kRenewalCheckCount = 100;
 constexpr size_t kRenewalWriteCount = 1000;
 constexpr int kMaxReusedRequestBytes = 256 << 10;
 constexpr size_t kMaxQueuedBytes = 512 << 20;
-constexpr net::Clock::duration kMinStartDelay = 50ms;
-constexpr net::Clock::duration kMaxStartDelay = 1s;
+constexpr Backoff kStartBackoff{50ms, 1s};
 
 // Detects a process that has work and consumes no CPU time.
 class StallDetector {
@@ -126,7 +126,7 @@ struct WorkerClient::State {
 
   void replace_zygote(std::string_view reason) {
     stop_processes();
-    start_delay = std::clamp(2 * start_delay, kMinStartDelay, kMaxStartDelay);
+    start_delay = kStartBackoff.get_next_delay(start_delay);
     report_loss(Loss::kInterrupted, "zygote", reason);
   }
 

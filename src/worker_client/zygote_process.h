@@ -4,9 +4,9 @@
 
 #include "net/child_process.h"
 #include "net/connection.h"
+#include "os/descriptors.h"
 #include "protocol/epoch_codec.h"
 #include "protocol/worker.pb.h"
-#include "worker_client/descriptors.h"
 
 namespace clustermap {
 

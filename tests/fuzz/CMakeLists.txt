@@ -5,7 +5,7 @@ file(GLOB_RECURSE instrumented_sources CONFIGURE_DEPENDS ${source_directory}/bas
      ${source_directory}/module/*.cc ${source_directory}/records/*.cc ${source_directory}/protocol/*.cc)
 
 # These objects precede the uninstrumented libraries at link time, and so replace them.
-add_library(fuzz_objects OBJECT ${instrumented_sources} fuzz_support.cc)
+add_library(fuzz_objects OBJECT ${instrumented_sources} fuzz_support.cc ../enable_invariant_checks.cc)
 target_compile_options(fuzz_objects PUBLIC -O1 -fsanitize=fuzzer-no-link ${sanitizers})
 target_compile_definitions(fuzz_objects PUBLIC _GLIBCXX_ASSERTIONS)
 target_link_options(fuzz_objects PUBLIC -fsanitize=fuzzer ${sanitizers})

@@ -21,7 +21,7 @@ std::vector<std::string> decode_stream(std::string_view stream, size_t read_size
       require_condition(results.emplace_back(**frame).size() <= kMaxPayloadBytes);
     }
     if (!frame) {
-      results.push_back(frame.error().code);
+      results.emplace_back(get_name(frame.error().code));
       break;
     }
     buffer = std::string(unread);

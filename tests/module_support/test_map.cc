@@ -58,7 +58,7 @@ json make_daemon_creation(DaemonId id, uint32_t host_index, uint32_t rack_index)
           {"public_key", make_public_key(id)}};
 }
 
-json make_daemon_boot(DaemonId id, Epoch previous_up_from_epoch) {
+json make_daemon_boot(DaemonId id, EpochNumber previous_up_from_epoch) {
   return {{"type", "daemon.boot"},
           {"id", id},
           {"instance_id", "boot-1"},
@@ -81,7 +81,7 @@ pb::Invocation TestMap::make_invocation(pb::Invocation::Operation operation, con
   pb::Invocation invocation;
   invocation.set_operation(operation);
   *invocation.mutable_command() = command;
-  invocation.set_command_index(operation == pb::Invocation::APPLY ? ++command_index : command_index + 1);
+  invocation.set_command_index(operation == pb::Invocation::APPLY ? ++command_index : CommandIndex(command_index + 1));
   invocation.set_epoch(epoch);
   invocation.set_timestamp_ms(timestamp_ms);
   return invocation;

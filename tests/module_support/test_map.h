@@ -17,7 +17,7 @@ std::string make_public_key(uint64_t seed);
 json make_batch(json commands);
 // Daemon N has the key make_public_key(N), and boots with the address 10.0.0.0 + N.
 json make_daemon_creation(DaemonId id, uint32_t host_index, uint32_t rack_index);
-json make_daemon_boot(DaemonId id, Epoch previous_up_from_epoch = 0);
+json make_daemon_boot(DaemonId id, EpochNumber previous_up_from_epoch = 0);
 
 // A map that the native build of the module reads and writes. It starts as the bootstrap leaves it, with only the token
 // "admin". A copy takes constant time.
@@ -34,7 +34,7 @@ struct TestMap {
 
   RecordSet records;
   CommandIndex command_index = 1;
-  Epoch epoch = 1;
+  EpochNumber epoch = 1;
   int64_t timestamp_ms = 1'800'000'000'000;
 };
 

@@ -51,7 +51,8 @@ void send_results(Services& services, const ExchangePtr& exchange, pb::ReplicaRe
           add_command_body(item, result.body(), caller);
         }
         const CommandIndex next_index = reply.results().next_command_index();
-        return make_json_response(make_page(state_fields, std::move(items), next_index < since ? 0 : next_index));
+        return make_json_response(
+            make_page(state_fields, std::move(items), next_index < since ? CommandIndex{} : next_index));
       });
 }
 

@@ -12,15 +12,15 @@ constexpr size_t kMaxOperationBytes = 4096;
 constexpr MemberId kMaxMemberId = std::numeric_limits<MemberId>::max();
 
 [[noreturn]] void throw_invalid_field(const std::string& name, std::string_view requirement) {
-  throw RequestError{422, {"invalid_argument", fmt::format("field '{}' {}", name, requirement), name}};
+  throw Error{ErrorCode::kInvalidArgument, fmt::format("field '{}' {}", name, requirement), name};
 }
 
 // An empty body is an empty object.
 Json parse_fields(const std::string& body, std::set<std::string> permitted_names) {
   if (body.empty()) return Json::object();
   if (body.size() > kMaxOperationBytes) {
-    throw RequestError{
-        413, {"body_too_large", fmt::format("the body of a cluster operation exceeds {} bytes", kMaxOperationBytes)}};
+    throw Error{ErrorCode::kBodyTooLarge,
+                fmt::format("the body of a cluster operation exceeds {} bytes", kMaxOperationBytes)};
   }
   const auto check_event = [&](int depth, Json::parse_event_t event, const Json& value) {
     if (event == Json::parse_event_t::key && depth == 1 && permitted_names.erase(value) == 0) {
@@ -29,7 +29,7 @@ Json parse_fields(const std::string& body, std::set<std::string> permitted_names
     return true;
   };
   Json fields = Json::parse(body, check_event, false);
-  if (!fields.is_object()) throw RequestError{400, {"malformed_json", "the request body must be a JSON object"}};
+  if (!fields.is_object()) throw Error{ErrorCode::kMalformedJson, "the request body must be a JSON object"};
   return fields;
 }
 

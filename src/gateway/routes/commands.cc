@@ -21,9 +21,9 @@ pb::Invocation make_invocation(pb::Invocation::Operation operation, const Exchan
   return invocation;
 }
 
-RequestError make_worker_timeout_error() {
-  return {503,
-          {"worker_timeout", "no worker of this member completed the request within 10 s; retry on another member"}};
+Error make_worker_timeout_error() {
+  return {ErrorCode::kWorkerTimeout,
+          "no worker of this member completed the request within 10 s; retry on another member"};
 }
 
 int get_http_status(const pb::InvocationResult& result) {
@@ -37,15 +37,17 @@ int get_http_status(const pb::InvocationResult& result) {
     case Verdict::NOT_FOUND:
       return 404;
     case Verdict::CONFLICT:
-      return result.error().code() == "no_module" || result.error().code() == "unsupported_module" ? 503 : 409;
+      return result.error().code() == ErrorCode::kNoModule || result.error().code() == ErrorCode::kUnsupportedModule
+                 ? 503
+                 : 409;
     default:
       return 422;
   }
 }
 
 int get_refusal_status(const pb::CommandError& error) {
-  if (error.code() == "overloaded") return 429;
-  return error.code() == "no_quorum" || error.retryable() ? 503 : 422;
+  if (error.code() == ErrorCode::kOverloaded) return 429;
+  return error.code() == ErrorCode::kNoQuorum || error.retryable() ? 503 : 422;
 }
 
 void send_result(const Exchange& exchange, const pb::CommandResult& result) {
@@ -68,9 +70,8 @@ void refuse_unless_recorded(Services& services, const ExchangePtr& exchange, std
     if (result.body_sha256().empty() || result.body_sha256() == to_view(body_sha256))
       return send_result(*exchange, result);
     send_error(*exchange,
-               {422,
-                {"request_id_reused",
-                 fmt::format("the request id is bound to another command, at log_index {}", result.command_index())}});
+               {ErrorCode::kRequestIdReused,
+                fmt::format("the request id is bound to another command, at log_index {}", result.command_index())});
   };
   auto request_result = [&services, exchange, on_reply = std::move(on_reply)](bool /*is_current*/) {
     services.replica.send_request(make_result_request(exchange->caller.principal, exchange->request_id), on_reply);
@@ -105,7 +106,7 @@ void submit_unless_limited(Services& services, const ExchangePtr& exchange, pb::
   const std::string message =
       fmt::format("too many commands of principal '{}' faulted after commit; see GET /v1/faults and retry in {} s",
                   command.principal(), retry_seconds);
-  Response refusal = make_error_response(*exchange, {429, {"fault_rate_limited", message}});
+  Response refusal = make_error_response(*exchange, {ErrorCode::kFaultRateLimited, message});
   refusal.extra_headers = fmt::format("Retry-After: {}\r\n", retry_seconds);
   refuse_unless_recorded(services, exchange, command.body(), std::move(refusal));
 }
@@ -180,12 +181,11 @@ void handle_command(Services& services, const ExchangePtr& exchange) {
   }
   if (!services.change_limiter.try_admit_command(exchange->caller.principal, exchange->body.size(),
                                                  net::Clock::now())) {
-    return send_error(*exchange,
-                      {429,
-                       {"overloaded", fmt::format("the relays can deliver only {:.0f} map changes per second, and "
-                                                  "principal '{}' sends this member more than {} commands per second",
-                                                  services.change_limiter.get_change_rate(), exchange->caller.principal,
-                                                  ChangeLimiter::kGuaranteedRate)}});
+    return send_error(*exchange, {ErrorCode::kOverloaded,
+                                  fmt::format("the relays can deliver only {:.0f} map changes per second, and "
+                                              "principal '{}' sends this member more than {} commands per second",
+                                              services.change_limiter.get_change_rate(), exchange->caller.principal,
+                                              ChangeLimiter::kGuaranteedRate)});
   }
   admit_command(services, exchange, make_invocation(pb::Invocation::ADMIT, *exchange, std::move(exchange->body)));
 }

@@ -57,8 +57,7 @@ Json::array_t group_by_cause(const Json::array_t& items) {
 
 void render_fault(Services& services, const ExchangePtr& exchange, const FaultRenderer& render) {
   const std::string& id = exchange->path_argument;
-  const RequestError not_found{404,
-                               {"not_found", fmt::format("fault '{}' does not exist or is no longer retained", id)}};
+  const Error not_found{ErrorCode::kNotFound, fmt::format("fault '{}' does not exist or is no longer retained", id)};
   for (const auto& report : services.faults.get_list().get_reports()) {
     if (report->id() != id) continue;
     return services.history.serve_read(exchange, std::nullopt, [render, report](const pb::ReplicaEvent&) {
@@ -114,7 +113,7 @@ void handle_get_fault_bundle(Services& services, const ExchangePtr& exchange) {
                [records = services.replica.get_state().records, directory = services.config.module_directory](
                    const std::string&, const pb::CommandResult& result) {
                  auto bundle = sandbox::export_fault_bundle(result, records, directory);
-                 if (!bundle) return make_error_response({}, {410, bundle.error()});
+                 if (!bundle) return make_error_response({}, bundle.error());
                  return Response{200, *std::move(bundle), "application/octet-stream"};
                });
 }

@@ -26,20 +26,20 @@ std::string describe_epoch(const pb::EpochDelta& delta, const RecordSet& records
   return text + '}';
 }
 
-Response render_epochs(const EpochState& state, bool is_stale, Epoch first_epoch, bool include_changes,
+Response render_epochs(const EpochState& state, bool is_stale, EpochNumber first_epoch, bool include_changes,
                        const pb::ReplicaEvent& reply) {
-  const Epoch oldest_epoch = reply.epochs().oldest_epoch();
+  const EpochNumber oldest_epoch = reply.epochs().oldest_epoch();
   if (first_epoch < oldest_epoch) return make_trimmed_response(first_epoch, oldest_epoch);
   std::vector<std::string> items;
   for (const pb::EpochDelta& delta : reply.epochs().deltas()) {
     if (delta.epoch() <= state.epoch) items.push_back(describe_epoch(delta, state.records, include_changes));
   }
-  const Epoch next_epoch = first_epoch + items.size();
+  const EpochNumber next_epoch = first_epoch + items.size();
   return merge_json_response(describe_state(state, is_stale),
                              fmt::format(R"({{"items":[{}],"next_cursor":"{}"}})", fmt::join(items, ","), next_epoch));
 }
 
-void send_epochs(Services& services, const ExchangePtr& exchange, Epoch first_epoch, uint32_t limit,
+void send_epochs(Services& services, const ExchangePtr& exchange, EpochNumber first_epoch, uint32_t limit,
                  bool include_changes) {
   // Quorum may have been lost during a long poll.
   const bool is_stale = exchange->is_stale || services.replica.is_stale();
@@ -50,18 +50,17 @@ void send_epochs(Services& services, const ExchangePtr& exchange, Epoch first_ep
 
 }  // namespace
 
-pb::ReplicaRequest make_epochs_request(Epoch first_epoch, uint32_t limit) {
+pb::ReplicaRequest make_epochs_request(EpochNumber first_epoch, uint32_t limit) {
   pb::ReplicaRequest request;
   request.mutable_get_epochs()->set_first_epoch(first_epoch);
   request.mutable_get_epochs()->set_limit(limit);
   return request;
 }
 
-Response make_trimmed_response(Epoch epoch, Epoch oldest_epoch) {
+Response make_trimmed_response(EpochNumber epoch, EpochNumber oldest_epoch) {
   return make_error_response(
-      {}, {410,
-           {"epoch_trimmed",
-            fmt::format("epoch {} is no longer retained; the oldest on this member is {}", epoch, oldest_epoch)}});
+      {}, {ErrorCode::kEpochTrimmed,
+           fmt::format("epoch {} is no longer retained; the oldest on this member is {}", epoch, oldest_epoch)});
 }
 
 Json make_page(Json state_fields, Json::array_t items, uint64_t next_index) {
@@ -94,16 +93,15 @@ void handle_get_result(Services& services, const ExchangePtr& exchange) {
 }
 
 void handle_get_epoch(Services& services, const ExchangePtr& exchange) {
-  const Epoch epoch = parse_integer("epoch", exchange->path_argument, 1);
+  const EpochNumber epoch = parse_integer("epoch", exchange->path_argument, 1);
   services.history.serve_read(
       exchange, make_epochs_request(epoch, 1),
       [epoch, state = services.replica.get_state(), is_stale = exchange->is_stale](const pb::ReplicaEvent& reply) {
         if (epoch < reply.epochs().oldest_epoch()) return make_trimmed_response(epoch, reply.epochs().oldest_epoch());
         if (reply.epochs().deltas().empty()) {
           return make_error_response(
-              {}, {404,
-                   {"not_found",
-                    fmt::format("epoch {} does not exist yet; this member has epoch {}", epoch, state.epoch)}});
+              {}, {ErrorCode::kNotFound,
+                   fmt::format("epoch {} does not exist yet; this member has epoch {}", epoch, state.epoch)});
         }
         return merge_json_response({{"stale", is_stale}},
                                    describe_epoch(reply.epochs().deltas(0), state.records, true));
@@ -115,19 +113,19 @@ void handle_list_epochs(Services& services, const ExchangePtr& exchange) {
   const uint32_t limit = get_limit(parameters);
   const std::chrono::milliseconds wait_time(find_integer(parameters, "wait_ms", 0, 60'000).value_or(0));
   const auto send_from = [&services, exchange, limit,
-                          include_changes = get_boolean(parameters, "changes")](Epoch epoch) {
-    send_epochs(services, exchange, std::max<Epoch>(epoch, 1), limit, include_changes);
+                          include_changes = get_boolean(parameters, "changes")](EpochNumber epoch) {
+    send_epochs(services, exchange, std::max<EpochNumber>(epoch, 1), limit, include_changes);
   };
-  const Epoch current_epoch = services.replica.get_state().epoch;
+  const EpochNumber current_epoch = services.replica.get_state().epoch;
   auto first_epoch = find_integer(parameters, "cursor");
   if (!first_epoch) first_epoch = find_integer(parameters, "since");
 
   if (!first_epoch) {
     // The latest `limit` epochs, or those of them that are retained. The first request only learns the oldest epoch.
-    const Epoch earliest_epoch = current_epoch + 1 - std::min<Epoch>(limit, current_epoch);
+    const EpochNumber earliest_epoch = current_epoch + 1 - std::min<EpochNumber>(limit, current_epoch);
     services.replica.send_request(make_epochs_request(kMaxInteger, 1),
                                   [send_from, earliest_epoch](const pb::ReplicaEvent& reply) {
-                                    send_from(std::max(earliest_epoch, reply.epochs().oldest_epoch()));
+                                    send_from(std::max<EpochNumber>(earliest_epoch, reply.epochs().oldest_epoch()));
                                   });
   } else if (*first_epoch > current_epoch) {
     services.epoch_waiters.wait_for_epoch(*first_epoch, wait_time, std::bind_front(send_from, *first_epoch));

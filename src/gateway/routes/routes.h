@@ -19,8 +19,8 @@ RouteHandler handle_finalize_upgrade, handle_add_member, handle_remove_member, h
 // history.cc
 RouteHandler handle_get_result, handle_list_results, handle_get_epoch, handle_list_epochs;
 pb::ReplicaRequest make_result_request(const std::string& principal, const std::string& request_id);
-pb::ReplicaRequest make_epochs_request(Epoch first_epoch, uint32_t limit);
-Response make_trimmed_response(Epoch epoch, Epoch oldest_epoch);
+pb::ReplicaRequest make_epochs_request(EpochNumber first_epoch, uint32_t limit);
+Response make_trimmed_response(EpochNumber epoch, EpochNumber oldest_epoch);
 // Returns a list response: `state_fields`, `items`, and `next_cursor`, which is null if `next_index` is 0.
 Json make_page(Json state_fields, Json::array_t items, uint64_t next_index);
 

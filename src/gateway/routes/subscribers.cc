@@ -82,7 +82,7 @@ DaemonInstances list_up_daemons(const RecordSet& records) {
 // epoch, so it holds the barrier's epoch before it serves anything.
 class BarrierCollector final : public RelayQueries::Collector {
  public:
-  BarrierCollector(const EpochState& state, ExchangePtr exchange, Epoch epoch, std::chrono::milliseconds timeout,
+  BarrierCollector(const EpochState& state, ExchangePtr exchange, EpochNumber epoch, std::chrono::milliseconds timeout,
                    DaemonInstances up_daemons)
       : state_(state),
         exchange_(std::move(exchange)),
@@ -127,9 +127,9 @@ class BarrierCollector final : public RelayQueries::Collector {
 
   const EpochState& state_;
   ExchangePtr exchange_;
-  Epoch epoch_;
+  EpochNumber epoch_;
   std::chrono::milliseconds timeout_;
-  Epoch checked_epoch_ = 0;
+  EpochNumber checked_epoch_ = 0;
   DaemonInstances pending_instances_;
 };
 
@@ -138,10 +138,11 @@ void start_query(Services& services, const Exchange& exchange, const pb::RelayQu
   if (services.relays.get_query_count() < kMaxRelayQueries)
     return services.relays.start_query(query, std::move(collector));
   const std::string message = fmt::format("{} barrier and session requests are already in progress", kMaxRelayQueries);
-  send_error(exchange, {429, {"overloaded", message}});
+  send_error(exchange, {ErrorCode::kOverloaded, message});
 }
 
-void start_barrier(Services& services, const ExchangePtr& exchange, Epoch epoch, std::chrono::milliseconds timeout) {
+void start_barrier(Services& services, const ExchangePtr& exchange, EpochNumber epoch,
+                   std::chrono::milliseconds timeout) {
   const EpochState& state = services.replica.get_state();
   services.background.run_task(std::bind_front(list_up_daemons, state.records), [&services, &state, exchange, epoch,
                                                                                  timeout](DaemonInstances up_daemons) {
@@ -165,7 +166,7 @@ void handle_barrier(Services& services, const ExchangePtr& exchange) {
   if (exchange->is_stale) throw make_no_quorum_error();
   const EpochState& state = services.replica.get_state();
   if (!exchange->parameters.contains("epoch")) throw_invalid_parameter("epoch", "is required");
-  const Epoch epoch = parse_integer("epoch", exchange->parameters["epoch"], 0, state.epoch);
+  const EpochNumber epoch = parse_integer("epoch", exchange->parameters["epoch"], 0, state.epoch);
   const std::chrono::milliseconds timeout(find_integer(exchange->parameters, "timeout_ms", 1, 60'000).value_or(10'000));
   services.replica.send_request(make_epochs_request(kMaxInteger, 1),
                                 [&services, exchange, epoch, timeout](const pb::ReplicaEvent& reply) {
@@ -173,7 +174,7 @@ void handle_barrier(Services& services, const ExchangePtr& exchange) {
                                     return exchange->send_response(make_error_response(*exchange, 503, reply.error()));
                                   // An epoch before the parent of the oldest one may belong to a history that a restore
                                   // discarded.
-                                  const Epoch oldest_epoch = reply.epochs().oldest_epoch();
+                                  const EpochNumber oldest_epoch = reply.epochs().oldest_epoch();
                                   if (epoch != 0 && epoch + 1 < oldest_epoch)
                                     return exchange->send_response(make_trimmed_response(epoch, oldest_epoch));
                                   start_barrier(services, exchange, epoch, timeout);

@@ -15,7 +15,7 @@ Status check_flag_unset(const RecordReader& records, std::string_view flag, cons
 }
 
 Status check_boot_epoch(const Command& command, std::string_view field, const fb::DaemonT& daemon) {
-  const Epoch epoch = command.fields.get_number(field);
+  const EpochNumber epoch = command.fields.get_number(field);
   if (epoch == daemon.up_from_epoch) return {};
   return make_error(kStaleBoot, field, field, " is ", epoch, ", but daemon ", daemon.id, " has up_from_epoch ",
                     daemon.up_from_epoch);

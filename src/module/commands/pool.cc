@@ -25,7 +25,7 @@ uint32_t compute_default_min_size(const fb::PoolT& pool) {
   return pool.erasure_k + (pool.erasure_m > 1 ? 1 : 0);
 }
 
-Status check_min_size(const fb::PoolT& pool, std::string_view error_code) {
+Status check_min_size(const fb::PoolT& pool, ErrorCode error_code) {
   const uint32_t minimum = std::max(pool.erasure_k, 1U);
   if (pool.min_size >= minimum && pool.min_size <= pool.size) return {};
   return make_error(error_code, "min_size", "min_size must be from ", minimum, " to the pool's size ", pool.size);

@@ -58,7 +58,7 @@ void HandshakeListener::handle_hello(std::list<Handshake>::iterator handshake, s
   net::Connection& connection = *handshake->channel->connection;
   pb::Hello hello;
   const Status status = parse_message(payload, hello) ? check_hello(hello, connection.get_peer_name(), is_local)
-                                                      : Error{"malformed", "the first frame is not a Hello"};
+                                                      : Error{ErrorCode::kMalformed, "the first frame is not a Hello"};
   if (status) {
     std::unique_ptr<Channel> channel = std::move(handshake->channel);
     handshakes_.erase(handshake);
@@ -82,11 +82,11 @@ void HandshakeListener::handle_hello(std::list<Handshake>::iterator handshake, s
 Status HandshakeListener::check_hello(const pb::Hello& hello, const std::string& certificate_name,
                                       bool is_local) const {
   if (hello.protocol_version() != kReplicaProtocolVersion) {
-    return Error{"unsupported_version",
+    return Error{ErrorCode::kUnsupportedVersion,
                  fmt::format("protocol_version is {}, expected {}", hello.protocol_version(), kReplicaProtocolVersion)};
   }
   if (hello.cluster_id() != config_.cluster_id) {
-    return Error{"wrong_cluster",
+    return Error{ErrorCode::kWrongCluster,
                  fmt::format("cluster_id is '{:.64}', expected '{}'", hello.cluster_id(), config_.cluster_id)};
   }
   const MemberId member_id = parse_member_name(certificate_name);
@@ -94,8 +94,8 @@ Status HandshakeListener::check_hello(const pb::Hello& hello, const std::string&
   const bool is_remote_relay = hello.role() == pb::ROLE_RELAY && certificate_name.starts_with("relay-");
   const bool is_local_role = is_local && hello.role() != pb::ROLE_REPLICA && pb::Role_IsValid(hello.role());
   if (is_peer || is_remote_relay || is_local_role) return {};
-  return Error{"forbidden", fmt::format("role {} is not permitted with the certificate name '{}'",
-                                        static_cast<int>(hello.role()), certificate_name)};
+  return Error{ErrorCode::kForbidden, fmt::format("role {} is not permitted with the certificate name '{}'",
+                                                  static_cast<int>(hello.role()), certificate_name)};
 }
 
 }  // namespace clustermap::replica

@@ -1,6 +1,6 @@
 #include "replica/server/member_files.h"
 
-#include "net/files.h"
+#include "os/files.h"
 
 namespace clustermap::replica {
 namespace {
@@ -28,7 +28,7 @@ std::optional<pb::PaxosConfiguration> read_recorded_members(const NodeConfig& co
   const std::filesystem::path file = get_members_file(config);
   if (!std::filesystem::exists(file)) return std::nullopt;
   pb::PaxosConfiguration configuration;
-  if (!configuration.ParseFromString(net::read_file(file))) {
+  if (!configuration.ParseFromString(os::read_file(file))) {
     throw std::runtime_error(file.string() + " is damaged; check the members in config.toml, then delete this file");
   }
   return configuration;
@@ -37,7 +37,7 @@ std::optional<pb::PaxosConfiguration> read_recorded_members(const NodeConfig& co
 void record_members(const NodeConfig& config, const pb::PaxosConfiguration& members) {
   const std::filesystem::path file = get_members_file(config);
   const std::string contents = members.SerializeAsString();
-  if (!std::filesystem::exists(file) || net::read_file(file) != contents) net::write_file(file, contents);
+  if (!std::filesystem::exists(file) || os::read_file(file) != contents) os::write_file(file, contents);
 }
 
 }  // namespace clustermap::replica

@@ -18,11 +18,11 @@ constexpr std::chrono::milliseconds kBlockedFeedInterval{2};
 Status check_permission(pb::Role role, const Request& request) {
   const auto is_repair = [](const pb::Command& command) { return command.kind() == pb::Command::REPAIR; };
   if (role != pb::ROLE_ADMIN && (request.has_backup() || std::ranges::any_of(request.submit().commands(), is_repair))) {
-    return Error{"forbidden", "repair and backup need the role ADMIN on the local socket"};
+    return Error{ErrorCode::kForbidden, "repair and backup need the role ADMIN on the local socket"};
   }
   if (role == pb::ROLE_RELAY && (request.has_submit() || request.has_get_result() || request.has_list_results() ||
                                  (request.subscribe().sections() & ~kPublishedSections) != 0)) {
-    return Error{"forbidden", "a relay may only read the published sections and route messages"};
+    return Error{ErrorCode::kForbidden, "a relay may only read the published sections and route messages"};
   }
   return {};
 }
@@ -113,8 +113,9 @@ void RoleService::send_epochs(const Session& session, const Request& request) co
 
 pb::ReplicaEvent RoleService::read_history(Session& session, const Request& request) const {
   if (node_.is_suspect()) {
-    return make_error_event(make_retryable_error(
-        "recovering", fmt::format("member {} serves no data until it has recovered from its peers", member_id_)));
+    return make_error_event(
+        make_error(ErrorCode::kRecovering,
+                   fmt::format("member {} serves no data until it has recovered from its peers", member_id_)));
   }
   const store::History& history = node_.get_store().get_history();
   pb::ReplicaEvent event;
@@ -136,7 +137,7 @@ pb::ReplicaEvent RoleService::read_history(Session& session, const Request& requ
     if (!chunk) return make_error_event(make_error(chunk.error().code, chunk.error().message));
     *event.mutable_backup_chunk() = std::move(*chunk);
   } else {
-    return make_error_event(make_error("unsupported_request", "the ReplicaRequest has no known body"));
+    return make_error_event(make_error(ErrorCode::kUnsupportedRequest, "the ReplicaRequest has no known body"));
   }
   return event;
 }

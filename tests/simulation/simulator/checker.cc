@@ -16,7 +16,8 @@ void Checker::check_machine(const Machine& machine) {
 void Checker::check_chosen_entries(const Machine& machine) {
   const paxos::Core& core = machine.get_node()->get_core();
   // The chain hash covers all earlier entries.
-  const paxos::EntryPointer known_entry = core.get_entry(std::min(core.get_commit_index(), chosen_hashes_.size()));
+  const paxos::EntryPointer known_entry =
+      core.get_entry(std::min<paxos::LogIndex>(core.get_commit_index(), chosen_hashes_.size()));
   if (known_entry) {
     check_invariant(known_entry->hash() == chosen_hashes_[known_entry->index() - 1].value_or(known_entry->hash()),
                     "agreement: member {} chose a second value at log index {}", machine.get_id(),

@@ -28,7 +28,9 @@ class Checker {
 
   // The latest chosen configuration.
   const pb::PaxosConfiguration& get_configuration() const { return configuration_; }
-  Epoch get_published_epoch() const { return epoch_hashes_.empty() ? 0 : epoch_hashes_.rbegin()->first; }
+  EpochNumber get_published_epoch() const {
+    return epoch_hashes_.empty() ? EpochNumber{} : epoch_hashes_.rbegin()->first;
+  }
   CommandIndex get_result_count() const { return results_.size(); }
 
  private:
@@ -44,8 +46,8 @@ class Checker {
   std::map<CommandIndex, std::string> result_chain_hashes_;
   std::set<std::string> finished_request_ids_;  // Refused, or with a result.
   Records records_;
-  std::map<Epoch, Records> epoch_records_;
-  std::map<Epoch, std::string> epoch_hashes_;
+  std::map<EpochNumber, Records> epoch_records_;
+  std::map<EpochNumber, std::string> epoch_hashes_;
 };
 
 }  // namespace clustermap::simulation

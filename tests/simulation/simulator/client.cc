@@ -77,16 +77,16 @@ void Client::handle_answer(Request& request, const pb::SubmitAnswer& answer) {
   check_invariant(!request.is_single_epoch || result.has_error() || result.epoch() == result.input_epoch(),
                   "epochs: request {} was executed for epoch {} but sealed into epoch {}", request_id,
                   result.input_epoch(), result.epoch());
-  acknowledged_epoch_ = std::max(acknowledged_epoch_, result.epoch());
+  acknowledged_epoch_ = std::max<EpochNumber>(acknowledged_epoch_, result.epoch());
   if (!result.has_error()) newest_applied_number_ = std::max(newest_applied_number_, std::stoul(request_id));
 }
 
 void Client::start_read(Machine& machine) {
-  const Epoch expected_epoch = std::max(acknowledged_epoch_, cluster_.get_checker().get_published_epoch());
+  const EpochNumber expected_epoch = std::max(acknowledged_epoch_, cluster_.get_checker().get_published_epoch());
   machine.post_input([this, &machine, expected_epoch](replica::Node& node) {
     node.wait_for_read_barrier([this, &machine, expected_epoch](bool is_passed) {
       if (!is_passed) return;
-      const Epoch epoch = machine.get_node()->get_published_state().epoch;
+      const EpochNumber epoch = machine.get_node()->get_published_state().epoch;
       scheduler_.record_event("read_passed", "member={} epoch={}", machine.get_id(), epoch);
       check_invariant(epoch >= expected_epoch, "stale read: member {} served epoch {}, expected at least {}",
                       machine.get_id(), epoch, expected_epoch);

@@ -42,7 +42,7 @@ class Client {
   Cluster& cluster_;
   Scheduler& scheduler_;
   std::deque<Request> requests_;
-  Epoch acknowledged_epoch_ = 0;
+  EpochNumber acknowledged_epoch_ = 0;
   uint64_t read_count_ = 0;
   size_t newest_applied_number_ = 0;  // The highest request id of an applied update.
 };

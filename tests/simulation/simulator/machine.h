@@ -69,7 +69,7 @@ class Machine final : private replica::Host {
   std::unique_ptr<replica::Node> node_;
   Duration sync_latency_ = 1ms;
   uint64_t crash_count_ = 0;
-  Epoch published_epoch_ = 0;
+  EpochNumber published_epoch_ = 0;
   bool has_lost_data_ = false;
   bool has_recovered_ = false;
 

@@ -9,7 +9,7 @@ namespace clustermap::client {
 namespace {
 
 TEST(CallbackDispatcherTest, OverflowBecomesGapAndLaterUpdatesListChanges) {
-  constexpr Epoch kLastEpoch = CallbackDispatcher::kMaxQueueSize + 10;
+  constexpr EpochNumber kLastEpoch = CallbackDispatcher::kMaxQueueSize + 10;
   std::vector<EpochUpdate> updates;
   CallbackDispatcher dispatcher(
       [&](const EpochUpdate& update) {

@@ -38,7 +38,7 @@ class MapCacheTest : public testing::Test {
   }
 
   // Returns the loaded epoch, whose contents must be those that were stored.
-  Epoch reopen_cache(std::string_view boot_id = "boot") {
+  EpochNumber reopen_cache(std::string_view boot_id = "boot") {
     cache.emplace(directory, boot_id);
     const auto loaded = cache->load_epoch(kPublishedSections);
     if (!loaded) return 0;
@@ -103,7 +103,7 @@ TEST_F(MapCacheTest, CorruptionNeverYieldsWrongOrOlderEpoch) {
   fs::copy(directory, backup);
   for (const fs::path& path : fs::directory_iterator(backup)) {
     expect_no_regression(path.filename(), std::nullopt);
-    const std::string original = net::read_file(path);
+    const std::string original = os::read_file(path);
     for (size_t offset = 0; offset < original.size(); ++offset) {
       std::string corrupted = original;
       corrupted[offset] = static_cast<char>(corrupted[offset] ^ (1 << offset % 8));

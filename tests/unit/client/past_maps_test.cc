@@ -13,7 +13,7 @@ class PastMapsTest : public testing::Test {
   PastMapsTest() {
     test::EpochBuilder builder;
     past_maps.record_map({});
-    for (Epoch epoch = 1; epoch <= 1000; ++epoch) {
+    for (EpochNumber epoch = 1; epoch <= 1000; ++epoch) {
       builder.write_record("t/key", std::to_string(epoch));
       const auto verified = builder.seal_delta();
       deltas[epoch] = *verified->delta;
@@ -21,7 +21,7 @@ class PastMapsTest : public testing::Test {
     }
   }
 
-  void add_request(Epoch epoch) {
+  void add_request(EpochNumber epoch) {
     past_maps.add_request(
         {epoch, {}, std::chrono::steady_clock::time_point::max(), [this, epoch](Result<ClusterMap> result) {
            results[epoch] = std::move(result);
@@ -33,21 +33,21 @@ class PastMapsTest : public testing::Test {
     int answer_count = 0;
     for (; !requested_epochs.empty(); ++answer_count) {
       EXPECT_LE(requested_epochs.size(), 16U);
-      const Epoch epoch = requested_epochs.back();
+      const EpochNumber epoch = requested_epochs.back();
       requested_epochs.pop_back();
       past_maps.handle_delta(epoch, deltas.contains(epoch) ? &deltas[epoch] : nullptr);
     }
     return answer_count;
   }
 
-  std::map<Epoch, pb::EpochDelta> deltas;
-  std::map<Epoch, Result<ClusterMap>> results;
-  std::vector<Epoch> requested_epochs;
-  PastMaps past_maps{[this](Epoch epoch) { requested_epochs.push_back(epoch); }};
+  std::map<EpochNumber, pb::EpochDelta> deltas;
+  std::map<EpochNumber, Result<ClusterMap>> results;
+  std::vector<EpochNumber> requested_epochs;
+  PastMaps past_maps{[this](EpochNumber epoch) { requested_epochs.push_back(epoch); }};
 };
 
 TEST_F(PastMapsTest, RebuildsConcurrentRequestsFromNearestCheckpoints) {
-  for (const Epoch epoch : {5, 200, 770, 1000}) add_request(epoch);
+  for (const EpochNumber epoch : {5, 200, 770, 1000}) add_request(epoch);
   EXPECT_EQ(answer_requests(), 5 + 190 + 2);
   ASSERT_EQ(results.size(), 4U);
   for (const auto& [epoch, result] : results) {
@@ -58,10 +58,10 @@ TEST_F(PastMapsTest, RebuildsConcurrentRequestsFromNearestCheckpoints) {
 TEST_F(PastMapsTest, ReportsTrimmedAndCorruptDeltas) {
   deltas.erase(100);
   deltas[770].mutable_writes(0)->set_value("corrupt");
-  for (const Epoch epoch : {200, 800, 99}) add_request(epoch);
+  for (const EpochNumber epoch : {200, 800, 99}) add_request(epoch);
   answer_requests();
-  EXPECT_EQ(results[200].error().code, "not_found");
-  EXPECT_EQ(results[800].error().code, "hash_mismatch");
+  EXPECT_EQ(results[200].error().code, ErrorCode::kNotFound);
+  EXPECT_EQ(results[800].error().code, ErrorCode::kHashMismatch);
   EXPECT_EQ(results[99]->get_epoch(), 99U);
 }
 

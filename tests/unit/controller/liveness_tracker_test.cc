@@ -15,7 +15,7 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::SizeIs;
 
-constexpr Epoch kBootEpoch = 5;
+constexpr EpochNumber kBootEpoch = 5;
 
 // Twelve up daemons: two per host, four per rack.
 class Liveness : public testing::Test {
@@ -46,7 +46,7 @@ class Liveness : public testing::Test {
   }
 
   // The target is daemon 0.
-  void send_reports(std::initializer_list<DaemonId> reporter_ids, Epoch up_from_epoch = kBootEpoch,
+  void send_reports(std::initializer_list<DaemonId> reporter_ids, EpochNumber up_from_epoch = kBootEpoch,
                     bool withdrawn = false) {
     for (const DaemonId id : reporter_ids) {
       auto entry = make_entry(id);
@@ -56,7 +56,7 @@ class Liveness : public testing::Test {
     }
   }
 
-  void send_boot(DaemonId id, Epoch previous_up_from_epoch = kBootEpoch) {
+  void send_boot(DaemonId id, EpochNumber previous_up_from_epoch = kBootEpoch) {
     auto entry = make_entry(id);
     entry.mutable_notice()->mutable_boot()->set_previous_up_from_epoch(previous_up_from_epoch);
     tracker.add_notice(entry, now);

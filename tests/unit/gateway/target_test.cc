@@ -17,15 +17,15 @@ TEST(TargetTest, ParsesParameters) {
   EXPECT_EQ(parse_parameters("/?name=a+b%2B=c&&flag"), expected);
   EXPECT_TRUE(get_boolean(expected, "flag"));
   EXPECT_FALSE(get_boolean(expected, "absent"));
-  EXPECT_THROW(get_boolean(expected, "name"), RequestError);
+  EXPECT_THROW(get_boolean(expected, "name"), Error);
 }
 
 TEST(TargetTest, RefusesMalformedParameters) {
   for (const char* target : {"/?a=%", "/?a=%4", "/?a=%zz", "/?a=1&a=2"}) {
-    EXPECT_THROW(parse_parameters(target), RequestError) << target;
+    EXPECT_THROW(parse_parameters(target), Error) << target;
   }
   for (const char* limit : {"0", "-1", "1001", "1e3", "99999999999999999999"}) {
-    EXPECT_THROW(get_limit({{"limit", limit}}), RequestError) << limit;
+    EXPECT_THROW(get_limit({{"limit", limit}}), Error) << limit;
   }
 }
 

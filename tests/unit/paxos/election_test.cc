@@ -86,12 +86,12 @@ TEST_F(Election, DeposedLeaderConfirmsNoRead) {
 TEST_F(Election, FailedTransferRefusesProposalsOnlyUntilItsTimeout) {
   start_cluster();
   partition_network({{1, 2, 3, 4}});
-  EXPECT_EQ(get_core(1).transfer_leadership(9).error().code, "not_found");
+  EXPECT_EQ(get_core(1).transfer_leadership(9).error().code, ErrorCode::kNotFound);
   ASSERT_TRUE(get_core(1).transfer_leadership(5));
-  EXPECT_EQ(get_core(1).propose("a").error().code, "not_leader");
+  EXPECT_EQ(get_core(1).propose("a").error().code, ErrorCode::kNotLeader);
   run_for(settings.election_timeout);
   propose(1, "a");
-  EXPECT_EQ(get_core(1).transfer_leadership(5).error().code, "unavailable");
+  EXPECT_EQ(get_core(1).transfer_leadership(5).error().code, ErrorCode::kUnavailable);
 }
 
 }  // namespace

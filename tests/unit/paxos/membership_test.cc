@@ -15,7 +15,7 @@ class Membership : public TestCluster {
  protected:
   std::string get_error_code(MemberId member_id, const MembershipChange& change) {
     const Status status = get_core(member_id).check_membership_change(change);
-    return status ? "" : status.error().code;
+    return status ? "" : get_name(status.error().code);
   }
 };
 

@@ -54,7 +54,7 @@ TEST_F(Replication, UnchosenBytesAreBounded) {
   start_cluster();
   partition_network({});
   propose(1, std::string(1000, 'a'));
-  EXPECT_EQ(get_core(1).propose("b").error().code, "overloaded");
+  EXPECT_EQ(get_core(1).propose("b").error().code, ErrorCode::kOverloaded);
 }
 
 TEST_F(Replication, LeaderWithAStalledDiskTransfersLeadershipAtTheByteLimit) {

@@ -215,12 +215,12 @@ TEST_P(PlacementTest, ReportsUnusableRecords) {
   records.put_record(make_override_key(pool.id, 1), "malformed");
   records.put_record(make_daemon_key(3), "malformed");
   EXPECT_EQ(locate_test_pg(0)->daemons.size(), pool.size);
-  EXPECT_EQ(locate_test_pg(1).error().code, "malformed_record");
+  EXPECT_EQ(locate_test_pg(1).error().code, ErrorCode::kMalformedRecord);
   EXPECT_EQ(locate_test_pg(pool.pg_count).error().field, "pg");
   pool.size = UINT32_MAX;
-  EXPECT_EQ(locate_test_pg(0).error().code, "malformed_record");
+  EXPECT_EQ(locate_test_pg(0).error().code, ErrorCode::kMalformedRecord);
   pool.placement_version = kPlacementVersion + 1;
-  EXPECT_EQ(locate_test_pg(0).error().code, "unsupported_version");
+  EXPECT_EQ(locate_test_pg(0).error().code, ErrorCode::kUnsupportedVersion);
 }
 
 // Random updates with extreme weights take the pool between satisfiable and unsatisfiable.

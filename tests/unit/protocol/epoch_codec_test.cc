@@ -52,15 +52,15 @@ TEST_F(EpochCodec, RejectsAlteredOrSkippedDeltaAndKeepsTheState) {
   const pb::EpochDelta delta = seal_write("t/first", std::nullopt);
   pb::EpochDelta altered = delta;
   altered.mutable_writes(0)->set_value("");
-  EXPECT_EQ(apply_delta(state, altered).error().code, "hash_mismatch");
-  EXPECT_EQ(apply_delta(state, seal_write("t/later", "")).error().code, "epoch_gap");
+  EXPECT_EQ(apply_delta(state, altered).error().code, ErrorCode::kHashMismatch);
+  EXPECT_EQ(apply_delta(state, seal_write("t/later", "")).error().code, ErrorCode::kEpochGap);
   EXPECT_EQ(state.records.find_record("t/first"), "value");
   EXPECT_TRUE(apply_delta(state, delta));
 }
 
 TEST_F(EpochCodec, RejectsSnapshotWhoseContentsDifferFromItsHash) {
   source.records.delete_record("t/first");
-  EXPECT_EQ(transfer_snapshot(kPublishedSections).error().code, "hash_mismatch");
+  EXPECT_EQ(transfer_snapshot(kPublishedSections).error().code, ErrorCode::kHashMismatch);
 }
 
 TEST_F(EpochCodec, RejectsMissingAndCorruptChunks) {
@@ -68,8 +68,8 @@ TEST_F(EpochCodec, RejectsMissingAndCorruptChunks) {
   pb::SnapshotChunk first_chunk = encoder.encode_next_chunk();
   first_chunk.mutable_compressed_records()->resize(40);
   SnapshotDecoder decoder(kAllSections);
-  EXPECT_EQ(decoder.add_chunk(first_chunk).error().code, "malformed_snapshot");
-  EXPECT_EQ(decoder.add_chunk(encoder.encode_next_chunk()).error().code, "malformed_snapshot");
+  EXPECT_EQ(decoder.add_chunk(first_chunk).error().code, ErrorCode::kMalformedSnapshot);
+  EXPECT_EQ(decoder.add_chunk(encoder.encode_next_chunk()).error().code, ErrorCode::kMalformedSnapshot);
 }
 
 }  // namespace

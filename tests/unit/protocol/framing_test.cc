@@ -25,7 +25,7 @@ TEST(Framing, WaitsForACompleteFrame) {
 
 TEST(Framing, RejectsAnOversizedFrameFromItsHeader) {
   std::string_view input = "\xff\xff\xff\xff";
-  EXPECT_EQ(take_frame(input).error().code, "frame_too_large");
+  EXPECT_EQ(take_frame(input).error().code, ErrorCode::kFrameTooLarge);
 }
 
 }  // namespace

@@ -153,7 +153,7 @@ TEST_F(SequencerTest, ChecksAResultThatArrivesAfterItsInstallation) {
 TEST_F(SequencerTest, RaisesNoAlarmForAnImposedRejection) {
   sequencer.apply_chosen_entry(make_commands(2));
   execute_commands();
-  pb::Execution timeout = encode_rejection(make_retryable_error("timeout", ""));
+  pb::Execution timeout = encode_rejection(make_error(ErrorCode::kTimeout, ""));
   timeout.set_imposed(true);
   install_result(timeout);
   EXPECT_EQ(executor.get_divergence_count(), 0);

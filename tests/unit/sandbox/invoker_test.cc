@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "net/files.h"
+#include "os/files.h"
 #include "unit/sandbox/invocations.h"
 
 namespace clustermap::sandbox {
@@ -202,10 +202,10 @@ TEST_F(InvokerTest, ReproducerOmitsALargeReadSet) {
 }
 
 TEST_F(InvokerTest, ActivationChecksTheMapWithTheNewModuleOnly) {
-  const std::string trapping_wasm = net::read_file(WASM_DIRECTORY "/trapping/module.wasm");
+  const std::string trapping_wasm = os::read_file(WASM_DIRECTORY "/trapping/module.wasm");
   const std::string probe_wasm(get_embedded_module().wasm);
   const Outcome refusal =
-      apply_kind(pb::Command::ACTIVATE_MODULE, net::read_file(WASM_DIRECTORY "/failing_constructor/module.wasm"));
+      apply_kind(pb::Command::ACTIVATE_MODULE, os::read_file(WASM_DIRECTORY "/failing_constructor/module.wasm"));
   EXPECT_EQ(refusal.error().fault().stage(), "check_map");
   EXPECT_EQ(refusal.error().fault().detail(), "the constructor failed");
   apply_script("put t/invalid value");

@@ -7,7 +7,7 @@
 
 #include <csignal>
 
-#include "net/files.h"
+#include "os/files.h"
 #include "sandbox/confinement.h"
 #include "unit/sandbox/invocations.h"
 #include "worker_client/worker_client.h"
@@ -24,7 +24,7 @@ fs::path get_process_directory(pid_t process_id) { return "/proc/" + std::to_str
 
 pid_t find_newest_child(pid_t parent_id) {
   std::istringstream children(
-      net::read_file(get_process_directory(parent_id) / "task" / std::to_string(parent_id) / "children"));
+      os::read_file(get_process_directory(parent_id) / "task" / std::to_string(parent_id) / "children"));
   std::optional<pid_t> newest_id;
   for (pid_t child_id = 0; children >> child_id;) newest_id = child_id;
   return newest_id.value();
@@ -210,14 +210,14 @@ TEST_F(WorkerTest, ReloadReplacesTheRecords) {
 TEST_F(WorkerTest, ExecutorIsConfinedAndHoldsOneSocket) {
   ASSERT_EQ(run_query("count"), "1;");
   for (const pid_t process_id : {find_zygote(), find_executor()}) {
-    EXPECT_THAT(net::read_file(get_process_directory(process_id) / "status"), HasSubstr("Seccomp:\t2"));
+    EXPECT_THAT(os::read_file(get_process_directory(process_id) / "status"), HasSubstr("Seccomp:\t2"));
   }
   EXPECT_EQ(std::distance(fs::directory_iterator(get_process_directory(find_executor()) / "fd"), {}), 4);
 }
 
 TEST_F(WorkerTest, LoadsAKeptModuleAndInterpretsOnceItIsCorrupt) {
-  const std::string wasm = net::read_file(WASM_DIRECTORY "/trapping/module.wasm");
-  update_module_directory(directory, {wasm, net::read_file(WASM_DIRECTORY "/trapping/module.so")}, std::nullopt);
+  const std::string wasm = os::read_file(WASM_DIRECTORY "/trapping/module.wasm");
+  update_module_directory(directory, {wasm, os::read_file(WASM_DIRECTORY "/trapping/module.so")}, std::nullopt);
   records = make_module_records(wasm);
   const auto read_worker_log = [&] {
     testing::internal::CaptureStdout();
@@ -228,9 +228,9 @@ TEST_F(WorkerTest, LoadsAKeptModuleAndInterpretsOnceItIsCorrupt) {
   EXPECT_EQ(read_worker_log(), "exception: ");
 
   const fs::path path = directory / (compute_module_hash(wasm) + ".module");
-  std::string contents = net::read_file(path);
+  std::string contents = os::read_file(path);
   contents[contents.size() - 100] ^= 1;
-  net::write_file(path, contents);
+  os::write_file(path, contents);
   EXPECT_THAT(read_worker_log(), testing::AllOf(testing::StartsWith("exception: "), HasSubstr("kept_module_corrupt"),
                                                 HasSubstr("module_interpreted")));
 }

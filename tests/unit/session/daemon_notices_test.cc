@@ -11,7 +11,7 @@ constexpr DaemonId kTargetId = 2;
 
 class DaemonNoticesTest : public testing::Test {
  protected:
-  void put_daemon(DaemonId id, bool is_up, Epoch up_from_epoch, const std::string& instance_id) {
+  void put_daemon(DaemonId id, bool is_up, EpochNumber up_from_epoch, const std::string& instance_id) {
     fb::DaemonT daemon = test::make_daemon(id);
     daemon.up = is_up;
     daemon.up_from_epoch = up_from_epoch;

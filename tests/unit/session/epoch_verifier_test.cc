@@ -44,7 +44,7 @@ TEST_F(EpochVerifierTest, SharesOnlyAnIdenticalFrameWithTheSameParent) {
 
 TEST_F(EpochVerifierTest, DoesNotShareACorruptDelta) {
   delta.mutable_writes(0)->set_value("corrupt");
-  EXPECT_EQ(verifier.verify_delta(*parent, delta, delta.SerializeAsString()).error().code, "hash_mismatch");
+  EXPECT_EQ(verifier.verify_delta(*parent, delta, delta.SerializeAsString()).error().code, ErrorCode::kHashMismatch);
   EXPECT_EQ(verifier.find_successor(*parent, delta.SerializeAsString()), nullptr);
 }
 
@@ -83,11 +83,11 @@ TEST_F(EpochVerifierTest, InterleavedDownloadsShareOneSnapshot) {
 
 TEST_F(EpochVerifierTest, RejectsAChunkThatDiffersFromTheSharedSnapshot) {
   EpochVerifier::Download download;
-  EXPECT_EQ(verify_chunk(download, 1).error().code, "malformed_snapshot");
+  EXPECT_EQ(verify_chunk(download, 1).error().code, ErrorCode::kMalformedSnapshot);
   for (size_t index = 0; index < chunks.size(); ++index) ASSERT_TRUE(verify_chunk(download, index));
   ASSERT_TRUE(verify_chunk(download, 0));
   chunks[1].mutable_compressed_records()->back() ^= 1;
-  EXPECT_EQ(verify_chunk(download, 1).error().code, "malformed_snapshot");
+  EXPECT_EQ(verify_chunk(download, 1).error().code, ErrorCode::kMalformedSnapshot);
 }
 
 }  // namespace

@@ -80,7 +80,7 @@ TEST_F(ReportTest, DetectsARepeatedLogIndex) {
 }
 
 TEST_F(ReportTest, DetectsAnAnswerThatNamesTheWrongEpoch) {
-  for (const Epoch epoch : {1, 3}) {
+  for (const EpochNumber epoch : {1, 3}) {
     run.commands[0].outcome.epoch = epoch;
     EXPECT_THAT(find_violations(), ElementsAre(StartsWith("applied_in_map")));
   }

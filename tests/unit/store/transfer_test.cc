@@ -78,13 +78,13 @@ TEST_F(TransferTest, RefusesAReceiverWithAnotherHistory) {
   const auto chunk =
       TransferSender().make_chunk(TransferReceiver(destination->get_state(), 1).make_request(), *source, {});
   ASSERT_FALSE(chunk);
-  EXPECT_EQ(chunk.error().code, "history_diverged");
+  EXPECT_EQ(chunk.error().code, ErrorCode::kHistoryDiverged);
 }
 
 TEST_F(TransferTest, RefusesAnotherFormatVersion) {
   pb::TransferChunk chunk;
   chunk.set_format_version(kFormatVersion + 1);
-  EXPECT_EQ(TransferReceiver({}, 1).add_chunk(chunk, {}).error().code, "unsupported_version");
+  EXPECT_EQ(TransferReceiver({}, 1).add_chunk(chunk, {}).error().code, ErrorCode::kUnsupportedVersion);
 }
 
 }  // namespace

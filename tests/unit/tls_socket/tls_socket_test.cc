@@ -101,8 +101,8 @@ TEST_P(TlsSocketTest, ReportsTheEndOfTheConnection) {
   ASSERT_TRUE(connect_to_peer());
   expect_echo("last");
   peer.reset();
-  EXPECT_EQ(socket->read_available(received).error().code, "connection_closed");
-  EXPECT_EQ(socket->write_bytes("more").error().code, "connection_closed");
+  EXPECT_EQ(socket->read_available(received).error().code, ErrorCode::kConnectionClosed);
+  EXPECT_EQ(socket->write_bytes("more").error().code, ErrorCode::kConnectionClosed);
 }
 
 INSTANTIATE_TEST_SUITE_P(BothRoles, TlsSocketTest, testing::Bool());

@@ -7,7 +7,7 @@
 #include <string_view>
 
 // These functions throw std::system_error with the path in its message.
-namespace clustermap::net {
+namespace clustermap::os {
 
 // Owns a file descriptor.
 class File {
@@ -36,4 +36,4 @@ void sync_parent_directory(const std::filesystem::path& path);
 // Replaces `path` atomically and durably.
 void write_file(const std::filesystem::path& path, std::string_view contents, mode_t permissions = 0600);
 
-}  // namespace clustermap::net
+}  // namespace clustermap::os

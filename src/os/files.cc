@@ -1,4 +1,4 @@
-#include "net/files.h"
+#include "os/files.h"
 
 #include <fcntl.h>
 #include <unistd.h>
@@ -6,7 +6,7 @@
 #include <cerrno>
 #include <system_error>
 
-namespace clustermap::net {
+namespace clustermap::os {
 
 File::File(std::filesystem::path path, int flags, mode_t permissions)
     : path_(std::move(path)), descriptor_(open(path_.c_str(), flags | O_CLOEXEC, permissions)) {
@@ -57,4 +57,4 @@ void write_file(const std::filesystem::path& path, std::string_view contents, mo
   sync_parent_directory(path);
 }
 
-}  // namespace clustermap::net
+}  // namespace clustermap::os

@@ -3,13 +3,13 @@
 #include <algorithm>
 #include <chrono>
 
-#include "net/event_loop.h"
-
-namespace clustermap::net {
+namespace clustermap {
 
 // A rate limit that permits bursts. It starts full.
 class TokenBucket {
  public:
+  using Clock = std::chrono::steady_clock;
+
   TokenBucket(double tokens_per_second, double capacity)
       : tokens_per_second_(tokens_per_second), fill_duration_(to_duration(capacity)) {}
 
@@ -38,4 +38,4 @@ class TokenBucket {
   Clock::time_point empty_time_ = Clock::time_point::min();
 };
 
-}  // namespace clustermap::net
+}  // namespace clustermap

@@ -1,11 +1,11 @@
-#include "worker_client/descriptors.h"
+#include "os/descriptors.h"
 
 #include <sys/socket.h>
 #include <unistd.h>
 
 #include <cstring>
 
-#include "worker_client/system_call.h"
+#include "os/system_call.h"
 
 namespace clustermap {
 namespace {

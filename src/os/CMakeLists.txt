@@ -1,0 +1,1 @@
+add_clustermap_library(os USES base LINKS fmt::fmt)
