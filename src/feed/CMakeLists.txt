@@ -1,0 +1,1 @@
+add_clustermap_library(feed USES map protocol net)
