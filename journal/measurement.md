@@ -26,7 +26,7 @@ would not fit in memory either.
 - **Buffers that grew with each read.** During those large epochs, `memmove`, `malloc` and page faults took about 30% of
   the subscribers' CPU. A frame that spans reads is now copied once into a buffer of its announced size. The gain was
   not measured by itself.
-- **Prefetching did not pay.** In a steady run the kernel takes 62% of an agent's CPU, half of that to send the TCP
+- **Prefetching did not pay.** In a steady run the kernel takes 62% of a subscriber process's CPU, half of that to send the TCP
   acknowledgement from `recv`. Three functions that first touch a link and its session take 10%. Prefetching both for a
   whole batch of events left 6%, in one run each on a busy machine; that is within the noise, so it was dropped.
 - **The floor was underestimated.** The first estimate, 100 ms on 12 cores, used 512-byte frames and a percentile over

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <unordered_map>
 
-#include "clustermap-sim/agent_protocol.h"
+#include "clustermap-sim/control_protocol.h"
 #include "clustermap-sim/workload.h"
 #include "map/keys.h"
 #include "map/record_codec.h"

@@ -5,10 +5,10 @@
 #include <CLI/CLI.hpp>
 #include <fstream>
 
-#include "clustermap-sim/agent.h"
-#include "clustermap-sim/agent_pool.h"
+#include "clustermap-sim/process_pool.h"
 #include "clustermap-sim/reference_map.h"
 #include "clustermap-sim/simulation.h"
+#include "clustermap-sim/subscriber_process.h"
 
 namespace clustermap::sim {
 namespace {
@@ -29,9 +29,10 @@ void add_fleet_options(CLI::App& app, Options& options) {
   app.add_option("--drop-cache", options.cacheless_count, "Clients that download the whole map after a disconnect");
   app.add_flag("--load-only", options.is_load_only, "Connect no fleet; --daemons and --clients only size the map")
       ->excludes("--fail-rack-at", "--stalled", "--drop-cache");
-  app.add_option("--processes", options.process_count, "Agent processes, which hold the subscribers; 0 is automatic")
+  app.add_option("--processes", options.process_count, "Processes that hold the subscribers; 0 is automatic")
       ->check(CLI::Range(0, 4000));
-  app.add_option("--listen", options.listen_address, "HOST:PORT at which --processes agents of other machines join");
+  app.add_option("--listen", options.listen_address,
+                 "HOST:PORT at which --processes subscriber processes of other machines join");
 }
 
 void add_load_options(CLI::App& app, Options& options) {
@@ -105,7 +106,7 @@ int run_program(int argument_count, char** arguments) {
   app.set_version_flag("--version", "clustermap-sim " CLUSTERMAP_VERSION);
   Options options;
   std::string coordinator_address;
-  bool is_agent = false;
+  bool is_subscriber_process = false;
   app.option_defaults()->always_capture_default();
   app.add_option("--config", options.config_file, "client.toml with an admin token")
       ->required()
@@ -115,9 +116,10 @@ int run_program(int argument_count, char** arguments) {
   app.add_option("--timeout", options.timeout_seconds, "Seconds to wait for the cluster before a step fails")
       ->check(CLI::Range(0.1, 1e6));
   add_fleet_options(app, options);
-  app.add_option("--join", coordinator_address, "Run only --processes agents, for the simulator at this HOST:PORT")
+  app.add_option("--join", coordinator_address,
+                 "Run only --processes subscriber processes, for the simulator at this HOST:PORT")
       ->excludes("--listen");
-  app.add_flag("--agent", is_agent)->group("");
+  app.add_flag("--subscriber-process", is_subscriber_process)->group("");
   add_load_options(app, options);
   try {
     app.parse(argument_count, arguments);
@@ -128,9 +130,9 @@ int run_program(int argument_count, char** arguments) {
 
   raise_file_limit();
   setlinebuf(stdout);
-  if (is_agent) {
-    prctl(PR_SET_NAME, "sim-agent");
-    run_agent(options.config_file, net::ChildProcess::kInheritedDescriptor);
+  if (is_subscriber_process) {
+    prctl(PR_SET_NAME, "sim-subscribers");
+    run_subscriber_process(options.config_file, net::ChildProcess::kInheritedDescriptor);
   } else if (!coordinator_address.empty()) {
     join_coordinator(options, coordinator_address);
   } else {

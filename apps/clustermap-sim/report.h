@@ -1,7 +1,7 @@
 #pragma once
 
-#include "clustermap-sim/agent_protocol.h"
 #include "clustermap-sim/checks.h"
+#include "clustermap-sim/control_protocol.h"
 
 namespace clustermap::sim {
 

@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "base/encoding.h"
-#include "clustermap-sim/agent_pool.h"
 #include "clustermap-sim/background_load.h"
+#include "clustermap-sim/process_pool.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
 
@@ -27,7 +27,7 @@ class Simulation {
         access_(load_cluster_access(options.config_file)),
         timeout_(to_nanoseconds(options.timeout_seconds)),
         random_engine_(options.seed),
-        agents_(options) {}
+        processes_(options) {}
 
   RunRecord run_phases() {
     load_reference_map();
@@ -78,25 +78,25 @@ class Simulation {
   void start_fleet() {
     if (options_.is_load_only) return;
     run_.subscriber_count = options_.daemon_count + options_.client_count;
-    run_.process_count = agents_.get_agent_count();
+    run_.process_count = processes_.get_process_count();
     fmt::print("Connecting {} subscribers from {} processes\n", run_.subscriber_count, run_.process_count);
-    agents_.start_daemons({.cluster_id = access_.config.cluster_id,
-                           .daemon_count = options_.daemon_count,
-                           .client_count = options_.client_count,
-                           .stalled_count = options_.stalled_count,
-                           .cacheless_count = options_.cacheless_count});
+    processes_.start_daemons({.cluster_id = access_.config.cluster_id,
+                              .daemon_count = options_.daemon_count,
+                              .client_count = options_.client_count,
+                              .stalled_count = options_.stalled_count,
+                              .cacheless_count = options_.cacheless_count});
     wait_for_fleet();
-    agents_.call_agents(AgentOperation::kStartClients);
+    processes_.call_processes(ControlOperation::kStartClients);
     wait_for_fleet();
   }
 
   // The timeout restarts whenever more subscribers are ready than before.
   void wait_for_fleet() {
-    FleetProgress progress = agents_.get_progress();
+    FleetProgress progress = processes_.get_progress();
     while (progress.current_count < progress.subscriber_count || progress.up_count < options_.daemon_count) {
       const uint32_t ready_count = progress.current_count + progress.up_count;
       const auto has_advanced = [&] {
-        progress = agents_.get_progress();
+        progress = processes_.get_progress();
         return progress.current_count + progress.up_count > ready_count;
       };
       if (!wait_until(has_advanced, timeout_)) {
@@ -116,10 +116,10 @@ class Simulation {
     if (options_.mix.poison_percent > 0 && !run_.supports_injection) {
       fmt::print("This build refuses \"inject\": commands that are refused or rejected replace the poison\n");
     }
-    const EpochNumber fleet_epoch = run_.subscriber_count == 0 ? EpochNumber{} : agents_.get_progress().min_epoch;
+    const EpochNumber fleet_epoch = run_.subscriber_count == 0 ? EpochNumber{} : processes_.get_progress().min_epoch;
     wait_until([&] { return observer_->get_state().epoch >= fleet_epoch; }, timeout_);
     observer_->begin_history();
-    agents_.begin_measurement();
+    processes_.begin_measurement();
     load_.emplace(options_, access_, burst_access,
                   Workload(observer_->get_state().records, compute_map_size(options_), options_.mix,
                            run_.supports_injection, options_.seed));
@@ -183,14 +183,14 @@ class Simulation {
     std::ranges::shuffle(plan.reports, random_engine_);
     const TimeNs interval = to_nanoseconds(report_seconds) / std::ssize(plan.reports);
     for (TimeNs index = 0; FailureReport & report : plan.reports) report.time = interval * index++;
-    agents_.call_agents(AgentOperation::kFailDaemons, plan);
+    processes_.call_processes(ControlOperation::kFailDaemons, plan);
     const TimeNs end_time = get_time_ns() + to_nanoseconds(report_seconds);
     expect_progress("the failed daemons are down",
                     [&] { return get_time_ns() >= end_time && count_up_daemons(ids) == 0; });
   }
 
   void restart_daemons(const std::vector<DaemonId>& ids) {
-    agents_.call_agents(AgentOperation::kRestartDaemons);
+    processes_.call_processes(ControlOperation::kRestartDaemons);
     expect_progress("the restarted daemons are up", [&] { return count_up_daemons(ids) == ids.size(); });
   }
 
@@ -212,15 +212,15 @@ class Simulation {
     run_.history = observer_->take_history();
     const EpochNumber last_epoch = run_.history.back().state.epoch;
     wait_for_convergence("live", last_epoch);
-    agents_.call_agents(AgentOperation::kResumeStalled);
+    processes_.call_processes(ControlOperation::kResumeStalled);
     if (options_.stalled_count > 0) wait_for_convergence("stalled", last_epoch);
-    run_.measurements = agents_.collect_measurements();
-    run_.clock_error = agents_.get_clock_error();
+    run_.measurements = processes_.collect_measurements();
+    run_.clock_error = processes_.get_clock_error();
   }
 
   void wait_for_convergence(std::string_view kind, EpochNumber epoch) {
     expect_progress(fmt::format("every {} subscriber is current and holds epoch {}", kind, epoch), [&] {
-      const FleetProgress progress = agents_.get_progress();
+      const FleetProgress progress = processes_.get_progress();
       return progress.current_count == progress.subscriber_count && progress.min_epoch >= epoch;
     });
   }
@@ -228,8 +228,8 @@ class Simulation {
   void clean_up_cluster() {
     if (!run_.violations.empty()) return;
     remove_temporary_records();
-    agents_.call_agents(AgentOperation::kStopSubscribers);
-    expect_progress("every daemon has shut down", [&] { return agents_.get_progress().up_count == 0; });
+    processes_.call_processes(ControlOperation::kStopSubscribers);
+    expect_progress("every daemon has shut down", [&] { return processes_.get_progress().up_count == 0; });
   }
 
   void wait_for_load_time(double seconds) {
@@ -256,7 +256,7 @@ class Simulation {
     const TimeNs now = get_time_ns();
     while (next_progress_time_ <= now) next_progress_time_ += to_nanoseconds(1);
     std::string line = fmt::format("epoch {}", observer_->get_state().epoch);
-    if (run_.subscriber_count > 0) line += ", " + describe_fleet(agents_.get_progress());
+    if (run_.subscriber_count > 0) line += ", " + describe_fleet(processes_.get_progress());
     if (load_) {
       line = fmt::format("{:3} s: {} applied, {} rejected, {} refused; {}", (now - run_.start_time) / to_nanoseconds(1),
                          load_->get_answer_count(CommandStatus::kApplied),
@@ -277,7 +277,7 @@ class Simulation {
   TimeNs next_progress_time_ = get_time_ns() + to_nanoseconds(1);
   std::mt19937_64 random_engine_;
   std::vector<DaemonId> survivor_ids_;  // Daemons that have not failed. The last one fails next.
-  AgentPool agents_;
+  ProcessPool processes_;
   std::optional<Observer> observer_;
   std::optional<BackgroundLoad> load_;
   RunRecord run_;

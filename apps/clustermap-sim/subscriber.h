@@ -4,7 +4,7 @@
 #include <mutex>
 
 #include "client/session.h"
-#include "clustermap-sim/agent_protocol.h"
+#include "clustermap-sim/control_protocol.h"
 
 namespace clustermap::sim {
 
@@ -18,7 +18,7 @@ struct SubscriberState {
   bool is_current = false;
 };
 
-// Checks and times what the subscribers of one agent receive. Thread-safe; it guards their SubscriberState too.
+// Checks and times what the subscribers of one process receive. Thread-safe; it guards their SubscriberState too.
 class Recorder {
  public:
   void record_epoch(SubscriberState& subscriber, EpochNumber epoch, const std::string& hash, bool is_snapshot);

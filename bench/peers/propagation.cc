@@ -19,7 +19,7 @@ namespace clustermap::bench {
 namespace {
 
 constexpr std::string_view kMapKey = "map";
-// Receivers poll like the simulator's agents, so that a sender pays for no wakeup.
+// Receivers poll like the simulator's subscriber processes, so that a sender pays for no wakeup.
 constexpr TimeNs kPollInterval = 1'000'000;
 constexpr uint32_t kMaxStartingSubscribers = 64;
 constexpr double kConnectTimeoutSeconds = 120;

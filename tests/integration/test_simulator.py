@@ -123,15 +123,15 @@ def test_runs_of_different_sizes_share_a_production_cluster(cluster, start_simul
     assert report["subscriber_count"] == 0 and report["commit_ms"]["count"] > 0
 
 
-def test_agents_join_over_tcp(cluster, start_simulator):
+def test_subscriber_processes_join_over_tcp(cluster, start_simulator):
     address = f"127.0.0.1:{cluster.ports.allocate_ports()}"
-    agents = [start_simulator(cluster, "--join", address, "--processes", count) for count in (1, 2)]
+    processes = [start_simulator(cluster, "--join", address, "--processes", count) for count in (1, 2)]
     coordinator = start_simulator(cluster, *SMALL_FLEET, "--duration", 1, "--listen", address, "--processes", 3)
     report = coordinator.read_report()
     assert report["process_count"] == 3 and report["clock_error_ms"] > 0
     assert report["propagation_ms"]["count"] == report["commands"]["applied"] > 0
-    for agent in agents:
-        agent.wait_for_exit()
+    for process in processes:
+        process.wait_for_exit()
 
 
 def test_subscribers_prefer_a_standalone_relay_and_fall_back_to_members(cluster, start_simulator):

@@ -1,4 +1,4 @@
-#include "clustermap-sim/agent_protocol.h"
+#include "clustermap-sim/control_protocol.h"
 
 #include <endian.h>
 #include <fmt/format.h>
@@ -19,7 +19,8 @@ void transfer_all(auto transfer, int descriptor, void* data, size_t size) {
   for (size_t offset = 0; offset < size;) {
     const ssize_t count =
         TEMP_FAILURE_RETRY(transfer(descriptor, static_cast<char*>(data) + offset, size - offset, MSG_NOSIGNAL));
-    if (count <= 0) throw std::runtime_error("the connection between the coordinator and an agent has closed");
+    if (count <= 0)
+      throw std::runtime_error("the connection between the coordinator and a subscriber process has closed");
     offset += count;
   }
 }

@@ -1,4 +1,4 @@
-#include "clustermap-sim/agent_pool.h"
+#include "clustermap-sim/process_pool.h"
 
 #include <fmt/format.h>
 #include <poll.h>
@@ -31,11 +31,11 @@ size_t choose_process_count(const Options& options) {
   return std::max(min_count, std::min<size_t>(subscriber_count / 1000, std::thread::hardware_concurrency() / 2));
 }
 
-std::vector<std::string> make_agent_arguments(const Options& options) {
-  return {"--config", options.config_file, "--agent"};
+std::vector<std::string> make_process_arguments(const Options& options) {
+  return {"--config", options.config_file, "--subscriber-process"};
 }
 
-void send_request(const ControlChannel& channel, AgentOperation operation, const nlohmann::json& argument) {
+void send_request(const ControlChannel& channel, ControlOperation operation, const nlohmann::json& argument) {
   channel.send_message({{"operation", operation}, {"argument", argument}});
 }
 
@@ -58,67 +58,67 @@ int connect_to_coordinator(const net::Endpoint& endpoint, TimeNs deadline) {
 
 }  // namespace
 
-AgentPool::AgentPool(const Options& options)
+ProcessPool::ProcessPool(const Options& options)
     : is_remote_(!options.listen_address.empty()), timeout_(to_nanoseconds(options.timeout_seconds)) {
   if (options.is_load_only) return;
   if (is_remote_) {
-    accept_agents(options);
+    accept_processes(options);
   } else {
-    spawn_agents(options);
+    spawn_processes(options);
   }
 }
 
-void AgentPool::spawn_agents(const Options& options) {
-  for (const size_t count = choose_process_count(options); agents_.size() < count;) {
+void ProcessPool::spawn_processes(const Options& options) {
+  for (const size_t count = choose_process_count(options); processes_.size() < count;) {
     int descriptors[2];
     if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, descriptors) != 0) {
       throw std::system_error(errno, std::system_category(), "socketpair");
     }
-    agents_.emplace_back(descriptors[0]);
-    processes_.emplace_back(loop_, make_agent_arguments(options), descriptors[1], [](int) {});
+    processes_.emplace_back(descriptors[0]);
+    children_.emplace_back(loop_, make_process_arguments(options), descriptors[1], [](int) {});
     close(descriptors[1]);
   }
 }
 
-void AgentPool::accept_agents(const Options& options) {
+void ProcessPool::accept_processes(const Options& options) {
   pollfd listener{net::open_tcp_listener(parse_address(options.listen_address), false), POLLIN, 0};
-  fmt::print("Waiting for {} agents at {}\n", options.process_count, options.listen_address);
-  while (agents_.size() < options.process_count && poll(&listener, 1, static_cast<int>(timeout_ / 1'000'000)) > 0) {
+  fmt::print("Waiting for {} processes at {}\n", options.process_count, options.listen_address);
+  while (processes_.size() < options.process_count && poll(&listener, 1, static_cast<int>(timeout_ / 1'000'000)) > 0) {
     const int descriptor = accept4(listener.fd, nullptr, nullptr, SOCK_CLOEXEC);
-    if (descriptor >= 0) agents_.emplace_back(descriptor);
+    if (descriptor >= 0) processes_.emplace_back(descriptor);
   }
   close(listener.fd);
-  if (agents_.size() < options.process_count) {
-    throw std::runtime_error(fmt::format("only {} of {} agents joined", agents_.size(), options.process_count));
+  if (processes_.size() < options.process_count) {
+    throw std::runtime_error(fmt::format("only {} of {} processes joined", processes_.size(), options.process_count));
   }
 }
 
-void AgentPool::start_daemons(Assignment assignment) {
-  assignment.agent_count = agents_.size();
-  for (const Agent& agent : agents_) {
-    send_request(agent.channel, AgentOperation::kStartDaemons, assignment);
-    receive_answer(agent);
-    ++assignment.agent_index;
+void ProcessPool::start_daemons(Assignment assignment) {
+  assignment.process_count = processes_.size();
+  for (const Process& process : processes_) {
+    send_request(process.channel, ControlOperation::kStartDaemons, assignment);
+    receive_answer(process);
+    ++assignment.process_index;
   }
 }
 
-std::vector<nlohmann::json> AgentPool::call_agents(AgentOperation operation, const nlohmann::json& argument) {
-  for (const Agent& agent : agents_) send_request(agent.channel, operation, argument);
+std::vector<nlohmann::json> ProcessPool::call_processes(ControlOperation operation, const nlohmann::json& argument) {
+  for (const Process& process : processes_) send_request(process.channel, operation, argument);
   std::vector<nlohmann::json> answers;
-  answers.reserve(agents_.size());
-  for (const Agent& agent : agents_) answers.push_back(receive_answer(agent));
+  answers.reserve(processes_.size());
+  for (const Process& process : processes_) answers.push_back(receive_answer(process));
   return answers;
 }
 
-nlohmann::json AgentPool::receive_answer(const Agent& agent) const {
-  if (!agent.channel.wait_until_readable(timeout_))
-    throw std::runtime_error("an agent did not answer within --timeout");
-  return agent.channel.receive_message();
+nlohmann::json ProcessPool::receive_answer(const Process& process) const {
+  if (!process.channel.wait_until_readable(timeout_))
+    throw std::runtime_error("a subscriber process did not answer within --timeout");
+  return process.channel.receive_message();
 }
 
-FleetProgress AgentPool::get_progress() {
+FleetProgress ProcessPool::get_progress() {
   FleetProgress total;
-  for (const nlohmann::json& answer : call_agents(AgentOperation::kGetProgress)) {
+  for (const nlohmann::json& answer : call_processes(ControlOperation::kGetProgress)) {
     const auto part = answer.get<FleetProgress>();
     total.subscriber_count += part.subscriber_count;
     total.current_count += part.current_count;
@@ -129,34 +129,34 @@ FleetProgress AgentPool::get_progress() {
   return total;
 }
 
-void AgentPool::begin_measurement() {
-  for (Agent& agent : agents_) agent.initial_offset = measure_clock_offset(agent);
-  call_agents(AgentOperation::kBeginMeasurement);
+void ProcessPool::begin_measurement() {
+  for (Process& process : processes_) process.initial_offset = measure_clock_offset(process);
+  call_processes(ControlOperation::kBeginMeasurement);
 }
 
-Measurements AgentPool::collect_measurements() {
+Measurements ProcessPool::collect_measurements() {
   Measurements total;
-  for (const Agent& agent : agents_) {
-    const ClockOffset initial_offset = agent.initial_offset;
-    const ClockOffset final_offset = measure_clock_offset(agent);
+  for (const Process& process : processes_) {
+    const ClockOffset initial_offset = process.initial_offset;
+    const ClockOffset final_offset = measure_clock_offset(process);
     const TimeNs drift = final_offset.value - initial_offset.value;
     clock_error_ = std::max(clock_error_, std::max(initial_offset.error, final_offset.error) + std::abs(drift) / 2);
-    send_request(agent.channel, AgentOperation::kGetMeasurements, nullptr);
-    merge_measurements(total, receive_answer(agent), initial_offset.value + drift / 2);
+    send_request(process.channel, ControlOperation::kGetMeasurements, nullptr);
+    merge_measurements(total, receive_answer(process), initial_offset.value + drift / 2);
   }
   return total;
 }
 
 // Uses the sample with the shortest round trip.
-AgentPool::ClockOffset AgentPool::measure_clock_offset(const Agent& agent) const {
+ProcessPool::ClockOffset ProcessPool::measure_clock_offset(const Process& process) const {
   if (!is_remote_) return {};
   ClockOffset best{.error = INT64_MAX};
   for (int index = 0; index < kClockSampleCount; ++index) {
     const TimeNs send_time = get_time_ns();
-    send_request(agent.channel, AgentOperation::kGetTime, nullptr);
-    const TimeNs agent_time = receive_answer(agent);
+    send_request(process.channel, ControlOperation::kGetTime, nullptr);
+    const TimeNs process_time = receive_answer(process);
     const TimeNs half_round_trip = (get_time_ns() - send_time) / 2;
-    if (half_round_trip < best.error) best = {agent_time - (send_time + half_round_trip), half_round_trip};
+    if (half_round_trip < best.error) best = {process_time - (send_time + half_round_trip), half_round_trip};
   }
   return best;
 }
@@ -169,8 +169,9 @@ void join_coordinator(const Options& options, const std::string& coordinator_add
   size_t running_count = options.process_count;
   while (processes.size() < options.process_count) {
     const int descriptor = connect_to_coordinator(endpoint, deadline);
-    processes.emplace_back(loop, make_agent_arguments(options), descriptor, [&](int wait_status) {
-      if (wait_status != 0) throw std::runtime_error(fmt::format("an agent ended with wait status {}", wait_status));
+    processes.emplace_back(loop, make_process_arguments(options), descriptor, [&](int wait_status) {
+      if (wait_status != 0)
+        throw std::runtime_error(fmt::format("a subscriber process ended with wait status {}", wait_status));
       if (--running_count == 0) loop.stop();
     });
     close(descriptor);

@@ -9,11 +9,11 @@
 #include "base/ids.h"
 #include "clustermap-sim/options.h"
 
-// Messages between the coordinator and its agents, the processes that hold the subscribers. Times are on the agent's
+// Messages between the coordinator and its subscriber processes. Times are on the process's
 // clock.
 namespace clustermap::sim {
 
-enum class AgentOperation {
+enum class ControlOperation {
   kGetTime,       // Returns TimeNs.
   kStartDaemons,  // Takes Assignment.
   kStartClients,
@@ -26,17 +26,17 @@ enum class AgentOperation {
   kStopSubscribers,  // Closes the clients and shuts the daemons down.
 };
 
-// An agent runs each subscriber whose index, modulo `agent_count`, is `agent_index`.
+// A subscriber process runs each subscriber whose index, modulo `process_count`, is `process_index`.
 struct Assignment {
   std::string cluster_id;
-  uint32_t agent_index = 0;
-  uint32_t agent_count = 0;
+  uint32_t process_index = 0;
+  uint32_t process_count = 0;
   uint32_t daemon_count = 0;
   uint32_t client_count = 0;
   uint32_t stalled_count = 0;
   uint32_t cacheless_count = 0;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Assignment, cluster_id, agent_index, agent_count, daemon_count, client_count,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Assignment, cluster_id, process_index, process_count, daemon_count, client_count,
                                    stalled_count, cacheless_count)
 
 // Excludes failed daemons and suspended subscribers.

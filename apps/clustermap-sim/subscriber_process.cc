@@ -1,4 +1,4 @@
-#include "clustermap-sim/agent.h"
+#include "clustermap-sim/subscriber_process.h"
 
 #include <fmt/format.h>
 
@@ -14,13 +14,13 @@ namespace {
 constexpr size_t kSharedEpochCount = 4096;
 constexpr uint32_t kSubscribersPerLibrarySubscriber = 500;
 constexpr size_t kMaxStartingSubscribers = 64;
-// An agent polls its sockets. If it blocked on them, a relay on the same machine would pay for a wakeup per frame,
-// which a remote subscriber does not cost it.
+// A subscriber process polls its sockets. If it blocked on them, a relay on the same machine would pay for a wakeup per
+// frame, which a remote subscriber does not cost it.
 constexpr TimeNs kPollInterval = 1'000'000;
 
-class Agent {
+class SubscriberProcess {
  public:
-  explicit Agent(const std::filesystem::path& config_file)
+  explicit SubscriberProcess(const std::filesystem::path& config_file)
       : config_file_(config_file),
         access_(load_cluster_access(config_file)),
         group_(access_.config, kPublishedSections, kSharedEpochCount),
@@ -34,34 +34,34 @@ class Agent {
     send_due_reports();
   }
 
-  nlohmann::json handle_request(AgentOperation operation, const nlohmann::json& argument) {
+  nlohmann::json handle_request(ControlOperation operation, const nlohmann::json& argument) {
     switch (operation) {
-      case AgentOperation::kGetTime:
+      case ControlOperation::kGetTime:
         return get_time_ns();
-      case AgentOperation::kGetProgress:
+      case ControlOperation::kGetProgress:
         return get_progress();
-      case AgentOperation::kGetMeasurements:
+      case ControlOperation::kGetMeasurements:
         return recorder_.get_measurements();
-      case AgentOperation::kStartDaemons:
+      case ControlOperation::kStartDaemons:
         accept_assignment(argument);
         break;
-      case AgentOperation::kStartClients:
+      case ControlOperation::kStartClients:
         enqueue_subscribers(assignment_.daemon_count + assignment_.client_count + assignment_.stalled_count);
         break;
-      case AgentOperation::kBeginMeasurement:
+      case ControlOperation::kBeginMeasurement:
         recorder_.begin_measurement();
         is_stalled_ = true;
         break;
-      case AgentOperation::kResumeStalled:
+      case ControlOperation::kResumeStalled:
         is_stalled_ = false;
         break;
-      case AgentOperation::kFailDaemons:
+      case ControlOperation::kFailDaemons:
         fail_daemons(argument);
         break;
-      case AgentOperation::kRestartDaemons:
+      case ControlOperation::kRestartDaemons:
         for (const DaemonId id : std::exchange(failed_daemon_ids_, {})) start_subscriber(id, false);
         break;
-      case AgentOperation::kStopSubscribers:
+      case ControlOperation::kStopSubscribers:
         stop_subscribers();
         break;
     }
@@ -75,14 +75,14 @@ class Agent {
                                               assignment.cluster_id, config_file_.string(), access_.config.cluster_id));
     }
     assignment_ = assignment;
-    next_index_ = assignment.agent_index;
+    next_index_ = assignment.process_index;
     enqueue_subscribers(assignment.daemon_count);
     map_source_.emplace(recorder_, SubscriberState{.is_live = false}, group_,
                         make_session_options(std::nullopt, std::string(kObserverName)), nullptr);
   }
 
   void enqueue_subscribers(uint32_t end_index) {
-    for (; next_index_ < end_index; next_index_ += assignment_.agent_count) pending_indexes_.push_back(next_index_);
+    for (; next_index_ < end_index; next_index_ += assignment_.process_count) pending_indexes_.push_back(next_index_);
   }
 
   client::SessionOptions make_session_options(std::optional<DaemonId> daemon_id, const std::string& name) {
@@ -94,7 +94,7 @@ class Agent {
     const auto is_loopback = [](const net::Endpoint& member) { return member.host.starts_with("127."); };
     if (std::ranges::all_of(access_.config.members, is_loopback)) {
       options.source_address =
-          fmt::format("127.1.{}.{}", assignment_.agent_index / 200, 1 + assignment_.agent_index % 200);
+          fmt::format("127.1.{}.{}", assignment_.process_index / 200, 1 + assignment_.process_index % 200);
     }
     return options;
   }
@@ -190,16 +190,16 @@ class Agent {
 
 }  // namespace
 
-void run_agent(const std::filesystem::path& config_file, int control_descriptor) {
+void run_subscriber_process(const std::filesystem::path& config_file, int control_descriptor) {
   const ControlChannel channel(control_descriptor);
-  Agent agent(config_file);
+  SubscriberProcess process(config_file);
   while (true) {
     const TimeNs next_poll_time = get_time_ns() + kPollInterval;
-    agent.process_events();
+    process.process_events();
     if (!channel.wait_until_readable(std::max<TimeNs>(next_poll_time - get_time_ns(), 0))) continue;
     if (channel.is_closed()) return;
     const nlohmann::json request = channel.receive_message();
-    channel.send_message(agent.handle_request(request.at("operation"), request.at("argument")));
+    channel.send_message(process.handle_request(request.at("operation"), request.at("argument")));
   }
 }
 

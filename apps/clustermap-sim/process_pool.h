@@ -1,0 +1,56 @@
+#pragma once
+
+#include <list>
+
+#include "clustermap-sim/control_protocol.h"
+#include "net/child_process.h"
+
+namespace clustermap::sim {
+
+// The coordinator's connections to its processes. Every call blocks, and throws std::runtime_error if a subscriber
+// process is lost.
+class ProcessPool {
+ public:
+  // Starts local processes or, with `options.listen_address`, waits for `options.process_count` remote ones.
+  explicit ProcessPool(const Options& options);
+
+  size_t get_process_count() const { return processes_.size(); }
+  void start_daemons(Assignment assignment);
+  // Returns the answer of each process.
+  std::vector<nlohmann::json> call_processes(ControlOperation operation, const nlohmann::json& argument = nullptr);
+  FleetProgress get_progress();
+  void begin_measurement();
+  // Times are converted to this machine's clock.
+  Measurements collect_measurements();
+  // An upper bound on the error of that conversion: half a round trip, plus the drift during the measurement.
+  TimeNs get_clock_error() const { return clock_error_; }
+
+ private:
+  struct ClockOffset {
+    TimeNs value = 0;
+    TimeNs error = 0;
+  };
+  struct Process {
+    explicit Process(int descriptor) : channel(descriptor) {}
+
+    ControlChannel channel;
+    ClockOffset initial_offset;
+  };
+
+  void spawn_processes(const Options& options);
+  void accept_processes(const Options& options);
+  nlohmann::json receive_answer(const Process& process) const;
+  ClockOffset measure_clock_offset(const Process& process) const;
+
+  bool is_remote_;
+  TimeNs timeout_;
+  TimeNs clock_error_ = 0;
+  net::EventLoop loop_;
+  std::list<Process> processes_;
+  std::list<net::ChildProcess> children_;
+};
+
+// Connects `options.process_count` processes to the coordinator at `coordinator_address`, and returns when they end.
+void join_coordinator(const Options& options, const std::string& coordinator_address);
+
+}  // namespace clustermap::sim
