@@ -37,14 +37,6 @@ void set_tcp_options(int descriptor) {
   set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
 }
 
-std::string get_peer_common_name(const SSL* session) {
-  char name[256] = "";
-  if (const X509* certificate = SSL_get0_peer_certificate(session)) {
-    X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name, sizeof name);
-  }
-  return name;
-}
-
 class TlsStream final : public FrameStream<SslStream> {
  public:
   // Without `server`, `socket` is an accepted connection.

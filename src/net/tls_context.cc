@@ -74,4 +74,12 @@ SSL_CTX* TlsContext::get_current() {
 // SSL_set1_host recognizes an IP address.
 void require_peer_host(SSL* session, const std::string& host) { SSL_set1_host(session, host.c_str()); }
 
+std::string get_peer_common_name(const SSL* session) {
+  char name[256] = "";
+  if (const X509* certificate = SSL_get0_peer_certificate(session)) {
+    X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name, sizeof name);
+  }
+  return name;
+}
+
 }  // namespace clustermap::net

@@ -40,5 +40,7 @@ class TlsContext {
 
 // Makes the handshake of `session` fail unless the peer's certificate is for `host`, a DNS name or an IP address.
 void require_peer_host(SSL* session, const std::string& host);
+// Empty if the peer sent no certificate.
+std::string get_peer_common_name(const SSL* session);
 
 }  // namespace clustermap::net

@@ -161,6 +161,12 @@ Status TlsSocket::advance_handshake(std::string_view& ciphertext) {
     return Error{ErrorCode::kTlsError,
                  std::string("TLS failed: unsupported cipher suite ") + SSL_get_cipher_name(session)};
   }
+  constexpr std::string_view kLabel = "EXPORTER-Channel-Binding";
+  if (SSL_export_keying_material(session, reinterpret_cast<unsigned char*>(channel_binding_.data()),
+                                 channel_binding_.size(), kLabel.data(), kLabel.size(), nullptr, 0, 0) != 1) {
+    return make_tls_error(session);
+  }
+  peer_name_ = get_peer_common_name(session);
   const bool is_server = SSL_is_server(session) == 1;
   records_.emplace((is_server ? server_secret : client_secret).value(),
                    (is_server ? client_secret : server_secret).value());

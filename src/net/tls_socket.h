@@ -2,6 +2,7 @@
 
 #include <openssl/types.h>
 
+#include <array>
 #include <memory>
 #include <optional>
 #include <string>
@@ -30,6 +31,10 @@ class TlsSocket {
 
   int get_descriptor() const { return descriptor_; }
   bool is_established() const { return records_.has_value(); }
+  // These two require is_established(). The first has the 32 bytes of RFC 9266, which only the two ends know.
+  std::string_view get_channel_binding() const { return {channel_binding_.data(), channel_binding_.size()}; }
+  // The common name of the peer's verified certificate, or empty if it sent none.
+  const std::string& get_peer_name() const { return peer_name_; }
   // Each of the three calls below may change this.
   bool needs_flush() const { return is_connecting_ || !unsent_.empty(); }
   size_t get_unsent_bytes() const { return unsent_.size(); }
@@ -51,6 +56,8 @@ class TlsSocket {
   std::string unsent_;
   std::optional<TlsRecordLayer> records_;
   std::unique_ptr<Handshake> handshake_;  // Until `records_` replaces it.
+  std::array<char, 32> channel_binding_{};
+  std::string peer_name_;
 };
 
 }  // namespace clustermap::net

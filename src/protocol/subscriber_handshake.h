@@ -7,13 +7,24 @@
 namespace clustermap {
 
 inline constexpr uint32_t kSubscriberProtocolVersion = 1;
+// The version of a SignedHello.
+inline constexpr uint32_t kSignedHelloProtocolVersion = 2;
+// The size limits of a SubscriberRequest, and of one from an admitted agent or relay.
+inline constexpr size_t kMaxSubscriberRequestBytes = 4 << 10;
+inline constexpr size_t kMaxDownstreamReportBytes = 64 << 10;
 
-// The ALPN list of a daemon's TLS ClientHello. It lets a busy relay serve that handshake first, and grants nothing.
+// The ALPN list of the TLS ClientHello of a daemon, an agent or a relay. It lets a busy relay serve that handshake
+// first, and grants nothing.
 inline constexpr std::string_view kDaemonAlpnList = "\021clustermap-daemon";
 
 // The bytes that SubscriberHello.signature covers.
 inline std::string make_signed_message(std::string_view cluster_id, std::string_view challenge) {
   return std::string("clustermap subscriber v1").append(cluster_id).append(challenge);
+}
+
+// The bytes that SignedHello.signature covers. `channel_binding` has 32 bytes.
+inline std::string make_signed_hello_message(std::string_view channel_binding, std::string_view encoded_hello) {
+  return std::string("clustermap subscriber v2").append(channel_binding).append(encoded_hello);
 }
 
 }  // namespace clustermap
