@@ -66,7 +66,20 @@ void check_certificate(SSL_CTX* context, std::vector<Warning>& warnings) {
                                   "issue a new certificate and replace the identity file; no restart is needed"));
 }
 
+pb::Invocation make_health_query() {
+  pb::Invocation invocation;
+  invocation.set_operation(pb::Invocation::QUERY);
+  invocation.mutable_command()->set_principal(std::string(kLocalPrincipal));
+  invocation.mutable_command()->set_body("/v1/health");
+  return invocation;
+}
+
 }  // namespace
+
+Warning make_no_quorum_warning() {
+  return make_warning("no_quorum", "this member's replica is unavailable or has no contact with a majority",
+                      "start the stopped members and check the network between the peer ports");
+}
 
 void HealthMonitor::refresh_warnings(net::Callback on_done) {
   if (waiters_.empty()) wait_timer_.start_once(kRefreshTimeout, [this] { notify_waiters(); });
@@ -76,18 +89,27 @@ void HealthMonitor::refresh_warnings(net::Callback on_done) {
   if (!is_querying_faults_) query_latest_fault();
 }
 
+void HealthMonitor::read_warnings(std::function<void(std::vector<Warning>, const EpochState&)> on_done) {
+  refresh_warnings([this, on_done = std::move(on_done)] {
+    const EpochState& current_state = replica_.get_state();
+    if (get_version(current_state) == module_warnings_version_) return on_done(get_warnings(), current_state);
+    workers_.invoke(make_health_query(),
+                    [this, on_done](const auto&, const pb::InvocationResult* result, const EpochState& state) {
+                      on_done(get_warnings(parse_module_warnings(result)), state);
+                    });
+  });
+}
+
 std::vector<Warning> HealthMonitor::get_replica_warnings() const {
   const pb::ReplicaStatus& status = replica_.get_status();
   std::vector<Warning> warnings(status.warnings().begin(), status.warnings().end());
   if (!status.quorum() && std::ranges::count(warnings, "no_quorum", &Warning::code) == 0) {
-    warnings.push_back(make_warning("no_quorum",
-                                    "this member's replica is unavailable or has no contact with a majority",
-                                    "start the stopped members and check the network between the peer ports"));
+    warnings.push_back(make_no_quorum_warning());
   }
   return warnings;
 }
 
-std::vector<Warning> HealthMonitor::get_warnings() const {
+std::vector<Warning> HealthMonitor::get_warnings(const std::vector<Warning>& module_warnings) const {
   std::vector<Warning> warnings = get_replica_warnings();
   if (workers_.is_interpreting()) {
     warnings.push_back(
@@ -101,17 +123,13 @@ std::vector<Warning> HealthMonitor::get_warnings() const {
   }
   check_recent_fault(*latest_fault, warnings);
   check_certificate(tls_.get_current(), warnings);
-  warnings.insert(warnings.end(), module_warnings_.begin(), module_warnings_.end());
+  warnings.insert(warnings.end(), module_warnings.begin(), module_warnings.end());
   return warnings;
 }
 
 void HealthMonitor::query_module() {
   is_querying_module_ = true;
-  pb::Invocation invocation;
-  invocation.set_operation(pb::Invocation::QUERY);
-  invocation.mutable_command()->set_principal(std::string(kLocalPrincipal));
-  invocation.mutable_command()->set_body("/v1/health");
-  workers_.invoke(std::move(invocation),
+  workers_.invoke(make_health_query(),
                   [this](const auto&, const pb::InvocationResult* result, const EpochState& state) {
                     is_querying_module_ = false;
                     module_warnings_ = parse_module_warnings(result);

@@ -7,6 +7,8 @@ namespace clustermap::gateway {
 
 using Warning = pb::ReplicaStatus::Warning;
 
+Warning make_no_quorum_warning();
+
 // Collects the health warnings of the replica, the module and the gateway.
 class HealthMonitor {
  public:
@@ -17,11 +19,14 @@ class HealthMonitor {
   // Updates the cached warnings of the module and the latest committed fault. Calls `on_done` when that is complete,
   // or after 250 ms.
   void refresh_warnings(net::Callback on_done);
-  std::vector<Warning> get_warnings() const;
+  std::vector<Warning> get_warnings() const { return get_warnings(module_warnings_); }
+  // Calls `on_done` with all warnings, of which those about the map are exactly those of `state`.
+  void read_warnings(std::function<void(std::vector<Warning>, const EpochState& state)> on_done);
   // The subset that concerns consensus and reveals nothing of the map.
   std::vector<Warning> get_replica_warnings() const;
 
  private:
+  std::vector<Warning> get_warnings(const std::vector<Warning>& module_warnings) const;
   void query_module();
   void query_latest_fault();
   void notify_if_complete();

@@ -1,9 +1,23 @@
 #include "map/access.h"
 
+#include <algorithm>
+
+#include "base/encoding.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
 
 namespace clustermap::map {
+namespace {
+
+// `keys` is a concatenation of keys.
+bool contains_public_key(std::string_view keys, std::string_view public_key) {
+  for (size_t offset = 0; offset + kPublicKeySize <= keys.size(); offset += kPublicKeySize) {
+    if (keys.substr(offset, kPublicKeySize) == public_key) return !has_small_order(public_key);
+  }
+  return false;
+}
+
+}  // namespace
 
 PrefixLengthIndex::PrefixLengthIndex(const RecordReader& records) {
   records.scan_records(kBlocklistPrefix, kBlocklistPrefix, [this](std::string_view key, std::string_view) {
@@ -32,19 +46,36 @@ bool is_instance_blocklisted(const RecordReader& records, std::string_view clien
   return records.find_record(make_instance_blocklist_key(client_name, instance_id)).has_value();
 }
 
+bool has_small_order(std::string_view public_key) {
+  // The y coordinates in little-endian order, where p is 2^255 - 19.
+  constexpr std::string_view kCoordinates[] = {
+      "0000000000000000000000000000000000000000000000000000000000000000",  // 0: order 4.
+      "0100000000000000000000000000000000000000000000000000000000000000",  // 1: order 1.
+      "26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05",  // Order 8.
+      "c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a",  // Order 8.
+      "ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",  // p - 1: order 2.
+      "edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",  // p, which decodes as 0.
+      "eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",  // p + 1, which decodes as 1.
+  };
+  if (public_key.size() != kPublicKeySize) return false;
+  std::string coordinate(public_key);
+  coordinate.back() &= 0x7f;  // The highest bit is the sign of x.
+  return std::ranges::count(kCoordinates, encode_hex(coordinate)) > 0;
+}
+
+bool is_agent_key(const RecordReader& records, std::string_view host, std::string_view public_key) {
+  const auto* agent = find_decoded<fb::Agent>(records, make_agent_key(host));
+  return agent != nullptr && contains_public_key(to_view(agent->public_key()), public_key);
+}
+
 bool is_client_key(const RecordReader& records, std::string_view client_name, std::string_view public_key) {
   const auto* client = find_decoded<fb::Client>(records, make_client_key(client_name));
-  if (client == nullptr) return false;
-  const std::string_view keys = to_view(client->public_keys());
-  for (size_t offset = 0; offset + kPublicKeySize <= keys.size(); offset += kPublicKeySize) {
-    if (keys.substr(offset, kPublicKeySize) == public_key) return true;
-  }
-  return false;
+  return client != nullptr && contains_public_key(to_view(client->public_keys()), public_key);
 }
 
 bool is_daemon_key(const RecordReader& records, DaemonId daemon_id, std::string_view public_key) {
   const auto* daemon = find_decoded<fb::Daemon>(records, make_daemon_key(daemon_id));
-  return daemon != nullptr && public_key.size() == kPublicKeySize && to_view(daemon->public_key()) == public_key;
+  return daemon != nullptr && contains_public_key(to_view(daemon->public_key()), public_key);
 }
 
 uint32_t get_pool_access(const RecordReader& records, std::string_view client_name, PoolId pool_id) {
@@ -54,6 +85,12 @@ uint32_t get_pool_access(const RecordReader& records, std::string_view client_na
     if (grant->pool_id() == pool_id) return grant->access();
   }
   return 0;
+}
+
+SectionMask get_client_sections(const RecordReader& records, std::string_view client_name) {
+  const auto* client = find_decoded<fb::Client>(records, make_client_key(client_name));
+  if (client == nullptr) return 0;
+  return client->sections() == 0 ? kPublishedSections : client->sections() & kPublishedSections;
 }
 
 }  // namespace clustermap::map

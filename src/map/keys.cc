@@ -47,6 +47,8 @@ uint32_t parse_key_number(std::string_view key) {
   return number;
 }
 
+std::string make_agent_key(std::string_view host) { return join_parts({kAgentPrefix, host}); }
+
 std::string make_daemon_key(DaemonId id) { return join_parts({kDaemonPrefix, format_key_number(id)}); }
 
 std::string make_flag_key(std::string_view flag, std::string_view scope) {

@@ -9,6 +9,7 @@
 // Record keys. Numbers are zero-padded decimals, so key order is numeric order.
 namespace clustermap::map {
 
+inline constexpr std::string_view kAgentPrefix = "t/agent/";
 inline constexpr std::string_view kDaemonPrefix = "t/daemon/";
 inline constexpr std::string_view kFlagPrefix = "t/flag/";
 inline constexpr std::string_view kMemberPrefix = "t/member/";
@@ -28,6 +29,7 @@ std::string join_parts(std::initializer_list<std::string_view> parts);
 std::string format_key_number(uint32_t number);
 // Returns the number at the end of `key`.
 uint32_t parse_key_number(std::string_view key);
+std::string make_agent_key(std::string_view host);
 std::string make_daemon_key(DaemonId id);
 std::string make_flag_key(std::string_view flag, std::string_view scope);
 std::string make_member_key(MemberId id);

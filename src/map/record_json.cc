@@ -51,6 +51,11 @@ void write_fields(JsonWriter& writer, const RecordReader&, const fb::Relay& rela
   writer.write_field("address", to_view(relay.address()));
 }
 
+void write_fields(JsonWriter& writer, const RecordReader&, const fb::Agent& agent) {
+  writer.write_field("host", to_view(agent.host()));
+  writer.write_field("public_key", encode_base64(to_view(agent.public_key())));
+}
+
 void write_fields(JsonWriter& writer, const RecordReader&, const fb::Flag& flag) {
   writer.write_field("flag", to_view(flag.flag()));
   writer.write_field("scope", to_view(flag.scope()));
@@ -99,6 +104,13 @@ void write_fields(JsonWriter& writer, const RecordReader& records, const fb::Cli
     }
   }
   writer.end_object();
+  // Omitted without a restriction, so that a client has the same item under every module.
+  if (client.sections() == 0) return;
+  writer.write_key("sections").begin_array();
+  for (size_t index = 0; index < kSectionNames.size(); ++index) {
+    if ((client.sections() >> index & 1) != 0) writer.write_value(kSectionNames[index]);
+  }
+  writer.end_array();
 }
 
 void write_fields(JsonWriter& writer, const RecordReader&, const fb::BlocklistEntry& entry) {
@@ -138,6 +150,7 @@ constexpr RecordKind kRecordKinds[] = {
     {kFlagPrefix, "flag", write_table<fb::Flag>},
     {kMemberPrefix, "member", write_table<fb::Member>},
     {kRelayPrefix, "relay", write_table<fb::Relay>},
+    {kAgentPrefix, "agent", write_table<fb::Agent>},
     {kTokenPrefix, "token", write_table<fb::Token>},
     {"", "unknown", [](JsonWriter&, const RecordReader&, std::string_view) { return false; }},
 };

@@ -153,6 +153,11 @@ Status check_record(const HostRecords&, std::string_view key, const fb::Relay& r
   return {};
 }
 
+Status check_record(const HostRecords&, std::string_view key, const fb::Agent& agent, const fb::Agent*) {
+  REQUIRE(key == map::make_agent_key(to_view(agent.host())) && agent.public_key()->size() == map::kPublicKeySize);
+  return {};
+}
+
 Status check_record(const HostRecords&, std::string_view key, const fb::Token& token, const fb::Token*) {
   REQUIRE(token.token_sha256()->size() == kTokenHashBytes && key == map::make_token_key(to_view(token.token_sha256())));
   REQUIRE(map::is_valid_name(to_view(token.name())) && token.role() <= fb::Role::MAX);
@@ -197,6 +202,7 @@ constexpr RecordChecker kRecordCheckers[] = {
     {map::kFlagPrefix, check_table<fb::Flag>},
     {map::kMemberPrefix, check_table<fb::Member>},
     {map::kRelayPrefix, check_table<fb::Relay>},
+    {map::kAgentPrefix, check_table<fb::Agent>},
     {map::kTokenPrefix, check_table<fb::Token>},
 };
 

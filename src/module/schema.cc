@@ -109,6 +109,9 @@ Status validate_instance_id(JsonValue& value) {
 Status validate_public_key(JsonValue& value) {
   auto key = decode_base64(value.text);
   if (!key || key->size() != map::kPublicKeySize) return make_value_error("a 32-byte Ed25519 public key in base64");
+  if (map::has_small_order(*key)) {
+    return make_error(kInvalidArgument, "", "is an Ed25519 point of small order, for which anyone can sign");
+  }
   value.text = std::move(*key);
   return {};
 }

@@ -73,7 +73,6 @@ def test_record_is_created_listed_and_deleted(ctl, creation, expected_row, delet
     "command, expected_text, expected_key",
     [
         ("status", "8 total, 0 up, 8 in, 16.00 TiB", "members"),
-        ("health", "remedy:", "warnings"),
         ("placement volumes --object 'a b&c'", "primary:", "daemons"),
         ("epoch list --since 1 --limit 1", "CHANGE_COUNT", "items"),
         ("epoch show 1", "put member id=1", "parent_hash"),

@@ -30,7 +30,7 @@ def member(open_cluster):
             create_daemon(cluster, daemon_id)
         cluster.apply_command({"type": "pool.create", "name": "volumes", "pg_count": 8, "size": 3}, request_id="setup")
         schemas = member.get("/v1/openapi.json").json["components"]["schemas"]
-        for name in ("OverrideSet", "BlocklistAdd", "FlagSet", "RelayAdd"):
+        for name in ("OverrideSet", "BlocklistAdd", "FlagSet", "RelayAdd", "AgentAdd"):
             cluster.apply_command(schemas[name]["examples"][0])
         for stage in ("validate", "apply"):
             cluster.resolve_command(schemas["FlagSet"]["examples"][0] | {"inject": {"kind": "throw", "stage": stage}})

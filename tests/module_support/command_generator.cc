@@ -123,7 +123,12 @@ std::vector<SampleCommand> make_sample_commands() {
                        "new_name": "c"})"_json},
       {"operator", R"({"type": "override.set", "pool": "volumes", "pg": 1, "daemons": [9, 13, 17]})"_json},
       {"operator", R"({"type": "override.remove", "pool": "volumes", "pg": 1})"_json},
-      {"orchestrator", {{"type", "client.grant"}, {"name", "vm-1"}, {"public_keys", {key}}, {"pools", {{"c", "rw"}}}}},
+      {"orchestrator",
+       {{"type", "client.grant"},
+        {"name", "vm-1"},
+        {"public_keys", {key}},
+        {"pools", {{"c", "rw"}}},
+        {"sections", {"pools"}}}},
       {"admin", R"({"type": "pool.revoke_grants", "name": "c", "confirm": "c"})"_json},
       {"admin", R"({"type": "pool.delete", "name": "c", "confirm": "c"})"_json},
       {"orchestrator", R"({"type": "client.revoke", "name": "vm-1"})"_json},
@@ -138,6 +143,8 @@ std::vector<SampleCommand> make_sample_commands() {
       {"admin", R"({"type": "token.revoke", "name": "ci"})"_json},
       {"operator", R"({"type": "relay.add", "name": "relay-1", "address": "relay-1.example.com:7102"})"_json},
       {"operator", R"({"type": "relay.remove", "name": "relay-1"})"_json},
+      {"admin", {{"type", "agent.add"}, {"host", "host-0"}, {"public_key", key}}},
+      {"admin", R"({"type": "agent.remove", "host": "host-0"})"_json},
   };
 }
 
@@ -156,6 +163,7 @@ std::vector<std::string> make_sample_queries() {
           "/v1/flags",
           "/v1/tokens",
           "/v1/relays",
+          "/v1/agents",
           "/v1/members",
           "/v1/placement?pool=volumes&pg=0",
           "/v1/placement?pool=archive&object=disk%2F1",

@@ -100,6 +100,9 @@ class Client(Transport):
     def list_relays(self) -> Page[responses.Relay]:
         return cast(Page[responses.Relay], self.read_list("/v1/relays"))
 
+    def list_agents(self) -> Page[responses.Agent]:
+        return cast(Page[responses.Agent], self.read_list("/v1/agents"))
+
     def list_members(self) -> Page[responses.Member]:
         return cast(Page[responses.Member], self.read_list("/v1/members"))
 

@@ -5,6 +5,7 @@ from typing import Literal, NotRequired, TypedDict
 FailureDomain = Literal["host", "rack"]
 Access = Literal["r", "w", "rw"]
 FlagName = Literal["noout", "nodown", "noup", "noin", "pause"]
+SectionName = Literal["topology", "pools", "access"]
 Role = Literal["reader", "orchestrator", "operator", "admin"]
 
 
@@ -141,6 +142,7 @@ class ClientGrant(TypedDict):
     name: str
     public_keys: list[str]
     pools: dict[str, Access]
+    sections: NotRequired[list[SectionName]]
     if_version: NotRequired[int]
     force: NotRequired[bool]
 
@@ -218,6 +220,21 @@ class RelayRemove(TypedDict):
     force: NotRequired[bool]
 
 
+class AgentAdd(TypedDict):
+    type: Literal["agent.add"]
+    host: str
+    public_key: str
+    if_version: NotRequired[int]
+    force: NotRequired[bool]
+
+
+class AgentRemove(TypedDict):
+    type: Literal["agent.remove"]
+    host: str
+    if_version: NotRequired[int]
+    force: NotRequired[bool]
+
+
 Command = (
     DaemonCreate
     | DaemonReplace
@@ -243,6 +260,8 @@ Command = (
     | TokenRevoke
     | RelayAdd
     | RelayRemove
+    | AgentAdd
+    | AgentRemove
 )
 
 

@@ -103,6 +103,12 @@ class Relay(Record):
 
 
 @dataclass(frozen=True)
+class Agent(Record):
+    host: _String
+    public_key: Annotated[bytes, _read_bytes]
+
+
+@dataclass(frozen=True)
 class Flag(Record):
     flag: _String
     scope: _String
@@ -134,11 +140,12 @@ class Override(Record):
 
 @dataclass(frozen=True)
 class Client(Record):
-    """`grants` is keyed by pool id."""
+    """`grants` is keyed by pool id. `sections` has a bit for topology, pools and access, or is 0 for all of them."""
 
     name: _String
     public_keys: Annotated[tuple[bytes, ...], _read_public_keys]
     grants: Annotated[Mapping[int, Access], _read_grants]
+    sections: _UInt32
 
 
 @dataclass(frozen=True)
@@ -157,6 +164,7 @@ KEY_PREFIXES: dict[type[Record], bytes] = {
     Daemon: b"t/daemon/",
     Member: b"t/member/",
     Relay: b"t/relay/",
+    Agent: b"t/agent/",
     Flag: b"t/flag/",
     Pool: b"p/pool/",
     Override: b"p/override/",

@@ -2,8 +2,9 @@
 
 from typing import Any, Generic, Literal, NotRequired, TypedDict, TypeVar
 
-from clustermap.commands import Access, Erasure, FailureDomain, FlagName, Role
+from clustermap.commands import Access, Erasure, FailureDomain, FlagName, Role, SectionName
 
+Severity = Literal["ok", "warning", "critical"]
 Stage = Literal["validate", "dry_run", "apply", "query", "check_map"]
 ItemType = TypeVar("ItemType")
 
@@ -110,6 +111,7 @@ class Client(TypedDict):
     name: str
     public_keys: list[str]
     pools: dict[str, Access]
+    sections: NotRequired[list[SectionName]]
     version: int
 
 
@@ -143,6 +145,12 @@ class Token(TypedDict):
 class Relay(TypedDict):
     name: str
     address: str
+    version: int
+
+
+class Agent(TypedDict):
+    host: str
+    public_key: str
     version: int
 
 
@@ -188,6 +196,7 @@ class Topology(State):
 
 class HealthWarning(TypedDict):
     code: str
+    severity: Severity
     message: str
     remedy: str
 
@@ -260,6 +269,7 @@ class Status(State):
     quorum: bool
     members: list[MemberStatus]
     active_module: str
+    severity: Severity
     health: list[HealthWarning]
     restart_counts: dict[str, int]
     ballot: int
@@ -275,6 +285,7 @@ class Upgrade(State):
 
 
 class Health(State):
+    severity: Severity
     warnings: list[HealthWarning]
 
 

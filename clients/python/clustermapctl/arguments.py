@@ -98,6 +98,7 @@ FLAG_TARGET = [
     Argument("scope", "cluster (default), rack:NAME or host:NAME", nargs="?", default="cluster"),
 ]
 TOKEN_NAME = Argument("name", "the token name, which is the principal in the audit trail")
+HOST_NAME = Argument("host", "the host name")
 RELAY_NAME = Argument("name", "the relay name")
 MEMBER_ID = make_integer("id", "the member id")
 FAULT_ID = Argument("id", "the fault id, from `fault list`")

@@ -60,7 +60,7 @@ def _run_invocation(invocation: Invocation) -> int:
     else:
         output.print_lines(invocation.operation.render(document))
     _warn_if_stale(document)
-    return _EXIT_LOCAL_FAILURE if document.get("reproduced") is False else 0
+    return _EXIT_LOCAL_FAILURE if document.get("reproduced") is False else invocation.exit_code
 
 
 def _warn_if_stale(document: dict[str, object]) -> None:

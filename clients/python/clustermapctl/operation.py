@@ -9,6 +9,8 @@ from typing import Any, NamedTuple
 from clustermap import Client
 from clustermap.transport import generate_request_id, quote_segment
 
+EXIT_UNHEALTHY = 9
+
 
 class UsageError(Exception):
     """The arguments or an input file are invalid, or confirmation is missing. Nothing was sent."""
@@ -53,6 +55,8 @@ class Invocation:
         self.operations = operations
         # Printed if the outcome is unknown or the process is interrupted.
         self.recovery_hint: str | None = None
+        # Used if the operation returns a document.
+        self.exit_code = 0
 
     @functools.cached_property
     def client(self) -> Client:

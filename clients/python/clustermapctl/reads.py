@@ -6,7 +6,7 @@ from typing import Any
 
 from clustermap import Client, NotFoundError, RequestError, UnavailableError
 from clustermapctl import output, views
-from clustermapctl.operation import Invocation, UsageError
+from clustermapctl.operation import EXIT_UNHEALTHY, Invocation, UsageError
 
 _EPOCH_WINDOW_SIZE = 1000
 _WATCH_RETRY_DELAY_S = 1
@@ -53,6 +53,18 @@ def get_status(invocation: Invocation) -> Any:
         topology = dict(invocation.client.get_topology())
         status["daemons"] = {name: topology[name] for name in ("daemon_count", "up_count", "in_count", "weight")}
     return status
+
+
+def get_health(invocation: Invocation) -> Any:
+    health = read_document(invocation)
+    if "severity" not in health:
+        # A member of version 0.1 has no severity, and reports the warnings about the service only in its status.
+        status = invocation.client.get_status()
+        health["warnings"] += [warning for warning in status["health"] if warning not in health["warnings"]]
+        has_quorum = status["quorum"] and not health["stale"]
+        health["severity"] = ("warning" if health["warnings"] else "ok") if has_quorum else "critical"
+    invocation.exit_code = 0 if health["severity"] == "ok" else EXIT_UNHEALTHY
+    return health
 
 
 def get_metrics(invocation: Invocation) -> Any:

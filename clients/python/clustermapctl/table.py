@@ -50,7 +50,10 @@ _OVERVIEW = [
         "status", "Show quorum, members, daemon counts and warnings", "/v1/status",
         run=reads.get_status, render=views.render_status,
     ),
-    _define_read("health", "Show the warnings about the map", "/v1/health", render=views.render_health),
+    _define_read(
+        "health", "Show the severity and the warnings; exit with 0 only if the severity is ok", "/v1/health",
+        run=reads.get_health, render=views.render_health,
+    ),
     _define_read(
         "watch", "Print each new epoch and its changes", "/v1/epochs",
         make_integer("--since", "the first epoch (default: the next)", True),
@@ -127,9 +130,7 @@ _DAEMONS = [
         "daemon remove", "Delete daemons", shared.DAEMON_IDS,
         run=writes.run_daemon_command, consequence="deletes each daemon and the overrides that name it",
     ),
-    _define_command(
-        "host move", "Move a host to another rack", Argument("host", "the host name"), Argument("rack", "the new rack")
-    ),
+    _define_command("host move", "Move a host to another rack", shared.HOST_NAME, Argument("rack", "the new rack")),
     _define_list("flag list", "List flags", "/v1/flags", "flag scope version"),
     _define_command("flag set", "Set a flag", *shared.FLAG_TARGET),
     _define_command("flag unset", "Clear a flag", *shared.FLAG_TARGET),
@@ -181,7 +182,7 @@ _POOLS = [
 
 _ACCESS = [
     _define_list(
-        "client list", "List clients", "/v1/clients", "name version pools",
+        "client list", "List clients", "/v1/clients", "name version sections pools",
         Argument("--pool", "only clients with a grant on this pool"),
         Argument("--prefix", "only names with this prefix"),
     ),
@@ -195,6 +196,10 @@ _ACCESS = [
         Argument(
             "--pool --pools", "a pool and its access: r, w or rw; repeatable",
             dest="pools", type=values.parse_grants, action="extend", required=True, metavar="POOL:ACCESS",
+        ),
+        Argument(
+            "--section --sections", "receive only these sections: topology, pools or access; repeatable (default: all)",
+            dest="sections", type=values.parse_sections, action="extend", metavar="SECTION",
         ),
         run=writes.grant_client,
     ),
@@ -339,6 +344,14 @@ _SERVICE = [
         shared.RELAY_NAME, Argument("address", "its address for subscribers", metavar="HOST:PORT"),
     ),
     _define_command("relay remove", "Withdraw a standalone relay", shared.RELAY_NAME),
+    _define_list("agent list", "List the hosts that may run an agent", "/v1/agents", "host public_key version"),
+    _define_command(
+        "agent add", "Authorize a host's agent, or replace its key", shared.HOST_NAME, make_public_key(required=True)
+    ),
+    _define_command(
+        "agent remove", "Withdraw the authorization of a host's agent", shared.HOST_NAME,
+        consequence="disconnects the host's agent",
+    ),
     _define_read(
         "metrics", "Print one member's Prometheus metrics; select it with --member", "/metrics",
         run=reads.get_metrics, render=views.make_field_renderer("metrics"),

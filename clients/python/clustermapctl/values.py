@@ -1,6 +1,9 @@
 """Parsers for values in arguments and CSV cells. Each raises ValueError with the expected syntax."""
 
 import re
+from typing import get_args
+
+from clustermap.commands import SectionName
 
 _NUMBER = r"(\d+(?:\.\d*)?|\.\d+)"
 _SECONDS_BY_UNIT = {"ms": 0.001, "s": 1, "m": 60, "h": 3600, "d": 86400, "w": 604800}
@@ -85,6 +88,14 @@ def parse_erasure(text: str) -> dict[str, int]:
     if not (match := re.fullmatch(r"(?:k=)?(\d+) *[+,:] *(?:m=)?(\d+)", text.strip())):
         raise ValueError(f"expected K+M, such as 8+3, got {text!r}")
     return {"k": int(match[1]), "m": int(match[2])}
+
+
+def parse_sections(text: str) -> list[str]:
+    """Parses "topology,pools"."""
+    names = [name.strip() for name in text.split(",")]
+    if not set(names) <= set(get_args(SectionName)):
+        raise ValueError(f"expected any of {', '.join(get_args(SectionName))}, got {text!r}")
+    return names
 
 
 def parse_grants(text: str) -> list[tuple[str, str]]:

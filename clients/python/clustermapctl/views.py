@@ -49,9 +49,11 @@ def render_readiness(readiness: Any) -> list[str]:
 
 def render_status(status: Any) -> list[str]:
     reachable_count = sum(member["reachable"] for member in status["members"])
+    is_healthy = status["quorum"] and not status["health"]
+    warning_count = format_count(len(status["health"]), "warning")
     fields = {
         "cluster": status.get("cluster_id"),
-        "health": format_count(len(status["health"]), "warning") if status["health"] else "ok",
+        "health": "ok" if is_healthy else f"{status.get('severity', 'warning')} ({warning_count})",
         "quorum": f"{format_value(status['quorum'])} ({reachable_count} of {len(status['members'])} members reachable)",
         "leader": status["leader_id"],
         "epoch": f"{status['epoch']} (hash {status['hash'][:SHORT_HASH_LENGTH]})",
@@ -69,7 +71,7 @@ def render_status(status: Any) -> list[str]:
 
 
 def render_health(health: Any) -> list[str]:
-    return _render_warnings(health["warnings"]) or ["ok"]
+    return [health["severity"], *_render_warnings(health["warnings"])]
 
 
 def render_upgrade(upgrade: Any) -> list[str]:

@@ -34,7 +34,7 @@ def confirm_commands(invocation: Invocation, commands: Sequence[Any]) -> None:
     for command in commands:
         for part in command["commands"] if command["type"] == "batch" else [command]:
             if consequences.get(part["type"]):
-                targets_by_type[part["type"]].append(str(part.get("name", part.get("id"))))
+                targets_by_type[part["type"]].append(str(part.get("name", part.get("id", part.get("host")))))
     descriptions = []
     for command_type, targets in targets_by_type.items():
         remainder = f" and {len(targets) - 10} more" if len(targets) > 10 else ""

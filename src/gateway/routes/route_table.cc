@@ -22,9 +22,9 @@ std::span<const Route> get_routes() {
       {"GET /v1/placement", kQuery, handle_query},
       {"GET /v1/tokens", kQuery, handle_query},
       {"GET /v1/relays", kQuery, handle_query},
+      {"GET /v1/agents", kQuery, handle_query},
       {"GET /v1/members", kQuery, handle_query},
       {"GET /v1/topology", kQuery, handle_query},
-      {"GET /v1/health", kQuery, handle_query},
 
       {"GET /v1/epochs", kToken, handle_list_epochs, {"since", "cursor", "limit", "changes", "wait_ms"}},
       {"GET /v1/epochs/{epoch}", kToken, handle_get_epoch},
@@ -35,6 +35,7 @@ std::span<const Route> get_routes() {
       {"GET /v1/barrier", kToken, handle_barrier, {"epoch", "timeout_ms"}},
 
       {"GET /v1/status", kStatus, handle_get_status},
+      {"GET /v1/health", kToken, handle_get_health},
       {"GET /v1/upgrade", kToken, handle_get_upgrade},
       {"POST /v1/upgrade/finalize", kAdmin, handle_finalize_upgrade},
       {"POST /v1/members", kAdmin, handle_add_member},

@@ -31,7 +31,8 @@ RouteHandler handle_list_faults, handle_get_fault, handle_get_fault_bundle;
 RouteHandler handle_list_sessions, handle_barrier;
 
 // status.cc
-RouteHandler handle_get_status, handle_get_upgrade, handle_get_metrics, handle_liveness, handle_readiness;
+RouteHandler handle_get_status, handle_get_health, handle_get_upgrade, handle_get_metrics, handle_liveness,
+    handle_readiness;
 
 // assets.cc
 RouteHandler handle_get_openapi, handle_get_page, handle_get_script, handle_get_stylesheet;

@@ -2,6 +2,7 @@
 #include <fstream>
 
 #include "gateway/routes/routes.h"
+#include "gateway/severity.h"
 
 namespace clustermap::gateway {
 namespace {
@@ -30,6 +31,24 @@ Json describe_members(const pb::ReplicaStatus& status) {
   return members;
 }
 
+// Returns `severity`, and the warnings as the field `list_name`. A stale answer is never `ok`.
+Json describe_warnings(const char* list_name, std::vector<Warning> warnings, const Exchange& exchange) {
+  if (exchange.is_stale && std::ranges::count(warnings, "no_quorum", &Warning::code) == 0) {
+    warnings.push_back(make_no_quorum_warning());
+  }
+  Severity max_severity = Severity::kOk;
+  Json items = Json::array();
+  for (const Warning& warning : warnings) {
+    const Severity severity = get_severity(warning.code());
+    max_severity = std::max(max_severity, severity);
+    items.push_back({{"code", warning.code()},
+                     {"severity", get_name(severity)},
+                     {"message", warning.message()},
+                     {"remedy", warning.remedy()}});
+  }
+  return {{"severity", get_name(max_severity)}, {list_name, std::move(items)}};
+}
+
 Json describe_status(const Services& services, const Exchange& exchange) {
   const pb::ReplicaStatus& status = services.replica.get_status();
   // An unauthenticated caller learns only why this member is recovering.
@@ -40,11 +59,8 @@ Json describe_status(const Services& services, const Exchange& exchange) {
   body.update(describe_state(services.has_records() ? services.replica.get_state() : EpochState(), exchange.is_stale));
   body["members"] = is_authenticated ? describe_members(status) : Json::array();
   body["active_module"] = get_active_module(services.replica.get_state());
-  body["health"] = Json::array();
-  for (const Warning& warning :
-       is_authenticated ? services.health.get_warnings() : services.health.get_replica_warnings()) {
-    body["health"].push_back({{"code", warning.code()}, {"message", warning.message()}, {"remedy", warning.remedy()}});
-  }
+  const auto warnings = is_authenticated ? services.health.get_warnings() : services.health.get_replica_warnings();
+  body.update(describe_warnings("health", warnings, exchange));
   body["restart_counts"] = get_restart_counts(services);
   body["ballot"] = status.ballot();
   if (is_authenticated) body["cluster_id"] = services.config.cluster_id;
@@ -78,6 +94,14 @@ std::vector<Metrics::Sample> collect_samples(const Services& services) {
 void handle_get_status(Services& services, const ExchangePtr& exchange) {
   services.health.refresh_warnings(
       [&services, exchange] { exchange->send_response(make_json_response(describe_status(services, *exchange))); });
+}
+
+void handle_get_health(Services& services, const ExchangePtr& exchange) {
+  services.health.read_warnings([exchange](std::vector<Warning> warnings, const EpochState& state) {
+    Json body = describe_state(state, exchange->is_stale);
+    body.update(describe_warnings("warnings", std::move(warnings), *exchange));
+    exchange->send_response(make_json_response(body));
+  });
 }
 
 void handle_get_upgrade(Services& services, const ExchangePtr& exchange) {

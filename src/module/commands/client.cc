@@ -43,6 +43,9 @@ Status grant_client(Transaction& transaction, const Command& command) {
     client.grants.emplace_back((*pool)->id(), grant.number);
   }
   std::ranges::sort(client.grants, {}, &fb::Grant::pool_id);
+  if (const JsonValue* sections = command.fields.find_member("sections")) {
+    for (const JsonValue& section : sections->children) client.sections |= 1U << section.number;
+  }
   return transaction.put_record(key, client);
 }
 
@@ -62,6 +65,7 @@ constexpr Field kGrantFields[] = {
     {"name", validate_name},
     {"public_keys", validate_list<validate_public_key, kMaxClientKeyCount>},
     {"pools", validate_grants},
+    {"sections", validate_list<validate_choice<map::kSectionNames>, map::kSectionNames.size()>, kOptional},
 };
 constexpr Field kRevokeFields[] = {{"name", validate_name}};
 

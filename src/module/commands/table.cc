@@ -8,7 +8,7 @@ constexpr const CommandType* kCommandTypes[] = {
     &kDaemonReplace, &kDaemonReweight, &kDaemonMarkIn,  &kDaemonMarkOut,    &kDaemonMarkDown,  &kDaemonRemove,
     &kDaemonBoot,    &kDaemonFail,     &kDaemonAutoOut, &kHostMove,         &kOverrideSet,     &kOverrideRemove,
     &kPoolCreate,    &kPoolUpdate,     &kPoolDelete,    &kPoolRevokeGrants, &kFlagSet,         &kFlagUnset,
-    &kTokenCreate,   &kTokenRevoke,    &kRelayAdd,      &kRelayRemove,
+    &kTokenCreate,   &kTokenRevoke,    &kRelayAdd,      &kRelayRemove,      &kAgentAdd,        &kAgentRemove,
 #ifdef CLUSTERMAP_NEXT
     &kTestNextOnly,
 #endif

@@ -15,6 +15,7 @@ extern const CommandType kBlocklistAdd, kBlocklistRemove, kBlocklistExpire;
 extern const CommandType kFlagSet, kFlagUnset;
 extern const CommandType kTokenCreate, kTokenRevoke;
 extern const CommandType kRelayAdd, kRelayRemove;
+extern const CommandType kAgentAdd, kAgentRemove;
 extern const CommandType kTestNextOnly;
 
 // Returns `invalid_argument` for an unknown name, and for "batch", which has no handler.

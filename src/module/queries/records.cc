@@ -259,6 +259,7 @@ const Route kOverrideList{"/v1/overrides", kOverrideParameters, list_overrides};
 const Route kFlagList{"/v1/flags", kPageParameters, list_all_records<map::kFlagPrefix>};
 const Route kTokenList{"/v1/tokens", kPageParameters, list_tokens};
 const Route kRelayList{"/v1/relays", kPageParameters, list_all_records<map::kRelayPrefix>};
+const Route kAgentList{"/v1/agents", kPageParameters, list_all_records<map::kAgentPrefix>};
 const Route kMemberList{"/v1/members", kPageParameters, list_all_records<map::kMemberPrefix>};
 
 }  // namespace clustermap::module

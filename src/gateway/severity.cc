@@ -1,0 +1,31 @@
+#include "gateway/severity.h"
+
+#include <algorithm>
+#include <array>
+
+namespace clustermap::gateway {
+namespace {
+
+// Writes fail, data is lost, or an answer may be wrong. Every other code is a warning.
+constexpr std::string_view kCriticalCodes[] = {
+    "data_lost",         // No write is accepted until a restore.
+    "history_conflict",  // Members hold different histories.
+    "history_diverged",  // This member's log differs from the committed one.
+    "module_failing",    // The module may refuse every command.
+    "no_quorum",         // Writes fail and reads are stale.
+    "result_diverged",   // This member computes other results than the committed ones.
+    "storage_failed",    // This member cannot vote.
+};
+
+}  // namespace
+
+Severity get_severity(std::string_view warning_code) {
+  return std::ranges::count(kCriticalCodes, warning_code) == 0 ? Severity::kWarning : Severity::kCritical;
+}
+
+std::string_view get_name(Severity severity) {
+  constexpr std::array kNames{"ok", "warning", "critical"};
+  return kNames[static_cast<size_t>(severity)];
+}
+
+}  // namespace clustermap::gateway

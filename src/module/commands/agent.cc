@@ -1,0 +1,29 @@
+#include "module/commands/table.h"
+
+namespace clustermap::module {
+namespace {
+
+Status add_agent(Transaction& transaction, const Command& command) {
+  fb::AgentT agent;
+  agent.host = command.fields.get_text("host");
+  const std::string_view public_key = command.fields.get_text("public_key");
+  agent.public_key.assign(public_key.begin(), public_key.end());
+  const std::string key = map::make_agent_key(agent.host);
+  RETURN_IF_ERROR(check_record_version<fb::Agent>(transaction, command, key));
+  return transaction.put_record(key, agent);
+}
+
+Status remove_agent(Transaction& transaction, const Command& command) {
+  const std::string_view host = command.fields.get_text("host");
+  return delete_existing_record<fb::Agent>(transaction, command, map::make_agent_key(host), "host",
+                                           "the agent of host ", host);
+}
+
+constexpr Field kAgentFields[] = {{"host", validate_name}, {"public_key", validate_public_key}};
+
+}  // namespace
+
+const CommandType kAgentAdd{"agent.add", Role::kAdmin, kAgentFields, add_agent};
+const CommandType kAgentRemove{"agent.remove", Role::kAdmin, std::span(kAgentFields).first(1), remove_agent};
+
+}  // namespace clustermap::module
