@@ -71,7 +71,7 @@ class FieldRandomizer {
   void align_dependent_fields(json& body) {
     if (body.contains("confirm")) body["confirm"] = body["name"];
     if (body.contains("token_sha256")) body["token_sha256"] = make_token_hash(body["name"].get<std::string>());
-    if (body.contains("public_key")) body["public_key"] = make_public_key(body["id"]);
+    if (body.contains("public_key")) body["public_key"] = make_public_key(body.value("id", 0));
     if (body.contains("addresses")) body["addresses"] = make_daemon_boot(draw_index(28))["addresses"];
     if (body.contains("address") && body["type"] != "relay.add") {
       body["address"] = draw_element({"192.0.2.7", "10.0.0.3", "10.0.0.0/8", "2001:db8::/64"});
