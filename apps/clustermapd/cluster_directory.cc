@@ -131,7 +131,7 @@ class ClusterDirectory {
     os::write_file(node_directory / "ca.pem", authority_.certificate, kPublicFileMode);
     // Debian resolves a machine's own name to a loopback address, which no other machine could reach.
     net::Endpoint listen = find_address(node_name);
-    if (!net::is_ip_address(listen.host) && !net::is_loopback_host(listen.host)) listen.host = "0.0.0.0";
+    if (!net::is_ip_address(listen.host) && !net::is_loopback_host(listen.host)) listen.host = "::";
     config.insert("cluster_id", inventory_["cluster_id"]);
     config.insert("listen", net::format_endpoint(listen));
     config.insert("ca_file", "ca.pem");

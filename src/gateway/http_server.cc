@@ -80,6 +80,14 @@ Error make_buffer_error() {
                   BufferBudget::kMaxPrincipalBytes, BufferBudget::kMaxTotalBytes)};
 }
 
+// Beast takes a request with another coding than chunked as having no body, which would then run as the next request.
+bool has_unambiguous_length(const http::request<http::string_body>& request) {
+  const size_t field_count = request.count(http::field::transfer_encoding);
+  return field_count == 0 ||
+         (field_count == 1 && boost::beast::iequals(request[http::field::transfer_encoding], "chunked") &&
+          request.version() >= 11 && request.count(http::field::content_length) == 0);
+}
+
 // One connection. Its pending operation or its unanswered request owns it.
 class Session : public std::enable_shared_from_this<Session> {
  public:
@@ -190,6 +198,7 @@ class Session : public std::enable_shared_from_this<Session> {
     error_code error = parse_input();
     if (!error) error = read_error;
     const auto& request = parser_->get();
+    if (!error && !has_unambiguous_length(request)) error = http::error::bad_transfer_encoding;
     exchange_->method = request.method() == http::verb::head ? "GET" : request.method_string();
     exchange_->target = request.target();
     exchange_->authorization = request[http::field::authorization];

@@ -30,8 +30,12 @@ class Connection {
   // The queue is unbounded: the caller limits it with get_queued_bytes().
   virtual void send_message(const google::protobuf::MessageLite& message) = 0;
   virtual size_t get_queued_bytes() const = 0;
-  // The common name of the peer's verified certificate; empty without TLS.
-  virtual std::string get_peer_name() const = 0;
+  // A larger incoming frame closes the connection. The limit is kMaxFrameBytes at first, and applies from the next
+  // frame.
+  virtual void set_max_frame_bytes(size_t max_payload_bytes) = 0;
+  // Empty without TLS and before the connection is open.
+  virtual const PeerIdentity& get_peer() const = 0;
+  const std::string& get_peer_name() const { return get_peer().name; }
 };
 
 using ConnectionPtr = std::unique_ptr<Connection>;
@@ -39,7 +43,8 @@ using ConnectionPtr = std::unique_ptr<Connection>;
 // Takes ownership of a connected Unix stream socket.
 ConnectionPtr adopt_unix_socket(EventLoop& loop, int descriptor);
 ConnectionPtr connect_unix(EventLoop& loop, const std::filesystem::path& socket_path);
-// Closes unless it is open within 2 s, and later if sent data stays unacknowledged for 3 s.
+// Closes unless it is open within 2 s, the lookup of the name included, and later if sent data stays unacknowledged for
+// 3 s.
 ConnectionPtr connect_tls(EventLoop& loop, TlsContext& context, const Endpoint& endpoint);
 
 // Accepts connections until it is destroyed.
@@ -56,6 +61,7 @@ std::unique_ptr<Listener> listen_unix(EventLoop& loop, const std::filesystem::pa
 std::unique_ptr<Listener> listen_tls(EventLoop& loop, TlsContext& context, const Endpoint& endpoint,
                                      AcceptHandler handler);
 // Returns a non-blocking listening TCP socket whose connections have TCP_NODELAY. `share_port` sets SO_REUSEPORT.
+// The host "::" stands for every address of both families.
 int open_tcp_listener(const Endpoint& endpoint, bool share_port);
 
 }  // namespace clustermap::net

@@ -1,11 +1,12 @@
 #include "net/endpoint.h"
 
-#include <arpa/inet.h>
 #include <fmt/core.h>
 
 #include <algorithm>
 #include <cctype>
 #include <charconv>
+
+#include "net/socket_address.h"
 
 namespace clustermap::net {
 namespace {
@@ -49,10 +50,7 @@ std::string format_endpoint(const Endpoint& endpoint) {
   return fmt::format("{}:{}", endpoint.host, endpoint.port);
 }
 
-bool is_ip_address(const std::string& host) {
-  in6_addr address{};
-  return inet_pton(AF_INET, host.c_str(), &address) == 1 || inet_pton(AF_INET6, host.c_str(), &address) == 1;
-}
+bool is_ip_address(const std::string& host) { return parse_socket_address(host).has_value(); }
 
 bool is_loopback_host(const std::string& host) {
   return host == "localhost" || host == "::1" || (is_ip_address(host) && host.starts_with("127."));

@@ -8,6 +8,8 @@
 #include <boost/asio/steady_timer.hpp>
 #include <list>
 
+#include "net/connector.h"
+
 namespace clustermap::net {
 namespace {
 
@@ -32,6 +34,8 @@ struct EventLoop::State {
   asio::io_context io_context{1};
   asio::executor_work_guard<asio::io_context::executor_type> work_guard{io_context.get_executor()};
   std::list<asio::signal_set> signal_sets;
+  std::optional<Connector> connector;
+  std::optional<ReadWatcher> connector_watcher;
 };
 
 EventLoop::EventLoop() : state_(std::make_unique<State>()) {}
@@ -52,6 +56,14 @@ void EventLoop::handle_signal(int signal_number, Callback callback) {
 }
 
 asio::io_context& EventLoop::get_io_context() { return state_->io_context; }
+
+Connector& EventLoop::get_connector() {
+  if (!state_->connector) {
+    Connector& connector = state_->connector.emplace();
+    state_->connector_watcher.emplace(*this, connector.get_descriptor(), [&connector] { connector.process_events(); });
+  }
+  return *state_->connector;
+}
 
 struct Timer::State : std::enable_shared_from_this<State> {
   explicit State(asio::io_context& io_context) : timer(io_context) {}

@@ -17,6 +17,8 @@ using Clock = std::chrono::steady_clock;
 
 int64_t get_unix_time_ms();
 
+class Connector;
+
 class EventLoop {
  public:
   EventLoop();
@@ -29,6 +31,8 @@ class EventLoop {
   void post(Callback callback);
   void handle_signal(int signal_number, Callback callback);
   boost::asio::io_context& get_io_context();
+  // A connector that this loop drives.
+  Connector& get_connector();
 
  private:
   struct State;

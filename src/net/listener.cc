@@ -2,6 +2,7 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ip/v6_only.hpp>
 
 #include "net/stream_connection.h"
 
@@ -52,9 +53,17 @@ std::unique_ptr<Listener> make_listener(EventLoop& loop, int descriptor, std::fu
 
 int open_tcp_listener(const Endpoint& endpoint, bool share_port) try {
   boost::asio::io_context io_context;
-  const tcp::endpoint address =
-      *tcp::resolver(io_context).resolve(endpoint.host, std::to_string(endpoint.port)).begin();
-  tcp::acceptor acceptor(io_context, address.protocol());
+  tcp::endpoint address = *tcp::resolver(io_context).resolve(endpoint.host, std::to_string(endpoint.port)).begin();
+  tcp::acceptor acceptor(io_context);
+  if (address.address() == boost::asio::ip::address_v6::any()) {
+    boost::system::error_code error;
+    if (!acceptor.open(tcp::v6(), error)) {
+      acceptor.set_option(boost::asio::ip::v6_only(false));
+    } else {
+      address.address(boost::asio::ip::address_v4::any());  // The kernel was booted without IPv6.
+    }
+  }
+  if (!acceptor.is_open()) acceptor.open(address.protocol());
   acceptor.set_option(tcp::acceptor::reuse_address(true));
   acceptor.set_option(tcp::no_delay(true));
   const int reuse_port = share_port ? 1 : 0;

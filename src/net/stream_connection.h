@@ -4,7 +4,7 @@
 #include <boost/asio/write.hpp>
 
 #include "net/connection.h"
-#include "protocol/framing.h"
+#include "protocol/frame_decoder.h"
 
 // The parts of Connection and Listener that Unix and TLS streams share. Private to this directory.
 namespace clustermap::net {
@@ -29,16 +29,19 @@ class FrameStream : public std::enable_shared_from_this<FrameStream<Socket>> {
 
   void close_stream() noexcept {
     is_closed_ = true;
+    cancel_opening();
     boost::system::error_code error;
     error = socket_.lowest_layer().close(error);
   }
 
   size_t get_queued_bytes() const { return queued_output_.size() + active_output_.size(); }
-  const std::string& get_peer_name() const { return peer_name_; }
+  const PeerIdentity& get_peer() const { return peer_; }
+  FrameDecoder& get_decoder() { return decoder_; }
 
  protected:
   // Leads to a call of finish_opening() or fail_stream().
   virtual void open_socket() = 0;
+  virtual void cancel_opening() noexcept {}
 
   Socket& get_socket() { return socket_; }
 
@@ -50,8 +53,9 @@ class FrameStream : public std::enable_shared_from_this<FrameStream<Socket>> {
     };
   }
 
-  void finish_opening(std::string peer_name) {
-    peer_name_ = std::move(peer_name);
+  void finish_opening(PeerIdentity peer) {
+    peer_ = std::move(peer);
+    input_.resize(kReadBufferBytes);
     write_output();
     read_input();
     handlers_.on_open();
@@ -84,34 +88,27 @@ class FrameStream : public std::enable_shared_from_this<FrameStream<Socket>> {
   }
 
   void read_input() {
-    if (input_size_ == input_.size()) input_.resize(2 * input_.size());
-    if (input_size_ == 0 && input_.size() > kReadBufferBytes) input_ = std::vector<char>(kReadBufferBytes);
-    socket_.async_read_some(boost::asio::buffer(input_) + input_size_, make_handler([this](size_t size) {
-                              input_size_ += size;
-                              deliver_frames();
-                            }));
+    socket_.async_read_some(boost::asio::buffer(input_),
+                            make_handler([this](size_t size) { deliver_frames({input_.data(), size}); }));
   }
 
-  void deliver_frames() {
-    std::string_view unread(input_.data(), input_size_);
+  void deliver_frames(std::string_view input) {
     while (true) {
-      const auto frame = take_frame(unread);
+      const auto frame = decoder_.take_frame(input);
       if (!frame) return fail_stream(frame.error().message);
       if (!*frame) break;
       handlers_.on_frame(**frame);
       if (is_closed_) return;
     }
-    if (unread.size() < input_size_) std::ranges::copy(unread, input_.begin());
-    input_size_ = unread.size();
     read_input();
-    if (input_size_ > 0) handlers_.on_partial_frame();
+    if (decoder_.has_partial_frame()) handlers_.on_partial_frame();
   }
 
   Socket socket_;
   Connection::Handlers handlers_;
-  std::string peer_name_;
-  std::vector<char> input_ = std::vector<char>(kReadBufferBytes);
-  size_t input_size_ = 0;
+  PeerIdentity peer_;
+  std::vector<char> input_;  // Empty until the peer is authenticated.
+  FrameDecoder decoder_{kMaxFrameBytes};
   std::string queued_output_;
   std::string active_output_;
   bool is_writer_idle_ = false;
@@ -129,7 +126,8 @@ class StreamConnection final : public Connection {
   void start(Handlers handlers) override { stream_->start_stream(std::move(handlers)); }
   void send_message(const google::protobuf::MessageLite& message) override { stream_->send_message(message); }
   size_t get_queued_bytes() const override { return stream_->get_queued_bytes(); }
-  std::string get_peer_name() const override { return stream_->get_peer_name(); }
+  void set_max_frame_bytes(size_t size) override { stream_->get_decoder().set_max_payload_bytes(size); }
+  const PeerIdentity& get_peer() const override { return stream_->get_peer(); }
 
  private:
   std::shared_ptr<Stream> stream_;

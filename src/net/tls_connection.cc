@@ -1,10 +1,10 @@
 #include <netinet/tcp.h>
 
-#include <boost/asio/connect.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl/stream.hpp>
 
+#include "net/connector.h"
 #include "net/stream_connection.h"
 
 namespace clustermap::net {
@@ -17,6 +17,8 @@ using SslStream = asio::ssl::stream<tcp::socket>;
 constexpr std::chrono::seconds kOpenTimeout{2};
 constexpr int kUnacknowledgedTimeoutMs = 3000;
 constexpr int kKeepaliveIntervalSeconds = 5;
+// Asio uses the address family only to open a socket, so this also serves for an adopted IPv6 socket.
+const tcp kAnyProtocol = tcp::v4();
 
 SslStream wrap_socket(tcp::socket socket, TlsContext& context) {
   SSL_CTX* handle = context.get_current();
@@ -41,39 +43,39 @@ class TlsStream final : public FrameStream<SslStream> {
  public:
   // Without `server`, `socket` is an accepted connection.
   TlsStream(EventLoop& loop, SslStream socket, std::optional<Endpoint> server)
-      : FrameStream(std::move(socket)),
-        server_(std::move(server)),
-        resolver_(loop.get_io_context()),
-        open_timer_(loop) {}
+      : FrameStream(std::move(socket)), server_(std::move(server)), loop_(loop), open_timer_(loop) {}
 
  private:
   void open_socket() override {
     open_timer_.start_once(kOpenTimeout, [this] {
       const auto self = shared_from_this();
-      fail_stream("timeout while connecting");
+      fail_stream(attempt_ && attempt_->is_resolving() ? "timeout while resolving " + server_->host
+                                                       : "timeout while connecting");
     });
     if (!server_) return start_handshake(SslStream::server);
     require_peer_host(get_socket().native_handle(), server_->host);
-    resolver_.async_resolve(
-        server_->host, std::to_string(server_->port),
-        make_handler([this](const tcp::resolver::results_type& addresses) { connect_socket(addresses); }));
+    attempt_ = loop_.get_connector().connect_to(*server_, [this](Result<int> descriptor) {
+      const auto self = shared_from_this();
+      if (!descriptor) return fail_stream(descriptor.error().message);
+      get_socket().next_layer().assign(kAnyProtocol, *descriptor);
+      start_handshake(SslStream::client);
+    });
   }
 
-  void connect_socket(const tcp::resolver::results_type& addresses) {
-    asio::async_connect(get_socket().next_layer(), addresses,
-                        make_handler([this](const tcp::endpoint&) { start_handshake(SslStream::client); }));
-  }
+  void cancel_opening() noexcept override { attempt_.reset(); }
 
   void start_handshake(SslStream::handshake_type side) {
     set_tcp_options(get_socket().next_layer().native_handle());
-    get_socket().async_handshake(side, make_handler([this] {
-                                   open_timer_.cancel();
-                                   finish_opening(get_peer_common_name(get_socket().native_handle()));
-                                 }));
+    get_socket().async_handshake(
+        side, make_handler([this] {
+          open_timer_.cancel();
+          finish_opening(get_identity(SSL_get0_peer_certificate(get_socket().native_handle())));
+        }));
   }
 
   std::optional<Endpoint> server_;
-  tcp::resolver resolver_;
+  EventLoop& loop_;
+  std::unique_ptr<Connector::Attempt> attempt_;
   Timer open_timer_;
 };
 
@@ -93,9 +95,8 @@ std::unique_ptr<Listener> listen_tls(EventLoop& loop, TlsContext& context, const
                                      AcceptHandler handler) {
   return make_listener(
       loop, open_tcp_listener(endpoint, false), [&loop, &context, handler = std::move(handler)](int descriptor) {
-        // Asio uses the address family only to open a socket, so v4() also serves for an accepted IPv6 socket.
         handler(
-            make_connection(loop, context, tcp::socket(loop.get_io_context(), tcp::v4(), descriptor), std::nullopt));
+            make_connection(loop, context, tcp::socket(loop.get_io_context(), kAnyProtocol, descriptor), std::nullopt));
       });
 }
 

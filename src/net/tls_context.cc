@@ -4,6 +4,8 @@
 #include <openssl/ssl.h>
 #include <spdlog/spdlog.h>
 
+#include "base/revocation.h"
+#include "net/denied_keys.h"
 #include "os/files.h"
 
 namespace clustermap::net {
@@ -28,8 +30,9 @@ std::shared_ptr<SSL_CTX> load_context(const TlsFiles& files, TlsContext::Mode mo
   SSL_CTX* handle = context.get();
   const bool verifies_peer = mode == TlsContext::Mode::kVerifyPeer;
   SSL_CTX_set_min_proto_version(handle, verifies_peer ? TLS1_3_VERSION : TLS1_2_VERSION);
-  SSL_CTX_set_verify(handle, verifies_peer ? SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT : SSL_VERIFY_NONE,
-                     nullptr);
+  if (mode != TlsContext::Mode::kServer) {
+    SSL_CTX_set_verify(handle, SSL_VERIFY_PEER | (verifies_peer ? SSL_VERIFY_FAIL_IF_NO_PEER_CERT : 0), nullptr);
+  }
   SSL_CTX_set_ciphersuites(handle, "TLS_AES_128_GCM_SHA256");
   SSL_CTX_set_cipher_list(handle, "ECDHE+AESGCM");
   // A host's default may prefer P-384, with which a handshake costs a relay 7 times as much; see
@@ -53,33 +56,57 @@ TlsContext::TlsContext(TlsFiles files, Mode mode)
     : files_(std::move(files)),
       mode_(mode),
       loaded_contents_(read_contents(files_)),
-      context_(load_context(files_, mode)) {}
+      context_(load_context(files_, mode)),
+      own_identity_(get_identity(SSL_CTX_get0_certificate(context_.get()))),
+      denied_keys_(read_denied_keys(get_denied_keys_file(files_.ca_file))) {}
+
+void TlsContext::reload_files() {
+  const auto now = Clock::now();
+  if (now < next_check_time_) return;
+  next_check_time_ = now + kReloadCheckInterval;
+  try {
+    denied_keys_ = read_denied_keys(get_denied_keys_file(files_.ca_file));
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("denied_keys_reload_failed error={}", error.what());
+  }
+  try {
+    if (std::string contents = read_contents(files_); contents != loaded_contents_) {
+      context_ = load_context(files_, mode_);
+      own_identity_ = get_identity(SSL_CTX_get0_certificate(context_.get()));
+      loaded_contents_ = std::move(contents);
+      spdlog::info("certificate_reloaded file={}", files_.identity_file.string());
+    }
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("certificate_reload_failed error={}", error.what());
+  }
+}
 
 SSL_CTX* TlsContext::get_current() {
-  if (const auto now = Clock::now(); now >= next_check_time_) {
-    next_check_time_ = now + kReloadCheckInterval;
-    try {
-      if (std::string contents = read_contents(files_); contents != loaded_contents_) {
-        context_ = load_context(files_, mode_);
-        loaded_contents_ = std::move(contents);
-        spdlog::info("certificate_reloaded file={}", files_.identity_file.string());
-      }
-    } catch (const std::runtime_error& error) {
-      spdlog::warn("certificate_reload_failed error={}", error.what());
-    }
-  }
+  reload_files();
   return context_.get();
+}
+
+const PeerIdentity& TlsContext::get_own_identity() {
+  reload_files();
+  return own_identity_;
+}
+
+Status TlsContext::check_peer(const PeerIdentity& peer, const RecordReader* records) {
+  if (peer.key_sha256.empty()) return {};
+  reload_files();
+  const auto is_revoked = [records](const std::string& subject) {
+    return records != nullptr && records->find_record(make_revocation_key(subject));
+  };
+  const bool is_denied_locally = denied_keys_.contains(peer.key_sha256);
+  if (is_denied_locally || is_revoked(peer.key_sha256)) {
+    return Error{ErrorCode::kRevoked, fmt::format("the key {} of {} is on the {} deny list", peer.key_sha256, peer.name,
+                                                  is_denied_locally ? "local" : "cluster's")};
+  }
+  if (is_revoked(peer.name)) return Error{ErrorCode::kRevoked, peer.name + " was removed from the cluster"};
+  return {};
 }
 
 // SSL_set1_host recognizes an IP address.
 void require_peer_host(SSL* session, const std::string& host) { SSL_set1_host(session, host.c_str()); }
-
-std::string get_peer_common_name(const SSL* session) {
-  char name[256] = "";
-  if (const X509* certificate = SSL_get0_peer_certificate(session)) {
-    X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name, sizeof name);
-  }
-  return name;
-}
 
 }  // namespace clustermap::net

@@ -4,13 +4,17 @@
 
 #include <filesystem>
 #include <memory>
+#include <set>
 
+#include "base/record_reader.h"
+#include "base/result.h"
 #include "net/event_loop.h"
+#include "net/peer_identity.h"
 
 namespace clustermap::net {
 
 struct TlsFiles {
-  std::filesystem::path ca_file;
+  std::filesystem::path ca_file;        // One CA certificate, or two during a rotation.
   std::filesystem::path identity_file;  // Certificate and private key in one PEM file; empty for none.
 };
 
@@ -19,8 +23,9 @@ struct TlsFiles {
 class TlsContext {
  public:
   enum class Mode {
-    kVerifyPeer,  // A client, or either end of a mutually authenticated connection.
-    kServer,      // A server whose clients authenticate above TLS. Also accepts TLS 1.2.
+    kVerifyPeer,              // A client, or either end of a mutually authenticated connection.
+    kServer,                  // A server whose clients authenticate above TLS. Also accepts TLS 1.2.
+    kServerWithOptionalPeer,  // As kServer, and verifies the certificate of a client that sends one.
   };
 
   // Throws std::runtime_error if a file cannot be loaded.
@@ -30,17 +35,26 @@ class TlsContext {
   // if they do not load. The pointer is valid until the next call; an SSL object holds its own reference.
   SSL_CTX* get_current();
 
+  // Returns `revoked` if the local deny list has the key of `peer`, or if `records` has a revocation of its key or its
+  // name. `records` may be null. A handshake checks neither, so call this after it, for each new epoch, and
+  // periodically.
+  Status check_peer(const PeerIdentity& peer, const RecordReader* records);
+  // Of the certificate that a new connection presents.
+  const PeerIdentity& get_own_identity();
+
  private:
+  void reload_files();
+
   TlsFiles files_;
   Mode mode_;
   std::string loaded_contents_;
   std::shared_ptr<SSL_CTX> context_;
+  PeerIdentity own_identity_;
+  std::set<std::string> denied_keys_;
   Clock::time_point next_check_time_;
 };
 
 // Makes the handshake of `session` fail unless the peer's certificate is for `host`, a DNS name or an IP address.
 void require_peer_host(SSL* session, const std::string& host);
-// Empty if the peer sent no certificate.
-std::string get_peer_common_name(const SSL* session);
 
 }  // namespace clustermap::net

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <memory>
 #include <stdexcept>
+#include <utility>
 
 namespace clustermap::net {
 namespace {
@@ -17,7 +18,6 @@ using namespace std::string_view_literals;
 constexpr size_t kHeaderBytes = SSL3_RT_HEADER_LENGTH;
 constexpr size_t kHandshakeHeaderBytes = SSL3_HM_HEADER_LENGTH;
 constexpr size_t kTagBytes = 16;
-constexpr size_t kMaxContentBytes = SSL3_RT_MAX_PLAIN_LENGTH;
 constexpr std::string_view kHeaderPrefix = "\x17\x03\x03";
 constexpr std::string_view kKeyUpdate = "\x18\0\0\1\0"sv;
 constexpr std::string_view kKeyUpdateWithRequest = "\x18\0\0\1\1"sv;
@@ -29,8 +29,6 @@ size_t read_big_endian(std::string_view bytes) {
   for (const unsigned char byte : bytes) value = value << 8 | byte;
   return value;
 }
-
-Error make_error(std::string_view reason) { return {ErrorCode::kTlsError, fmt::format("TLS failed: {}", reason)}; }
 
 void check_openssl(bool is_success) {
   if (!is_success) throw std::runtime_error("OpenSSL failed to protect a TLS record");
@@ -85,17 +83,22 @@ std::array<unsigned char, 12> TlsRecordLayer::Direction::take_nonce() {
   return nonce;
 }
 
-TlsRecordLayer::TlsRecordLayer(const Secret& write_secret, const Secret& read_secret, uint64_t records_per_key)
-    : records_per_key_(records_per_key), write_(write_secret), read_(read_secret) {}
+TlsRecordLayer::TlsRecordLayer(const Secret& write_secret, const Secret& read_secret, size_t max_content_bytes,
+                               uint64_t records_per_key)
+    : max_content_bytes_(max_content_bytes),
+      records_per_key_(records_per_key),
+      write_(write_secret),
+      read_(read_secret) {}
 
 void TlsRecordLayer::encrypt_bytes(std::string_view plaintext, std::string& ciphertext) {
-  for (size_t offset = 0; offset < plaintext.size(); offset += kMaxContentBytes) {
+  if (is_write_closed_) return;
+  for (size_t offset = 0; offset < plaintext.size(); offset += max_content_bytes_) {
     if (is_key_update_requested_ || write_.sequence_number >= records_per_key_) {
       encrypt_record(SSL3_RT_HANDSHAKE, kKeyUpdate, ciphertext);
       write_.update_key();
       is_key_update_requested_ = false;
     }
-    encrypt_record(SSL3_RT_APPLICATION_DATA, plaintext.substr(offset, kMaxContentBytes), ciphertext);
+    encrypt_record(SSL3_RT_APPLICATION_DATA, plaintext.substr(offset, max_content_bytes_), ciphertext);
   }
 }
 
@@ -107,8 +110,11 @@ Status TlsRecordLayer::decrypt_bytes(std::string_view ciphertext, std::string& p
   }
   while (ciphertext.size() >= kHeaderBytes) {
     const size_t size = read_big_endian(ciphertext.substr(kHeaderPrefix.size(), 2));
-    if (!ciphertext.starts_with(kHeaderPrefix) || size <= kTagBytes || size > kMaxContentBytes + 1 + kTagBytes) {
-      return make_error("invalid record header");
+    if (!ciphertext.starts_with(kHeaderPrefix) || size <= kTagBytes) {
+      return record_failure(SSL_AD_UNEXPECTED_MESSAGE, "invalid record header");
+    }
+    if (size > kMaxContentBytes + 1 + kTagBytes) {
+      return record_failure(SSL_AD_RECORD_OVERFLOW, fmt::format("a record has {} bytes", size));
     }
     if (ciphertext.size() < kHeaderBytes + size) break;
     if (Status status = decrypt_record(ciphertext.substr(0, kHeaderBytes + size), plaintext); !status) return status;
@@ -116,6 +122,17 @@ Status TlsRecordLayer::decrypt_bytes(std::string_view ciphertext, std::string& p
   }
   partial_record_.append(ciphertext);
   return {};
+}
+
+void TlsRecordLayer::encrypt_closing_alert(std::string& ciphertext) {
+  if (std::exchange(is_write_closed_, true)) return;
+  const char level = closing_alert_ == SSL_AD_CLOSE_NOTIFY ? SSL3_AL_WARNING : SSL3_AL_FATAL;
+  encrypt_record(SSL3_RT_ALERT, std::string{level, closing_alert_}, ciphertext);
+}
+
+Error TlsRecordLayer::record_failure(char alert, std::string_view reason) {
+  closing_alert_ = alert;
+  return {ErrorCode::kTlsError, fmt::format("TLS failed: {}", reason)};
 }
 
 void TlsRecordLayer::encrypt_record(char content_type, std::string_view content, std::string& ciphertext) {
@@ -145,20 +162,27 @@ Status TlsRecordLayer::decrypt_record(std::string_view record, std::string& plai
           1 ||
       EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_SET_TAG, kTagBytes, tag.data()) != 1 ||
       EVP_DecryptFinal_ex(context, body.data(), &size) != 1) {
-    return make_error("a record fails authentication");
+    return record_failure(SSL_AD_BAD_RECORD_MAC, "a record fails authentication");
   }
 
   const std::string_view padded(reinterpret_cast<const char*>(body.data()), body_size);
   const size_t type_offset = padded.find_last_not_of('\0');
-  if (type_offset == std::string_view::npos) return make_error("a record has no content type");
+  if (type_offset == std::string_view::npos)
+    return record_failure(SSL_AD_UNEXPECTED_MESSAGE, "a record has no content type");
   const char content_type = padded[type_offset];
   const std::string_view content = padded.substr(0, type_offset);
+  if (content.size() > max_content_bytes_) {
+    return record_failure(SSL_AD_RECORD_OVERFLOW, fmt::format("a record has {} bytes, and max_fragment_length is {}",
+                                                              content.size(), max_content_bytes_));
+  }
   if (content_type == SSL3_RT_HANDSHAKE) return handle_handshake_bytes(content);
   if (content_type == SSL3_RT_ALERT && content.size() == 2) {
-    return make_error(fmt::format("the peer sent the alert '{}'", SSL_alert_desc_string_long(content[1])));
+    if (content[1] == SSL_AD_CLOSE_NOTIFY) return Error{ErrorCode::kConnectionClosed, "the peer closed the connection"};
+    is_write_closed_ = true;
+    return record_failure(0, fmt::format("the peer sent the alert '{}'", SSL_alert_desc_string_long(content[1])));
   }
   if (content_type != SSL3_RT_APPLICATION_DATA || !partial_handshake_message_.empty()) {
-    return make_error(fmt::format("unexpected content type {:d}", content_type));
+    return record_failure(SSL_AD_UNEXPECTED_MESSAGE, fmt::format("unexpected content type {:d}", content_type));
   }
   plaintext.append(content);
   return {};
@@ -169,14 +193,16 @@ Status TlsRecordLayer::handle_handshake_bytes(std::string_view bytes) {
   std::string_view input = partial_handshake_message_.append(bytes);
   while (input.size() >= kHandshakeHeaderBytes) {
     const size_t size = kHandshakeHeaderBytes + read_big_endian(input.substr(1, 3));
-    if (size > kMaxContentBytes) return make_error(fmt::format("a handshake message has {} bytes", size));
+    if (size > kMaxContentBytes)
+      return record_failure(SSL_AD_DECODE_ERROR, fmt::format("a handshake message has {} bytes", size));
     if (input.size() < size) break;
     // Comparing all of `input` enforces that a key update ends its record.
     if (input == kKeyUpdate || input == kKeyUpdateWithRequest) {
       read_.update_key();
       is_key_update_requested_ |= input == kKeyUpdateWithRequest;
     } else if (input[0] != SSL3_MT_NEWSESSION_TICKET) {
-      return make_error(fmt::format("unexpected handshake message of type {:d}", input[0]));
+      return record_failure(SSL_AD_UNEXPECTED_MESSAGE,
+                            fmt::format("unexpected handshake message of type {:d}", input[0]));
     }
     input.remove_prefix(size);
   }

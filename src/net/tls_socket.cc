@@ -87,10 +87,16 @@ Error make_tls_error(const SSL* session) {
   return {ErrorCode::kTlsError, std::string("TLS failed: ") + (reason == nullptr ? "unknown reason" : reason)};
 }
 
+size_t get_max_fragment_length(const SSL* session) {
+  const uint8_t code = SSL_SESSION_get_max_fragment_length(SSL_get0_session(session));
+  const bool is_negotiated = code >= TLSEXT_max_fragment_length_512 && code <= TLSEXT_max_fragment_length_4096;
+  return is_negotiated ? size_t{256} << code : TlsRecordLayer::kMaxContentBytes;
+}
+
 }  // namespace
 
 TlsSocket::TlsSocket(SSL_CTX* context, int descriptor)
-    : descriptor_(descriptor), handshake_(std::make_unique<Handshake>()) {
+    : descriptor_(descriptor), process_id_(getpid()), handshake_(std::make_unique<Handshake>()) {
   SSL_CTX_set_keylog_callback(context, capture_secret);
   SSL* session = SSL_new(context);
   handshake_->session.reset(session);
@@ -114,9 +120,16 @@ TlsSocket::TlsSocket(SSL_CTX* context, int descriptor, const std::string& peer_h
   is_connecting_ = true;
 }
 
-TlsSocket::~TlsSocket() { ::close(descriptor_); }
+TlsSocket::~TlsSocket() {  // NOLINT(bugprone-exception-escape): only exhausted memory throws.
+  if (records_ && getpid() == process_id_) {
+    records_->encrypt_closing_alert(unsent_);
+    ::send(descriptor_, unsent_.data(), unsent_.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+  }
+  ::close(descriptor_);
+}
 
 Status TlsSocket::read_available(std::string& plaintext) {
+  if (deferred_read_error_) return *deferred_read_error_;
   std::array<char, 64 << 10> buffer;
   const ssize_t size = ::recv(descriptor_, buffer.data(), buffer.size(), 0);
   if (size == 0) return Error{ErrorCode::kConnectionClosed, "the peer closed the connection"};
@@ -125,7 +138,12 @@ Status TlsSocket::read_available(std::string& plaintext) {
   if (!records_) {
     if (Status status = advance_handshake(ciphertext); !status || !records_) return status;
   }
-  return records_->decrypt_bytes(ciphertext, plaintext);
+  const size_t previous_size = plaintext.size();
+  Status status = records_->decrypt_bytes(ciphertext, plaintext);
+  if (status || plaintext.size() == previous_size) return status;
+  deferred_read_error_ = std::make_unique<Error>(status.error());
+  ::shutdown(descriptor_, SHUT_RD);
+  return {};
 }
 
 Status TlsSocket::write_bytes(std::string_view plaintext) {
@@ -166,10 +184,10 @@ Status TlsSocket::advance_handshake(std::string_view& ciphertext) {
                                  channel_binding_.size(), kLabel.data(), kLabel.size(), nullptr, 0, 0) != 1) {
     return make_tls_error(session);
   }
-  peer_name_ = get_peer_common_name(session);
+  peer_ = get_identity(SSL_get0_peer_certificate(session));
   const bool is_server = SSL_is_server(session) == 1;
   records_.emplace((is_server ? server_secret : client_secret).value(),
-                   (is_server ? client_secret : server_secret).value());
+                   (is_server ? client_secret : server_secret).value(), get_max_fragment_length(session));
   handshake_.reset();
   return sent;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <openssl/types.h>
+#include <sys/types.h>
 
 #include <array>
 #include <memory>
@@ -9,6 +10,7 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "net/peer_identity.h"
 #include "net/tls_record_layer.h"
 
 namespace clustermap::net {
@@ -27,19 +29,21 @@ class TlsSocket {
   // unless the peer's certificate is for `peer_host`.
   TlsSocket(SSL_CTX* context, int descriptor, const std::string& peer_host, std::string_view alpn_list = {});
   TlsSocket(const TlsSocket&) = delete;
+  // Sends close_notify or the alert for a TLS error, if the kernel accepts it at once, but not in a child of fork().
   ~TlsSocket();
 
   int get_descriptor() const { return descriptor_; }
   bool is_established() const { return records_.has_value(); }
-  // These two require is_established(). The first has the 32 bytes of RFC 9266, which only the two ends know.
+  // These three require is_established(). The first has the 32 bytes of RFC 9266, which only the two ends know.
   std::string_view get_channel_binding() const { return {channel_binding_.data(), channel_binding_.size()}; }
-  // The common name of the peer's verified certificate, or empty if it sent none.
-  const std::string& get_peer_name() const { return peer_name_; }
+  const PeerIdentity& get_peer() const { return peer_; }
+  const std::string& get_peer_name() const { return peer_.name; }
   // Each of the three calls below may change this.
   bool needs_flush() const { return is_connecting_ || !unsent_.empty(); }
   size_t get_unsent_bytes() const { return unsent_.size(); }
 
   // Receives once, at most 64 KiB, advances the handshake and appends the decrypted bytes, if any, to `plaintext`.
+  // An error that follows data is returned by the next call, for which the descriptor stays readable.
   Status read_available(std::string& plaintext);
   // Encrypts all of `plaintext`, sends what the kernel accepts and keeps the rest, which the caller bounds with
   // get_unsent_bytes(). Requires is_established().
@@ -52,12 +56,14 @@ class TlsSocket {
   Status send_ciphertext(std::string_view ciphertext);
 
   int descriptor_;
+  pid_t process_id_;
+  std::unique_ptr<Error> deferred_read_error_;
   bool is_connecting_ = false;
   std::string unsent_;
   std::optional<TlsRecordLayer> records_;
   std::unique_ptr<Handshake> handshake_;  // Until `records_` replaces it.
   std::array<char, 32> channel_binding_{};
-  std::string peer_name_;
+  PeerIdentity peer_;
 };
 
 }  // namespace clustermap::net

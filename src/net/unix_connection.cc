@@ -35,8 +35,8 @@ class UnixStream final : public FrameStream<Protocol::socket> {
 
  private:
   void open_socket() override {
-    if (path_.empty()) return finish_opening("");
-    get_socket().async_connect(SocketAddress(path_).get_endpoint(), make_handler([this] { finish_opening(""); }));
+    if (path_.empty()) return finish_opening({});
+    get_socket().async_connect(SocketAddress(path_).get_endpoint(), make_handler([this] { finish_opening({}); }));
   }
 
   std::filesystem::path path_;

@@ -3,6 +3,7 @@
 #include <string>
 #include <string_view>
 
+#include "protocol/frame_decoder.h"
 #include "protocol/worker.pb.h"
 
 namespace clustermap::sandbox {
@@ -13,7 +14,7 @@ class RequestReader {
   explicit RequestReader(int descriptor) : descriptor_(descriptor) {}
 
   // True if read_request() will not block.
-  bool has_request() const;
+  bool has_request();
   // The result is valid until the next call. Exits the process when the owner closes the socket.
   const pb::WorkerRequest& read_request();
 
@@ -23,6 +24,8 @@ class RequestReader {
   int descriptor_;
   std::string buffer_;
   std::string_view unread_;  // Within `buffer_`.
+  FrameDecoder decoder_{kMaxFrameBytes};
+  std::optional<std::string_view> next_payload_;
   pb::WorkerRequest request_;
 };
 

@@ -3,7 +3,7 @@
 
 #include "fuzz/fuzz_support.h"
 #include "module_support/command_generator.h"
-#include "protocol/framing.h"
+#include "protocol/frame_decoder.h"
 
 namespace clustermap::fuzz {
 namespace {
@@ -13,18 +13,18 @@ constexpr size_t kMaxPayloadBytes = 1024;
 // Returns each payload, and then the error code if there is one.
 std::vector<std::string> decode_stream(std::string_view stream, size_t read_size) {
   std::vector<std::string> results;
-  std::string buffer;
+  FrameDecoder decoder(kMaxPayloadBytes);
   for (size_t offset = 0; offset < stream.size(); offset += read_size) {
-    std::string_view unread = buffer += stream.substr(offset, read_size);
-    auto frame = take_frame(unread, kMaxPayloadBytes);
-    for (; frame && *frame; frame = take_frame(unread, kMaxPayloadBytes)) {
+    std::string_view unread = stream.substr(offset, read_size);
+    auto frame = decoder.take_frame(unread);
+    for (; frame && *frame; frame = decoder.take_frame(unread)) {
       require_condition(results.emplace_back(**frame).size() <= kMaxPayloadBytes);
     }
     if (!frame) {
       results.emplace_back(get_name(frame.error().code));
       break;
     }
-    buffer = std::string(unread);
+    require_condition(unread.empty());
   }
   return results;
 }

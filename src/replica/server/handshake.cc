@@ -13,7 +13,8 @@ namespace clustermap::replica {
 namespace {
 
 constexpr std::chrono::seconds kHelloTimeout{3};
-constexpr size_t kMaxHandshakes = 256;
+constexpr size_t kMaxRemoteHandshakes = 256;
+constexpr size_t kMaxHelloBytes = 4 << 10;
 
 }  // namespace
 
@@ -40,11 +41,15 @@ HandshakeListener::HandshakeListener(net::EventLoop& loop, net::TlsContext& tls_
 }
 
 void HandshakeListener::start_handshake(net::ConnectionPtr connection, bool is_local) {
-  if (handshakes_.size() == kMaxHandshakes) handshakes_.pop_front();
-  const auto handshake = handshakes_.insert(
-      handshakes_.end(), {std::make_unique<Channel>(std::move(connection)), net::Clock::now() + kHelloTimeout});
+  // Connections to the peer port never displace those of this member's own roles.
+  if (!is_local && std::ranges::count(handshakes_, false, &Handshake::is_local) == kMaxRemoteHandshakes) {
+    handshakes_.erase(std::ranges::find(handshakes_, false, &Handshake::is_local));
+  }
+  connection->set_max_frame_bytes(kMaxHelloBytes);
+  const auto handshake = handshakes_.insert(handshakes_.end(), {std::make_unique<Channel>(std::move(connection)),
+                                                                net::Clock::now() + kHelloTimeout, is_local});
   Channel& channel = *handshake->channel;
-  channel.on_frame = [=, this](std::string_view payload) { handle_hello(handshake, payload, is_local); };
+  channel.on_frame = [=, this](std::string_view payload) { handle_hello(handshake, payload); };
   channel.on_close = [=, this] { handshakes_.erase(handshake); };
   // Each handler is copied, because it may replace itself or destroy the channel.
   channel.connection->start(
@@ -53,13 +58,14 @@ void HandshakeListener::start_handshake(net::ConnectionPtr connection, bool is_l
        .on_partial_frame = [&channel] { channel.on_partial_frame(); }});
 }
 
-void HandshakeListener::handle_hello(std::list<Handshake>::iterator handshake, std::string_view payload,
-                                     bool is_local) {
+void HandshakeListener::handle_hello(std::list<Handshake>::iterator handshake, std::string_view payload) {
+  const bool is_local = handshake->is_local;
   net::Connection& connection = *handshake->channel->connection;
   pb::Hello hello;
   const Status status = parse_message(payload, hello) ? check_hello(hello, connection.get_peer_name(), is_local)
                                                       : Error{ErrorCode::kMalformed, "the first frame is not a Hello"};
   if (status) {
+    connection.set_max_frame_bytes(kMaxFrameBytes);
     std::unique_ptr<Channel> channel = std::move(handshake->channel);
     handshakes_.erase(handshake);
     return on_accept_(hello.role(), std::move(channel));

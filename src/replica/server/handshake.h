@@ -30,10 +30,11 @@ class HandshakeListener {
   struct Handshake {
     std::unique_ptr<Channel> channel;
     net::Clock::time_point deadline;
+    bool is_local;
   };
 
   void start_handshake(net::ConnectionPtr connection, bool is_local);
-  void handle_hello(std::list<Handshake>::iterator handshake, std::string_view payload, bool is_local);
+  void handle_hello(std::list<Handshake>::iterator handshake, std::string_view payload);
   Status check_hello(const pb::Hello& hello, const std::string& certificate_name, bool is_local) const;
 
   const NodeConfig& config_;

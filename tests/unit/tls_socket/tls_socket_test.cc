@@ -2,8 +2,11 @@
 #include "net/tls_socket.h"
 
 #include <gmock/gmock.h>
+#include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <poll.h>
 #include <sys/socket.h>
+#include <sys/wait.h>
 
 #include <array>
 
@@ -105,7 +108,64 @@ TEST_P(TlsSocketTest, ReportsTheEndOfTheConnection) {
   EXPECT_EQ(socket->write_bytes("more").error().code, ErrorCode::kConnectionClosed);
 }
 
+TEST_P(TlsSocketTest, DeliversDataThatArrivesWithCloseNotify) {
+  ASSERT_TRUE(connect_to_peer());
+  ASSERT_EQ(SSL_write(peer.get(), "last", 4), 4);
+  SSL_shutdown(peer.get());
+  ASSERT_TRUE(socket->read_available(received));
+  EXPECT_EQ(received, "last");
+  pollfd entry{socket->get_descriptor(), POLLIN, 0};
+  EXPECT_EQ(poll(&entry, 1, 0), 1);
+  EXPECT_EQ(socket->read_available(received).error().code, ErrorCode::kConnectionClosed);
+}
+
+TEST_P(TlsSocketTest, SendsCloseNotifyButNotFromAForkedChild) {
+  ASSERT_TRUE(connect_to_peer());
+  if (const pid_t child = fork(); child == 0) {
+    socket.reset();
+    _exit(0);
+  } else {
+    waitpid(child, nullptr, 0);
+  }
+  expect_echo("after the fork");
+  socket.reset();
+  char byte = 0;
+  EXPECT_EQ(SSL_get_error(peer.get(), SSL_read(peer.get(), &byte, 1)), SSL_ERROR_ZERO_RETURN);
+}
+
+TEST_P(TlsSocketTest, SendsAnAlertForAnAlteredRecord) {
+  ASSERT_TRUE(connect_to_peer());
+  expect_echo("first");
+  const std::string record = std::string("\x17\x03\x03\0\x20", 5) + std::string(0x20, 'x');
+  ASSERT_EQ(write(SSL_get_fd(peer.get()), record.data(), record.size()), record.size());
+  EXPECT_EQ(socket->read_available(received).error().code, ErrorCode::kTlsError);
+  socket.reset();
+  char byte = 0;
+  ERR_clear_error();
+  EXPECT_LE(SSL_read(peer.get(), &byte, 1), 0);
+  EXPECT_EQ(ERR_GET_REASON(ERR_get_error()), SSL_R_SSLV3_ALERT_BAD_RECORD_MAC);
+}
+
+TEST_P(TlsSocketTest, HasTheChannelBindingOfItsPeer) {
+  ASSERT_TRUE(connect_to_peer());
+  const std::string label = "EXPORTER-Channel-Binding";
+  std::string expected(32, '\0');
+  SSL_export_keying_material(peer.get(), reinterpret_cast<unsigned char*>(expected.data()), expected.size(),
+                             label.data(), label.size(), nullptr, 0, 1);
+  EXPECT_EQ(socket->get_channel_binding(), expected);
+}
+
 INSTANTIATE_TEST_SUITE_P(BothRoles, TlsSocketTest, testing::Bool());
+
+using TlsServerTest = TlsSocketTest;
+
+TEST_P(TlsServerTest, HonorsMaxFragmentLength) {
+  SSL_set_tlsext_max_fragment_length(peer.get(), TLSEXT_max_fragment_length_512);
+  ASSERT_TRUE(connect_to_peer());
+  expect_echo(make_payload(5000));
+}
+
+INSTANTIATE_TEST_SUITE_P(Server, TlsServerTest, testing::Values(true));
 
 using TlsClientTest = TlsSocketTest;
 
@@ -120,7 +180,7 @@ constexpr TlsRecordLayer::Secret kFirstSecret{1};
 constexpr TlsRecordLayer::Secret kSecondSecret{2};
 
 TEST(TlsRecordLayerTest, UpdatesItsKeyAtTheLimitAndReassemblesRecords) {
-  TlsRecordLayer writer(kFirstSecret, kSecondSecret, /*records_per_key=*/2);
+  TlsRecordLayer writer(kFirstSecret, kSecondSecret, TlsRecordLayer::kMaxContentBytes, /*records_per_key=*/2);
   TlsRecordLayer reader(kSecondSecret, kFirstSecret);
   std::string ciphertext;
   for (const char* text : {"a", "b", "c", "d", "e"}) writer.encrypt_bytes(text, ciphertext);

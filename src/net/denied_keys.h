@@ -1,0 +1,15 @@
+#pragma once
+
+#include <filesystem>
+#include <set>
+#include <string>
+
+// The local deny list: a text file beside the CA file, with one key's SHA-256 per line and comments after '#'.
+namespace clustermap::net {
+
+std::filesystem::path get_denied_keys_file(const std::filesystem::path& ca_file);
+
+// A missing file is an empty list. Throws std::runtime_error, with the line number, for a line that is not a hash.
+std::set<std::string> read_denied_keys(const std::filesystem::path& file);
+
+}  // namespace clustermap::net

@@ -1,0 +1,150 @@
+#include "net/resolver.h"
+
+#include <ares.h>
+#include <sys/epoll.h>
+
+#include <algorithm>
+
+namespace clustermap::net {
+namespace {
+
+constexpr std::array kFamilies = {AF_INET, AF_INET6};
+constexpr std::chrono::seconds kAnswerLifetime{5};
+constexpr std::chrono::milliseconds kFailureLifetime{500};
+// The wait before the next name server is asked too. It doubles in each round, and a late answer still counts.
+constexpr int kServerTimeoutMs = 200;
+constexpr int kRoundCount = 5;
+
+bool is_negative_answer(int status) { return status == ARES_ENOTFOUND || status == ARES_ENODATA; }
+
+}  // namespace
+
+// Has its own c-ares channel, so that it reads the current /etc/resolv.conf and uses new source ports.
+class Resolver::Query {
+ public:
+  enum class Source : uint8_t { kHostsFile, kDns };
+
+  // A query of the hosts file is finished on return. `on_finish` runs from the poller and may destroy this object.
+  Query(Poller& poller, Source source, const std::string& host, int family, Callback on_finish)
+      : poller_(poller), timer_(poller), on_finish_(std::move(on_finish)) {
+    std::string lookups = source == Source::kHostsFile ? "f" : "b";
+    ares_options options{};
+    options.timeout = kServerTimeoutMs;
+    options.tries = kRoundCount;
+    options.lookups = lookups.data();
+    options.sock_state_cb = update_socket;
+    options.sock_state_cb_data = this;
+    const int mask = ARES_OPT_TIMEOUTMS | ARES_OPT_TRIES | ARES_OPT_LOOKUPS | ARES_OPT_SOCK_STATE_CB;
+    if (const int status = ares_init_options(&channel_, &options, mask); status == ARES_SUCCESS) {
+      const ares_addrinfo_hints hints{ARES_AI_NOSORT, family, SOCK_STREAM, 0};
+      ares_getaddrinfo(channel_, host.c_str(), nullptr, &hints, store_answer, this);
+    } else {
+      status_ = status;
+    }
+    schedule_next_step();
+  }
+  Query(const Query&) = delete;
+  ~Query() {
+    if (channel_ != nullptr) ares_destroy(channel_);
+  }
+
+  int get_status() const { return status_.value_or(ARES_ETIMEOUT); }
+  const std::vector<SocketAddress>& get_addresses() const { return addresses_; }
+
+ private:
+  static void update_socket(void* argument, ares_socket_t socket, int awaits_readable, int awaits_writable) {
+    auto* query = static_cast<Query*>(argument);
+    if (awaits_readable == 0 && awaits_writable == 0) return query->poller_.unwatch_descriptor(socket);
+    query->poller_.watch_descriptor(socket, EPOLLIN | (awaits_writable != 0 ? EPOLLOUT : 0U),
+                                    [query, socket] { query->process_socket(socket); });
+  }
+
+  static void store_answer(void* argument, int status, int /*timeout_count*/, ares_addrinfo* answer) {
+    auto* query = static_cast<Query*>(argument);
+    query->status_ = status;
+    if (answer == nullptr) return;
+    for (const ares_addrinfo_node* node = answer->nodes; node != nullptr; node = node->ai_next) {
+      query->addresses_.emplace_back(*node->ai_addr);
+    }
+    ares_freeaddrinfo(answer);
+  }
+
+  void process_socket(ares_socket_t socket) {
+    ares_process_fd(channel_, socket, socket);
+    schedule_next_step();
+  }
+
+  void schedule_next_step() {
+    if (status_) return timer_.start_at(Clock::now(), on_finish_);
+    timeval delay{};
+    ares_timeout(channel_, nullptr, &delay);
+    timer_.start_at(Clock::now() + std::chrono::seconds(delay.tv_sec) + std::chrono::microseconds(delay.tv_usec),
+                    [this] { process_socket(ARES_SOCKET_BAD); });
+  }
+
+  Poller& poller_;
+  Poller::Timer timer_;
+  Callback on_finish_;
+  ares_channel channel_ = nullptr;
+  std::optional<int> status_;
+  std::vector<SocketAddress> addresses_;
+};
+
+Resolver::Resolver(Poller& poller, ChangeHandler on_change) : poller_(poller), on_change_(std::move(on_change)) {}
+
+Resolver::~Resolver() = default;
+
+void Resolver::refresh_host(const std::string& host) {
+  if (parse_socket_address(host)) return;
+  Families& families = hosts_[host];
+  const auto is_due = [now = Clock::now()](const Family& family) {
+    return !family.query && now >= family.refresh_time;
+  };
+  if (std::ranges::none_of(families, is_due)) return;
+
+  // As with glibc, an entry of either family in the hosts file overrides DNS for both.
+  const Query file_query(poller_, Query::Source::kHostsFile, host, AF_UNSPEC, [] {});
+  for (size_t index = 0; index < families.size(); ++index) {
+    Family& family = families[index];
+    if (!file_query.get_addresses().empty()) {
+      family = {file_query.get_addresses(), nullptr, Clock::now() + kAnswerLifetime, ARES_SUCCESS};
+      std::erase_if(family.addresses, [&](const auto& address) { return address.get_family() != kFamilies[index]; });
+    } else if (is_due(family)) {
+      family.query = std::make_unique<Query>(poller_, Query::Source::kDns, host, kFamilies[index],
+                                             [this, host, index] { finish_query(host, index); });
+    }
+  }
+}
+
+void Resolver::finish_query(const std::string& host, size_t family_index) {
+  Families& families = hosts_.at(host);
+  Family& family = families[family_index];
+  const std::unique_ptr<Query> query = std::move(family.query);
+  family.status = query->get_status();
+  if (family.status == ARES_SUCCESS && query->get_addresses().empty()) family.status = ARES_ENODATA;
+  if (family.status == ARES_SUCCESS) family.addresses = query->get_addresses();
+
+  const bool has_answer = std::ranges::any_of(
+      families, [](const Family& entry) { return entry.status == ARES_SUCCESS && !entry.addresses.empty(); });
+  family.refresh_time = Clock::now() + (has_answer ? Clock::duration(kAnswerLifetime) : kFailureLifetime);
+  // A name that has no address at all keeps the old ones: a damaged zone looks the same as a deleted name.
+  if (has_answer && !families[0].query && !families[1].query) {
+    for (Family& entry : families) {
+      if (is_negative_answer(entry.status)) entry.addresses.clear();
+    }
+  }
+  on_change_(host);
+}
+
+Resolver::Resolution Resolver::get_resolution(const std::string& host) const {
+  if (const auto address = parse_socket_address(host)) return {.addresses = {*address}};
+  const auto& [ipv4, ipv6] = hosts_.at(host);
+  Resolution resolution{.is_pending = ipv4.query || ipv6.query, .error = ares_strerror(ipv4.status)};
+  for (size_t index = 0; index < std::max(ipv4.addresses.size(), ipv6.addresses.size()); ++index) {
+    if (index < ipv4.addresses.size()) resolution.addresses.push_back(ipv4.addresses[index]);
+    if (index < ipv6.addresses.size()) resolution.addresses.push_back(ipv6.addresses[index]);
+  }
+  return resolution;
+}
+
+}  // namespace clustermap::net
