@@ -1,1 +1,1 @@
-add_clustermap_library(replica_client USES config)
+add_clustermap_library(replica_client USES config feed)

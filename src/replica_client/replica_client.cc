@@ -17,6 +17,11 @@ constexpr auto kTickInterval = 100ms;
 constexpr int kStaleAfterSilentTicks = 1500ms / kTickInterval;
 constexpr int kDisconnectAfterSilentTicks = 10s / kTickInterval;
 constexpr int kChangeMemberAfterStaleTicks = 2s / kTickInterval;
+// The rest of feed::kMaxFreshAge is for the heartbeat that tells a version 1 subscriber.
+constexpr auto kMaxConfirmationAge = 2s;
+// Rounded up to whole ticks.
+constexpr auto kConfirmationInterval = 150ms;
+constexpr int kMaxPendingConfirmations = 8;
 
 pb::ReplicaEvent make_error_event(ErrorCode code, const std::string& message) {
   pb::ReplicaEvent event;
@@ -50,7 +55,7 @@ ReplicaClient::ReplicaClient(net::EventLoop& loop, const NodeConfig& config, pb:
 
 bool ReplicaClient::is_stale() const {
   return !status_.quorum() ||
-         (sections_ != 0 && (state_.epoch < std::max<EpochNumber>(quorum_epoch_, 1) || lagging_state_));
+         (sections_ != 0 && (!is_state_verified_ || get_confirmation_time() <= os::BootClock::now() - kMaxConfirmationAge));
 }
 
 void ReplicaClient::send_request(pb::ReplicaRequest request, ReplyHandler on_reply) {
@@ -73,10 +78,28 @@ void ReplicaClient::wait_for_read_barrier(BarrierHandler handler) {
 void ReplicaClient::send_read_barrier() {
   pb::ReplicaRequest request;
   request.set_read_barrier(true);
-  send_request(std::move(request), [this, handlers = std::exchange(barrier_handlers_, {})](pb::ReplicaEvent& reply) {
-    const bool is_current = reply.read_barrier_passed() && !lagging_state_;
+  const feed::TimePoint now = os::BootClock::now();
+  next_barrier_time_ = now + kConfirmationInterval;
+  ++pending_barrier_count_;
+  barrier_timer_.cancel();
+  send_request(std::move(request), [this, nonce = freshness_.start_request(now),
+                                    handlers = std::exchange(barrier_handlers_, {})](pb::ReplicaEvent& reply) {
+    --pending_barrier_count_;
+    // A replica passes the barrier also for a consumer that is ahead of it, which is then of another history.
+    const bool is_current = reply.read_barrier_passed() && (sections_ == 0 || is_state_verified_);
+    if (is_current) freshness_.handle_confirmation({nonce, state_.epoch, state_.hash}, state_.epoch, state_.hash);
+    notify_if_staleness_changed();
     for (const BarrierHandler& handler : handlers) handler(is_current);
   });
+}
+
+void ReplicaClient::renew_confirmation() {
+  if (!status_.quorum() || !is_state_verified_ || pending_barrier_count_ >= kMaxPendingConfirmations) return;
+  if (os::BootClock::now() >= next_barrier_time_) send_read_barrier();
+}
+
+void ReplicaClient::notify_if_staleness_changed() {
+  if (std::exchange(was_stale_, is_stale()) != was_stale_) handlers_.on_status();
 }
 
 void ReplicaClient::send_routed_message(pb::RoutedMessage message) {
@@ -122,6 +145,7 @@ void ReplicaClient::handle_disconnect(const std::string& reason) {
     spdlog::warn("replica_disconnected reason={}", reason);
   }
   connection_.reset();
+  is_state_verified_ = false;
   liveness_timer_.cancel();
   reconnect_timer_.start_once(kReconnectDelay, [this] { connect_to_replica(); });
   clear_quorum();
@@ -134,18 +158,18 @@ Status ReplicaClient::handle_event(pb::ReplicaEvent& event) {
     return {};
   }
   if (event.has_error()) return Error{parse_error_code(event.error().code()), event.error().message()};
-  const bool was_stale = is_stale();
   Status status;
   if (event.has_status()) handle_status(*event.mutable_status());
   if (event.has_snapshot_chunk()) status = handle_snapshot_chunk(event.snapshot_chunk());
   if (event.has_update()) status = handle_update(event.update());
   if (event.has_routed_message()) handlers_.on_routed_message(event.routed_message());
-  if (event.has_status() || is_stale() != was_stale) handlers_.on_status();
+  if (std::exchange(was_stale_, is_stale()) != was_stale_ || event.has_status()) handlers_.on_status();
+  if (was_stale_) renew_confirmation();
   return status;
 }
 
 void ReplicaClient::handle_status(pb::ReplicaStatus& status) {
-  if (!status_.quorum()) quorum_epoch_ = status.epoch();
+  if (state_.epoch > 0 && status.hash() == state_.hash) is_state_verified_ = true;
   status_ = std::move(status);
   if (!status_.quorum()) return;
   last_disconnect_reason_.clear();
@@ -164,6 +188,7 @@ Status ReplicaClient::handle_snapshot_chunk(const pb::SnapshotChunk& chunk) {
   if (!snapshot) return snapshot.error();
   if (!*snapshot) return {};
   lagging_state_ = *std::move(snapshot);
+  is_state_verified_ = false;
   adopt_state_if_caught_up();
   return {};
 }
@@ -177,6 +202,7 @@ Status ReplicaClient::handle_update(const pb::StateUpdate& update) {
   if (lagging_state_) {
     adopt_state_if_caught_up();
   } else {
+    is_state_verified_ = true;
     handlers_.on_update(update);
   }
   return {};
@@ -185,6 +211,7 @@ Status ReplicaClient::handle_update(const pb::StateUpdate& update) {
 void ReplicaClient::adopt_state_if_caught_up() {
   if (lagging_state_->epoch <= state_.epoch && lagging_state_->hash != state_.hash) return;
   state_ = *std::exchange(lagging_state_, std::nullopt);
+  is_state_verified_ = true;
   handlers_.on_snapshot();
 }
 
@@ -193,15 +220,18 @@ void ReplicaClient::check_liveness() {
     clear_quorum();
     fail_pending_requests("the replica process stopped answering");
   }
-  stale_tick_count_ = is_stale() ? stale_tick_count_ + 1 : 0;
+  renew_confirmation();
+  notify_if_staleness_changed();
+  stale_tick_count_ = was_stale_ ? stale_tick_count_ + 1 : 0;
   if (silent_tick_count_ >= kDisconnectAfterSilentTicks) return handle_disconnect("the replica is silent");
-  if (tls_context_ && stale_tick_count_ >= kChangeMemberAfterStaleTicks) handle_disconnect("the member has no quorum");
+  if (tls_context_ && stale_tick_count_ >= kChangeMemberAfterStaleTicks) handle_disconnect("the member is stale");
 }
 
 void ReplicaClient::clear_quorum() {
   if (!status_.quorum() && status_.leader_id() == 0) return;
   status_.set_quorum(false);
   status_.set_leader_id(0);
+  was_stale_ = true;
   handlers_.on_status();
 }
 

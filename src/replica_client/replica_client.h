@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "config/config.h"
+#include "feed/freshness.h"
 #include "net/connection.h"
 #include "protocol/epoch_codec.h"
 #include "protocol/local.pb.h"
@@ -14,7 +15,7 @@ namespace clustermap {
 
 // A role's connection to a replica, with a verified copy of the sealed records, whose epoch never decreases.
 // A member's role uses its own replica. A relay on a machine of its own uses any member, and moves to another when
-// that member is silent or has no quorum. Reconnects indefinitely. Handlers run only from the event loop.
+// that member is silent or stale. Reconnects indefinitely. Handlers run only from the event loop.
 class ReplicaClient {
  public:
   struct Handlers {
@@ -38,8 +39,13 @@ class ReplicaClient {
   const EpochState& get_state() const { return state_; }
   // The latest status. While the replica is disconnected or silent, `quorum` is false and `leader_id` is 0.
   const pb::ReplicaStatus& get_status() const { return status_; }
-  // True without quorum, and while get_state() is catching up after a connection.
+  // True without quorum, and unless get_state() has every command that was acknowledged 2 s ago. Periodic read barriers
+  // establish that, so a slow link or a pause of this process cannot hide it.
   bool is_stale() const;
+  // When the latest read barrier that has passed was sent.
+  feed::TimePoint get_confirmation_time() const { return freshness_.get_confirmation_time(); }
+  // The connected replica has shown that get_state() belongs to its history.
+  bool is_state_verified() const { return is_state_verified_; }
 
   void send_request(pb::ReplicaRequest request, ReplyHandler on_reply);
   // Passes true once get_state() includes every command acknowledged before this call, or false without quorum.
@@ -59,6 +65,8 @@ class ReplicaClient {
   void check_liveness();
   void clear_quorum();
   void send_read_barrier();
+  void renew_confirmation();
+  void notify_if_staleness_changed();
   void fail_pending_requests(const std::string& reason);
 
   net::EventLoop& loop_;
@@ -85,8 +93,11 @@ class ReplicaClient {
   // Follows the connected replica for as long as that is behind state_.
   std::optional<EpochState> lagging_state_;
   pb::ReplicaStatus status_;
-  // The replica's epoch when it last gained quorum. Earlier epochs are stale.
-  EpochNumber quorum_epoch_ = 0;
+  bool is_state_verified_ = false;
+  feed::Freshness freshness_;
+  feed::TimePoint next_barrier_time_;
+  int pending_barrier_count_ = 0;
+  bool was_stale_ = true;  // As of the last on_status.
 
   uint64_t next_tag_ = 1;
   std::unordered_map<uint64_t, ReplyHandler> reply_handlers_;

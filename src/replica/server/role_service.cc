@@ -61,8 +61,8 @@ void RoleService::adopt_channel(pb::Role role, std::unique_ptr<Channel> channel,
   const SessionId id = ++last_session_id_;
   channel->on_frame = [this, id](std::string_view payload) { handle_frame(id, payload); };
   channel->on_close = [this, id] { sessions_.erase(id); };
-  channel->connection->send_message(make_status_event(std::move(status)));
-  sessions_.emplace(id, Session{role, std::move(channel), std::nullopt, {}});
+  status_event_ = make_status_event(std::move(status));
+  send_status(sessions_.emplace(id, Session{role, std::move(channel), std::nullopt, {}}).first->second);
 }
 
 void RoleService::handle_frame(SessionId id, std::string_view payload) {
@@ -143,6 +143,7 @@ pb::ReplicaEvent RoleService::read_history(Session& session, const Request& requ
 }
 
 void RoleService::finish_barrier(SessionId id, uint64_t tag, bool is_passed) {
+  set_lagging(!is_passed);
   // The feed of a suspect member has not started, so its consumer may hold any older state.
   if (!is_passed || node_.is_suspect()) return send_reply(id, tag, make_error_event(make_no_quorum_error(member_id_)));
   on_barrier_passed_();
@@ -153,6 +154,22 @@ void RoleService::finish_barrier(SessionId id, uint64_t tag, bool is_passed) {
   if (session == sessions_.end() || !session->second.feed) return send_reply(id, tag, std::move(event));
   session->second.feed->add_reply(std::move(event));
   send_feed_events();
+}
+
+void RoleService::set_lagging(bool is_lagging) {
+  if (std::exchange(is_lagging_, is_lagging) == is_lagging) return;
+  for (const auto& [id, session] : sessions_) {
+    if (session.role == pb::ROLE_RELAY) send_status(session);
+  }
+}
+
+// A follower behind a slow link has quorum, because the commit index reaches it as late as the entries. A version 1
+// relay sends no periodic barriers and takes quorum for freshness, so it is told of those of the member's own roles.
+void RoleService::send_status(const Session& session) {
+  const bool has_quorum = status_event_.status().quorum();
+  status_event_.mutable_status()->set_quorum(has_quorum && !(is_lagging_ && session.role == pb::ROLE_RELAY));
+  send_optional_event(*session.channel, status_event_);
+  status_event_.mutable_status()->set_quorum(has_quorum);
 }
 
 void RoleService::send_reply(SessionId id, uint64_t tag, pb::ReplicaEvent event) {
@@ -190,8 +207,8 @@ void RoleService::deliver_routed_message(pb::RoutedMessage message) {
 }
 
 void RoleService::publish_status(pb::ReplicaStatus status) {
-  const pb::ReplicaEvent event = make_status_event(std::move(status));
-  for (const auto& [id, session] : sessions_) send_optional_event(*session.channel, event);
+  status_event_ = make_status_event(std::move(status));
+  for (const auto& [id, session] : sessions_) send_status(session);
   send_feed_events();
 }
 

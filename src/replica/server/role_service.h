@@ -34,6 +34,8 @@ class RoleService {
   void send_epochs(const Session& session, const pb::ReplicaRequest& request) const;
   pb::ReplicaEvent read_history(Session& session, const pb::ReplicaRequest& request) const;
   void finish_barrier(SessionId id, uint64_t tag, bool is_passed);
+  void set_lagging(bool is_lagging);
+  void send_status(const Session& session);
   void route_message(SessionId id, pb::RoutedMessage message);
   // Does nothing if the session has ended.
   void send_reply(SessionId id, uint64_t tag, pb::ReplicaEvent event);
@@ -46,6 +48,8 @@ class RoleService {
   net::Callback on_barrier_passed_;
   std::map<SessionId, Session> sessions_;
   SessionId last_session_id_;
+  pb::ReplicaEvent status_event_;
+  bool is_lagging_ = false;  // The latest read barrier has failed.
   net::Timer feed_timer_;
 };
 

@@ -1,0 +1,147 @@
+"""A member or a relay that reports fresh has every epoch that was acknowledged more than 3 s ago."""
+
+import contextlib
+import dataclasses
+import os
+import re
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from clustermap.relay_connection import Credentials
+from harness import wait_until
+from harness.slow_link import SlowLink
+from harness.subscribers import encode_public_key, expect_event, grant_client, send_hello
+
+MAX_FRESH_AGE_S = 3
+SLOW_DURATION_S = 8
+
+
+class EpochLog:
+    """Applies large commands through `member` and records when each epoch was acknowledged."""
+
+    def __init__(self, member):
+        self.member = member
+        self.acknowledgements = []
+
+    def apply_commands(self, duration_s):
+        deadline = time.monotonic() + duration_s
+        keys = [encode_public_key(Credentials(os.urandom(32), client_name="load")) for _ in range(2)]
+        while time.monotonic() < deadline:
+            grant = {"type": "client.grant", "public_keys": keys, "pools": {}}
+            commands = [grant | {"name": os.urandom(50).hex()} for _ in range(40)]
+            response = self.member.send_command({"type": "batch", "commands": commands})
+            assert response.status == 200 or response.json["error"]["retryable"], response.body
+            if response.status == 200:
+                self.acknowledgements.append((time.monotonic(), response.json["epoch"]))
+            time.sleep(0.02)
+
+    def get_required_epoch(self):
+        limit = time.monotonic() - MAX_FRESH_AGE_S
+        return max((epoch for ack_time, epoch in self.acknowledgements if ack_time <= limit), default=0)
+
+    def check_under_load(self, *checks):
+        """Calls each of `checks` repeatedly, with the epoch that a fresh node must have."""
+        with ThreadPoolExecutor() as pool:
+            load = pool.submit(self.apply_commands, SLOW_DURATION_S)
+            while not load.done():
+                for check in checks:
+                    check(self.get_required_epoch())
+                time.sleep(0.1)
+            load.result()
+        assert self.get_required_epoch() > 0
+
+
+def check_relay(cluster, port, credentials, required_epoch):
+    with contextlib.closing(send_hello(cluster, port, credentials)) as connection:
+        heartbeat = expect_event(connection, "heartbeat")
+    assert (connection.greeting.stale and heartbeat.stale) or heartbeat.epoch >= required_epoch
+    return heartbeat
+
+
+def route_through_link(cluster, nodes, member, stack):
+    """Makes `nodes` connect to `member` through a new link from their next start."""
+    link = stack.enter_context(contextlib.closing(SlowLink(cluster.ports.allocate_ports(3), member.port)))
+    for node in nodes:
+        node.config_file.write_text(node.config_file.read_text().replace(member.address, f"127.0.0.1:{link.port}"))
+    return link
+
+
+@pytest.fixture
+def stack():
+    with contextlib.ExitStack() as exit_stack:
+        yield exit_stack
+
+
+@pytest.fixture
+def small_cluster(create_cluster):
+    return create_cluster(member_count=3)
+
+
+def test_follower_behind_a_slow_link_is_stale(small_cluster, stack):
+    cluster = small_cluster
+    credentials = grant_client(cluster, "vm")
+    *others, follower = cluster.members
+    cluster.kill_nodes()
+    links = [route_through_link(cluster, others, follower, stack)]
+    links += [route_through_link(cluster, [follower], member, stack) for member in others]
+    for member in others:
+        member.start()
+    log = EpochLog(cluster.wait_for_leader())
+    cluster.start()
+
+    def check_readiness(required_epoch):
+        is_ready = follower.get("/readyz").status == 200
+        epoch = int(re.search(rb"^clustermap_epoch (\d+)", follower.get("/metrics").body, re.MULTILINE)[1])
+        assert not is_ready or epoch >= required_epoch
+
+    for link in links:
+        link.bytes_per_second = 30_000
+    log.check_under_load(check_readiness, lambda epoch: check_relay(cluster, follower.subscriber_port, credentials, epoch))
+    assert follower.get("/readyz").status == 503
+    for link in links:
+        link.bytes_per_second = None
+    wait_until(lambda: follower.get("/readyz").status == 200, "the follower's readiness")
+
+
+def test_standalone_relay_behind_a_slow_link_is_stale(small_cluster, stack):
+    cluster = small_cluster
+    credentials = grant_client(cluster, "vm")
+    relay = cluster.create_relay("edge")
+    links = [route_through_link(cluster, [relay], member, stack) for member in cluster.members]
+    relay.start()
+    wait_until(lambda: not check_relay(cluster, relay.port, credentials, 0).stale, "a fresh relay")
+    for link in links:
+        link.bytes_per_second = 20_000
+    EpochLog(cluster.members[0]).check_under_load(lambda epoch: check_relay(cluster, relay.port, credentials, epoch))
+
+
+def test_relay_is_stale_when_it_resumes_from_a_pause(small_cluster, stack):
+    cluster = small_cluster
+    credentials = grant_client(cluster, "vm")
+    relay = cluster.create_relay("edge")
+    links = [route_through_link(cluster, [relay], member, stack) for member in cluster.members]
+    relay.start()
+    wait_until(lambda: not check_relay(cluster, relay.port, credentials, 0).stale, "a fresh relay")
+    relay.send_signal(signal.SIGSTOP)
+    # The epochs of the pause are still in transit when it ends.
+    for link in links:
+        link.bytes_per_second = 20_000
+    log = EpochLog(cluster.members[0])
+    log.apply_commands(MAX_FRESH_AGE_S + 2)
+    required_epoch = log.get_required_epoch()
+    relay.send_signal(signal.SIGCONT)
+    check_relay(cluster, relay.port, credentials, required_epoch)
+
+
+def test_client_is_refused_as_soon_as_its_fence_is_acknowledged(create_cluster):
+    cluster = create_cluster(member_count=3, settings={"replica": {"seal_interval_ms": 250}})
+    client = grant_client(cluster, "vm")
+    for index, member in enumerate(cluster.members * 3):
+        cluster.apply_command({"type": "flag.set", "flag": "noout", "scope": "cluster"})
+        credentials = dataclasses.replace(client, instance_id=f"boot{index}")
+        cluster.apply_command({"type": "blocklist.add", "client": "vm", "instance_id": credentials.instance_id})
+        with contextlib.closing(send_hello(cluster, member.subscriber_port, credentials)) as connection:
+            assert connection.receive_event().disconnect.code == "blocklisted"
