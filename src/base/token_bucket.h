@@ -6,11 +6,12 @@
 namespace clustermap {
 
 // A rate limit that permits bursts. It starts full.
-class TokenBucket {
+template <typename ClockType>
+class BasicTokenBucket {
  public:
-  using Clock = std::chrono::steady_clock;
+  using Clock = ClockType;
 
-  TokenBucket(double tokens_per_second, double capacity)
+  BasicTokenBucket(double tokens_per_second, double capacity)
       : tokens_per_second_(tokens_per_second), fill_duration_(to_duration(capacity)) {}
 
   // Takes nothing and returns false if the bucket holds fewer than `token_count`.
@@ -30,12 +31,15 @@ class TokenBucket {
 
  private:
   Clock::duration to_duration(double token_count) const {
-    return std::chrono::duration_cast<Clock::duration>(std::chrono::duration<double>(token_count / tokens_per_second_));
+    return std::chrono::duration_cast<typename Clock::duration>(
+        std::chrono::duration<double>(token_count / tokens_per_second_));
   }
 
   double tokens_per_second_;
   Clock::duration fill_duration_;
   Clock::time_point empty_time_ = Clock::time_point::min();
 };
+
+using TokenBucket = BasicTokenBucket<std::chrono::steady_clock>;
 
 }  // namespace clustermap

@@ -55,7 +55,8 @@ ReplicaClient::ReplicaClient(net::EventLoop& loop, const NodeConfig& config, pb:
 
 bool ReplicaClient::is_stale() const {
   return !status_.quorum() ||
-         (sections_ != 0 && (!is_state_verified_ || get_confirmation_time() <= os::BootClock::now() - kMaxConfirmationAge));
+         (sections_ != 0 &&
+          (!is_state_verified_ || get_confirmation_time() <= os::BootClock::now() - kMaxConfirmationAge));
 }
 
 void ReplicaClient::send_request(pb::ReplicaRequest request, ReplyHandler on_reply) {

@@ -5,8 +5,8 @@
 
 #include <algorithm>
 
-#include "protocol/epoch_codec.h"
 #include "protocol/log.pb.h"
+#include "protocol/past_epoch.h"
 
 namespace clustermap::store {
 namespace {
@@ -27,11 +27,12 @@ Table get_table(Series series) {
 std::string make_principal_prefix(std::string_view principal) { return "p" + make_request_key(principal, {}); }
 
 std::string encode_sections(const pb::StoredEpoch& stored, SectionMask sections) {
-  SectionDigests digests{};
-  for (size_t section = 0; section < digests.size(); ++section) {
-    stored.digests(static_cast<int>(section)).copy(digests[section].data(), digests[section].size());
-  }
-  return filter_delta(parse_row<pb::EpochDelta>(stored.delta()), digests, sections).SerializeAsString();
+  pb::EpochDelta digests;
+  *digests.mutable_section_digests() = stored.digests();
+  // Concatenated messages merge, which saves parsing the delta.
+  if (sections == kPublishedSections) return stored.delta() + digests.SerializeAsString();
+  return filter_delta(parse_row<pb::EpochDelta>(stored.delta()), get_section_digests(digests).value(), sections)
+      .SerializeAsString();
 }
 
 bool matches_request(const pb::CommandResult& result, const ListRequest& request, CommandIndex first_index) {
@@ -255,8 +256,7 @@ pb::EncodedEpochsEvent::Epochs History::read_epochs(EpochNumber first_epoch, uin
   for (uint64_t row_number = first_row; row_number < end_row && read_bytes < kMaxReplyBytes; ++row_number) {
     auto stored = read_message<pb::StoredEpoch>(Series::kEpochs, row_number);
     read_bytes += stored.delta().size();
-    reply.add_deltas(sections == kPublishedSections ? std::move(*stored.mutable_delta())
-                                                    : encode_sections(stored, sections));
+    reply.add_deltas(encode_sections(stored, sections));
   }
   return reply;
 }

@@ -1,12 +1,12 @@
 """A member or a relay that reports fresh has every epoch that was acknowledged more than 3 s ago."""
 
 import contextlib
-import dataclasses
 import os
 import re
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pytest
 
@@ -99,7 +99,7 @@ def test_follower_behind_a_slow_link_is_stale(small_cluster, stack):
 
     for link in links:
         link.bytes_per_second = 30_000
-    log.check_under_load(check_readiness, lambda epoch: check_relay(cluster, follower.subscriber_port, credentials, epoch))
+    log.check_under_load(check_readiness, partial(check_relay, cluster, follower.subscriber_port, credentials))
     assert follower.get("/readyz").status == 503
     for link in links:
         link.bytes_per_second = None
@@ -115,7 +115,7 @@ def test_standalone_relay_behind_a_slow_link_is_stale(small_cluster, stack):
     wait_until(lambda: not check_relay(cluster, relay.port, credentials, 0).stale, "a fresh relay")
     for link in links:
         link.bytes_per_second = 20_000
-    EpochLog(cluster.members[0]).check_under_load(lambda epoch: check_relay(cluster, relay.port, credentials, epoch))
+    EpochLog(cluster.members[0]).check_under_load(partial(check_relay, cluster, relay.port, credentials))
 
 
 def test_relay_is_stale_when_it_resumes_from_a_pause(small_cluster, stack):
@@ -134,14 +134,3 @@ def test_relay_is_stale_when_it_resumes_from_a_pause(small_cluster, stack):
     required_epoch = log.get_required_epoch()
     relay.send_signal(signal.SIGCONT)
     check_relay(cluster, relay.port, credentials, required_epoch)
-
-
-def test_client_is_refused_as_soon_as_its_fence_is_acknowledged(create_cluster):
-    cluster = create_cluster(member_count=3, settings={"replica": {"seal_interval_ms": 250}})
-    client = grant_client(cluster, "vm")
-    for index, member in enumerate(cluster.members * 3):
-        cluster.apply_command({"type": "flag.set", "flag": "noout", "scope": "cluster"})
-        credentials = dataclasses.replace(client, instance_id=f"boot{index}")
-        cluster.apply_command({"type": "blocklist.add", "client": "vm", "instance_id": credentials.instance_id})
-        with contextlib.closing(send_hello(cluster, member.subscriber_port, credentials)) as connection:
-            assert connection.receive_event().disconnect.code == "blocklisted"

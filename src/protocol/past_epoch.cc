@@ -1,0 +1,21 @@
+#include "protocol/past_epoch.h"
+
+namespace clustermap {
+
+std::optional<SectionDigests> get_section_digests(const pb::EpochDelta& delta) {
+  SectionDigests digests{};
+  if (delta.section_digests_size() != std::ssize(digests)) return std::nullopt;
+  for (size_t index = 0; index < digests.size(); ++index) {
+    delta.section_digests(static_cast<int>(index)).copy(digests[index].data(), digests[index].size());
+  }
+  return digests;
+}
+
+std::optional<pb::EpochDelta> filter_past_delta(const pb::EpochDelta& delta, SectionMask sections) {
+  if (sections == kPublishedSections) return delta;
+  const std::optional<SectionDigests> digests = get_section_digests(delta);
+  if (!digests) return std::nullopt;
+  return filter_delta(delta, *digests, sections);
+}
+
+}  // namespace clustermap
