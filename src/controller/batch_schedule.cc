@@ -1,5 +1,8 @@
 #include "controller/batch_schedule.h"
 
+#include <algorithm>
+#include <utility>
+
 namespace clustermap::controller {
 
 CommandBodies BatchSchedule::select_batch(const CommandBodies& pending, ServiceTime now) {
@@ -14,17 +17,7 @@ CommandBodies BatchSchedule::select_batch(const CommandBodies& pending, ServiceT
   }
   retries_ = std::move(pending_retries);
 
-  if (new_bodies.empty()) {
-    batch_time_.reset();
-  } else if (!batch_time_) {
-    batch_time_ = std::max(now + kGatherDelay, earliest_batch_time_);
-  }
-  CommandBodies batch = std::move(due_retries);
-  if (batch_time_ && *batch_time_ <= now) {
-    batch = std::move(new_bodies);
-    earliest_batch_time_ = now + kMinBatchInterval;
-    if (batch.size() <= kMaxBatchSize) batch_time_.reset();
-  }
+  CommandBodies batch = is_batch_due(new_bodies.size(), now) ? std::move(new_bodies) : std::move(due_retries);
   batch.resize(std::min(batch.size(), kMaxBatchSize));
   for (const std::string& body : batch) {
     Retry& retry = retries_[body];
@@ -32,6 +25,27 @@ CommandBodies BatchSchedule::select_batch(const CommandBodies& pending, ServiceT
     retry.time = now + duration_cast<ServiceTime>(retry.delay);
   }
   return batch;
+}
+
+bool BatchSchedule::is_batch_due(size_t new_count, ServiceTime now) {
+  if (new_count > std::exchange(waiting_count_, new_count)) {
+    if (now - std::exchange(last_arrival_time_, now) >= kQuietPeriod) gather_end_time_ = now + kGatherDelay;
+  }
+  const bool is_remainder = std::exchange(has_oversized_batch_, false);
+  if (new_count == 0) return false;
+  if (!is_remainder) {
+    const ServiceTime last_batch_time = batch_times_.back();
+    const ServiceTime due_time =
+        gather_end_time_.value_or(std::min(last_arrival_time_ + kBurstGap, last_batch_time + kMaxBatchInterval));
+    if (now < std::max({due_time, last_batch_time + kMinBatchInterval, batch_times_.front() + kFourBatchSpan})) {
+      return false;
+    }
+    batch_times_ = {batch_times_[1], batch_times_[2], now};
+    gather_end_time_.reset();
+  }
+  waiting_count_ -= std::min(new_count, kMaxBatchSize);
+  has_oversized_batch_ = waiting_count_ > 0;
+  return true;
 }
 
 }  // namespace clustermap::controller

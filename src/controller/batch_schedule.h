@@ -1,20 +1,27 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <unordered_map>
 
 #include "base/backoff.h"
-#include "controller/liveness_tracker.h"
+#include "controller/types.h"
 
 namespace clustermap::controller {
 
 // Groups one kind of internal command into batches, each of which becomes one epoch. Does no I/O.
+// A command after a quiet period goes out at once, the last of a burst soon after the burst ends, and commands that
+// arrive within 2 s make at most four batches, however they are spread.
 class BatchSchedule {
  public:
-  // A lone failure must be published within 500 ms, and reports that arrive over 2 s must make at most 4 epochs, the
-  // last within 1 s. These values send batches 0.25, 1, 1.75 and 2.5 s after the first command is pending.
-  static constexpr ServiceTime kGatherDelay{250};
-  static constexpr ServiceTime kMinBatchInterval{750};
+  static constexpr ServiceTime kQuietPeriod{750};
+  static constexpr ServiceTime kGatherDelay{20};
+  // During a burst, a batch waits for this gap between two commands, or else for kMaxBatchInterval.
+  static constexpr ServiceTime kBurstGap{200};
+  static constexpr ServiceTime kMinBatchInterval{550};
+  static constexpr ServiceTime kMaxBatchInterval{1200};
+  // Any four consecutive batches span at least this time.
+  static constexpr ServiceTime kFourBatchSpan{2100};
   static constexpr size_t kMaxBatchSize = 1000;
   static constexpr Backoff kRetryBackoff{std::chrono::seconds(1), std::chrono::seconds(30)};
 
@@ -28,9 +35,16 @@ class BatchSchedule {
     Backoff::Duration delay;
   };
 
+  static constexpr ServiceTime kLongAgo = -std::chrono::hours(1);
+
+  bool is_batch_due(size_t new_count, ServiceTime now);
+
   std::unordered_map<std::string, Retry> retries_;
-  std::optional<ServiceTime> batch_time_;
-  ServiceTime earliest_batch_time_{};
+  size_t waiting_count_ = 0;
+  bool has_oversized_batch_ = false;
+  std::optional<ServiceTime> gather_end_time_;
+  ServiceTime last_arrival_time_ = kLongAgo;
+  std::array<ServiceTime, 3> batch_times_{kLongAgo, kLongAgo, kLongAgo};  // Oldest first.
 };
 
 }  // namespace clustermap::controller

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "map/keys.h"
+#include "map/record_codec.h"
 
 namespace clustermap::controller {
 

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "controller/liveness_tracker.h"
+#include "base/record_reader.h"
+#include "controller/types.h"
 
 namespace clustermap::controller {
 

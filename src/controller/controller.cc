@@ -7,12 +7,13 @@
 
 #include "controller/batch_schedule.h"
 #include "controller/blocklist_expiry.h"
+#include "controller/liveness_tracker.h"
 #include "replica_client/replica_client.h"
 
 namespace clustermap::controller {
 namespace {
 
-constexpr ServiceTime kTickInterval{20};
+constexpr ServiceTime kTickInterval{10};
 constexpr ServiceTime kScanInterval{1000};
 // A longer tick means that this process was paused, and notices may be waiting.
 constexpr std::chrono::milliseconds kMaxTickDuration{200};
@@ -91,7 +92,20 @@ class Controller {
     submit_due_commands(boots_, tracker_.list_boots(now));
     if (!is_scan_due) return;
     submit_due_commands(mark_outs_, tracker_.list_mark_outs(now));
-    submit_due_commands(expiries_, list_blocklist_expiries(replica_.get_state().records, net::get_unix_time_ms()));
+    submit_due_commands(expiries_,
+                        list_blocklist_expiries(replica_.get_state().records, replica_.get_status().expiry_time_ms()));
+    send_warnings(now);
+  }
+
+  void send_warnings(ServiceTime now) {
+    pb::GatewayMessage payload;
+    const auto warnings = tracker_.list_warnings(now);
+    payload.mutable_controller_warnings()->mutable_warnings()->Assign(warnings.begin(), warnings.end());
+    pb::RoutedMessage message;
+    message.set_scope(pb::RoutedMessage::ALL_MEMBERS);
+    message.set_role(pb::ROLE_GATEWAY);
+    message.set_payload(payload.SerializeAsString());
+    replica_.send_routed_message(std::move(message));
   }
 
   void submit_due_commands(Pipeline& pipeline, const CommandBodies& pending) {

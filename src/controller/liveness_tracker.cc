@@ -1,5 +1,7 @@
 #include "controller/liveness_tracker.h"
 
+#include <fmt/format.h>
+
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -12,7 +14,14 @@ namespace {
 using map::to_view;
 using nlohmann::json;
 
-constexpr size_t kMinReporterHostCount = 2;
+// In beacon timeouts: a daemon that is silent for this long goes down whatever the guards say.
+constexpr int kMaxGuardTimeouts = 4;
+// In beacon timeouts: the longest wait of an isolated daemon's boot.
+constexpr int kMaxBootHoldTimeouts = 2;
+// The client library relies on this limit to know when an earlier boot notice can no longer take effect.
+constexpr std::chrono::seconds kBootNoticeLifetime{10};
+// A transition that has been due for this long is reported as blocked.
+constexpr std::chrono::seconds kBlockedWarningDelay{5};
 constexpr uint32_t kFlapCountThreshold = 3;
 constexpr uint32_t kMaxFlapDoublings = 5;
 
@@ -22,31 +31,23 @@ void LivenessTracker::add_notice(const pb::DaemonNoticeBatch::Entry& entry, Serv
   const fb::Daemon* sender = find_daemon(entry.daemon_id());
   if (sender == nullptr || to_view(sender->public_key()) != entry.public_key()) return;
   const pb::DaemonNotice& notice = entry.notice();
-  if (!sender->up() || to_view(sender->instance_id()) != entry.instance_id()) {
+  const bool is_booted_process = to_view(sender->instance_id()) == entry.instance_id();
+  if (is_booted_process && notice.has_failure_report()) {
+    reports_.add_report(sender->id(), sender->up(), notice.failure_report(), now);
+  }
+  if (!sender->up() || !is_booted_process) {
     if (notice.has_boot()) boot_requests_[sender->id()] = {entry, now};
     return;
   }
   get_timers(*sender, now).last_beacon = now;
   if (evidence_.contains(sender->id())) get_evidence(*sender).has_beacon_timed_out = false;
   if (notice.shutdown()) get_evidence(*sender).is_shutting_down = true;
-  if (notice.has_failure_report()) add_failure_report(sender->id(), notice.failure_report(), now);
-}
-
-void LivenessTracker::add_failure_report(DaemonId reporter_id, const pb::DaemonNotice::FailureReport& report,
-                                         ServiceTime now) {
-  const fb::Daemon* target = find_daemon(report.target_id());
-  if (target == nullptr || !target->up() || target->id() == reporter_id ||
-      target->up_from_epoch() != report.target_up_from_epoch())
-    return;
-  if (report.withdrawn()) {
-    get_evidence(*target).report_times.erase(reporter_id);
-  } else {
-    get_evidence(*target).report_times[reporter_id] = now;
-  }
 }
 
 void LivenessTracker::clear_notices(ServiceTime now) {
+  reports_.clear_reports();
   evidence_.clear();
+  failure_times_.clear();
   boot_requests_.clear();
   listening_start_ = now;
 }
@@ -55,18 +56,29 @@ void LivenessTracker::scan_daemons(ServiceTime now) {
   std::vector<const fb::Daemon*> up_daemons;
   std::vector<const fb::Daemon*> down_daemons;
   std::set<std::string_view> live_racks;
+  std::map<std::string_view, int> up_surpluses;
   records_.scan_records(map::kDaemonPrefix, "", [&](std::string_view, std::string_view value) {
     if (const auto* daemon = map::decode_record<fb::Daemon>(value)) {
       (daemon->up() ? up_daemons : down_daemons).push_back(daemon);
+      up_surpluses[to_view(daemon->rack())] += daemon->up() ? 1 : -1;
       if (daemon->up()) live_racks.insert(to_view(daemon->rack()));
     }
     return true;
   });
+  mostly_down_racks_.clear();
+  for (const auto& [rack, up_surplus] : up_surpluses) {
+    if (up_surplus < 0) mostly_down_racks_.emplace(rack);
+  }
+  overdue_out_count_ = 0;
   for (const fb::Daemon* daemon : down_daemons) {
     // When a rack returns, each of its daemons gets the whole interval to boot.
     DaemonTimers& timers = get_timers(*daemon, now);
     if (!daemon->is_in() || !live_racks.contains(to_view(daemon->rack()))) timers.out_timer_start = now;
+    if (daemon->is_in() && now - timers.state_start >= settings_.down_out_interval + kBlockedWarningDelay) {
+      ++overdue_out_count_;
+    }
   }
+  reports_.count_daemons(up_daemons);
   check_beacons(up_daemons, now);
   if (timers_.size() > up_daemons.size() + down_daemons.size()) {
     std::erase_if(timers_, [this](const auto& item) { return find_daemon(item.first) == nullptr; });
@@ -75,67 +87,80 @@ void LivenessTracker::scan_daemons(ServiceTime now) {
 
 void LivenessTracker::check_beacons(const std::vector<const fb::Daemon*>& up_daemons, ServiceTime now) {
   const ServiceTime timeout = settings_.beacon_timeout;
-  size_t late_count = 0;
-  std::vector<const fb::Daemon*> timed_out_daemons;
+  const auto get_silence = [&](const fb::Daemon* daemon) {
+    return now - std::max(listening_start_, get_timers(*daemon, now).last_beacon);
+  };
+  // If over a third of the daemons fall silent and no peer reports them, it is probably the map service that is cut
+  // off.
+  const size_t late_count =
+      std::ranges::count_if(up_daemons, [&](auto* late) { return get_silence(late) >= timeout / 2; });
+  const bool is_mass_silence = late_count > std::max<size_t>(1, up_daemons.size() / 3);
+  if (is_mass_silence) mass_silence_time_ = now;
+  // The daemons do not all return at the same moment.
+  const bool is_guarded = mass_silence_time_ && now - *mass_silence_time_ < timeout / 2;
+  held_silent_count_ = 0;
   for (const fb::Daemon* daemon : up_daemons) {
-    const ServiceTime silence = now - std::max(listening_start_, get_timers(*daemon, now).last_beacon);
-    if (silence >= timeout / 2) ++late_count;
-    if (silence >= timeout) timed_out_daemons.push_back(daemon);
+    const ServiceTime silence = get_silence(daemon);
+    if (silence < timeout) continue;
+    const bool is_past_guards = silence >= kMaxGuardTimeouts * timeout;
+    if (is_guarded && !is_past_guards && !reports_.is_reported(daemon->id())) {
+      ++held_silent_count_;
+      continue;
+    }
+    FailureEvidence& evidence = get_evidence(*daemon);
+    evidence.has_beacon_timed_out = true;
+    evidence.is_past_guards = is_past_guards;
   }
-  if (timed_out_daemons.empty()) return;
-  // If over a third of the daemons fall silent and no peer reports them, it is the map service that is cut off.
-  if (late_count > std::max<size_t>(1, up_daemons.size() / 3)) {
-    listening_start_ = now;
-    return;
-  }
-  for (const fb::Daemon* daemon : timed_out_daemons) get_evidence(*daemon).has_beacon_timed_out = true;
 }
 
 CommandBodies LivenessTracker::list_failures(ServiceTime now) {
+  std::erase_if(evidence_, [&](const auto& item) {
+    const fb::Daemon* daemon = find_daemon(item.first);
+    return daemon == nullptr || !daemon->up() || daemon->up_from_epoch() != item.second.up_from_epoch ||
+           !(item.second.is_shutting_down || item.second.has_beacon_timed_out);
+  });
+  reports_.judge_reports(now);
+  std::map<DaemonId, json> commands;
+  for (const DaemonId id : reports_.get_failed_ids()) commands[id] = {{"reason", "reports"}};
+  for (const auto& [id, evidence] : evidence_) {
+    if (evidence.is_shutting_down) {
+      commands[id] = {{"reason", "shutdown"}};
+    } else if (evidence.is_past_guards) {
+      commands[id] = {{"reason", "beacon_timeout"}, {"force", true}};
+    } else {
+      commands.try_emplace(id, json{{"reason", "beacon_timeout"}});
+    }
+  }
+
   CommandBodies bodies;
-  for (auto item = evidence_.begin(); item != evidence_.end();) {
-    auto& [id, evidence] = *item;
-    std::erase_if(evidence.report_times,
-                  [&](const auto& report) { return now - report.second >= settings_.report_lifetime; });
-    const fb::Daemon* daemon = find_daemon(id);
-    const char* reason = find_failure_reason(evidence);
-    const bool concerns_current_boot =
-        daemon != nullptr && daemon->up() && daemon->up_from_epoch() == evidence.up_from_epoch;
-    if (!concerns_current_boot || (reason == nullptr && evidence.report_times.empty())) {
-      item = evidence_.erase(item);
-      continue;
-    }
-    if (reason != nullptr && (evidence.is_shutting_down || !is_flag_set("nodown", *daemon))) {
-      bodies.push_back(
-          json{{"type", "daemon.fail"}, {"id", id}, {"up_from_epoch", evidence.up_from_epoch}, {"reason", reason}}
-              .dump());
-    }
-    ++item;
+  const auto previous_times = std::exchange(failure_times_, {});
+  for (auto& [id, command] : commands) {
+    const fb::Daemon& daemon = *find_daemon(id);
+    const auto previous_time = previous_times.find(id);
+    failure_times_[id] = previous_time == previous_times.end() ? now : previous_time->second;
+    get_timers(daemon, now).was_reported = command["reason"] == "reports";
+    if (command["reason"] != "shutdown" && is_flag_set("nodown", daemon)) continue;
+    command.update({{"type", "daemon.fail"}, {"id", id}, {"up_from_epoch", daemon.up_from_epoch()}});
+    bodies.push_back(command.dump());
   }
   return bodies;
-}
-
-const char* LivenessTracker::find_failure_reason(const FailureEvidence& evidence) const {
-  if (evidence.is_shutting_down) return "shutdown";
-  std::set<std::string_view> reporter_hosts;
-  for (const auto& [reporter_id, time] : evidence.report_times) {
-    const fb::Daemon* reporter = find_daemon(reporter_id);
-    if (reporter != nullptr && reporter->up()) reporter_hosts.insert(to_view(reporter->host()));
-    if (reporter_hosts.size() == kMinReporterHostCount) return "reports";
-  }
-  return evidence.has_beacon_timed_out ? "beacon_timeout" : nullptr;
 }
 
 CommandBodies LivenessTracker::list_boots(ServiceTime now) {
   std::erase_if(boot_requests_, [&](const auto& item) {
     const fb::Daemon* daemon = find_daemon(item.first);
     return daemon == nullptr || daemon->up_from_epoch() != item.second.entry.notice().boot().previous_up_from_epoch() ||
-           now - item.second.time >= settings_.report_lifetime;
+           now - item.second.time >= kBootNoticeLifetime;
   });
   CommandBodies bodies;
+  held_boot_count_ = 0;
   for (const auto& [id, request] : boot_requests_) {
     const fb::Daemon& daemon = *find_daemon(id);
     if (is_flag_set("noup", daemon) || is_boot_delayed(daemon, now)) continue;
+    if (to_view(daemon.instance_id()) == request.entry.instance_id() && may_be_isolated(daemon, now)) {
+      held_boot_count_ += reports_.is_isolated(id) ? 1 : 0;
+      continue;
+    }
     const pb::DaemonNotice::Boot& boot = request.entry.notice().boot();
     bodies.push_back(json{{"type", "daemon.boot"},
                           {"id", id},
@@ -146,6 +171,16 @@ CommandBodies LivenessTracker::list_boots(ServiceTime now) {
                          .dump(-1, ' ', false, json::error_handler_t::replace));
   }
   return bodies;
+}
+
+bool LivenessTracker::may_be_isolated(const fb::Daemon& daemon, ServiceTime now) {
+  const DaemonTimers& timers = get_timers(daemon, now);
+  const ServiceTime down_duration = now - timers.state_start;
+  if (reports_.is_isolated(daemon.id())) return down_duration < kMaxBootHoldTimeouts * settings_.beacon_timeout;
+  // Its own reports may start later than those against it.
+  const bool is_rack_down = mostly_down_racks_.contains(to_view(daemon.rack()));
+  return timers.was_reported &&
+         down_duration < (is_rack_down ? FailureReports::kLongDelay : FailureReports::kShortDelay);
 }
 
 bool LivenessTracker::is_boot_delayed(const fb::Daemon& daemon, ServiceTime now) {
@@ -165,6 +200,37 @@ CommandBodies LivenessTracker::list_mark_outs(ServiceTime now) const {
   return bodies;
 }
 
+std::vector<pb::ReplicaStatus::Warning> LivenessTracker::list_warnings(ServiceTime now) const {
+  std::vector<pb::ReplicaStatus::Warning> warnings;
+  const auto add_warning = [&](size_t daemon_count, const char* code, std::string_view condition, const char* remedy) {
+    if (daemon_count == 0) return;
+    pb::ReplicaStatus::Warning& warning = warnings.emplace_back();
+    warning.set_code(code);
+    warning.set_message(fmt::format("{} daemons {}", daemon_count, condition));
+    warning.set_remedy(remedy);
+  };
+  const auto max_silence_seconds = (kMaxGuardTimeouts * settings_.beacon_timeout).count();
+  add_warning(held_silent_count_, "daemons_silent",
+              fmt::format("fell silent together and no peer reports them; they stay up for {} s of silence",
+                          max_silence_seconds),
+              "check the network between the daemons and the relays, or run `clustermapctl daemon mark-down`");
+  add_warning(
+      std::ranges::count_if(failure_times_, [&](auto& item) { return now - item.second >= kBlockedWarningDelay; }),
+      "mark_down_blocked",
+      fmt::format("have failed but stay up, because of the flag nodown or because too few would be up; the "
+                  "latter holds for {} s of silence",
+                  max_silence_seconds),
+      "unset nodown, or run `clustermapctl daemon mark-down --force`");
+  add_warning(held_boot_count_, "daemons_isolated",
+              "are kept down because they still report peers that the other daemons can reach",
+              "repair their data network; they boot when they withdraw their reports");
+  add_warning(overdue_out_count_, "mark_out_blocked",
+              "are down but stay in, because of the flag noout, because their whole rack is down or because too few "
+              "would be in",
+              "restart them, or run `clustermapctl daemon mark-out`");
+  return warnings;
+}
+
 const fb::Daemon* LivenessTracker::find_daemon(DaemonId id) const {
   return map::find_decoded<fb::Daemon>(records_, map::make_daemon_key(id));
 }
@@ -176,7 +242,11 @@ bool LivenessTracker::is_flag_set(std::string_view flag, const fb::Daemon& daemo
 LivenessTracker::DaemonTimers& LivenessTracker::get_timers(const fb::Daemon& daemon, ServiceTime now) {
   const DaemonTimers restarted{daemon.up_from_epoch(), daemon.up(), now, now, now};
   DaemonTimers& timers = timers_.try_emplace(daemon.id(), restarted).first->second;
-  if (timers.up_from_epoch != daemon.up_from_epoch() || timers.is_up != daemon.up()) timers = restarted;
+  const bool is_same_boot = timers.up_from_epoch == daemon.up_from_epoch();
+  if (is_same_boot && timers.is_up == daemon.up()) return timers;
+  const bool was_reported = is_same_boot && timers.was_reported;
+  timers = restarted;
+  timers.was_reported = was_reported;
   return timers;
 }
 

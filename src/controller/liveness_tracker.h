@@ -2,18 +2,15 @@
 
 #include <chrono>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
-#include "map/record_codec.h"
+#include "controller/failure_reports.h"
+#include "protocol/local.pb.h"
 #include "protocol/relay_control.pb.h"
 
 namespace clustermap::controller {
-
-// The time for which this process has run with quorum. An outage, a pause or a clock step does not advance it.
-using ServiceTime = std::chrono::milliseconds;
-// JSON bodies of internal commands.
-using CommandBodies = std::vector<std::string>;
 
 struct LivenessSettings {
   std::chrono::seconds report_lifetime{10};
@@ -28,7 +25,7 @@ struct LivenessSettings {
 class LivenessTracker {
  public:
   LivenessTracker(const RecordReader& records, const LivenessSettings& settings)
-      : records_(records), settings_(settings) {}
+      : records_(records), settings_(settings), reports_(records, settings.report_lifetime) {}
 
   void add_notice(const pb::DaemonNoticeBatch::Entry& entry, ServiceTime now);
   // For a member that is not the leader, and so receives no notices. Restarts the beacon timeouts.
@@ -37,15 +34,18 @@ class LivenessTracker {
   void scan_daemons(ServiceTime now);
 
   CommandBodies list_failures(ServiceTime now);
+  // Call after list_failures().
   CommandBodies list_boots(ServiceTime now);
   CommandBodies list_mark_outs(ServiceTime now) const;
+  // Names each guard that holds a transition back. Call after the functions above.
+  std::vector<pb::ReplicaStatus::Warning> list_warnings(ServiceTime now) const;
 
  private:
   struct FailureEvidence {
     EpochNumber up_from_epoch = 0;
-    std::map<DaemonId, ServiceTime> report_times;
     bool is_shutting_down = false;
     bool has_beacon_timed_out = false;
+    bool is_past_guards = false;
   };
   struct BootRequest {
     pb::DaemonNoticeBatch::Entry entry;
@@ -58,24 +58,31 @@ class LivenessTracker {
     ServiceTime state_start{};
     ServiceTime last_beacon{};
     ServiceTime out_timer_start{};
+    bool was_reported = false;  // Its peers ended this boot.
   };
 
   const fb::Daemon* find_daemon(DaemonId id) const;
   bool is_flag_set(std::string_view flag, const fb::Daemon& daemon) const;
   DaemonTimers& get_timers(const fb::Daemon& daemon, ServiceTime now);
   FailureEvidence& get_evidence(const fb::Daemon& daemon);
-  void add_failure_report(DaemonId reporter_id, const pb::DaemonNotice::FailureReport& report, ServiceTime now);
   void check_beacons(const std::vector<const fb::Daemon*>& up_daemons, ServiceTime now);
-  // Returns nullptr if the evidence does not suffice.
-  const char* find_failure_reason(const FailureEvidence& evidence) const;
+  bool may_be_isolated(const fb::Daemon& daemon, ServiceTime now);
   bool is_boot_delayed(const fb::Daemon& daemon, ServiceTime now);
 
   const RecordReader& records_;
   LivenessSettings settings_;
+  FailureReports reports_;
   std::map<DaemonId, FailureEvidence> evidence_;
   std::map<DaemonId, BootRequest> boot_requests_;
   std::map<DaemonId, DaemonTimers> timers_;
   ServiceTime listening_start_{};
+  std::set<std::string, std::less<>> mostly_down_racks_;
+  std::optional<ServiceTime> mass_silence_time_;
+  size_t held_silent_count_ = 0;
+  size_t held_boot_count_ = 0;
+  size_t overdue_out_count_ = 0;
+  // Since when the mark-down of each daemon has been due.
+  std::map<DaemonId, ServiceTime> failure_times_;
 };
 
 }  // namespace clustermap::controller

@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::chrono::milliseconds kRefreshTimeout{250};
 constexpr std::chrono::minutes kRecentFaultAge{10};
+constexpr std::chrono::seconds kControllerWarningLifetime{5};
 constexpr int kCertificateWarningDays = 30;
 
 Warning make_warning(std::string code, std::string message, std::string remedy) {
@@ -124,7 +125,15 @@ std::vector<Warning> HealthMonitor::get_warnings(const std::vector<Warning>& mod
   check_recent_fault(*latest_fault, warnings);
   check_certificate(tls_.get_current(), warnings);
   warnings.insert(warnings.end(), module_warnings.begin(), module_warnings.end());
+  if (net::Clock::now() - controller_warnings_time_ < kControllerWarningLifetime) {
+    warnings.insert(warnings.end(), controller_warnings_.warnings().begin(), controller_warnings_.warnings().end());
+  }
   return warnings;
+}
+
+void HealthMonitor::set_controller_warnings(const pb::ControllerWarnings& warnings) {
+  controller_warnings_ = warnings;
+  controller_warnings_time_ = net::Clock::now();
 }
 
 void HealthMonitor::query_module() {

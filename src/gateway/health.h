@@ -2,6 +2,7 @@
 
 #include "gateway/fault_tracker.h"
 #include "gateway/worker_pool.h"
+#include "protocol/relay_control.pb.h"
 
 namespace clustermap::gateway {
 
@@ -24,6 +25,8 @@ class HealthMonitor {
   void read_warnings(std::function<void(std::vector<Warning>, const EpochState& state)> on_done);
   // The subset that concerns consensus and reveals nothing of the map.
   std::vector<Warning> get_replica_warnings() const;
+  // They expire unless the controller repeats them.
+  void set_controller_warnings(const pb::ControllerWarnings& warnings);
 
  private:
   std::vector<Warning> get_warnings(const std::vector<Warning>& module_warnings) const;
@@ -40,6 +43,8 @@ class HealthMonitor {
   net::Timer wait_timer_;
   std::vector<Warning> module_warnings_;
   std::string module_warnings_version_;  // The epoch hash and the module hash.
+  pb::ControllerWarnings controller_warnings_;
+  net::Clock::time_point controller_warnings_time_;
   pb::CommandResult latest_committed_fault_;
   bool is_querying_module_ = false;
   bool is_querying_faults_ = false;

@@ -13,6 +13,8 @@ void handle_routed_message(Services& services, const pb::RoutedMessage& routed) 
   if (!parse_message(routed.payload(), message)) return;
   if (message.has_relay_answer()) {
     services.relays.handle_answer(routed.source(), message.relay_answer());
+  } else if (message.has_controller_warnings()) {
+    services.health.set_controller_warnings(message.controller_warnings());
   } else if (message.has_from_gateway() && routed.source().member_id() != services.config.member_id) {
     services.faults.handle_shared_report(message.from_gateway());
   }

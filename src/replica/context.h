@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "paxos/core.h"
+#include "replica/cluster_clock.h"
 #include "replica/member_table.h"
 #include "replica/sequencer.h"
 #include "replica/settings.h"
@@ -17,6 +18,7 @@ struct Context {
   paxos::Core& core;
   const Sequencer& sequencer;
   const MemberTable& members;
+  const ClusterClock& clock;
   Duration now{};
 
   bool is_reachable(MemberId id) const { return id == member_id || members.is_reachable(id, now); }

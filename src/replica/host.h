@@ -15,7 +15,7 @@ class Host {
  public:
   virtual ~Host() = default;
 
-  // Used only for the timestamps of commands.
+  // Used only by ClusterClock.
   virtual int64_t get_unix_time_ms() = 0;
   // The message may be lost, duplicated or reordered.
   virtual void send_to_peer(MemberId peer_id, const pb::PeerMessage& message) = 0;

@@ -23,7 +23,7 @@ Node::Node(NodeOptions options, store::Database& database, Host& host)
       log_store_(buffer_),
       core_(start_core()),
       sequencer_(store_),
-      context_{options_.member_id, options_.settings, host, *core_, sequencer_, members_},
+      context_{options_.member_id, options_.settings, host, *core_, sequencer_, members_, clock_},
       executor_(sequencer_, host),
       forwarder_(context_, options_.random_seed,
                  [this](MemberId leader_id, const pb::PeerMessage& message) {
@@ -52,11 +52,15 @@ std::unique_ptr<paxos::Core> Node::start_core() {
 
 void Node::advance_time(Duration elapsed_time) {
   context_.now += std::min(elapsed_time, kMaxTimeStep);
+  clock_.advance_time(elapsed_time);
   if (!storage_failure_) core_->advance_time(elapsed_time);
 }
 
 void Node::handle_peer_message(MemberId sender_id, pb::PeerMessage message) {
-  if (message.has_status()) members_.record_status(sender_id, std::move(*message.mutable_status()), context_.now);
+  if (message.has_status()) {
+    clock_.record_status(sender_id, message.status());
+    members_.record_status(sender_id, std::move(*message.mutable_status()), context_.now);
+  }
   if (storage_failure_) return;
   switch (message.body_case()) {
     case pb::PeerMessage::kPaxos:
@@ -297,6 +301,7 @@ void Node::send_member_status() {
   announced_quorum_ = quorum_seal_count_.has_value();
   pb::PeerMessage message;
   *message.mutable_status() = make_member_status();
+  *message.mutable_status()->mutable_clock() = clock_.make_reading();
   for (const pb::PaxosMember& peer : core_->get_peers()) host_.send_to_peer(peer.id(), message);
   members_.record_status(options_.member_id, message.status(), context_.now);
 

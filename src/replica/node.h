@@ -100,6 +100,7 @@ class Node {
   std::unique_ptr<paxos::Core> core_;
   Sequencer sequencer_;
   MemberTable members_;
+  ClusterClock clock_{options_.member_id, host_};
   Context context_;
   Executor executor_;
   Forwarder forwarder_;

@@ -63,6 +63,7 @@ pb::ReplicaStatus Node::get_status() const {
   status.set_quorum(has_quorum());
   status.set_suspect(is_suspect());
   status.set_ballot(core_->get_ballot());
+  status.set_expiry_time_ms(clock_.get_expiry_time_ms(core_->get_configuration()).value_or(0));
   if (!is_suspect()) {
     const EpochState& state = get_published_state();
     status.set_epoch(state.epoch);
@@ -121,6 +122,12 @@ void Node::add_warnings(pb::ReplicaStatus& status) const {
   if (core_->has_quorum() && store_.get_installed_epoch() == 0 && options_.bootstrap_writes.writes().empty()) {
     add_warning(status, "data_lost", "no member holds the data of this cluster",
                 "restore a backup with `clustermapd backup restore`");
+  }
+  for (const auto& [member_id, offset_ms] : clock_.list_skews(core_->get_configuration())) {
+    add_warning(status, "clock_skew",
+                fmt::format("the clock of member {} is {} s {} the median of the members' clocks", member_id,
+                            std::abs(offset_ms) / 1000, offset_ms > 0 ? "ahead of" : "behind"),
+                "synchronize that machine's clock; fences expire by the clocks of the majority");
   }
   if (snapshots_.is_receiving()) {
     add_warning(status, "catching_up", "this member is receiving a snapshot", "wait until the transfer has finished");

@@ -149,8 +149,10 @@ void Proposer::propose_commands() {
     if (command_entries_.size() == 1 && context_.now < get_ready_time(command_pacer_)) return;
     // Otherwise overlapping single-epoch entries could postpone the seal indefinitely.
     if (entry.single_epoch() && is_seal_due()) return;
+    const auto timestamp_ms = context_.clock.get_timestamp_ms(context_.core.get_configuration());
+    if (!timestamp_ms) return;
     entry.set_epoch(sealed_epoch_ + 1);
-    entry.set_timestamp_ms(context_.host.get_unix_time_ms());
+    entry.set_timestamp_ms(*timestamp_ms);
     if (!context_.core.propose(command_entries_.front().SerializeAsString())) return;
     command_pacer_.try_take_tokens(1, net::Clock::time_point(context_.now));
     if (entry.single_epoch()) last_single_epoch_index_ = entry.first_command_index() + entry.commands_size() - 1;

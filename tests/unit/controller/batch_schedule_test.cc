@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <map>
+#include <random>
+
 namespace clustermap::controller {
 namespace {
 
@@ -35,18 +38,31 @@ std::multimap<ServiceTime, std::string> make_arrivals(int count, ServiceTime int
   return arrivals;
 }
 
-TEST(BatchSchedule, GroupsTwoSecondsOfCommandsIntoFourBatches) {
+TEST(BatchSchedule, SendsTheFirstAndTheLastOfABurstPromptly) {
   const auto submissions = run_schedule(make_arrivals(201, 10ms));
-  ASSERT_EQ(submissions.size(), 4);
-  EXPECT_EQ(submissions.front().time, 250ms);
-  EXPECT_EQ(submissions.back().time, 2500ms);
+  ASSERT_EQ(submissions.size(), 3);
+  EXPECT_EQ(submissions.front().time, 20ms);
+  EXPECT_EQ(submissions.back().time, 2200ms);
   EXPECT_EQ(submissions.back().bodies.back(), "200");
+}
+
+TEST(BatchSchedule, GroupsAnyTwoSecondsOfCommandsIntoFourBatchesTheLastWithinASecond) {
+  for (uint32_t seed = 0; seed < 2000; ++seed) {
+    std::mt19937 random_engine(seed);
+    std::multimap<ServiceTime, std::string> arrivals;
+    for (uint32_t index = 0; index <= seed % 40; ++index) {
+      arrivals.emplace(random_engine() % 201 * 10ms, std::to_string(index));
+    }
+    const auto submissions = run_schedule(arrivals);
+    ASSERT_LE(submissions.size(), 4) << seed;
+    ASSERT_LE(submissions.back().time - arrivals.rbegin()->first, 1s) << seed;
+  }
 }
 
 TEST(BatchSchedule, SendsTheRestOfAnOversizedBatchAtOnce) {
   const auto submissions = run_schedule(make_arrivals(2001, 0ms));
   ASSERT_EQ(submissions.size(), 3);
-  EXPECT_EQ(submissions.back().time, 270ms);
+  EXPECT_EQ(submissions.back().time, 40ms);
   EXPECT_THAT(submissions.back().bodies, ElementsAre("2000"));
 }
 
@@ -55,8 +71,8 @@ TEST(BatchSchedule, RetriesAFaultyCommandWithBackoffAndDelaysNoOther) {
   for (const Submission& submission : run_schedule({{0ms, "faulty"}, {1300ms, "valid"}})) {
     for (const std::string& body : submission.bodies) times[body].push_back(submission.time);
   }
-  EXPECT_THAT(times["faulty"], ElementsAre(250ms, 1250ms, 3250ms, 7250ms, 15250ms));
-  EXPECT_THAT(times["valid"], ElementsAre(1550ms));
+  EXPECT_THAT(times["faulty"], ElementsAre(20ms, 1020ms, 3020ms, 7020ms, 15020ms));
+  EXPECT_THAT(times["valid"], ElementsAre(1320ms));
 }
 
 }  // namespace

@@ -74,6 +74,17 @@ class Liveness : public testing::Test {
     }
   }
 
+  CommandBodies list_confirmed_failures() {
+    advance_time(2s);
+    return tracker.list_failures(now);
+  }
+
+  std::vector<std::string> list_warning_codes() {
+    std::vector<std::string> codes;
+    for (const auto& warning : tracker.list_warnings(now)) codes.push_back(warning.code());
+    return codes;
+  }
+
   std::array<fb::DaemonT, 12> daemons;
   RecordSet records;
   LivenessTracker tracker{records, {}};
@@ -82,8 +93,10 @@ class Liveness : public testing::Test {
 
 TEST_F(Liveness, FailureNeedsReportersOnTwoHosts) {
   send_reports({0, 2, 3});
-  EXPECT_THAT(tracker.list_failures(now), IsEmpty());
+  EXPECT_THAT(list_confirmed_failures(), IsEmpty());
   send_reports({4});
+  EXPECT_THAT(tracker.list_failures(now), IsEmpty());
+  advance_time(2s);
   EXPECT_THAT(tracker.list_failures(now),
               ElementsAre(R"({"id":0,"reason":"reports","type":"daemon.fail","up_from_epoch":5})"));
   set_up_state(0, false);
@@ -94,22 +107,22 @@ TEST_F(Liveness, ReportExpires) {
   send_reports({2});
   advance_time(10s);
   send_reports({4});
-  EXPECT_THAT(tracker.list_failures(now), IsEmpty());
+  EXPECT_THAT(list_confirmed_failures(), IsEmpty());
 }
 
 TEST_F(Liveness, ReportCanBeWithdrawn) {
   send_reports({2, 4});
   send_reports({2}, kBootEpoch, true);
-  EXPECT_THAT(tracker.list_failures(now), IsEmpty());
+  EXPECT_THAT(list_confirmed_failures(), IsEmpty());
 }
 
 TEST_F(Liveness, IgnoresReportsAboutAnEarlierBoot) {
   send_reports({2, 4}, kBootEpoch - 1);
-  EXPECT_THAT(tracker.list_failures(now), IsEmpty());
+  EXPECT_THAT(list_confirmed_failures(), IsEmpty());
   send_reports({2, 4});
   ++daemons[0].up_from_epoch;
   set_up_state(0, true);
-  EXPECT_THAT(tracker.list_failures(now), IsEmpty());
+  EXPECT_THAT(list_confirmed_failures(), IsEmpty());
 }
 
 TEST_F(Liveness, IgnoresReportsFromDownOrReplacedProcesses) {
@@ -118,13 +131,15 @@ TEST_F(Liveness, IgnoresReportsFromDownOrReplacedProcesses) {
   set_up_state(8, true);
   send_reports({2, 4, 6, 8});
   set_up_state(2, false);
-  EXPECT_THAT(tracker.list_failures(now), IsEmpty());
+  EXPECT_THAT(list_confirmed_failures(), IsEmpty());
 }
 
 TEST_F(Liveness, NodownBlocksReportsButNotShutdown) {
   records.put_record(map::make_flag_key("nodown", "rack:rack0"), "");
   send_reports({2, 4});
-  EXPECT_THAT(tracker.list_failures(now), IsEmpty());
+  EXPECT_THAT(list_confirmed_failures(), IsEmpty());
+  advance_time(5s);
+  EXPECT_THAT(list_warning_codes(), ElementsAre("mark_down_blocked"));
   auto entry = make_entry(0);
   entry.mutable_notice()->set_shutdown(true);
   tracker.add_notice(entry, now);
@@ -140,6 +155,26 @@ TEST_F(Liveness, SilentDaemonFailsAfterTheBeaconTimeout) {
 
 TEST_F(Liveness, SilenceOfManyDaemonsMarksNobodyDown) {
   advance_time(1000s, 6);
+  EXPECT_THAT(tracker.list_failures(now), IsEmpty());
+  EXPECT_THAT(list_warning_codes(), ElementsAre("daemons_silent"));
+}
+
+TEST_F(Liveness, SilenceOfManyDaemonsOverridesEveryRatioInTheEnd) {
+  advance_time(1201s, 10);
+  EXPECT_THAT(tracker.list_failures(now), testing::AllOf(SizeIs(10), testing::Each(HasSubstr(R"("force":true)"))));
+}
+
+TEST_F(Liveness, OneReportConfirmsASilentDaemonAmongMany) {
+  advance_time(299s, 6);
+  send_reports({8});
+  EXPECT_THAT(tracker.list_failures(now), IsEmpty());
+  advance_time(2s, 6);
+  EXPECT_THAT(tracker.list_failures(now), ElementsAre(HasSubstr(R"("id":0,"reason":"beacon_timeout")")));
+}
+
+TEST_F(Liveness, DaemonsThatReturnLastFromAnOutageStayUp) {
+  advance_time(400s, 12);
+  advance_time(60s, 1);
   EXPECT_THAT(tracker.list_failures(now), IsEmpty());
 }
 
@@ -163,6 +198,7 @@ TEST_F(Liveness, DownBecomesOutAfterTenMinutesUnlessNooutIsSet) {
 TEST_F(Liveness, WholeRackStaysInAndItsReturnRestartsTheInterval) {
   for (DaemonId id = 0; id < 4; ++id) set_up_state(id, false);
   advance_time(2000s);
+  EXPECT_THAT(list_warning_codes(), ElementsAre("mark_out_blocked"));
   set_up_state(0, true);
   advance_time(590s);
   EXPECT_THAT(tracker.list_mark_outs(now), IsEmpty());
@@ -195,7 +231,7 @@ TEST_F(Liveness, MalformedRecordAffectsNoOtherDaemon) {
   records.put_record(map::make_daemon_key(1), "malformed");
   advance_time(1s);
   send_reports({1, 2, 4});
-  EXPECT_THAT(tracker.list_failures(now), SizeIs(1));
+  EXPECT_THAT(list_confirmed_failures(), SizeIs(1));
 }
 
 TEST(BlocklistExpiry, ListsOnlyExpiredEntries) {

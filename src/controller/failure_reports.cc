@@ -1,0 +1,206 @@
+#include "controller/failure_reports.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/node_hash_map.h>
+
+#include <algorithm>
+
+#include "map/keys.h"
+
+namespace clustermap::controller {
+namespace {
+
+using map::to_view;
+
+constexpr size_t kImmediateRackCount = 3;
+constexpr size_t kReporterHostCount = 2;
+
+const fb::Daemon* find_daemon(const RecordReader& records, DaemonId id) {
+  return map::find_decoded<fb::Daemon>(records, map::make_daemon_key(id));
+}
+
+}  // namespace
+
+// The graph of the current reports, summed by daemon and by rack.
+class FailureReports::Judgement {
+ public:
+  struct Rack {
+    std::string_view name;
+    size_t up_count = 0;
+    size_t reported_count = 0;  // Its daemons that other racks report.
+    size_t target_count = 0;    // The daemons of other racks that it reports.
+    absl::flat_hash_set<const Rack*> reporting_racks;
+    absl::flat_hash_set<const Rack*> reported_racks;
+
+    // 0 unless most of its daemons are reported.
+    size_t get_suspicion() const { return 2 * reported_count > up_count ? reporting_racks.size() : 0; }
+  };
+  struct Daemon {
+    const fb::Daemon* record = nullptr;
+    std::string_view host;
+    Rack* rack = nullptr;
+    std::vector<std::pair<const Daemon*, ServiceTime>> reporters;  // With the time of each one's first report.
+    size_t reporting_host_count = 0;
+
+    bool is_up() const { return record != nullptr && record->up(); }
+  };
+
+  explicit Judgement(const FailureReports& reports)
+      : reports_(reports), required_host_count_(reports.up_host_count_ <= 2 ? 1 : kReporterHostCount) {}
+
+  Daemon& get_daemon(DaemonId id) {
+    const auto [entry, is_new] = daemons_.try_emplace(id);
+    Daemon& daemon = entry->second;
+    if (!is_new || (daemon.record = find_daemon(reports_.records_, id)) == nullptr) return daemon;
+    const std::string_view rack_name = to_view(daemon.record->rack());
+    daemon.host = to_view(daemon.record->host());
+    daemon.rack = &racks_[rack_name];
+    daemon.rack->name = rack_name;
+    const auto up_count = reports_.rack_up_counts_.find(rack_name);
+    if (up_count != reports_.rack_up_counts_.end()) daemon.rack->up_count = up_count->second;
+    return daemon;
+  }
+
+  // Call once for each target, after its `reporters` are set.
+  void count_reporters(Daemon& target) const {
+    absl::flat_hash_set<std::string_view> hosts;
+    absl::flat_hash_set<Rack*> other_racks;
+    for (const auto& [reporter, time] : target.reporters) {
+      if (required_host_count_ > 1 || reporter->host != target.host) hosts.insert(reporter->host);
+      if (reporter->rack != target.rack) other_racks.insert(reporter->rack);
+    }
+    target.reporting_host_count = hosts.size();
+    if (!other_racks.empty()) ++target.rack->reported_count;
+    for (Rack* rack : other_racks) {
+      ++rack->target_count;
+      rack->reported_racks.insert(target.rack);
+      target.rack->reporting_racks.insert(rack);
+    }
+  }
+
+  size_t get_required_host_count() const { return required_host_count_; }
+
+  bool has_failed(const Daemon& target, ServiceTime now) const {
+    if (target.reporting_host_count < required_host_count_) return false;
+    absl::flat_hash_set<const Rack*> other_racks;
+    absl::flat_hash_set<std::string_view> hosts;
+    absl::flat_hash_set<std::string_view> confirmed_hosts;
+    for (const auto& [reporter, time] : target.reporters) {
+      const std::optional<ServiceTime> delay = get_delay(*reporter, target);
+      if (!delay || (required_host_count_ == 1 && reporter->host == target.host)) continue;
+      if (now - time >= *delay) confirmed_hosts.insert(reporter->host);
+      if (*delay == kLongDelay) continue;
+      hosts.insert(reporter->host);
+      if (reporter->rack != target.rack) other_racks.insert(reporter->rack);
+    }
+    // The second term keeps the daemons of a failed rack in few epochs, whichever racks report each one.
+    return other_racks.size() >= kImmediateRackCount ||
+           (target.rack->get_suspicion() >= kImmediateRackCount && hosts.size() >= required_host_count_) ||
+           confirmed_hosts.size() >= required_host_count_;
+  }
+
+ private:
+  // Returns how long a report must stand before it counts, or nullopt if the reporter is more suspect than the target.
+  std::optional<ServiceTime> get_delay(const Daemon& reporter, const Daemon& target) const {
+    const Rack& source = *reporter.rack;
+    const Rack& destination = *target.rack;
+    if (&source != &destination) {
+      if (source.get_suspicion() > destination.get_suspicion()) return std::nullopt;
+      if (source.get_suspicion() > 0 && source.get_suspicion() == destination.get_suspicion()) {
+        return break_tie(std::pair(source.up_count, source.name) > std::pair(destination.up_count, destination.name));
+      }
+      // The reports against a rack that is cut off may arrive seconds after its own.
+      if (destination.get_suspicion() < kImmediateRackCount && reports_most_racks(source)) return kLongDelay;
+      if (destination.get_suspicion() > 0) return kShortDelay;
+    }
+    if (reporter.reporting_host_count < required_host_count_) return kShortDelay;
+    if (reporter.reporting_host_count > target.reporting_host_count) return std::nullopt;
+    if (reporter.reporting_host_count < target.reporting_host_count) return kShortDelay;
+    return break_tie(reporter.host > target.host);
+  }
+
+  // Exactly one of two equally suspect sides must go down.
+  static std::optional<ServiceTime> break_tie(bool is_reporter_preferred) {
+    return is_reporter_preferred ? std::optional(kLongDelay) : std::nullopt;
+  }
+
+  bool reports_most_racks(const Rack& rack) const {
+    const size_t rack_count = rack.reported_racks.size();
+    return rack_count >= 2 && 2 * rack_count >= reports_.rack_up_counts_.size() && rack.target_count > rack.up_count;
+  }
+
+  const FailureReports& reports_;
+  size_t required_host_count_;
+  absl::node_hash_map<DaemonId, Daemon> daemons_;
+  absl::node_hash_map<std::string_view, Rack> racks_;
+};
+
+void FailureReports::add_report(DaemonId reporter_id, bool is_reporter_up,
+                                const pb::DaemonNotice::FailureReport& report, ServiceTime now) {
+  const fb::Daemon* daemon = find_daemon(records_, report.target_id());
+  if (daemon == nullptr || !daemon->up() || daemon->id() == reporter_id ||
+      daemon->up_from_epoch() != report.target_up_from_epoch()) {
+    return;
+  }
+  Target& target = targets_[daemon->id()];
+  if (target.up_from_epoch != daemon->up_from_epoch()) target = {.up_from_epoch = daemon->up_from_epoch()};
+  if (report.withdrawn()) {
+    target.reports.erase(reporter_id);
+  } else if (target.reports.size() < kMaxReportsPerTarget || target.reports.contains(reporter_id) ||
+             (is_reporter_up && std::erase_if(target.reports, [](const auto& item) { return item.second.is_void; }))) {
+    Report& stored = target.reports.try_emplace(reporter_id, Report{.first_time = now}).first->second;
+    stored.last_time = now;
+    stored.is_void |= !is_reporter_up;
+  }
+}
+
+void FailureReports::count_daemons(const std::vector<const fb::Daemon*>& up_daemons) {
+  absl::flat_hash_set<std::string_view> hosts;
+  rack_up_counts_.clear();
+  for (const fb::Daemon* daemon : up_daemons) {
+    ++rack_up_counts_[std::string(to_view(daemon->rack()))];
+    hosts.insert(to_view(daemon->host()));
+  }
+  up_host_count_ = hosts.size();
+}
+
+void FailureReports::judge_reports(ServiceTime now) {
+  Judgement judgement(*this);
+  for (auto item = targets_.begin(); item != targets_.end();) {
+    auto& [id, target] = *item;
+    Judgement::Daemon& daemon = judgement.get_daemon(id);
+    std::erase_if(target.reports,
+                  [&](const auto& report) { return now - report.second.last_time >= report_lifetime_; });
+    if (target.reports.empty() || !daemon.is_up() || daemon.record->up_from_epoch() != target.up_from_epoch) {
+      item = targets_.erase(item);
+      continue;
+    }
+    for (auto& [reporter_id, report] : target.reports) {
+      const Judgement::Daemon& reporter = judgement.get_daemon(reporter_id);
+      report.is_void |= !reporter.is_up();
+      if (!report.is_void) daemon.reporters.emplace_back(&reporter, report.first_time);
+    }
+    judgement.count_reporters(daemon);
+    ++item;
+  }
+
+  failed_ids_.clear();
+  reported_ids_.clear();
+  isolated_ids_.clear();
+  absl::node_hash_map<DaemonId, std::string_view> first_unreachable_hosts;
+  for (const auto& [id, target] : targets_) {
+    const Judgement::Daemon& daemon = judgement.get_daemon(id);
+    if (!daemon.reporters.empty()) reported_ids_.insert(id);
+    if (judgement.has_failed(daemon, now)) {
+      failed_ids_.push_back(id);
+      continue;
+    }
+    for (const auto& [reporter_id, report] : target.reports) {
+      if (!report.is_void) continue;
+      const std::string_view first_host = first_unreachable_hosts.try_emplace(reporter_id, daemon.host).first->second;
+      if (first_host != daemon.host || judgement.get_required_host_count() == 1) isolated_ids_.insert(reporter_id);
+    }
+  }
+}
+
+}  // namespace clustermap::controller

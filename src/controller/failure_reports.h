@@ -1,0 +1,64 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "controller/types.h"
+#include "map/record_codec.h"
+#include "protocol/subscriber.pb.h"
+
+namespace clustermap::controller {
+
+// Decides which daemons have failed from their peers' reports. Where two sides of a partition report each other, it
+// believes the side that fewer others report. Does no I/O.
+class FailureReports {
+ public:
+  // Reports from fewer than three other racks wait this long for contradicting ones.
+  static constexpr ServiceTime kShortDelay{2000};
+  // The wait if a reporter may itself be cut off.
+  static constexpr ServiceTime kLongDelay{10'000};
+
+  static constexpr size_t kMaxReportsPerTarget = 256;
+
+  FailureReports(const RecordReader& records, ServiceTime report_lifetime)
+      : records_(records), report_lifetime_(report_lifetime) {}
+
+  // `is_reporter_up` is false if the reporting process is marked down. Such a report never counts, even after a boot.
+  void add_report(DaemonId reporter_id, bool is_reporter_up, const pb::DaemonNotice::FailureReport& report,
+                  ServiceTime now);
+  void clear_reports() { targets_.clear(); }
+  // Call about once per second.
+  void count_daemons(const std::vector<const fb::Daemon*>& up_daemons);
+
+  // Drops obsolete reports, and updates the answers of the functions below.
+  void judge_reports(ServiceTime now);
+  const std::vector<DaemonId>& get_failed_ids() const { return failed_ids_; }
+  bool is_reported(DaemonId id) const { return reported_ids_.contains(id); }
+  // The daemon is marked down, and still reports peers on two hosts that the others can reach.
+  bool is_isolated(DaemonId id) const { return isolated_ids_.contains(id); }
+
+ private:
+  class Judgement;
+
+  struct Report {
+    ServiceTime first_time{};
+    ServiceTime last_time{};
+    bool is_void = false;
+  };
+  struct Target {
+    EpochNumber up_from_epoch = 0;
+    std::map<DaemonId, Report> reports;  // By reporter.
+  };
+
+  const RecordReader& records_;
+  ServiceTime report_lifetime_;
+  std::map<DaemonId, Target> targets_;
+  std::map<std::string, size_t, std::less<>> rack_up_counts_;
+  size_t up_host_count_ = 0;
+  std::vector<DaemonId> failed_ids_;
+  std::set<DaemonId> reported_ids_;
+  std::set<DaemonId> isolated_ids_;
+};
+
+}  // namespace clustermap::controller

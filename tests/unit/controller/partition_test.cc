@@ -1,0 +1,131 @@
+// Daemons on both sides of a partition of the data network report each other, and all of them reach the service.
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+#include <random>
+
+#include "controller/liveness_tracker.h"
+#include "map/keys.h"
+#include "records/record_set.h"
+
+namespace clustermap::controller {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct Partition {
+  const char* name;
+  uint32_t rack_count;
+  uint32_t hosts_per_rack;
+  uint32_t daemons_per_host;
+  uint32_t isolated_host_count;  // The first hosts.
+  uint32_t peer_count;           // 0 means all daemons.
+  ServiceTime healthy_side_lag;  // The healthy side's reports start this much later.
+};
+
+void PrintTo(const Partition& partition, std::ostream* stream) { *stream << partition.name; }
+
+class PartitionTest : public testing::TestWithParam<Partition> {
+ protected:
+  PartitionTest() : daemons(shape.rack_count * shape.hosts_per_rack * shape.daemons_per_host) {
+    std::mt19937 random_engine(1);
+    for (DaemonId id = 0; id < daemons.size(); ++id) {
+      fb::DaemonT& daemon = daemons[id];
+      daemon.id = id;
+      daemon.host = "host" + std::to_string(id / shape.daemons_per_host);
+      daemon.rack = "rack" + std::to_string(id / shape.daemons_per_host / shape.hosts_per_rack);
+      daemon.up_from_epoch = 1;
+      store_daemon(id, true);
+      for (uint32_t index = 0; index < (shape.peer_count == 0 ? id : shape.peer_count / 2); ++index) {
+        const DaemonId peer_id = shape.peer_count == 0 ? index : random_engine() % daemons.size();
+        if (is_isolated(id) == is_isolated(peer_id)) continue;
+        for (const auto& [reporter_id, target_id] : {std::pair(id, peer_id), std::pair(peer_id, id)}) {
+          const ServiceTime start_time = random_engine() % 10 * kStep;
+          cut_links.push_back(
+              {reporter_id, target_id, start_time + (is_isolated(reporter_id) ? 0s : shape.healthy_side_lag)});
+        }
+      }
+    }
+  }
+
+  bool is_isolated(DaemonId id) const { return id < shape.isolated_host_count * shape.daemons_per_host; }
+
+  void store_daemon(DaemonId id, bool is_up) {
+    daemons[id].up = is_up;
+    records.put_record(map::make_daemon_key(id), map::encode_record(daemons[id]));
+  }
+
+  // Every daemon repeats its reports, and its boot while it is down, once per second.
+  void run_for(ServiceTime duration) {
+    for (const ServiceTime end_time = now + duration; now < end_time; now += kStep) {
+      if (now % 1s == 0s) tracker.scan_daemons(now);
+      send_notices();
+      for (const std::string& body : tracker.list_failures(now)) {
+        const DaemonId id = nlohmann::json::parse(body)["id"];
+        ++down_counts[id];
+        store_daemon(id, false);
+      }
+      for (const std::string& body : tracker.list_boots(now)) {
+        const DaemonId id = nlohmann::json::parse(body)["id"];
+        ++daemons[id].up_from_epoch;
+        store_daemon(id, true);
+      }
+    }
+  }
+
+  void send_notices() {
+    pb::DaemonNoticeBatch::Entry entry;
+    for (const auto& [reporter_id, target_id, start_time] : cut_links) {
+      if (now < start_time || (now - start_time) % 1s != 0s) continue;
+      entry.set_daemon_id(reporter_id);
+      entry.mutable_notice()->mutable_failure_report()->set_target_id(target_id);
+      entry.mutable_notice()->mutable_failure_report()->set_target_up_from_epoch(daemons[target_id].up_from_epoch);
+      tracker.add_notice(entry, now);
+    }
+    for (const auto& [id, count] : down_counts) {
+      if (daemons[id].up) continue;
+      entry.set_daemon_id(id);
+      entry.mutable_notice()->mutable_boot()->set_previous_up_from_epoch(daemons[id].up_from_epoch);
+      tracker.add_notice(entry, now);
+    }
+  }
+
+  static constexpr ServiceTime kStep = 250ms;
+  const Partition shape = GetParam();
+  std::vector<fb::DaemonT> daemons;
+  std::vector<std::tuple<DaemonId, DaemonId, ServiceTime>> cut_links;
+  std::map<DaemonId, int> down_counts;
+  RecordSet records;
+  LivenessTracker tracker{records, {}};
+  ServiceTime now{};
+};
+
+TEST_P(PartitionTest, OnlyTheIsolatedSideGoesDownOnceAndReturnsAfterTheRepair) {
+  run_for(30s);
+  std::map<DaemonId, int> expected_counts;
+  for (DaemonId id = 0; is_isolated(id); ++id) expected_counts[id] = 1;
+  EXPECT_EQ(down_counts, expected_counts);
+  EXPECT_TRUE(std::ranges::none_of(daemons, [&](const auto& daemon) { return daemon.up == is_isolated(daemon.id); }));
+  EXPECT_EQ(tracker.list_warnings(now).at(0).code(), "daemons_isolated");
+
+  cut_links.clear();
+  run_for(11s);
+  EXPECT_EQ(down_counts, expected_counts);
+  EXPECT_TRUE(std::ranges::all_of(daemons, &fb::DaemonT::up));
+}
+
+INSTANTIATE_TEST_SUITE_P(Shapes, PartitionTest,
+                         testing::Values(Partition{"OneRackOfThree", 3, 2, 3, 2, 0, 0s},
+                                         Partition{"OneRackOfThreeReportsFirst", 3, 2, 3, 2, 0, 6s},
+                                         Partition{"OneRackOfTwo", 2, 3, 2, 3, 0, 0s},
+                                         Partition{"OneRackOfTwenty", 20, 10, 20, 10, 24, 0s},
+                                         Partition{"OneRackOfTwentyReportsFirst", 20, 10, 20, 10, 24, 6s},
+                                         Partition{"TwoRacksOfTwenty", 20, 10, 20, 20, 24, 0s},
+                                         Partition{"TwoRacksOfTwentyReportFirst", 20, 10, 20, 20, 24, 6s},
+                                         Partition{"TwoHostsOfOneRack", 1, 8, 2, 2, 0, 0s},
+                                         Partition{"TwoHostsOfThreeRacks", 3, 5, 2, 2, 0, 0s},
+                                         Partition{"OneHostOfTwo", 1, 2, 3, 1, 0, 0s}),
+                         [](const auto& parameter) { return parameter.param.name; });
+
+}  // namespace
+}  // namespace clustermap::controller
