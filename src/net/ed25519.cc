@@ -2,6 +2,7 @@
 
 #include <openssl/err.h>
 #include <openssl/evp.h>
+#include <openssl/rand.h>
 
 #include <stdexcept>
 
@@ -9,6 +10,7 @@ namespace clustermap::net {
 namespace {
 
 constexpr size_t kSignatureBytes = 64;
+constexpr int kChallengeBytes = 32;
 
 using DigestContext = std::unique_ptr<EVP_MD_CTX, void (*)(EVP_MD_CTX*)>;
 
@@ -51,6 +53,13 @@ bool verify_signature(std::string_view public_key, std::string_view message, std
       EVP_DigestVerify(context.get(), to_input(signature), signature.size(), to_input(message), message.size()) == 1;
   ERR_clear_error();
   return is_valid;
+}
+
+std::string generate_challenge() {
+  std::string challenge(kChallengeBytes, '\0');
+  if (RAND_bytes(to_output(challenge), kChallengeBytes) != 1)
+    throw std::runtime_error("the random number generator failed");
+  return challenge;
 }
 
 }  // namespace clustermap::net

@@ -26,4 +26,7 @@ class SigningKey {
 // Also returns false if `public_key` or `signature` has the wrong size.
 bool verify_signature(std::string_view public_key, std::string_view message, std::string_view signature);
 
+// Returns 32 random bytes for the peer to sign.
+std::string generate_challenge();
+
 }  // namespace clustermap::net

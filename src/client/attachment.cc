@@ -1,0 +1,240 @@
+#include "client/attachment.h"
+
+#include <fmt/format.h>
+
+#include <random>
+
+#include "base/backoff.h"
+#include "net/agent_credential.h"
+#include "protocol/agent_handshake.h"
+
+namespace clustermap::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Backoff kRetryDelay{10ms, 1s};
+// An agent that has lost its relay decides an admission once its map is stale.
+constexpr feed::Duration kHandshakeTimeout = feed::kMaxFreshAge + 2s;
+// Only an agent whose store is stale is pinged.
+constexpr feed::Duration kPingTimeout = 2s;
+// A slower exchange of clock readings is repeated, because the store would look older than it is.
+constexpr feed::Duration kMaxClockError = 50ms;
+
+}  // namespace
+
+std::filesystem::path get_agent_socket_path(std::string_view cluster_id) {
+  const char* path = secure_getenv("CLUSTERMAP_AGENT_SOCKET");
+  return path != nullptr && *path != '\0' ? path : fmt::format("/run/clustermap/{}.sock", cluster_id);
+}
+
+Attachment::Attachment(net::Poller& poller, const ClientConfig& config, AttachmentOptions options,
+                       AttachmentListener& listener)
+    : poller_(poller),
+      cluster_id_(config.cluster_id),
+      ca_file_(config.ca_file),
+      options_(std::move(options)),
+      listener_(listener),
+      key_(options_.private_key),
+      timer_(poller) {
+  start_timer({}, [this] { connect_to_agent(); });
+}
+
+feed::TimePoint Attachment::get_confirmation_time() const {
+  const feed::TimePoint time = is_connected() ? listener_.get_store_confirmation_time() : feed::kNeverConfirmed;
+  return time == feed::kNeverConfirmed ? time : time + link_.clock_offset;
+}
+
+void Attachment::set_epoch_notifications(bool is_enabled) {
+  wants_notifications_ = is_enabled;
+  send_pending_requests();
+}
+
+void Attachment::request_past_epoch(EpochNumber epoch) {
+  if (!link_.requested_epochs.contains(epoch)) unsent_epochs_.insert(epoch);
+  send_pending_requests();
+}
+
+void Attachment::send_notice(const pb::DaemonNotice& notice) {
+  if (!is_connected()) return;
+  pb::AttachmentRequest request;
+  *request.mutable_notice() = notice;
+  socket_->try_send_message(request);
+}
+
+void Attachment::connect_to_agent() {
+  Result<net::LocalConnection> connection = net::connect_local_socket(options_.socket_path);
+  if (!connection) return handle_close(connection.error());
+  link_ = {.socket_id = connection->socket_id,
+           .challenge = net::generate_challenge(),
+           .clock_request_time = os::BootClock::now()};
+  socket_.emplace(poller_, std::move(connection->descriptor), net::LocalSocket::Limits{kMaxFrameBytes, true},
+                  static_cast<net::LocalSocket::Owner&>(*this));
+  pb::AttachmentRequest request;
+  request.mutable_opening()->set_protocol_version(kAgentProtocolVersion);
+  request.mutable_opening()->set_challenge(link_.challenge);
+  socket_->try_send_message(request);
+  start_timer(kHandshakeTimeout, [this] { check_handshake(); });
+}
+
+// Unread input shows that this process was paused, not the agent.
+void Attachment::check_handshake() {
+  if (!socket_->has_input()) return handle_close({ErrorCode::kTimeout, "the handshake timed out"});
+  start_timer(kHandshakeTimeout, [this] { handle_close({ErrorCode::kTimeout, "the handshake timed out"}); });
+}
+
+Status Attachment::handle_frame(std::string_view payload) {
+  pb::AttachmentEvent event;
+  if (!parse_message(payload, event)) return Error{ErrorCode::kMalformed, "a frame is not an AttachmentEvent"};
+  if (!link_.challenge.empty()) {
+    if (event.has_greeting()) return handle_greeting(event.greeting());
+    // Before it is authenticated, the peer cannot deny the subscriber.
+    return Error{ErrorCode::kUnavailable, fmt::format("refused with {:?}", event.disconnect().message())};
+  }
+  if (event.has_disconnect()) return Error{parse_error_code(event.disconnect().code()), event.disconnect().message()};
+  if (event.has_generation()) return handle_generation(event.generation());
+  if (!is_connected()) return {};
+  if (event.has_past_epoch()) handle_past_epoch(event.past_epoch());
+  if (event.has_clock_ns()) handle_clock(event.clock_ns());
+  if (event.has_clock_ns() || event.has_store_changed()) listener_.handle_store_change();
+  return {};
+}
+
+// The socket is shut down first, which a barrier relies on; see Dispatcher::report_held_epoch().
+void Attachment::handle_close(const Error& error) {
+  const Error reason{error.code, fmt::format("agent {}: {}", options_.socket_path.string(), error.message)};
+  if (socket_) socket_->shut_down();
+  socket_.reset();
+  unsent_epochs_.merge(link_.requested_epochs);
+  link_ = {};
+  const feed::Duration max_delay = kRetryDelay.get_delay(failure_count_);
+  if (max_delay < kRetryDelay.maximum) ++failure_count_;
+  std::minstd_rand random_engine(os::BootClock::now().time_since_epoch().count());
+  const feed::Duration delay(std::uniform_int_distribution(max_delay.count() / 2, max_delay.count())(random_engine));
+  start_timer(delay, [this] { connect_to_agent(); });
+  listener_.handle_disconnect(reason);
+}
+
+Status Attachment::handle_greeting(const pb::AttachmentEvent::Greeting& greeting) {
+  handle_clock(greeting.clock_ns());
+  if (greeting.protocol_version() != kAgentProtocolVersion) {
+    return Error{ErrorCode::kUnsupportedVersion,
+                 fmt::format("protocol_version is {}, but this library supports only {}", greeting.protocol_version(),
+                             kAgentProtocolVersion)};
+  }
+  const Result<std::string> public_key =
+      net::verify_agent_credential(greeting.credential(), ca_file_, cluster_id_, net::get_unix_time_ms());
+  if (!public_key) return public_key.error();
+  const std::string message = make_agent_greeting_message(link_.challenge, greeting.challenge(), link_.socket_id);
+  if (greeting.challenge().size() != kAgentChallengeBytes ||
+      !net::verify_signature(*public_key, message, greeting.signature())) {
+    return Error{ErrorCode::kTlsError, "the greeting is not signed for this socket by the key in its credential"};
+  }
+  link_.challenge.clear();
+
+  pb::AttachmentRequest::Hello hello;
+  hello.set_source_address(options_.source_address);
+  pb::SubscriberHello& subscriber = *hello.mutable_subscriber();
+  subscriber.set_cluster_id(cluster_id_);
+  if (options_.daemon_id) {
+    subscriber.set_daemon_id(*options_.daemon_id);
+  } else {
+    subscriber.set_client_name(options_.client_name);
+  }
+  subscriber.set_instance_id(options_.instance_id);
+  subscriber.set_public_key(key_.get_public_key());
+  subscriber.set_sections(options_.sections);
+  const AttachmentListener::HeldEpoch held = listener_.get_held_epoch();
+  subscriber.set_epoch(held.epoch);
+  subscriber.set_hash(held.hash);
+  pb::AttachmentRequest request;
+  pb::SignedHello& signed_hello = *request.mutable_signed_hello();
+  signed_hello.set_hello(hello.SerializeAsString());
+  signed_hello.set_signature(
+      key_.sign_message(make_attachment_hello_message(greeting.challenge(), link_.socket_id, signed_hello.hello())));
+  socket_->try_send_message(request);
+  return {};
+}
+
+Status Attachment::handle_generation(const pb::AttachmentEvent::Generation& generation) {
+  std::vector<UniqueDescriptor> descriptors = socket_->take_descriptors(generation.descriptor_count());
+  if (descriptors.size() < generation.descriptor_count()) {
+    return Error{ErrorCode::kIoError,
+                 fmt::format("received {} of {} descriptors; the process may have reached its limit",
+                             descriptors.size(), generation.descriptor_count())};
+  }
+  if (Status status = listener_.handle_generation(std::move(descriptors), generation.sections()); !status)
+    return status;
+  link_.needs_generation_answer = true;
+  if (std::exchange(link_.is_admitted, true)) {
+    send_pending_requests();
+    listener_.handle_store_change();
+  } else {
+    check_agent();
+  }
+  return {};
+}
+
+// The agent read its clock between the request and now.
+void Attachment::handle_clock(int64_t agent_clock_ns) {
+  if (!link_.clock_request_time) return;
+  const feed::TimePoint request_time = *std::exchange(link_.clock_request_time, std::nullopt);
+  link_.clock_offset = std::max(link_.clock_offset, request_time.time_since_epoch() - feed::Duration(agent_clock_ns));
+  link_.clock_error = std::min(link_.clock_error, os::BootClock::now() - request_time);
+}
+
+void Attachment::handle_past_epoch(const pb::RelayEvent::PastEpoch& answer) {
+  if (link_.requested_epochs.erase(answer.epoch()) == 0) return;
+  send_pending_requests();
+  listener_.handle_past_epoch(answer.epoch(), answer.has_delta() ? &answer.delta() : nullptr);
+}
+
+// Runs when the store would turn stale. An agent that answers pings is kept, so a loss of quorum moves no subscriber.
+void Attachment::check_agent() {
+  const feed::TimePoint now = os::BootClock::now();
+  const feed::TimePoint confirmation_time = get_confirmation_time();
+  const bool is_store_stale = feed::is_stale(confirmation_time, now);
+  const bool has_unanswered_ping = link_.clock_request_time.has_value();
+  if (is_store_stale && has_unanswered_ping && !socket_->has_input()) {
+    return handle_close({ErrorCode::kTimeout, "its store is stale and it does not answer"});
+  }
+  if (!has_unanswered_ping && (is_store_stale || link_.clock_error > kMaxClockError)) {
+    link_.clock_request_time = now;
+    link_.needs_ping = true;
+  }
+  send_pending_requests();
+  const bool is_waiting = is_store_stale || link_.clock_request_time;
+  start_timer(is_waiting ? kPingTimeout : confirmation_time + feed::kMaxFreshAge - now, [this] {
+    failure_count_ = 0;
+    check_agent();
+  });
+  listener_.handle_store_change();
+}
+
+void Attachment::send_pending_requests() {
+  if (!is_connected()) return;
+  pb::AttachmentRequest request;
+  if (link_.needs_generation_answer) {
+    request.set_generation_mapped(true);
+    link_.needs_generation_answer = !socket_->try_send_message(request);
+  }
+  if (link_.needs_ping) {
+    request.set_ping(true);
+    link_.needs_ping = !socket_->try_send_message(request);
+  }
+  if (link_.has_notifications != wants_notifications_) {
+    request.set_epoch_notifications(wants_notifications_);
+    if (socket_->try_send_message(request)) link_.has_notifications = wants_notifications_;
+  }
+  while (!unsent_epochs_.empty() && link_.requested_epochs.size() < kMaxUnansweredPastEpochs) {
+    request.set_get_past_epoch(*unsent_epochs_.begin());
+    if (!socket_->try_send_message(request)) return;
+    link_.requested_epochs.insert(unsent_epochs_.extract(unsent_epochs_.begin()));
+  }
+}
+
+void Attachment::start_timer(feed::Duration delay, net::Callback callback) {
+  timer_.start_at(net::Clock::now() + delay, std::move(callback));
+}
+
+}  // namespace clustermap::client

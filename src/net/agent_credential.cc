@@ -1,0 +1,105 @@
+#include "net/agent_credential.h"
+
+#include <fmt/format.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <openssl/x509.h>
+
+#include <memory>
+
+#include "protocol/agent.pb.h"
+#include "protocol/framing.h"
+
+namespace clustermap::net {
+namespace {
+
+template <typename T>
+using Owned = std::unique_ptr<T, void (*)(T*)>;
+
+// The prefix keeps the message distinct from those of a TLS handshake, which start with spaces.
+std::string make_claims_message(const pb::AgentCredential& credential) {
+  return "clustermap agent credential v1" + credential.claims();
+}
+
+const unsigned char* to_input(const std::string& bytes) { return reinterpret_cast<const unsigned char*>(bytes.data()); }
+unsigned char* to_output(std::string& bytes) { return reinterpret_cast<unsigned char*>(bytes.data()); }
+
+Error make_credential_error(std::string_view cause) {
+  ERR_clear_error();
+  return {ErrorCode::kTlsError, fmt::format("the agent's credential {}", cause)};
+}
+
+Status verify_certificate(X509* certificate, const std::filesystem::path& ca_file, int64_t unix_time_ms) {
+  const Owned<X509_STORE> store(X509_STORE_new(), X509_STORE_free);
+  if (X509_STORE_load_file(store.get(), ca_file.c_str()) != 1) {
+    return make_credential_error(fmt::format("cannot be verified: {} does not load", ca_file.string()));
+  }
+  const Owned<X509_STORE_CTX> context(X509_STORE_CTX_new(), X509_STORE_CTX_free);
+  X509_STORE_CTX_init(context.get(), store.get(), certificate, nullptr);
+  X509_STORE_CTX_set_time(context.get(), 0, unix_time_ms / 1000);
+  if (X509_verify_cert(context.get()) == 1) return {};
+  return make_credential_error(fmt::format("has a certificate that {} does not verify: {}", ca_file.string(),
+                                           X509_verify_cert_error_string(X509_STORE_CTX_get_error(context.get()))));
+}
+
+bool is_signed_by(const pb::AgentCredential& credential, X509* certificate) {
+  const std::string message = make_claims_message(credential);
+  const Owned<EVP_MD_CTX> context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  return EVP_DigestVerifyInit(context.get(), nullptr, nullptr, nullptr, X509_get0_pubkey(certificate)) == 1 &&
+         EVP_DigestVerify(context.get(), to_input(credential.signature()), credential.signature().size(),
+                          to_input(message), message.size()) == 1;
+}
+
+}  // namespace
+
+std::string issue_agent_credential(SSL_CTX* context, std::string_view cluster_id, std::string_view host,
+                                   std::string_view public_key, int64_t unix_time_ms) {
+  pb::AgentCredential::Claims claims;
+  claims.set_cluster_id(std::string(cluster_id));
+  claims.set_host(std::string(host));
+  claims.set_public_key(std::string(public_key));
+  claims.set_expires_at_ms(unix_time_ms + std::chrono::milliseconds(kAgentCredentialLifetime).count());
+  pb::AgentCredential credential;
+  credential.set_claims(claims.SerializeAsString());
+
+  X509* certificate = SSL_CTX_get0_certificate(context);
+  credential.mutable_certificate()->resize(i2d_X509(certificate, nullptr));
+  unsigned char* output = to_output(*credential.mutable_certificate());
+  i2d_X509(certificate, &output);
+
+  EVP_PKEY* key = SSL_CTX_get0_privatekey(context);
+  const std::string message = make_claims_message(credential);
+  std::string& signature = *credential.mutable_signature();
+  signature.resize(EVP_PKEY_get_size(key));
+  size_t size = signature.size();
+  const Owned<EVP_MD_CTX> digest(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  if (EVP_DigestSignInit(digest.get(), nullptr, nullptr, nullptr, key) != 1 ||
+      EVP_DigestSign(digest.get(), to_output(signature), &size, to_input(message), message.size()) != 1) {
+    throw std::runtime_error("OpenSSL failed to sign an agent's credential");
+  }
+  signature.resize(size);
+  return credential.SerializeAsString();
+}
+
+Result<std::string> verify_agent_credential(std::string_view encoded_credential, const std::filesystem::path& ca_file,
+                                            std::string_view cluster_id, int64_t unix_time_ms) {
+  pb::AgentCredential credential;
+  pb::AgentCredential::Claims claims;
+  if (!parse_message(encoded_credential, credential) || !parse_message(credential.claims(), claims)) {
+    return make_credential_error("is malformed");
+  }
+  const unsigned char* input = to_input(credential.certificate());
+  const Owned<X509> certificate(d2i_X509(nullptr, &input, std::ssize(credential.certificate())), X509_free);
+  if (!certificate) return make_credential_error("has no certificate");
+  if (Status status = verify_certificate(certificate.get(), ca_file, unix_time_ms); !status) return status.error();
+  if (!is_signed_by(credential, certificate.get())) return make_credential_error("has a wrong signature");
+  if (claims.cluster_id() != cluster_id) {
+    return make_credential_error(fmt::format("has cluster_id {:?}, not {:?}", claims.cluster_id(), cluster_id));
+  }
+  if (claims.expires_at_ms() <= unix_time_ms) {
+    return make_credential_error(fmt::format("expired {} s ago", (unix_time_ms - claims.expires_at_ms()) / 1000));
+  }
+  return claims.public_key();
+}
+
+}  // namespace clustermap::net

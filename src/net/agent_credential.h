@@ -1,0 +1,27 @@
+#pragma once
+
+#include <openssl/types.h>
+
+#include <chrono>
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+
+// An encoded pb::AgentCredential: a relay's statement that the map lists an agent's key.
+namespace clustermap::net {
+
+// Bounds the time for which the key of a removed agent can deceive a subscriber.
+inline constexpr std::chrono::hours kAgentCredentialLifetime{7 * 24};
+inline constexpr std::chrono::hours kAgentCredentialRenewalInterval{1};
+
+// Signs with the certificate and the private key of `context`. Throws std::runtime_error if OpenSSL fails.
+std::string issue_agent_credential(SSL_CTX* context, std::string_view cluster_id, std::string_view host,
+                                   std::string_view public_key, int64_t unix_time_ms);
+
+// Returns the agent's public key, or `tls_error`.
+Result<std::string> verify_agent_credential(std::string_view encoded_credential, const std::filesystem::path& ca_file,
+                                            std::string_view cluster_id, int64_t unix_time_ms);
+
+}  // namespace clustermap::net
