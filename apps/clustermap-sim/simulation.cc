@@ -13,7 +13,7 @@
 namespace clustermap::sim {
 namespace {
 
-constexpr size_t kReportsPerRackDaemon = 3;
+constexpr size_t kReportsPerDaemon = 3;
 constexpr double kRackReportSeconds = 2;
 constexpr double kRackOutageSeconds = 10;
 constexpr size_t kSingleFailureCount = 3;
@@ -146,8 +146,8 @@ class Simulation {
     wait_for_load_time(failure_seconds);
     const std::string rack_name = make_rack_name(rack_index);
     fmt::print("Rack {} fails: {} daemons, {} failure reports in {} s\n", rack_name, run_.rack_daemon_ids.size(),
-               run_.rack_daemon_ids.size() * kReportsPerRackDaemon, kRackReportSeconds);
-    fail_daemons(run_.rack_daemon_ids, kReportsPerRackDaemon, kRackReportSeconds);
+               run_.rack_daemon_ids.size() * kReportsPerDaemon, kRackReportSeconds);
+    fail_daemons(run_.rack_daemon_ids, kReportsPerDaemon, kRackReportSeconds);
     fmt::print("Rack {} has {} daemons up in epoch {}\n", rack_name, count_up_daemons(run_.rack_daemon_ids),
                observer_->get_state().epoch);
 
@@ -166,7 +166,7 @@ class Simulation {
       wait_until([] { return false; }, to_nanoseconds(kSingleFailureGapSeconds));
       run_.single_daemon_ids.push_back(survivor_ids_.back());
       survivor_ids_.pop_back();
-      fail_daemons({run_.single_daemon_ids.back()}, 2, 0);
+      fail_daemons({run_.single_daemon_ids.back()}, kReportsPerDaemon, 0);
     }
     restart_daemons(run_.single_daemon_ids);
   }

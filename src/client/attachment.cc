@@ -94,9 +94,12 @@ Status Attachment::handle_frame(std::string_view payload) {
   if (event.has_disconnect()) return Error{parse_error_code(event.disconnect().code()), event.disconnect().message()};
   if (event.has_generation()) return handle_generation(event.generation());
   if (!is_connected()) return {};
+  if (event.has_epoch()) {
+    return listener_.handle_epoch(event.epoch().roots(), event.epoch().has_delta() ? &event.epoch().delta() : nullptr);
+  }
   if (event.has_past_epoch()) handle_past_epoch(event.past_epoch());
   if (event.has_clock_ns()) handle_clock(event.clock_ns());
-  if (event.has_clock_ns() || event.has_store_changed()) listener_.handle_store_change();
+  if (event.has_clock_ns() || event.has_staleness_changed()) listener_.handle_store_change();
   return {};
 }
 
@@ -168,7 +171,6 @@ Status Attachment::handle_generation(const pb::AttachmentEvent::Generation& gene
   link_.needs_generation_answer = true;
   if (std::exchange(link_.is_admitted, true)) {
     send_pending_requests();
-    listener_.handle_store_change();
   } else {
     check_agent();
   }

@@ -43,8 +43,12 @@ class AttachmentListener {
   virtual Status handle_generation(std::vector<UniqueDescriptor> descriptors, SectionMask sections) = 0;
   // The confirmation time in the last generation, on the agent's clock. Called only while is_connected().
   virtual feed::TimePoint get_store_confirmation_time() const = 0;
-  // is_stale() may have changed or, after set_epoch_notifications(true), the store may have new epochs.
+  // is_connected() has become true, or is_stale() or get_clock_offset() may have changed.
   virtual void handle_store_change() = 0;
+  // After set_epoch_notifications(true): the newest epoch, and then each later one. `roots` locates it in the last
+  // generation, for StoreReader::open_epoch(). `delta` has keys but no values; it is nullptr in the first call and
+  // after skipped epochs. An error closes the connection.
+  virtual Status handle_epoch(std::string_view roots, const pb::EpochDelta* delta) = 0;
   // A connection or an attempt has ended; the attachment retries with backoff whatever the cause. From here on,
   // get_map() must return no epoch below the one that the last store has now, and must not report that store as fresh.
   // `revoked`, `blocklisted` and `unauthenticated` are the cluster's denials. Any other code, such as
@@ -70,7 +74,7 @@ class Attachment final : net::LocalSocket::Owner {
   // On this process's clock; feed::kNeverConfirmed while disconnected.
   feed::TimePoint get_confirmation_time() const;
   bool is_stale() const { return feed::is_stale(get_confirmation_time(), os::BootClock::now()); }
-  // Whether each epoch causes a call of handle_store_change(); off by default. Calls may be coalesced.
+  // Whether each epoch causes a call of handle_epoch(); off by default.
   void set_epoch_notifications(bool is_enabled);
   // The request is repeated on each new connection until it is answered.
   void request_past_epoch(EpochNumber epoch);
