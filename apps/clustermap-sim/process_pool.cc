@@ -1,5 +1,6 @@
 #include "clustermap-sim/process_pool.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/resource.h>
@@ -7,8 +8,8 @@
 
 #include <thread>
 
-#include "client/session_relays.h"
 #include "net/connection.h"
+#include "net/connector.h"
 
 namespace clustermap::sim {
 namespace {
@@ -41,16 +42,18 @@ void send_request(const ControlChannel& channel, ControlOperation operation, con
 
 // Retries, because the coordinator may start later.
 int connect_to_coordinator(const net::Endpoint& endpoint, TimeNs deadline) {
-  const auto addresses = client::resolve_endpoint(endpoint);
-  if (!addresses) throw std::runtime_error(addresses.error().message);
-  for (size_t attempt = 0;; ++attempt) {
-    const client::SocketAddress& address = (*addresses)[attempt % addresses->size()];
-    const int descriptor = socket(address.storage.ss_family, SOCK_STREAM | SOCK_CLOEXEC, 0);
-    if (connect(descriptor, address.get_pointer(), address.size) == 0) return descriptor;
-    const int error_number = errno;
-    close(descriptor);
+  net::Connector connector;
+  while (true) {
+    std::optional<Result<int>> descriptor;
+    const auto attempt = connector.connect_to(endpoint, [&](Result<int> result) { descriptor = std::move(result); });
+    for (pollfd request{connector.get_descriptor(), POLLIN, 0}; !descriptor; connector.process_events())
+      poll(&request, 1, -1);
+    if (*descriptor) {
+      fcntl(**descriptor, F_SETFL, 0);
+      return **descriptor;
+    }
     if (get_time_ns() >= deadline) {
-      throw std::system_error(error_number, std::system_category(), "cannot join " + net::format_endpoint(endpoint));
+      throw std::runtime_error("cannot join " + net::format_endpoint(endpoint) + ": " + descriptor->error().message);
     }
     std::this_thread::sleep_for(std::chrono::milliseconds(200));
   }

@@ -5,6 +5,7 @@
 #include <deque>
 #include <random>
 
+#include "clustermap-sim/caching_verifier.h"
 #include "clustermap-sim/fleet.h"
 #include "clustermap-sim/subscriber.h"
 
@@ -23,8 +24,9 @@ class SubscriberProcess {
   explicit SubscriberProcess(const std::filesystem::path& config_file)
       : config_file_(config_file),
         access_(load_cluster_access(config_file)),
-        group_(access_.config, kPublishedSections, kSharedEpochCount),
-        stalled_group_(access_.config, kPublishedSections, kSharedEpochCount) {}
+        group_(access_.config, kPublishedSections, {.verifier = std::make_unique<CachingVerifier>(kSharedEpochCount)}),
+        stalled_group_(access_.config, kPublishedSections,
+                       {.verifier = std::make_unique<CachingVerifier>(kSharedEpochCount)}) {}
 
   void process_events() {
     group_.process_events({});

@@ -1,4 +1,4 @@
-add_clustermap_library(client USES map protocol net config)
+add_clustermap_library(client USES feed config LINKS absl::inlined_vector)
 
 # libclustermap.so exports only the interface in include/clustermap/.
 add_library(clustermap_shared SHARED $<TARGET_OBJECTS:clustermap_client>)

@@ -7,38 +7,50 @@
 
 #include "client/session_epochs.h"
 #include "client/session_group.h"
+#include "feed/daemon_notices.h"
 
 namespace clustermap::client {
 
 struct SessionOptions {
-  std::optional<DaemonId> daemon_id{};  // Absent for a client.
+  // The identity: set exactly one of these four.
+  std::optional<DaemonId> daemon_id{};
   std::string client_name{};
+  std::string agent_host{};
+  std::string relay_name{};  // Proved by SessionGroupOptions::identity_file, without `private_key`.
   std::string instance_id{};
   std::string private_key{};        // The 32-byte Ed25519 seed.
   VerifiedEpochPtr cached_epoch{};  // The epoch to resume from; nullptr requests a snapshot.
   std::string source_address{};     // The local IP address to bind; empty lets the kernel choose.
 };
 
-// A listener may call its session, but must not destroy any session of the group.
+// A listener may call its session, but must not destroy any session of the group. During a call, the session's getters
+// describe what the listener has received so far.
 class SessionListener {
  public:
   virtual ~SessionListener() = default;
 
   // Epochs strictly increase. One without a delta came from a snapshot, so epochs before it may have been skipped.
   virtual void handle_epoch(const VerifiedEpochPtr& epoch) = 0;
-  // is_connected() or is_stale() has changed.
+  // is_connected(), has_caught_up() or is_stale() has changed.
   virtual void handle_status_change() {}
-  // A connection or an attempt has ended; the session retries with backoff whatever the cause. `error.code` is that of
-  // RelayEvent.Disconnect (such as `revoked`), `connection_failed`, `timeout`, `malformed`, or a verification error.
+  // get_confirmation_time() has changed.
+  virtual void handle_confirmation() {}
+  // A new connection feeds the session, after a reconnect or a failover. Its relay knows nothing of earlier requests.
+  virtual void handle_feed_start() {}
+  // The session has no connection, because one has ended or an attempt has failed; it retries with backoff whatever the
+  // cause. `error.code` is that of RelayEvent.Disconnect (such as `revoked`), `connection_failed`, `connection_closed`,
+  // `tls_error`, `timeout`, `malformed`, or a verification error.
   virtual void handle_disconnect(const Error& /*error*/) {}
   // Answers request_past_epoch(). `delta` is unverified, and nullptr if the relay does not retain the epoch.
   virtual void handle_past_epoch(EpochNumber /*epoch*/, const pb::EpochDelta* /*delta*/) {}
+  // `agent_admission`, `barrier_epoch`, `disconnect` (before handle_disconnect()), and any other event of the feeding
+  // connection that the session does not consume.
+  virtual void handle_relay_event(const pb::RelayEvent& /*event*/) {}
 };
 
-// One subscriber's connection to the cluster. It connects, authenticates, verifies every epoch and reconnects with
-// jitter until it is destroyed. It prefers the standalone relays that the map lists, and leaves a stale relay only for
-// one that is fresh. After a failover it returns to its preferred relay within about 40 s of that relay's return.
-// Use it on the thread that calls SessionGroup::process_events(); only DNS lookups block.
+// Runs a feed::Subscriber on TLS sockets until it is destroyed: one stream of verified epochs, whichever relays supply
+// it. An agent or a relay also keeps a standby connection. Use it on the thread that calls
+// SessionGroup::process_events(). Nothing blocks.
 class Session {
  public:
   class Implementation;
@@ -49,23 +61,28 @@ class Session {
 
   // nullptr until the first epoch.
   const VerifiedEpochPtr& get_epoch() const;
-  // The relay has accepted the hello.
+  // A relay has accepted the hello.
   bool is_connected() const;
   // Connected, and holds at least the epoch of the relay's latest heartbeat.
   bool has_caught_up() const;
-  // False only after catching up with a relay that has quorum and is not silent.
+  // get_epoch() has every command that was acknowledged before this time. feed::kNeverConfirmed while disconnected.
+  feed::TimePoint get_confirmation_time() const;
+  // Whether the confirmation time is, at this call, feed::kMaxFreshAge or longer ago.
   bool is_stale() const;
+  // Asks for a read barrier, so that get_confirmation_time() soon reaches the time of this call. Calls are coalesced.
+  void request_confirmation();
   // The request is repeated on each new connection until it is answered.
   void request_past_epoch(EpochNumber epoch);
+  // Sends `request`, such as a DownstreamReport, on the feeding connection. Drops it unless is_connected().
+  void send_request(pb::SubscriberRequest request);
 
-  // The remaining functions are for daemons. Each notice is repeated every second until the map shows its effect.
-
-  // Boots with `addresses` (IP:PORT), sends beacons while up, and boots again after being marked down, unless another
-  // instance of the daemon has booted since.
+  // The remaining functions are for daemons; see feed::DaemonNotices.
   void boot_daemon(std::vector<std::string> addresses);
-  // Asks to be marked down, and ends boot_daemon().
   void shut_down_daemon();
-  // The current epoch shows this instance as up.
+  void set_automatic_boot(bool is_enabled);
+  // It can change with each epoch and each confirmation.
+  feed::DaemonState get_daemon_state() const;
+  // The current epoch shows this instance as up. False for any other identity.
   bool is_daemon_up() const;
   // Concerns the boot of `target_id` in the current epoch; has no effect if that daemon is not up.
   void report_failure(DaemonId target_id);

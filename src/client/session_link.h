@@ -4,14 +4,12 @@
 
 #include <map>
 #include <memory>
-#include <optional>
-#include <random>
 
-#include "client/session_epochs.h"
 #include "client/session_group.h"
-#include "client/session_relays.h"
+#include "feed/subscriber.h"
+#include "net/connector.h"
 #include "net/tls_socket.h"
-#include "protocol/subscriber.pb.h"
+#include "protocol/frame_decoder.h"
 
 // The interface between a SessionGroup and its sessions.
 namespace clustermap::client {
@@ -22,74 +20,81 @@ class RelayLink;
 class LinkOwner {
  public:
   virtual ~LinkOwner() = default;
-  // An error closes the link.
-  virtual Status handle_frame(RelayLink& link, std::string_view payload) = 0;
-  // Destroys `link`.
-  virtual void handle_close(RelayLink& link, const Error& error) = 0;
+  virtual void handle_connect(feed::LinkId link_id) = 0;
+  virtual void handle_partial_frame(feed::LinkId link_id) = 0;
+  virtual void handle_frame(feed::LinkId link_id, std::string_view payload) = 0;
+  virtual void handle_close(feed::LinkId link_id, const Error& error) = 0;
   virtual void handle_timer() = 0;
-  virtual bool is_daemon() const = 0;
+  // Those of the held epoch, or nullptr.
+  virtual const RecordReader* get_records() const = 0;
 };
 
 struct SessionGroup::State {
-  using Timers = std::multimap<net::Clock::time_point, LinkOwner*>;
+  using Timers = std::multimap<feed::TimePoint, LinkOwner*>;
 
-  State(const ClientConfig& config, SectionMask requested_sections, size_t shared_epoch_count);
-  State(const State&) = delete;
-  ~State();
+  State(const ClientConfig& config, SectionMask requested_sections, SessionGroupOptions options);
+
+  void watch_descriptor(int descriptor, std::function<void()> handler);
+  // Makes `timer_descriptor`, if there is one, fire no later than the first timer.
+  void arm_timer_descriptor();
 
   std::string cluster_id;
   SectionMask sections;
   net::TlsContext tls_context;
-  RelayDirectory relays;
-  EpochVerifier verifier;
-  std::mt19937_64 random_engine{std::random_device()()};
-  net::Clock::time_point now = net::Clock::now();  // Read once per batch of events.
-  Timers timers;                                   // One entry per session; handle_timer() replaces it.
-  std::vector<RelayLink*> links;                   // Indexed by descriptor.
+  feed::SubscriberContext context;
+  feed::TimePoint now = os::BootClock::now();  // Read once per batch of events.
+  Timers timers;                               // One entry per session.
+  std::vector<RelayLink*> links;               // Indexed by descriptor.
+  std::map<int, std::function<void()>> descriptor_handlers;
   std::vector<epoll_event> events;
   std::string input_buffer;
-  int epoll_descriptor = -1;
+  UniqueDescriptor epoll_descriptor;
   // Nested in the other, so that a batch does not poll the expensive links that it has no time for.
-  int expensive_epoll_descriptor = -1;
-  int interrupt_descriptor = -1;
+  UniqueDescriptor expensive_epoll_descriptor;
+  UniqueDescriptor interrupt_descriptor;
+  std::optional<UniqueDescriptor> timer_descriptor;  // Only once get_descriptor() has been called.
+  feed::TimePoint timer_descriptor_time = feed::TimePoint::max();
+  net::Connector connector;
+  // They are destroyed after the batch, because one may be on the stack.
+  std::vector<std::unique_ptr<RelayLink>> closed_links;
 };
 
 // A stream of frames to one relay, registered with the group's epoll instance.
 class RelayLink {
  public:
-  // Starts to connect. Call it only from LinkOwner::handle_timer(), where no event for a reused descriptor is pending.
-  static Result<std::unique_ptr<RelayLink>> open_link(SessionGroup::State& group, LinkOwner& owner,
-                                                      const net::Endpoint& endpoint, const SocketAddress& source);
-  RelayLink(SessionGroup::State& group, LinkOwner& owner, const net::Endpoint& endpoint, int descriptor);
-  ~RelayLink();
+  // Starts to connect. A link `is_urgent` unless it is a client's: the group and the relay serve its handshake first.
+  RelayLink(SessionGroup::State& group, LinkOwner& owner, feed::LinkId id, const net::Endpoint& endpoint,
+            const std::optional<net::SocketAddress>& source, bool is_urgent);
+  ~RelayLink() { close_link(); }
 
-  const net::Endpoint& get_endpoint() const { return endpoint_; }
-  net::Clock::time_point get_last_input_time() const { return last_input_time_; }
-  // A link is expensive during a client's handshake and during a snapshot. The group serves the other links first.
+  feed::LinkId get_id() const { return id_; }
+  std::string_view get_channel_binding() const { return socket_->get_channel_binding(); }
+  // Returns `tls_error` if the relay's certificate is revoked.
+  Status check_relay() const;
+  // The group serves the links that are not expensive first.
   void set_expensive(bool is_expensive);
-
   // A failure closes the link in a later batch of events.
   void send_request(const pb::SubscriberRequest& request);
-  // May destroy this link through its owner.
+  // The owner gets no further call.
+  void close_link();
   void handle_events(uint32_t events);
 
  private:
+  void handle_connect(Result<int> descriptor, const std::string& host, bool is_urgent);
   Status transfer_data(uint32_t events);
   Status read_frames();
-  // Consumes at least one byte of `input`. A frame that spans reads is copied once, and ends up in the empty `storage`.
-  Result<std::optional<std::string_view>> take_next_frame(std::string_view& input, std::string& storage);
   void update_registration();
-  void control_epoll(int operation) const;
+  int control_epoll(int operation) const;
 
   SessionGroup::State& group_;
   LinkOwner& owner_;
-  net::Clock::time_point last_input_time_;
-  bool is_expensive_ = true;
+  feed::LinkId id_;
+  bool is_expensive_;
   bool awaits_writable_ = true;
   std::unique_ptr<Error> send_error_;
-  std::string partial_frame_;
-  net::TlsSocket socket_;
-  net::Endpoint endpoint_;
+  FrameDecoder decoder_{kMaxFrameBytes};
+  std::optional<net::TlsSocket> socket_;
+  std::unique_ptr<net::Connector::Attempt> attempt_;
 };
 
 }  // namespace clustermap::client

@@ -22,7 +22,6 @@ constexpr int kMaxBootHoldTimeouts = 2;
 constexpr std::chrono::seconds kBootNoticeLifetime{10};
 // A transition that has been due for this long is reported as blocked.
 constexpr std::chrono::seconds kBlockedWarningDelay{5};
-constexpr uint32_t kFlapCountThreshold = 3;
 constexpr uint32_t kMaxFlapDoublings = 5;
 
 }  // namespace
@@ -184,8 +183,8 @@ bool LivenessTracker::may_be_isolated(const fb::Daemon& daemon, ServiceTime now)
 }
 
 bool LivenessTracker::is_boot_delayed(const fb::Daemon& daemon, ServiceTime now) {
-  if (daemon.up() || daemon.recent_down_count() < kFlapCountThreshold) return false;
-  const uint32_t doubling_count = std::min(daemon.recent_down_count() - kFlapCountThreshold, kMaxFlapDoublings);
+  if (daemon.up() || daemon.recent_down_count() < map::kFlapCountThreshold) return false;
+  const uint32_t doubling_count = std::min(daemon.recent_down_count() - map::kFlapCountThreshold, kMaxFlapDoublings);
   return now - get_timers(daemon, now).state_start < settings_.flap_delay * (1 << doubling_count);
 }
 

@@ -5,6 +5,9 @@
 
 namespace clustermap::map {
 
+// From this `recent_down_count` on, the controller delays the boot of a daemon.
+inline constexpr uint32_t kFlapCountThreshold = 3;
+
 // Whether `flag` is set for the cluster, for `rack` or for `host`.
 inline bool is_flag_set(const RecordReader& records, std::string_view flag, std::string_view host,
                         std::string_view rack) {

@@ -1,0 +1,99 @@
+#include "feed/attempt_schedule.h"
+
+#include <algorithm>
+
+namespace clustermap::feed {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A relay that accepts the hello and fails sooner counts toward the backoff.
+constexpr Duration kStableDuration = 2s;
+constexpr Duration kMaxRebalanceDelay = 40s;
+
+}  // namespace
+
+TimePoint AttemptSchedule::get_attempt_time(size_t open_attempt_count) const {
+  if (goal_ == Goal::kNone || open_attempt_count >= kMaxParallelAttempts) return TimePoint::max();
+  if (goal_ == Goal::kRebalance) return rebalance_endpoint_ ? attempt_time_ : TimePoint::max();
+  const TimePoint time = goal_ == Goal::kFeed ? attempt_time_ : std::max(attempt_time_, probe_time_);
+  if (open_attempt_count == 0) return time;
+  return std::max(time, last_start_time_ + timing_.parallel_attempt_delay * static_cast<int>(open_attempt_count));
+}
+
+void AttemptSchedule::set_goal(Goal goal, TimePoint now) {
+  const Goal previous_goal = std::exchange(goal_, goal);
+  if (goal == previous_goal || goal == Goal::kNone || goal == Goal::kFeed) return;
+  attempt_time_ =
+      std::max(attempt_time_, now + draw_duration(timing_.first_probe_delay / 4, timing_.first_probe_delay));
+}
+
+std::optional<net::Endpoint> AttemptSchedule::start_attempt(const RelayOrder& order,
+                                                            const std::vector<net::Endpoint>& in_use, TimePoint now) {
+  last_start_time_ = now;
+  if (goal_ == Goal::kRebalance) return std::exchange(rebalance_endpoint_, std::nullopt);
+  std::optional<net::Endpoint> fallback;
+  for (size_t count = 0; count < order.get_period(); ++count) {
+    const net::Endpoint& endpoint = order.get_endpoint(order_index_++);
+    if (std::ranges::count(in_use, endpoint) > 0) continue;
+    if (endpoint != failed_endpoint_) return endpoint;
+    fallback = endpoint;
+  }
+  if (!fallback) attempt_time_ = now + (goal_ == Goal::kFeed ? timing_.parallel_attempt_delay : draw_probe_delay());
+  return fallback;
+}
+
+void AttemptSchedule::record_failure(const net::Endpoint& endpoint, bool was_reached, TimePoint now) {
+  failed_endpoint_ = endpoint;
+  attempt_time_ = now + draw_duration(1ms, timing_.retry_delay.get_delay(failure_count_++));
+  if (was_reached && goal_ != Goal::kFeed && goal_ != Goal::kRebalance) probe_time_ = now + draw_probe_delay();
+}
+
+void AttemptSchedule::record_feed_start(TimePoint now) {
+  feed_start_time_ = probe_time_ = now;
+  probe_count_ = 0;
+  schedule_rebalance(now);
+}
+
+void AttemptSchedule::record_feed_end(const net::Endpoint& endpoint, TimePoint now) {
+  if (now - feed_start_time_ >= kStableDuration) record_success();
+  failed_endpoint_ = endpoint;
+  attempt_time_ =
+      now + draw_duration(1ms, std::max(timing_.reconnect_delay, timing_.retry_delay.get_delay(failure_count_++)));
+}
+
+void AttemptSchedule::record_success() {
+  failure_count_ = probe_count_ = 0;
+  order_index_ = 0;
+  probe_time_ = {};
+}
+
+std::optional<net::Endpoint> AttemptSchedule::start_rebalance(const RelayOrder& order, const net::Endpoint& current,
+                                                              TimePoint now) {
+  schedule_rebalance(now);
+  const std::vector<net::Endpoint>& relays = order.get_standalone_relays();
+  rebalance_endpoint_ = order.get_endpoint(0);
+  // From a member, any standalone relay is an improvement, and the preferred one may be down.
+  if (relays.empty() || std::ranges::count(relays, current) > 0) {
+    rebalance_count_ = 0;
+  } else {
+    rebalance_endpoint_ = relays[rebalance_count_++ % relays.size()];
+  }
+  if (rebalance_endpoint_ == current) rebalance_endpoint_.reset();
+  return rebalance_endpoint_;
+}
+
+Duration AttemptSchedule::draw_duration(Duration minimum, Duration maximum) {
+  return Duration(std::uniform_int_distribution(minimum.count(), maximum.count())(random_engine_));
+}
+
+Duration AttemptSchedule::draw_probe_delay() {
+  const Duration maximum = timing_.probe_delay.get_delay(probe_count_++);
+  return draw_duration(maximum / 4, maximum);
+}
+
+void AttemptSchedule::schedule_rebalance(TimePoint now) {
+  rebalance_time_ = now + draw_duration(kMaxRebalanceDelay / 4, kMaxRebalanceDelay);
+}
+
+}  // namespace clustermap::feed

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <random>
+
+#include "feed/relay_directory.h"
+#include "feed/subscriber_timing.h"
+
+namespace clustermap::feed {
+
+// Decides when a subscriber opens its next connection, and to which relay.
+class AttemptSchedule {
+ public:
+  // Why a connection is needed.
+  enum class Goal : uint8_t {
+    kNone,
+    kFeed,       // There is none.
+    kStandby,    // The feeding link is healthy, and the standby is missing or failing.
+    kFailover,   // The feeding link is suspect, and no standby is better.
+    kRebalance,  // The feeding link is healthy, but its relay is not the preferred one.
+  };
+  static constexpr size_t kMaxParallelAttempts = 3;
+
+  // The first attempt for Goal::kFeed is due at once.
+  AttemptSchedule(const SubscriberTiming& timing, std::mt19937_64& random_engine)
+      : timing_(timing), random_engine_(random_engine), order_seed_(random_engine()) {}
+
+  Goal get_goal() const { return goal_; }
+  uint64_t get_order_seed() const { return order_seed_; }
+  // The number of failed attempts since a connection last proved to be stable.
+  int get_failure_count() const { return failure_count_; }
+  TimePoint get_attempt_time(size_t open_attempt_count) const;
+  TimePoint get_rebalance_time() const { return rebalance_time_; }
+
+  void set_goal(Goal goal, TimePoint now);
+  // Returns the next relay of `order` that is not `in_use`, or nullopt if there is none.
+  std::optional<net::Endpoint> start_attempt(const RelayOrder& order, const std::vector<net::Endpoint>& in_use,
+                                             TimePoint now);
+  // An attempt or a standby has ended. `was_reached` if it has cost its relay a handshake.
+  void record_failure(const net::Endpoint& endpoint, bool was_reached, TimePoint now);
+  void record_feed_start(TimePoint now);
+  // The feeding link has ended, or has been left for a better one.
+  void record_feed_end(const net::Endpoint& endpoint, TimePoint now);
+  // The subscriber is healthy and has the connections that it keeps.
+  void record_success();
+  // Returns the relay to move to from `current`, if any, and schedules the next check.
+  std::optional<net::Endpoint> start_rebalance(const RelayOrder& order, const net::Endpoint& current, TimePoint now);
+
+ private:
+  Duration draw_duration(Duration minimum, Duration maximum);
+  Duration draw_probe_delay();
+  void schedule_rebalance(TimePoint now);
+
+  const SubscriberTiming& timing_;
+  std::mt19937_64& random_engine_;
+  uint64_t order_seed_;
+  Goal goal_ = Goal::kFeed;
+  TimePoint attempt_time_;
+  TimePoint last_start_time_;
+  TimePoint feed_start_time_;
+  TimePoint probe_time_;  // No attempt beside a feeding link starts earlier.
+  TimePoint rebalance_time_;
+  size_t order_index_ = 0;
+  std::optional<net::Endpoint> failed_endpoint_;  // The next attempt avoids it.
+  std::optional<net::Endpoint> rebalance_endpoint_;
+  int failure_count_ = 0;
+  int probe_count_ = 0;  // The consecutive relays that were reached and were no better.
+  uint64_t rebalance_count_ = 0;
+};
+
+}  // namespace clustermap::feed

@@ -1,0 +1,149 @@
+#include "feed/daemon_notices.h"
+
+#include <set>
+
+#include "map/flags.h"
+#include "map/keys.h"
+#include "map/record_codec.h"
+
+namespace clustermap::feed {
+namespace {
+
+const fb::Daemon* find_daemon(const RecordReader& records, DaemonId id) {
+  return map::find_decoded<fb::Daemon>(records, map::make_daemon_key(id));
+}
+
+// Returns 0 unless the daemon is up.
+EpochNumber get_current_boot(const RecordReader& records, DaemonId id) {
+  const fb::Daemon* daemon = find_daemon(records, id);
+  return daemon != nullptr && daemon->up() ? daemon->up_from_epoch() : 0;
+}
+
+}  // namespace
+
+DaemonNotices::DaemonNotices(DaemonId daemon_id, std::string instance_id, Sender sender)
+    : daemon_id_(daemon_id), instance_id_(std::move(instance_id)), sender_(std::move(sender)) {}
+
+DaemonState DaemonNotices::get_state(const RecordReader& records, TimePoint confirmation_time) const {
+  using enum DaemonState::Phase;
+  const fb::Daemon* daemon = find_daemon(records, daemon_id_);
+  if (daemon == nullptr) return goal_ == Goal::kUp ? DaemonState{kBooting, find_boot_blocker(records)} : DaemonState();
+  const bool is_own_boot = map::to_view(daemon->instance_id()) == instance_id_;
+  if (is_own_boot && daemon->up()) return {goal_ == Goal::kDown ? kShuttingDown : kUp};
+  const bool is_notice_current =
+      last_boot_notice_ && last_boot_notice_->previous_up_from_epoch == daemon->up_from_epoch();
+  if (goal_ != Goal::kUp) {
+    return {is_notice_current && confirmation_time < last_boot_notice_->time + kBootNoticeLifetime ? kShuttingDown
+                                                                                                   : kDown};
+  }
+  if (!is_own_boot && daemon->up_from_epoch() >= replacement_epoch_limit_) {
+    return {.phase = kReplaced, .other_instance_id = std::string(map::to_view(daemon->instance_id()))};
+  }
+  const bool has_booted = !is_boot_requested_ || (is_own_boot && has_sent_requested_boot_ && !is_notice_current);
+  if (has_booted && !boots_automatically_) return {kMarkedDown};
+  return {kBooting, find_boot_blocker(records)};
+}
+
+bool DaemonNotices::is_up(const RecordReader& records) const {
+  const fb::Daemon* daemon = find_daemon(records, daemon_id_);
+  return daemon != nullptr && daemon->up() && map::to_view(daemon->instance_id()) == instance_id_;
+}
+
+void DaemonNotices::request_boot(std::vector<std::string> addresses) {
+  goal_ = Goal::kUp;
+  is_boot_requested_ = true;
+  has_sent_requested_boot_ = false;
+  replacement_epoch_limit_ = UINT64_MAX;
+  addresses_ = std::move(addresses);
+}
+
+void DaemonNotices::request_shutdown() { goal_ = Goal::kDown; }
+
+void DaemonNotices::report_failure(const RecordReader& records, DaemonId target_id) {
+  const fb::Daemon* target = find_daemon(records, target_id);
+  if (target != nullptr) send_report(target_id, reports_[target_id] = {target->up_from_epoch()});
+}
+
+void DaemonNotices::withdraw_report(DaemonId target_id) {
+  const auto entry = reports_.find(target_id);
+  if (entry == reports_.end()) return;
+  entry->second.withdrawal_count = 1;
+  send_report(target_id, entry->second);
+}
+
+void DaemonNotices::repeat_notices(const RecordReader& records, TimePoint now) {
+  repeat_own_state(records, now);
+  std::erase_if(reports_, [&](const auto& entry) {
+    return entry.second.withdrawal_count == kWithdrawalSendCount ||
+           entry.second.target_up_from_epoch != get_current_boot(records, entry.first);
+  });
+  for (auto& [target_id, report] : reports_) {
+    if (report.withdrawal_count > 0) ++report.withdrawal_count;
+    send_report(target_id, report);
+  }
+}
+
+DaemonState::BootBlocker DaemonNotices::find_boot_blocker(const RecordReader& records) const {
+  using enum DaemonState::BootBlocker;
+  const fb::Daemon* daemon = find_daemon(records, daemon_id_);
+  if (daemon == nullptr) return kNotInMap;
+  if (map::is_flag_set(records, "noup", map::to_view(daemon->host()), map::to_view(daemon->rack()))) return kNoupFlag;
+  if (daemon->up()) return kNone;
+  std::set<std::string_view> reported_hosts;
+  for (const auto& [target_id, report] : reports_) {
+    if (report.withdrawal_count > 0 || report.target_up_from_epoch != get_current_boot(records, target_id)) continue;
+    if (const fb::Daemon* target = find_daemon(records, target_id)) reported_hosts.insert(map::to_view(target->host()));
+  }
+  if (reported_hosts.size() >= 2 && map::to_view(daemon->instance_id()) == instance_id_) return kIsolated;
+  return daemon->recent_down_count() >= map::kFlapCountThreshold ? kFlapDamping : kNone;
+}
+
+void DaemonNotices::repeat_own_state(const RecordReader& records, TimePoint now) {
+  const fb::Daemon* daemon = find_daemon(records, daemon_id_);
+  if (goal_ == Goal::kNone || daemon == nullptr) return;
+  const bool is_own_boot = map::to_view(daemon->instance_id()) == instance_id_;
+  if (last_boot_notice_ && last_boot_notice_->previous_up_from_epoch != daemon->up_from_epoch()) {
+    last_boot_notice_.reset();
+    if (is_own_boot && has_sent_requested_boot_) is_boot_requested_ = false;
+  }
+  if (is_own_boot) replacement_epoch_limit_ = daemon->up_from_epoch();
+  const DaemonState::Phase phase = get_state(records, kNeverConfirmed).phase;
+  const DaemonState::BootBlocker blocker = find_boot_blocker(records);
+  const bool is_running = is_own_boot && daemon->up();
+
+  pb::DaemonNotice notice;
+  if (phase == DaemonState::Phase::kReplaced) {
+    replacement_epoch_limit_ = 0;
+  } else if (phase == DaemonState::Phase::kUp) {
+    is_boot_requested_ = false;
+    repeats_since_beacon_ = (repeats_since_beacon_ + 1) % kRepeatsPerBeacon;
+    if (repeats_since_beacon_ == 0) notice.set_beacon(true);
+  } else if (phase == DaemonState::Phase::kBooting) {
+    // Without a notice under `noup`, a shutdown has nothing to wait for.
+    if (blocker != DaemonState::BootBlocker::kNoupFlag) add_boot(notice, daemon->up_from_epoch(), now);
+  } else if (phase == DaemonState::Phase::kShuttingDown) {
+    if (is_running) {
+      notice.set_shutdown(true);
+    } else if (blocker == DaemonState::BootBlocker::kNone && now < last_boot_notice_->time + kBootNoticeLifetime) {
+      add_boot(notice, daemon->up_from_epoch(), now);
+    }
+  }
+  if (notice.body_case() != pb::DaemonNotice::BODY_NOT_SET) sender_(notice);
+}
+
+void DaemonNotices::add_boot(pb::DaemonNotice& notice, EpochNumber previous_up_from_epoch, TimePoint now) {
+  notice.mutable_boot()->mutable_addresses()->Assign(addresses_.begin(), addresses_.end());
+  notice.mutable_boot()->set_previous_up_from_epoch(previous_up_from_epoch);
+  has_sent_requested_boot_ = true;
+  last_boot_notice_ = {previous_up_from_epoch, now};
+}
+
+void DaemonNotices::send_report(DaemonId target_id, const Report& report) const {
+  pb::DaemonNotice notice;
+  notice.mutable_failure_report()->set_target_id(target_id);
+  notice.mutable_failure_report()->set_target_up_from_epoch(report.target_up_from_epoch);
+  notice.mutable_failure_report()->set_withdrawn(report.withdrawal_count > 0);
+  sender_(notice);
+}
+
+}  // namespace clustermap::feed

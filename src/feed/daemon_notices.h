@@ -1,0 +1,105 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/record_reader.h"
+#include "feed/freshness.h"
+#include "protocol/subscriber.pb.h"
+
+namespace clustermap::feed {
+
+// A daemon process, as its own map shows it.
+struct DaemonState {
+  enum class Phase {
+    kDown,  // No boot was requested, or the shutdown is complete.
+    kBooting,
+    kUp,
+    kShuttingDown,  // Still up, or an earlier boot notice can still take effect.
+    kMarkedDown,    // By the cluster, while the automatic boot is off. A new boot request ends it.
+    kReplaced,      // Another process has booted with this id. A new boot request takes the id back.
+  };
+  enum class BootBlocker {
+    kNone,
+    kNoupFlag,
+    kFlapDamping,
+    kIsolated,  // Marked down, and still reporting up daemons on two hosts.
+    kNotInMap,
+  };
+
+  Phase phase = Phase::kDown;
+  BootBlocker boot_blocker = BootBlocker::kNone;  // Only with kBooting.
+  std::string other_instance_id{};                // Only with kReplaced.
+
+  bool operator==(const DaemonState&) const = default;
+};
+
+// Decides, without I/O, which notices a daemon sends. `records` is always the daemon's current map.
+class DaemonNotices {
+ public:
+  using Sender = std::function<void(const pb::DaemonNotice&)>;
+  static constexpr Duration kRepeatInterval = std::chrono::seconds(1);
+  static constexpr int kRepeatsPerBeacon = 10;
+  // A withdrawal has no effect on the map that could end its repetition.
+  static constexpr int kWithdrawalSendCount = 3;
+  // The controller acts on a boot notice for 10 s. The rest allows for its transit and for the command's commit.
+  static constexpr Duration kBootNoticeLifetime = std::chrono::seconds(13);
+
+  DaemonNotices(DaemonId daemon_id, std::string instance_id, Sender sender);
+
+  // `confirmation_time` is that of `records`.
+  DaemonState get_state(const RecordReader& records, TimePoint confirmation_time) const;
+  bool is_up(const RecordReader& records) const;
+
+  // Each of these five changes what repeat_notices() sends. The last two also send their notice at once.
+
+  // Boots with `addresses` (IP:PORT), and sends beacons while up.
+  void request_boot(std::vector<std::string> addresses);
+  // A boot notice cannot be recalled, so one that is pending is first completed or, if it is blocked, left to expire.
+  void request_shutdown();
+  // Whether the daemon boots again after it is marked down; on by default. It does not recall a notice.
+  void set_automatic_boot(bool is_enabled) { boots_automatically_ = is_enabled; }
+  void report_failure(const RecordReader& records, DaemonId target_id);
+  void withdraw_report(DaemonId target_id);
+
+  // Sends each notice whose effect `records` does not show. While the map has caught up, call it every kRepeatInterval
+  // and after each of the first three functions above. `now` is on the clock of the confirmation time.
+  void repeat_notices(const RecordReader& records, TimePoint now);
+
+ private:
+  enum class Goal { kNone, kUp, kDown };
+  struct Report {
+    EpochNumber target_up_from_epoch = 0;
+    int withdrawal_count = 0;  // The number of withdrawals sent.
+  };
+  struct BootNotice {
+    EpochNumber previous_up_from_epoch;
+    TimePoint time;
+  };
+
+  DaemonState::BootBlocker find_boot_blocker(const RecordReader& records) const;
+  void repeat_own_state(const RecordReader& records, TimePoint now);
+  void add_boot(pb::DaemonNotice& notice, EpochNumber previous_up_from_epoch, TimePoint now);
+  void send_report(DaemonId target_id, const Report& report) const;
+
+  DaemonId daemon_id_;
+  std::string instance_id_;
+  Sender sender_;
+  Goal goal_ = Goal::kNone;
+  bool boots_automatically_ = true;
+  bool is_boot_requested_ = false;  // By the application, and not yet seen in the map.
+  bool has_sent_requested_boot_ = false;
+  // It applies for as long as the record keeps its `up_from_epoch`.
+  std::optional<BootNotice> last_boot_notice_;
+  // This instance replaces another only if that has a lower `up_from_epoch`: any until its own boot, then an earlier
+  // one, which a restored map can name, and none once it has been replaced itself.
+  EpochNumber replacement_epoch_limit_ = 0;
+  int repeats_since_beacon_ = 0;
+  std::vector<std::string> addresses_;
+  std::map<DaemonId, Report> reports_;
+};
+
+}  // namespace clustermap::feed

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "protocol/epoch_codec.h"
+#include "protocol/subscriber.pb.h"
+
+namespace clustermap::feed {
+
+// An immutable epoch whose hash matches its records.
+struct VerifiedEpoch {
+  EpochState state;
+  std::optional<pb::EpochDelta> delta{};  // Absent if the epoch came from a snapshot or a cache.
+};
+using VerifiedEpochPtr = std::shared_ptr<const VerifiedEpoch>;
+// The epochs of one frame, in order. Never empty.
+using EpochBatch = std::shared_ptr<const std::vector<VerifiedEpochPtr>>;
+
+// Turns frames into verified epochs. `payload` is always the frame that the other argument was parsed from, so that a
+// subclass can share its results among many subscribers.
+class EpochVerifier {
+ public:
+  // Takes the chunks of one snapshot in order, and returns nullptr before the last.
+  using ChunkVerifier = std::function<Result<VerifiedEpochPtr>(const pb::SnapshotChunk&, std::string_view payload)>;
+
+  virtual ~EpochVerifier() = default;
+
+  // Returns the result of verify_deltas() if it is known without parsing `payload`, and otherwise nullptr.
+  virtual EpochBatch find_verified_deltas(const VerifiedEpoch& /*parent*/, std::string_view /*payload*/) const {
+    return nullptr;
+  }
+  // `event` has `delta` or `compressed_deltas`. Errors are `malformed` and those of apply_delta().
+  virtual Result<EpochBatch> verify_deltas(const VerifiedEpoch& parent, pb::RelayEvent event, std::string_view payload);
+  // `payload` is that of the first chunk.
+  virtual ChunkVerifier start_snapshot(SectionMask sections, std::string_view payload);
+
+ private:
+  // Removes the first frame from `frames`.
+  Result<EpochBatch> verify_next_frame(const VerifiedEpoch& parent, std::string_view& frames);
+};
+
+}  // namespace clustermap::feed

@@ -1,0 +1,66 @@
+#include "feed/failover_detector.h"
+
+namespace clustermap::feed {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Backoff kBarrierDelay{125ms, 10min};
+// A barrier that waited for an election passes just when the feeding relay can send the epoch too.
+constexpr Duration kDelayAfterProof = 25ms;
+// A feeding link that is confirmed for this long after a switch shows that the switch has helped.
+constexpr Duration kStableDuration = 2s;
+
+}  // namespace
+
+void FailoverDetector::observe_links(const SubscriberLink* feeding, const SubscriberLink* standby,
+                                     EpochNumber held_epoch, TimePoint now) {
+  if (feeding == nullptr || standby == nullptr) return discard_evidence();
+  if (missing_epoch_ <= held_epoch || feeding->is_catching_up()) {
+    const bool is_behind = standby->get_announced_epoch() > held_epoch && !feeding->is_catching_up();
+    const bool has_kept_up = missing_epoch_ == 0 || now < announcement_time_ + kBarrierDelay.initial;
+    if (has_kept_up && feeding->get_confirmation_time() >= switch_time_ + kStableDuration) switch_count_ = 0;
+    missing_epoch_ = is_behind ? standby->get_announced_epoch() : EpochNumber{};
+    announcement_time_ = now;
+    proof_time_ = TimePoint::max();
+  } else if (standby->get_relay_confirmation_time() >= announcement_time_) {
+    proof_time_ = std::min(proof_time_, now);
+  }
+  const bool is_leading =
+      now >= feeding->get_suspect_time(true) && now < standby->get_relay_confirmation_time() + timing_.suspect_age;
+  lead_start_time_ = is_leading ? std::min(lead_start_time_, now) : TimePoint::max();
+}
+
+TimePoint FailoverDetector::get_barrier_time(TimePoint now) const {
+  return now >= get_barrier_request_time() ? announcement_time_ : kNeverConfirmed;
+}
+
+TimePoint FailoverDetector::get_deadline(TimePoint now) const {
+  return std::min(get_switch_time(), now < get_barrier_request_time() ? get_barrier_request_time() : TimePoint::max());
+}
+
+void FailoverDetector::record_switch(TimePoint now) {
+  discard_evidence();
+  switch_time_ = now;
+  ++switch_count_;
+}
+
+void FailoverDetector::discard_evidence() {
+  missing_epoch_ = 0;
+  proof_time_ = lead_start_time_ = TimePoint::max();
+}
+
+TimePoint FailoverDetector::get_switch_time() const {
+  TimePoint time = TimePoint::max();
+  if (proof_time_ != TimePoint::max()) time = std::max(proof_time_, get_barrier_request_time()) + kDelayAfterProof;
+  if (lead_start_time_ == TimePoint::max()) return time;
+  // After an election, the feeding link gets the time for two more requests.
+  const Backoff lead_duration{2 * timing_.request_interval + 100ms, kBarrierDelay.maximum};
+  return std::min(time, lead_start_time_ + lead_duration.get_delay(switch_count_));
+}
+
+TimePoint FailoverDetector::get_barrier_request_time() const {
+  return missing_epoch_ == 0 ? TimePoint::max() : announcement_time_ + kBarrierDelay.get_delay(switch_count_);
+}
+
+}  // namespace clustermap::feed

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "feed/subscriber_link.h"
+
+namespace clustermap::feed {
+
+// Decides when a subscriber leaves its feeding link for its standby. It needs evidence that the standby is better and
+// has quorum, and never acts on age alone, so neither an election nor a loss of quorum moves a subscriber:
+// - The standby has announced an epoch that is still missing after 150 ms, and has passed a read barrier since.
+// - Or the standby has stayed confirmed for a while during which the feeding link was suspect. This covers a cluster
+//   without new epochs, where the daemons' notices would otherwise be lost.
+// Each switch that does not help doubles these delays, because the slow part may be the subscriber itself.
+class FailoverDetector {
+ public:
+  explicit FailoverDetector(const SubscriberTiming& timing) : timing_(timing) {}
+
+  // Call it after every change of either link, with nullptr unless both are admitted.
+  void observe_links(const SubscriberLink* feeding, const SubscriberLink* standby, EpochNumber held_epoch,
+                     TimePoint now);
+  // The time for which the standby should pass a barrier at `now`, or kNeverConfirmed.
+  TimePoint get_barrier_time(TimePoint now) const;
+  bool should_switch(TimePoint now) const { return now >= get_switch_time(); }
+  // The earliest time after `now` at which one of the two functions above changes its answer, or the switch time.
+  TimePoint get_deadline(TimePoint now) const;
+  void record_switch(TimePoint now);
+  // For evidence that may stem from a pause of the subscriber itself.
+  void discard_evidence();
+
+ private:
+  TimePoint get_switch_time() const;
+  TimePoint get_barrier_request_time() const;
+
+  const SubscriberTiming& timing_;
+  EpochNumber missing_epoch_ = 0;
+  TimePoint announcement_time_;                   // Of `missing_epoch_`.
+  TimePoint proof_time_ = TimePoint::max();       // When the standby proved to have had quorum after that announcement.
+  TimePoint lead_start_time_ = TimePoint::max();  // Since when only the standby is confirmed.
+  TimePoint switch_time_;
+  int switch_count_ = 0;  // Since the feeding link last kept up.
+};
+
+}  // namespace clustermap::feed

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "net/endpoint.h"
+#include "records/epoch_state.h"
+
+namespace clustermap::feed {
+
+// The order in which one subscriber tries the relays: two standalone ones, and then members and standalone ones
+// alternately, so that no number of failed standalone relays hides the members. It never ends.
+class RelayOrder {
+ public:
+  // Each list is in the order of preference. `members` is not empty unless `standalone_relays` has an element.
+  RelayOrder(std::vector<net::Endpoint> standalone_relays, std::vector<net::Endpoint> members)
+      : standalone_relays_(std::move(standalone_relays)), members_(std::move(members)) {}
+
+  const net::Endpoint& get_endpoint(size_t index) const;
+  // This many consecutive indexes cover every relay.
+  size_t get_period() const { return 2 * std::max(standalone_relays_.size(), members_.size()) + 2; }
+  const std::vector<net::Endpoint>& get_standalone_relays() const { return standalone_relays_; }
+
+ private:
+  std::vector<net::Endpoint> standalone_relays_;
+  std::vector<net::Endpoint> members_;
+};
+
+// The relays that subscribers know from their configuration and from the newest map.
+class RelayDirectory {
+ public:
+  // `members` are peer addresses. `preferred_relays` replaces the standalone relays of the map.
+  explicit RelayDirectory(const std::vector<net::Endpoint>& members,
+                          std::optional<std::vector<net::Endpoint>> preferred_relays = std::nullopt);
+
+  // Takes the member and relay records of `state`, unless those of a newer epoch are known.
+  void update_from_map(const EpochState& state);
+  // Rendezvous hashing gives each seed a stable order, so the load evens out again after a relay returns or is added.
+  RelayOrder get_order(uint64_t seed) const;
+
+ private:
+  std::vector<net::Endpoint> configured_members_;
+  std::vector<net::Endpoint> members_;
+  bool has_preferred_relays_;
+  std::vector<net::Endpoint> standalone_relays_;
+  EpochNumber map_epoch_ = 0;
+};
+
+}  // namespace clustermap::feed

@@ -1,0 +1,281 @@
+#include "feed/subscriber.h"
+
+#include <fmt/format.h>
+
+#include "base/check.h"
+#include "protocol/framing.h"
+
+namespace clustermap::feed {
+namespace {
+
+// A relay permits 64, and version 1 counts its other unsent answers and the request that stands for a confirmation.
+constexpr size_t kMaxPastEpochRequests = 60;
+// A timer that is later than this shows that the subscriber itself did not run.
+constexpr std::chrono::milliseconds kMaxTimerDelay{100};
+// A request that is due this soon goes with one that is due now, which saves a wakeup.
+constexpr std::chrono::milliseconds kRequestSlack{20};
+
+}  // namespace
+
+Subscriber::Subscriber(SubscriberContext& context, pb::SubscriberHello hello, VerifiedEpochPtr cached_epoch,
+                       TimePoint now)
+    : context_(context),
+      epoch_(std::move(cached_epoch)),
+      deadline_(now),
+      timing_(get_timing(hello)),
+      failover_detector_(timing_),
+      schedule_(timing_, context.random_engine),
+      hello_(std::move(hello)) {
+  hello_.set_accepts_compression(true);
+  if (!hello_.has_daemon_id()) return;
+  notices_ = std::make_unique<DaemonNotices>(hello_.daemon_id(), hello_.instance_id(), [this](const auto& notice) {
+    pb::SubscriberRequest request;
+    *request.mutable_notice() = notice;
+    send_request(std::move(request));
+  });
+}
+
+void Subscriber::handle_timer(TimePoint now) {
+  if (now > deadline_ + kMaxTimerDelay) failover_detector_.discard_evidence();
+  update_state(now);
+  maintain_links(now);
+  send_confirmation_requests(now);
+  if (notices_ && status_.has_caught_up && now >= notice_time_) {
+    notice_time_ = now + DaemonNotices::kRepeatInterval;
+    notices_->repeat_notices(epoch_->state.records, now);
+  }
+  update_state(now);
+}
+
+void Subscriber::handle_connect(LinkId link_id, TimePoint now) {
+  find_link(link_id)->mark_connected(now);
+  update_state(now);
+}
+
+void Subscriber::handle_partial_frame(LinkId link_id, TimePoint now) { find_link(link_id)->record_input(now); }
+
+void Subscriber::handle_frame(LinkId link_id, std::string_view payload, TimePoint now) {
+  SubscriberLink& link = *find_link(link_id);
+  link.record_input(now);
+  const TimePoint previous_time = link.get_confirmation_time();
+  const bool is_steady = &link == feeding_.get() && status_.has_caught_up && !standby_;
+  EpochBatch epochs = &link == feeding_.get() && epoch_ && link.is_admitted()
+                          ? context_.verifier->find_verified_deltas(*epoch_, payload)
+                          : nullptr;
+  bool has_deltas = epochs != nullptr;
+  Status status;
+  if (has_deltas) {
+    status = install_epochs(std::move(epochs));
+  } else if (pb::RelayEvent event; parse_message(payload, event)) {
+    has_deltas = event.has_delta() || event.has_compressed_deltas();
+    status = handle_event(link, event, payload, now);
+  } else {
+    status = Error{ErrorCode::kMalformed, "a frame is not a RelayEvent"};
+  }
+  if (!status) {
+    fail_link(link, status.error(), now);
+  } else if (has_deltas && is_steady && link.get_confirmation_time() == previous_time) {
+    return;  // Nothing but the epoch has changed.
+  }
+  update_state(now);
+}
+
+void Subscriber::handle_close(LinkId link_id, const Error& error, TimePoint now) {
+  fail_link(*find_link(link_id), error, now);
+  update_state(now);
+}
+
+void Subscriber::request_confirmation(TimePoint now) {
+  barrier_time_ = now;
+  send_confirmation_requests(now);
+  deadline_ = std::min(deadline_, now + timing_.request_interval);
+}
+
+void Subscriber::request_past_epoch(EpochNumber epoch) {
+  if (!requested_past_epochs_.contains(epoch)) unsent_past_epochs_.insert(epoch);
+  send_past_epoch_requests();
+}
+
+void Subscriber::send_request(pb::SubscriberRequest request) {
+  if (is_connected()) effects_.emplace_back(effect::SendRequest{feeding_->get_id(), std::move(request)});
+}
+
+DaemonNotices& Subscriber::get_notices() const {
+  if (!notices_) throw std::logic_error("the subscriber has no daemon_id");
+  return *notices_;
+}
+
+void Subscriber::expedite_notices(TimePoint now) {
+  notice_time_ = now;
+  deadline_ = std::min(deadline_, now);
+}
+
+Status Subscriber::handle_event(SubscriberLink& link, pb::RelayEvent& event, std::string_view payload, TimePoint now) {
+  const bool is_feeding = &link == feeding_.get();
+  if (event.has_disconnect()) {
+    Error error{parse_error_code(event.disconnect().code()), event.disconnect().message()};
+    if (is_feeding) effects_.emplace_back(effect::DeliverEvent{std::move(event)});
+    return error;
+  }
+  if (event.body_case() == pb::RelayEvent::BODY_NOT_SET) return {};  // An event of a newer relay.
+  if (event.has_greeting() != (link.get_phase() < SubscriberLink::Phase::kAwaitingAdmission)) {
+    return Error{ErrorCode::kMalformed, "the first event, and no other, must be a greeting"};
+  }
+  if (event.has_greeting()) return handle_greeting(link, event.greeting(), now);
+  if (event.has_agent_admission()) {
+    effects_.emplace_back(effect::DeliverEvent{std::move(event)});
+    return {};
+  }
+  if (event.has_heartbeat()) {
+    const bool was_admitted = link.is_admitted();
+    link.handle_heartbeat(event.heartbeat(), now);
+    if (was_admitted) return {};
+    effects_.emplace_back(effect::SetLinkExpensive{link.get_id(), false});
+    if (!is_feeding) return {};
+    update_status(now);
+    start_feed(now);
+    return {};
+  }
+  if (!link.is_admitted())
+    return Error{ErrorCode::kMalformed, "an event precedes the heartbeat that accepts the hello"};
+  if (event.has_confirmation()) return link.handle_confirmation(event.confirmation(), get_held());
+  return is_feeding ? handle_feed_event(event, payload, now) : Status();
+}
+
+Status Subscriber::handle_feed_event(pb::RelayEvent& event, std::string_view payload, TimePoint now) {
+  if (event.has_delta() || event.has_compressed_deltas()) {
+    if (!epoch_) return Error{ErrorCode::kEpochGap, "a delta precedes the first snapshot"};
+    auto epochs = context_.verifier->verify_deltas(*epoch_, std::move(event), payload);
+    return epochs ? install_epochs(*std::move(epochs)) : epochs.error();
+  }
+  if (event.has_snapshot_chunk()) return handle_chunk(event.snapshot_chunk(), payload, now);
+  if (event.has_report_held_epoch()) {
+    pb::SubscriberRequest request;
+    request.set_held_epoch(get_held().epoch);
+    send_request(std::move(request));
+    return {};
+  }
+  if (event.has_past_epoch()) {
+    if (feeding_->handle_past_epoch(event.past_epoch(), get_held())) return {};
+    if (requested_past_epochs_.erase(event.past_epoch().epoch()) == 0) return {};
+    send_past_epoch_requests();
+  }
+  effects_.emplace_back(effect::DeliverEvent{std::move(event)});
+  return {};
+}
+
+Status Subscriber::handle_chunk(const pb::SnapshotChunk& chunk, std::string_view payload, TimePoint now) {
+  if (chunk.chunk_index() == 0) {
+    verify_chunk_ = context_.verifier->start_snapshot(hello_.sections(), payload);
+    if (!feeding_->is_catching_up()) feeding_->start_catch_up(now);
+  }
+  if (!verify_chunk_) {
+    return Error{ErrorCode::kMalformedSnapshot,
+                 fmt::format("a snapshot starts with chunk_index {}", chunk.chunk_index())};
+  }
+  effects_.emplace_back(effect::SetLinkExpensive{feeding_->get_id(), !chunk.is_last()});
+  auto epoch = verify_chunk_(chunk, payload);
+  if (!epoch) return epoch.error();
+  if (!*epoch) return {};
+  verify_chunk_ = nullptr;
+  if ((*epoch)->state.epoch <= get_held().epoch) {
+    return Error{ErrorCode::kEpochRegression, fmt::format("received epoch {} after epoch {}",
+                                                          uint64_t{(*epoch)->state.epoch}, uint64_t{get_held().epoch})};
+  }
+  // The snapshot may have skipped the epoch of a confirmation.
+  feeding_->expedite_request();
+  return install_epochs(std::make_shared<const std::vector<VerifiedEpochPtr>>(1, *std::move(epoch)));
+}
+
+Status Subscriber::install_epochs(EpochBatch epochs) {
+  CHECK_INVARIANT(epochs->front()->state.epoch > get_held().epoch);
+  for (const VerifiedEpochPtr& epoch : *epochs) {
+    if (Status status = feeding_->handle_epoch(epoch->state); !status) return status;
+    // A standby of another history confirms nothing, and is replaced when its relay fails to pass the held epoch.
+    if (standby_) std::ignore = standby_->handle_epoch(epoch->state);
+  }
+  epoch_ = epochs->back();
+  effects_.emplace_back(effect::DeliverEpochs{std::move(epochs)});
+  return {};
+}
+
+void Subscriber::start_feed(TimePoint now) {
+  verify_chunk_ = nullptr;
+  notice_time_ = now;
+  schedule_.record_feed_start(now);
+  effects_.emplace_back(effect::ReportFeedStart{});
+  unsent_past_epochs_.merge(requested_past_epochs_);
+  send_past_epoch_requests();
+}
+
+void Subscriber::send_past_epoch_requests() {
+  while (is_connected() && !unsent_past_epochs_.empty() && requested_past_epochs_.size() < kMaxPastEpochRequests) {
+    pb::SubscriberRequest request;
+    request.set_get_past_epoch(*unsent_past_epochs_.begin());
+    requested_past_epochs_.insert(unsent_past_epochs_.extract(unsent_past_epochs_.begin()));
+    send_request(std::move(request));
+  }
+}
+
+void Subscriber::send_confirmation_requests(TimePoint now) {
+  for (SubscriberLink* link : {feeding_.get(), standby_.get()}) {
+    const bool is_feeding = link == feeding_.get();
+    const TimePoint barrier_time = is_feeding ? barrier_time_ : failover_detector_.get_barrier_time(now);
+    if (link == nullptr || link->get_next_request_time(is_feeding, barrier_time, get_held()) > now + kRequestSlack) {
+      continue;
+    }
+    effects_.emplace_back(effect::SendRequest{link->get_id(), link->start_request(barrier_time, get_held(), now)});
+  }
+}
+
+void Subscriber::update_state(TimePoint now) {
+  CHECK_INVARIANT(is_connected() || !standby_);
+  update_status(now);
+  failover_detector_.observe_links(feeding_.get(), has_standby() ? standby_.get() : nullptr, get_held().epoch, now);
+  schedule_.set_goal(find_goal(now), now);
+  update_deadline(now);
+}
+
+void Subscriber::update_status(TimePoint now) {
+  if (is_connected()) {
+    confirmation_time_ = std::max(confirmation_time_, feeding_->get_confirmation_time());
+    if (standby_) confirmation_time_ = std::max(confirmation_time_, standby_->get_confirmation_time());
+  } else {
+    // The next relay may be of another history, such as a restored one.
+    confirmation_time_ = kNeverConfirmed;
+  }
+  const SubscriberStatus status{
+      .is_connected = is_connected(),
+      .has_caught_up = is_connected() && epoch_ && epoch_->state.epoch >= feeding_->get_announced_epoch(),
+      .is_stale = is_stale(confirmation_time_, now),
+      .confirmation_time = confirmation_time_};
+  if (status == status_) return;
+  if (status_.is_stale && !status.is_stale) notice_time_ = now;
+  effects_.emplace_back(status_ = status);
+}
+
+void Subscriber::update_deadline(TimePoint now) {
+  TimePoint time = std::min(schedule_.get_attempt_time(attempts_.size()), failover_detector_.get_deadline(now));
+  const auto add_if_future = [&](TimePoint other) { time = other > now ? std::min(time, other) : time; };
+  for (const LinkPtr& attempt : attempts_) time = std::min(time, get_timeout_time(*attempt));
+  for (const SubscriberLink* link : {feeding_.get(), standby_.get()}) {
+    if (link == nullptr) continue;
+    const bool is_feeding = link == feeding_.get();
+    const TimePoint barrier_time = is_feeding ? barrier_time_ : failover_detector_.get_barrier_time(now);
+    time = std::min({time, get_timeout_time(*link), link->get_next_request_time(is_feeding, barrier_time, get_held())});
+    if (link->is_admitted()) add_if_future(link->get_suspect_time(is_feeding));
+  }
+  if (is_connected()) time = std::min(time, rebalance_ ? rebalance_->end_time : schedule_.get_rebalance_time());
+  if (is_standby_obsolete(now) || can_complete_rebalance(now)) time = now;
+  if (schedule_.get_goal() == Goal::kNone && !attempts_.empty()) time = now;
+  if (!status_.is_stale) time = std::min(time, confirmation_time_ + kMaxFreshAge);
+  if (notices_ && status_.has_caught_up) time = std::min(time, notice_time_);
+  deadline_ = std::max(time, now);
+}
+
+const EpochState& Subscriber::get_held() const {
+  static const EpochState no_epoch;
+  return epoch_ ? epoch_->state : no_epoch;
+}
+
+}  // namespace clustermap::feed

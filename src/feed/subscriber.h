@@ -1,0 +1,119 @@
+#pragma once
+
+#include <memory>
+#include <set>
+
+#include "feed/attempt_schedule.h"
+#include "feed/daemon_notices.h"
+#include "feed/failover_detector.h"
+
+namespace clustermap::feed {
+
+// What the subscribers of one thread share.
+struct SubscriberContext {
+  RelayDirectory relays;
+  std::unique_ptr<EpochVerifier> verifier;
+  std::mt19937_64 random_engine;
+};
+
+// The subscriber's side of the protocol, without sockets or clocks: it resumes from an epoch, verifies every later one,
+// tracks their confirmation time, and moves among relays. It has at most one feeding link, one standby link and a few
+// attempts that await a greeting. The standby is permanent for an agent or a relay; any other subscriber opens one only
+// to compare its relay with another.
+//
+// After each call, the driver performs take_effects(). It calls handle_timer() at get_deadline(), after it has passed
+// on the input that was waiting. `now` never decreases.
+class Subscriber {
+ public:
+  // `hello` has the cluster id, the identity, the instance id and the sections. `context` must outlive the subscriber.
+  Subscriber(SubscriberContext& context, pb::SubscriberHello hello, VerifiedEpochPtr cached_epoch, TimePoint now);
+  Subscriber(const Subscriber&) = delete;
+
+  [[nodiscard]] std::vector<SubscriberEffect> take_effects() { return std::exchange(effects_, {}); }
+  TimePoint get_deadline() const { return deadline_; }
+
+  void handle_timer(TimePoint now);
+  // The TCP connection is established.
+  void handle_connect(LinkId link_id, TimePoint now);
+  // Bytes have arrived, but no complete frame.
+  void handle_partial_frame(LinkId link_id, TimePoint now);
+  void handle_frame(LinkId link_id, std::string_view payload, TimePoint now);
+  void handle_close(LinkId link_id, const Error& error, TimePoint now);
+
+  // These have no effects but SendRequest; see client::Session.
+  void request_confirmation(TimePoint now);
+  void request_past_epoch(EpochNumber epoch);
+  void send_request(pb::SubscriberRequest request);
+  // Throws std::logic_error unless the identity is a daemon's.
+  DaemonNotices& get_notices() const;
+  // Makes the daemon's notices due.
+  void expedite_notices(TimePoint now);
+
+ private:
+  using Goal = AttemptSchedule::Goal;
+  using LinkPtr = std::unique_ptr<SubscriberLink>;
+
+  // Events, in subscriber.cc.
+  Status handle_event(SubscriberLink& link, pb::RelayEvent& event, std::string_view payload, TimePoint now);
+  Status handle_feed_event(pb::RelayEvent& event, std::string_view payload, TimePoint now);
+  Status handle_chunk(const pb::SnapshotChunk& chunk, std::string_view payload, TimePoint now);
+  Status install_epochs(EpochBatch epochs);
+  void start_feed(TimePoint now);
+  void send_past_epoch_requests();
+  void send_confirmation_requests(TimePoint now);
+  // Derives the status, the goal and the deadline from the state. Every public function that changes it ends here.
+  void update_state(TimePoint now);
+  void update_status(TimePoint now);
+  void update_deadline(TimePoint now);
+  const EpochState& get_held() const;
+  bool is_connected() const { return feeding_ && feeding_->is_admitted(); }
+  bool has_standby() const { return standby_ && standby_->is_admitted(); }
+
+  // Links, in subscriber_failover.cc.
+  SubscriberLink* find_link(LinkId link_id) const;
+  Status handle_greeting(SubscriberLink& link, const pb::RelayEvent::Greeting& greeting, TimePoint now);
+  void send_hello(SubscriberLink& link, const pb::RelayEvent::Greeting& greeting, TimePoint now);
+  void maintain_links(TimePoint now);
+  void start_attempt(TimePoint now);
+  void switch_to_standby(TimePoint now);
+  void fail_link(SubscriberLink& link, const Error& cause, TimePoint now);
+  void close_link(LinkPtr& link);
+  void close_attempts();
+  Goal find_goal(TimePoint now) const;
+  bool is_feed_suspect(TimePoint now) const { return is_connected() && now >= feeding_->get_suspect_time(true); }
+  bool is_standby_obsolete(TimePoint now) const;
+  bool can_complete_rebalance(TimePoint now) const;
+  TimePoint get_timeout_time(const SubscriberLink& link) const;
+  RelayOrder get_relay_order();
+
+  // The members that every epoch touches come first, to share cache lines.
+  SubscriberContext& context_;
+  VerifiedEpochPtr epoch_;
+  LinkPtr feeding_;
+  LinkPtr standby_;
+  std::vector<SubscriberEffect> effects_;
+  SubscriberStatus status_;
+  TimePoint deadline_;
+
+  const SubscriberTiming& timing_;
+  FailoverDetector failover_detector_;
+  std::vector<LinkPtr> attempts_;
+  AttemptSchedule schedule_;
+  struct Rebalance {
+    net::Endpoint endpoint;
+    TimePoint end_time;
+  };
+  std::optional<Rebalance> rebalance_;
+  LinkId next_link_id_ = 1;
+  int same_member_rejection_count_ = 0;
+  TimePoint confirmation_time_ = kNeverConfirmed;  // By any link since the subscriber was last disconnected.
+  TimePoint barrier_time_ = kNeverConfirmed;       // Of the latest request_confirmation().
+  EpochVerifier::ChunkVerifier verify_chunk_;      // During a snapshot.
+  std::set<EpochNumber> unsent_past_epochs_;
+  std::set<EpochNumber> requested_past_epochs_;
+  std::unique_ptr<DaemonNotices> notices_;
+  TimePoint notice_time_;
+  pb::SubscriberHello hello_;
+};
+
+}  // namespace clustermap::feed

@@ -1,0 +1,202 @@
+// The part of Subscriber that opens, replaces and closes its links.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "feed/subscriber.h"
+#include "protocol/subscriber_handshake.h"
+
+namespace clustermap::feed {
+namespace {
+
+using namespace std::chrono_literals;
+using Phase = SubscriberLink::Phase;
+
+// It costs a relay nothing to be tried again, and the kernel would repeat the SYN at ever longer intervals.
+constexpr Duration kConnectTimeout = 3s;
+// A busy relay queues handshakes, and each one that times out has wasted its work.
+constexpr Backoff kHandshakeTimeout{3s, 12s};
+// A relay sends a frame at least every 2 s.
+constexpr Duration kSilenceTimeout = 15s;
+constexpr Duration kRebalanceTimeout = 6s;
+// After this many rejections, a standby that shares the feeding relay's member is better than none.
+constexpr int kMaxSameMemberRejections = 4;
+
+// Every relay would answer the same.
+bool is_denial(const Error& error) {
+  return error.code == ErrorCode::kRevoked || error.code == ErrorCode::kBlocklisted ||
+         error.code == ErrorCode::kUnauthenticated || error.code == ErrorCode::kForbidden;
+}
+
+}  // namespace
+
+SubscriberLink* Subscriber::find_link(LinkId link_id) const {
+  if (feeding_ && feeding_->get_id() == link_id) return feeding_.get();
+  if (standby_ && standby_->get_id() == link_id) return standby_.get();
+  const auto attempt = std::ranges::find(attempts_, link_id, &SubscriberLink::get_id);
+  if (attempt == attempts_.end()) throw std::logic_error(fmt::format("link {} is closed", link_id));
+  return attempt->get();
+}
+
+Status Subscriber::handle_greeting(SubscriberLink& link, const pb::RelayEvent::Greeting& greeting, TimePoint now) {
+  const bool is_version_1 = greeting.protocol_version() < kSignedHelloProtocolVersion;
+  if (is_version_1 && timing_.keeps_standby) {
+    return Error{ErrorCode::kUnsupportedVersion, "an agent or a relay needs a relay of protocol version 2"};
+  }
+  if (feeding_) {
+    if (greeting.stale()) return Error{ErrorCode::kUnavailable, "the relay is stale"};
+    // Version 1 has no standby mode in which to compare the relays.
+    if (is_version_1 && !status_.is_stale) return Error{ErrorCode::kUnsupportedVersion, "the relay has version 1"};
+    if (schedule_.get_goal() == Goal::kStandby && greeting.member_id() != 0 &&
+        greeting.member_id() == feeding_->get_member_id() &&
+        same_member_rejection_count_++ < kMaxSameMemberRejections) {
+      return Error{ErrorCode::kConnectionFailed, "the relay is fed by the same member"};
+    }
+    same_member_rejection_count_ = 0;
+    close_link(standby_);
+    failover_detector_.discard_evidence();
+    if (is_version_1) close_link(feeding_);
+  }
+  (feeding_ ? standby_ : feeding_) = std::move(*std::ranges::find(attempts_, &link, &LinkPtr::get));
+  close_attempts();
+  send_hello(link, greeting, now);
+  return {};
+}
+
+void Subscriber::send_hello(SubscriberLink& link, const pb::RelayEvent::Greeting& greeting, TimePoint now) {
+  pb::SubscriberHello hello = hello_;
+  hello.set_standby(&link == standby_.get());
+  link.start_hello(hello, greeting, get_held(), now);
+  effects_.emplace_back(effect::SendHello{link.get_id(), std::move(hello), greeting.challenge()});
+}
+
+void Subscriber::maintain_links(TimePoint now) {
+  if (failover_detector_.should_switch(now)) {
+    failover_detector_.record_switch(now);
+    switch_to_standby(now);
+  } else if (can_complete_rebalance(now)) {
+    switch_to_standby(now);
+  }
+  std::vector<SubscriberLink*> links{standby_.get(), feeding_.get()};
+  std::ranges::transform(attempts_, std::inserter(links, links.begin()), &LinkPtr::get);
+  // In this order, no failure closes a link that is still to be checked.
+  for (SubscriberLink* link : links) {
+    if (link == nullptr || now < get_timeout_time(*link)) continue;
+    const char* message = link->is_admitted()                       ? "the relay is silent"
+                          : link->get_phase() == Phase::kConnecting ? "the name lookup or the connection timed out"
+                                                                    : "the handshake timed out";
+    fail_link(*link, {ErrorCode::kTimeout, message}, now);
+  }
+  if (rebalance_ && now >= rebalance_->end_time) rebalance_.reset();
+  if (is_connected() && !rebalance_ && now >= schedule_.get_rebalance_time()) {
+    const auto endpoint = schedule_.start_rebalance(get_relay_order(), feeding_->get_endpoint(), now);
+    if (!is_feed_suspect(now) && !feeding_->is_catching_up()) {
+      if (schedule_.get_goal() == Goal::kNone) schedule_.record_success();
+      if (endpoint) rebalance_ = {*endpoint, now + kRebalanceTimeout};
+    }
+  }
+  if (is_standby_obsolete(now)) {
+    // A comparison that found no fault counts toward the backoff, because false alarms may continue.
+    schedule_.record_failure(standby_->get_endpoint(), true, now);
+    close_link(standby_);
+  }
+  schedule_.set_goal(find_goal(now), now);
+  if (schedule_.get_goal() == Goal::kNone) close_attempts();
+  if (now >= schedule_.get_attempt_time(attempts_.size())) start_attempt(now);
+}
+
+void Subscriber::start_attempt(TimePoint now) {
+  std::vector<net::Endpoint> in_use;
+  for (const LinkPtr& attempt : attempts_) in_use.push_back(attempt->get_endpoint());
+  for (const SubscriberLink* link : {feeding_.get(), standby_.get()}) {
+    // A silent connection may have outlived its relay's process or machine.
+    if (link != nullptr && now < link->get_last_input_time() + 2 * kMaxFreshAge) in_use.push_back(link->get_endpoint());
+  }
+  const std::optional<net::Endpoint> endpoint = schedule_.start_attempt(get_relay_order(), in_use, now);
+  if (!endpoint) return;
+  attempts_.push_back(std::make_unique<SubscriberLink>(next_link_id_++, *endpoint, timing_, now));
+  effects_.emplace_back(effect::OpenLink{attempts_.back()->get_id(), *endpoint});
+}
+
+void Subscriber::switch_to_standby(TimePoint now) {
+  schedule_.record_feed_end(feeding_->get_endpoint(), now);
+  close_link(feeding_);
+  feeding_ = std::move(standby_);
+  rebalance_.reset();
+  failover_detector_.discard_evidence();
+  pb::SubscriberRequest request;
+  request.mutable_start_feed()->set_epoch(get_held().epoch);
+  request.mutable_start_feed()->set_hash(get_held().hash);
+  send_request(std::move(request));
+  feeding_->start_catch_up(now);
+  feeding_->expedite_request();
+  start_feed(now);
+}
+
+void Subscriber::fail_link(SubscriberLink& link, const Error& cause, TimePoint now) {
+  const net::Endpoint endpoint = link.get_endpoint();
+  if (&link == feeding_.get() && link.is_admitted()) {
+    if (has_standby() && !is_denial(cause) && cause.code != ErrorCode::kHashMismatch) return switch_to_standby(now);
+    schedule_.record_feed_end(endpoint, now);
+  } else {
+    // A relay that answers, but cannot help, is retried much later than one that is unreachable.
+    const bool is_lost = cause.code == ErrorCode::kConnectionFailed || cause.code == ErrorCode::kConnectionClosed ||
+                         (cause.code == ErrorCode::kTimeout && link.get_phase() != Phase::kAwaitingAdmission);
+    schedule_.record_failure(endpoint, !is_lost, now);
+  }
+  if (&link == standby_.get()) return close_link(standby_);
+  if (&link == feeding_.get()) {
+    close_link(feeding_);
+    close_link(standby_);
+    rebalance_.reset();
+    update_status(now);
+  } else {
+    close_link(*std::ranges::find(attempts_, &link, &LinkPtr::get));
+    std::erase(attempts_, nullptr);
+    if (feeding_) return;
+  }
+  effects_.emplace_back(effect::ReportDisconnect{
+      {cause.code, fmt::format("relay {}: {}", net::format_endpoint(endpoint), cause.message)}});
+}
+
+void Subscriber::close_link(LinkPtr& link) {
+  if (link) effects_.emplace_back(effect::CloseLink{link->get_id()});
+  link.reset();
+}
+
+void Subscriber::close_attempts() {
+  for (LinkPtr& attempt : attempts_) close_link(attempt);
+  attempts_.clear();
+}
+
+AttemptSchedule::Goal Subscriber::find_goal(TimePoint now) const {
+  if (!feeding_) return Goal::kFeed;
+  if (!feeding_->is_admitted() || (standby_ && !standby_->is_admitted())) return Goal::kNone;
+  const bool needs_standby = !standby_ || now >= standby_->get_suspect_time(false);
+  if (is_feed_suspect(now)) return needs_standby ? Goal::kFailover : Goal::kNone;
+  if (rebalance_ && !(standby_ && standby_->get_endpoint() == rebalance_->endpoint)) return Goal::kRebalance;
+  // After a restart of the cluster, every feed is served before any standby.
+  return needs_standby && timing_.keeps_standby && !feeding_->is_catching_up() ? Goal::kStandby : Goal::kNone;
+}
+
+bool Subscriber::is_standby_obsolete(TimePoint now) const {
+  return standby_ && !timing_.keeps_standby && !rebalance_ && !is_feed_suspect(now);
+}
+
+bool Subscriber::can_complete_rebalance(TimePoint now) const {
+  return rebalance_ && has_standby() && standby_->get_endpoint() == rebalance_->endpoint &&
+         standby_->get_relay_confirmation_time() + timing_.suspect_age / 2 > now;
+}
+
+TimePoint Subscriber::get_timeout_time(const SubscriberLink& link) const {
+  if (link.is_admitted()) return link.get_last_input_time() + kSilenceTimeout;
+  if (link.get_phase() == Phase::kConnecting) return link.get_last_input_time() + kConnectTimeout;
+  return link.get_last_input_time() + kHandshakeTimeout.get_delay(schedule_.get_failure_count());
+}
+
+RelayOrder Subscriber::get_relay_order() {
+  if (epoch_) context_.relays.update_from_map(epoch_->state);
+  return context_.relays.get_order(schedule_.get_order_seed());
+}
+
+}  // namespace clustermap::feed

@@ -1,0 +1,144 @@
+#include "feed/subscriber_link.h"
+
+#include <fmt/format.h>
+
+#include "protocol/subscriber_handshake.h"
+
+namespace clustermap::feed {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A relay that answers promptly gets this long to supply a snapshot, for which many subscribers may be queued.
+constexpr Duration kMaxCatchUpDuration = 30s;
+// Bounds the load of a fleet that has lost quorum. A heartbeat announces its return.
+constexpr Duration kStaleRequestInterval = 1s;
+constexpr Duration kBarrierTimeout = 1s;
+// A replica of version 1 claims quorum for about this long after it has lost it.
+constexpr Duration kVersion1Age = 500ms;
+constexpr Duration kVersion1RefreshAge = 1250ms;
+constexpr Duration kVersion1RequestInterval = 400ms;
+
+}  // namespace
+
+TimePoint SubscriberLink::get_suspect_time(bool is_feeding) const {
+  const Duration age = is_version_1_ || !is_feeding ? kMaxFreshAge : timing_.suspect_age;
+  if (is_feeding && !is_catching_up()) return get_confirmation_time() + age;
+  // A relay of version 1 answers nothing before the subscriber has caught up.
+  const bool awaits_backlog = is_version_1_ && !is_relay_stale_;
+  const TimePoint time = std::max(awaits_backlog ? last_input_time_ : relay_confirmation_time_, catch_up_start_time_);
+  return is_feeding ? std::min(time + age, catch_up_start_time_ + kMaxCatchUpDuration) : time + age;
+}
+
+void SubscriberLink::mark_connected(TimePoint now) {
+  phase_ = Phase::kAwaitingGreeting;
+  last_input_time_ = now;
+}
+
+void SubscriberLink::start_hello(pb::SubscriberHello& hello, const pb::RelayEvent::Greeting& greeting,
+                                 const EpochState& held, TimePoint now) {
+  phase_ = Phase::kAwaitingAdmission;
+  member_id_ = greeting.member_id();
+  is_version_1_ = greeting.protocol_version() < kSignedHelloProtocolVersion;
+  is_request_urgent_ = is_version_1_;
+  hello_epoch_ = request_epoch_ = held.epoch;
+  hello.set_protocol_version(is_version_1_ ? kSubscriberProtocolVersion : kSignedHelloProtocolVersion);
+  hello.set_epoch(held.epoch);
+  hello.set_hash(held.hash);
+  if (!is_version_1_) hello.set_nonce(record_request(held, now));
+}
+
+void SubscriberLink::handle_heartbeat(const pb::RelayEvent::Heartbeat& heartbeat, TimePoint now) {
+  if (std::exchange(phase_, Phase::kAdmitted) != Phase::kAdmitted) start_catch_up(now);
+  announced_epoch_ = heartbeat.epoch();
+  if (std::exchange(is_relay_stale_, heartbeat.stale()) && !is_relay_stale_) expedite_request();
+}
+
+void SubscriberLink::start_catch_up(TimePoint now) {
+  catch_up_start_time_ = now;
+  catch_up_confirmation_time_ = get_confirmation_time();
+}
+
+Status SubscriberLink::handle_confirmation(const pb::Confirmation& confirmation, const EpochState& held) {
+  if (confirmation.nonce() == barrier_nonce_) barrier_nonce_ = 0;
+  if (!confirmation.has_age_us() || confirmation.hash().empty()) return {};
+  if (confirmation.nonce() > static_cast<uint64_t>(request_time_.time_since_epoch().count())) return {};
+  const Duration age = std::chrono::microseconds(std::min<uint64_t>(confirmation.age_us(), 1ULL << 50));
+  // A relay that stays behind the subscriber is of no use to it, whatever its age. A short lag is normal.
+  if (confirmation.epoch() >= previous_request_epoch_) {
+    relay_confirmation_time_ = std::max(relay_confirmation_time_, TimePoint(Duration(confirmation.nonce())) - age);
+  }
+  const bool matches = freshness_.handle_confirmation(
+      {confirmation.nonce(), confirmation.epoch(), confirmation.hash(), age}, held.epoch, held.hash);
+  return matches ? Status() : make_mismatch_error(held);
+}
+
+// Version 1 has no confirmations, but its relay asks its replica for a past epoch. If the replica lacks epoch N after
+// the request was sent, epoch N - 1 has all that the replica then had, however slow the links in between are. Only the
+// replica's own claim of quorum is taken on trust.
+bool SubscriberLink::handle_past_epoch(const pb::RelayEvent::PastEpoch& answer, const EpochState& held) {
+  if (!epoch_probe_ || epoch_probe_->epoch != answer.epoch()) return false;
+  if (!answer.has_delta() && !is_relay_stale_ && held.epoch >= announced_epoch_) {
+    freshness_.handle_confirmation({epoch_probe_->nonce, answer.epoch() - 1, "", kVersion1Age}, held.epoch, held.hash);
+  }
+  epoch_probe_.reset();
+  return true;
+}
+
+TimePoint SubscriberLink::get_next_request_time(bool is_feeding, TimePoint barrier_time, const EpochState& held) const {
+  if (!is_admitted()) return TimePoint::max();
+  if (is_version_1_) {
+    // The relay checks the hash of the hello only when it has reached that epoch.
+    const bool is_verified = announced_epoch_ >= hello_epoch_ || held.epoch > hello_epoch_;
+    if (epoch_probe_ || is_relay_stale_ || !is_verified || held.epoch < std::max<EpochNumber>(announced_epoch_, 1)) {
+      return TimePoint::max();
+    }
+  }
+  if (is_request_urgent_) return request_time_;
+  const Duration interval = is_version_1_     ? kVersion1RequestInterval
+                            : is_relay_stale_ ? kStaleRequestInterval
+                                              : timing_.request_interval;
+  const TimePoint confirmation_time =
+      is_version_1_ || (is_feeding && !is_catching_up()) ? get_confirmation_time() : relay_confirmation_time_;
+  const TimePoint time = std::max(request_time_ + interval,
+                                  confirmation_time + (is_version_1_ ? kVersion1RefreshAge : timing_.refresh_age));
+  if (!needs_barrier(barrier_time)) return time;
+  return barrier_nonce_ == 0 ? request_time_ : std::min(time, barrier_request_time_ + kBarrierTimeout);
+}
+
+pb::SubscriberRequest SubscriberLink::start_request(TimePoint barrier_time, const EpochState& held, TimePoint now) {
+  pb::SubscriberRequest request;
+  const uint64_t nonce = record_request(held, now);
+  if (is_version_1_) {
+    // Under load the next epoch always exists, so the request looks as far ahead as half of the last interval reached.
+    const uint64_t epoch_count = is_request_urgent_ ? 0 : request_epoch_ - previous_request_epoch_;
+    epoch_probe_ = {held.epoch + 1 + epoch_count / 2, nonce};
+    request.set_get_past_epoch(epoch_probe_->epoch);
+  } else {
+    request.mutable_confirmation_request()->set_nonce(nonce);
+    if (needs_barrier(barrier_time) && (barrier_nonce_ == 0 || now >= barrier_request_time_ + kBarrierTimeout)) {
+      request.mutable_confirmation_request()->set_barrier(true);
+      barrier_nonce_ = nonce;
+      barrier_request_time_ = now;
+    }
+  }
+  is_request_urgent_ = false;
+  return request;
+}
+
+Error SubscriberLink::make_mismatch_error(const EpochState& held) {
+  return {ErrorCode::kHashMismatch, fmt::format("the relay has another hash for epoch {}", uint64_t{held.epoch})};
+}
+
+// One barrier is requested for each `barrier_time`. If it fails, a later confirmation passes that time.
+bool SubscriberLink::needs_barrier(TimePoint barrier_time) const {
+  return !is_version_1_ && barrier_request_time_ < barrier_time && relay_confirmation_time_ < barrier_time;
+}
+
+uint64_t SubscriberLink::record_request(const EpochState& held, TimePoint now) {
+  request_time_ = std::max(request_time_, now);
+  previous_request_epoch_ = std::exchange(request_epoch_, held.epoch);
+  return freshness_.start_request(now);
+}
+
+}  // namespace clustermap::feed

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <optional>
+
+#include "feed/subscriber_effects.h"
+#include "feed/subscriber_timing.h"
+
+namespace clustermap::feed {
+
+// What a Subscriber knows of one connection: its phase, and what its relay has announced and confirmed.
+// `held` is always the subscriber's epoch, with number 0 before the first.
+class SubscriberLink {
+ public:
+  enum class Phase : uint8_t { kConnecting, kAwaitingGreeting, kAwaitingAdmission, kAdmitted };
+
+  SubscriberLink(LinkId id, net::Endpoint endpoint, const SubscriberTiming& timing, TimePoint now)
+      : id_(id), last_input_time_(now), timing_(timing), endpoint_(std::move(endpoint)) {}
+
+  LinkId get_id() const { return id_; }
+  const net::Endpoint& get_endpoint() const { return endpoint_; }
+  Phase get_phase() const { return phase_; }
+  bool is_admitted() const { return phase_ == Phase::kAdmitted; }
+  MemberId get_member_id() const { return member_id_; }
+  TimePoint get_last_input_time() const { return last_input_time_; }
+  // That of the latest heartbeat.
+  EpochNumber get_announced_epoch() const { return announced_epoch_; }
+  // Of the subscriber's epoch, by this relay.
+  TimePoint get_confirmation_time() const { return freshness_.get_confirmation_time(); }
+  // Of the relay's own epoch, which the subscriber may lack.
+  TimePoint get_relay_confirmation_time() const { return relay_confirmation_time_; }
+  // From the start of a feed or of a snapshot until the next confirmation takes effect.
+  bool is_catching_up() const { return get_confirmation_time() <= catch_up_confirmation_time_; }
+  // The time from which the feeding link, or else a standby, counts as failing unless more is confirmed.
+  TimePoint get_suspect_time(bool is_feeding) const;
+
+  void record_input(TimePoint now) { last_input_time_ = now; }
+  void mark_connected(TimePoint now);
+  // Completes `hello` with the version, the epoch to resume from and the first request for a confirmation.
+  void start_hello(pb::SubscriberHello& hello, const pb::RelayEvent::Greeting& greeting, const EpochState& held,
+                   TimePoint now);
+  void handle_heartbeat(const pb::RelayEvent::Heartbeat& heartbeat, TimePoint now);
+  void start_catch_up(TimePoint now);
+  // These two return `hash_mismatch` if the relay has confirmed another hash for an epoch that the subscriber holds.
+  Status handle_confirmation(const pb::Confirmation& confirmation, const EpochState& held);
+  Status handle_epoch(const EpochState& held) {
+    return freshness_.handle_epoch(held.epoch, held.hash) ? Status() : make_mismatch_error(held);
+  }
+  // Returns false unless `answer` is for the request that stands for a confirmation in version 1.
+  bool handle_past_epoch(const pb::RelayEvent::PastEpoch& answer, const EpochState& held);
+
+  // `barrier_time` is the time by which the subscriber needs a confirmation at once, or kNeverConfirmed.
+  TimePoint get_next_request_time(bool is_feeding, TimePoint barrier_time, const EpochState& held) const;
+  pb::SubscriberRequest start_request(TimePoint barrier_time, const EpochState& held, TimePoint now);
+  // Makes the next request due at once.
+  void expedite_request() { is_request_urgent_ = true; }
+
+ private:
+  // A request of version 1 for an epoch that should not exist yet.
+  struct EpochProbe {
+    EpochNumber epoch;
+    uint64_t nonce;
+  };
+
+  static Error make_mismatch_error(const EpochState& held);
+  bool needs_barrier(TimePoint barrier_time) const;
+  uint64_t record_request(const EpochState& held, TimePoint now);
+
+  // The members that every epoch touches come first, to share a cache line.
+  LinkId id_;
+  TimePoint last_input_time_;
+  Freshness freshness_;
+  Phase phase_ = Phase::kConnecting;
+  bool is_version_1_ = false;
+  bool is_relay_stale_ = false;
+  bool is_request_urgent_ = false;
+  MemberId member_id_ = 0;
+  const SubscriberTiming& timing_;
+  EpochNumber hello_epoch_ = 0;
+  EpochNumber announced_epoch_ = 0;
+  TimePoint relay_confirmation_time_ = kNeverConfirmed;
+  TimePoint catch_up_start_time_;
+  TimePoint catch_up_confirmation_time_ = kNeverConfirmed;  // The confirmation time at `catch_up_start_time_`.
+  TimePoint request_time_;
+  // The held epochs at the latest request and at the one before it.
+  EpochNumber request_epoch_ = 0;
+  EpochNumber previous_request_epoch_ = 0;
+  TimePoint barrier_request_time_ = kNeverConfirmed;
+  uint64_t barrier_nonce_ = 0;  // Of the unanswered barrier request, or 0.
+  std::optional<EpochProbe> epoch_probe_;
+  net::Endpoint endpoint_;
+};
+
+}  // namespace clustermap::feed
