@@ -47,6 +47,7 @@
   ROW(kMalformedRequest, "malformed_request", 400, false) \
   ROW(kMalformedSnapshot, "malformed_snapshot", 500, false) \
   ROW(kMethodNotAllowed, "method_not_allowed", 405, false) \
+  ROW(kMigrating, "migrating", 503, true) \
   ROW(kMissingSection, "missing_section", 400, false) \
   ROW(kModuleError, "module_error", 500, false) \
   ROW(kModuleUnavailable, "module_unavailable", 410, false) \

@@ -30,9 +30,15 @@ constexpr bool contains_key(SectionMask sections, std::string_view key) {
   return (sections & to_mask(get_section(key))) != 0;
 }
 
-// The two records that are not FlatBuffers: the active module's WebAssembly, and its SHA-256 in hexadecimal.
-// The module cannot write them.
+// The host's own records, which are not FlatBuffers. The module cannot write them.
+inline constexpr std::string_view kHostRecordPrefix = "s/module/";
+// The active module's WebAssembly, and its SHA-256 in hexadecimal.
 inline constexpr std::string_view kModuleCodeKey = "s/module/code";
 inline constexpr std::string_view kModuleHashKey = "s/module/hash";
+// A pb::MapBudget.
+inline constexpr std::string_view kMapBudgetKey = "s/module/budget";
+// Only while an activation has steps left: a pb::Migration, and the WebAssembly of a module that is migrating down.
+inline constexpr std::string_view kMigrationKey = "s/module/migration";
+inline constexpr std::string_view kOutgoingCodeKey = "s/module/outgoing";
 
 }  // namespace clustermap

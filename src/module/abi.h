@@ -5,21 +5,36 @@
 // The interface between the module and its host. A fresh instance handles exactly one call of module_invoke.
 // Static constructors run beforehand, see no records and are not charged to that call.
 // A later host must keep running every released module, so a released version never changes, fuel charges included.
+// sandbox/host_interface.h has the charges of each version.
 namespace clustermap::abi {
 
-// Every import names this module. A host refuses a module that names another version.
-inline constexpr char kImportModule[] = "host_v1";
+// Every import names this module. A host refuses a module that names a version that it does not provide.
+inline constexpr char kImportModule[] = "host_v2";
+
+// A module declares the format of its records by exporting a function whose name is this prefix and a number. One
+// without that export has kFirstRecordFormat and never receives Operation::kMigrate.
+inline constexpr char kRecordFormatExportPrefix[] = "record_format_";
+inline constexpr uint32_t kFirstRecordFormat = 1;
 
 enum class Operation : uint32_t {
-  kAdmit,     // Validates the command, then runs its handler. The host discards the writes.
-  kPreview,   // As kAdmit, and responds with {"changes": [...], "moved_pg_count": N}.
-  kApply,     // Validates and applies a committed command.
-  kQuery,     // The body is an HTTP request target, such as "/v1/pools?limit=5". Responds with a JSON object.
+  kAdmit,    // Validates the command, then runs its handler. The host discards the writes.
+  kPreview,  // As kAdmit, and responds with {"changes": [...], "moved_pg_count": N}.
+  kApply,    // Validates and applies a committed command.
+  kQuery,    // The body is an HTTP request target, such as "/v1/pools?limit=5". Responds with a JSON object.
+  // The steps of an activation. The body ends with a cursor, which is empty for the first step. The response is the
+  // cursor of the next step, or empty after the last.
   kCheckMap,  // Checks every record and invariant, before this module is activated.
+  kMigrate,   // Converts the records and rebuilds the derived ones. The body starts with a MigrationHeader.
+};
+
+// Neither format is newer than that of the module.
+struct MigrationHeader {
+  uint32_t source_format;
+  uint32_t target_format;
 };
 
 // The host attributes a trap to the stage that the module entered last. The first is kApply under Operation::kApply,
-// kQuery under kQuery, kCheckMap under kCheckMap, and otherwise kValidate.
+// kQuery under kQuery, kCheckMap under kCheckMap and kMigrate, and otherwise kValidate.
 enum class Stage : uint32_t { kValidate, kDryRun, kApply, kQuery, kCheckMap };
 
 // The return value of module_invoke. The host keeps writes only after kOk.
@@ -40,6 +55,7 @@ enum class Channel : uint32_t {
   kErrorField,
   kErrorCommandIndex,  // Decimal index of the running command of a batch, or empty. A write replaces it.
   kFaultDetail,        // Exception or assertion text, written before a trap.
+  kRecordKey,          // The record that a step is visiting, which a fault then names. A write replaces it.
 };
 
 // Why an invocation trapped.
@@ -80,16 +96,15 @@ inline constexpr uint32_t kMaxErrorBytes = 1024;  // For each other channel. The
 
 // One unit of fuel is one function call, one loop iteration, or kBytesPerFuel bytes that are copied or filled.
 inline constexpr uint64_t kBytesPerFuel = 16;
-inline constexpr uint64_t kHostCallFuel = 2;
-inline constexpr uint64_t kRecordAccessFuel = 38;  // Added for each record that a host call reads, writes or skips.
 inline constexpr uint64_t kBaseFuel = 100'000;
 inline constexpr uint64_t kFuelPerBodyByte = 200;
+inline constexpr uint64_t kMaxCommandFuel = 100'000'000;  // For kAdmit and kApply, during which the log waits.
 inline constexpr uint64_t kMaxFuel = 2'000'000'000;
 
 }  // namespace clustermap::abi
 
 #ifdef __wasm__
-#define CLUSTERMAP_IMPORT(name) __attribute__((import_module("host_v1"), import_name(name)))
+#define CLUSTERMAP_IMPORT(name) __attribute__((import_module("host_v2"), import_name(name)))
 #define CLUSTERMAP_EXPORT(name) __attribute__((export_name(name)))
 #else
 #define CLUSTERMAP_IMPORT(name)
@@ -116,8 +131,11 @@ CLUSTERMAP_IMPORT("delete_record") void host_delete_record(const char* key, uint
 // Appends to a Channel.
 CLUSTERMAP_IMPORT("write_output") void host_write_output(uint32_t channel, const char* data, uint32_t size);
 CLUSTERMAP_IMPORT("enter_stage") void host_enter_stage(uint32_t stage);
-// Raises the fuel limit by `fuel`, to at most kMaxFuel. Only the first call has an effect.
+// Raises the fuel limit by `fuel`, to at most the operation's maximum. Only the first call has an effect.
 CLUSTERMAP_IMPORT("add_fuel") void host_add_fuel(uint64_t fuel);
+CLUSTERMAP_IMPORT("get_used_fuel") uint64_t host_get_used_fuel();
+// Lets a fence or a revocation use the reserves of the map's budget and of the queues.
+CLUSTERMAP_IMPORT("declare_priority") void host_declare_priority();
 // Traps with a FaultKind.
 CLUSTERMAP_IMPORT("raise_fault") void host_raise_fault(uint32_t kind);
 // Only test builds import these host bugs: a segmentation fault, and a value that differs between processes.

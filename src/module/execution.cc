@@ -59,7 +59,13 @@ class Execution {
     for (const auto& [type, fields] : commands_) {
       if (type->estimate_fuel != nullptr) type->estimate_fuel(transaction_, *fields, estimate);
     }
-    return estimate.get_fuel();
+    // The leader bounds the sum of the limits of admission, and the map may have more dependent records at apply.
+    const bool is_admission = transaction_.get_header().operation == abi::Operation::kAdmit;
+    return is_admission && estimate.has_dependent_records() ? abi::kMaxFuel : estimate.get_fuel();
+  }
+
+  bool is_priority() const {
+    return std::ranges::all_of(commands_, [](const ValidCommand& command) { return command.type->is_priority; });
   }
 
   Status apply_commands() {
@@ -127,6 +133,7 @@ Status run_command(const Request& request) {
   RETURN_IF_ERROR(document);
   Execution execution(transaction, *document, *role);
   RETURN_IF_ERROR(execution.validate_commands());
+  if (execution.is_priority()) host_declare_priority();
 
   const bool is_preview = request.header.operation == abi::Operation::kPreview;
   if (request.header.operation != abi::Operation::kApply) host_enter_stage(static_cast<uint32_t>(abi::Stage::kDryRun));

@@ -12,7 +12,7 @@ constexpr uint64_t kFuelPerCommand = 150'000;
 constexpr uint64_t kFuelPerRecord = 300'000;
 constexpr uint64_t kFuelPerReference = 30'000;
 // Counting runs on the base fuel, so it stops here, and the request gets the maximum.
-constexpr size_t kMaxSeekCount = 300;
+constexpr size_t kMaxSeekCount = 160;
 
 }  // namespace
 

@@ -7,6 +7,7 @@
 namespace clustermap::module {
 
 // Computes the fuel of a request, at least 10 times what it needs, from the number of records that it can touch.
+// The host lowers it to abi::kMaxCommandFuel.
 class FuelEstimate {
  public:
   explicit FuelEstimate(size_t command_count) : command_count_(command_count) {}
@@ -18,6 +19,7 @@ class FuelEstimate {
   // Gives a batch the maximum, and a single command nothing more.
   void add_unknown_batch_records();
 
+  bool has_dependent_records() const { return seek_count_ > 0; }
   // True once further records cannot raise the result.
   bool is_saturated() const;
   uint64_t get_fuel() const;

@@ -24,12 +24,16 @@ void add_to_summary(fb::HostSummaryT& summary, const fb::Daemon& daemon, int sig
   if (daemon.is_in()) summary.in_count += sign;
 }
 
+fb::HostSummaryT read_summary(const RecordReader& records, std::string_view key) {
+  const auto* record = map::find_decoded<fb::HostSummary>(records, key);
+  return record == nullptr ? fb::HostSummaryT() : map::unpack_record(*record);
+}
+
 // The daemons that are not null must have one location.
 void replace_in_summary(Transaction& transaction, const fb::Daemon* previous, const fb::Daemon* current) {
   if (previous == nullptr && current == nullptr) return;
   const std::string key = make_summary_key(current == nullptr ? *previous : *current);
-  fb::HostSummaryT summary;
-  if (const auto* record = map::find_decoded<fb::HostSummary>(transaction, key)) record->UnPackTo(&summary);
+  fb::HostSummaryT summary = read_summary(transaction, key);
   if (previous != nullptr) add_to_summary(summary, *previous, -1);
   if (current != nullptr) add_to_summary(summary, *current, 1);
   summary.version = transaction.get_header().command_index;
@@ -73,23 +77,19 @@ void update_host_summaries(Transaction& transaction, const fb::Daemon* previous,
   }
 }
 
-Status check_host_summaries(const RecordReader& records, uint32_t daemon_count) {
-  const auto check_summary = [&](std::string_view key, const fb::HostSummary& summary) -> Status {
-    fb::HostSummaryT expected;
-    expected.version = summary.version();
-    const auto add_daemon = [&](std::string_view, const fb::Daemon& daemon) {
-      if (make_summary_key(daemon) == key) add_to_summary(expected, daemon, 1);
-      return Status();
-    };
-    RETURN_IF_ERROR(
-        visit_decoded<fb::Daemon>(records, make_host_index_prefix(parse_summary_key(key).host), add_daemon));
-    daemon_count -= expected.daemon_count;
-    if (map::encode_record(expected) == map::encode_record(map::unpack_record(summary))) return {};
-    return make_error(kInvalidMap, "", "record ", key, " differs from the sum of its daemons");
-  };
-  RETURN_IF_ERROR(visit_decoded<fb::HostSummary>(records, kHostSummaryPrefix, check_summary));
-  if (daemon_count == 0) return {};
-  return make_error(kInvalidMap, "", daemon_count, " daemons are in no host summary");
+void clear_host_summary(Transaction& transaction, std::string_view key) {
+  fb::HostSummaryT summary;
+  summary.version = read_summary(transaction, key).version;
+  transaction.send_write(key, map::encode_record(summary));
+}
+
+void restore_host_summary(Transaction& transaction, const fb::Daemon* daemon) {
+  if (daemon == nullptr) return;
+  const std::string key = make_summary_key(*daemon);
+  fb::HostSummaryT summary = read_summary(transaction, key);
+  add_to_summary(summary, *daemon, 1);
+  summary.version = std::max(summary.version, daemon->version());
+  transaction.send_write(key, map::encode_record(summary));
 }
 
 }  // namespace clustermap::module

@@ -22,7 +22,8 @@ uint64_t read_host_version(const RecordReader& records, const fb::Daemon& daemon
 
 // Updates the summaries for a write of a daemon. Null means that there is no record.
 void update_host_summaries(Transaction& transaction, const fb::Daemon* previous, const fb::Daemon* current);
-// Returns `invalid_map` unless the summaries match the map's `daemon_count` daemons.
-Status check_host_summaries(const RecordReader& records, uint32_t daemon_count);
+// A rebuild sets the sums of every summary to 0, and then adds each daemon that is not null. Both keep the version.
+void clear_host_summary(Transaction& transaction, std::string_view key);
+void restore_host_summary(Transaction& transaction, const fb::Daemon* daemon);
 
 }  // namespace clustermap::module

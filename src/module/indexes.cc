@@ -184,7 +184,7 @@ const fb::Daemon* find_host_daemon(const RecordReader& records, std::string_view
 }
 
 Status visit_records(const RecordReader& records, std::string_view prefix, const RecordHandler& handler) {
-  const bool is_index = prefix.starts_with(kIndexPrefix);
+  const bool is_index = prefix.starts_with(kIndexPrefix) || prefix.starts_with(kAddedIndexPrefix);
   Status status;
   records.scan_records(prefix, {}, [&](std::string_view key, std::string_view value) {
     status = is_index ? handler(value, records.find_record(value).value_or("")) : handler(key, value);

@@ -15,6 +15,8 @@ namespace clustermap::module {
 
 inline constexpr std::string_view kTotalsKey = "s/totals";
 inline constexpr std::string_view kIndexPrefix = "s/i/";
+// The indexes that record format 1 lacks. Its module rejects a map with an unknown entry under kIndexPrefix.
+inline constexpr std::string_view kAddedIndexPrefix = "s/x/";
 // Active daemons, as CLASS/RACK/HOST/ID.
 inline constexpr std::string_view kActiveIndexPrefix = "s/i/active/";
 

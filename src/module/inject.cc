@@ -42,6 +42,10 @@ constexpr PoolId kAbsentPoolId = 0;
   }
 }
 
+[[gnu::noinline]] void repeat_host_call(Transaction&) {
+  while (true) HostRecords::seek_key(map::kOverridePrefix);
+}
+
 [[gnu::noinline]] void allocate_without_bound(Transaction&) {
   char* volatile block = nullptr;
   do {
@@ -76,6 +80,11 @@ constexpr PoolId kAbsentPoolId = 0;
   std::ignore = transaction.put_record(map::make_instance_blocklist_key(entry.client, entry.instance_id), entry);
 }
 
+// No invariant covers derived records, so the command is applied.
+[[gnu::noinline]] void write_stale_index_entry(Transaction& transaction) {
+  transaction.send_write(make_grant_index_prefix(1) + "injected", map::make_client_key("injected"));
+}
+
 struct Bug {
   std::string_view kind;
   void (*execute_bug)(Transaction&);
@@ -88,12 +97,14 @@ constexpr Bug kBugs[] = {
     {"out_of_bounds_write", write_out_of_bounds},
     {"divide_by_zero", divide_by_zero},
     {"infinite_loop", run_infinite_loop},
+    {"host_call_loop", repeat_host_call},
     {"unbounded_allocation", allocate_without_bound},
     {"deep_recursion", recurse_without_bound},
     {"invalid_map", write_dangling_override},
     {"oversized_output", write_oversized_record},
     {"worker_crash", crash_worker},
     {"divergent_result", write_divergent_record},
+    {"stale_index_entry", write_stale_index_entry},
 };
 
 constexpr auto kKindNames = [] {

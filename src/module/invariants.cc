@@ -5,7 +5,6 @@
 #include "map/access.h"
 #include "map/placement.h"
 #include "map/placement_score.h"
-#include "module/host_summary.h"
 #include "module/indexes.h"
 #include "module/schema.h"
 
@@ -56,8 +55,9 @@ Status sample_daemon_placement(const fb::Daemon& daemon) {
 }
 
 Status check_overrides(const HostRecords& records, std::string_view prefix) {
-  return visit_decoded<fb::Override>(
-      records, prefix, [&](std::string_view, const fb::Override& entry) { return check_override(records, entry); });
+  return visit_decoded<fb::Override>(records, prefix, [&](std::string_view, const fb::Override& entry) -> Status {
+    return host_get_used_fuel() > kMaxCheckedFuel ? make_work_limit_error() : check_override(records, entry);
+  });
 }
 
 // Each overload checks `record`, and the records that depend on the fields in which it differs from `previous`.
@@ -207,8 +207,7 @@ constexpr RecordChecker kRecordCheckers[] = {
 };
 
 Error describe_violation(std::string_view key, const Error& cause) {
-  if (key.starts_with(map::kTokenPrefix)) key = map::kTokenPrefix;
-  return make_error(kInvalidMap, "", "record ", key, " violates an invariant: ", cause.message);
+  return make_error(kInvalidMap, "", "record ", hide_token_hash(key), " violates an invariant: ", cause.message);
 }
 
 Status check_change(const HostRecords& records, const Transaction::Change& change) {
@@ -219,41 +218,29 @@ Status check_change(const HostRecords& records, const Transaction::Change& chang
   return make_violation("a known key prefix");
 }
 
-Status check_index_entries(const HostRecords& records, std::string_view key, const DerivedChange& derived) {
-  for (const std::string& index_key : derived.added_keys) REQUIRE(records.find_record(index_key) == key);
-  return {};
-}
-
 }  // namespace
 
 Status check_changes(const Transaction& transaction, size_t first_change_index) {
   for (const Transaction::Change& change : transaction.get_changes().subspan(first_change_index)) {
     const HostRecords::ReadScope scope(transaction);
     const Status status = check_change(transaction, change);
+    if (host_get_used_fuel() > kMaxCheckedFuel) return make_work_limit_error();
     if (!status) return describe_violation(change.key, status.error());
   }
   return {};
 }
 
-Status check_map(const HostRecords& records) {
-  const fb::TotalsT stored_totals = read_totals(records);
-  fb::TotalsT totals;
-  totals.last_pool_id = stored_totals.last_pool_id;
-  size_t index_entry_count = 0;
+Status check_stored_record(const HostRecords& records, std::string_view key) {
   for (const RecordChecker& checker : kRecordCheckers) {
-    RETURN_IF_ERROR(visit_records(records, checker.prefix, [&](std::string_view key, std::string_view value) -> Status {
-      const DerivedChange derived = derive_change(key, std::nullopt, value);
-      Status status = checker.check_value(records, key, value, std::nullopt);
-      if (status) status = check_index_entries(records, key, derived);
-      if (!status) return describe_violation(key, status.error());
-      index_entry_count += derived.added_keys.size();
-      derived.update_totals(totals);
-      return {};
-    }));
+    if (!key.starts_with(checker.prefix)) continue;
+    const Status status = checker.check_value(records, key, records.find_record(key), std::nullopt);
+    if (!status) return describe_violation(key, status.error());
   }
-  REQUIRE(map::encode_record(totals) == map::encode_record(stored_totals));
-  REQUIRE(records.count_keys(kIndexPrefix, index_entry_count + 1) == index_entry_count);
-  return check_host_summaries(records, totals.daemon_count);
+  return {};
+}
+
+std::string_view hide_token_hash(std::string_view key) {
+  return key.starts_with(map::kTokenPrefix) ? map::kTokenPrefix : key;
 }
 
 Status check_override(const RecordReader& records, const fb::Pool& pool, uint32_t pg,

@@ -13,8 +13,10 @@ namespace clustermap::module {
 // invariants and a placement sample. Returns `invalid_map`. The cost is proportional to the changes.
 Status check_changes(const Transaction& transaction, size_t first_change_index);
 
-// Checks every record, index entry and counter. Returns `invalid_map`.
-Status check_map(const HostRecords& records);
+// Checks one record, unless its kind is unknown. Returns `invalid_map`.
+Status check_stored_record(const HostRecords& records, std::string_view key);
+// Returns the part of `key` that an error may name.
+std::string_view hide_token_hash(std::string_view key);
 
 // Checks that `daemon_ids` can be the override of `pg`. The error names the field of override.set that is at fault.
 Status check_override(const RecordReader& records, const fb::Pool& pool, uint32_t pg,

@@ -4,7 +4,7 @@
 #include "module/abi.h"
 #include "module/errors.h"
 #include "module/execution.h"
-#include "module/invariants.h"
+#include "module/migration.h"
 #include "module/queries/routes.h"
 
 namespace clustermap::module {
@@ -27,7 +27,10 @@ Status run_operation(const Request& request) {
       return run_query(request);
     case abi::Operation::kCheckMap:
       host_add_fuel(abi::kMaxFuel);
-      return check_map(HostRecords());
+      return run_check_step(request);
+    case abi::Operation::kMigrate:
+      host_add_fuel(abi::kMaxFuel);
+      return run_migration_step(request);
     default:
       return run_command(request);
   }

@@ -20,11 +20,7 @@ Status Transaction::write_record(std::string_view key, std::optional<std::string
   const DerivedChange derived = derive_change(key, change.previous_value, change.value);
   for (const std::string& index_key : derived.removed_keys) send_write(index_key, std::nullopt);
   for (const std::string& index_key : derived.added_keys) send_write(index_key, key);
-  if (derived.changes_totals()) {
-    fb::TotalsT totals = read_totals(*this);
-    derived.update_totals(totals);
-    send_write(kTotalsKey, map::encode_record(totals));
-  }
+  add_to_totals(derived);
   if (key.starts_with(map::kDaemonPrefix)) {
     const auto decode_daemon = [](OptionalValue bytes) {
       return bytes ? map::decode_record<fb::Daemon>(*bytes) : nullptr;
@@ -34,11 +30,23 @@ Status Transaction::write_record(std::string_view key, std::optional<std::string
   return check_work_limits();
 }
 
+void Transaction::add_to_totals(const DerivedChange& derived) {
+  if (!derived.changes_totals()) return;
+  fb::TotalsT totals = read_totals(*this);
+  derived.update_totals(totals);
+  send_write(kTotalsKey, map::encode_record(totals));
+}
+
 Status Transaction::check_work_limits() const {
-  if (written_bytes_ <= kMaxWrittenBytes && get_read_count() <= kMaxReadCount) return {};
+  if (written_bytes_ <= kMaxWrittenBytes && get_read_count() <= kMaxReadCount && host_get_used_fuel() <= kMaxUsedFuel)
+    return {};
+  return make_work_limit_error();
+}
+
+Error make_work_limit_error() {
   return make_error(kLimitExceeded, "", "the request would write more than ", kMaxWrittenBytes,
-                    " bytes or read more than ", kMaxReadCount,
-                    " records; split the batch, or first remove dependent records with override.remove or "
+                    " bytes, read more than ", kMaxReadCount, " records or use more than ", kMaxUsedFuel,
+                    " units of fuel; split the batch, or first remove dependent records with override.remove or "
                     "pool.revoke_grants");
 }
 

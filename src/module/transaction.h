@@ -12,6 +12,8 @@
 
 namespace clustermap::module {
 
+struct DerivedChange;
+
 // The reads and writes of one request. Every write also updates the index entries, counters and host summaries of its
 // record.
 class Transaction : public HostRecords {
@@ -40,15 +42,18 @@ class Transaction : public HostRecords {
   Status delete_records(std::string_view prefix);
   // Writes, and then returns check_work_limits().
   Status write_record(std::string_view key, std::optional<std::string> value);
-  // Returns `limit_exceeded` once the request has exceeded kMaxWrittenBytes or kMaxReadCount.
+  // Returns `limit_exceeded` once the request has exceeded kMaxWrittenBytes, kMaxReadCount or kMaxUsedFuel.
   Status check_work_limits() const;
   // Writes or deletes a derived record, which is not listed as a change.
   void send_write(std::string_view key, std::optional<std::string_view> value);
+  void add_to_totals(const DerivedChange& derived);
 
  private:
   const abi::InputHeader& header_;
   std::vector<Change> changes_;
   size_t written_bytes_ = 0;
 };
+
+Error make_work_limit_error();
 
 }  // namespace clustermap::module

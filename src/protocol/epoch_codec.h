@@ -15,6 +15,11 @@ void apply_writes(RecordSet& records, const Writes& writes);
 // Appends a put, or a deletion if `value` is nullopt.
 void add_write(Writes& writes, std::string_view key, std::optional<std::string_view> value);
 
+// Returns nullopt for a deletion.
+inline std::optional<std::string_view> get_written_value(const pb::Write& write) {
+  return write.has_value() ? std::optional<std::string_view>(write.value()) : std::nullopt;
+}
+
 // Advances `state` by one epoch. Leaves it unchanged and returns `epoch_gap` unless `delta` has the next number, or
 // `hash_mismatch` unless its parent hash and its hash match the contents.
 Status apply_delta(EpochState& state, const pb::EpochDelta& delta);

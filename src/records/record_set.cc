@@ -193,9 +193,11 @@ void RecordSet::put_record(std::string_view key, std::string_view value) {
   Record record(key, value);
   Digest& digest = digests_[static_cast<size_t>(get_section(key))];
   accumulate_digest(digest, record.compute_digest(), 1);
+  byte_count_ += key.size() + value.size();
   if (!root_) root_ = std::make_shared<Node>();
   if (const auto replaced = insert_record(make_unshared(root_), std::move(record))) {
     accumulate_digest(digest, replaced->compute_digest(), -1);
+    byte_count_ -= key.size() + replaced->get_value().size();
   } else {
     ++record_count_;
   }
@@ -209,6 +211,7 @@ void RecordSet::delete_record(std::string_view key) {
   if (!find_record(key)) return;
   const Record removed = remove_record(make_unshared(root_), key);
   accumulate_digest(digests_[static_cast<size_t>(get_section(removed.get_key()))], removed.compute_digest(), -1);
+  byte_count_ -= removed.get_key().size() + removed.get_value().size();
   if (--record_count_ == 0) root_.reset();
   while (root_ && root_->children.size() == 1) root_ = std::shared_ptr(root_->children.front());
 }

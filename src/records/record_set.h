@@ -26,12 +26,15 @@ class RecordSet final : public RecordReader {
   void delete_record(std::string_view key);
 
   size_t get_record_count() const { return record_count_; }
+  // Of all keys and values.
+  size_t get_byte_count() const { return byte_count_; }
   // The sum, modulo 2^256, of SHA-256(key size as uint32 | key | value) over the section. Integers are little-endian.
   const Digest& get_section_digest(Section section) const { return digests_[static_cast<size_t>(section)]; }
 
  private:
   std::shared_ptr<Node> root_;
   size_t record_count_ = 0;
+  size_t byte_count_ = 0;
   std::array<Digest, kSectionCount> digests_{};
 };
 

@@ -7,6 +7,7 @@
 #include <unordered_map>
 
 #include "base/result.h"
+#include "sandbox/host_interface.h"
 #include "sandbox/native_interface.h"
 
 // The two engines that run a module. They execute the same instrumented WebAssembly, so they return the same Execution.
@@ -47,7 +48,12 @@ class Engine {
 Result<std::unique_ptr<Engine>> load_native_engine(std::string_view shared_object);
 Result<std::unique_ptr<Engine>> load_interpreter(std::string_view wasm);
 
-// By function index.
-std::unordered_map<uint32_t, std::string> read_function_names(std::string_view wasm);
+struct ModuleDescription {
+  const HostInterface* interface = kHostInterfaces.data();
+  uint32_t record_format = abi::kFirstRecordFormat;
+  std::unordered_map<uint32_t, std::string> function_names;  // By function index.
+};
+
+ModuleDescription read_module_description(std::string_view wasm);
 
 }  // namespace clustermap::sandbox

@@ -117,7 +117,8 @@ Result<std::string> export_fault_bundle(const pb::CommandResult& faulted, const 
   bundle.set_is_exact(reproducer.has_records());
   EpochState state{.sections = kAllSections, .records = reproducer.has_records() ? RecordSet() : current_records};
   apply_writes(state.records, reproducer.records());
-  state.records.put_record(kModuleHashKey, fault.module_hash());
+  // The activation of the active module does nothing.
+  state.records.put_record(kModuleHashKey, command.kind() == pb::Command::ACTIVATE_MODULE ? "" : fault.module_hash());
   state.records.put_record(kModuleCodeKey, *wasm);
   for (SnapshotEncoder encoder(state, kAllSections); !encoder.is_done();) {
     *bundle.add_snapshot() = encoder.encode_next_chunk();

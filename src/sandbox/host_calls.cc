@@ -29,7 +29,7 @@ Enum parse_enum(uint64_t value, Enum last_value) {
 abi::Stage get_first_stage(abi::Operation operation) {
   if (operation == abi::Operation::kApply) return abi::Stage::kApply;
   if (operation == abi::Operation::kQuery) return abi::Stage::kQuery;
-  return operation == abi::Operation::kCheckMap ? abi::Stage::kCheckMap : abi::Stage::kValidate;
+  return operation >= abi::Operation::kCheckMap ? abi::Stage::kCheckMap : abi::Stage::kValidate;
 }
 
 void crash_worker() {
@@ -44,9 +44,10 @@ uint64_t get_process_random() {
 
 }  // namespace
 
-HostCalls::HostCalls(const SpeculativeRecords& records, const pb::Invocation& invocation, abi::Operation operation,
-                     std::string_view body)
-    : records_(records),
+HostCalls::HostCalls(const HostInterface& interface, const RecordView& records, const pb::Invocation& invocation,
+                     abi::Operation operation, std::string_view body)
+    : interface_(interface),
+      records_(records),
       invocation_(invocation),
       body_(body),
       header_{.command_index = invocation.command_index(),
@@ -57,7 +58,9 @@ HostCalls::HostCalls(const SpeculativeRecords& records, const pb::Invocation& in
               .credential_size = static_cast<uint32_t>(invocation.command().credential().size()),
               .body_size = static_cast<uint32_t>(body.size())},
       stage_(get_first_stage(operation)),
-      fuel_limit_(std::min(abi::kBaseFuel + abi::kFuelPerBodyByte * body.size(), abi::kMaxFuel)) {}
+      max_fuel_(operation == abi::Operation::kAdmit || operation == abi::Operation::kApply ? interface.max_command_fuel
+                                                                                           : abi::kMaxFuel),
+      fuel_limit_(std::min(abi::kBaseFuel + abi::kFuelPerBodyByte * body.size(), max_fuel_)) {}
 
 std::optional<uint64_t> HostCalls::handle_call(HostCall call, const HostCallArguments& arguments, char* memory,
                                                size_t memory_size, int64_t& fuel) {
@@ -66,7 +69,7 @@ std::optional<uint64_t> HostCalls::handle_call(HostCall call, const HostCallArgu
   latest_stage = stage_;
   std::optional<uint64_t> result;
   try {
-    charge_fuel(abi::kHostCallFuel);
+    charge_fuel(interface_.call_fuel);
     result = dispatch_call(call, arguments);
   } catch (const HostTrap& trap) {
     fault_kind_ = trap.kind;
@@ -95,7 +98,7 @@ uint64_t HostCalls::dispatch_call(HostCall call, const HostCallArguments& argume
       write_record(read_guest_bytes(values[0], values[1]), std::nullopt);
       break;
     case kWriteOutputCall: {
-      const abi::Channel channel = parse_enum(values[0], abi::Channel::kFaultDetail);
+      const abi::Channel channel = parse_enum(values[0], interface_.last_channel);
       write_output(channel, read_guest_bytes(values[1], values[2]));
       break;
     }
@@ -112,6 +115,11 @@ uint64_t HostCalls::dispatch_call(HostCall call, const HostCallArguments& argume
       break;
     case kGetProcessRandomCall:
       return get_process_random();
+    case kGetUsedFuelCall:
+      return fuel_limit_ - fuel_;
+    case kDeclarePriorityCall:
+      is_priority_ = true;
+      break;
   }
   return 0;
 }
@@ -155,7 +163,7 @@ void HostCalls::read_input(uint64_t address) {
 }
 
 int32_t HostCalls::get_record(std::string_view key, uint64_t address, uint64_t capacity) {
-  charge_fuel(abi::kRecordAccessFuel);
+  charge_fuel(interface_.get_fuel);
   const auto value = writes_.find_record(records_, key);
   if (!value) return -1;
   log_read_key(key);
@@ -169,7 +177,7 @@ int32_t HostCalls::seek_key(std::string_view key, uint64_t prefix_size, uint64_t
   const auto found_key = writes_.seek_key([&](std::string_view bound) { return records_.seek_key(prefix, bound); },
                                           prefix, key, tombstone_count);
   if (found_key) log_read_key(*found_key);
-  charge_fuel(abi::kRecordAccessFuel * (1 + tombstone_count));
+  charge_fuel(interface_.seek_fuel * (1 + tombstone_count));
   if (!found_key) return -1;
   // A repair can store a longer key, which must not overrun the module's buffer.
   if (found_key->size() > abi::kMaxKeyBytes) throw HostTrap{FaultKind::kInvalidMap};
@@ -178,8 +186,10 @@ int32_t HostCalls::seek_key(std::string_view key, uint64_t prefix_size, uint64_t
 }
 
 void HostCalls::write_record(std::string_view key, std::optional<std::string_view> value) {
-  charge_fuel(abi::kRecordAccessFuel);
-  if (key.empty() || key == kModuleCodeKey || key == kModuleHashKey) throw HostTrap{FaultKind::kInvalidHostCall};
+  charge_fuel(interface_.write_fuel);
+  const bool is_host_record =
+      interface_.version == 1 ? key == kModuleCodeKey || key == kModuleHashKey : key.starts_with(kHostRecordPrefix);
+  if (key.empty() || is_host_record) throw HostTrap{FaultKind::kInvalidHostCall};
   const size_t value_size = value ? value->size() : 0;
   if (key.size() > abi::kMaxKeyBytes || value_size > abi::kMaxValueBytes) throw HostTrap{FaultKind::kOutputLimit};
   const auto [entry, is_new] = writes_.entries.try_emplace(std::string(key));
@@ -192,7 +202,7 @@ void HostCalls::write_record(std::string_view key, std::optional<std::string_vie
 
 void HostCalls::write_output(abi::Channel channel, std::string_view data) {
   std::string& output = outputs_[static_cast<size_t>(channel)];
-  if (channel == abi::Channel::kErrorCommandIndex) output.clear();
+  if (channel == abi::Channel::kErrorCommandIndex || channel == abi::Channel::kRecordKey) output.clear();
   if (channel != abi::Channel::kResponse) data = data.substr(0, abi::kMaxErrorBytes - output.size());
   if (output.size() + data.size() > abi::kMaxResponseBytes) throw HostTrap{FaultKind::kOutputLimit};
   output += data;
@@ -200,7 +210,7 @@ void HostCalls::write_output(abi::Channel channel, std::string_view data) {
 
 void HostCalls::add_fuel(uint64_t fuel) {
   if (std::exchange(has_added_fuel_, true)) return;
-  fuel = std::min(fuel, abi::kMaxFuel - fuel_limit_);
+  fuel = std::min(fuel, max_fuel_ - fuel_limit_);
   fuel_limit_ += fuel;
   fuel_ += static_cast<int64_t>(fuel);
 }

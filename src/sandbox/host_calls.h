@@ -6,7 +6,8 @@
 #include "module/abi.h"
 #include "protocol/worker.pb.h"
 #include "sandbox/engine.h"
-#include "sandbox/speculative_records.h"
+#include "sandbox/record_view.h"
+#include "sandbox/write_layer.h"
 
 namespace clustermap::sandbox {
 
@@ -17,14 +18,15 @@ inline constexpr std::array kStageNames = {"validate", "dry_run", "apply", "quer
 class HostCalls final : public HostCallHandler {
  public:
   // `records`, `invocation` and `body` must outlive this object. `body` replaces the body of the invocation's command.
-  HostCalls(const SpeculativeRecords& records, const pb::Invocation& invocation, abi::Operation operation,
-            std::string_view body);
+  HostCalls(const HostInterface& interface, const RecordView& records, const pb::Invocation& invocation,
+            abi::Operation operation, std::string_view body);
 
   std::optional<uint64_t> handle_call(HostCall call, const HostCallArguments& arguments, char* memory,
                                       size_t memory_size, int64_t& fuel) override;
 
   uint32_t get_input_size() const;
   uint64_t get_fuel_limit() const { return fuel_limit_; }
+  bool is_priority() const { return is_priority_; }
   abi::Stage get_stage() const { return stage_; }
   // The stage at the latest host call of this process, for a handler of fatal signals.
   static abi::Stage get_latest_stage() { return latest_stage; }
@@ -53,17 +55,20 @@ class HostCalls final : public HostCallHandler {
 
   static inline volatile abi::Stage latest_stage = abi::Stage::kValidate;
 
-  const SpeculativeRecords& records_;
+  const HostInterface& interface_;
+  const RecordView& records_;
   const pb::Invocation& invocation_;
   std::string_view body_;
   abi::InputHeader header_;
   abi::Stage stage_;
+  uint64_t max_fuel_;
   uint64_t fuel_limit_;
+  bool is_priority_ = false;
   bool has_added_fuel_ = false;
   std::optional<abi::FaultKind> fault_kind_;
   WriteLayer writes_;
   size_t write_set_bytes_ = 0;
-  std::array<std::string, static_cast<size_t>(abi::Channel::kFaultDetail) + 1> outputs_;
+  std::array<std::string, static_cast<size_t>(abi::Channel::kRecordKey) + 1> outputs_;
   std::string read_keys_;  // One frame per key.
 
   // Valid during a call.

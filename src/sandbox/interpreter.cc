@@ -6,6 +6,7 @@
 #include <wabt/interp/interp.h>
 
 #include <algorithm>
+#include <charconv>
 #include <cstring>
 #include <stdexcept>
 
@@ -32,7 +33,8 @@ std::string format_signature(const interp::FuncType& type) {
   return format_types(type.params) + ":" + format_types(type.results);
 }
 
-HostCall find_host_call(const interp::ImportType& import) {
+// All imports must name `interface_name`.
+HostCall find_host_call(const interp::ImportType& import, const std::string& interface_name) {
   static const std::unordered_map<std::string_view, HostCall> kHostCalls = {
       {"read_input i:", kReadInputCall},
       {"get_record iiii:i", kGetRecordCall},
@@ -45,14 +47,19 @@ HostCall find_host_call(const interp::ImportType& import) {
       {"raise_fault i:", kRaiseFaultCall},
       {"crash_worker :", kCrashWorkerCall},
       {"get_process_random :l", kGetProcessRandomCall},
+      {"get_used_fuel :l", kGetUsedFuelCall},
+      {"declare_priority :", kDeclarePriorityCall},
   };
-  if (import.module != abi::kImportModule) {
+  const HostInterface* interface = find_host_interface(import.module);
+  if (interface == nullptr || import.module != interface_name) {
     throw UnsupportedModule("the module needs the host interface " + import.module + ", and this binary provides " +
                             abi::kImportModule);
   }
   const auto* type = wabt::dyn_cast<interp::FuncType>(import.type.get());
   const auto call = type == nullptr ? kHostCalls.end() : kHostCalls.find(import.name + " " + format_signature(*type));
-  if (call == kHostCalls.end()) throw UnsupportedModule("the module imports the unknown host call " + import.name);
+  if (call == kHostCalls.end() || (interface->version == 1 && call->second > kGetProcessRandomCall)) {
+    throw UnsupportedModule("the module imports the unknown host call " + import.name);
+  }
   return call->second;
 }
 
@@ -66,7 +73,7 @@ class Interpreter final : public Engine {
   explicit Interpreter(interp::ModuleDesc description) : module_(interp::Module::New(store_, std::move(description))) {
     if (!module_->desc().starts.empty()) throw UnsupportedModule("the module has a start function");
     for (const interp::ImportType& import : module_->import_types()) {
-      const HostCall call = find_host_call(import);
+      const HostCall call = find_host_call(import, module_->import_types().front().module);
       imports_.push_back(interp::HostFunc::New(
           store_, *wabt::cast<interp::FuncType>(import.type.get()),
           [this, call](interp::Thread&, const interp::Values& parameters, interp::Values& results,
@@ -169,7 +176,7 @@ class Interpreter final : public Engine {
       trap = interp::Trap::New(store_, "host call");
       return wabt::Result::Error;
     }
-    if (call == kGetProcessRandomCall) {
+    if (call == kGetProcessRandomCall || call == kGetUsedFuelCall) {
       results[0].Set(*result);
     } else if (!results.empty()) {
       results[0].Set(static_cast<uint32_t>(*result));
@@ -195,13 +202,26 @@ class Interpreter final : public Engine {
   HostCallHandler* host_ = nullptr;
 };
 
-struct NameReader final : wabt::BinaryReaderNop {
-  wabt::Result OnFunctionName(wabt::Index index, std::string_view name) override {
-    names.emplace(index, name);
+struct DescriptionReader final : wabt::BinaryReaderNop {
+  wabt::Result OnImport(wabt::Index, wabt::ExternalKind, std::string_view module_name, std::string_view) override {
+    if (const HostInterface* interface = find_host_interface(module_name)) description.interface = interface;
     return wabt::Result::Ok;
   }
 
-  std::unordered_map<uint32_t, std::string> names;
+  wabt::Result OnExport(wabt::Index, wabt::ExternalKind, wabt::Index, std::string_view name) override {
+    const std::string_view prefix = abi::kRecordFormatExportPrefix;
+    if (name.substr(0, prefix.size()) == prefix) {
+      std::from_chars(name.data() + prefix.size(), name.data() + name.size(), description.record_format);
+    }
+    return wabt::Result::Ok;
+  }
+
+  wabt::Result OnFunctionName(wabt::Index index, std::string_view name) override {
+    description.function_names.emplace(index, name);
+    return wabt::Result::Ok;
+  }
+
+  ModuleDescription description;
 };
 
 }  // namespace
@@ -217,13 +237,13 @@ Result<std::unique_ptr<Engine>> load_interpreter(std::string_view wasm) try {
   return Error{ErrorCode::kUnsupportedModule, error.what()};
 }
 
-std::unordered_map<uint32_t, std::string> read_function_names(std::string_view wasm) {
+ModuleDescription read_module_description(std::string_view wasm) {
   wabt::ReadBinaryOptions options;
   options.read_debug_names = true;
   options.skip_function_bodies = true;
-  NameReader reader;
+  DescriptionReader reader;
   wabt::ReadBinary(wasm.data(), wasm.size(), &reader, options);
-  return std::move(reader.names);
+  return std::move(reader.description);
 }
 
 }  // namespace clustermap::sandbox

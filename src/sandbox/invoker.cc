@@ -3,7 +3,8 @@
 #include <fmt/core.h>
 
 #include "map/record_codec.h"
-#include "sandbox/module_directory.h"
+#include "sandbox/activation.h"
+#include "sandbox/budget_check.h"
 
 namespace clustermap::sandbox {
 namespace {
@@ -12,12 +13,14 @@ using Outcome = pb::InvocationResult;
 
 static_assert(static_cast<int>(abi::Operation::kQuery) == pb::Invocation::QUERY);
 
-Outcome make_error_result(Outcome::Verdict verdict, const Error& error) {
-  Outcome result;
-  result.set_verdict(verdict);
-  result.mutable_error()->set_code(get_name(error.code));
-  result.mutable_error()->set_message(error.message);
-  return result;
+Outcome make_unknown_kind_result() {
+  return make_error_result(Outcome::INVALID, {ErrorCode::kInvalid, "a worker cannot run this kind of command"});
+}
+
+// Liveness has a reserve beyond that of fences and revocations, so that they cannot use it up.
+int count_reserves(const pb::Command& command, const Outcome& result) {
+  if (command.principal() == kControllerPrincipal) return 2;
+  return result.is_priority() ? 1 : 0;
 }
 
 // For the kinds whose body is a WriteSet. They need no module.
@@ -66,21 +69,17 @@ Outcome add_member(const SpeculativeRecords& records, const pb::Invocation& invo
 
 }  // namespace
 
-Status Invoker::add_native_module(const EmbeddedModule& module) {
-  auto engine = load_native_engine(module.shared_object);
-  if (!engine) return engine.error();
-  const std::string hash = compute_module_hash(module.wasm);
-  native_modules_.try_emplace(hash, hash, module.wasm, *std::move(engine));
-  return {};
-}
-
 Outcome Invoker::run_invocation(SpeculativeRecords& records, const pb::Invocation& invocation) {
   Outcome result = [&] {
     switch (invocation.command().kind()) {
       case pb::Command::MAP:
         return run_active_module(records, invocation);
       case pb::Command::ACTIVATE_MODULE:
-        return activate_module(records, invocation);
+        return activate_module(modules_, records, invocation);
+      case pb::Command::CONTINUE_MIGRATION:
+        return continue_migration(modules_, records, invocation);
+      case pb::Command::SET_BUDGET:
+        return set_budget(records, invocation.command());
       case pb::Command::ADD_MEMBER:
         return add_member(records, invocation);
       case pb::Command::BOOTSTRAP:
@@ -90,7 +89,7 @@ Outcome Invoker::run_invocation(SpeculativeRecords& records, const pb::Invocatio
       case pb::Command::TRANSFER_LEADER:
         return Outcome();
       default:
-        return make_error_result(Outcome::INVALID, {ErrorCode::kInvalid, "a worker cannot run this kind of command"});
+        return make_unknown_kind_result();
     }
   }();
   if (invocation.operation() != pb::Invocation::APPLY) result.clear_writes();
@@ -99,48 +98,40 @@ Outcome Invoker::run_invocation(SpeculativeRecords& records, const pb::Invocatio
 }
 
 Outcome Invoker::run_active_module(const SpeculativeRecords& records, const pb::Invocation& invocation) {
-  const auto hash = records.find_record(kModuleHashKey);
-  if (!hash)
-    return make_error_result(Outcome::CONFLICT, {ErrorCode::kNoModule, "the cluster has no active module yet"});
-  const auto module = load_module(*hash, [&] { return records.find_record(kModuleCodeKey).value_or(""); });
+  const auto module = modules_.load_active_module(records);
   if (!module) return make_error_result(Outcome::CONFLICT, module.error());
+  if (records.find_record(kMigrationKey)) {
+    Outcome result = make_error_result(
+        Outcome::CONFLICT, {ErrorCode::kMigrating, "the records are being migrated after a finalization; retry"});
+    result.mutable_error()->set_retryable(true);
+    return result;
+  }
 
   const auto operation = static_cast<abi::Operation>(invocation.operation());
-  HostCalls host(records, invocation, operation, invocation.command().body());
+  const HostInterface& interface = (*module)->get_interface();
+  HostCalls host(interface, records, invocation, operation, invocation.command().body());
   Outcome result = (*module)->run_instance(host);
   if (operation == abi::Operation::kApply || operation == abi::Operation::kAdmit) result.clear_response();
-  if (operation == abi::Operation::kApply && result.verdict() == Outcome::OK)
-    host.take_writes(*result.mutable_writes());
-  return result;
+  if (operation == abi::Operation::kQuery || operation == abi::Operation::kAdmit || result.verdict() != Outcome::OK) {
+    return result;
+  }
+  host.take_writes(*result.mutable_writes());
+  if (interface.version == 1) return result;
+  const Status status = check_budget(records, result.writes(), count_reserves(invocation.command(), result));
+  return status ? result : make_error_result(Outcome::CONFLICT, status.error());
 }
 
-Outcome Invoker::activate_module(const SpeculativeRecords& records, const pb::Invocation& invocation) {
-  const std::string& wasm = invocation.command().body();
-  const std::string hash = compute_module_hash(wasm);
-  const auto module = load_module(hash, [&] { return std::string_view(wasm); });
-  if (!module) return make_error_result(Outcome::INVALID, module.error());
-
-  HostCalls host(records, invocation, abi::Operation::kCheckMap, {});
-  Outcome result = (*module)->run_instance(host);
-  result.clear_response();
-  if (result.verdict() != Outcome::OK) return result;
-  WriteLayer writes;
-  writes.entries[std::string(kModuleCodeKey)].value = wasm;
-  writes.entries[std::string(kModuleHashKey)].value = hash;
-  writes.take_changes(records, *result.mutable_writes());
+Outcome Invoker::set_budget(const SpeculativeRecords& records, const pb::Command& command) {
+  const auto module = modules_.load_active_module(records);
+  // A binary with only host_v1 may be computing this result too.
+  if (!module || (*module)->get_interface().version == 1) return make_unknown_kind_result();
+  pb::MapBudget budget = decode_map_budget(records.find_record(kMapBudgetKey));
+  if (!budget.MergeFromString(command.body())) {
+    return make_error_result(Outcome::MALFORMED, {ErrorCode::kMalformed, "the body is not a MapBudget"});
+  }
+  Outcome result;
+  add_write(*result.mutable_writes(), kMapBudgetKey, encode_map_budget(budget, records.get_size()));
   return result;
-}
-
-Result<LoadedModule*> Invoker::load_module(std::string_view hash, const std::function<std::string_view()>& get_wasm) {
-  const auto native = native_modules_.find(hash);
-  is_interpreting_ = native == native_modules_.end();
-  if (!is_interpreting_) return &native->second;
-  if (interpreted_module_ && hash == interpreted_hash_) return &*interpreted_module_;
-  const std::string_view wasm = get_wasm();
-  auto engine = load_interpreter(wasm);
-  if (!engine) return engine.error();
-  interpreted_hash_ = hash;
-  return &interpreted_module_.emplace(interpreted_hash_, wasm, *std::move(engine));
 }
 
 }  // namespace clustermap::sandbox

@@ -4,6 +4,8 @@
 
 #include <charconv>
 
+#include "sandbox/speculative_records.h"
+
 namespace clustermap::sandbox {
 namespace {
 
@@ -32,14 +34,15 @@ std::optional<FaultKind> classify_execution(const Execution& execution, const Ho
   return execution.trap == kDivisionByZeroTrap ? FaultKind::kDivideByZero : FaultKind::kUndefinedBehavior;
 }
 
-void set_fault(pb::InvocationResult& result, pb::Fault fault, const HostCalls& host) {
+void set_fault(pb::InvocationResult& result, pb::Fault fault, HostCalls& host) {
   fault.set_stage(kStageNames[static_cast<size_t>(host.get_stage())]);
   fault.set_reproducer(host.make_reproducer().SerializeAsString());
   result.set_verdict(pb::InvocationResult::FAULT);
   pb::CommandError& error = *result.mutable_error();
   error.set_code(get_name(ErrorCode::kFault));
-  error.set_message(
-      fmt::format("the module faulted with {} in stage {}; the map is unchanged", fault.kind(), fault.stage()));
+  const std::string key = host.take_output(Channel::kRecordKey);
+  error.set_message(fmt::format("the module faulted with {} in stage {}{}{}; the map is unchanged", fault.kind(),
+                                fault.stage(), key.empty() ? "" : " at record ", key));
   *error.mutable_fault() = std::move(fault);
 }
 
@@ -64,8 +67,16 @@ pb::CommandError take_module_error(HostCalls& host) {
 
 }  // namespace
 
+pb::InvocationResult make_error_result(pb::InvocationResult::Verdict verdict, const Error& error) {
+  pb::InvocationResult result;
+  result.set_verdict(verdict);
+  result.mutable_error()->set_code(get_name(error.code));
+  result.mutable_error()->set_message(error.message);
+  return result;
+}
+
 LoadedModule::LoadedModule(std::string hash, std::string_view wasm, std::unique_ptr<Engine> engine)
-    : hash_(std::move(hash)), function_names_(read_function_names(wasm)), engine_(std::move(engine)) {}
+    : hash_(std::move(hash)), description_(read_module_description(wasm)), engine_(std::move(engine)) {}
 
 pb::InvocationResult LoadedModule::run_instance(HostCalls& host) {
   // The zygote loads modules but must run none of their code.
@@ -79,6 +90,7 @@ pb::InvocationResult LoadedModule::run_instance(HostCalls& host) {
   const Execution execution =
       engine_->invoke_module(host, static_cast<int64_t>(host.get_fuel_limit()), host.get_input_size());
   result.set_fuel_limit(host.get_fuel_limit());
+  result.set_is_priority(host.is_priority());
   result.set_fuel_used(host.get_fuel_limit() - std::max<int64_t>(execution.fuel, 0));
   if (const auto kind = classify_execution(execution, host)) {
     set_fault(result, describe_fault(*kind, execution, host), host);
@@ -96,7 +108,7 @@ pb::InvocationResult LoadedModule::run_instance(HostCalls& host) {
 
 std::optional<pb::Fault> LoadedModule::run_constructors() {
   const SpeculativeRecords no_records;
-  HostCalls host(no_records, pb::Invocation::default_instance(), abi::Operation::kQuery, {});
+  HostCalls host(get_interface(), no_records, pb::Invocation::default_instance(), abi::Operation::kQuery, {});
   const Execution execution = engine_->run_constructors(host, kConstructorFuel);
   const auto kind = classify_execution(execution, host);
   return kind ? std::optional(describe_fault(*kind, execution, host)) : std::nullopt;
@@ -106,7 +118,8 @@ pb::Fault LoadedModule::describe_fault(FaultKind kind, const Execution& executio
   pb::Fault fault;
   fault.set_kind(kFaultKindNames[static_cast<size_t>(kind)]);
   fault.set_module_hash(hash_);
-  if (const auto name = function_names_.find(execution.function_index); name != function_names_.end()) {
+  const auto& names = description_.function_names;
+  if (const auto name = names.find(execution.function_index); name != names.end()) {
     fault.set_function(name->second);
   }
   fault.set_detail(host.take_output(Channel::kFaultDetail));

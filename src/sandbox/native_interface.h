@@ -4,8 +4,9 @@
 #include <stdint.h>
 
 // The binary interface of a module's shared object, in C. A member loads shared objects that earlier releases built,
-// so any change needs a new symbol name.
-#define CLUSTERMAP_NATIVE_MODULE_SYMBOL "clustermap_native_module_v1"
+// so any change needs a new symbol name. Version 2 only adds host calls.
+#define CLUSTERMAP_NATIVE_MODULE_SYMBOL "clustermap_native_module_v2"
+#define CLUSTERMAP_NATIVE_MODULE_SYMBOL_V1 "clustermap_native_module_v1"
 
 // The imports of module/abi.h.
 enum HostCall {
@@ -20,6 +21,8 @@ enum HostCall {
   kRaiseFaultCall,
   kCrashWorkerCall,
   kGetProcessRandomCall,
+  kGetUsedFuelCall,
+  kDeclarePriorityCall,
 };
 
 struct HostCallArguments {

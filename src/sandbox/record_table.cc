@@ -21,6 +21,7 @@ std::optional<std::string_view> RecordTable::seek_key(std::string_view key) cons
 void RecordTable::put_record(std::string_view key, std::string_view value) {
   if (const auto existing = hashed_.find(key); existing != hashed_.end()) {
     if (value.size() <= (*existing)->value_capacity) {
+      byte_count_ += std::ssize(value) - (*existing)->value_size;
       (*existing)->value_size = value.size();
       std::ranges::copy(value, (*existing)->get_bytes() + key.size());
       return;
@@ -31,12 +32,17 @@ void RecordTable::put_record(std::string_view key, std::string_view value) {
                                      Record{static_cast<uint32_t>(key.size()), static_cast<uint32_t>(value.size())});
   std::ranges::copy(value, std::ranges::copy(key, record->get_bytes()).out);
   hashed_.insert(record.get());
+  byte_count_ += std::ssize(key) + std::ssize(value);
   // The hint is right while a worker loads its records, which arrive in key order.
   ordered_.insert(ordered_.end(), std::move(record));
 }
 
 void RecordTable::delete_record(std::string_view key) {
-  if (hashed_.erase(key) > 0) ordered_.erase(ordered_.lower_bound(key));
+  const auto record = hashed_.find(key);
+  if (record == hashed_.end()) return;
+  byte_count_ -= (*record)->key_size + (*record)->value_size;
+  hashed_.erase(record);
+  ordered_.erase(ordered_.lower_bound(key));
 }
 
 }  // namespace clustermap::sandbox

@@ -7,6 +7,8 @@
 #include <optional>
 #include <string_view>
 
+#include "records/map_size.h"
+
 namespace clustermap::sandbox {
 
 // A worker's committed records. Unlike RecordSet it has no digests and no cheap copy, and a lookup takes constant time.
@@ -23,6 +25,7 @@ class RecordTable {
   std::optional<std::string_view> seek_key(std::string_view key) const;
   void put_record(std::string_view key, std::string_view value);
   void delete_record(std::string_view key);
+  MapSize get_size() const { return {std::ssize(hashed_), byte_count_}; }
 
  private:
   // A record is one allocation: this header, the key and the value.
@@ -57,6 +60,7 @@ class RecordTable {
 
   absl::btree_set<std::unique_ptr<Record>, KeyLess> ordered_;
   absl::flat_hash_set<Record*, KeyHash, KeyEqual> hashed_;
+  int64_t byte_count_ = 0;
 };
 
 }  // namespace clustermap::sandbox

@@ -14,20 +14,21 @@ std::optional<std::string_view> SpeculativeRecords::find_record(std::string_view
 }
 
 std::optional<std::string_view> SpeculativeRecords::seek_key(std::string_view prefix, std::string_view key) const {
-  // This count differs between replicas, so no fuel may depend on it.
-  size_t tombstone_count = 0;
-  return speculative_.seek_key([this](std::string_view bound) { return committed_.seek_key(bound); }, prefix, key,
-                               tombstone_count);
+  return speculative_.skip_tombstones([this](std::string_view bound) { return committed_.seek_key(bound); }, prefix,
+                                      key);
 }
 
 void SpeculativeRecords::add_speculative_writes(CommandIndex command_index, const Writes& writes) {
+  speculative_size_ = get_size();
   for (const pb::Write& write : writes) {
+    speculative_size_.replace_record(write.key(), find_record(write.key()), get_written_value(write));
     speculative_.add_write(write, command_index);
     written_keys_.emplace_back(command_index, write.key());
   }
 }
 
 void SpeculativeRecords::install_writes(CommandIndex command_index, const Writes& writes) {
+  speculative_.empty_ranges.clear();
   for (const pb::Write& write : writes) {
     write.has_value() ? committed_.put_record(write.key(), write.value()) : committed_.delete_record(write.key());
   }
@@ -40,7 +41,7 @@ void SpeculativeRecords::install_writes(CommandIndex command_index, const Writes
 }
 
 void SpeculativeRecords::discard_speculative_writes() {
-  speculative_.entries.clear();
+  speculative_ = {};
   written_keys_.clear();
 }
 

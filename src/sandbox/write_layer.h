@@ -17,6 +17,7 @@ struct WriteLayer {
   };
 
   void add_write(const pb::Write& write, CommandIndex command_index = 0) {
+    empty_ranges.clear();
     entries[write.key()] = {write.has_value() ? std::optional(write.value()) : std::nullopt, command_index};
   }
 
@@ -52,7 +53,41 @@ struct WriteLayer {
     return base_key && base_key->starts_with(prefix) ? base_key : std::nullopt;
   }
 
+  // As seek_key, for tombstones for which no fuel can be charged, because their number differs between replicas. It
+  // walks each long run of them once, so repeated seeks take no more time than their fuel pays for.
+  std::optional<std::string_view> skip_tombstones(const auto& seek_base_key, std::string_view prefix,
+                                                  std::string_view key) const {
+    std::optional<std::string_view> base_key = seek_base_key(key);
+    auto entry = entries.lower_bound(key);
+    const auto first_entry = entry;
+    const auto is_reached = [&] {
+      return entry != entries.end() && entry->first.starts_with(prefix) && (!base_key || entry->first <= *base_key);
+    };
+    size_t tombstone_count = 0;
+    std::string_view last_tombstone;
+    for (; is_reached() && !entry->second.value; ++entry, ++tombstone_count) {
+      const auto range = empty_ranges.lower_bound(entry->first);
+      const bool is_known = range != empty_ranges.end() && range->second <= entry->first;
+      if (is_known) entry = entries.find(range->first);
+      last_tombstone = entry->first;
+      if (is_known || base_key == entry->first) base_key = seek_base_key(entry->first + '\0');
+    }
+    if (tombstone_count > 1) add_empty_range(first_entry->first, last_tombstone);
+    if (is_reached()) return entry->first;
+    return base_key && base_key->starts_with(prefix) ? base_key : std::nullopt;
+  }
+
+  void add_empty_range(std::string_view first_key, std::string_view last_key) const {
+    const auto first_range = empty_ranges.lower_bound(first_key);
+    std::string start(first_range == empty_ranges.end() ? first_key
+                                                        : std::min<std::string_view>(first_key, first_range->second));
+    empty_ranges.erase(first_range, empty_ranges.upper_bound(last_key));
+    empty_ranges.emplace(last_key, std::move(start));
+  }
+
   absl::btree_map<std::string, Entry, std::less<>> entries;
+  // Disjoint ranges without a record, as their last and first tombstone. Clear it when `entries` or the base changes.
+  mutable absl::btree_map<std::string, std::string, std::less<>> empty_ranges;
 };
 
 }  // namespace clustermap::sandbox

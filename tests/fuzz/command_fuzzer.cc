@@ -27,7 +27,7 @@ void test_input(std::string_view input) {
       if (result.verdict() != pb::InvocationResult::FORBIDDEN) break;
     }
   }
-  require_condition(!is_changed || !map.run_operation(abi::Operation::kCheckMap).has_error());
+  require_condition(!is_changed || !map.check_map().has_error());
 }
 
 }  // namespace clustermap::fuzz

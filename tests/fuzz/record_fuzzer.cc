@@ -68,7 +68,7 @@ void test_input(std::string_view input) {
   const auto result = map.run_operation(abi::Operation::kQuery, make_command(targets[seed % targets.size()]));
   require_condition(result.has_error() || json::accept(result.response()));
   map.run_operation(abi::Operation::kApply, generate_command(seed));
-  if (seed % 8 == 0) map.run_operation(abi::Operation::kCheckMap);
+  if (seed % 8 == 0) map.check_map();
 }
 
 }  // namespace clustermap::fuzz

@@ -21,6 +21,7 @@ EXPECTED_FAULTS = {
     "out_of_bounds_write": "out_of_bounds",
     "divide_by_zero": "divide_by_zero",
     "infinite_loop": "fuel_exhausted",
+    "host_call_loop": "fuel_exhausted",
     "unbounded_allocation": "memory_exhausted",
     "deep_recursion": "stack_overflow",
     "invalid_map": "invalid_map",

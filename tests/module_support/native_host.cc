@@ -65,7 +65,7 @@ pb::InvocationResult invoke_natively(RecordSet& records, abi::Operation operatio
     return result;
   }
   result.set_response(host.outputs[abi::Channel::kResponse]);
-  if (operation != abi::Operation::kApply) return result;
+  if (operation != abi::Operation::kApply && operation != abi::Operation::kMigrate) return result;
   for (const std::string& key : host.written_keys) {
     const auto value = host.records.find_record(key);
     if (value != records.find_record(key)) add_write(*result.mutable_writes(), key, value);
@@ -103,13 +103,16 @@ void host_delete_record(const char* key, uint32_t key_size) {
 
 void host_write_output(uint32_t channel, const char* data, uint32_t size) {
   const auto typed_channel = static_cast<abi::Channel>(channel);
-  if (typed_channel == abi::Channel::kErrorCommandIndex) host.outputs[typed_channel].clear();
+  if (typed_channel == abi::Channel::kErrorCommandIndex || typed_channel == abi::Channel::kRecordKey)
+    host.outputs[typed_channel].clear();
   check_limit(host.outputs[typed_channel].append(data, size).size(),
               typed_channel == abi::Channel::kResponse ? abi::kMaxResponseBytes : abi::kMaxErrorBytes);
 }
 
 void host_enter_stage(uint32_t) {}
 void host_add_fuel(uint64_t) {}
+uint64_t host_get_used_fuel() { return 0; }
+void host_declare_priority() {}
 }
 
 }  // namespace clustermap::module_support

@@ -31,11 +31,20 @@ struct SandboxedMap {
     return result;
   }
 
-  // Runs Operation::kCheckMap, as an activation of the module does.
+  // Activates the module as the successor of another, and leaves the records unchanged.
   pb::InvocationResult check_map() {
+    const auto install_hash = [this](std::string_view hash) {
+      Writes writes;
+      add_write(writes, kModuleHashKey, hash);
+      records.discard_speculative_writes();
+      records.install_writes(0, writes);
+    };
     pb::Command command = make_command(sandbox::get_embedded_module().wasm, kLocalPrincipal);
     command.set_kind(pb::Command::ACTIVATE_MODULE);
-    return run_operation(pb::Invocation::APPLY, command);
+    install_hash("other");
+    pb::InvocationResult result = run_operation(pb::Invocation::APPLY, command);
+    install_hash(*map.records.find_record(kModuleHashKey));
+    return result;
   }
 
   TestMap map;

@@ -96,6 +96,30 @@ pb::InvocationResult TestMap::apply_command(const json& body, std::string_view p
   return run_operation(abi::Operation::kApply, make_command(body.dump(), principal));
 }
 
+Result<RecordSet> TestMap::migrate_records(abi::MigrationHeader formats) {
+  TestMap copy = *this;
+  const std::string header(reinterpret_cast<const char*>(&formats), sizeof formats);
+  pb::InvocationResult result;
+  do {
+    result = copy.run_operation(abi::Operation::kMigrate, make_command(header + result.response()));
+  } while (!result.response().empty());
+  if (result.has_error()) return Error{parse_error_code(result.error().code()), result.error().message()};
+  return copy.records;
+}
+
+pb::InvocationResult TestMap::check_map() {
+  pb::InvocationResult result = run_operation(abi::Operation::kCheckMap);
+  const auto rebuilt = migrate_records();
+  if (result.has_error() ||
+      (rebuilt && rebuilt->get_section_digest(Section::kSystem) == records.get_section_digest(Section::kSystem))) {
+    return result;
+  }
+  result.set_verdict(pb::InvocationResult::FAULT);
+  result.mutable_error()->set_code("invalid_map");
+  result.mutable_error()->set_message("a rebuild changes the derived records");
+  return result;
+}
+
 void TestMap::apply_valid_command(const json& body, std::string_view principal) {
   require_success(apply_command(body, principal));
 }

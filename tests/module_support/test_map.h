@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/ids.h"
+#include "base/result.h"
 #include "module_support/native_host.h"
 
 namespace clustermap::module_support {
@@ -28,6 +29,10 @@ struct TestMap {
   pb::Invocation make_invocation(pb::Invocation::Operation operation, const pb::Command& command);
   pb::InvocationResult run_operation(abi::Operation operation, const pb::Command& command = {});
   pb::InvocationResult apply_command(const json& body, std::string_view principal = "admin");
+  // Returns the records after all steps of a migration, or its error.
+  Result<RecordSet> migrate_records(abi::MigrationHeader formats = {2, 2});
+  // Checks the invariants, and that a rebuild would change no derived record.
+  pb::InvocationResult check_map();
   // These throw std::runtime_error unless the module succeeds.
   void apply_valid_command(const json& body, std::string_view principal = "admin");
   json run_query(std::string_view target);

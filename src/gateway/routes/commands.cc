@@ -37,7 +37,8 @@ int get_http_status(const pb::InvocationResult& result) {
     case Verdict::NOT_FOUND:
       return 404;
     case Verdict::CONFLICT:
-      return result.error().code() == ErrorCode::kNoModule || result.error().code() == ErrorCode::kUnsupportedModule
+      return result.error().retryable() || result.error().code() == ErrorCode::kNoModule ||
+                     result.error().code() == ErrorCode::kUnsupportedModule
                  ? 503
                  : 409;
     default:
@@ -119,6 +120,7 @@ void admit_command(Services& services, const ExchangePtr& exchange, pb::Invocati
         const int status = get_http_status(*result);
         // This member's records may lag, so the log decides a conflict.
         if (status == 200 || status == 409) {
+          invocation.mutable_command()->set_is_priority(result->is_priority());
           invocation.mutable_command()->set_fuel_limit(result->fuel_limit());
           return submit_unless_limited(services, exchange, std::move(*invocation.mutable_command()));
         }

@@ -90,7 +90,12 @@ constexpr auto kTargetFields = std::span(kAddFields).first(3);
 
 }  // namespace
 
-const CommandType kBlocklistAdd{"blocklist.add", Role::kOrchestrator, kAddFields, add_entry, validate_target};
+const CommandType kBlocklistAdd{.name = "blocklist.add",
+                                .role = Role::kOrchestrator,
+                                .fields = kAddFields,
+                                .apply_command = add_entry,
+                                .validate_command = validate_target,
+                                .is_priority = true};
 const CommandType kBlocklistRemove{"blocklist.remove", Role::kOrchestrator, kTargetFields, remove_entry,
                                    validate_target};
 const CommandType kBlocklistExpire{"blocklist.expire", Role::kController, kTargetFields, expire_entry, validate_target};

@@ -80,6 +80,7 @@ const CommandType kClientRevoke{.name = "client.revoke",
                                 .role = Role::kOrchestrator,
                                 .fields = kRevokeFields,
                                 .apply_command = revoke_client,
-                                .estimate_fuel = estimate_client_fuel};
+                                .estimate_fuel = estimate_client_fuel,
+                                .is_priority = true};
 
 }  // namespace clustermap::module

@@ -26,6 +26,8 @@ struct CommandType {
   Status (*validate_command)(const JsonValue& fields) = nullptr;
   // Adds the work beyond that on one record.
   void (*estimate_fuel)(const RecordReader&, const JsonValue& fields, FuelEstimate&) = nullptr;
+  // A fence or a revocation. A request that has only such commands may use the reserves of docs/limits.md.
+  bool is_priority = false;
 };
 
 // Compares `if_version`, if given, with `version`, which is 0 for an absent record.

@@ -80,6 +80,7 @@ const CommandType kTokenRevoke{.name = "token.revoke",
                                .role = Role::kAdmin,
                                .fields = kTokenRevokeFields,
                                .apply_command = revoke_token,
-                               .estimate_fuel = estimate_token_fuel};
+                               .estimate_fuel = estimate_token_fuel,
+                               .is_priority = true};
 
 }  // namespace clustermap::module

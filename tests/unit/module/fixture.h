@@ -16,7 +16,7 @@ inline std::string describe_result(const pb::InvocationResult& result) {
 // Starts from make_small_map(), and checks the whole map after each test.
 class ModuleTest : public testing::Test {
  protected:
-  void TearDown() override { EXPECT_EQ(map.run_operation(abi::Operation::kCheckMap).error().message(), ""); }
+  void TearDown() override { EXPECT_EQ(map.check_map().error().message(), ""); }
 
   std::string apply_text(std::string_view body, std::string_view principal = "admin") {
     return describe_result(map.run_operation(abi::Operation::kApply, make_command(body, principal)));

@@ -76,7 +76,7 @@ TEST(PropertyTest, InvariantsHoldAfterEveryCommand) {
       const auto result = map.run_operation(abi::Operation::kApply, generate_command(seed));
       RC_ASSERT(result.error().code() != "invalid_map");
       if (result.has_error()) continue;
-      RC_ASSERT(describe_result(map.run_operation(abi::Operation::kCheckMap)) == "applied");
+      RC_ASSERT(describe_result(map.check_map()) == "applied");
       check_references(map);
     }
   });

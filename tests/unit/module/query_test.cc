@@ -164,7 +164,7 @@ TEST_F(QueryTest, PreviewListsNetChanges) {
 
 TEST_F(QueryTest, MalformedRecordAffectsOnlyItselfAndCanBeDeleted) {
   map.records.put_record(map::make_client_key("broken"), "garbage");
-  EXPECT_EQ(describe_result(map.run_operation(abi::Operation::kCheckMap)), "invalid_map");
+  EXPECT_EQ(describe_result(map.check_map()), "invalid_map");
   const json items = map.run_query("/v1/clients")["items"];
   EXPECT_EQ(items[0], R"({"undecodable": true})"_json);
   EXPECT_EQ(items[1]["name"], "vm-0");
@@ -176,7 +176,7 @@ TEST_F(QueryTest, MapCheckDetectsTheLossOfAnyIndexedRecordOrIndexEntry) {
     if (key.starts_with(map::kTokenPrefix)) return true;
     TestMap damaged_map = map;
     damaged_map.records.delete_record(key);
-    EXPECT_EQ(describe_result(damaged_map.run_operation(abi::Operation::kCheckMap)), "invalid_map") << key;
+    EXPECT_EQ(describe_result(damaged_map.check_map()), "invalid_map") << key;
     return true;
   });
 }

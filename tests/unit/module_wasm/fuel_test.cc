@@ -1,4 +1,5 @@
-// No valid command may use more than a tenth of its fuel.
+// No valid command may use more than a tenth of its fuel, unless it has the maximum. Then the module's own work limits
+// must stop it before the host does.
 #include "module/map_limits.h"
 #include "module_support/sandboxed_map.h"
 #include "unit/module/fixture.h"
@@ -12,7 +13,8 @@ using CommandFactory = std::function<json(uint32_t index)>;
 std::string expect_fuel_margin(const pb::InvocationResult& result, std::string_view description) {
   description = description.substr(0, 150);
   EXPECT_FALSE(result.error().has_fault()) << description << ": " << result.error().message();
-  EXPECT_LE(result.fuel_used() * 10, result.fuel_limit()) << description;
+  const bool has_maximum = result.fuel_limit() == abi::kMaxCommandFuel;
+  EXPECT_LE(result.fuel_used(), result.fuel_limit() / 10 * (has_maximum ? 8 : 1)) << description;
   return result.error().code();
 }
 

@@ -87,7 +87,7 @@ TEST_F(InvokerTest, EachBugIsOneFaultKindAndLeavesNoWrite) {
       {"put_from 0xfffffff0 32", "out_of_bounds"},
       {"delete_from 0x100000 1", "out_of_bounds"},
       {"write_output 0 0xfffff 2", "out_of_bounds"},
-      {"write_output 6 16 1", "invalid_host_call"},
+      {"write_output 7 16 1", "invalid_host_call"},
       {"enter_stage 5", "invalid_host_call"},
       {"raise_fault 99", "invalid_host_call"},
       {"delete_from 16 0", "invalid_host_call"},
@@ -144,7 +144,7 @@ TEST_F(InvokerTest, FuelLimitFollowsBodySizeAndTheFirstAddition) {
   EXPECT_EQ(result.verdict(), Outcome::OK);
   EXPECT_EQ(result.fuel_limit(), abi::kBaseFuel + abi::kFuelPerBodyByte * script.size() + 500'000);
   EXPECT_THAT(result.fuel_used(), testing::AllOf(testing::Gt(400'000), testing::Lt(402'000)));
-  EXPECT_EQ(apply_script("add_fuel 0xffffffffffffffff").fuel_limit(), abi::kMaxFuel);
+  EXPECT_EQ(apply_script("add_fuel 0xffffffffffffffff").fuel_limit(), abi::kMaxCommandFuel);
 }
 
 TEST_F(InvokerTest, WritesAreOrderedAndOmitThoseThatChangeNothing) {
@@ -208,7 +208,9 @@ TEST_F(InvokerTest, ActivationChecksTheMapWithTheNewModuleOnly) {
       apply_kind(pb::Command::ACTIVATE_MODULE, os::read_file(WASM_DIRECTORY "/failing_constructor/module.wasm"));
   EXPECT_EQ(refusal.error().fault().stage(), "check_map");
   EXPECT_EQ(refusal.error().fault().detail(), "the constructor failed");
-  apply_script("put t/invalid value");
+  RecordSet invalid_records = make_module_records(trapping_wasm);
+  invalid_records.put_record("t/invalid", "value");
+  records = SpeculativeRecords(invalid_records);
   EXPECT_EQ(apply_kind(pb::Command::ACTIVATE_MODULE, probe_wasm).error().fault().kind(), "invalid_map");
 
   records = SpeculativeRecords(make_module_records(trapping_wasm));
@@ -216,16 +218,16 @@ TEST_F(InvokerTest, ActivationChecksTheMapWithTheNewModuleOnly) {
   const auto admission = make_invocation(pb::Invocation::ADMIT, probe_wasm, 0, pb::Command::ACTIVATE_MODULE);
   EXPECT_EQ(run_invocation(admission).verdict(), Outcome::OK);
   EXPECT_EQ(apply_script("count").verdict(), Outcome::FAULT);
-  EXPECT_EQ(apply_kind(pb::Command::ACTIVATE_MODULE, probe_wasm).writes_size(), 2);
+  EXPECT_EQ(apply_kind(pb::Command::ACTIVATE_MODULE, probe_wasm).writes_size(), 3);
   EXPECT_EQ(query_script("count"), "1;");
 }
 
 TEST_F(InvokerTest, RefusesAnUnsupportedModule) {
   std::string wasm(get_embedded_module().wasm);
-  wasm.replace(wasm.find("host_v1"), 7, "host_v2");
+  wasm.replace(wasm.find("host_v2"), 7, "host_v3");
   const Outcome result = apply_kind(pb::Command::ACTIVATE_MODULE, wasm);
   EXPECT_EQ(result.error().code(), "unsupported_module");
-  EXPECT_THAT(result.error().message(), HasSubstr("needs the host interface host_v2"));
+  EXPECT_THAT(result.error().message(), HasSubstr("needs the host interface host_v3"));
   for (const std::string& body : {std::string("text"), wasm.substr(0, 8), wasm.substr(0, 1000)}) {
     EXPECT_EQ(apply_kind(pb::Command::ACTIVATE_MODULE, body).error().code(), "unsupported_module");
   }

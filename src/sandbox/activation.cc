@@ -1,0 +1,255 @@
+#include "sandbox/activation.h"
+
+#include <fmt/core.h>
+
+#include "protocol/framing.h"
+#include "protocol/map_budget.h"
+#include "sandbox/budget_check.h"
+#include "sandbox/speculative_records.h"
+
+namespace clustermap::sandbox {
+namespace {
+
+using Outcome = pb::InvocationResult;
+
+// A result takes steps until their writes have this size.
+constexpr size_t kResultBytes = 2 << 20;
+// Ends the steps of a module whose cursor stands still. It is several times what a valid module needs.
+constexpr uint64_t kFuelPerRecord = 4000;
+
+// Writes that only this activation sees.
+class StagedRecords final : public RecordView {
+ public:
+  explicit StagedRecords(const RecordView& base) : base_(base), size_(base.get_size()) {}
+
+  std::optional<std::string_view> find_record(std::string_view key) const override {
+    return writes_.find_record(base_, key);
+  }
+
+  std::optional<std::string_view> seek_key(std::string_view prefix, std::string_view key) const override {
+    return writes_.skip_tombstones([&](std::string_view bound) { return base_.seek_key(prefix, bound); }, prefix, key);
+  }
+
+  MapSize get_size() const override { return size_; }
+  size_t get_written_bytes() const { return written_bytes_; }
+
+  void add_writes(const Writes& writes) {
+    for (const pb::Write& write : writes) {
+      size_.replace_record(write.key(), find_record(write.key()), get_written_value(write));
+      written_bytes_ += write.ByteSizeLong();
+      writes_.add_write(write);
+    }
+  }
+
+  void copy_changes(Writes& changes) const { WriteLayer(writes_).take_changes(base_, changes); }
+
+ private:
+  const RecordView& base_;
+  WriteLayer writes_;
+  MapSize size_;
+  size_t written_bytes_ = 0;
+};
+
+// Runs steps of modules on an overlay of the records, until one fails.
+class StepRunner {
+ public:
+  StepRunner(const RecordView& records, const pb::Invocation& invocation)
+      : records_(records),
+        invocation_(invocation),
+        initial_size_(records.get_size()),
+        budget_(decode_map_budget(records.find_record(kMapBudgetKey))) {}
+
+  const StagedRecords& get_records() const { return records_; }
+  bool has_failed() const { return result_.verdict() != Outcome::OK; }
+  Outcome take_result() { return std::move(result_); }
+
+  // Replaces `cursor` with that of the next step, which is empty after the last.
+  void migrate_records(LoadedModule& module, abi::MigrationHeader header, std::string& cursor) {
+    cursor = run_step(module, abi::Operation::kMigrate,
+                      std::string(reinterpret_cast<const char*>(&header), sizeof header) + cursor);
+  }
+
+  void check_map(LoadedModule& module) {
+    std::string cursor;
+    do {
+      cursor = run_step(module, abi::Operation::kCheckMap, cursor);
+    } while (!cursor.empty() && module.get_interface().version > 1);
+  }
+
+ private:
+  std::string run_step(LoadedModule& module, abi::Operation operation, std::string_view body) {
+    const uint64_t earlier_fuel = result_.fuel_used();
+    HostCalls host(module.get_interface(), records_, invocation_, operation, body);
+    result_ = module.run_instance(host);
+    result_.set_fuel_used(earlier_fuel + result_.fuel_used() + abi::kBaseFuel);
+    std::string cursor = std::move(*result_.mutable_response());
+    result_.clear_response();
+    // The records that one step read do not determine the earlier steps.
+    if (result_.error().has_fault() && module.get_interface().version > 1) {
+      result_.mutable_error()->mutable_fault()->clear_reproducer();
+    }
+    if (!has_failed() && operation == abi::Operation::kMigrate) {
+      Writes writes;
+      host.take_writes(writes);
+      records_.add_writes(writes);
+    }
+    if (!has_failed() && module.get_interface().version > 1) check_limits();
+    return has_failed() ? std::string() : cursor;
+  }
+
+  // A map that is over its budget must stay upgradable, so an activation may add one whole budget.
+  void check_limits() {
+    const MapSize size = records_.get_size();
+    const MapSize limit{initial_size_.record_count + budget_.max_records(),
+                        initial_size_.byte_count + budget_.max_bytes()};
+    const uint64_t fuel_limit =
+        abi::kMaxCommandFuel + kFuelPerRecord * std::max(initial_size_.record_count, size.record_count);
+    if (const Status status = check_growth(initial_size_, size, limit); !status) {
+      result_ = make_error_result(Outcome::CONFLICT, status.error());
+    } else if (result_.fuel_used() > fuel_limit) {
+      result_ = make_error_result(
+          Outcome::CONFLICT,
+          {ErrorCode::kLimitExceeded, fmt::format("the activation did not end within {} units of fuel", fuel_limit)});
+    }
+  }
+
+  StagedRecords records_;
+  const pb::Invocation& invocation_;
+  MapSize initial_size_;
+  pb::MapBudget budget_;
+  Outcome result_;
+};
+
+// The steps that convert the records of one module to those of another.
+class Migration {
+ public:
+  // `outgoing` may be null unless `state.is_migrating_down`.
+  Migration(pb::Migration state, LoadedModule* outgoing, LoadedModule& incoming)
+      : state_(std::move(state)), outgoing_(outgoing), incoming_(incoming) {
+    is_done_ = !state_.is_migrating_down() && !has_incoming_steps();
+  }
+
+  void run_steps(StepRunner& runner, size_t max_written_bytes) {
+    while (!is_done_ && !runner.has_failed() && runner.get_records().get_written_bytes() < max_written_bytes) {
+      const uint32_t target_format = incoming_.get_record_format();
+      runner.migrate_records(state_.is_migrating_down() ? *outgoing_ : incoming_,
+                             {state_.source_format(), target_format}, *state_.mutable_cursor());
+      if (!state_.cursor().empty()) continue;
+      is_done_ = !state_.is_migrating_down() || !has_incoming_steps();
+      state_.set_is_migrating_down(false);
+      state_.set_source_format(target_format);
+    }
+  }
+
+  // Returns the staged writes and those that record the remaining steps.
+  WriteLayer describe_progress(const StepRunner& runner, std::string_view outgoing_wasm) const {
+    Writes writes;
+    runner.get_records().copy_changes(writes);
+    add_write(writes, kMigrationKey, is_done_ ? std::nullopt : std::optional(state_.SerializeAsString()));
+    add_write(writes, kOutgoingCodeKey, state_.is_migrating_down() ? std::optional(outgoing_wasm) : std::nullopt);
+    WriteLayer progress;
+    for (const pb::Write& write : writes) progress.add_write(write);
+    return progress;
+  }
+
+ private:
+  bool has_incoming_steps() const { return incoming_.get_record_format() > abi::kFirstRecordFormat; }
+
+  pb::Migration state_;
+  LoadedModule* outgoing_;
+  LoadedModule& incoming_;
+  bool is_done_;
+};
+
+std::optional<pb::Migration> read_migration(const RecordView& records) {
+  pb::Migration state;
+  const auto value = records.find_record(kMigrationKey);
+  return value && parse_message(*value, state) ? std::optional(state) : std::nullopt;
+}
+
+}  // namespace
+
+Outcome activate_module(ModuleCache& modules, const RecordView& records, const pb::Invocation& invocation) {
+  const pb::Command& command = invocation.command();
+  // An unfinished migration is abandoned, and the steps of the new one accept the records of both its formats.
+  const auto unfinished = read_migration(records);
+  const std::string_view outgoing_wasm =
+      records.find_record(kOutgoingCodeKey).value_or(records.find_record(kModuleCodeKey).value_or(""));
+  const auto outgoing = modules.load_module(outgoing_wasm);
+  const auto incoming = modules.load_module(command.body());
+  if (!incoming) return make_error_result(Outcome::INVALID, incoming.error());
+  LoadedModule& module = **incoming;
+  const bool has_budget = module.get_interface().version > 1;
+  const bool is_active = records.find_record(kModuleHashKey) == module.get_hash();
+  // A binary with only host_v1 checks the map again, and may be computing this result too.
+  if (is_active && !unfinished && (has_budget || command.is_rollback())) return {};
+
+  pb::Migration state;
+  state.set_source_format(outgoing ? (*outgoing)->get_record_format() : abi::kFirstRecordFormat);
+  state.set_is_migrating_down(state.source_format() > module.get_record_format());
+  if (unfinished && !state.is_migrating_down()) {
+    state.set_source_format(std::min(state.source_format(), unfinished->source_format()));
+  }
+  StepRunner runner(records, invocation);
+  Migration migration(state, outgoing ? outgoing->get() : nullptr, module);
+  migration.run_steps(runner, kResultBytes);
+  WriteLayer writes = migration.describe_progress(runner, outgoing_wasm);
+  migration.run_steps(runner, SIZE_MAX);
+  if (!runner.has_failed()) runner.check_map(module);
+  if (runner.has_failed()) return runner.take_result();
+
+  writes.entries[std::string(kModuleCodeKey)].value = command.body();
+  writes.entries[std::string(kModuleHashKey)].value = module.get_hash();
+  if (has_budget) {
+    writes.entries[std::string(kMapBudgetKey)].value =
+        encode_map_budget(decode_map_budget(records.find_record(kMapBudgetKey)), runner.get_records().get_size());
+  }
+  Outcome result = runner.take_result();
+  writes.take_changes(records, *result.mutable_writes());
+  return result;
+}
+
+Outcome continue_migration(ModuleCache& modules, const RecordView& records, const pb::Invocation& invocation) {
+  const auto state = read_migration(records);
+  if (!state) return {};
+  const std::string_view outgoing_wasm = records.find_record(kOutgoingCodeKey).value_or("");
+  const auto outgoing =
+      state->is_migrating_down() ? modules.load_module(outgoing_wasm) : std::shared_ptr<LoadedModule>();
+  const auto incoming = modules.load_active_module(records);
+  if (!outgoing || !incoming) return make_error_result(Outcome::CONFLICT, (outgoing ? incoming : outgoing).error());
+
+  StepRunner runner(records, invocation);
+  Migration migration(*state, outgoing->get(), **incoming);
+  migration.run_steps(runner, kResultBytes);
+  if (runner.has_failed()) return runner.take_result();
+  Outcome result = runner.take_result();
+  migration.describe_progress(runner, outgoing_wasm).take_changes(records, *result.mutable_writes());
+  return result;
+}
+
+Result<pb::WriteSet> rebuild_derived_records(const RecordSet& records, const EmbeddedModule& module) {
+  ModuleCache modules;
+  if (const Status status = modules.add_native_module(module); !status) return status.error();
+  const std::shared_ptr<LoadedModule> loaded = *modules.load_module(module.wasm);
+  const uint32_t format = read_module_description(records.find_record(kModuleCodeKey).value_or("")).record_format;
+  if (format > loaded->get_record_format()) {
+    return Error{ErrorCode::kUnsupportedModule,
+                 fmt::format("the records have format {}, and this release knows the formats up to {}", format,
+                             loaded->get_record_format())};
+  }
+  const SpeculativeRecords base(records);
+  StepRunner runner(base, pb::Invocation::default_instance());
+  std::string cursor;
+  do {
+    runner.migrate_records(*loaded, {format, format}, cursor);
+  } while (!cursor.empty());
+  if (runner.has_failed()) {
+    const pb::CommandError error = runner.take_result().error();
+    return Error{parse_error_code(error.code()), error.message()};
+  }
+  pb::WriteSet write_set;
+  runner.get_records().copy_changes(*write_set.mutable_writes());
+  return write_set;
+}
+
+}  // namespace clustermap::sandbox
