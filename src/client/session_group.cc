@@ -71,7 +71,8 @@ SessionGroup::State::State(const ClientConfig& config, SectionMask requested_sec
       sections(requested_sections),
       tls_context({.ca_file = config.ca_file, .identity_file = options.identity_file},
                   net::TlsContext::Mode::kVerifyPeer),
-      context{feed::RelayDirectory(config.members, std::move(options.preferred_relays)),
+      context{options.fixed_relays.empty() ? feed::RelayDirectory(config.members, std::move(options.preferred_relays))
+                                           : feed::RelayDirectory::make_fixed(std::move(options.fixed_relays)),
               options.verifier ? std::move(options.verifier) : std::make_unique<feed::EpochVerifier>(),
               std::mt19937_64(std::random_device()())},
       epoll_descriptor(check_system_call(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),

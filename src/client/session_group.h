@@ -16,6 +16,8 @@ struct SessionGroupOptions {
   std::filesystem::path identity_file{};            // The TLS client certificate of a relay, with its key.
   // Subscriber addresses to prefer in place of the standalone relays that the map lists. The members remain a fallback.
   std::optional<std::vector<net::Endpoint>> preferred_relays{};
+  // Unless empty, the only subscriber addresses to use: no member, and nothing from the map.
+  std::vector<net::Endpoint> fixed_relays{};
 };
 
 // What the sessions of one thread share: an epoll instance, timers, name lookups, the TLS context and the relay

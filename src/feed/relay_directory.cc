@@ -51,6 +51,12 @@ RelayDirectory::RelayDirectory(const std::vector<net::Endpoint>& members,
   if (preferred_relays) standalone_relays_ = *std::move(preferred_relays);
 }
 
+RelayDirectory RelayDirectory::make_fixed(std::vector<net::Endpoint> relays) {
+  RelayDirectory directory({}, std::move(relays));
+  directory.map_epoch_ = UINT64_MAX;
+  return directory;
+}
+
 void RelayDirectory::update_from_map(const EpochState& state) {
   if (state.epoch <= map_epoch_) return;
   map_epoch_ = state.epoch;

@@ -32,6 +32,8 @@ class RelayDirectory {
   // `members` are peer addresses. `preferred_relays` replaces the standalone relays of the map.
   explicit RelayDirectory(const std::vector<net::Endpoint>& members,
                           std::optional<std::vector<net::Endpoint>> preferred_relays = std::nullopt);
+  // Knows `relays` and learns nothing from a map.
+  static RelayDirectory make_fixed(std::vector<net::Endpoint> relays);
 
   // Takes the member and relay records of `state`, unless those of a newer epoch are known.
   void update_from_map(const EpochState& state);

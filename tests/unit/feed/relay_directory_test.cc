@@ -42,9 +42,13 @@ TEST(RelayDirectory, PrefersStandaloneRelaysAndLearnsMembersFromTheNewestMap) {
   EXPECT_THAT(list_endpoints(directory.get_order(1)),
               testing::UnorderedElementsAre(Endpoint{"relay", 9}, Endpoint{"configured", 102}, Endpoint{"added", 202}));
 
-  RelayDirectory fixed_directory({}, std::vector{Endpoint{"upstream", 7}});
+  RelayDirectory preferring_directory({}, std::vector{Endpoint{"upstream", 7}});
+  preferring_directory.update_from_map(state);
+  EXPECT_THAT(list_endpoints(preferring_directory.get_order(1)),
+              ElementsAre(Endpoint{"upstream", 7}, testing::_, testing::_));
+  RelayDirectory fixed_directory = RelayDirectory::make_fixed({{"upstream", 7}});
   fixed_directory.update_from_map(state);
-  EXPECT_THAT(fixed_directory.get_order(1).get_standalone_relays(), ElementsAre(Endpoint{"upstream", 7}));
+  EXPECT_THAT(list_endpoints(fixed_directory.get_order(1)), ElementsAre(Endpoint{"upstream", 7}));
 }
 
 }  // namespace
