@@ -11,17 +11,15 @@ namespace {
 
 constexpr uint64_t kInitialVersion = 1;
 
-void add_member_writes(const NodeConfig& config, Writes& writes) {
-  for (const auto& [id, endpoint] : config.members) {
-    fb::MemberT member;
-    member.version = kInitialVersion;
-    member.id = id;
-    member.address = net::format_endpoint(endpoint);
-    add_write(writes, map::make_member_key(id), map::encode_record(member));
-  }
-}
-
 }  // namespace
+
+std::string encode_member(MemberId id, const net::Endpoint& endpoint, uint64_t version) {
+  fb::MemberT member;
+  member.version = version;
+  member.id = id;
+  member.address = net::format_endpoint(endpoint);
+  return map::encode_record(member);
+}
 
 std::string get_embedded_module_hash() { return sandbox::compute_module_hash(sandbox::get_embedded_module().wasm); }
 
@@ -37,23 +35,9 @@ pb::WriteSet make_bootstrap_writes(const NodeConfig& config) {
   add_write(writes, kModuleCodeKey, sandbox::get_embedded_module().wasm);
   add_write(writes, kModuleHashKey, get_embedded_module_hash());
   add_write(writes, map::make_token_key(config.admin_token_sha256), map::encode_record(token));
-  add_member_writes(config, writes);
-  return write_set;
-}
-
-pb::WriteSet make_restore_writes(const NodeConfig& config, const RecordReader& records) {
-  pb::WriteSet write_set;
-  Writes& writes = *write_set.mutable_writes();
-  fb::FlagT flag;
-  flag.version = kInitialVersion;
-  flag.flag = "pause";
-  flag.scope = "cluster";
-  add_write(writes, map::make_flag_key(flag.flag, flag.scope), map::encode_record(flag));
-  add_member_writes(config, writes);
-  records.scan_records(map::kMemberPrefix, "", [&](std::string_view key, std::string_view) {
-    if (std::ranges::count(writes, key, &pb::Write::key) == 0) add_write(writes, key, std::nullopt);
-    return true;
-  });
+  for (const auto& [id, endpoint] : config.members) {
+    add_write(writes, map::make_member_key(id), encode_member(id, endpoint, kInitialVersion));
+  }
   return write_set;
 }
 

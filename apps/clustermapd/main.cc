@@ -16,7 +16,7 @@
 #include "net/child_process.h"
 #include "node.h"
 #include "replica/backup.h"
-#include "replica/server/member_files.h"
+#include "restore.h"
 #include "sandbox/fault_bundle.h"
 #include "sandbox/worker.h"
 
@@ -24,6 +24,8 @@ namespace clustermap::server {
 namespace {
 
 constexpr int kUsageExitStatus = 2;
+// Half of the integers that JSON numbers hold exactly.
+constexpr uint64_t kMaxMinEpoch = uint64_t{1} << 52;
 
 void print_backup_summary(const replica::BackupSummary& summary) {
   const nlohmann::ordered_json fields{{"cluster_id", summary.cluster_id},    {"created_ms", summary.created_ms},
@@ -33,30 +35,13 @@ void print_backup_summary(const replica::BackupSummary& summary) {
   fmt::print("{}\n", fields.dump(2));
 }
 
-// config.toml may predate a membership change, so the voters that the member last recorded take precedence.
-std::map<MemberId, net::Endpoint> find_last_voters(const NodeConfig& config) {
-  const auto recorded = replica::read_recorded_members(config);
-  if (!recorded) return config.members;
-  std::map<MemberId, net::Endpoint> voters{*config.members.find(config.member_id)};
-  for (const pb::PaxosMember& member : recorded->members()) {
-    if (member.learner()) continue;
-    const auto endpoint = net::parse_endpoint(member.address());
-    if (!endpoint) throw std::runtime_error("members.bin: " + endpoint.error().message);
-    voters[member.id()] = config.members.contains(member.id()) ? config.members.at(member.id()) : *endpoint;
-  }
-  return voters;
-}
-
-void restore_cluster(NodeConfig config, const std::filesystem::path& backup_file) {
-  switch_to_owner(config.file.parent_path(), RootAccess::kKeep);
-  lock_node(config);
-  config.members = find_last_voters(config);
-  const EpochNumber epoch = replica::restore_member(
-      config, backup_file, [&](const RecordSet& records) { return make_restore_writes(config, records); });
-  nlohmann::ordered_json fields{{"epoch", epoch}};
-  for (const auto& [id, endpoint] : config.members)
-    fields["members"][std::to_string(id)] = net::format_endpoint(endpoint);
-  fmt::print("{}\n", fields.dump(2));
+void save_backup(const NodeConfig& config, const std::filesystem::path& file) {
+  const replica::BackupSummary summary = replica::save_backup(config, file);
+  print_backup_summary(summary);
+  if (!summary.is_stale) return;
+  throw std::runtime_error(
+      fmt::format("{} is stale: member {} has no quorum, so acknowledged commands may be missing; the file is kept",
+                  file.string(), config.member_id));
 }
 
 class CommandLine {
@@ -174,9 +159,8 @@ class CommandLine {
 
   void add_backup_commands() {
     CLI::App* backup = app_.add_subcommand("backup", "Save, inspect and restore backups")->require_subcommand(1);
-    CLI::App* save = add_node_command(
-        *backup, "save", "Back up a running member, on its own host",
-        [this](const NodeConfig& config) { print_backup_summary(replica::save_backup(config, file_)); });
+    CLI::App* save = add_node_command(*backup, "save", "Back up a running member, on its own host",
+                                      [this](const NodeConfig& config) { save_backup(config, file_); });
     save->add_option("file", file_, "The backup to create")->required();
 
     CLI::App* inspect = backup->add_subcommand("inspect", "Verify a backup and print its summary");
@@ -186,10 +170,16 @@ class CommandLine {
     CLI::App* restore = add_node_command(
         *backup, "restore",
         "Start a new history on one stopped member; the others must then start with empty data directories",
-        [this](const NodeConfig& config) { restore_cluster(config, file_); });
+        [this](const NodeConfig& config) { restore_cluster(config, restore_options_); });
     CLI::App* source = restore->add_option_group("source")->require_option(1);
-    source->add_option("--file", file_, "The backup")->check(CLI::ExistingFile);
+    source->add_option("--file", restore_options_.backup_file, "The backup")->check(CLI::ExistingFile);
     source->add_flag("--from-survivor")->description("Use this member's own store");
+    restore
+        ->add_option("--cache", restore_options_.cache_directories,
+                     "A subscriber's or an agent's cache, whose map is taken if it is newer; may be repeated")
+        ->check(CLI::ExistingDirectory);
+    restore->add_option("--min-epoch", restore_options_.min_epoch, "An epoch that the new one must exceed")
+        ->check(CLI::Range(uint64_t{0}, kMaxMinEpoch));
   }
 
   // An empty group hides these from --help.
@@ -233,6 +223,7 @@ class CommandLine {
   std::vector<std::string> addresses_;
   std::vector<std::string> assignments_;
   std::vector<std::string> deleted_keys_;
+  RestoreOptions restore_options_;
   MemberId member_id_ = 0;
   uint16_t base_port_ = 0;
   int validity_days_ = kDefaultCertificateDays;

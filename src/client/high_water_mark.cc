@@ -25,7 +25,19 @@ Digest compute_checksum(const Record& record) {
   return compute_sha256({std::string_view(reinterpret_cast<const char*>(&record), offsetof(Record, checksum))});
 }
 
+Record decode_record(const std::string& contents) {
+  Record record;
+  contents.copy(reinterpret_cast<char*>(&record), sizeof(record));
+  return record;
+}
+
 }  // namespace
+
+EpochNumber read_high_water_mark(const std::filesystem::path& path) {
+  if (!std::filesystem::exists(path)) return 0;
+  const Record record = decode_record(os::read_file(path));
+  return record.checksum == compute_checksum(record) ? record.epoch : EpochNumber{};
+}
 
 HighWaterMark::HighWaterMark(const std::filesystem::path& path, std::string_view boot_id)
     : file_(path, O_WRONLY | O_CREAT, 0600), boot_id_hash_(compute_sha256({boot_id})) {
@@ -34,9 +46,8 @@ HighWaterMark::HighWaterMark(const std::filesystem::path& path, std::string_view
     throw ClientError("cache_locked", "another client uses cache_directory " + path.parent_path().string());
   }
   file_.check_result(lock_result, "cannot lock ");
-  Record record;
   const std::string contents = os::read_file(path);
-  contents.copy(reinterpret_cast<char*>(&record), sizeof(record));
+  const Record record = decode_record(contents);
   const bool is_current = record.boot_id_hash == kCleanShutdown || record.boot_id_hash == boot_id_hash_;
   if (contents.empty() || (is_current && record.checksum == compute_checksum(record))) epoch_ = record.epoch;
 }

@@ -8,6 +8,9 @@
 
 namespace clustermap::client {
 
+// Returns a lower bound of the mark in `path`, without locking it; 0 if the file is absent or corrupt.
+EpochNumber read_high_water_mark(const std::filesystem::path& path);
+
 // A file with the highest epoch that the application may have seen. It is synced only on the first update and on
 // destruction. In between it names the kernel's boot id, and is valid only while that kernel's page cache lives.
 // Throws std::system_error for I/O errors.

@@ -3,8 +3,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 
-#include <set>
-
+#include "client/cache_files.h"
 #include "protocol/framing.h"
 
 namespace clustermap::client {
@@ -12,44 +11,13 @@ namespace {
 
 using Path = std::filesystem::path;
 
-constexpr std::string_view kMarkName = "high-water-mark";
-constexpr std::string_view kSnapshotName = "snapshot";
 constexpr std::string_view kPartialSnapshotPrefix = "snapshot.";
-constexpr std::string_view kSegmentPrefix = "deltas-";
 constexpr size_t kMinCompactionBytes = 1 << 20;
-// Each start opens a segment. Counting it as this many bytes bounds the number of files.
-constexpr size_t kMinSegmentBytes = 64 << 10;
 constexpr auto kRetryInterval = std::chrono::seconds(5);
 
 Path create_mark_path(const Path& directory) {
   std::filesystem::create_directories(directory);
   return directory / kMarkName;
-}
-
-std::set<Path> list_files(const Path& directory, std::string_view prefix) {
-  std::set<Path> paths;
-  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
-    if (entry.path().filename().native().starts_with(prefix)) paths.insert(entry.path());
-  }
-  return paths;
-}
-
-// Passes each message in `path` to `visitor`, up to the first unreadable one. Returns the file's size.
-template <typename Message>
-size_t read_messages(const Path& path, const std::function<void(const Message&)>& visitor) {
-  std::string contents;
-  try {
-    contents = os::read_file(path);
-  } catch (const std::system_error&) {
-    return 0;
-  }
-  std::string_view input = contents;
-  Message message;
-  while (true) {
-    const auto payload = take_frame(input);
-    if (!payload || !*payload || !parse_message(**payload, message)) return contents.size();
-    visitor(message);
-  }
 }
 
 size_t write_snapshot(const Path& path, const EpochState& state, const std::set<Path>& obsolete_paths) {
@@ -74,18 +42,9 @@ MapCache::MapCache(const Path& directory, std::string_view boot_id)
 }
 
 VerifiedEpochPtr MapCache::load_epoch(SectionMask sections) {
-  EpochState state;
-  state.sections = sections;
-  SnapshotDecoder decoder(sections);
-  snapshot_bytes_ = read_messages<pb::SnapshotChunk>(directory_ / kSnapshotName, [&](const pb::SnapshotChunk& chunk) {
-    if (auto decoded = decoder.add_chunk(chunk); decoded && *decoded) state = std::move(**decoded);
-  });
-  for (const Path& path : list_files(directory_, kSegmentPrefix)) {
-    // apply_delta leaves `state` unchanged for a delta that is corrupt, obsolete or after a gap.
-    const size_t segment_bytes = read_messages<pb::EpochDelta>(
-        path, [&](const pb::EpochDelta& delta) { std::ignore = apply_delta(state, delta); });
-    delta_bytes_ += std::max(segment_bytes, kMinSegmentBytes);
-  }
+  auto [state, snapshot_bytes, delta_bytes] = read_cached_epoch(directory_, sections);
+  snapshot_bytes_ = snapshot_bytes;
+  delta_bytes_ = delta_bytes;
   // A process with more sections wrote these records, and no delta would update the additional ones.
   for (const Section section : {Section::kTopology, Section::kPools, Section::kAccess}) {
     if ((sections & to_mask(section)) == 0 && state.records.get_section_digest(section) != Digest{}) return nullptr;

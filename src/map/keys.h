@@ -20,6 +20,8 @@ inline constexpr std::string_view kClientPrefix = "a/client/";
 inline constexpr std::string_view kBlocklistPrefix = "a/block/";
 // A token is keyed by its hash, so authentication is one lookup.
 inline constexpr std::string_view kTokenPrefix = "s/token/";
+// The pool ids that one restore skipped: the key ends in the last, and the value is the first, as key numbers.
+inline constexpr std::string_view kLostPoolIdsPrefix = "s/lost_pool_ids/";
 
 inline constexpr size_t kMaxNameBytes = 128;
 // The rule for every name and instance id: [A-Za-z0-9_][A-Za-z0-9_.:@+-]*, at most kMaxNameBytes.

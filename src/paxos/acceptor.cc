@@ -30,7 +30,10 @@ Acceptor::Acceptor(const StartOptions& options, StoredState stored)
   }
   state_.mutable_mark()->set_member_id(options.member_id);
   durable_ = summarize_state();
-  if (options.is_suspect) set_intact(false);
+  if (options.disk_verdict == DiskVerdict::kCurrent) return;
+  if (options.disk_verdict == DiskVerdict::kBehind) state_.set_lost_data(true);
+  if (is_intact() || has_lost_data()) schedule_write();
+  state_.set_intact(false);
 }
 
 const pb::ProgressMark& Acceptor::get_mark(MemberId member_id) const {
@@ -49,6 +52,7 @@ void Acceptor::fill_header(pb::PaxosMessage& message) const {
   *message.mutable_commit_position() = log_.get_position(get_commit_index());
   *message.mutable_marks() = state_.peer_marks();
   *message.add_marks() = durable_.mark;
+  message.set_lost_data(has_lost_data());
 }
 
 void Acceptor::raise_promise(Ballot ballot) {
@@ -112,9 +116,10 @@ void Acceptor::reset_log(const pb::PaxosCheckpoint& checkpoint) {
   advance_commit_index(checkpoint.position().index());
 }
 
-void Acceptor::set_intact(bool is_intact) {
-  if (state_.intact() == is_intact) return;
-  state_.set_intact(is_intact);
+void Acceptor::finish_recovery() {
+  if (is_intact()) return;
+  state_.set_intact(true);
+  state_.set_lost_data(false);
   schedule_write();
 }
 
@@ -128,6 +133,8 @@ void Acceptor::start_incarnation() {
 
 void Acceptor::record_rollback(const pb::ProgressMark& mark) {
   state_.set_intact(false);
+  // After a restore, whatever the disk lacks belongs to an earlier history.
+  state_.set_lost_data(mark.write_sequence() > 0);
   *state_.mutable_mark() = mark;
   has_new_incarnation_ = false;
   schedule_write();

@@ -21,6 +21,8 @@ class Acceptor {
   Ballot get_promised_ballot() const { return state_.promised_ballot(); }
   LogIndex get_commit_index() const { return state_.commit_index(); }
   bool is_intact() const { return state_.intact(); }
+  // A mark shows that the disk lacks synced writes of the current history, and recovery has not finished.
+  bool has_lost_data() const { return state_.lost_data(); }
   // The highest known mark of this member or a peer.
   const pb::ProgressMark& get_mark(MemberId member_id) const;
   // Whether another entry than the one at `position` is known to be chosen.
@@ -44,7 +46,7 @@ class Acceptor {
   // Replaces the whole log.
   void reset_log(const pb::PaxosCheckpoint& checkpoint);
 
-  void set_intact(bool is_intact);
+  void finish_recovery();
   void start_incarnation();
   // A peer has seen this member reach `mark`, which is ahead of its disk.
   void record_rollback(const pb::ProgressMark& mark);

@@ -44,6 +44,7 @@ void Context::record_contact(MemberId sender_id, const pb::PaxosMessage& message
   peer.contact_time = now;
   if (message.has_recover_reply() || message.has_pre_vote_reply() || message.has_promise()) peer.reply_time = now;
   peer.is_recovering = message.recovering();
+  peer.has_lost_data = message.lost_data();
   peer.has_conflicting_history = false;
   peer.last_position = message.last_position();
 }

@@ -17,6 +17,7 @@ struct PeerState {
   Duration contact_time = kDistantPast;
   Duration reply_time = kDistantPast;  // Of the last answer to a leaderless request, which proves a two-way link.
   bool is_recovering = false;
+  bool has_lost_data = false;
   bool has_conflicting_history = false;
   pb::PaxosPosition last_position;
 };

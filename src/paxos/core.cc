@@ -215,7 +215,7 @@ bool Core::install_snapshot(const pb::PaxosCheckpoint& checkpoint) {
 
 void Core::advance_role() {
   if (auto* recovery = std::get_if<Recovery>(&role_); recovery != nullptr && recovery->advance_rounds()) {
-    context_.acceptor.set_intact(true);
+    context_.acceptor.finish_recovery();
     context_.is_recovering = false;
     role_.emplace<Follower>(context_, Duration::zero());
   }
@@ -268,6 +268,13 @@ bool Core::has_quorum() const {
   const auto* follower = std::get_if<Follower>(&role_);
   return get_leader_id() != 0 && context_.get_log().get_position(delivered_index_).ballot() == get_ballot() &&
          (follower == nullptr || follower->is_caught_up());
+}
+
+bool Core::has_majority_lost_data() const {
+  return has_majority(get_configuration(), [&](MemberId voter_id) {
+    if (voter_id == context_.member_id) return context_.acceptor.has_lost_data();
+    return context_.is_reachable(voter_id) && context_.peers.at(voter_id).has_lost_data;
+  });
 }
 
 EntryPointer Core::get_entry(LogIndex index) const {

@@ -70,6 +70,8 @@ class Core {
   bool has_quorum() const;
   // The disk may have lost synced writes and recovery has not finished: the host must serve nothing.
   bool is_suspect() const { return !context_.acceptor.is_intact(); }
+  // A majority of the voters lacks synced writes, so chosen entries may be lost. No recovery ends while this holds.
+  bool has_majority_lost_data() const;
   // Why the role is kHalted.
   const std::string& get_halt_reason() const { return halt_reason_; }
 

@@ -24,6 +24,9 @@ void Recovery::handle_reply(MemberId sender_id, const pb::PaxosMessage& message)
   const pb::PaxosMessage::RecoverReply& body = message.recover_reply();
   if (body.nonce() != nonce_ || (phase_ == Phase::kAnnouncing && !body.durable())) return;
   Reply reply{body.run_id(), body.intact(), !message.recovering(), body.reaches_majority(), message.last_position()};
+  reply.has_lost_data = message.lost_data();
+  const auto mark = std::ranges::find(message.marks(), sender_id, &pb::ProgressMark::member_id);
+  if (mark != message.marks().end()) reply.mark = *mark;
   const auto earlier = replies_.find(sender_id);
   if (earlier != replies_.end() && earlier->second.is_voting == reply.is_voting &&
       earlier->second.run_id == reply.run_id && is_ahead(reply.last_position, earlier->second.last_position)) {
@@ -45,10 +48,19 @@ bool Recovery::has_voting_majority() const {
   });
 }
 
-bool Recovery::have_all_members_replied() const {
-  return std::ranges::all_of(context_.get_configuration().members(), [&](const pb::PaxosMember& member) {
+bool Recovery::may_have_lost_data(MemberId member_id) const {
+  if (member_id == context_.member_id) return context_.acceptor.has_lost_data();
+  const Reply& reply = replies_.at(member_id);
+  // The peer may have replied before it saw the mark that exposes its loss. Its next reply decides.
+  return reply.has_lost_data || (!reply.is_voting && is_ahead(context_.acceptor.get_mark(member_id), reply.mark));
+}
+
+bool Recovery::has_complete_replies() const {
+  const auto has_replied = [&](const pb::PaxosMember& member) {
     return member.id() == context_.member_id || find_adopted_reply(member.id()) != nullptr;
-  });
+  };
+  return std::ranges::all_of(context_.get_configuration().members(), has_replied) &&
+         !has_majority(context_.get_configuration(), [&](MemberId voter_id) { return may_have_lost_data(voter_id); });
 }
 
 bool Recovery::has_peer_restarted() const {
@@ -82,7 +94,7 @@ bool Recovery::advance_rounds() {
   std::erase_if(replies_, [&](const auto& reply) {
     return !context_.is_recent(context_.peers[reply.first].reply_time) && find_adopted_reply(reply.first) == nullptr;
   });
-  if (phase_ == Phase::kProbing && (has_voting_majority() || have_all_members_replied() || poll_bare_majority())) {
+  if (phase_ == Phase::kProbing && (has_voting_majority() || has_complete_replies() || poll_bare_majority())) {
     context_.acceptor.start_incarnation();
     phase_ = Phase::kSyncingIncarnation;
   }
@@ -93,7 +105,7 @@ bool Recovery::advance_rounds() {
   if (phase_ == Phase::kAnnouncing) {
     if (has_voting_majority() || poll_bare_majority()) return true;
     // Replies from suspect members are complete only if no member lost its disk while the round collected them.
-    if (have_all_members_replied()) {
+    if (has_complete_replies()) {
       if (!has_peer_restarted()) return true;
       start_round();
     }

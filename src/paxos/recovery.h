@@ -29,6 +29,8 @@ class Recovery {
     bool is_voting = false;
     bool reaches_majority = false;
     pb::PaxosPosition last_position;  // The lowest in this round, so that the target does not move under load.
+    bool has_lost_data = false;
+    pb::ProgressMark mark{};
   };
 
   void start_round();
@@ -36,7 +38,9 @@ class Recovery {
   // Null unless `peer_id` has replied in this round and its log has been adopted.
   const Reply* find_adopted_reply(MemberId peer_id) const;
   bool has_voting_majority() const;
-  bool have_all_members_replied() const;
+  bool may_have_lost_data(MemberId member_id) const;
+  // Every member has replied, and every majority includes a member that has lost no data.
+  bool has_complete_replies() const;
   bool has_peer_restarted() const;
   bool has_bare_majority() const;
   // Whether has_bare_majority() has held for the recovery timeout, and no reachable peer's log remains to be adopted.

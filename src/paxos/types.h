@@ -47,14 +47,20 @@ struct StoredState {
   std::vector<EntryPointer> entries;  // Consecutive, from checkpoint.position().index() + 1.
 };
 
+// What the host found when it compared the disk with a PaxosState::mark that it recorded elsewhere.
+enum class DiskVerdict : uint8_t {
+  kCurrent,
+  kUnverified,  // The disk is a copy, or no mark was recorded.
+  kBehind,
+};
+
 struct StartOptions {
   MemberId member_id = 0;
   // The members of a new cluster, or all members to recover from. The log's configuration takes precedence.
   pb::PaxosConfiguration seed_configuration;
   // Effects::chosen_entries continues after this index. At least the index of the stored checkpoint.
   LogIndex applied_index = 0;
-  // The host found the disk to be a copy, or behind a PaxosState::mark that it recorded elsewhere.
-  bool is_suspect = false;
+  DiskVerdict disk_verdict = DiskVerdict::kCurrent;
   uint64_t random_seed = 0;  // Must differ at every start.
   Settings settings;
 };

@@ -1,8 +1,6 @@
 #pragma once
 
 #include "config/config.h"
-#include "protocol/epoch.pb.h"
-#include "records/record_set.h"
 
 // These functions throw std::runtime_error with a message for the operator.
 namespace clustermap::replica {
@@ -23,15 +21,5 @@ BackupSummary save_backup(const NodeConfig& config, const std::filesystem::path&
 
 // Reads the whole file, and verifies its checksum and its epoch hash.
 BackupSummary inspect_backup(const std::filesystem::path& file);
-
-// Receives the restored records and returns the writes to add to them.
-using RestoreWritesFactory = std::function<pb::WriteSet(const RecordSet& records)>;
-
-// Makes the stopped member `config` the only holder of a new history for the members `config.members`, from
-// `backup_file` or, if that is empty, from the member's own store. The previous store is kept in the data directory.
-// The other members must then start with empty data directories. Returns the new epoch, which is above every epoch of
-// the old history.
-EpochNumber restore_member(const NodeConfig& config, const std::filesystem::path& backup_file,
-                           const RestoreWritesFactory& make_writes);
 
 }  // namespace clustermap::replica

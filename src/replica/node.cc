@@ -39,7 +39,7 @@ std::unique_ptr<paxos::Core> Node::start_core() {
   const paxos::StartOptions start_options{.member_id = options_.member_id,
                                           .seed_configuration = options_.seed_configuration,
                                           .applied_index = store_.get_state().applied_index(),
-                                          .is_suspect = options_.is_suspect,
+                                          .disk_verdict = options_.disk_verdict,
                                           .random_seed = options_.random_seed,
                                           .settings = options_.settings.paxos};
   paxos::StoredState stored = log_store_.load_state();

@@ -11,9 +11,9 @@ namespace clustermap::replica {
 
 struct NodeOptions {
   MemberId member_id = 0;
-  pb::PaxosConfiguration seed_configuration;  // As in paxos::StartOptions.
-  bool is_suspect = false;                    // As in paxos::StartOptions.
-  uint64_t random_seed = 0;                   // Must differ at every start.
+  pb::PaxosConfiguration seed_configuration;                       // As in paxos::StartOptions.
+  paxos::DiskVerdict disk_verdict = paxos::DiskVerdict::kCurrent;  // As in paxos::StartOptions.
+  uint64_t random_seed = 0;                                        // Must differ at every start.
   std::string offered_module_hash;
   // Empty if this member must not start a new cluster. Otherwise these must write to a published section, because
   // commands are admitted from epoch 1 on.

@@ -119,7 +119,10 @@ void Node::add_warnings(pb::ReplicaStatus& status) const {
     add_warning(status, "not_a_member", fmt::format("member {} is not in the configuration", options_.member_id),
                 "add the member, or stop it if it was removed");
   }
-  if (core_->has_quorum() && store_.get_installed_epoch() == 0 && options_.bootstrap_writes.writes().empty()) {
+  if (core_->has_majority_lost_data()) {
+    add_warning(status, "data_lost", "a majority of the members lost synced data, so acknowledged commands may be gone",
+                "bring back the lost disks, or restore a backup or a survivor with `clustermapd backup restore`");
+  } else if (core_->has_quorum() && store_.get_installed_epoch() == 0 && options_.bootstrap_writes.writes().empty()) {
     add_warning(status, "data_lost", "no member holds the data of this cluster",
                 "restore a backup with `clustermapd backup restore`");
   }

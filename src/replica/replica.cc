@@ -15,6 +15,7 @@ int run_replica(const NodeConfig& config, const std::string& offered_module_hash
                 const pb::WriteSet& bootstrap_writes) {
   // A file size limit then fails a write as a full disk does.
   std::signal(SIGXFSZ, SIG_IGN);
+  const store::DataDirectory directory = get_data_directory(config);
   std::random_device random;
   while (true) {
     const auto recorded_members = read_recorded_members(config);
@@ -30,8 +31,15 @@ int run_replica(const NodeConfig& config, const std::string& offered_module_hash
       if (Server(config, std::move(options)).run_event_loop() == Server::Exit::kTerminated) return 0;
     } catch (const store::CorruptionError& error) {
       spdlog::error("store_corrupt error={}", error.what());
-      get_data_directory(config).archive_store();
+      directory.archive_store();
+      continue;
+    } catch (const store::StoreError& error) {
+      spdlog::error("store_failed error={}", error.what());
+      if (!directory.archive_unreadable_store()) throw;
+      continue;
     }
+    // A read by a compaction or by the scrubber may have caused the failure.
+    directory.archive_unreadable_store();
   }
 }
 

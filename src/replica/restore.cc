@@ -1,121 +1,129 @@
-#include <fmt/format.h>
+#include "replica/restore.h"
 
-#include "os/files.h"
+#include <fmt/format.h>
+#include <sys/stat.h>
+
 #include "replica/backup.h"
-#include "replica/sequencer.h"
 #include "replica/server/member_files.h"
 #include "store/backup_file.h"
-#include "store/blocking_database.h"
-#include "store/log_store.h"
 
 namespace clustermap::replica {
 namespace {
 
 namespace fs = std::filesystem;
 
-// At 100 epochs per second, a cluster needs 115 days for this many.
-constexpr EpochNumber kMinEpochGap = 1'000'000'000;
-
-// The new store, while it is not in its final location.
-class StagingStore {
- public:
-  StagingStore(MemberId member_id, const fs::path& path) : member_id_(member_id), database_(path) {}
-
-  void import_backup(const fs::path& file) {
-    store::BackupContents contents =
-        store::read_backup(file, [this](store::Series series, uint64_t row_number, std::string row) {
-          state_.get_history().import_row(series, row_number, std::move(row));
-          buffer_.submit_batch();
-        });
-    state_.install_snapshot(std::move(contents.transfer.snapshot));
-  }
-
-  EpochNumber start_new_history(const pb::PaxosConfiguration& members, const RestoreWritesFactory& make_writes) {
-    apply_remaining_entries();
-    if (state_.get_state().epoch() == 0) throw std::runtime_error("the source of the restore holds no epoch");
-    state_.install_writes(make_writes(state_.get_installed_records()));
-    // A cluster seals less than one epoch per millisecond, so the time also exceeds the epochs after an earlier restore
-    // from the same backup.
-    const auto now_ms = static_cast<uint64_t>(net::get_unix_time_ms());
-    state_.seal_writes_after_gap(std::max(state_.get_state().epoch() + kMinEpochGap, now_ms));
-    state_.get_mutable_state().clear_membership_change();
-    replace_log(members, now_ms);
-    state_.write_state();
-    buffer_.request_sync(store::Sync::kImmediate);
-    buffer_.submit_batch();
-    return state_.get_state().epoch();
-  }
-
- private:
-  // Any entry that a survivor has accepted may have been chosen and acknowledged.
-  void apply_remaining_entries() {
-    Sequencer sequencer(state_);
-    for (const paxos::EntryPointer& entry : old_log_.entries) {
-      if (entry->index() > state_.get_state().applied_index()) sequencer.apply_chosen_entry(*entry);
-    }
-  }
-
-  // The new log contradicts every position of the old one, so a member that still has its old store is detected.
-  void replace_log(const pb::PaxosConfiguration& members, uint64_t now_ms) {
-    const paxos::Ballot ballot = now_ms / 1000 * (paxos::kMaxMemberId + 1);
-    paxos::Write write{.truncate_from = old_log_.checkpoint.position().index() + 1};
-    write.state.set_promised_ballot(ballot);
-    // Otherwise the progress marks of the old history would make every member of the new one suspect.
-    for (const pb::PaxosMember& member : members.members()) {
-      pb::ProgressMark& mark = member.id() == member_id_ ? *write.state.mutable_mark() : *write.state.add_peer_marks();
-      mark.set_member_id(member.id());
-      mark.set_incarnation(now_ms << 20);
-    }
-    pb::PaxosCheckpoint& checkpoint = write.checkpoint.emplace();
-    *checkpoint.mutable_configuration() = members;
-    checkpoint.set_promised_ballot(ballot);
-    pb::PaxosPosition& first = *checkpoint.add_ballot_starts();
-    first.set_index(1);
-    first.set_ballot(ballot);
-    first.set_hash(now_ms);
-    *checkpoint.mutable_position() = first;
-    checkpoint.mutable_position()->set_index(state_.get_state().applied_index());
-    log_.write_state(write);
-  }
-
-  MemberId member_id_;
-  store::BlockingDatabase database_;
-  store::WriteBuffer& buffer_ = database_.get_buffer();
-  store::StateStore state_{buffer_};
-  store::LogStore log_{buffer_};
-  paxos::StoredState old_log_ = log_.load_state();
-};
+// Upper bounds of a cluster's average rates. Command indexes stay below 2^53 until the year 2255.
+constexpr uint64_t kMaxEpochsPerMs = 1;
+constexpr uint64_t kMaxCommandsPerMs = 1000;
+// Pool ids have 32 bits, so they follow the clock at a lower rate, from 2026-01-01 until they reach the limit in 2055.
+constexpr int64_t kPoolIdOriginMs = 1'767'225'600'000;
+constexpr int64_t kMsPerPoolId = 250;
+constexpr int64_t kMaxClockPoolId = 0xE000'0000;
+constexpr int64_t kPoolIdMargin = 1 << 16;
 
 }  // namespace
 
-EpochNumber restore_member(const NodeConfig& config, const fs::path& backup_file,
-                           const RestoreWritesFactory& make_writes) {
-  const store::DataDirectory directory = get_data_directory(config);
-  const bool has_store = fs::exists(directory.get_store_path());
-  const fs::path staging_path = directory.get_path() / "restoring";
-  fs::create_directories(directory.get_path());
-  fs::remove_all(staging_path);
-  if (backup_file.empty()) {
-    if (!has_store) throw std::runtime_error(directory.get_store_path().string() + " does not exist");
-    store::copy_store(directory.get_store_path(), staging_path);
-  } else if (const std::string cluster_id = inspect_backup(backup_file).cluster_id; cluster_id != config.cluster_id) {
-    throw std::runtime_error(fmt::format("{} is a backup of cluster {}, and {} has the cluster_id {}",
-                                         backup_file.string(), cluster_id, config.file.string(), config.cluster_id));
+int64_t read_change_time_ms(const fs::path& path) {
+  struct stat status{};
+  // A running subscriber may delete a file at any time.
+  if (stat(path.c_str(), &status) != 0) return 0;
+  int64_t time_ms = status.st_ctim.tv_sec * 1000 + status.st_ctim.tv_nsec / 1'000'000;
+  if (!S_ISDIR(status.st_mode)) return time_ms;
+  for (const fs::path& file : fs::directory_iterator(path)) time_ms = std::max(time_ms, read_change_time_ms(file));
+  return time_ms;
+}
+
+store::HistoryCounters compute_first_counters(std::span<const CounterObservation> observations, int64_t now_ms) {
+  uint64_t epoch = now_ms * kMaxEpochsPerMs;
+  uint64_t command_index = now_ms * kMaxCommandsPerMs;
+  int64_t pool_id = std::min((now_ms - kPoolIdOriginMs) / kMsPerPoolId, kMaxClockPoolId);
+  for (const auto& [counters, time_ms] : observations) {
+    // This exceeds the clock only for counters that were ahead of it, and by no more than they were.
+    const uint64_t elapsed_ms = std::max<int64_t>(now_ms - time_ms, 1);
+    epoch = std::max<uint64_t>(epoch, counters.epoch + elapsed_ms * kMaxEpochsPerMs);
+    command_index = std::max<uint64_t>(command_index, counters.command_index + elapsed_ms * kMaxCommandsPerMs);
+    pool_id = std::max(pool_id, counters.pool_id + kPoolIdMargin);
   }
+  return {epoch, command_index, static_cast<PoolId>(std::min<int64_t>(pool_id, UINT32_MAX))};
+}
 
-  NodeConfig founder_config = config;
+MemberRestore::StagingDirectory::~StagingDirectory() {
+  std::error_code ignored_error;
+  fs::remove_all(path, ignored_error);
+}
+
+MemberRestore::MemberRestore(const NodeConfig& config, const fs::path& backup_file)
+    : config_(config), directory_(get_data_directory(config)) {
+  fs::create_directories(directory_.get_path());
+  fs::remove_all(staging_.path);
+  if (backup_file.empty()) {
+    const fs::path store_path = directory_.get_store_path();
+    if (!fs::exists(store_path)) throw std::runtime_error(store_path.string() + " does not exist");
+    source_time_ms_ = read_change_time_ms(store_path);
+    store::copy_store(store_path, staging_.path);
+    database_.emplace(staging_.path);
+  } else {
+    import_backup(backup_file);
+  }
+  rewriter_.emplace(database_->get_buffer());
+  if (get_source().get_state().epoch() == 0) throw std::runtime_error("the source of the restore holds no epoch");
+}
+
+void MemberRestore::import_backup(const fs::path& backup_file) {
+  const BackupSummary summary = inspect_backup(backup_file);
+  if (summary.cluster_id != config_.cluster_id) {
+    throw std::runtime_error(fmt::format("{} is a backup of cluster {}, and {} has the cluster_id {}",
+                                         backup_file.string(), summary.cluster_id, config_.file.string(),
+                                         config_.cluster_id));
+  }
+  source_time_ms_ = summary.created_ms;
+  store::WriteBuffer& buffer = database_.emplace(staging_.path).get_buffer();
+  store::StateStore store(buffer);
+  store::BackupContents contents =
+      store::read_backup(backup_file, [&](store::Series series, uint64_t row_number, std::string row) {
+        store.get_history().import_row(series, row_number, std::move(row));
+        buffer.submit_batch();
+      });
+  store.install_snapshot(std::move(contents.transfer.snapshot));
+  store.write_state();
+  buffer.submit_batch();
+}
+
+std::vector<CounterObservation> MemberRestore::list_observations() const {
+  std::vector<CounterObservation> observations{{get_source().get_counters(), source_time_ms_}};
+  const fs::path file = directory_.get_counters_file();
+  if (const auto counters = store::read_counters(file)) observations.push_back({*counters, read_change_time_ms(file)});
+  return observations;
+}
+
+void MemberRestore::visit_surviving_stores(const StoreVisitor& visitor) const {
+  for (const fs::path& path : fs::directory_iterator(directory_.get_path())) {
+    std::error_code ignored_error;
+    if (path == staging_.path || !fs::exists(path / "CURRENT", ignored_error)) continue;
+    try {
+      store::BlockingDatabase database(path, store::RocksTables::Mode::kReadOnly);
+      visitor(store::StateStore(database.get_buffer()), read_change_time_ms(path));
+    } catch (const store::StoreError&) {  // NOLINT(bugprone-empty-catch): a damaged store is a reason to restore.
+    }
+  }
+}
+
+void MemberRestore::finish_restore(NewHistory history) {
+  NodeConfig founder_config = config_;
   founder_config.joins_cluster = false;
-  const pb::PaxosConfiguration members = get_configured_members(founder_config);
-  auto staging_store = std::make_unique<StagingStore>(config.member_id, staging_path);
-  if (!backup_file.empty()) staging_store->import_backup(backup_file);
-  const EpochNumber epoch = staging_store->start_new_history(members, make_writes);
-  staging_store.reset();
+  history.member_id = config_.member_id;
+  history.members = get_configured_members(founder_config);
+  if (const std::string mark = directory_.read_recorded_mark(); !mark.empty()) {
+    history.recorded_incarnation = store::decode_number(mark);
+  }
+  rewriter_->start_history(history);
+  rewriter_.reset();
+  database_.reset();
 
-  record_members(config, members);
-  if (has_store) directory.archive_store("before-restore");
-  fs::rename(staging_path, directory.get_store_path());
-  os::sync_parent_directory(directory.get_store_path());
-  return epoch;
+  record_members(config_, history.members);
+  if (fs::exists(directory_.get_store_path())) directory_.archive_store("before-restore");
+  fs::rename(staging_.path, directory_.get_store_path());
+  os::sync_parent_directory(directory_.get_store_path());
 }
 
 }  // namespace clustermap::replica

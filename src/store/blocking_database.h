@@ -8,7 +8,8 @@ namespace clustermap::store {
 // A Database whose writes block the caller, for programs without an event loop.
 class BlockingDatabase final : public Database {
  public:
-  explicit BlockingDatabase(const std::filesystem::path& path) : tables_(path, RocksTables::Mode::kReadWrite) {}
+  explicit BlockingDatabase(const std::filesystem::path& path, RocksTables::Mode mode = RocksTables::Mode::kReadWrite)
+      : tables_(path, mode) {}
 
   WriteBuffer& get_buffer() { return buffer_; }
 

@@ -5,6 +5,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <thread>
+
 #include "net/event_loop.h"
 
 namespace clustermap::store {
@@ -13,7 +15,30 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kIdentityBytes = 3 * kNumberBytes;
+constexpr size_t kMarkBytes = 2 * kNumberBytes;
 constexpr size_t kProbeBytes = 32 << 20;
+constexpr size_t kReadBlockBytes = 1 << 20;
+constexpr int kReadAttemptCount = 4;
+constexpr std::chrono::seconds kReadRetryDelay{1};
+
+// True if one block of `path` fails with EIO in every attempt.
+bool has_unreadable_block(const fs::path& path) {
+  const os::File file(path, O_RDONLY);
+  std::string block(kReadBlockBytes, '\0');
+  off_t offset = 0;
+  for (int failure_count = 0; failure_count < kReadAttemptCount;) {
+    if (failure_count > 0) std::this_thread::sleep_for(kReadRetryDelay);
+    const ssize_t size = pread(file.get_descriptor(), block.data(), block.size(), offset);
+    if (size < 0 && errno == EIO) {
+      ++failure_count;
+      continue;
+    }
+    if (file.check_result(size, "cannot read ") == 0) return false;
+    offset += size;
+    failure_count = 0;
+  }
+  return true;
+}
 
 }  // namespace
 
@@ -58,6 +83,18 @@ std::vector<std::string> DataDirectory::list_damaged_stores() const {
   return paths;
 }
 
+bool DataDirectory::archive_unreadable_store() const {
+  for (const fs::path& file : fs::directory_iterator(get_store_path())) {
+    if (!fs::is_regular_file(file) || !has_unreadable_block(file)) continue;
+    // A disk that fails as a whole may come back with its data, and could hold no new store anyway.
+    if (!accepts_writes()) return false;
+    spdlog::error("store_unreadable file={}", file.string());
+    archive_store();
+    return true;
+  }
+  return false;
+}
+
 // No copying tool preserves the inode number and the birth time of a file.
 std::string DataDirectory::read_store_identity() const {
   const fs::path file = get_store_path() / "IDENTITY";
@@ -69,11 +106,23 @@ std::string DataDirectory::read_store_identity() const {
          encode_number(status.stx_btime.tv_nsec);
 }
 
-bool DataDirectory::is_store_current(std::string_view stored_mark) const {
-  if (!fs::exists(progress_file_)) return false;
-  const std::string recorded = os::read_file(progress_file_);
-  return recorded.starts_with(read_store_identity()) && recorded.size() == kIdentityBytes + stored_mark.size() &&
-         std::string_view(recorded).substr(kIdentityBytes) <= stored_mark;
+std::string DataDirectory::read_progress_file() const try {
+  std::string contents = os::read_file(progress_file_);
+  return contents.size() == kIdentityBytes + kMarkBytes ? contents : "";
+} catch (const std::system_error& error) {
+  if (error.code() != std::errc::no_such_file_or_directory && error.code() != std::errc::io_error) throw;
+  return {};
+}
+
+std::string DataDirectory::read_recorded_mark() const {
+  const std::string contents = read_progress_file();
+  return contents.empty() ? contents : contents.substr(kIdentityBytes);
+}
+
+paxos::DiskVerdict DataDirectory::check_store(std::string_view stored_mark) const {
+  using enum paxos::DiskVerdict;
+  if (read_recorded_mark() > stored_mark) return kBehind;
+  return read_progress_file().starts_with(read_store_identity()) ? kCurrent : kUnverified;
 }
 
 void DataDirectory::record_progress(std::string_view mark) {

@@ -9,6 +9,8 @@
 #include <string>
 #include <string_view>
 
+#include "store/history_counters.h"
+
 // The only interface through which a replica reaches its disk. docs/storage.md describes the rows.
 namespace clustermap::store {
 
@@ -56,6 +58,8 @@ struct WriteBatch {
   uint64_t first_retained_block = 0;
   // Unless empty: once this batch is durable, record these bytes outside the database. They increase bytewise.
   std::string progress_mark;
+  // Unless its epoch is 0: to record outside the database.
+  HistoryCounters counters;
 };
 
 struct WriteProgress {

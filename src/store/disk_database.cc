@@ -37,7 +37,7 @@ DiskDatabase::~DiskDatabase() {
   stop_condition_.notify_one();
 }
 
-bool DiskDatabase::is_suspect() const { return !directory_.is_store_current(read_progress_mark(*this)); }
+paxos::DiskVerdict DiskDatabase::check_store() const { return directory_.check_store(read_progress_mark(*this)); }
 
 DiskDatabase::Statistics DiskDatabase::get_statistics() const {
   const std::lock_guard lock(mutex_);
@@ -65,11 +65,13 @@ void DiskDatabase::report_failure(const std::exception_ptr& failure) {
 void DiskDatabase::run_writer() {
   WriteProgress progress;
   UnsyncedWork unsynced;
+  HistoryCounters counters;
   size_t unreported_bytes = 0;
   const auto record_batch = [&](const WriteBatch& batch) {
     progress.written_sequence = batch.sequence;
     unsynced.first_retained_block = batch.first_retained_block;
     if (!batch.progress_mark.empty()) unsynced.progress_mark = batch.progress_mark;
+    if (batch.counters.epoch > 0) counters = batch.counters;
     if (batch.sync == Sync::kImmediate) unsynced.sync_deadline = Clock::time_point();
     if (batch.sync == Sync::kDeferred && !unsynced.sync_deadline)
       unsynced.sync_deadline = Clock::now() + kMaxSyncDeferral;
@@ -81,6 +83,7 @@ void DiskDatabase::run_writer() {
   while (const auto batches = take_batches(unsynced.sync_deadline)) {
     tables_->write_batches(*batches);
     for (const auto& batch : *batches) record_batch(*batch);
+    counters_file_.raise_counters(counters);
     if (unsynced.sync_deadline && Clock::now() >= *unsynced.sync_deadline) {
       sync_writes(std::exchange(unsynced, {}));
       progress.synced_sequence = progress.written_sequence;

@@ -34,8 +34,8 @@ class DiskDatabase final : public Database {
   // Drops the batches that are not written yet.
   ~DiskDatabase() override;
 
-  // The store is a copy, or lacks writes that were once synced. Call before the first write.
-  bool is_suspect() const;
+  // Call before the first write.
+  paxos::DiskVerdict check_store() const;
   Statistics get_statistics() const;
 
   std::optional<std::string> find_row(Table table, std::string_view key) const override {
@@ -70,6 +70,7 @@ class DiskDatabase final : public Database {
   void scrub_next_rows();
 
   DataDirectory directory_;
+  CountersFile counters_file_{directory_.get_counters_file()};
   Handlers handlers_;
   std::unique_ptr<RocksTables> tables_;
 

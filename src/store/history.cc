@@ -41,6 +41,15 @@ bool matches_request(const pb::CommandResult& result, const ListRequest& request
   return !request.has_principal() || result.principal() == request.principal();
 }
 
+// A binary search for the last row in [low, high) that satisfies `predicate`. Returns `low` if there is none.
+uint64_t find_last_row(uint64_t low, uint64_t high, const auto& predicate) {
+  while (high - low > 1) {
+    const uint64_t middle = low + (high - low) / 2;
+    (predicate(middle) ? low : high) = middle;
+  }
+  return low;
+}
+
 }  // namespace
 
 std::string make_request_key(std::string_view principal, std::string_view request_id) {
@@ -119,14 +128,12 @@ void History::index_results(uint64_t block_number, const pb::ResultBlock& block)
   if (has_fault) buffer_.put_row(Table::kAuditIndex, std::string(kFaultPrefix) + number, number);
 }
 
-uint64_t History::find_row_by_weight(Series series, uint64_t weight_offset, uint64_t end_row) const {
-  uint64_t low = get_range(series).first();
-  uint64_t high = std::min(end_row, get_range(series).end());
-  while (high - low > 1) {
-    const uint64_t middle = low + (high - low) / 2;
-    (decode_number(read_row(series, middle)) <= weight_offset ? low : high) = middle;
-  }
-  return low;
+// A restore skips command indexes, so the weight of the earlier blocks does not give a block's first index.
+uint64_t History::find_block(CommandIndex command_index) const {
+  const pb::SeriesRange& range = get_range(Series::kResults);
+  return find_last_row(range.first(), range.end(), [&](uint64_t block_number) {
+    return read_message<pb::ResultBlock>(Series::kResults, block_number).results(0).command_index() <= command_index;
+  });
 }
 
 uint64_t History::find_first_retained_row(Series series, uint64_t retained_weight) const {
@@ -134,10 +141,12 @@ uint64_t History::find_first_retained_row(Series series, uint64_t retained_weigh
   if (range.total_weight() <= retained_weight) return range.first();
   // The row is near the first one, and rows may be large, so an exponential search bounds the binary one.
   const uint64_t weight_offset = range.total_weight() - retained_weight;
+  const auto starts_before_offset = [&](uint64_t row_number) {
+    return decode_number(read_row(series, row_number)) <= weight_offset;
+  };
   uint64_t end_row = range.first() + 1;
-  while (end_row < range.end() && decode_number(read_row(series, end_row)) <= weight_offset)
-    end_row += end_row - range.first();
-  return find_row_by_weight(series, weight_offset, end_row);
+  while (end_row < range.end() && starts_before_offset(end_row)) end_row += end_row - range.first();
+  return find_last_row(range.first(), std::min(end_row, range.end()), starts_before_offset);
 }
 
 void History::trim_rows(const Retention& retention) {
@@ -220,7 +229,7 @@ pb::ReplicaEvent::Results History::list_results(const ListRequest& request) cons
     result.set_body(get_audit_body(batch.commands().commands(position)));
   };
 
-  auto block_number = seek_block(request, find_row_by_weight(Series::kResults, first_index - 1));
+  auto block_number = seek_block(request, find_block(first_index));
   while (block_number) {
     auto block = read_message<pb::ResultBlock>(Series::kResults, *block_number);
     for (int offset = 0; offset < block.results_size(); ++offset) {

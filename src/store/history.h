@@ -59,8 +59,8 @@ class History {
   void index_results(uint64_t block_number, const pb::ResultBlock& block);
   template <typename Message>
   Message read_message(Series series, uint64_t row_number) const;
-  // Returns the last retained row that starts at or before `weight_offset`, or the first row if there is none.
-  uint64_t find_row_by_weight(Series series, uint64_t weight_offset, uint64_t end_row = UINT64_MAX) const;
+  // Returns the last retained block that starts at or before `command_index`, or the first block if there is none.
+  uint64_t find_block(CommandIndex command_index) const;
   uint64_t find_first_retained_row(Series series, uint64_t retained_weight) const;
   void add_reproducer(const pb::ResultBlock& block, pb::CommandResult& result) const;
   std::optional<uint64_t> seek_block(const pb::ReplicaRequest::ListResults& request, uint64_t block_number) const;

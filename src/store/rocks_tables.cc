@@ -60,6 +60,8 @@ rocksdb::DBOptions make_database_options(RocksTables::Mode mode) {
   options.wal_recovery_mode = mode == RocksTables::Mode::kSalvage
                                   ? rocksdb::WALRecoveryMode::kPointInTimeRecovery
                                   : rocksdb::WALRecoveryMode::kTolerateCorruptedTailRecords;
+  // Otherwise an older write-ahead log that is missing or truncated would leave a gap before the later ones.
+  options.track_and_verify_wals_in_manifest = true;
   options.max_total_wal_size = kMaxWalBytes;
   options.max_bgerror_resume_count = 0;
   options.max_open_files = 2048;

@@ -110,6 +110,7 @@ void StateStore::write_state() {
     stored_unsealed_bytes_ = unsealed_writes_.size();
   }
   buffer_.put_row(Table::kState, kStateKey, state_.SerializeAsString());
+  buffer_.set_counters(get_counters());
 }
 
 StateSnapshot StateStore::take_snapshot() const { return {state_, sealed_, parse_row<pb::WriteSet>(unsealed_writes_)}; }

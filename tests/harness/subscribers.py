@@ -1,11 +1,15 @@
 """Subscriber identities and connections to relays."""
 
 import base64
+import json
 import os
+import subprocess
+from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 from clustermap.relay_connection import Credentials, RelayConnection
-from harness.cluster import Cluster
+from harness.cluster import BINARY_DIRECTORY, Cluster
 
 
 def encode_public_key(credentials: Credentials) -> str:
@@ -25,6 +29,23 @@ def create_daemon(cluster: Cluster, daemon_id: int, **fields: Any) -> Credential
     defaults = {"host": f"host{daemon_id}", "rack": "rack0", "weight": 1, "public_key": encode_public_key(credentials)}
     cluster.apply_command({"type": "daemon.create", "id": daemon_id} | defaults | fields)
     return credentials
+
+
+def fill_cache(config_file: Path, directory: Path, grant_key: Callable[[str], int], **options: Any) -> int:
+    """Runs a C++ client with the name of `directory` until that cache holds the epoch that `grant_key` returns."""
+    key_file = directory.with_suffix(".pem")
+    program = BINARY_DIRECTORY / "client-driver"
+    with subprocess.Popen(program, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as driver:
+
+        def call_method(method: str, **arguments: Any) -> Any:
+            assert driver.stdout is not None
+            print(json.dumps({"method": method} | arguments, default=str), file=driver.stdin, flush=True)
+            return json.loads(driver.stdout.readline())["result"]
+
+        epoch = grant_key(call_method("generate_key", key_file=key_file))
+        options |= {"config_file": config_file, "key_file": key_file, "cache_directory": directory}
+        call_method("open_client", client_name=directory.name, **options)
+        return int(call_method("wait_for_epoch", epoch=epoch)["epoch"])
 
 
 def send_hello(

@@ -6,7 +6,7 @@ import tarfile
 
 import pytest
 
-from harness import REPOSITORY_DIRECTORY, wait_until
+from harness import BINARY_DIRECTORY, REPOSITORY_DIRECTORY, wait_until
 from harness.replica_connection import (
     create_daemons,
     list_daemon_ids,
@@ -94,6 +94,30 @@ def test_corrupt_member_keeps_its_files_and_recovers(create_cluster, pattern):
     wait_for_warning(member, "store_damaged")
     check_member_is_complete(cluster, member, 20)
     assert contents in [path.read_bytes() for path in member.data_directory.glob(f"damaged-*/{file.name}")]
+
+
+@pytest.mark.parametrize("is_persistent", [True, False])
+def test_member_rebuilds_its_store_only_after_persistent_read_errors(create_cluster, tmp_path, is_persistent):
+    cluster = create_cluster(member_count=3)
+    member = cluster.members[0]
+    create_daemons(cluster, range(10))
+    member.kill()
+    cluster.start()
+    member.kill()
+    file = max((member.data_directory / "store").glob("*.sst"), key=lambda path: path.stat().st_size)
+    link = tmp_path / "unreadable"
+    link.hardlink_to(file)
+    library = BINARY_DIRECTORY.parent / "test-bin/libunreadable_file.so"
+    environment = [f"LD_PRELOAD={library}", f"UNREADABLE_FILE={link}", "ASAN_OPTIONS=verify_asan_link_order=0"]
+    member.start(command_prefix=["env", *environment])
+    if is_persistent:
+        wait_for_warning(member, "store_damaged")
+        assert link.samefile(*member.data_directory.glob(f"damaged-*/{file.name}"))
+    else:
+        wait_until(lambda: "Input/output error" in member.log_file.read_text(), "a read error")
+        link.unlink()
+    check_member_is_complete(cluster, member, 10)
+    assert ("store_damaged" in list_warning_codes(member)) == is_persistent
 
 
 def test_leader_that_cannot_write_serves_stale_data_and_rejoins(create_cluster):

@@ -15,7 +15,7 @@ import pytest
 from clustermap.subscriber import Credentials, Subscriber, SubscriptionError
 from harness.cluster import BINARY_DIRECTORY, REPOSITORY_DIRECTORY
 from harness.ports import PortRange
-from harness.subscribers import encode_public_key
+from harness.subscribers import encode_public_key, fill_cache
 
 RUNBOOK_DIRECTORY = REPOSITORY_DIRECTORY / "docs/runbooks"
 
@@ -164,11 +164,18 @@ def test_backup_from_before_a_member_replacement_is_restored(site):
     site.run_runbook("backup-and-restore", slice(0, 1), **variables)
     site.replace_member_2()
     site.run_clustermapctl("pool create later --pg-count 8 --size 3")
+    cache_directory = site.directory / "vm-18"
+
+    def grant_key(key):
+        return site.run_clustermapctl(f"client grant vm-18 --pool later:rw --public-key {key}")["epoch"]
+
+    fill_cache(site.cluster_directory / "client.toml", cache_directory, grant_key)
     for member_id in (1, 3, 6):
         site.erase_disk(member_id)
+    variables |= {"cache_host": site.relay_host, "cache": cache_directory}
     site.run_runbook("backup-and-restore", slice(1, None), **variables)
     assert site.list_values("member", "id") == [1, 3, 4, 5, 6]
-    assert (site.list_values("pool", "name"), site.list_values("flag", "flag")) == (["volumes"], [])
+    assert (site.list_values("pool", "name"), site.list_values("flag", "flag")) == (["volumes", "later"], [])
 
 
 def test_certificate_is_renewed_and_admin_token_is_recovered(site):

@@ -18,7 +18,7 @@ constexpr auto kShutdownTimeout = 1s;
 constexpr uint64_t kLowDiskBytes = 1 << 30;
 
 NodeOptions add_disk_verdict(NodeOptions options, const store::DiskDatabase& database) {
-  options.is_suspect = database.is_suspect();
+  options.disk_verdict = database.check_store();
   return options;
 }
 

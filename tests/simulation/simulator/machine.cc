@@ -14,9 +14,10 @@ Machine::Machine(Cluster& cluster, MemberId member_id, pb::PaxosConfiguration se
 void Machine::start_process() {
   if (node_) return;
   scheduler_.record_event("process_started", "member={}", member_id_);
+  const bool is_behind = store::read_progress_mark(disk_) < disk_.get_synced_image().progress_mark;
   replica::NodeOptions options{.member_id = member_id_,
                                .seed_configuration = seed_configuration_,
-                               .is_suspect = store::read_progress_mark(disk_) < disk_.get_synced_image().progress_mark,
+                               .disk_verdict = is_behind ? paxos::DiskVerdict::kBehind : paxos::DiskVerdict::kCurrent,
                                .random_seed = scheduler_.draw_number(),
                                .settings = cluster_.get_options().settings};
   add_write(*options.bootstrap_writes.mutable_writes(), kBootstrapKey, "");

@@ -1,6 +1,7 @@
 #include "simulator/random_run.h"
 
 #include "simulator/fault_injector.h"
+#include "simulator/majority_loss.h"
 
 namespace clustermap::simulation {
 namespace {
@@ -44,6 +45,7 @@ class RandomRun {
     cluster_.get_network().open_all_links();
     for (Machine* machine : cluster_.get_machines()) injector.repair_machine(*machine);
     check_convergence();
+    if (scheduler_.draw_chance(0.25)) check_majority_loss(cluster_, client_);
     return scheduler_.get_event_counts();
   }
 

@@ -128,6 +128,36 @@ TEST_F(DiskRecovery, RepliesOfAllMembersDoNotSufficeAcrossAPeerRestart) {
   EXPECT_TRUE(get_core(3).is_suspect());
 }
 
+TEST_F(DiskRecovery, MajorityThatLostDataNeverVotesButItsDisksMayComeBack) {
+  start_cluster();
+  partition_network({{1, 2, 3}});
+  propose(1, "a");
+  const StoredState erased_disk = members[2].disk;
+  for (const MemberId id : {1, 2, 3}) wipe_member(id);
+  heal_network();
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    run_for(10s);
+    EXPECT_EQ(find_leader(), 0);
+    for (const MemberId id : {1, 2, 3, 4, 5}) EXPECT_TRUE(get_core(id).has_majority_lost_data());
+    for (const MemberId id : {1, 2, 3, 4, 5}) start_member(id);
+  }
+  members[2].disk = erased_disk;
+  start_member(2);
+  run_for(5s);
+  for (const MemberId id : {1, 2, 3, 4, 5}) {
+    EXPECT_FALSE(get_core(id).has_majority_lost_data());
+    EXPECT_THAT(members[id].chosen_payloads, ElementsAre("a"));
+  }
+}
+
+TEST_F(DiskRecovery, CopiesOfAllDisksHaveLostNoData) {
+  start_cluster();
+  propose(1, "a");
+  for (const MemberId id : {1, 2, 3, 4, 5}) start_member(id, /*is_suspect=*/true);
+  run_for(2s);
+  EXPECT_NE(find_leader(), 0);
+}
+
 TEST_F(DiskRecovery, ConflictWithATrimmedHistoryHaltsBeforeAnySnapshot) {
   settings.retained_bytes = 1000;
   start_cluster(3);

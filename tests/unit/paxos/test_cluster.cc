@@ -34,7 +34,7 @@ void TestCluster::start_member(MemberId member_id, bool is_suspect) {
   const StartOptions options{.member_id = member_id,
                              .seed_configuration = seed_configuration_,
                              .applied_index = member.disk.checkpoint.position().index(),
-                             .is_suspect = is_suspect,
+                             .disk_verdict = is_suspect ? DiskVerdict::kUnverified : DiskVerdict::kCurrent,
                              .random_seed = ++start_count_,
                              .settings = settings};
   member.core = std::make_unique<Core>(options, member.disk);

@@ -1,5 +1,6 @@
 #include "store/disk_database.h"
 
+#include <rocksdb/env.h>
 #include <sys/resource.h>
 
 #include <csignal>
@@ -13,6 +14,7 @@ namespace clustermap::store {
 namespace {
 
 namespace fs = std::filesystem;
+using enum paxos::DiskVerdict;
 
 class DiskDatabaseTest : public testing::Test {
  protected:
@@ -65,11 +67,11 @@ class DiskDatabaseTest : public testing::Test {
 };
 
 TEST_F(DiskDatabaseTest, TrustsOnlyAStoreThatItHasSynced) {
-  EXPECT_TRUE(open_database().is_suspect());
+  EXPECT_EQ(open_database().check_store(), kUnverified);
   append_entries(10);
-  EXPECT_FALSE(open_database().is_suspect());
+  EXPECT_EQ(open_database().check_store(), kCurrent);
   EXPECT_EQ(count_entries(), 10);
-  EXPECT_FALSE(open_database().is_suspect());
+  EXPECT_EQ(open_database().check_store(), kCurrent);
 }
 
 // A replacement would fail while the file system that holds the progress file is full.
@@ -84,16 +86,16 @@ TEST_F(DiskDatabaseTest, SuspectsADamagedProgressFileUntilTheNextSync) {
   append_entries(1);
   for (const size_t size_bytes : {0, 1000}) {
     fs::resize_file(root.get_path() / "progress", size_bytes);
-    EXPECT_TRUE(open_database().is_suspect());
+    EXPECT_EQ(open_database().check_store(), kUnverified);
     append_entries(1);
-    EXPECT_FALSE(open_database().is_suspect());
+    EXPECT_EQ(open_database().check_store(), kCurrent);
   }
 }
 
 TEST_F(DiskDatabaseTest, SuspectsAnExactCopy) {
   append_entries(10);
   fs::copy(directory.archive_store("original"), directory.get_store_path());
-  EXPECT_TRUE(open_database().is_suspect());
+  EXPECT_EQ(open_database().check_store(), kUnverified);
   EXPECT_EQ(count_entries(), 10);
 }
 
@@ -101,16 +103,35 @@ TEST_F(DiskDatabaseTest, SuspectsAWriteAheadLogThatLostSyncedRecords) {
   append_entries(10);
   const fs::path file = find_largest_file(".log");
   fs::resize_file(file, fs::file_size(file) - 10);
-  EXPECT_TRUE(open_database().is_suspect());
+  EXPECT_EQ(open_database().check_store(), kBehind);
   EXPECT_EQ(count_entries(), 9);
 }
 
 TEST_F(DiskDatabaseTest, KeepsACorruptWriteAheadLogAndSalvagesItsPrefix) {
   append_entries(10);
   overwrite_bytes(find_largest_file(".log"), 5800);
-  EXPECT_TRUE(open_database().is_suspect());
+  EXPECT_EQ(open_database().check_store(), kBehind);
   EXPECT_EQ(count_entries(), 5);
   EXPECT_EQ(directory.list_damaged_stores().size(), 1);
+}
+
+TEST_F(DiskDatabaseTest, TreatsATruncatedOlderWriteAheadLogAsDamage) {
+  {
+    BlockingDatabase writer(directory.get_store_path());
+    // Without a flush, the first log stays in use after the second has started. Opening a store adds threads again.
+    for (const auto priority : {rocksdb::Env::HIGH, rocksdb::Env::LOW}) {
+      rocksdb::Env::Default()->SetBackgroundThreads(0, priority);
+    }
+    for (uint64_t row_number = 0; row_number < 40; ++row_number) {
+      writer.get_buffer().put_row(Table::kEpochs, encode_number(row_number), std::string(1 << 20, 'x'));
+      writer.get_buffer().request_sync(Sync::kImmediate);
+      writer.get_buffer().submit_batch();
+    }
+  }
+  fs::resize_file(find_largest_file(".log"), 5 << 19);
+  open_database();
+  EXPECT_EQ(directory.list_damaged_stores().size(), 1);
+  EXPECT_FALSE(database->find_row(Table::kEpochs, encode_number(39)));
 }
 
 TEST_F(DiskDatabaseTest, KeepsTheFilesOfAStoreWithoutItsCurrentFile) {
@@ -118,7 +139,7 @@ TEST_F(DiskDatabaseTest, KeepsTheFilesOfAStoreWithoutItsCurrentFile) {
   append_entries(5);
   const fs::path table_file = find_largest_file(".sst").filename();
   fs::remove(directory.get_store_path() / "CURRENT");
-  EXPECT_TRUE(open_database().is_suspect());
+  EXPECT_EQ(open_database().check_store(), kBehind);
   EXPECT_EQ(count_entries(), 0);
   EXPECT_TRUE(fs::exists(directory.list_damaged_stores().at(0) / table_file));
 }
@@ -147,7 +168,7 @@ TEST_F(DiskDatabaseTest, OpensForReadingWhileNothingCanBeWritten) {
   EXPECT_EQ(count_entries(), 3);
   EXPECT_EQ(failure.get_future().wait_for(std::chrono::minutes(1)), std::future_status::ready);
   EXPECT_EQ(writability.get_future().wait_for(std::chrono::minutes(1)), std::future_status::ready);
-  EXPECT_FALSE(open_database().is_suspect());
+  EXPECT_EQ(open_database().check_store(), kCurrent);
 }
 
 TEST_F(DiskDatabaseTest, RefusesAnotherFormatVersionWithoutTreatingItAsDamage) {

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "config/config.h"
+
+namespace clustermap::server {
+
+struct RestoreOptions {
+  std::filesystem::path backup_file;  // Empty: the member's own store.
+  std::vector<std::filesystem::path> cache_directories;
+  uint64_t min_epoch = 0;
+};
+
+// Starts a new history on the stopped member `config`. Prints a summary as JSON, and advice on standard error.
+void restore_cluster(NodeConfig config, const RestoreOptions& options);
+
+}  // namespace clustermap::server

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <filesystem>
+#include <set>
+
+#include "records/epoch_state.h"
+
+// Reads the directory of a MapCache without locking or changing it.
+namespace clustermap::client {
+
+inline constexpr std::string_view kMarkName = "high-water-mark";
+inline constexpr std::string_view kSnapshotName = "snapshot";
+inline constexpr std::string_view kSegmentPrefix = "deltas-";
+
+struct CachedEpoch {
+  EpochState state;  // The newest intact epoch, or epoch 0.
+  size_t snapshot_bytes = 0;
+  size_t delta_bytes = 0;
+};
+
+std::set<std::filesystem::path> list_files(const std::filesystem::path& directory, std::string_view prefix);
+// Verifies every epoch hash.
+CachedEpoch read_cached_epoch(const std::filesystem::path& directory, SectionMask sections);
+
+}  // namespace clustermap::client

@@ -1,0 +1,99 @@
+#include "replica/new_history.h"
+
+#include "replica/sequencer.h"
+
+namespace clustermap::replica {
+namespace {
+
+// A start raises an incarnation by at most 2^20, so the time in milliseconds times 2^20 exceeds all earlier ones.
+constexpr int kIncarnationShift = 20;
+// Covers the starts of other members, if the clock is behind that of an earlier restore.
+constexpr uint64_t kIncarnationMargin = uint64_t{1000} << kIncarnationShift;
+
+}  // namespace
+
+HistoryRewriter::HistoryRewriter(store::WriteBuffer& buffer) : buffer_(buffer) {
+  Sequencer sequencer(store_);
+  for (const paxos::EntryPointer& entry : old_log_.entries) {
+    if (entry->index() > store_.get_state().applied_index()) sequencer.apply_chosen_entry(*entry);
+  }
+}
+
+void HistoryRewriter::start_history(const NewHistory& history) {
+  append_restore_command(history);
+  store_.install_writes(history.writes);
+  store_.seal_writes_after_gap(history.counters.epoch);
+  store_.get_mutable_state().set_restored_pool_id(history.counters.pool_id);
+  update_removed_members(history);
+  replace_log(history);
+  store_.write_state();
+  buffer_.request_sync(store::Sync::kImmediate);
+  buffer_.submit_batch();
+}
+
+void HistoryRewriter::append_restore_command(const NewHistory& history) {
+  pb::LogPayload payload;
+  pb::Commands& commands = *payload.mutable_commands();
+  commands.set_first_command_index(history.counters.command_index);
+  commands.set_timestamp_ms(history.time_ms);
+  commands.set_epoch(history.counters.epoch);
+  pb::Command& command = *commands.add_commands();
+  command.set_kind(pb::Command::REPAIR);
+  command.set_principal(std::string(kLocalPrincipal));
+  command.set_description(history.description);
+  pb::PaxosEntry entry;
+  entry.set_payload(payload.SerializeAsString());
+
+  pb::ReplicatedState& state = store_.get_mutable_state();
+  pb::ResultBlock block;
+  block.add_batch_numbers(store_.get_history().append_commands(entry));
+  block.mutable_chain_hash()->assign(to_view(compute_sha256({state.chain_hash(), entry.payload()})));
+  pb::CommandResult& result = *block.add_results();
+  result.set_command_index(history.counters.command_index);
+  result.set_principal(command.principal());
+  result.set_timestamp_ms(history.time_ms);
+  result.set_epoch(history.counters.epoch);
+  result.set_input_epoch(history.counters.epoch);
+  result.set_kind(command.kind());
+  store_.get_history().append_results(block);
+
+  state.set_chain_hash(block.chain_hash());
+  state.set_installed_command_index(history.counters.command_index);
+  state.set_first_unresolved_batch(block.batch_numbers(0) + 1);
+}
+
+void HistoryRewriter::update_removed_members(const NewHistory& history) {
+  pb::ReplicatedState& state = store_.get_mutable_state();
+  std::set<MemberId> removed_ids = history.former_member_ids;
+  removed_ids.insert(state.removed_member_ids().begin(), state.removed_member_ids().end());
+  for (const pb::PaxosMember& member : history.members.members()) removed_ids.erase(member.id());
+  state.mutable_removed_member_ids()->Assign(removed_ids.begin(), removed_ids.end());
+  state.clear_membership_change();
+}
+
+// The new log contradicts every position of the old one, so a member that still has its old store is detected.
+void HistoryRewriter::replace_log(const NewHistory& history) {
+  const auto time_ms = static_cast<uint64_t>(history.time_ms);
+  const paxos::Ballot ballot = time_ms / 1000 * (paxos::kMaxMemberId + 1);
+  paxos::Write write{.truncate_from = old_log_.checkpoint.position().index() + 1};
+  write.state.set_promised_ballot(ballot);
+  // These marks supersede those of the old history, and tell each empty member that it has lost nothing of the new one.
+  for (const pb::PaxosMember& member : history.members.members()) {
+    const bool is_own = member.id() == history.member_id;
+    pb::ProgressMark& mark = is_own ? *write.state.mutable_mark() : *write.state.add_peer_marks();
+    mark.set_member_id(member.id());
+    mark.set_incarnation(std::max(time_ms << kIncarnationShift, history.recorded_incarnation + kIncarnationMargin));
+  }
+  pb::PaxosCheckpoint& checkpoint = write.checkpoint.emplace();
+  *checkpoint.mutable_configuration() = history.members;
+  checkpoint.set_promised_ballot(ballot);
+  pb::PaxosPosition& first = *checkpoint.add_ballot_starts();
+  first.set_index(1);
+  first.set_ballot(ballot);
+  first.set_hash(time_ms);
+  *checkpoint.mutable_position() = first;
+  checkpoint.mutable_position()->set_index(store_.get_state().applied_index());
+  log_.write_state(write);
+}
+
+}  // namespace clustermap::replica

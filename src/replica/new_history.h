@@ -1,0 +1,42 @@
+#pragma once
+
+#include <set>
+
+#include "store/log_store.h"
+#include "store/state_store.h"
+
+namespace clustermap::replica {
+
+struct NewHistory {
+  MemberId member_id = 0;  // The member that holds the store.
+  pb::PaxosConfiguration members;
+  std::set<MemberId> former_member_ids{};  // Those that are not in `members` count as removed.
+  store::HistoryCounters counters;         // Of the first epoch and command; above those of the store.
+  int64_t time_ms = 0;
+  uint64_t recorded_incarnation = 0;  // The highest that is known of earlier histories.
+  pb::WriteSet writes{};
+  std::string description{};  // JSON for the audit trail.
+};
+
+// Turns the store of one history into the first store of another. Does no I/O of its own.
+class HistoryRewriter {
+ public:
+  // Applies every entry of the stored log, because any of them may have been chosen and acknowledged.
+  explicit HistoryRewriter(store::WriteBuffer& buffer);
+
+  const store::StateStore& get_store() const { return store_; }
+  // Drops the commands that have no result, as lost. Submits one synced batch.
+  void start_history(const NewHistory& history);
+
+ private:
+  void append_restore_command(const NewHistory& history);
+  void update_removed_members(const NewHistory& history);
+  void replace_log(const NewHistory& history);
+
+  store::WriteBuffer& buffer_;
+  store::StateStore store_{buffer_};
+  store::LogStore log_{buffer_};
+  paxos::StoredState old_log_ = log_.load_state();
+};
+
+}  // namespace clustermap::replica

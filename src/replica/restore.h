@@ -1,0 +1,58 @@
+#pragma once
+
+#include "config/config.h"
+#include "replica/new_history.h"
+#include "store/blocking_database.h"
+#include "store/data_directory.h"
+
+namespace clustermap::replica {
+
+// Counters that some history had reached at a time.
+struct CounterObservation {
+  store::HistoryCounters counters;
+  int64_t time_ms = 0;
+};
+
+// The time of the last change to `path` or, if it is a directory, to a file in it. Copying cannot set it to the past.
+int64_t read_change_time_ms(const std::filesystem::path& path);
+
+// Returns the counters with which a history starts at `now_ms`: above all that the histories of `observations`, and
+// any other history that started at the clock's time, can have used since.
+store::HistoryCounters compute_first_counters(std::span<const CounterObservation> observations, int64_t now_ms);
+
+// Makes a stopped member the only holder of a new history. The other members must then start with empty data
+// directories. Methods throw std::runtime_error with a message for the operator.
+class MemberRestore {
+ public:
+  using StoreVisitor = std::function<void(const store::StateStore& store, int64_t change_time_ms)>;
+
+  // Copies `backup_file` or, if that is empty, the member's own store. Changes nothing else until finish_restore().
+  MemberRestore(const NodeConfig& config, const std::filesystem::path& backup_file);
+
+  const store::StateStore& get_source() const { return rewriter_->get_store(); }
+  // Those of the source, and of the member's counters file.
+  std::vector<CounterObservation> list_observations() const;
+  // Visits the member's own store and its archived stores, except those that cannot be read.
+  void visit_surviving_stores(const StoreVisitor& visitor) const;
+
+  // Fills in the members from `config.members`. The previous store is kept in the data directory.
+  void finish_restore(NewHistory history);
+
+ private:
+  void import_backup(const std::filesystem::path& backup_file);
+
+  // Deletes the copy if the restore fails.
+  struct StagingDirectory {
+    ~StagingDirectory();
+    std::filesystem::path path;
+  };
+
+  const NodeConfig& config_;
+  store::DataDirectory directory_;
+  StagingDirectory staging_{directory_.get_path() / "restoring"};
+  std::optional<store::BlockingDatabase> database_;
+  std::optional<HistoryRewriter> rewriter_;
+  int64_t source_time_ms_ = 0;
+};
+
+}  // namespace clustermap::replica

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "base/ids.h"
+#include "os/files.h"
+
+namespace clustermap::store {
+
+// Numbers that a history has used, and that the history after a restore must exceed.
+struct HistoryCounters {
+  EpochNumber epoch = 0;
+  CommandIndex command_index = 0;
+  PoolId pool_id = 0;
+};
+
+// Returns nullopt if `file` is absent, unreadable or damaged.
+std::optional<HistoryCounters> read_counters(const std::filesystem::path& file);
+
+// Keeps the counters of the highest epoch that a member has stored, outside its data directory.
+class CountersFile {
+ public:
+  explicit CountersFile(std::filesystem::path path);
+
+  // Does nothing unless the epoch exceeds the recorded one. Leaves syncing to the kernel. Only a restore reads the
+  // file, so a failure is logged and does not stop the member.
+  void raise_counters(const HistoryCounters& counters);
+
+ private:
+  std::filesystem::path path_;
+  EpochNumber epoch_;
+  std::optional<os::File> output_;
+  bool has_logged_failure_ = false;
+};
+
+}  // namespace clustermap::store

@@ -1,0 +1,84 @@
+#include "simulator/majority_loss.h"
+
+#include "replica/new_history.h"
+
+namespace clustermap::simulation {
+namespace {
+
+constexpr Duration kProgressTimeout = 20s;
+constexpr int64_t kRestoreTimeMs = 1'800'000'000'000;
+
+bool warns_of_data_loss(const Machine* machine) {
+  return std::ranges::count(machine->get_node()->get_status().warnings(), "data_lost",
+                            &pb::ReplicaStatus::Warning::code) > 0;
+}
+
+Disk::Image restore_image(Disk::Image image, MemberId member_id, const pb::PaxosConfiguration& members) {
+  Disk disk(std::move(image));
+  store::WriteBuffer buffer(disk);
+  replica::HistoryRewriter(buffer).start_history({.member_id = member_id,
+                                                  .members = members,
+                                                  .counters = {kRestoreTimeMs, kRestoreTimeMs},
+                                                  .time_ms = kRestoreTimeMs});
+  disk.sync_batches(disk.get_last_sequence());
+  return disk.get_synced_image();
+}
+
+}  // namespace
+
+void check_majority_loss(Cluster& cluster, Client& client) {
+  Scheduler& scheduler = cluster.get_scheduler();
+  // Every member learns and syncs a mark of every other.
+  scheduler.run_for(1s);
+  const std::vector<Machine*> members = cluster.get_members();
+  std::map<Machine*, Disk::Image> old_images;
+  for (Machine* machine : members) old_images[machine] = machine->get_disk().get_synced_image();
+  std::vector<Machine*> victims = members;
+  while (victims.size() > members.size() / 2 + 1 && scheduler.draw_chance(0.9)) {
+    Machine* survivor = scheduler.draw_element(victims);
+    survivor->crash_process(/*closes_connections=*/true);
+    std::erase(victims, survivor);
+  }
+  check_invariant(client.wait_for_write(victims, kProgressTimeout).has_value(), "liveness: the majority cannot write");
+
+  scheduler.record_event("majority_lost", "count={}", victims.size());
+  for (Machine* machine : victims) {
+    // Without a survivor, the member's own mark is the only evidence.
+    const bool keeps_mark = victims.size() == members.size() || scheduler.draw_chance(0.5);
+    machine->replace_disk({.progress_mark = keeps_mark ? machine->get_disk().get_synced_image().progress_mark : ""});
+  }
+  for (int round = 0; round < 2; ++round) {
+    for (Machine* machine : members) {
+      if (scheduler.draw_chance(0.3)) machine->crash_process(scheduler.draw_chance(0.5));
+      machine->start_process();
+      scheduler.run_for(scheduler.draw_duration(200ms));
+    }
+    check_invariant(!client.wait_for_write(members, 3s), "data loss: a write succeeds after a majority lost its disks");
+  }
+  check_invariant(
+      scheduler.run_until([&] { return std::ranges::all_of(members, warns_of_data_loss); }, kProgressTimeout),
+      "data loss: a member does not warn");
+
+  cluster.get_checker().allow_history_loss();
+  Machine* restored = scheduler.draw_element(members);
+  for (Machine* machine : members) {
+    Disk::Image image;
+    if (machine == restored) {
+      image = restore_image(old_images[machine], machine->get_id(), cluster.get_checker().get_configuration());
+    } else if (scheduler.draw_chance(0.5)) {
+      image.progress_mark = old_images[machine].progress_mark;
+    }
+    machine->replace_disk(std::move(image));
+  }
+  for (Machine* machine : members) {
+    machine->start_process();
+    scheduler.run_for(scheduler.draw_duration(200ms));
+  }
+  for (Machine* machine : members) {
+    check_invariant(client.wait_for_write({machine}, kProgressTimeout).has_value() && !warns_of_data_loss(machine) &&
+                        machine->get_node()->get_store().get_state().epoch() >= kRestoreTimeMs,
+                    "restore: member {} does not continue the new history", machine->get_id());
+  }
+}
+
+}  // namespace clustermap::simulation
