@@ -15,6 +15,7 @@
 #include "node.h"
 #include "replica/restore.h"
 #include "replica/server/member_files.h"
+#include "sandbox/activation.h"
 #include "sandbox/embedded_module.h"
 
 namespace clustermap::server {
@@ -159,11 +160,15 @@ class RestorePlan {
     for (const auto& [id, address] : read_member_addresses(records)) history_.former_member_ids.insert(id);
   }
 
+  void add_writes(const Writes& writes) {
+    apply_writes(records_, writes);
+    history_.writes.mutable_writes()->MergeFrom(writes);
+  }
+
   void write_record(std::string_view key, std::optional<std::string_view> value) {
     Writes writes;
     add_write(writes, key, value);
-    apply_writes(records_, writes);
-    history_.writes.mutable_writes()->MergeFrom(writes);
+    add_writes(writes);
   }
 
   void replace_published_records(const RecordSet& published) {
@@ -175,6 +180,9 @@ class RestorePlan {
       if (records_.find_record(key) != value) write_record(key, value);
       return true;
     });
+    const auto derived = sandbox::rebuild_derived_records(records_, sandbox::get_embedded_module());
+    if (!derived) throw std::runtime_error("cannot rebuild the indexes of the cache's map: " + derived.error().message);
+    add_writes(derived->writes());
   }
 
   void pause_cluster() {

@@ -185,6 +185,11 @@ def test_cache_brings_back_every_published_change(create_cluster, tmp_path):
     process = restore_cluster(cluster, "--file", backup_file, *caches)
     assert json.loads(process.stdout)["cache_epoch"] == cache_epoch and "review the tokens" in process.stderr
     assert {name: list_items(cluster, name) for name in collections} == expected
+    # These need the indexes and the totals.
+    duplicate = cluster.resolve_command({"type": "pool.create", "name": "later", "pg_count": 8, "size": 3})
+    assert duplicate.json["error"]["code"] == "already_exists"
+    create_pool(cluster, "deleted")
+    cluster.apply_command({"type": "flag.set", "flag": "noout", "scope": "host:host5"})
 
 
 def test_unusable_cache_is_refused_and_nothing_changes(create_cluster, tmp_path):
