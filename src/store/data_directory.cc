@@ -131,6 +131,8 @@ void DataDirectory::record_progress(std::string_view mark) {
     progress_output_->check_result(size, "cannot write ");
     return;
   }
+  // A write to part of an unreadable sector would fail too.
+  if (read_progress_file().empty()) fs::remove(progress_file_);
   // Overwriting needs no free space, so a full file system outside `path_` does not stop this member from voting.
   const auto file = std::make_shared<os::File>(progress_file_, O_WRONLY | O_CREAT, 0600);
   const std::string contents = read_store_identity().append(mark);

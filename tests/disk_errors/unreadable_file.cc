@@ -1,4 +1,4 @@
-// For LD_PRELOAD: every pread of the first byte of one file fails with EIO. That file is the one of which the path in
+// For LD_PRELOAD: every read from the start of one file fails with EIO. That file is the one of which the path in
 // UNREADABLE_FILE is a hard link, so the error follows a rename, and ends when the link is deleted.
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -28,5 +28,11 @@ extern "C" ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset
 
 extern "C" ssize_t pread64(int descriptor, void* buffer, size_t size, off64_t offset) {
   return pread(descriptor, buffer, size, offset);
+}
+
+extern "C" ssize_t read(int descriptor, void* buffer, size_t size) {
+  if (!is_unreadable(descriptor)) return syscall(SYS_read, descriptor, buffer, size);
+  errno = EIO;
+  return -1;
 }
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)

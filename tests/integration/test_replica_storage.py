@@ -96,6 +96,25 @@ def test_corrupt_member_keeps_its_files_and_recovers(create_cluster, pattern):
     assert contents in [path.read_bytes() for path in member.data_directory.glob(f"damaged-*/{file.name}")]
 
 
+def start_with_unreadable_file(member, file, link):
+    """Reads of `file` fail with EIO until `link` is deleted."""
+    link.hardlink_to(file)
+    library = BINARY_DIRECTORY.parent / "test-bin/libunreadable_file.so"
+    environment = [f"LD_PRELOAD={library}", f"UNREADABLE_FILE={link}", "ASAN_OPTIONS=verify_asan_link_order=0"]
+    member.start(command_prefix=["env", *environment])
+
+
+@pytest.mark.parametrize("name", ["progress.bin", "members.bin"])
+def test_member_replaces_an_unreadable_file_beside_its_store(create_cluster, tmp_path, name):
+    cluster = create_cluster(member_count=3)
+    member = cluster.members[0]
+    create_daemons(cluster, range(3))
+    member.kill()
+    start_with_unreadable_file(member, member.directory / name, tmp_path / "unreadable")
+    check_member_is_complete(cluster, member, 3)
+    assert not (member.directory / name).samefile(tmp_path / "unreadable")
+
+
 @pytest.mark.parametrize("is_persistent", [True, False])
 def test_member_rebuilds_its_store_only_after_persistent_read_errors(create_cluster, tmp_path, is_persistent):
     cluster = create_cluster(member_count=3)
@@ -106,10 +125,7 @@ def test_member_rebuilds_its_store_only_after_persistent_read_errors(create_clus
     member.kill()
     file = max((member.data_directory / "store").glob("*.sst"), key=lambda path: path.stat().st_size)
     link = tmp_path / "unreadable"
-    link.hardlink_to(file)
-    library = BINARY_DIRECTORY.parent / "test-bin/libunreadable_file.so"
-    environment = [f"LD_PRELOAD={library}", f"UNREADABLE_FILE={link}", "ASAN_OPTIONS=verify_asan_link_order=0"]
-    member.start(command_prefix=["env", *environment])
+    start_with_unreadable_file(member, file, link)
     if is_persistent:
         wait_for_warning(member, "store_damaged")
         assert link.samefile(*member.data_directory.glob(f"damaged-*/{file.name}"))

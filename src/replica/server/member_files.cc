@@ -7,6 +7,14 @@ namespace {
 
 std::filesystem::path get_members_file(const NodeConfig& config) { return config.file.parent_path() / "members.bin"; }
 
+// Returns nullopt if the file has an unreadable sector.
+std::optional<std::string> read_unless_unreadable(const std::filesystem::path& file) try {
+  return os::read_file(file);
+} catch (const std::system_error& error) {
+  if (error.code() != std::errc::io_error) throw;
+  return std::nullopt;
+}
+
 }  // namespace
 
 store::DataDirectory get_data_directory(const NodeConfig& config) {
@@ -28,7 +36,9 @@ std::optional<pb::PaxosConfiguration> read_recorded_members(const NodeConfig& co
   const std::filesystem::path file = get_members_file(config);
   if (!std::filesystem::exists(file)) return std::nullopt;
   pb::PaxosConfiguration configuration;
-  if (!configuration.ParseFromString(os::read_file(file))) {
+  const std::optional<std::string> contents = read_unless_unreadable(file);
+  if (!contents) return get_configured_members(config);
+  if (!configuration.ParseFromString(*contents)) {
     throw std::runtime_error(file.string() + " is damaged; check the members in config.toml, then delete this file");
   }
   return configuration;
@@ -37,7 +47,7 @@ std::optional<pb::PaxosConfiguration> read_recorded_members(const NodeConfig& co
 void record_members(const NodeConfig& config, const pb::PaxosConfiguration& members) {
   const std::filesystem::path file = get_members_file(config);
   const std::string contents = members.SerializeAsString();
-  if (!std::filesystem::exists(file) || os::read_file(file) != contents) os::write_file(file, contents);
+  if (!std::filesystem::exists(file) || read_unless_unreadable(file) != contents) os::write_file(file, contents);
 }
 
 }  // namespace clustermap::replica
