@@ -9,11 +9,13 @@ namespace clustermap::paxos {
 namespace {
 
 Result<pb::PaxosConfiguration> apply_change(pb::PaxosConfiguration configuration, const MembershipChange& change) {
+  using Kind = MembershipChange::Kind;
   auto& members = *configuration.mutable_members();
   const auto existing = std::ranges::find(members, change.member_id, &pb::PaxosMember::id);
-  if (change.kind == MembershipChange::Kind::kRemove) {
-    if (existing == members.end())
-      return Error{ErrorCode::kNotFound, fmt::format("member {} does not exist", change.member_id)};
+  if (change.kind != Kind::kAdd && existing == members.end()) {
+    return Error{ErrorCode::kNotFound, fmt::format("member {} does not exist", change.member_id)};
+  }
+  if (change.kind == Kind::kRemove) {
     members.erase(existing);
     return configuration;
   }
@@ -22,10 +24,14 @@ Result<pb::PaxosConfiguration> apply_change(pb::PaxosConfiguration configuration
                  fmt::format("member id {} is outside [1, {}]", change.member_id, kMaxMemberId)};
   }
   for (const pb::PaxosMember& member : members) {
-    if (member.id() == change.member_id || member.address() == change.address) {
+    if (member.id() == change.member_id ? change.kind == Kind::kAdd : member.address() == change.address) {
       return Error{ErrorCode::kAlreadyExists,
                    fmt::format("member {} already exists at {}", member.id(), member.address())};
     }
+  }
+  if (change.kind == Kind::kUpdate) {
+    existing->set_address(change.address);
+    return configuration;
   }
   pb::PaxosMember& member = *members.Add();
   member.set_id(change.member_id);

@@ -96,10 +96,10 @@ struct Effects {
 };
 
 struct MembershipChange {
-  enum class Kind { kAdd, kRemove };
+  enum class Kind { kAdd, kRemove, kUpdate };
   Kind kind = Kind::kAdd;
   MemberId member_id = 0;
-  std::string address{};  // For kAdd.
+  std::string address{};  // For kAdd and kUpdate.
 };
 
 enum class Role {

@@ -29,7 +29,8 @@ Duration get_ready_time(const TokenBucket& pacer) {
 
 paxos::MembershipChange to_membership_change(const pb::Command& command) {
   using Kind = paxos::MembershipChange::Kind;
-  return {command.kind() == pb::Command::ADD_MEMBER ? Kind::kAdd : Kind::kRemove, command.member_id(),
+  if (command.kind() == pb::Command::REMOVE_MEMBER) return {Kind::kRemove, command.member_id()};
+  return {command.kind() == pb::Command::ADD_MEMBER ? Kind::kAdd : Kind::kUpdate, command.member_id(),
           command.member_address()};
 }
 

@@ -158,8 +158,11 @@ void Sequencer::record_membership_change(const pb::Command& command) {
 
 void Sequencer::finish_membership_change(const pb::PaxosConfiguration& configuration) {
   const pb::Command& change = store_.get_state().membership_change();
-  const bool is_member = std::ranges::count(configuration.members(), change.member_id(), &pb::PaxosMember::id) > 0;
-  if (is_member == (change.kind() == pb::Command::ADD_MEMBER)) store_.get_mutable_state().clear_membership_change();
+  const auto member = std::ranges::find(configuration.members(), change.member_id(), &pb::PaxosMember::id);
+  const bool is_finished = member == configuration.members().end() ? change.kind() == pb::Command::REMOVE_MEMBER
+                                                                   : change.kind() != pb::Command::REMOVE_MEMBER &&
+                                                                         member->address() == change.member_address();
+  if (is_finished) store_.get_mutable_state().clear_membership_change();
 }
 
 }  // namespace clustermap::replica

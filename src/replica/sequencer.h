@@ -9,7 +9,8 @@
 namespace clustermap::replica {
 
 inline bool is_membership_command(const pb::Command& command) {
-  return command.kind() == pb::Command::ADD_MEMBER || command.kind() == pb::Command::REMOVE_MEMBER;
+  return command.kind() == pb::Command::ADD_MEMBER || command.kind() == pb::Command::REMOVE_MEMBER ||
+         command.kind() == pb::Command::UPDATE_MEMBER;
 }
 
 // One Commands entry.

@@ -55,7 +55,7 @@ Outcome run_write_set(const SpeculativeRecords& records, const pb::Command& comm
 }
 
 // The version of a record is the index of the command that wrote it, which the gateway cannot know in advance.
-Outcome add_member(const SpeculativeRecords& records, const pb::Invocation& invocation) {
+Outcome write_member(const SpeculativeRecords& records, const pb::Invocation& invocation) {
   Outcome result = run_write_set(records, invocation.command());
   for (pb::Write& write : *result.mutable_writes()) {
     const auto* record = map::decode_record<fb::Member>(write.value());
@@ -81,7 +81,8 @@ Outcome Invoker::run_invocation(SpeculativeRecords& records, const pb::Invocatio
       case pb::Command::SET_BUDGET:
         return set_budget(records, invocation.command());
       case pb::Command::ADD_MEMBER:
-        return add_member(records, invocation);
+      case pb::Command::UPDATE_MEMBER:
+        return write_member(records, invocation);
       case pb::Command::BOOTSTRAP:
       case pb::Command::REMOVE_MEMBER:
       case pb::Command::REPAIR:

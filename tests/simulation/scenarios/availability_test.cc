@@ -123,6 +123,21 @@ TEST_P(Availability, AllMembersCanBeReplacedOneByOne) {
   EXPECT_EQ(cluster.get_members().front()->get_id(), 6);
 }
 
+TEST_P(Availability, AddressUpdateSurvivesTheCrashOfItsLeader) {
+  pb::Command command = make_member_command(pb::Command::UPDATE_MEMBER, followers[0]->get_id());
+  command.set_member_address("moved.invalid:7000");
+  ASSERT_TRUE(run_command(*leader, command).result);
+  crash_machines({leader});
+  ASSERT_TRUE(wait_for_write(1s));
+  scheduler.run_for(200ms);
+  for (const Machine* machine : followers) {
+    const pb::PaxosMember& member = *paxos::find_member(get_core(machine).get_configuration(), command.member_id());
+    EXPECT_EQ(member.address(), command.member_address());
+    EXPECT_FALSE(member.learner());
+    EXPECT_FALSE(machine->get_node()->get_store().get_state().has_membership_change());
+  }
+}
+
 TEST(RandomSimulation, SeedDeterminesTheRun) {
   spdlog::set_level(spdlog::level::off);
   for (uint64_t seed = 1; seed <= 10; ++seed) EXPECT_EQ(run_random_simulation(seed), run_random_simulation(seed));
