@@ -29,6 +29,12 @@ class BasicTokenBucket {
   // Returns the time from which the bucket holds `token_count`, which must not exceed its capacity.
   Clock::time_point get_ready_time(double token_count) const { return empty_time_ + to_duration(token_count); }
 
+  // Negative for a debt.
+  double get_token_count(Clock::time_point now) const {
+    return std::chrono::duration<double>(now - std::max(empty_time_, now - fill_duration_)).count() *
+           tokens_per_second_;
+  }
+
  private:
   Clock::duration to_duration(double token_count) const {
     return std::chrono::duration_cast<typename Clock::duration>(

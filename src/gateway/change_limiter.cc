@@ -8,45 +8,52 @@ namespace {
 // A fleet that permits a higher rate is not limited.
 constexpr double kMaxChangeRate = 5000;
 constexpr double kChangeBurstSeconds = 0.25;
-constexpr double kMaxChangeBacklogSeconds = 10;
-constexpr double kCommandBurstSeconds = 0.25;
-constexpr double kMaxCommandBacklogSeconds = 3;
+constexpr double kMaxChangeDebt = 2 * ChangeLimiter::kPriorityReserve;
+constexpr double kCommandBurst = 0.25 * ChangeLimiter::kGuaranteedRate;
+constexpr double kMaxCommandDebt = 3 * ChangeLimiter::kGuaranteedRate;
 // A batch counts as one command for each multiple of this size.
 constexpr size_t kBytesPerCommand = 128;
+constexpr size_t kMaxRefusedHashCount = 1 << 16;
 // Commands that change nothing produce no epoch.
 constexpr std::chrono::milliseconds kEstimateTimeout{100};
 
-}  // namespace
-
-double ChangeLimiter::Backlog::drain_until(net::Clock::time_point now, double rate) {
-  level = std::max(0.0, level - std::chrono::duration<double>(now - update_time).count() * rate);
-  update_time = now;
-  return level;
+void take_up_to_debt(TokenBucket& bucket, double token_count, double max_debt, net::Clock::time_point now) {
+  bucket.take_tokens(std::min(token_count, bucket.get_token_count(now) + max_debt), now);
 }
 
+}  // namespace
+
 void ChangeLimiter::update_capacity(double subscriber_count, size_t gateway_count, net::Clock::time_point now) {
+  const double used_count = changes_ ? kChangeBurstSeconds * change_rate_ - changes_->get_token_count(now) : 0;
   change_rate_ = subscriber_count * kMaxChangeRate < relay_capacity_ ? 0 : relay_capacity_ / subscriber_count;
+  changes_.reset();
+  if (change_rate_ > 0) changes_.emplace(change_rate_, kChangeBurstSeconds * change_rate_).take_tokens(used_count, now);
   gateway_count_ = static_cast<double>(gateway_count);
-  for (auto& [principal, backlog] : principal_commands_) backlog.drain_until(now, kGuaranteedRate);
-  std::erase_if(principal_commands_, [](const auto& entry) { return entry.second.level == 0; });
+  for (auto& buckets : principal_commands_) {
+    std::erase_if(buckets, [now](const auto& entry) { return entry.second.get_ready_time(kCommandBurst) <= now; });
+  }
 }
 
 void ChangeLimiter::record_epoch(size_t change_count, net::Clock::time_point now) {
-  const double level = published_changes_.drain_until(now, change_rate_) + static_cast<double>(change_count);
-  published_changes_.level = std::min(level, kMaxChangeBacklogSeconds * change_rate_);
+  if (changes_) take_up_to_debt(*changes_, static_cast<double>(change_count), kMaxChangeDebt, now);
   unsealed_change_count_ = 0;
 }
 
-bool ChangeLimiter::try_admit_command(const std::string& principal, size_t body_size, net::Clock::time_point now) {
-  if (change_rate_ == 0) return true;
-  const auto command_count = static_cast<double>(std::max<size_t>(1, body_size / kBytesPerCommand));
-  Backlog& commands = principal_commands_[principal];
-  const bool is_guaranteed = commands.drain_until(now, kGuaranteedRate) <= kCommandBurstSeconds * kGuaranteedRate;
-  commands.level = std::min(commands.level + command_count, kMaxCommandBacklogSeconds * kGuaranteedRate);
-
+bool ChangeLimiter::try_admit_command(const pb::Command& command, net::Clock::time_point now) {
+  if (!changes_) return true;
+  const auto command_count = static_cast<double>(std::max<size_t>(1, command.body().size() / kBytesPerCommand));
+  TokenBucket& commands = principal_commands_[command.is_priority()]
+                              .try_emplace(command.principal(), kGuaranteedRate, kCommandBurst)
+                              .first->second;
   if (now >= estimate_deadline_) unsealed_change_count_ = 0;
-  const double change_count = published_changes_.drain_until(now, change_rate_) + unsealed_change_count_;
-  if (!is_guaranteed && change_count > kChangeBurstSeconds * change_rate_) return false;
+  const double reserve = command.is_priority() ? kPriorityReserve : 0;
+  const bool is_admitted =
+      commands.get_token_count(now) >= 0 || changes_->get_token_count(now) + reserve >= unsealed_change_count_;
+  if (refused_hashes_.size() >= kMaxRefusedHashCount) refused_hashes_.clear();
+  if (is_admitted || refused_hashes_.insert(std::hash<std::string>()(command.body())).second) {
+    take_up_to_debt(commands, command_count, kMaxCommandDebt, now);
+  }
+  if (!is_admitted) return false;
   if (unsealed_change_count_ == 0) estimate_deadline_ = now + kEstimateTimeout;
   unsealed_change_count_ += command_count * gateway_count_;
   return true;

@@ -21,10 +21,11 @@ struct Job {
   net::Clock::time_point deadline;
 };
 
-// A flow is the commands, or the reads and previews, of one principal.
+// A flow is the likely fences and revocations, the other commands, or the reads and previews, of one principal.
 struct FlowId {
   std::string principal;
   bool is_read = false;
+  bool is_priority = false;
 
   auto operator<=>(const FlowId&) const = default;
 };

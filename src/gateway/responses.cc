@@ -85,7 +85,8 @@ Response make_error_response(const Exchange& exchange, int status, const pb::Com
   const bool is_temporary = status == 408 || status == 429 || status == 503 || status == 504;
   if (is_temporary) body["error"]["retryable"] = true;
   Response response = make_json_response(body, status);
-  if (is_temporary) response.extra_headers = "Retry-After: 1\r\n";
+  if (is_temporary)
+    response.extra_headers = "Retry-After: " + std::to_string(std::max(error.retry_after_seconds(), 1U)) + "\r\n";
   if (status == 401) response.extra_headers = "WWW-Authenticate: Bearer\r\n";
   return response;
 }

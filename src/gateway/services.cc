@@ -60,7 +60,6 @@ Services::Services(net::EventLoop& event_loop, const NodeConfig& node_config, st
       workers(loop, config.module_directory, settings.worker_count, replica.get_state()),
       quorum_gate(loop, replica),
       submitter(loop, replica, quorum_gate),
-      fault_limiter(settings.fault_burst),
       change_limiter(settings.relay_capacity),
       capacity_timer(loop),
       faults(loop, replica),

@@ -2,7 +2,6 @@
 
 #include "gateway/change_limiter.h"
 #include "gateway/epoch_waiters.h"
-#include "gateway/fault_limiter.h"
 #include "gateway/health.h"
 #include "gateway/history_reader.h"
 #include "gateway/http_server.h"
@@ -30,7 +29,6 @@ struct Services {
   WorkerPool workers;
   QuorumGate quorum_gate;
   Submitter submitter;
-  FaultLimiter fault_limiter;
   ChangeLimiter change_limiter;
   net::Timer capacity_timer;
   FaultTracker faults;

@@ -28,22 +28,25 @@ pb::SubmitAnswer make_failure_answer(const pb::CommandError& error) {
 
 void Submitter::submit_command(pb::Command command, AnswerHandler on_answer) {
   if (submissions_.empty()) loop_.post([this] { quorum_gate_.wait_for_election([this] { flush_submissions(); }); });
-  submissions_.push_back({std::move(command), std::move(on_answer)});
+  std::deque<Submission>& flow = submissions_[{!command.is_priority(), command.principal()}];
+  flow.push_back({std::move(command), std::move(on_answer)});
 }
 
 void Submitter::flush_submissions() {
-  while (replica_.get_status().quorum() && !submissions_.empty()) send_batch();
-  for (; !submissions_.empty(); submissions_.pop_front()) submissions_.front().on_answer(make_no_quorum_answer());
+  for (auto& [key, flow] : std::exchange(submissions_, {})) {
+    while (replica_.get_status().quorum() && !flow.empty()) send_batch(flow);
+    for (const Submission& submission : flow) submission.on_answer(make_no_quorum_answer());
+  }
 }
 
-void Submitter::send_batch() {
+void Submitter::send_batch(std::deque<Submission>& flow) {
   pb::ReplicaRequest request;
   std::vector<AnswerHandler> handlers;
-  for (size_t size = 0; !submissions_.empty() && handlers.size() < kMaxBatchCommands && size < kMaxBatchBytes;) {
-    size += submissions_.front().command.body().size();
-    *request.mutable_submit()->add_commands() = std::move(submissions_.front().command);
-    handlers.push_back(std::move(submissions_.front().on_answer));
-    submissions_.pop_front();
+  for (size_t size = 0; !flow.empty() && handlers.size() < kMaxBatchCommands && size < kMaxBatchBytes;) {
+    size += flow.front().command.body().size();
+    *request.mutable_submit()->add_commands() = std::move(flow.front().command);
+    handlers.push_back(std::move(flow.front().on_answer));
+    flow.pop_front();
   }
   replica_.send_request(std::move(request), [handlers = std::move(handlers)](const pb::ReplicaEvent& reply) {
     const auto& answers = reply.submit_reply().answers();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "gateway/quorum_gate.h"
 
@@ -24,12 +25,13 @@ class Submitter {
   };
 
   void flush_submissions();
-  void send_batch();
+  void send_batch(std::deque<Submission>& flow);
 
   net::EventLoop& loop_;
   ReplicaClient& replica_;
   QuorumGate& quorum_gate_;
-  std::deque<Submission> submissions_;
+  // A batch is answered as a whole, so it has the commands of one of the leader's flows. Priority flows sort first.
+  std::map<std::pair<bool, std::string>, std::deque<Submission>> submissions_;
 };
 
 }  // namespace clustermap::gateway

@@ -79,6 +79,7 @@ void Executor::handle_worker_result(pb::InvocationResult result) {
     outcome.mutable_error()->Swap(result.mutable_error());
   }
   pb::Execution execution = encode_execution(std::move(outcome));
+  if (result.verdict() == pb::InvocationResult::FAULT) execution.set_fault_fuel_used(result.fuel_used());
   if (expected_outcomes_.empty()) {
     add_result(std::move(execution));
     add_results_without_worker();

@@ -14,12 +14,22 @@ constexpr Duration kUnansweredRetryInterval = milliseconds(500);
 constexpr Duration kReplyTimeoutMargin = milliseconds(3000);
 constexpr size_t kMaxSubmitBytes = 32 << 20;
 constexpr size_t kMaxPendingBytes = 128 << 20;
+constexpr size_t kPriorityReserveBytes = 32 << 20;
 constexpr size_t kSubmissionOverheadBytes = 1024;
 
 // Without a request id, a second attempt could apply a command twice.
 bool is_repeatable(const pb::Forward& forward) {
   return std::ranges::none_of(forward.submit().commands(),
                               [](const pb::Command& command) { return command.request_id().empty(); });
+}
+
+// Fences, revocations, the controller's commands and cluster operations may use the reserve.
+size_t get_max_pending_bytes(const pb::ReplicaRequest::Submit& submit) {
+  const auto is_priority = [](const pb::Command& command) {
+    return command.is_priority() || command.kind() != pb::Command::MAP;
+  };
+  if (submit.single_epoch()) return kMaxPendingBytes + 2 * kPriorityReserveBytes;
+  return kMaxPendingBytes + (std::ranges::all_of(submit.commands(), is_priority) ? kPriorityReserveBytes : 0);
 }
 
 }  // namespace
@@ -46,7 +56,8 @@ std::optional<pb::CommandError> Forwarder::find_reason_to_fail(const Submission&
     return make_error(ErrorCode::kTooLarge, fmt::format("the submitted commands have {} bytes, and the limit is {}",
                                                         submission.size_bytes, kMaxSubmitBytes));
   }
-  if (submission.message.forward().attempt() == 0 && submission_bytes_ > kMaxPendingBytes) {
+  const pb::Forward& forward = submission.message.forward();
+  if (forward.attempt() == 0 && submission_bytes_ > get_max_pending_bytes(forward.submit())) {
     return make_error(ErrorCode::kOverloaded,
                       fmt::format("{} bytes of commands wait for the leader", submission_bytes_));
   }

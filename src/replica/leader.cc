@@ -1,20 +1,21 @@
 #include "replica/leader.h"
 
-#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
-
-#include "base/encoding.h"
 
 namespace clustermap::replica {
 namespace {
 
 constexpr size_t kMaxIdentifierBytes = 1024;
-constexpr uint64_t kMaxCountedFuel = uint64_t{1} << 40;  // Keeps the sum of the fuel limits from overflowing.
 constexpr Duration kBootstrapRetryInterval = std::chrono::seconds(1);
 
 std::string make_request_key(const pb::Command& command) {
   return command.request_id().empty() ? std::string()
                                       : store::make_request_key(command.principal(), command.request_id());
+}
+
+// Cluster operations and the controller's commands bypass the queue.
+bool is_exempt_command(const pb::Command& command, bool is_single_epoch) {
+  return is_single_epoch || (command.kind() != pb::Command::MAP && command.kind() != pb::Command::CANCEL);
 }
 
 // A cancellation matches every command.
@@ -39,29 +40,68 @@ Leader::Leader(const Context& context, ReplyHandler on_reply)
     : context_(context),
       on_reply_(std::move(on_reply)),
       proposer_(context),
-      installed_index_(context.sequencer.get_installed_index()) {
+      installed_index_(context.sequencer.get_installed_index()),
+      queue_(context.settings),
+      activations_(context) {
   for (CommandIndex index = installed_index_ + 1; index <= context.sequencer.get_accepted_index(); ++index) {
-    const pb::Command& command = *context.sequencer.get_command(index).command;
-    track_command(command, make_request_key(command));
+    const auto& [batch, command] = context.sequencer.get_command(index);
+    track_command(*command, open_command(*command, make_request_key(*command)));
+    queue_.add_unresolved_command(*command, *admitted_.back(),
+                                  is_exempt_command(*command, batch->entry.single_epoch()));
   }
 }
 
-void Leader::track_command(const pb::Command& command, std::string request_key) {
-  AdmittedCommand& admitted = admitted_.emplace_back();
-  admitted.request_key = std::move(request_key);
-  admitted.size_bytes = command.body().size() + command.description().size();
-  admitted.fuel_limit = std::min(command.fuel_limit(), kMaxCountedFuel);
-  admitted.member_id = command.member_id();
-  if (!admitted.request_key.empty()) admitted_by_request_key_.emplace(admitted.request_key, &admitted);
-  admitted_bytes_ += admitted.size_bytes;
-  admitted_fuel_ += admitted.fuel_limit;
-  if (is_membership_command(command)) last_membership_index_ = installed_index_ + admitted_.size();
+std::unique_ptr<Leader::OpenCommand> Leader::open_command(const pb::Command& command, std::string request_key) {
+  auto open = std::make_unique<OpenCommand>(command);
+  open->request_key = std::move(request_key);
+  open->member_id = command.member_id();
+  if (!open->request_key.empty()) open_by_request_key_.emplace(open->request_key, open.get());
+  return open;
 }
 
-void Leader::add_waiter(AdmittedCommand& admitted, Waiter waiter) {
+void Leader::track_command(const pb::Command& command, std::unique_ptr<OpenCommand> open) {
+  admitted_.push_back(std::move(open));
+  if (is_membership_command(command)) last_membership_index_ = installed_index_ + admitted_.size();
+  activations_.track_command(command, installed_index_ + admitted_.size());
+}
+
+Leader::OpenCommand& Leader::propose_exempt_command(pb::Command command, std::string request_key) {
+  track_command(command, open_command(command, std::move(request_key)));
+  queue_.add_unresolved_command(command, *admitted_.back(), /*is_exempt=*/true);
+  proposer_.add_command(std::move(command));
+  return *admitted_.back();
+}
+
+void Leader::add_waiter(OpenCommand& open, Waiter waiter) {
   ++waiter.submission->unanswered_count;
   ++waiter_count_;
-  admitted.waiters.push_back(std::move(waiter));
+  open.waiters.push_back(std::move(waiter));
+}
+
+void Leader::close_command(const OpenCommand& open, const auto& write_answer) {
+  for (const Waiter& waiter : open.waiters) {
+    Submission& submission = *waiter.submission;
+    write_answer(waiter, *submission.reply.mutable_reply()->mutable_answers(waiter.position));
+    if (--submission.unanswered_count == 0) on_reply_(submission.origin_id, std::move(submission.reply));
+  }
+  waiter_count_ -= open.waiters.size();
+  open_by_request_key_.erase(open.request_key);
+}
+
+void Leader::admit_commands(const pb::WriteSet& bootstrap_writes) {
+  bootstrap_cluster(bootstrap_writes);
+  if (auto continuation = activations_.make_continuation()) propose_exempt_command(std::move(*continuation), {});
+  for (const auto& [ticket, error] : queue_.take_expired_commands(context_.now)) {
+    close_command(*queued_.extract(ticket).mapped(),
+                  [&](const Waiter&, pb::SubmitAnswer& answer) { *answer.mutable_refused() = error; });
+  }
+  if (queued_.empty() || activations_.is_closed()) return;
+  while (AdmissionQueue::Ticket* ticket = queue_.take_command(context_.now)) {
+    std::unique_ptr<OpenCommand> open = std::move(queued_.extract(ticket).mapped());
+    pb::Command command = std::move(open->queued_command);
+    track_command(command, std::move(open));
+    proposer_.add_command(std::move(command));
+  }
 }
 
 void Leader::bootstrap_cluster(const pb::WriteSet& bootstrap_writes) {
@@ -73,8 +113,7 @@ void Leader::bootstrap_cluster(const pb::WriteSet& bootstrap_writes) {
   command.set_principal(std::string(kLocalPrincipal));
   command.set_body(bootstrap_writes.SerializeAsString());
   command.set_description(R"({"type":"cluster.bootstrap"})");
-  track_command(command, {});
-  proposer_.add_command(std::move(command));
+  propose_exempt_command(std::move(command), {});
 }
 
 std::optional<pb::CommandError> Leader::find_reason_to_decline(const pb::ReplicaRequest::Submit& submit) const {
@@ -89,9 +128,12 @@ std::optional<pb::CommandError> Leader::find_reason_to_decline(const pb::Replica
   if (context_.sequencer.get_store().get_installed_epoch() == 0) {
     return make_error(ErrorCode::kNoQuorum, "the cluster has not committed its first epoch");
   }
+  if (submit.single_epoch() && activations_.is_closed()) {
+    return make_error(ErrorCode::kMigrating, "a finalization is in progress");
+  }
   if (submit.commands_size() == 1 && is_membership_command(submit.commands(0)) && is_membership_changing()) {
     const std::string request_key = make_request_key(submit.commands(0));
-    if (!admitted_by_request_key_.contains(request_key) &&
+    if (!open_by_request_key_.contains(request_key) &&
         !context_.sequencer.get_store().get_history().find_result(request_key)) {
       return check_membership_change(submit.commands(0));
     }
@@ -106,18 +148,21 @@ void Leader::handle_forward(MemberId origin_id, pb::Forward forward) {
   submission->reply.set_attempt(forward.attempt());
   pb::ReplicaEvent::SubmitReply& reply = *submission->reply.mutable_reply();
   const bool is_single_epoch = forward.submit().single_epoch();
-  const bool was_overloaded = is_overloaded();
+  const auto& commands = forward.submit().commands();
+  // All commands of a single epoch enter the log, or none does.
+  const auto overload = commands.empty() ? std::nullopt : queue_.check_exempt_command(commands[0]);
   proposer_.set_single_epoch(is_single_epoch);
   for (pb::Command& command : *forward.mutable_submit()->mutable_commands()) {
     Waiter waiter{submission, reply.answers_size(), std::nullopt};
-    handle_command(command, std::move(waiter), is_single_epoch ? was_overloaded : is_overloaded(),
+    handle_command(command, std::move(waiter), overload, is_exempt_command(command, is_single_epoch),
                    *reply.add_answers());
   }
   proposer_.set_single_epoch(false);
   if (submission->unanswered_count == 0) on_reply_(origin_id, std::move(submission->reply));
 }
 
-void Leader::handle_command(pb::Command& command, Waiter waiter, bool is_overloaded, pb::SubmitAnswer& answer) {
+void Leader::handle_command(pb::Command& command, Waiter waiter, const std::optional<pb::CommandError>& overload,
+                            bool is_exempt, pb::SubmitAnswer& answer) {
   if (std::max(command.principal().size(), command.request_id().size()) > kMaxIdentifierBytes) {
     *answer.mutable_refused() =
         make_error(ErrorCode::kInvalidArgument,
@@ -125,8 +170,8 @@ void Leader::handle_command(pb::Command& command, Waiter waiter, bool is_overloa
     return;
   }
   std::string request_key = make_request_key(command);
-  if (const auto first = admitted_by_request_key_.find(request_key); first != admitted_by_request_key_.end()) {
-    if (waiter_count_ >= admitted_.size() + context_.settings.max_unresolved_commands) {
+  if (const auto first = open_by_request_key_.find(request_key); first != open_by_request_key_.end()) {
+    if (waiter_count_ >= admitted_.size() + queued_.size() + context_.settings.max_unresolved_commands) {
       *answer.mutable_unknown() = make_error(ErrorCode::kOverloaded, "too many retries wait for unresolved commands");
       return;
     }
@@ -136,26 +181,32 @@ void Leader::handle_command(pb::Command& command, Waiter waiter, bool is_overloa
     set_answer(answer, *result, compute_retry_hash(command));
   } else if (auto error = find_reason_to_refuse(command)) {
     *answer.mutable_refused() = std::move(*error);
-  } else if (is_overloaded) {
-    *answer.mutable_refused() =
-        make_error(ErrorCode::kOverloaded,
-                   fmt::format("{} commands with {} bytes and a fuel limit of {} are waiting for their results",
-                               admitted_.size(), admitted_bytes_, admitted_fuel_));
+  } else if (is_exempt && overload) {
+    *answer.mutable_refused() = *overload;
+  } else if (is_exempt) {
+    add_waiter(propose_exempt_command(std::move(command), std::move(request_key)), std::move(waiter));
   } else {
-    track_command(command, std::move(request_key));
-    add_waiter(admitted_.back(), std::move(waiter));
-    proposer_.add_command(std::move(command));
+    std::unique_ptr<OpenCommand> open = open_command(command, std::move(request_key));
+    if (auto refusal = queue_.push_command(command, *open, context_.now)) {
+      open_by_request_key_.erase(open->request_key);
+      *answer.mutable_refused() = std::move(*refusal);
+      return;
+    }
+    open->queued_command = std::move(command);
+    add_waiter(*open, std::move(waiter));
+    queued_[open.get()].swap(open);
   }
 }
 
 void Leader::handle_installation(const Installation& installation) {
+  activations_.handle_installation(installation);
+  auto execution = installation.entry.executions().begin();
   for (const pb::CommandResult& result : installation.block.results()) {
-    const AdmittedCommand& admitted = admitted_.at(0);
-    for (const Waiter& waiter : admitted.waiters) {
-      Submission& submission = *waiter.submission;
-      set_answer(*submission.reply.mutable_reply()->mutable_answers(waiter.position), result, waiter.body_hash);
-      if (--submission.unanswered_count == 0) on_reply_(submission.origin_id, std::move(submission.reply));
-    }
+    const OpenCommand& admitted = *admitted_.at(0);
+    close_command(admitted, [&](const Waiter& waiter, pb::SubmitAnswer& answer) {
+      set_answer(answer, result, waiter.body_hash);
+    });
+    queue_.charge_result(admitted, result, (execution++)->fault_fuel_used(), context_.now);
     if (result.kind() == pb::Command::TRANSFER_LEADER && !result.has_error() &&
         admitted.member_id != context_.member_id) {
       const Status status = context_.core.transfer_leadership(admitted.member_id);
@@ -164,19 +215,9 @@ void Leader::handle_installation(const Installation& installation) {
     if (result.kind() == pb::Command::BOOTSTRAP && result.has_error()) {
       spdlog::error("bootstrap_rejected reason={}", result.error().message());
     }
-    waiter_count_ -= admitted.waiters.size();
-    admitted_bytes_ -= admitted.size_bytes;
-    admitted_fuel_ -= admitted.fuel_limit;
-    admitted_by_request_key_.erase(admitted.request_key);
     admitted_.pop_front();
     ++installed_index_;
   }
-}
-
-bool Leader::is_overloaded() const {
-  const Settings& settings = context_.settings;
-  return admitted_.size() >= settings.max_unresolved_commands || admitted_bytes_ >= settings.max_unresolved_bytes ||
-         admitted_fuel_ >= settings.max_unresolved_fuel;
 }
 
 bool Leader::is_membership_changing() const {
@@ -185,31 +226,17 @@ bool Leader::is_membership_changing() const {
 }
 
 std::optional<pb::CommandError> Leader::find_reason_to_refuse(const pb::Command& command) const {
-  if (!pb::Command::Kind_IsValid(command.kind()) || command.kind() == pb::Command::BOOTSTRAP) {
+  if (!pb::Command::Kind_IsValid(command.kind()) || command.kind() == pb::Command::BOOTSTRAP ||
+      command.kind() == pb::Command::CONTINUE_MIGRATION) {
     return make_error(ErrorCode::kInvalidArgument,
                       fmt::format("command kind {} cannot be submitted", static_cast<int>(command.kind())));
   }
-  if (command.kind() == pb::Command::ACTIVATE_MODULE) return check_activation(command);
+  if (command.kind() == pb::Command::ACTIVATE_MODULE) {
+    return is_membership_changing() ? check_membership_change(command) : activations_.check_activation(command);
+  }
   if (command.kind() == pb::Command::TRANSFER_LEADER) return check_transfer(command);
   if (is_membership_command(command)) return check_membership_change(command);
   return std::nullopt;
-}
-
-std::optional<pb::CommandError> Leader::check_activation(const pb::Command& command) const {
-  if (is_membership_changing()) return check_membership_change(command);
-  const std::string module_hash = encode_hex(to_view(compute_sha256({command.body()})));
-  std::vector<std::string> reasons;
-  for (const pb::PaxosMember& member : context_.core.get_configuration().members()) {
-    const std::string& offered_module = context_.members.get_status(member.id()).offered_module();
-    if (!context_.is_reachable(member.id())) {
-      reasons.push_back(fmt::format("member {} is unreachable", member.id()));
-    } else if (offered_module != module_hash) {
-      reasons.push_back(fmt::format("member {} offers module {}", member.id(), offered_module));
-    }
-  }
-  if (reasons.empty()) return std::nullopt;
-  return make_error(ErrorCode::kUpgradeBlocked,
-                    fmt::format("every member must offer module {}: {}", module_hash, fmt::join(reasons, "; ")));
 }
 
 std::optional<pb::CommandError> Leader::check_membership_change(const pb::Command& command) const {

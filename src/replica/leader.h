@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "replica/activation_gate.h"
+#include "replica/admission_queue.h"
 #include "replica/proposer.h"
 
 namespace clustermap::replica {
@@ -22,8 +24,9 @@ class Leader {
   std::optional<pb::CommandError> find_reason_to_decline(const pb::ReplicaRequest::Submit& submit) const;
   void handle_forward(MemberId origin_id, pb::Forward forward);
   void handle_installation(const Installation& installation);
-  // Admits `bootstrap_writes` if the cluster has no epoch and no unresolved command.
-  void bootstrap_cluster(const pb::WriteSet& bootstrap_writes);
+  // Proposes the commands whose turn it is, and refuses those that have waited too long. Proposes `bootstrap_writes` if
+  // the cluster has no epoch and no unresolved command.
+  void admit_commands(const pb::WriteSet& bootstrap_writes);
 
  private:
   struct Submission {
@@ -36,22 +39,30 @@ class Leader {
     int position = 0;
     std::optional<Digest> body_hash;  // Of a retry, to compare with the first command.
   };
-  struct AdmittedCommand {
+  // Queued, or in the log without a result.
+  struct OpenCommand : AdmissionQueue::Ticket {
+    using Ticket::Ticket;
+
     std::string request_key;  // Empty if the command has no request id.
-    uint64_t size_bytes = 0;
-    uint64_t fuel_limit = 0;
     MemberId member_id = 0;
+    pb::Command queued_command;
     absl::InlinedVector<Waiter, 1> waiters;
   };
 
   // Either sets `answer` or registers `waiter`.
-  void handle_command(pb::Command& command, Waiter waiter, bool is_overloaded, pb::SubmitAnswer& answer);
-  void track_command(const pb::Command& command, std::string request_key);
-  void add_waiter(AdmittedCommand& admitted, Waiter waiter);
-  bool is_overloaded() const;
+  void handle_command(pb::Command& command, Waiter waiter, const std::optional<pb::CommandError>& overload,
+                      bool is_exempt, pb::SubmitAnswer& answer);
+  std::unique_ptr<OpenCommand> open_command(const pb::Command& command, std::string request_key);
+  // For a command that enters the log.
+  void track_command(const pb::Command& command, std::unique_ptr<OpenCommand> open);
+  // Bypasses the queue.
+  OpenCommand& propose_exempt_command(pb::Command command, std::string request_key);
+  void bootstrap_cluster(const pb::WriteSet& bootstrap_writes);
+  void add_waiter(OpenCommand& open, Waiter waiter);
+  // Calls `write_answer` with each waiter and its answer.
+  void close_command(const OpenCommand& open, const auto& write_answer);
   bool is_membership_changing() const;
   std::optional<pb::CommandError> find_reason_to_refuse(const pb::Command& command) const;
-  std::optional<pb::CommandError> check_activation(const pb::Command& command) const;
   std::optional<pb::CommandError> check_membership_change(const pb::Command& command) const;
   std::optional<pb::CommandError> check_transfer(const pb::Command& command) const;
 
@@ -59,10 +70,11 @@ class Leader {
   ReplyHandler on_reply_;
   Proposer proposer_;
   CommandIndex installed_index_;
-  std::deque<AdmittedCommand> admitted_;  // From the command after installed_index_.
-  absl::flat_hash_map<std::string_view, AdmittedCommand*> admitted_by_request_key_;
-  uint64_t admitted_bytes_ = 0;
-  uint64_t admitted_fuel_ = 0;
+  AdmissionQueue queue_;
+  ActivationGate activations_;
+  absl::flat_hash_map<AdmissionQueue::Ticket*, std::unique_ptr<OpenCommand>> queued_;
+  std::deque<std::unique_ptr<OpenCommand>> admitted_;  // From the command after installed_index_.
+  absl::flat_hash_map<std::string_view, OpenCommand*> open_by_request_key_;
   size_t waiter_count_ = 0;
   CommandIndex last_membership_index_ = 0;
   Duration next_bootstrap_time_{};

@@ -157,7 +157,7 @@ void Node::flush_effects() {
   for (bool has_effects = !storage_failure_; has_effects;) {
     report_results();
     if (leader_) {
-      leader_->bootstrap_cluster(options_.bootstrap_writes);
+      leader_->admit_commands(options_.bootstrap_writes);
       leader_->get_proposer().propose_entries();
     }
     const auto progress = std::pair(store_.get_state().applied_index(), sequencer_.get_accepted_index());

@@ -9,7 +9,7 @@
 
 namespace clustermap::replica {
 
-void check_settings(const NodeConfig& config) { parse_settings(config.replica); }
+void check_settings(const NodeConfig& config) { parse_settings(config); }
 
 int run_replica(const NodeConfig& config, const std::string& offered_module_hash,
                 const pb::WriteSet& bootstrap_writes) {
@@ -26,7 +26,7 @@ int run_replica(const NodeConfig& config, const std::string& offered_module_hash
                         .random_seed = std::uniform_int_distribution<uint64_t>()(random),
                         .offered_module_hash = offered_module_hash,
                         .bootstrap_writes = may_bootstrap ? bootstrap_writes : pb::WriteSet(),
-                        .settings = parse_settings(config.replica)};
+                        .settings = parse_settings(config)};
     try {
       if (Server(config, std::move(options)).run_event_loop() == Server::Exit::kTerminated) return 0;
     } catch (const store::CorruptionError& error) {

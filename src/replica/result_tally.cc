@@ -9,12 +9,17 @@ constexpr size_t kHashBytes = std::tuple_size_v<Digest>;
 // An activation checks the whole map, which takes seconds on a large one.
 constexpr int kActivationTimeoutFactor = 12;
 
-bool is_sandbox_failure(const pb::Execution& execution) {
-  // The search spares the common outcomes from being parsed.
-  if (execution.outcome().find(kSandboxFailure) == std::string::npos) return false;
+// True for a result that may describe the members that report it rather than the command: a crashed worker, or a binary
+// that lacks the module's host interface.
+bool needs_majority(const pb::Execution& execution) {
+  // The searches spare the common outcomes from being parsed.
+  if (execution.outcome().find(kSandboxFailure) == std::string::npos &&
+      execution.outcome().find(get_name(ErrorCode::kUnsupportedModule)) == std::string::npos) {
+    return false;
+  }
   pb::Outcome outcome;
   decode_outcome(execution, outcome);
-  return outcome.error().fault().kind() == kSandboxFailure;
+  return outcome.error().fault().kind() == kSandboxFailure || outcome.error().code() == ErrorCode::kUnsupportedModule;
 }
 
 }  // namespace
@@ -58,7 +63,7 @@ std::optional<pb::Execution> ResultTally::take_matching_execution() {
     const size_t match_count = std::ranges::count(votes_.front(), vote.get_chain_hash(), &Vote::get_chain_hash);
     if (match_count < std::min<size_t>(2, majority_size)) continue;
     pb::Execution* execution = find_valid_execution(vote);
-    if (execution == nullptr || (match_count < majority_size && is_sandbox_failure(*execution))) continue;
+    if (execution == nullptr || (match_count < majority_size && needs_majority(*execution))) continue;
     std::optional decided = std::move(*execution);
     advance_decided_index(vote.get_chain_hash());
     return decided;
@@ -94,8 +99,8 @@ std::optional<pb::Execution> ResultTally::decide_next_result() {
   // command would make one timeout cause the next whenever commits are slow.
   if (context_.sequencer.get_installed_index() < decided_index_) return std::nullopt;
   if (!wait_start_time_) wait_start_time_ = context_.now;
-  const bool is_activation =
-      context_.sequencer.get_command(decided_index_ + 1).command->kind() == pb::Command::ACTIVATE_MODULE;
+  const pb::Command::Kind kind = context_.sequencer.get_command(decided_index_ + 1).command->kind();
+  const bool is_activation = kind == pb::Command::ACTIVATE_MODULE || kind == pb::Command::CONTINUE_MIGRATION;
   const Duration timeout = context_.settings.result_timeout * (is_activation ? kActivationTimeoutFactor : 1);
   if (context_.now - *wait_start_time_ < timeout) return std::nullopt;
   return impose_rejection(

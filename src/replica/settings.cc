@@ -2,7 +2,8 @@
 
 namespace clustermap::replica {
 
-Settings parse_settings(RoleSettings table) {
+Settings parse_settings(const NodeConfig& config) {
+  RoleSettings table = config.replica;
   constexpr int64_t kUnlimited = INT64_MAX;
   const auto take_number = [&]<typename Number>(const char* name, Number& value, int64_t minimum, int64_t maximum) {
     value = static_cast<Number>(table.take_integer(name, static_cast<int64_t>(value), minimum, maximum));
@@ -24,9 +25,10 @@ Settings parse_settings(RoleSettings table) {
   take_number("retained_epoch_bytes", settings.retention.epoch_bytes, 1, kUnlimited);
   take_number("max_unresolved_commands", settings.max_unresolved_commands, 1, 1'000'000);
   take_number("max_unresolved_bytes", settings.max_unresolved_bytes, 1, 1LL << 30);
-  take_number("max_unresolved_fuel", settings.max_unresolved_fuel, 1, kUnlimited);
+  take_number("max_unresolved_fuel", settings.max_unresolved_fuel, 1, kUnlimited / 1000);
   take_number("apply_at_accept", settings.apply_at_accept, 0, 1);
   table.reject_unknown_settings();
+  settings.fault_burst = RoleSettings(config.gateway).take_integer("fault_burst", settings.fault_burst, 1, kUnlimited);
   return settings;
 }
 

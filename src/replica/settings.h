@@ -19,16 +19,18 @@ struct Settings {
   paxos::Duration busy_poll_time{};
   // The leader rejects a command that has been the oldest without a result for this long.
   paxos::Duration result_timeout = std::chrono::seconds(5);
-  // The leader refuses commands while those without a result exceed one of these limits.
+  // Commands wait at the leader while those without a result have reached one of these limits.
   uint64_t max_unresolved_commands = 16'384;
   uint64_t max_unresolved_bytes = 16 << 20;
-  uint64_t max_unresolved_fuel = 16'000'000'000;
+  uint64_t max_unresolved_fuel = 133'400'000;  // One principal's share is then the largest limit of a command.
+  // Tokens of a principal for commands that fault after commit. The table [gateway] sets it.
+  int64_t fault_burst = 64;
   // Execute a command when its entry is accepted, so that the command and its result share one fsync. Otherwise it is
   // executed when its entry is chosen. journal/accept-time-apply.md compares both.
   bool apply_at_accept = true;
 };
 
-// Throws std::runtime_error if `table` has an unknown or out-of-range setting.
-Settings parse_settings(RoleSettings table);
+// Throws std::runtime_error if the table [replica] has an unknown or out-of-range setting.
+Settings parse_settings(const NodeConfig& config);
 
 }  // namespace clustermap::replica

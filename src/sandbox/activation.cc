@@ -183,6 +183,10 @@ Outcome activate_module(ModuleCache& modules, const RecordView& records, const p
   const bool is_active = records.find_record(kModuleHashKey) == module.get_hash();
   // A binary with only host_v1 checks the map again, and may be computing this result too.
   if (is_active && !unfinished && (has_budget || command.is_rollback())) return {};
+  if (command.is_rollback() && records.find_record(kPreviousCodeKey) != command.body()) {
+    return make_error_result(Outcome::CONFLICT,
+                             {ErrorCode::kFailedPrecondition, "another finalization has preceded this rollback"});
+  }
 
   pb::Migration state;
   state.set_source_format(outgoing ? (*outgoing)->get_record_format() : abi::kFirstRecordFormat);
@@ -200,6 +204,11 @@ Outcome activate_module(ModuleCache& modules, const RecordView& records, const p
 
   writes.entries[std::string(kModuleCodeKey)].value = command.body();
   writes.entries[std::string(kModuleHashKey)].value = module.get_hash();
+  if (command.is_rollback()) {
+    writes.entries[std::string(kPreviousCodeKey)].value.reset();
+  } else if (has_budget && !is_active) {
+    writes.entries[std::string(kPreviousCodeKey)].value = records.find_record(kModuleCodeKey);
+  }
   if (has_budget) {
     writes.entries[std::string(kMapBudgetKey)].value =
         encode_map_budget(decode_map_budget(records.find_record(kMapBudgetKey)), runner.get_records().get_size());

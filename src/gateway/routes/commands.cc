@@ -8,8 +8,6 @@ namespace {
 
 using Verdict = pb::InvocationResult;
 
-constexpr std::chrono::seconds kMaxFaultDelay{3};
-
 pb::Invocation make_invocation(pb::Invocation::Operation operation, const Exchange& exchange, std::string body) {
   pb::Invocation invocation;
   invocation.set_operation(operation);
@@ -47,7 +45,7 @@ int get_http_status(const pb::InvocationResult& result) {
 }
 
 int get_refusal_status(const pb::CommandError& error) {
-  if (error.code() == ErrorCode::kOverloaded) return 429;
+  if (error.code() == ErrorCode::kOverloaded || error.code() == ErrorCode::kFaultRateLimited) return 429;
   return error.code() == ErrorCode::kNoQuorum || error.retryable() ? 503 : 422;
 }
 
@@ -81,35 +79,20 @@ void refuse_unless_recorded(Services& services, const ExchangePtr& exchange, std
   services.quorum_gate.wait_for_read_barrier(std::move(request_result));
 }
 
-void submit_after_delay(Services& services, const ExchangePtr& exchange, pb::Command command,
-                        std::chrono::milliseconds delay) {
-  exchange->send_response = [&services, principal = command.principal(),
-                             send_response = std::move(exchange->send_response)](Response response) {
-    services.fault_limiter.remove_delayed_command(principal);
-    send_response(std::move(response));
-  };
-  services.fault_limiter.add_delayed_command(exchange->caller.principal, services.loop)
-      .start_once(delay,
-                  [&services, exchange, command = std::move(command)] { submit_command(services, exchange, command); });
-}
-
 void submit_unless_limited(Services& services, const ExchangePtr& exchange, pb::Command command) {
   if (services.quorum_gate.is_quorum_lost()) {
     return refuse_unless_recorded(services, exchange, command.body(),
                                   make_error_response(*exchange, make_no_quorum_error()));
   }
-  const auto delay = services.fault_limiter.get_delay(command.principal(), net::Clock::now());
-  if (!services.fault_limiter.has_delayed_command(command.principal())) {
-    if (delay.count() == 0) return submit_command(services, exchange, std::move(command));
-    if (delay <= kMaxFaultDelay) return submit_after_delay(services, exchange, std::move(command), delay);
+  if (services.change_limiter.try_admit_command(command, net::Clock::now())) {
+    return submit_command(services, exchange, std::move(command));
   }
-  const auto retry_seconds = delay / std::chrono::seconds(1) + 1;
-  const std::string message =
-      fmt::format("too many commands of principal '{}' faulted after commit; see GET /v1/faults and retry in {} s",
-                  command.principal(), retry_seconds);
-  Response refusal = make_error_response(*exchange, {ErrorCode::kFaultRateLimited, message});
-  refusal.extra_headers = fmt::format("Retry-After: {}\r\n", retry_seconds);
-  refuse_unless_recorded(services, exchange, command.body(), std::move(refusal));
+  const std::string message = fmt::format(
+      "the relays can deliver only {:.0f} map changes per second, and principal '{}' sends this member more than {} "
+      "commands per second",
+      services.change_limiter.get_change_rate(), command.principal(), ChangeLimiter::kGuaranteedRate);
+  refuse_unless_recorded(services, exchange, command.body(),
+                         make_error_response(*exchange, {ErrorCode::kOverloaded, message}));
 }
 
 void admit_command(Services& services, const ExchangePtr& exchange, pb::Invocation admission) {
@@ -162,32 +145,21 @@ void submit_command(Services& services, const ExchangePtr& exchange, pb::Command
   command.set_principal(exchange->caller.principal);
   command.set_credential(exchange->caller.credential);
   command.set_request_id(exchange->request_id);
-  const uint64_t fuel_limit = command.fuel_limit();
-  services.submitter.submit_command(
-      std::move(command), [&services, exchange, fuel_limit](const pb::SubmitAnswer& answer) {
-        if (answer.has_refused()) {
-          return exchange->send_response(
-              make_error_response(*exchange, get_refusal_status(answer.refused()), answer.refused()));
-        }
-        if (!answer.has_result()) return exchange->send_response(make_error_response(*exchange, 504, answer.unknown()));
-        send_result(*exchange, answer.result());
-        services.fault_limiter.record_result(answer.result(), fuel_limit, net::Clock::now());
-        if (answer.result().error().has_fault()) services.metrics.record_fault(answer.result().error().fault());
-      });
+  services.submitter.submit_command(std::move(command), [&services, exchange](const pb::SubmitAnswer& answer) {
+    if (answer.has_refused()) {
+      return exchange->send_response(
+          make_error_response(*exchange, get_refusal_status(answer.refused()), answer.refused()));
+    }
+    if (!answer.has_result()) return exchange->send_response(make_error_response(*exchange, 504, answer.unknown()));
+    send_result(*exchange, answer.result());
+    if (answer.result().error().has_fault()) services.metrics.record_fault(answer.result().error().fault());
+  });
 }
 
 void handle_command(Services& services, const ExchangePtr& exchange) {
   if (get_boolean(exchange->parameters, "dry_run")) {
     return authenticate_after_barrier(services, exchange,
                                       [&services, exchange] { preview_command(services, exchange); });
-  }
-  if (!services.change_limiter.try_admit_command(exchange->caller.principal, exchange->body.size(),
-                                                 net::Clock::now())) {
-    return send_error(*exchange, {ErrorCode::kOverloaded,
-                                  fmt::format("the relays can deliver only {:.0f} map changes per second, and "
-                                              "principal '{}' sends this member more than {} commands per second",
-                                              services.change_limiter.get_change_rate(), exchange->caller.principal,
-                                              ChangeLimiter::kGuaranteedRate)});
   }
   admit_command(services, exchange, make_invocation(pb::Invocation::ADMIT, *exchange, std::move(exchange->body)));
 }

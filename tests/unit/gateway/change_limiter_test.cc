@@ -10,6 +10,14 @@ namespace {
 
 using namespace std::chrono_literals;
 
+pb::Command make_command(const std::string& principal, int number, bool is_priority = false) {
+  pb::Command command;
+  command.set_principal(principal);
+  command.set_body(std::to_string(number));
+  command.set_is_priority(is_priority);
+  return command;
+}
+
 // For 10 s, "burst" sends 3,000 commands/s over five gateways and "steady" 200/s to one. Returns the admitted counts.
 std::map<std::string, int> simulate_load(double subscriber_count) {
   std::vector<ChangeLimiter> limiters(5, ChangeLimiter(2'240'000));
@@ -17,8 +25,9 @@ std::map<std::string, int> simulate_load(double subscriber_count) {
   for (ChangeLimiter& limiter : limiters) limiter.update_capacity(subscriber_count, limiters.size(), now);
   std::map<std::string, int> admitted_counts;
   size_t change_count = 0;
+  int command_count = 0;
   const auto send_command = [&](const std::string& principal, size_t gateway_index) {
-    if (!limiters[gateway_index].try_admit_command(principal, 100, now)) return;
+    if (!limiters[gateway_index].try_admit_command(make_command(principal, ++command_count), now)) return;
     ++admitted_counts[principal];
     ++change_count;
   };
@@ -43,6 +52,41 @@ TEST(ChangeLimiterTest, AdmitsTheGuaranteedRateAboveTheCapacity) { EXPECT_EQ(sim
 TEST(ChangeLimiterTest, DoesNotLimitASmallFleet) {
   EXPECT_EQ(simulate_load(0)["burst"], 30'000);
   EXPECT_EQ(simulate_load(400)["burst"], 30'000);
+}
+
+class ExhaustedLimiterTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    limiter.update_capacity(4000, 5, now);
+    limiter.record_epoch(1000, now);
+    for (int number = 0; number < 200; ++number) limiter.try_admit_command(make_command("sender", number), now);
+    ASSERT_FALSE(limiter.try_admit_command(make_command("sender", 200), now));
+  }
+
+  ChangeLimiter limiter{2'240'000};
+  net::Clock::time_point now = net::Clock::now();
+};
+
+TEST_F(ExhaustedLimiterTest, AdmitsFourThousandFencesInThreeSeconds) {
+  for (int number = 1; number <= 4000; ++number, now += 750us) {
+    ASSERT_TRUE(limiter.try_admit_command(make_command("sender", number, /*is_priority=*/true), now)) << number;
+    if (number % 100 == 0) limiter.record_epoch(100, now);
+  }
+}
+
+TEST_F(ExhaustedLimiterTest, DoesNotCountRetries) {
+  for (int attempt = 0; attempt < 10'000; ++attempt) limiter.try_admit_command(make_command("sender", 200), now);
+  EXPECT_TRUE(limiter.try_admit_command(make_command("sender", 200), now + 500ms));
+}
+
+TEST_F(ExhaustedLimiterTest, LimitsAFloodOfFencesToo) {
+  limiter.record_epoch(ChangeLimiter::kPriorityReserve, now);
+  int admitted_count = 0;
+  for (int number = 0; number < 1000; ++number) {
+    admitted_count += limiter.try_admit_command(make_command("sender", number, /*is_priority=*/true), now);
+  }
+  EXPECT_LT(admitted_count, 100);
+  EXPECT_TRUE(limiter.try_admit_command(make_command("other", 0, /*is_priority=*/true), now));
 }
 
 }  // namespace

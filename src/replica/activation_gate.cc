@@ -1,0 +1,108 @@
+#include "replica/activation_gate.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include "base/encoding.h"
+
+namespace clustermap::replica {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kContinuationRetryInterval = 1s;
+// Failed activations that take longer than kShortActivationTime get at most a tenth of the time.
+constexpr Duration kShortActivationTime = 500ms;
+constexpr int kRetryDelayFactor = 9;
+
+std::string compute_module_hash(const pb::Command& command) {
+  return encode_hex(to_view(compute_sha256({command.body()})));
+}
+
+}  // namespace
+
+bool ActivationGate::is_migrating() const {
+  return context_.sequencer.get_store().get_installed_records().find_record(kMigrationKey).has_value();
+}
+
+std::optional<pb::CommandError> ActivationGate::check_activation(const pb::Command& command) const {
+  const std::string module_hash = compute_module_hash(command);
+  if (!command.is_rollback()) {
+    if (auto error = check_offered_modules(module_hash)) return error;
+  }
+  // Another module may replace one whose migration keeps failing.
+  if (unresolved_index_ > 0 || (is_migrating() && module_hash == context_.sequencer.get_active_module())) {
+    return make_error(ErrorCode::kMigrating, "a finalization is in progress");
+  }
+  if (!failure_ || failure_->module_hash != module_hash) return std::nullopt;
+  if (!failure_->is_map_changed) {
+    return make_error(ErrorCode::kUpgradeBlocked,
+                      "the map has not changed since this finalization was rejected: " + failure_->message);
+  }
+  if (context_.now >= failure_->retry_time) return std::nullopt;
+  const auto retry_seconds = (failure_->retry_time - context_.now) / 1s + 1;
+  pb::CommandError error = make_error(
+      ErrorCode::kOverloaded, fmt::format("each finalization delays all commands, so retry in {} s; the last one was "
+                                          "rejected: {}",
+                                          retry_seconds, failure_->message));
+  error.set_retry_after_seconds(retry_seconds);
+  return error;
+}
+
+std::optional<pb::CommandError> ActivationGate::check_offered_modules(const std::string& module_hash) const {
+  std::vector<std::string> reasons;
+  for (const pb::PaxosMember& member : context_.core.get_configuration().members()) {
+    const std::string& offered_module = context_.members.get_status(member.id()).offered_module();
+    if (!context_.is_reachable(member.id())) {
+      reasons.push_back(fmt::format("member {} is unreachable", member.id()));
+    } else if (offered_module != module_hash) {
+      reasons.push_back(fmt::format("member {} offers module {}", member.id(), offered_module));
+    }
+  }
+  if (reasons.empty()) return std::nullopt;
+  return make_error(ErrorCode::kUpgradeBlocked,
+                    fmt::format("every member must offer module {}: {}", module_hash, fmt::join(reasons, "; ")));
+}
+
+std::optional<pb::Command> ActivationGate::make_continuation() const {
+  if (unresolved_index_ > 0 || context_.now < next_continuation_time_ || !is_migrating()) return std::nullopt;
+  pb::Command command;
+  command.set_kind(pb::Command::CONTINUE_MIGRATION);
+  command.set_principal(std::string(kLocalPrincipal));
+  command.set_description(R"({"type":"upgrade.migrate"})");
+  return command;
+}
+
+void ActivationGate::track_command(const pb::Command& command, CommandIndex index) {
+  const bool is_continuation = command.kind() == pb::Command::CONTINUE_MIGRATION;
+  if (!is_continuation && command.kind() != pb::Command::ACTIVATE_MODULE) return;
+  std::string module_hash = is_continuation ? "" : compute_module_hash(command);
+  // The activation of the active module does nothing.
+  if (!is_continuation && module_hash == context_.sequencer.get_active_module()) return;
+  unresolved_index_ = index;
+  unresolved_module_hash_ = std::move(module_hash);
+  start_time_ = context_.now;
+}
+
+void ActivationGate::handle_installation(const Installation& installation) {
+  for (const pb::CommandResult& result : installation.block.results()) {
+    if (failure_ && !result.has_error() && result.kind() != pb::Command::TRANSFER_LEADER) {
+      failure_->is_map_changed = true;
+    }
+    if (result.command_index() != unresolved_index_) continue;
+    unresolved_index_ = 0;
+    if (!result.has_error()) continue;
+    if (unresolved_module_hash_.empty()) {
+      spdlog::error("migration_step_rejected reason={}", result.error().message());
+      next_continuation_time_ = context_.now + kContinuationRetryInterval;
+      continue;
+    }
+    const Duration duration = context_.now - start_time_;
+    failure_ = {.module_hash = unresolved_module_hash_,
+                .message = result.error().message(),
+                .retry_time = context_.now + (duration < kShortActivationTime ? 0 : kRetryDelayFactor) * duration,
+                .is_map_changed = result.error().retryable()};
+  }
+}
+
+}  // namespace clustermap::replica

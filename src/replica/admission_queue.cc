@@ -1,0 +1,231 @@
+#include "replica/admission_queue.h"
+
+#include <fmt/format.h>
+
+namespace clustermap::replica {
+namespace {
+
+using namespace std::chrono_literals;
+using paxos::Duration;
+
+// Shares of Settings::max_unresolved_commands, max_unresolved_bytes and max_unresolved_fuel.
+constexpr uint64_t kFlowPercent = 75;
+constexpr uint64_t kTotalPercent = 100;
+constexpr uint64_t kPercentWithReserve = 125;
+constexpr uint64_t kFlowReservePercent = 6;
+// All flows of one priority together may queue this many times the commands and bytes of one.
+constexpr uint64_t kQueueFactor = 4;
+// A flow may queue one command of this size even if the others have filled the queue.
+constexpr uint64_t kSmallCommandBytes = 16 << 10;
+constexpr uint64_t kDefaultFuelLimit = 250'000;  // Of a command without a dry run.
+constexpr uint64_t kInitialWindowSize = 32;
+constexpr Duration kSweepInterval = 1s;
+
+constexpr Duration kMaxFaultDelay = 3s;
+constexpr double kTokensPerSecond = 6;
+constexpr double kTokensPerAppliedCommand = 0.1;
+constexpr double kSandboxFailureTokens = 16;
+constexpr double kDivergenceTokens = 0.25;
+constexpr double kMemoryExhaustionTokens = 0.5;
+constexpr double kFuelPerToken = 500'000;
+constexpr double kMaxExhaustionTokens = 500;
+
+// Approximates the time for which the failure delayed the log. A sandbox failure restarts every replica's worker twice.
+// An ordinary trap takes no longer than a valid command.
+double get_token_cost(const pb::CommandError& error, uint64_t fuel) {
+  const std::string& kind = error.fault().kind();
+  if (kind == kSandboxFailure) return kSandboxFailureTokens;
+  if (kind == "divergent") return kDivergenceTokens;
+  const double fuel_tokens = std::min(static_cast<double>(fuel) / kFuelPerToken, kMaxExhaustionTokens);
+  if (kind == "memory_exhausted") return kMemoryExhaustionTokens + fuel_tokens;
+  return kind == "fuel_exhausted" || error.code() == ErrorCode::kTimeout ? fuel_tokens : 0;
+}
+
+Duration get_fault_delay(const TokenBucket& tokens, Duration now) {
+  const TokenBucket::Clock::time_point time(now);
+  return std::chrono::ceil<Duration>(std::max(tokens.get_ready_time(0), time) - time);
+}
+
+pb::CommandError make_fault_refusal(const std::string& principal, Duration delay) {
+  const auto retry_seconds = delay / 1s + 1;
+  pb::CommandError error = make_error(
+      ErrorCode::kFaultRateLimited,
+      fmt::format("too many commands of principal '{}' faulted after commit; see GET /v1/faults and retry in {} s",
+                  principal, retry_seconds));
+  error.set_retry_after_seconds(retry_seconds);
+  return error;
+}
+
+}  // namespace
+
+AdmissionQueue::Ticket::Ticket(const pb::Command& command)
+    : fuel_limit_(command.fuel_limit() == 0 ? kDefaultFuelLimit : command.fuel_limit()),
+      size_bytes_(command.body().size() + command.description().size()) {}
+
+AdmissionQueue::Flow& AdmissionQueue::get_flow(const pb::Command& command) {
+  const std::pair key(command.principal(), command.is_priority());
+  auto entry = flows_.find(key);
+  if (entry == flows_.end()) {
+    const TokenBucket fault_tokens(kTokensPerSecond, static_cast<double>(settings_.fault_burst));
+    entry = flows_.emplace(key, Flow{key.first, key.second, fault_tokens, kInitialWindowSize}).first;
+  }
+  entry->second.is_recently_used = true;
+  return entry->second;
+}
+
+// A command whose limit exceeds the share of its flow counts as that share.
+AdmissionQueue::Work AdmissionQueue::get_work(const Ticket& ticket) const {
+  return {1, ticket.size_bytes_, std::min(ticket.fuel_limit_, settings_.max_unresolved_fuel / 100 * kFlowPercent)};
+}
+
+bool AdmissionQueue::is_within_limits(const Work& work, const Ticket& ticket, uint64_t percent) const {
+  Work sum = work;
+  add_work(sum, get_work(ticket), 1);
+  return sum.command_count * 100 <= settings_.max_unresolved_commands * percent &&
+         sum.size_bytes * 100 <= settings_.max_unresolved_bytes * percent &&
+         sum.fuel <= settings_.max_unresolved_fuel / 100 * percent;
+}
+
+std::optional<pb::CommandError> AdmissionQueue::push_command(const pb::Command& command, Ticket& ticket, Duration now) {
+  Flow& flow = get_flow(command);
+  const Duration delay = get_fault_delay(flow.fault_tokens, now);
+  if (delay > kMaxFaultDelay || (delay > 0s && flow.queue.size() + flow.unresolved.command_count > 0)) {
+    return make_fault_refusal(flow.principal, delay);
+  }
+  const auto is_full = [this](const Work& work, uint64_t factor) {
+    return work.command_count >= factor * settings_.max_unresolved_commands ||
+           work.size_bytes >= factor * settings_.max_unresolved_bytes;
+  };
+  Work& queued = queued_[flow.is_priority];
+  const bool is_guaranteed = flow.queue.empty() && ticket.size_bytes_ <= kSmallCommandBytes;
+  if (!is_guaranteed && (is_full(flow.queued, 1) || is_full(queued, kQueueFactor))) {
+    return make_error(ErrorCode::kOverloaded,
+                      fmt::format("{} commands with {} bytes are waiting for the log, {} of them from principal '{}'",
+                                  queued.command_count, queued.size_bytes, flow.queue.size(), flow.principal));
+  }
+  ticket.flow_ = &flow;
+  ticket.deadline_ = now + settings_.result_timeout;
+  if (flow.queue.empty()) {
+    waiting_flows_.push_back(&flow);
+    flow.virtual_fuel = std::max(flow.virtual_fuel, virtual_fuel_);
+  }
+  flow.queue.push_back(&ticket);
+  add_work(flow.queued, get_work(ticket), 1);
+  add_work(queued, get_work(ticket), 1);
+  return std::nullopt;
+}
+
+AdmissionQueue::Ticket* AdmissionQueue::take_command(Duration now) {
+  const auto get_finish_fuel = [this](const Flow* flow) {
+    return flow->virtual_fuel + get_work(*flow->queue.front()).fuel;
+  };
+  Flow* next = nullptr;
+  Flow* next_in_reserve = nullptr;
+  for (Flow* flow : waiting_flows_) {
+    const Ticket& ticket = *flow->queue.front();
+    const Work& unresolved = flow->unresolved;
+    if (unresolved.command_count >= flow->window_size || get_fault_delay(flow->fault_tokens, now) > 0s) continue;
+    if (unresolved.command_count > 0 && !is_within_limits(unresolved, ticket, kFlowPercent)) continue;
+    if (next == nullptr || get_finish_fuel(flow) < get_finish_fuel(next)) next = flow;
+    if (flow->is_priority && is_within_limits(unresolved, ticket, kFlowReservePercent) &&
+        is_within_limits(unresolved_, ticket, kPercentWithReserve) &&
+        (next_in_reserve == nullptr || get_finish_fuel(flow) < get_finish_fuel(next_in_reserve))) {
+      next_in_reserve = flow;
+    }
+  }
+  // Smaller commands do not pass one whose turn it is, or it would never fit.
+  if (next != nullptr && unresolved_.command_count > 0 &&
+      !is_within_limits(unresolved_, *next->queue.front(), kTotalPercent)) {
+    next = next_in_reserve;
+  }
+  if (next == nullptr) return nullptr;
+  virtual_fuel_ = std::max(virtual_fuel_, next->virtual_fuel);
+  next->virtual_fuel = get_finish_fuel(next);
+  Ticket* ticket = pop_ticket(*next);
+  count_unresolved(*ticket);
+  return ticket;
+}
+
+AdmissionQueue::Ticket* AdmissionQueue::pop_ticket(Flow& flow) {
+  Ticket* ticket = flow.queue.front();
+  flow.queue.pop_front();
+  if (flow.queue.empty()) std::erase(waiting_flows_, &flow);
+  add_work(flow.queued, get_work(*ticket), -1);
+  add_work(queued_[flow.is_priority], get_work(*ticket), -1);
+  return ticket;
+}
+
+std::vector<std::pair<AdmissionQueue::Ticket*, pb::CommandError>> AdmissionQueue::take_expired_commands(Duration now) {
+  std::vector<std::pair<Ticket*, pb::CommandError>> expired;
+  for (Flow* flow : std::vector(waiting_flows_)) {
+    const Duration delay = get_fault_delay(flow->fault_tokens, now);
+    while (!flow->queue.empty()) {
+      if (delay > kMaxFaultDelay || (delay > 0s && flow->queue.size() > 1)) {
+        expired.emplace_back(pop_ticket(*flow), make_fault_refusal(flow->principal, delay));
+      } else if (flow->queue.front()->deadline_ <= now) {
+        const std::string message =
+            fmt::format("the command waited {} ms for the log, behind other work", settings_.result_timeout / 1ms);
+        expired.emplace_back(pop_ticket(*flow), make_error(ErrorCode::kOverloaded, message));
+      } else {
+        break;
+      }
+    }
+  }
+  if (now >= next_sweep_time_) remove_idle_flows(now);
+  return expired;
+}
+
+void AdmissionQueue::remove_idle_flows(Duration now) {
+  next_sweep_time_ = now + kSweepInterval;
+  std::erase_if(flows_, [&](const auto& entry) {
+    const Flow& flow = entry.second;
+    return !flow.is_recently_used &&
+           flow.queue.size() + flow.unresolved.command_count + flow.exempt.command_count == 0 &&
+           flow.fault_tokens.get_ready_time(static_cast<double>(settings_.fault_burst)) <=
+               TokenBucket::Clock::time_point(now);
+  });
+  for (auto& [key, flow] : flows_) flow.is_recently_used = false;
+}
+
+std::optional<pb::CommandError> AdmissionQueue::check_exempt_command(const pb::Command& command) {
+  const Work& work = get_flow(command).exempt;
+  if (work.command_count < settings_.max_unresolved_commands &&
+      work.size_bytes < kQueueFactor * settings_.max_unresolved_bytes) {
+    return std::nullopt;
+  }
+  return make_error(ErrorCode::kOverloaded,
+                    fmt::format("{} commands of principal '{}' with {} bytes are waiting for their results",
+                                work.command_count, command.principal(), work.size_bytes));
+}
+
+void AdmissionQueue::add_unresolved_command(const pb::Command& command, Ticket& ticket, bool is_exempt) {
+  ticket.flow_ = &get_flow(command);
+  ticket.is_exempt_ = is_exempt;
+  if (!is_exempt) return count_unresolved(ticket);
+  add_work(ticket.flow_->exempt, get_work(ticket), 1);
+}
+
+void AdmissionQueue::count_unresolved(const Ticket& ticket) {
+  add_work(ticket.flow_->unresolved, get_work(ticket), 1);
+  add_work(unresolved_, get_work(ticket), 1);
+}
+
+void AdmissionQueue::charge_result(const Ticket& ticket, const pb::CommandResult& result, uint64_t fuel_used,
+                                   Duration now) {
+  Flow& flow = *ticket.flow_;
+  if (ticket.is_exempt_) return add_work(flow.exempt, get_work(ticket), -1);
+  const double cost = result.has_error()
+                          ? get_token_cost(result.error(), fuel_used == 0 ? ticket.fuel_limit_ : fuel_used)
+                          : -kTokensPerAppliedCommand;
+  flow.fault_tokens.take_tokens(cost, TokenBucket::Clock::time_point(now));
+  // The window of a flow that fills it doubles with each round trip.
+  if (cost > 1 || get_fault_delay(flow.fault_tokens, now) > 0s) {
+    flow.window_size = 1;
+  } else if (flow.window_size < std::max(kInitialWindowSize, 2 * (flow.unresolved.command_count + flow.queue.size()))) {
+    ++flow.window_size;
+  }
+  add_work(flow.unresolved, get_work(ticket), -1);
+  add_work(unresolved_, get_work(ticket), -1);
+}
+
+}  // namespace clustermap::replica

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "base/token_bucket.h"
+#include "replica/outcome.h"
+#include "replica/settings.h"
+
+namespace clustermap::replica {
+
+// Decides when each command may enter the log, where every later command waits for its execution. It bounds the
+// unresolved work of each flow and of all, shares that bound fairly, and charges each result to its flow. A flow is the
+// priority commands, or the other commands, of one principal. Does no I/O. docs/limits.md has the rules.
+class AdmissionQueue {
+ private:
+  struct Flow;
+
+ public:
+  // What the queue knows about a command. Its address must not change while it is queued.
+  class Ticket {
+   public:
+    explicit Ticket(const pb::Command& command);
+
+   private:
+    friend AdmissionQueue;
+
+    uint64_t fuel_limit_;
+    uint64_t size_bytes_;
+    Flow* flow_ = nullptr;
+    bool is_exempt_ = false;
+    paxos::Duration deadline_{};
+  };
+
+  explicit AdmissionQueue(const Settings& settings) : settings_(settings) {}
+
+  // Returns the refusal if the command cannot wait.
+  std::optional<pb::CommandError> push_command(const pb::Command& command, Ticket& ticket, paxos::Duration now);
+  // Returns the next command that may enter the log, which then counts as unresolved, or nullptr.
+  Ticket* take_command(paxos::Duration now);
+  // Removes the commands that have waited too long, and returns each with its refusal.
+  std::vector<std::pair<Ticket*, pb::CommandError>> take_expired_commands(paxos::Duration now);
+
+  // For the controller's commands and cluster operations, which do not wait and delay no admission.
+  std::optional<pb::CommandError> check_exempt_command(const pb::Command& command);
+  // Counts a command that is in the log without having been queued.
+  void add_unresolved_command(const pb::Command& command, Ticket& ticket, bool is_exempt);
+  // Must be called once for each unresolved command. `fuel_used` is 0 if it is unknown.
+  void charge_result(const Ticket& ticket, const pb::CommandResult& result, uint64_t fuel_used, paxos::Duration now);
+
+ private:
+  struct Work {
+    uint64_t command_count = 0;
+    uint64_t size_bytes = 0;
+    uint64_t fuel = 0;
+  };
+  struct Flow {
+    std::string principal;
+    bool is_priority;
+    TokenBucket fault_tokens;
+    uint64_t window_size;  // Unresolved commands. No fuel limit bounds the cost of a command that crashes workers.
+    std::deque<Ticket*> queue{};
+    Work queued{};
+    Work unresolved{};
+    Work exempt{};
+    uint64_t virtual_fuel = 0;
+    bool is_recently_used = true;
+  };
+
+  Flow& get_flow(const pb::Command& command);
+  Work get_work(const Ticket& ticket) const;
+  bool is_within_limits(const Work& work, const Ticket& ticket, uint64_t percent) const;
+  Ticket* pop_ticket(Flow& flow);
+  void count_unresolved(const Ticket& ticket);
+  void remove_idle_flows(paxos::Duration now);
+
+  friend void add_work(Work& sum, const Work& summand, int sign) {
+    sum.command_count += sign * summand.command_count;
+    sum.size_bytes += sign * summand.size_bytes;
+    sum.fuel += sign * summand.fuel;
+  }
+
+  const Settings& settings_;
+  std::map<std::pair<std::string, bool>, Flow> flows_;
+  std::vector<Flow*> waiting_flows_;
+  std::array<Work, 2> queued_{};  // Indexed by Flow::is_priority.
+  Work unresolved_;
+  uint64_t virtual_fuel_ = 0;  // Of the flow served last. A flow saves no credit while it is idle.
+  paxos::Duration next_sweep_time_{};
+};
+
+}  // namespace clustermap::replica

@@ -1,0 +1,151 @@
+#include "replica/admission_queue.h"
+
+#include <gtest/gtest.h>
+
+#include <list>
+
+namespace clustermap::replica {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint64_t kSmallFuel = 250'000;
+constexpr uint64_t kLargestFuel = 100'000'000;
+
+class AdmissionQueueTest : public testing::Test {
+ protected:
+  struct Request : AdmissionQueue::Ticket {
+    pb::Command command;
+  };
+
+  // Returns the code of the refusal, or an empty string.
+  std::string push_command(const std::string& principal, uint64_t fuel_limit = kSmallFuel, bool is_priority = false,
+                           size_t body_size = 100) {
+    pb::Command command;
+    command.set_principal(principal);
+    command.set_fuel_limit(fuel_limit);
+    command.set_is_priority(is_priority);
+    command.set_body(std::string(body_size, ' '));
+    Request& request = requests.emplace_back(AdmissionQueue::Ticket(command), command);
+    return queue.push_command(command, request, now).value_or(pb::CommandError()).code();
+  }
+
+  // Returns the principals of the commands that enter the log.
+  std::string take_commands() {
+    std::string principals;
+    while (AdmissionQueue::Ticket* ticket = queue.take_command(now)) {
+      principals += log.emplace_back(static_cast<Request*>(ticket))->command.principal();
+    }
+    return principals;
+  }
+
+  // Resolves the oldest command of the log. An empty `fault_kind` applies it.
+  void resolve_command(const std::string& fault_kind = "", uint64_t fuel_used = 0) {
+    pb::CommandResult result;
+    if (fault_kind == "timeout") {
+      *result.mutable_error() = make_error(ErrorCode::kTimeout, "");
+    } else if (!fault_kind.empty()) {
+      *result.mutable_error() = make_fault(fault_kind, "", "");
+    }
+    queue.charge_result(*log.at(0), result, fuel_used, now);
+    log.pop_front();
+  }
+
+  void run_commands(int count, const std::string& fault_kind, uint64_t fuel_limit = kSmallFuel) {
+    for (int index = 0; index < count; ++index) {
+      ASSERT_EQ(push_command("s", fuel_limit), "");
+      ASSERT_EQ(take_commands(), "s");
+      resolve_command(fault_kind);
+    }
+  }
+
+  Settings settings;
+  AdmissionQueue queue{settings};
+  std::list<Request> requests;
+  std::deque<Request*> log;
+  paxos::Duration now{};
+};
+
+TEST_F(AdmissionQueueTest, OneLargestCommandIsUnresolvedAtATimeAndSmallOnesPassTheOthers) {
+  for (const char* principal : {"a", "a", "a", "b", "b"}) ASSERT_EQ(push_command(principal, kLargestFuel), "");
+  EXPECT_EQ(take_commands(), "a");
+  push_command("c");
+  EXPECT_EQ(take_commands(), "c");
+  resolve_command();
+  EXPECT_EQ(take_commands(), "b");
+}
+
+TEST_F(AdmissionQueueTest, AFenceHasAReserveWhenEveryOtherCommandWaits) {
+  push_command("a", kLargestFuel);
+  push_command("b", 33'400'000);
+  EXPECT_EQ(take_commands(), "ba");
+  push_command("d");
+  push_command("a", kSmallFuel, /*is_priority=*/true);
+  EXPECT_EQ(take_commands(), "a");
+  EXPECT_TRUE(log.back()->command.is_priority());
+}
+
+TEST_F(AdmissionQueueTest, AFloodOfSmallCommandsDoesNotStarveALargeOne) {
+  for (int index = 0; index < 10'000; ++index) push_command("s");
+  for (take_commands(); log.size() < 399; take_commands()) resolve_command();
+  push_command("L", kLargestFuel);
+  int resolved_count = 0;
+  for (; take_commands().find('L') == std::string::npos; ++resolved_count) resolve_command();
+  EXPECT_LT(resolved_count, 1000);
+}
+
+TEST_F(AdmissionQueueTest, AFullQueueRefusesOnlyItsOwnFlow) {
+  for (int index = 0; index < 16; ++index) ASSERT_EQ(push_command("a", kLargestFuel, false, 1 << 20), "");
+  EXPECT_EQ(push_command("a"), "overloaded");
+  EXPECT_EQ(push_command("a", kSmallFuel, /*is_priority=*/true), "");
+  EXPECT_EQ(push_command("b"), "");
+}
+
+TEST_F(AdmissionQueueTest, RefusesACommandThatHasWaitedForTheResultTimeout) {
+  for (int index = 0; index < 2; ++index) push_command("a", kLargestFuel);
+  take_commands();
+  EXPECT_TRUE(queue.take_expired_commands(settings.result_timeout - 1ms).empty());
+  EXPECT_EQ(queue.take_expired_commands(settings.result_timeout).at(0).second.code(), "overloaded");
+}
+
+TEST_F(AdmissionQueueTest, FewOfManyConcurrentWorkerCrashesEnterTheLog) {
+  for (int index = 0; index < 1000; ++index) push_command("s");
+  int crash_count = 0;
+  for (take_commands(); !log.empty(); take_commands(), ++crash_count) resolve_command("sandbox_failure");
+  EXPECT_EQ(crash_count, 32);
+  EXPECT_EQ(queue.take_expired_commands(now).size(), 968);
+}
+
+TEST_F(AdmissionQueueTest, FaultsDelayOneCommandOfTheFlowAndRefuseTheOthers) {
+  run_commands(5, "sandbox_failure");
+  EXPECT_EQ(push_command("s"), "");
+  EXPECT_EQ(push_command("s"), "fault_rate_limited");
+  push_command("o");
+  push_command("s", kSmallFuel, /*is_priority=*/true);
+  EXPECT_EQ(take_commands(), "os");
+  now += 2600ms;
+  EXPECT_EQ(take_commands(), "");
+  now += 100ms;
+  EXPECT_EQ(take_commands(), "s");
+}
+
+TEST_F(AdmissionQueueTest, DoesNotChargeForAnOrdinaryTrap) { run_commands(10'000, "abort"); }
+
+TEST_F(AdmissionQueueTest, NeverLimitsASmallShareOfFaults) {
+  for (int round = 0; round < 1000; ++round) {
+    run_commands(1, round % 12 == 0 ? "sandbox_failure" : "abort");
+    run_commands(49, "");
+  }
+}
+
+TEST_F(AdmissionQueueTest, ChargesTheFuelThatWasUsedOrElseTheLimit) {
+  run_commands(100, "fuel_exhausted");
+  push_command("s", kLargestFuel);
+  take_commands();
+  resolve_command("fuel_exhausted", kSmallFuel);
+  run_commands(1, "timeout", kLargestFuel);
+  EXPECT_EQ(push_command("s"), "fault_rate_limited");
+}
+
+}  // namespace
+}  // namespace clustermap::replica
