@@ -55,6 +55,14 @@ class ConfigFile {
     return *endpoint;
   }
 
+  std::vector<net::Endpoint> get_endpoints(std::string_view key, EndpointParser parser) const {
+    std::vector<net::Endpoint> endpoints(get_value<toml::array>(key, "a list of \"HOST:PORT\"").size());
+    for (size_t index = 0; index < endpoints.size(); ++index) {
+      endpoints[index] = get_endpoint(fmt::format("{}[{}]", key, index), parser);
+    }
+    return endpoints;
+  }
+
   RoleSettings get_role_settings(std::string_view role) const {
     std::map<std::string, int64_t> values;
     if (has_key(role)) {
@@ -108,8 +116,9 @@ void RoleSettings::reject_unknown_settings() const {
 }
 
 NodeConfig load_node_config(const std::filesystem::path& file) {
-  const ConfigFile source(file, {"cluster_id", "member_id", "listen", "members", "joins_cluster", "admin_token_sha256",
-                                 "ca_file", "identity_file", "replica", "gateway", "relay", "controller"});
+  const ConfigFile source(
+      file, {"cluster_id", "member_id", "listen", "members", "joins_cluster", "admin_token_sha256", "ca_file",
+             "identity_file", "replica", "gateway", "relay", "controller", "upstream_relays"});
   NodeConfig config;
   config.file = source.get_file();
   config.cluster_id = source.get_string("cluster_id");
@@ -121,6 +130,10 @@ NodeConfig load_node_config(const std::filesystem::path& file) {
   if (source.has_key("member_id")) read_member_keys(source, config);
   config.listen =
       source.get_endpoint("listen", config.member_id == 0 ? net::parse_endpoint : net::parse_member_endpoint);
+  if (source.has_key("upstream_relays")) {
+    if (config.member_id != 0) source.throw_error("upstream_relays", "a member's relays are fed by its own replica");
+    config.upstream_relays = source.get_endpoints("upstream_relays", net::parse_endpoint);
+  }
   config.tls = {source.get_path("ca_file"), source.get_path("identity_file")};
   config.data_directory = config.file.parent_path() / "data";
   config.module_directory = config.data_directory / "modules";
@@ -137,11 +150,8 @@ NodeConfig load_node_config(const std::filesystem::path& file) {
 ClientConfig load_client_config(const std::filesystem::path& file) {
   const ConfigFile source(file, {"cluster_id", "members", "ca_file", "token_file"});
   ClientConfig config{.cluster_id = source.get_string("cluster_id"), .ca_file = source.get_path("ca_file")};
-  const size_t member_count = source.get_value<toml::array>("members", "a list of \"HOST:PORT\"").size();
-  if (member_count == 0) source.throw_error("members", "expected at least one member");
-  for (size_t index = 0; index < member_count; ++index) {
-    config.members.push_back(source.get_endpoint(fmt::format("members[{}]", index)));
-  }
+  config.members = source.get_endpoints("members", net::parse_member_endpoint);
+  if (config.members.empty()) source.throw_error("members", "expected at least one member");
   if (source.has_key("token_file")) config.token_file = source.get_path("token_file");
   return config;
 }

@@ -38,6 +38,8 @@ struct NodeConfig {
   net::Endpoint listen;
   // Peer addresses of the first configuration. With `joins_cluster`, and for a relay: the members to contact first.
   std::map<MemberId, net::Endpoint> members;
+  // Of a relay: the subscriber ports that feed it. If it is empty, a replica does.
+  std::vector<net::Endpoint> upstream_relays;
   bool joins_cluster = false;      // Added to a running cluster; never bootstraps one.
   std::string admin_token_sha256;  // 32 bytes; used only to bootstrap.
   net::TlsFiles tls;

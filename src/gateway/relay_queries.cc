@@ -1,5 +1,9 @@
 #include "gateway/relay_queries.h"
 
+#include <fmt/format.h>
+
+#include "feed/metrics.h"
+
 namespace clustermap::gateway {
 
 using namespace std::chrono_literals;
@@ -33,8 +37,7 @@ std::set<RelayQueries::ProcessId> RelayQueries::get_processes() const {
 std::map<std::string, double> RelayQueries::get_metrics(MemberId member_id) const {
   std::map<std::string, double> sums;
   for (const auto& [id, process] : processes_) {
-    if (id.first != member_id) continue;
-    for (const auto& [name, value] : process.metrics_answer.metrics()) sums[name] += value;
+    if (id.first == member_id) feed::add_metrics(sums, process.metrics_answer.metrics());
   }
   return sums;
 }
@@ -42,11 +45,34 @@ std::map<std::string, double> RelayQueries::get_metrics(MemberId member_id) cons
 double RelayQueries::get_max_subscriber_count() const {
   double count = 0;
   for (const auto& [id, process] : processes_) {
-    const auto& metrics = process.metrics_answer.metrics();
-    if (const auto entry = metrics.find("relay_subscribers"); entry != metrics.end())
-      count = std::max(count, entry->second);
+    // A version 1 relay reports only the second, and has no relays below it.
+    count = std::max(count, process.find_metric("relay_process_subscribers_max")
+                                .value_or(process.find_metric("relay_subscribers").value_or(0)));
   }
   return count;
+}
+
+std::optional<pb::ReplicaStatus::Warning> RelayQueries::find_divergence_warning() const {
+  double count = 0;
+  std::string example = "see the log of the relays below the members";
+  for (const auto& [id, process] : processes_) {
+    count += process.find_metric("relay_diverged_subscribers").value_or(0);
+    if (!process.metrics_answer.diverged_subscriber().empty()) example = process.metrics_answer.diverged_subscriber();
+  }
+  if (count == 0) return std::nullopt;
+  pb::ReplicaStatus::Warning warning;
+  warning.set_code("subscriber_diverged");
+  warning.set_message(
+      fmt::format("subscribers hold an epoch that is not in this cluster's history, and stay stale: {}", example));
+  warning.set_remedy(
+      "after a restore, restore again with --cache or --min-epoch above that epoch; otherwise delete the cache of each "
+      "such subscriber and restart it");
+  return warning;
+}
+
+std::optional<double> RelayQueries::Process::find_metric(const std::string& name) const {
+  const auto entry = metrics_answer.metrics().find(name);
+  return entry == metrics_answer.metrics().end() ? std::nullopt : std::optional(entry->second);
 }
 
 void RelayQueries::repeat_query(Query& query, std::chrono::milliseconds interval) {

@@ -35,6 +35,8 @@ class RelayQueries {
   std::map<std::string, double> get_metrics(MemberId member_id) const;
   // Of the busiest process.
   double get_max_subscriber_count() const;
+  // Present if any relay of the cluster has a subscriber of another history.
+  std::optional<pb::ReplicaStatus::Warning> find_divergence_warning() const;
 
  private:
   struct Query {
@@ -48,6 +50,8 @@ class RelayQueries {
   struct Process {
     pb::RelayAnswer metrics_answer;
     net::Clock::time_point answer_time;
+
+    std::optional<double> find_metric(const std::string& name) const;
   };
 
   void repeat_query(Query& query, std::chrono::milliseconds interval);

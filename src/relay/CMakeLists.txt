@@ -1,1 +1,1 @@
-add_clustermap_library(relay USES map replica_client LINKS Boost::headers spdlog::spdlog OpenSSL::Crypto)
+add_clustermap_library(relay USES replica_client client LINKS OpenSSL::Crypto)

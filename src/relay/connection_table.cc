@@ -17,9 +17,8 @@ namespace clustermap::relay {
 namespace {
 
 using namespace std::chrono_literals;
-using Phase = Subscriber::Phase;
+using Stage = Connection::Stage;
 
-constexpr size_t kMaxRequestBytes = 4096;
 constexpr int kMaxKernelUnsentBytes = 32 << 10;
 constexpr size_t kAcceptsPerEvent = 512;
 constexpr auto kPollBudget = 500us;
@@ -70,19 +69,18 @@ bool has_daemon_hint(int descriptor) {
 }
 
 template <typename Queue>
-void start_timeout(Queue& queue, Subscriber& subscriber) {
-  subscriber.timeout_start_time = net::Clock::now();
-  queue.push_back(subscriber);
+void start_timeout(Queue& queue, Connection& connection) {
+  connection.timeout_start_time = net::Clock::now();
+  queue.push_back(connection);
 }
 
 }  // namespace
 
 ConnectionTable::ConnectionTable(net::EventLoop& loop, const NodeConfig& config, const Settings& settings,
-                                 Counters& counters, Handlers handlers)
+                                 net::TlsContext& tls_context, feed::Publisher& publisher)
     : settings_(settings),
-      counters_(counters),
-      handlers_(std::move(handlers)),
-      tls_context_(config.tls, net::TlsContext::Mode::kServer),
+      tls_context_(tls_context),
+      publisher_(publisher),
       listener_descriptor_(open_listener(config, settings)),
       epoll_descriptor_(::epoll_create1(EPOLL_CLOEXEC)),
       timeout_timer_(loop),
@@ -103,31 +101,19 @@ void ConnectionTable::start_accepting() {
   update_listener();
 }
 
-Subscriber* ConnectionTable::find_subscriber(SubscriberId id) const {
-  const auto entry = subscribers_.find(id);
-  return entry == subscribers_.end() ? nullptr : entry->second.get();
+void ConnectionTable::follow_phase(Connection& connection) {
+  const bool is_admitted = connection.phase == Connection::Phase::kAdmitted;
+  set_stage(connection, is_admitted ? Stage::kAdmitted : Stage::kClosing);
+  if (!is_admitted) start_timeout(closing_, connection);
 }
 
-void ConnectionTable::mark_admitted(Subscriber& subscriber) { set_phase(subscriber, Phase::kAdmitted); }
-
-void ConnectionTable::mark_closing(Subscriber& subscriber) {
-  set_phase(subscriber, Phase::kClosing);
-  start_timeout(closing_, subscriber);
-}
-
-bool ConnectionTable::write_bytes(Subscriber& subscriber, std::string_view bytes) {
-  ++counters_.write_count;
-  counters_.sent_bytes += bytes.size();
-  if (!subscriber.socket.write_bytes(bytes)) {
-    close_connection(subscriber);
-    return false;
-  }
-  update_blocked_state(subscriber);
-  return !subscriber.is_blocked;
+void ConnectionTable::write_bytes(Connection& connection, std::string_view bytes) {
+  if (!connection.socket.write_bytes(bytes)) return close_connection(connection);
+  update_blocked_state(connection);
 }
 
 void ConnectionTable::poll_sockets() {
-  const TimePoint deadline = net::Clock::now() + kPollBudget;
+  const net::Clock::time_point deadline = net::Clock::now() + kPollBudget;
   epoll_event event{};
   while (::epoll_wait(epoll_descriptor_, &event, 1, 0) == 1) {
     handle_event(event);
@@ -137,15 +123,15 @@ void ConnectionTable::poll_sockets() {
 }
 
 void ConnectionTable::handle_event(const epoll_event& event) {
-  auto* subscriber = static_cast<Subscriber*>(event.data.ptr);
-  if (subscriber == nullptr) return accept_connections();
-  if (subscriber->phase == Phase::kAccepted) return queue_handshake(*subscriber);
-  if (subscriber->phase == Phase::kQueued) return close_connection(*subscriber);
+  auto* connection = static_cast<Connection*>(event.data.ptr);
+  if (connection == nullptr) return accept_connections();
+  if (connection->stage == Stage::kAccepted) return queue_handshake(*connection);
+  if (connection->stage == Stage::kQueued) return close_connection(*connection);
   if ((event.events & EPOLLOUT) != 0) {
-    if (!subscriber->socket.flush_output()) return close_connection(*subscriber);
-    update_blocked_state(*subscriber);
+    if (!connection->socket.flush_output()) return close_connection(*connection);
+    update_blocked_state(*connection);
   }
-  if (event.events != EPOLLOUT) read_requests(*subscriber);
+  if (event.events != EPOLLOUT) read_requests(*connection);
 }
 
 // The listener gets one turn among all readable sockets, so it accepts several connections in each.
@@ -161,13 +147,13 @@ bool ConnectionTable::accept_connection() {
   const int descriptor = ::accept4(listener_descriptor_, reinterpret_cast<sockaddr*>(&address), &address_size,
                                    SOCK_NONBLOCK | SOCK_CLOEXEC);
   if (descriptor >= 0) {
-    auto subscriber = std::make_unique<Subscriber>(next_id_, tls_context_.get_current(), descriptor);
-    subscriber->identity.address = to_socket_address(address);
-    subscriber->connected_at_ms = net::get_unix_time_ms();
-    watch_descriptor(EPOLL_CTL_ADD, descriptor, EPOLLIN, subscriber.get());
-    start_timeout(handshaking_, *subscriber);
+    auto connection = std::make_unique<Connection>(tls_context_.get_current(), descriptor);
+    connection->identity.address = to_socket_address(address);
+    watch_descriptor(EPOLL_CTL_ADD, descriptor, EPOLLIN, connection.get());
+    start_timeout(handshaking_, *connection);
     ++unstarted_count_;
-    subscribers_.emplace(next_id_++, std::move(subscriber));
+    const Connection* key = connection.get();
+    connections_.emplace(key, std::move(connection));
   } else if (errno != EAGAIN && errno != ECONNABORTED) {
     spdlog::warn("accept_failed error={}", std::system_category().message(errno));
     has_accept_failed_ = true;
@@ -176,78 +162,79 @@ bool ConnectionTable::accept_connection() {
   return descriptor >= 0;
 }
 
-void ConnectionTable::queue_handshake(Subscriber& subscriber) {
-  set_phase(subscriber, Phase::kQueued);
-  queued_.insert(has_daemon_hint(subscriber.socket.get_descriptor()) ? queued_.begin() : queued_.end(), subscriber);
-  watch_descriptor(EPOLL_CTL_MOD, subscriber.socket.get_descriptor(), EPOLLRDHUP, &subscriber);
+void ConnectionTable::queue_handshake(Connection& connection) {
+  set_stage(connection, Stage::kQueued);
+  queued_.insert(has_daemon_hint(connection.socket.get_descriptor()) ? queued_.begin() : queued_.end(), connection);
+  watch_descriptor(EPOLL_CTL_MOD, connection.socket.get_descriptor(), EPOLLRDHUP, &connection);
 }
 
-void ConnectionTable::start_handshake(Subscriber& subscriber) {
-  set_phase(subscriber, Phase::kHandshaking);
-  start_timeout(handshaking_, subscriber);
-  watch_descriptor(EPOLL_CTL_MOD, subscriber.socket.get_descriptor(), EPOLLIN, &subscriber);
+void ConnectionTable::start_handshake(Connection& connection) {
+  set_stage(connection, Stage::kHandshaking);
+  start_timeout(handshaking_, connection);
+  watch_descriptor(EPOLL_CTL_MOD, connection.socket.get_descriptor(), EPOLLIN, &connection);
 }
 
 void ConnectionTable::start_queued_handshakes() {
   while (!queued_.empty() && get_handshake_count() < settings_.max_handshakes) start_handshake(queued_.front());
 }
 
-void ConnectionTable::read_requests(Subscriber& subscriber) {
-  input_buffer_.assign(subscriber.partial_request);
-  if (const Status status = subscriber.socket.read_available(input_buffer_); !status) {
-    spdlog::debug("subscriber_closed address={} reason={}", map::format_socket_address(subscriber.identity.address),
+void ConnectionTable::read_requests(Connection& connection) {
+  input_buffer_.assign(connection.partial_request);
+  if (const Status status = connection.socket.read_available(input_buffer_); !status) {
+    spdlog::debug("subscriber_closed address={} reason={}", map::format_socket_address(connection.identity.address),
                   status.error().message);
-    return close_connection(subscriber);
+    return close_connection(connection);
   }
-  update_blocked_state(subscriber);
-  if (subscriber.phase == Phase::kHandshaking && subscriber.socket.is_established()) {
-    subscriber.phase = Phase::kAwaitingHello;
-    handlers_.on_established(subscriber);
+  update_blocked_state(connection);
+  if (connection.stage == Stage::kHandshaking && connection.socket.is_established()) {
+    connection.stage = Stage::kEstablished;
+    publisher_.add_downstream(connection);
   }
   std::string_view input = input_buffer_;
-  if (const Status status = dispatch_requests(subscriber, input); !status) {
-    handlers_.on_invalid_input(subscriber, status.error());
+  if (const Status status = dispatch_requests(connection, input); !status) {
+    publisher_.disconnect_downstream(connection, status.error());
   }
-  subscriber.partial_request = subscriber.phase < Phase::kClosing ? input : std::string_view();
+  connection.partial_request = connection.stage < Stage::kClosing ? input : std::string_view();
 }
 
-Status ConnectionTable::dispatch_requests(Subscriber& subscriber, std::string_view& input) {
+Status ConnectionTable::dispatch_requests(Connection& connection, std::string_view& input) {
   pb::SubscriberRequest request;
-  while (subscriber.phase < Phase::kClosing) {
-    const auto payload = take_frame(input, kMaxRequestBytes);
+  while (connection.stage < Stage::kClosing) {
+    const bool may_report = connection.stage == Stage::kAdmitted && connection.identity.is_forwarder();
+    const auto payload = take_frame(input, may_report ? kMaxDownstreamReportBytes : kMaxSubscriberRequestBytes);
     if (!payload) return Error{ErrorCode::kMalformed, payload.error().message};
     if (!*payload) break;
     if (!parse_message(**payload, request)) return Error{ErrorCode::kMalformed, "a frame is not a SubscriberRequest"};
-    if (!subscriber.request_bucket.try_take_tokens(1, net::Clock::now())) {
+    if (!connection.request_bucket.try_take_tokens(1, net::Clock::now())) {
       return Error{ErrorCode::kOverloaded, "the connection exceeds the request rate limit"};
     }
-    if (Status status = handlers_.on_request(subscriber, request); !status) return status;
+    publisher_.handle_request(connection, request);
   }
   return {};
 }
 
-void ConnectionTable::update_blocked_state(Subscriber& subscriber) {
-  if (subscriber.is_blocked == subscriber.socket.needs_flush()) return;
-  subscriber.is_blocked = !subscriber.is_blocked;
-  watch_descriptor(EPOLL_CTL_MOD, subscriber.socket.get_descriptor(),
-                   subscriber.is_blocked ? EPOLLIN | EPOLLOUT : EPOLLIN, &subscriber);
-  if (subscriber.phase == Phase::kAdmitted) {
-    subscriber.timeout_hook.unlink();
-    if (subscriber.is_blocked) start_timeout(blocked_, subscriber);
+void ConnectionTable::update_blocked_state(Connection& connection) {
+  if (connection.is_blocked == connection.socket.needs_flush()) return;
+  connection.is_blocked = !connection.is_blocked;
+  watch_descriptor(EPOLL_CTL_MOD, connection.socket.get_descriptor(),
+                   connection.is_blocked ? EPOLLIN | EPOLLOUT : EPOLLIN, &connection);
+  if (connection.stage == Stage::kAdmitted) {
+    connection.timeout_hook.unlink();
+    if (connection.is_blocked) start_timeout(blocked_, connection);
   }
-  if (!subscriber.is_blocked) handlers_.on_unblocked(subscriber);
+  if (!connection.is_blocked && connection.stage >= Stage::kEstablished) publisher_.resume_feed(connection);
 }
 
 void ConnectionTable::update_listener() {
   const bool should_accept = is_started_ && !has_accept_failed_ &&
-                             subscribers_.size() < settings_.max_subscribers + settings_.max_handshakes &&
+                             connections_.size() < settings_.publisher.max_subscribers + settings_.max_handshakes &&
                              unstarted_count_ < kConnectionsPerHandshake * settings_.max_handshakes;
   if (std::exchange(is_accepting_, should_accept) == should_accept) return;
   watch_descriptor(EPOLL_CTL_MOD, listener_descriptor_, should_accept ? uint32_t{EPOLLIN} : 0, nullptr);
 }
 
-void ConnectionTable::watch_descriptor(int operation, int descriptor, uint32_t events, Subscriber* subscriber) const {
-  epoll_event event{.events = events, .data = {.ptr = subscriber}};
+void ConnectionTable::watch_descriptor(int operation, int descriptor, uint32_t events, Connection* connection) const {
+  epoll_event event{.events = events, .data = {.ptr = connection}};
   if (::epoll_ctl(epoll_descriptor_, operation, descriptor, &event) != 0) {
     throw std::system_error(errno, std::system_category(), "epoll_ctl failed");
   }
@@ -264,34 +251,30 @@ void ConnectionTable::enforce_timeouts() {
 }
 
 void ConnectionTable::close_expired(TimeoutQueue& queue, net::Clock::duration timeout) {
-  const TimePoint now = net::Clock::now();
+  const net::Clock::time_point now = net::Clock::now();
   while (!queue.empty() && queue.front().timeout_start_time + timeout <= now) {
-    ++counters_.timeout_count;
+    ++publisher_.get_counters().timeout_count;
     close_connection(queue.front());
   }
 }
 
-void ConnectionTable::close_connection(Subscriber& subscriber) {
-  closed_subscribers_.push_back(std::move(subscribers_.extract(subscriber.id).mapped()));
-  set_phase(subscriber, Phase::kClosed);
-  subscriber.send_hook.unlink();
-  subscriber.snapshot_hook.unlink();
-  watch_descriptor(EPOLL_CTL_DEL, subscriber.socket.get_descriptor(), 0, nullptr);
-  if (closed_subscribers_.size() == 1) deletion_timer_.start_once(0s, [this] { closed_subscribers_.clear(); });
+void ConnectionTable::close_connection(Connection& connection) {
+  closed_connections_.push_back(std::move(connections_.extract(&connection).mapped()));
+  if (connection.stage >= Stage::kEstablished) publisher_.remove_downstream(connection);
+  set_stage(connection, Stage::kClosed);
+  watch_descriptor(EPOLL_CTL_DEL, connection.socket.get_descriptor(), 0, nullptr);
+  if (closed_connections_.size() == 1) deletion_timer_.start_once(0s, [this] { closed_connections_.clear(); });
 }
 
-void ConnectionTable::set_phase(Subscriber& subscriber, Phase phase) {
-  if (subscriber.phase < Phase::kHandshaking && phase >= Phase::kHandshaking) --unstarted_count_;
-  if (std::exchange(subscriber.phase, phase) == Phase::kAdmitted) {
-    --admitted_count_;
-    handlers_.on_feed_end(subscriber);
-  }
-  if (phase == Phase::kAdmitted) ++admitted_count_;
-  subscriber.timeout_hook.unlink();
+void ConnectionTable::set_stage(Connection& connection, Stage stage) {
+  if (connection.stage < Stage::kHandshaking && stage >= Stage::kHandshaking) --unstarted_count_;
+  if (std::exchange(connection.stage, stage) == Stage::kAdmitted) --admitted_count_;
+  if (stage == Stage::kAdmitted) ++admitted_count_;
+  connection.timeout_hook.unlink();
   update_listener();
 }
 
 // Closing connections count too.
-size_t ConnectionTable::get_handshake_count() const { return subscribers_.size() - admitted_count_ - unstarted_count_; }
+size_t ConnectionTable::get_handshake_count() const { return connections_.size() - admitted_count_ - unstarted_count_; }
 
 }  // namespace clustermap::relay

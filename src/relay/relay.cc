@@ -1,183 +1,119 @@
 #include "relay/relay.h"
 
-#include <spdlog/spdlog.h>
+#include <fmt/format.h>
+#include <openssl/rand.h>
 
 #include <csignal>
 
-#include "relay/admission.h"
-#include "relay/history_loader.h"
-#include "relay/notice_forwarder.h"
-#include "relay/past_epoch_service.h"
-#include "relay/queries.h"
+#include "net/agent_credential.h"
+#include "relay/connection_table.h"
+#include "relay/relay_upstream.h"
+#include "relay/replica_upstream.h"
 
 namespace clustermap::relay {
 namespace {
 
-using Phase = Subscriber::Phase;
+using namespace std::chrono_literals;
 
 // Connections wait this long for the relay's first epoch before they are refused.
-constexpr std::chrono::seconds kStartupTimeout(2);
+constexpr auto kStartupTimeout = 2s;
+constexpr auto kStartupPollInterval = 5ms;
+constexpr int kChallengeBytes = 32;
+constexpr std::string_view kRelayCertificatePrefix = "relay-";
 
-// Connects the replica's feed to the subscribers, and their requests to the parts that serve them.
-class Relay {
+// Runs a feed::Publisher on an event loop and TLS sockets.
+class Relay final : public feed::PublisherHost {
  public:
   Relay(net::EventLoop& loop, const NodeConfig& config)
-      : cluster_id_(config.cluster_id),
-        settings_(load_settings(config)),
-        replica_(loop, config, pb::ROLE_RELAY, kPublishedSections,
-                 {.on_snapshot = std::bind_front(&Relay::handle_snapshot, this),
-                  .on_update = std::bind_front(&Relay::handle_update, this),
-                  .on_status = std::bind_front(&Relay::update_status, this),
-                  .on_routed_message = std::bind_front(&Relay::handle_query, this)}),
-        history_(settings_.history_bytes),
-        history_loader_(replica_, settings_, history_, [this] { distributor_.set_history_loading(false); }),
-        snapshots_(replica_.get_state(), history_, counters_),
-        connections_(loop, config, settings_, counters_,
-                     {.on_established = std::bind_front(&Relay::send_greeting, this),
-                      .on_request = std::bind_front(&Relay::handle_request, this),
-                      .on_invalid_input = std::bind_front(&Distributor::disconnect_subscriber, &distributor_),
-                      .on_unblocked = std::bind_front(&Distributor::resume_feed, &distributor_),
-                      .on_feed_end = std::bind_front(&SubscriberIndex::remove_subscriber, &index_)}),
-        distributor_(loop, settings_, counters_, connections_, index_, history_, snapshots_),
-        notices_(loop, counters_, std::bind_front(&ReplicaClient::send_routed_message, &replica_)),
-        past_epochs_(replica_, connections_, distributor_),
+      : settings_(load_settings(config)),
+        tls_context_(config.tls, net::TlsContext::Mode::kServerWithOptionalPeer),
+        upstream_(create_upstream(loop, config)),
+        publisher_(make_publisher_settings(), *this, *upstream_),
+        connections_(loop, config, settings_, tls_context_, publisher_),
+        slice_timer_(loop),
         startup_timer_(loop) {
-    startup_timer_.start_once(kStartupTimeout, [this] { connections_.start_accepting(); });
+    startup_timer_.start_periodic(kStartupPollInterval, [this, deadline = net::Clock::now() + kStartupTimeout] {
+      if (upstream_->get_state().epoch == 0 && net::Clock::now() < deadline) return;
+      connections_.start_accepting();
+      startup_timer_.cancel();
+    });
+  }
+
+  feed::TimePoint get_time() const override { return os::BootClock::now(); }
+  int64_t get_unix_time_ms() const override { return net::get_unix_time_ms(); }
+
+  void schedule_slice(feed::TimePoint time) override {
+    slice_timer_.start_once(time - get_time(), [this] { publisher_.run_slice(); });
+  }
+
+  void write_bytes(feed::Downstream& downstream, std::string_view bytes) override {
+    connections_.write_bytes(static_cast<Connection&>(downstream), bytes);
+  }
+
+  std::optional<bool> sample_loss(feed::Downstream& downstream, feed::Duration time_since_write) override {
+    return static_cast<Connection&>(downstream).sample_loss(time_since_write);
+  }
+
+  void handle_phase_change(feed::Downstream& downstream) override {
+    connections_.follow_phase(static_cast<Connection&>(downstream));
+  }
+
+  void end_output(feed::Downstream& downstream) override { static_cast<Connection&>(downstream).end_output(); }
+
+  std::string create_challenge() override {
+    std::string challenge(kChallengeBytes, '\0');
+    if (RAND_bytes(reinterpret_cast<unsigned char*>(challenge.data()), kChallengeBytes) != 1) {
+      throw std::runtime_error("the random number generator failed");
+    }
+    return challenge;
+  }
+
+  std::string_view get_channel_binding(const feed::Downstream& downstream) const override {
+    return static_cast<const Connection&>(downstream).socket.get_channel_binding();
+  }
+
+  Status check_relay_certificate(const feed::Downstream& relay) override {
+    const net::PeerIdentity& peer = static_cast<const Connection&>(relay).socket.get_peer();
+    if (peer.name != std::string(kRelayCertificatePrefix) + relay.identity.name) {
+      return Error{ErrorCode::kUnauthenticated, fmt::format("relay_name is {:?}, but the TLS certificate is for {:?}",
+                                                            relay.identity.name, peer.name)};
+    }
+    return tls_context_.check_peer(peer, &upstream_->get_state().records);
+  }
+
+  Status check_own_certificate() override {
+    return tls_context_.check_peer(net::PeerIdentity(tls_context_.get_own_identity()), &upstream_->get_state().records);
+  }
+
+  std::string issue_agent_credential(const feed::Identity& agent) override {
+    return net::issue_agent_credential(tls_context_.get_current(), settings_.publisher.cluster_id, agent.name,
+                                       agent.public_key, get_unix_time_ms());
   }
 
  private:
-  void handle_snapshot() {
-    const EpochState& state = replica_.get_state();
-    history_.reset_to_epoch(state.epoch, state.hash);
-    snapshots_.clear_snapshots();
-    distributor_.set_history_loading(true);
-    history_loader_.start_loading();
-    distributor_.publish_epoch();
-    enforce_access(index_.find_by_key_prefix(""));
-    update_status();
+  // Empty on a member.
+  std::string get_relay_name() {
+    const std::string& name = tls_context_.get_own_identity().name;
+    return name.starts_with(kRelayCertificatePrefix) ? name.substr(kRelayCertificatePrefix.size()) : "";
   }
 
-  // publish_epoch() writes nothing before the next loop iteration, so no subscriber receives the epoch that ends its
-  // access.
-  void handle_update(const pb::StateUpdate& update) {
-    if (!update.has_delta()) return;
-    if (!history_.append_delta(update.delta(), replica_.get_state().digests)) return handle_snapshot();
-    distributor_.publish_epoch();
-    for (const pb::Write& write : update.delta().writes()) enforce_access(index_.find_affected(write.key()));
-    update_status();
+  feed::PublisherSettings make_publisher_settings() {
+    feed::PublisherSettings settings = settings_.publisher;
+    settings.relay_name = get_relay_name();
+    return settings;
   }
 
-  void update_status() {
-    distributor_.set_stale(replica_.is_stale());
-    if (replica_.get_state().epoch > 0) connections_.start_accepting();
+  std::unique_ptr<feed::Upstream> create_upstream(net::EventLoop& loop, const NodeConfig& config) {
+    if (config.upstream_relays.empty()) return std::make_unique<ReplicaUpstream>(loop, config, publisher_);
+    return std::make_unique<RelayUpstream>(loop, config, get_relay_name(), publisher_);
   }
 
-  void enforce_access(const std::vector<Subscriber*>& subscribers) {
-    for (Subscriber* subscriber : subscribers) {
-      const Status status = authorize_identity(replica_.get_state().records, subscriber->identity);
-      if (status) continue;
-      Error reason = status.error();
-      if (reason.code == ErrorCode::kUnauthenticated) reason.code = ErrorCode::kRevoked;
-      distributor_.disconnect_subscriber(*subscriber, reason);
-    }
-  }
-
-  void handle_query(const pb::RoutedMessage& message) {
-    pb::RelayQuery query;
-    if (!parse_message(message.payload(), query)) return;
-    pb::GatewayMessage answer;
-    *answer.mutable_relay_answer() = answer_query(query, index_, counters_, distributor_);
-    pb::RoutedMessage reply;
-    reply.set_scope(pb::RoutedMessage::CONNECTION);
-    reply.set_role(pb::ROLE_GATEWAY);
-    *reply.mutable_destination() = message.source();
-    reply.set_payload(answer.SerializeAsString());
-    replica_.send_routed_message(std::move(reply));
-  }
-
-  void send_greeting(Subscriber& subscriber) {
-    subscriber.challenge = create_challenge();
-    pb::RelayEvent event;
-    event.mutable_greeting()->set_challenge(subscriber.challenge);
-    event.mutable_greeting()->set_stale(replica_.is_stale());
-    distributor_.send_frame(subscriber, encode_event(event));
-  }
-
-  // A request of an unknown kind is ignored, so that later subscribers work with this relay.
-  Status handle_request(Subscriber& subscriber, const pb::SubscriberRequest& request) {
-    if (request.has_hello() != (subscriber.phase == Phase::kAwaitingHello)) {
-      return Error{ErrorCode::kMalformed, "the first request, and no other, must be a hello"};
-    }
-    if (request.has_hello()) return handle_hello(subscriber, request.hello());
-    if (subscriber.phase != Phase::kAdmitted) {
-      return Error{ErrorCode::kMalformed, "a request was sent before a heartbeat accepted the hello"};
-    }
-    if (request.has_get_past_epoch()) return past_epochs_.request_epoch(subscriber, request.get_past_epoch());
-    if (request.has_held_epoch())
-      subscriber.held_epoch = std::min<EpochNumber>(request.held_epoch(), subscriber.sent_epoch);
-    if (request.has_notice()) {
-      if (!subscriber.is_daemon) return Error{ErrorCode::kForbidden, "only a daemon may send a notice"};
-      notices_.forward_notice(subscriber.identity, request.notice());
-    }
-    return {};
-  }
-
-  Status handle_hello(Subscriber& subscriber, const pb::SubscriberHello& hello) {
-    if (Status status = authenticate_hello(hello, cluster_id_, subscriber.challenge); !status) return status;
-    subscriber.phase = Phase::kAuthorizing;
-    subscriber.is_daemon = hello.has_daemon_id();
-    if (hello.has_daemon_id()) subscriber.identity.daemon_id = hello.daemon_id();
-    subscriber.identity.client_name = hello.client_name();
-    subscriber.identity.instance_id = hello.instance_id();
-    subscriber.identity.public_key = hello.public_key();
-    subscriber.sections = hello.sections() == 0 ? kPublishedSections : hello.sections();
-    subscriber.accepts_compression = hello.accepts_compression();
-    subscriber.sent_epoch = hello.epoch();
-    subscriber.cached_hash = hello.hash();
-    subscriber.needs_hash_check = hello.epoch() > 0;
-
-    if (authorize_identity(replica_.get_state().records, subscriber.identity)) return admit_subscriber(subscriber);
-    // The command that grants access may be acknowledged and not yet sealed.
-    replica_.wait_for_read_barrier([this, id = subscriber.id](bool is_current) {
-      Subscriber* waiting = connections_.find_subscriber(id);
-      if (waiting == nullptr || waiting->phase != Phase::kAuthorizing) return;
-      const Status status = repeat_authorization(*waiting, is_current);
-      if (!status) distributor_.disconnect_subscriber(*waiting, status.error());
-    });
-    return {};
-  }
-
-  Status repeat_authorization(Subscriber& subscriber, bool is_current) {
-    Status status = authorize_identity(replica_.get_state().records, subscriber.identity);
-    if (status) return admit_subscriber(subscriber);
-    if (is_current) return status;
-    return Error{ErrorCode::kUnavailable,
-                 fmt::format("the relay has no quorum, and in its epoch {}", status.error().message)};
-  }
-
-  Status admit_subscriber(Subscriber& subscriber) {
-    if (index_.get_subscriber_count() >= settings_.max_subscribers) {
-      return Error{ErrorCode::kOverloaded,
-                   fmt::format("the relay process has max_subscribers ({})", settings_.max_subscribers)};
-    }
-    ++counters_.admission_count;
-    index_.add_subscriber(subscriber);
-    distributor_.start_feed(subscriber);
-    return {};
-  }
-
-  std::string cluster_id_;
   Settings settings_;
-  Counters counters_;
-  ReplicaClient replica_;
-  EpochHistory history_;
-  HistoryLoader history_loader_;
-  SnapshotCache snapshots_;
-  SubscriberIndex index_;
+  net::TlsContext tls_context_;
+  std::unique_ptr<feed::Upstream> upstream_;
+  feed::Publisher publisher_;
   ConnectionTable connections_;
-  Distributor distributor_;
-  NoticeForwarder notices_;
-  PastEpochService past_epochs_;
+  net::Timer slice_timer_;
   net::Timer startup_timer_;
 };
 

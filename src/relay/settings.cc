@@ -36,14 +36,20 @@ Settings load_settings(const NodeConfig& config) {
   Settings settings;
   settings.process_count =
       static_cast<int>(table.take_integer("process_count", get_default_process_count(config), 1, 64));
-  settings.max_subscribers = table.take_integer("max_subscribers", subscriber_limit, 1, subscriber_limit);
+  feed::PublisherSettings& publisher = settings.publisher;
+  const bool is_standalone = config.member_id == 0;
+  publisher.cluster_id = config.cluster_id;
+  publisher.max_subscribers = table.take_integer("max_subscribers", subscriber_limit, 1, subscriber_limit);
+  publisher.history_bytes = table.take_integer("history_kib", 8 << 10, 1, 1 << 20) << 10;
+  publisher.daemon_interval = take_duration("daemon_interval_ms", publisher.daemon_interval.count(), 0, 1000);
+  publisher.client_interval =
+      take_duration("client_interval_ms", is_standalone ? 50 : publisher.client_interval.count(), 0, 1000);
+  publisher.write_time_percent =
+      table.take_integer("write_time_percent", is_standalone ? 60 : publisher.write_time_percent, 0, 100);
+  publisher.pacing_percent = table.take_integer("pacing_percent", publisher.pacing_percent, 0, 100);
+  publisher.catch_up_mib_per_second =
+      table.take_integer("catch_up_mib_per_second", publisher.catch_up_mib_per_second, 1, 1 << 20);
   settings.max_handshakes = max_handshakes;
-  settings.history_bytes = table.take_integer("history_kib", 8 << 10, 1, 1 << 20) << 10;
-  settings.daemon_interval = take_duration("daemon_interval_ms", 25, 0, 1000);
-  settings.client_interval = take_duration("client_interval_ms", config.member_id == 0 ? 50 : 100, 0, 1000);
-  settings.pacing_percent = table.take_integer("pacing_percent", 75, 0, 100);
-  settings.catch_up_bytes_per_second =
-      static_cast<double>(table.take_integer("catch_up_mib_per_second", 256, 1, 1 << 20) << 20);
   settings.handshake_timeout = take_duration("handshake_timeout_ms", 10'000, 100, 600'000);
   settings.stall_timeout = take_duration("stall_timeout_ms", 30'000, 100, 3'600'000);
   table.reject_unknown_settings();

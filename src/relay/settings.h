@@ -4,19 +4,15 @@
 #include <cstddef>
 
 #include "config/config.h"
+#include "feed/publisher/context.h"
 
 namespace clustermap::relay {
 
 // The table [relay]; see docs/relays.md. Limits apply to each process.
 struct Settings {
   int process_count = 0;
-  size_t max_subscribers = 0;
+  feed::PublisherSettings publisher;
   size_t max_handshakes = 0;
-  size_t history_bytes = 0;
-  std::chrono::milliseconds daemon_interval{};
-  std::chrono::milliseconds client_interval{};
-  int64_t pacing_percent = 0;
-  double catch_up_bytes_per_second = 0;
   std::chrono::milliseconds handshake_timeout{};
   std::chrono::milliseconds stall_timeout{};
 };

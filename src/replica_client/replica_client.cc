@@ -17,10 +17,10 @@ constexpr auto kTickInterval = 100ms;
 constexpr int kStaleAfterSilentTicks = 1500ms / kTickInterval;
 constexpr int kDisconnectAfterSilentTicks = 10s / kTickInterval;
 constexpr int kChangeMemberAfterStaleTicks = 2s / kTickInterval;
-// The rest of feed::kMaxFreshAge is for the heartbeat that tells a version 1 subscriber.
-constexpr auto kMaxConfirmationAge = 2s;
 // Rounded up to whole ticks.
 constexpr auto kConfirmationInterval = 150ms;
+// A status with the epoch's hash arrives within this time.
+constexpr int kDivergedAfterUnverifiedTicks = 500ms / kTickInterval;
 constexpr int kMaxPendingConfirmations = 8;
 
 pb::ReplicaEvent make_error_event(ErrorCode code, const std::string& message) {
@@ -79,23 +79,30 @@ void ReplicaClient::wait_for_read_barrier(BarrierHandler handler) {
 void ReplicaClient::send_read_barrier() {
   pb::ReplicaRequest request;
   request.set_read_barrier(true);
+  request.set_write_interval_us(static_cast<uint32_t>(write_interval_ / 1us));
   const feed::TimePoint now = os::BootClock::now();
   next_barrier_time_ = now + kConfirmationInterval;
   ++pending_barrier_count_;
   barrier_timer_.cancel();
   send_request(std::move(request), [this, nonce = freshness_.start_request(now),
+                                    was_unverified = unverified_tick_count_ >= kDivergedAfterUnverifiedTicks,
                                     handlers = std::exchange(barrier_handlers_, {})](pb::ReplicaEvent& reply) {
     --pending_barrier_count_;
     // A replica passes the barrier also for a consumer that is ahead of it, which is then of another history.
     const bool is_current = reply.read_barrier_passed() && (sections_ == 0 || is_state_verified_);
-    if (is_current) freshness_.handle_confirmation({nonce, state_.epoch, state_.hash}, state_.epoch, state_.hash);
+    if (is_current) {
+      freshness_.handle_confirmation({nonce, state_.epoch, state_.hash}, state_.epoch, state_.hash);
+      revocation_.reset();
+    }
+    has_diverged_ = !is_current && (reply.read_barrier_passed() ? was_unverified : has_diverged_);
     notify_if_staleness_changed();
     for (const BarrierHandler& handler : handlers) handler(is_current);
   });
 }
 
 void ReplicaClient::renew_confirmation() {
-  if (!status_.quorum() || !is_state_verified_ || pending_barrier_count_ >= kMaxPendingConfirmations) return;
+  const bool awaits_verification = !is_state_verified_ && unverified_tick_count_ < kDivergedAfterUnverifiedTicks;
+  if (!status_.quorum() || awaits_verification || pending_barrier_count_ >= kMaxPendingConfirmations) return;
   if (os::BootClock::now() >= next_barrier_time_) send_read_barrier();
 }
 
@@ -118,6 +125,7 @@ void ReplicaClient::connect_to_replica() {
       .on_frame =
           [this](std::string_view payload) {
             silent_tick_count_ = 0;
+            if (const Status status = check_peer(); !status) return handle_disconnect(status.error().message);
             pb::ReplicaEvent event;
             if (!parse_message(payload, event)) return handle_disconnect("malformed ReplicaEvent");
             if (const Status status = handle_event(event); !status) handle_disconnect(status.error().message);
@@ -153,10 +161,18 @@ void ReplicaClient::handle_disconnect(const std::string& reason) {
   fail_pending_requests(reason);
 }
 
+Status ReplicaClient::check_peer() {
+  return tls_context_ ? tls_context_->check_peer(connection_->get_peer(), &state_.records) : Status();
+}
+
 Status ReplicaClient::handle_event(pb::ReplicaEvent& event) {
   if (event.tag() != 0) {
     if (const auto handler = reply_handlers_.extract(event.tag())) handler.mapped()(event);
     return {};
+  }
+  if (event.error().code() == ErrorCode::kRevoked) {
+    revocation_ = event.error().message();
+    handlers_.on_status();
   }
   if (event.has_error()) return Error{parse_error_code(event.error().code()), event.error().message()};
   Status status;
@@ -221,6 +237,7 @@ void ReplicaClient::check_liveness() {
     clear_quorum();
     fail_pending_requests("the replica process stopped answering");
   }
+  unverified_tick_count_ = status_.quorum() && !is_state_verified_ && sections_ != 0 ? unverified_tick_count_ + 1 : 0;
   renew_confirmation();
   notify_if_staleness_changed();
   stale_tick_count_ = was_stale_ ? stale_tick_count_ + 1 : 0;

@@ -32,6 +32,9 @@ class ReplicaClient {
   using ReplyHandler = std::function<void(pb::ReplicaEvent& reply)>;
   using BarrierHandler = std::function<void(bool is_current)>;
 
+  // The rest of feed::kMaxFreshAge is for the heartbeat that tells a version 1 subscriber.
+  static constexpr std::chrono::seconds kMaxConfirmationAge{2};
+
   // With `sections` 0 there is no feed.
   ReplicaClient(net::EventLoop& loop, const NodeConfig& config, pb::Role role, SectionMask sections, Handlers handlers);
 
@@ -46,6 +49,12 @@ class ReplicaClient {
   feed::TimePoint get_confirmation_time() const { return freshness_.get_confirmation_time(); }
   // The connected replica has shown that get_state() belongs to its history.
   bool is_state_verified() const { return is_state_verified_; }
+  // get_state() is ahead of a replica that has passed a read barrier, so it belongs to another history.
+  bool has_diverged() const { return has_diverged_; }
+  // Why a replica has refused this node's certificate. It lasts until a replica confirms an epoch again.
+  const std::optional<std::string>& get_revocation() const { return revocation_; }
+  // Tells the replica how fast this relay can deliver epochs, so that the leader does not seal many more.
+  void set_write_interval(feed::Duration interval) { write_interval_ = interval; }
 
   void send_request(pb::ReplicaRequest request, ReplyHandler on_reply);
   // Passes true once get_state() includes every command acknowledged before this call, or false without quorum.
@@ -57,6 +66,7 @@ class ReplicaClient {
  private:
   void connect_to_replica();
   void handle_disconnect(const std::string& reason);
+  Status check_peer();
   Status handle_event(pb::ReplicaEvent& event);
   void handle_status(pb::ReplicaStatus& status);
   Status handle_snapshot_chunk(const pb::SnapshotChunk& chunk);
@@ -86,6 +96,7 @@ class ReplicaClient {
   // Counted in timer ticks, so that a pause of this process does not count against the replica.
   int silent_tick_count_ = 0;
   int stale_tick_count_ = 0;
+  int unverified_tick_count_ = 0;
   std::string last_disconnect_reason_;
 
   SnapshotDecoder snapshot_decoder_;
@@ -94,6 +105,9 @@ class ReplicaClient {
   std::optional<EpochState> lagging_state_;
   pb::ReplicaStatus status_;
   bool is_state_verified_ = false;
+  bool has_diverged_ = false;
+  std::optional<std::string> revocation_;
+  feed::Duration write_interval_{};
   feed::Freshness freshness_;
   feed::TimePoint next_barrier_time_;
   int pending_barrier_count_ = 0;

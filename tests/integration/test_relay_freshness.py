@@ -1,6 +1,7 @@
 """A member or a relay that reports fresh has every epoch that was acknowledged more than 3 s ago."""
 
 import contextlib
+import dataclasses
 import os
 import re
 import signal
@@ -134,3 +135,14 @@ def test_relay_is_stale_when_it_resumes_from_a_pause(small_cluster, stack):
     required_epoch = log.get_required_epoch()
     relay.send_signal(signal.SIGCONT)
     check_relay(cluster, relay.port, credentials, required_epoch)
+
+
+def test_client_is_refused_as_soon_as_its_fence_is_acknowledged(create_cluster):
+    cluster = create_cluster(member_count=3, settings={"replica": {"seal_interval_ms": 250}})
+    client = grant_client(cluster, "vm")
+    for index, member in enumerate(cluster.members * 3):
+        cluster.apply_command({"type": "flag.set", "flag": "noout", "scope": "cluster"})
+        credentials = dataclasses.replace(client, instance_id=f"boot{index}")
+        cluster.apply_command({"type": "blocklist.add", "client": "vm", "instance_id": credentials.instance_id})
+        with contextlib.closing(send_hello(cluster, member.subscriber_port, credentials)) as connection:
+            assert connection.receive_event().disconnect.code == "blocklisted"

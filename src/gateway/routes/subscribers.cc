@@ -53,6 +53,7 @@ class SessionCollector final : public RelayQueries::Collector {
              {"epoch", session.epoch()},
              {"connected_at_ms", session.connected_at_ms()},
              {"member_id", process_id.first}});
+        if (!session.agent_host().empty()) items.back()["agent"] = session.agent_host();
       }
     }
     return make_json_response(make_page(std::move(fields), std::move(items), 0));
@@ -66,16 +67,29 @@ class SessionCollector final : public RelayQueries::Collector {
 
 using DaemonInstances = std::map<DaemonId, std::string>;
 
-// A record that does not decode is left out, as it is from placement.
-DaemonInstances list_up_daemons(const RecordSet& records) {
-  DaemonInstances instances;
+// The latest instance of each daemon that has not confirmed a barrier.
+struct UnconfirmedDaemons {
+  DaemonInstances up;
+  DaemonInstances down;  // A daemon that is marked down may still be running.
+};
+
+// A record that does not decode is left out, as it is from placement. So is a daemon that has never booted.
+UnconfirmedDaemons list_booted_daemons(const RecordSet& records) {
+  UnconfirmedDaemons daemons;
   records.scan_records(map::kDaemonPrefix, {}, [&](std::string_view, std::string_view value) {
     const auto* daemon = map::decode_record<fb::Daemon>(value);
-    if (daemon != nullptr && daemon->up())
-      instances.emplace_hint(instances.end(), daemon->id(), map::to_view(daemon->instance_id()));
+    if (daemon == nullptr || (!daemon->up() && daemon->up_from_epoch() == 0)) return true;
+    DaemonInstances& instances = daemon->up() ? daemons.up : daemons.down;
+    instances.emplace_hint(instances.end(), daemon->id(), map::to_view(daemon->instance_id()));
     return true;
   });
-  return instances;
+  return daemons;
+}
+
+Json list_ids(const DaemonInstances& instances) {
+  Json ids = Json::array();
+  for (const auto& [id, instance_id] : instances) ids.push_back(id);
+  return ids;
 }
 
 // Waits for the daemons that are up at the request. One that boots later learns that it is up only from a later
@@ -83,17 +97,20 @@ DaemonInstances list_up_daemons(const RecordSet& records) {
 class BarrierCollector final : public RelayQueries::Collector {
  public:
   BarrierCollector(const EpochState& state, ExchangePtr exchange, EpochNumber epoch, std::chrono::milliseconds timeout,
-                   DaemonInstances up_daemons)
+                   UnconfirmedDaemons daemons)
       : state_(state),
         exchange_(std::move(exchange)),
         epoch_(epoch),
         timeout_(timeout),
-        pending_instances_(std::move(up_daemons)) {}
+        pending_instances_(std::move(daemons.up)),
+        down_instances_(std::move(daemons.down)) {}
 
   bool add_answer(const RelayQueries::ProcessId& /*process_id*/, const pb::RelayAnswer& answer) override {
     for (const pb::RelayAnswer::Session& session : answer.sessions()) {
-      const auto entry = pending_instances_.find(session.daemon_id());
-      if (entry != pending_instances_.end() && entry->second == session.instance_id()) pending_instances_.erase(entry);
+      for (DaemonInstances* instances : {&pending_instances_, &down_instances_}) {
+        const auto entry = instances->find(session.daemon_id());
+        if (entry != instances->end() && entry->second == session.instance_id()) instances->erase(entry);
+      }
     }
     if (pending_instances_.empty()) send_outcome();
     return pending_instances_.empty();
@@ -103,7 +120,9 @@ class BarrierCollector final : public RelayQueries::Collector {
     if (std::exchange(checked_epoch_, state_.epoch) != state_.epoch) {
       std::erase_if(pending_instances_, [this](const auto& entry) {
         const auto* daemon = map::find_decoded<fb::Daemon>(state_.records, map::make_daemon_key(entry.first));
-        return daemon == nullptr || !daemon->up() || map::to_view(daemon->instance_id()) != entry.second;
+        const bool is_up = daemon != nullptr && daemon->up() && map::to_view(daemon->instance_id()) == entry.second;
+        if (!is_up) down_instances_.insert(entry);
+        return !is_up;
       });
     }
     if (!pending_instances_.empty() && elapsed_time < timeout_) return false;
@@ -114,9 +133,10 @@ class BarrierCollector final : public RelayQueries::Collector {
  private:
   void send_outcome() const {
     Json body = describe_state(state_, false);
-    body.update(
-        {{"barrier_epoch", epoch_}, {"reached", pending_instances_.empty()}, {"pending_daemons", Json::array()}});
-    for (const auto& [id, instance_id] : pending_instances_) body["pending_daemons"].push_back(id);
+    body.update({{"barrier_epoch", epoch_},
+                 {"reached", pending_instances_.empty()},
+                 {"pending_daemons", list_ids(pending_instances_)},
+                 {"unconfirmed_down_daemons", list_ids(down_instances_)}});
     if (pending_instances_.empty()) return exchange_->send_response(make_json_response(body));
     body["error"] = {{"code", "barrier_timeout"},
                      {"message", fmt::format("{} up daemons did not confirm epoch {} within {} ms",
@@ -131,6 +151,7 @@ class BarrierCollector final : public RelayQueries::Collector {
   std::chrono::milliseconds timeout_;
   EpochNumber checked_epoch_ = 0;
   DaemonInstances pending_instances_;
+  DaemonInstances down_instances_;
 };
 
 void start_query(Services& services, const Exchange& exchange, const pb::RelayQuery& query,
@@ -144,13 +165,14 @@ void start_query(Services& services, const Exchange& exchange, const pb::RelayQu
 void start_barrier(Services& services, const ExchangePtr& exchange, EpochNumber epoch,
                    std::chrono::milliseconds timeout) {
   const EpochState& state = services.replica.get_state();
-  services.background.run_task(std::bind_front(list_up_daemons, state.records), [&services, &state, exchange, epoch,
-                                                                                 timeout](DaemonInstances up_daemons) {
-    pb::RelayQuery query;
-    query.set_barrier_epoch(epoch);
-    start_query(services, *exchange, query,
-                std::make_unique<BarrierCollector>(state, exchange, epoch, timeout, std::move(up_daemons)));
-  });
+  services.background.run_task(
+      std::bind_front(list_booted_daemons, state.records),
+      [&services, &state, exchange, epoch, timeout](UnconfirmedDaemons daemons) {
+        pb::RelayQuery query;
+        query.set_barrier_epoch(epoch);
+        start_query(services, *exchange, query,
+                    std::make_unique<BarrierCollector>(state, exchange, epoch, timeout, std::move(daemons)));
+      });
 }
 
 }  // namespace

@@ -1,0 +1,73 @@
+#include "feed/admission.h"
+
+#include <fmt/format.h>
+
+#include "map/access.h"
+#include "map/keys.h"
+#include "map/record_codec.h"
+
+namespace clustermap::feed {
+namespace {
+
+using Kind = Identity::Kind;
+
+bool is_listed_key(const RecordReader& records, const Identity& identity) {
+  if (identity.kind == Kind::kAgent) return map::is_agent_key(records, identity.name, identity.public_key);
+  return identity.is_daemon() ? map::is_daemon_key(records, identity.daemon_id, identity.public_key)
+                              : map::is_client_key(records, identity.name, identity.public_key);
+}
+
+}  // namespace
+
+std::string describe_identity(const Identity& identity) {
+  if (identity.is_daemon()) return fmt::format("daemon {}", identity.daemon_id);
+  if (identity.kind == Kind::kAgent) return fmt::format("the agent of host {:?}", identity.name);
+  return fmt::format("{} {:?}", identity.kind == Kind::kRelay ? "relay" : "client", identity.name);
+}
+
+std::string make_identity_key(const Identity& identity) {
+  if (identity.is_daemon()) return map::make_daemon_key(identity.daemon_id);
+  if (identity.kind == Kind::kAgent) return map::make_agent_key(identity.name);
+  return identity.kind == Kind::kRelay ? map::make_relay_key(identity.name) : map::make_client_key(identity.name);
+}
+
+Status check_instance_id(std::string_view instance_id) {
+  if (map::is_valid_name(instance_id)) return {};
+  return Error{ErrorCode::kMalformed,
+               fmt::format("instance_id {:?} does not match [A-Za-z0-9_][A-Za-z0-9_.:@+-]{{0,127}}", instance_id)};
+}
+
+SectionMask get_permitted_sections(const RecordReader& records, const Identity& identity) {
+  return identity.kind == Kind::kClient ? map::get_client_sections(records, identity.name) : kPublishedSections;
+}
+
+Status authorize_identity(const RecordReader& records, const Identity& identity, SectionMask sections) {
+  if (identity.kind == Kind::kRelay) return {};
+  if (!is_listed_key(records, identity)) {
+    return Error{ErrorCode::kUnauthenticated,
+                 fmt::format("the map does not list this public_key for {}", describe_identity(identity))};
+  }
+  // An agent applies address fences to its subscribers, for which it must receive them.
+  if (identity.kind == Kind::kAgent) return {};
+  if (!identity.is_daemon() && map::is_instance_blocklisted(records, identity.name, identity.instance_id)) {
+    return Error{ErrorCode::kBlocklisted,
+                 fmt::format("instance {} of {} is blocklisted", identity.instance_id, describe_identity(identity))};
+  }
+  if (map::is_address_blocklisted(records, identity.address.ip)) {
+    return Error{ErrorCode::kBlocklisted,
+                 fmt::format("address {} of {} is blocklisted", map::format_ip_address(identity.address.ip),
+                             describe_identity(identity))};
+  }
+  if (const SectionMask permitted = get_permitted_sections(records, identity); (sections & ~permitted) != 0) {
+    return Error{ErrorCode::kForbidden, fmt::format("sections is {:#b}, but the grant of {} permits only {:#b}",
+                                                    sections, describe_identity(identity), permitted)};
+  }
+  return {};
+}
+
+bool is_daemon_of_host(const RecordReader& records, const Identity& daemon, std::string_view host) {
+  const auto* record = map::find_decoded<fb::Daemon>(records, map::make_daemon_key(daemon.daemon_id));
+  return record != nullptr && map::to_view(record->host()) == host && is_listed_key(records, daemon);
+}
+
+}  // namespace clustermap::feed

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <string>
+
+#include "base/ids.h"
+#include "base/record_reader.h"
+#include "base/result.h"
+#include "base/section.h"
+#include "map/address.h"
+
+// Who may subscribe, at a relay or at an agent. Error codes are those of RelayEvent.Disconnect.
+namespace clustermap::feed {
+
+struct Identity {
+  enum class Kind : uint8_t { kClient, kDaemon, kAgent, kRelay };
+
+  Kind kind = Kind::kClient;
+  DaemonId daemon_id = 0;
+  std::string name{};  // Of a client or a relay, or the host of an agent.
+  std::string instance_id{};
+  std::string public_key{};
+  map::SocketAddress address{};
+
+  bool is_daemon() const { return kind == Kind::kDaemon; }
+  // An agent or a relay, which speaks for the subscribers below it.
+  bool is_forwarder() const { return kind >= Kind::kAgent; }
+};
+
+// Such as `client "vm-17"`, with the name escaped.
+std::string describe_identity(const Identity& identity);
+// The key of the record that grants the identity's access.
+std::string make_identity_key(const Identity& identity);
+
+// Returns `malformed` for an id that blocklist.add refuses, because such an instance could not be fenced.
+Status check_instance_id(std::string_view instance_id);
+SectionMask get_permitted_sections(const RecordReader& records, const Identity& identity);
+// Returns `unauthenticated` unless `records` list the identity's key, `blocklisted`, or `forbidden` if the grant
+// excludes one of `sections`. A relay has a certificate instead of a record, and always passes.
+Status authorize_identity(const RecordReader& records, const Identity& identity, SectionMask sections);
+// Whether `records` place `daemon` on `host` and list its key, so that the agent of `host` may speak for it.
+bool is_daemon_of_host(const RecordReader& records, const Identity& daemon, std::string_view host);
+
+}  // namespace clustermap::feed

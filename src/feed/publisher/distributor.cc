@@ -1,0 +1,226 @@
+#include "feed/publisher/distributor.h"
+
+namespace clustermap::feed {
+namespace {
+
+using namespace std::chrono_literals;
+using Phase = Downstream::Phase;
+
+constexpr size_t kWritesPerSlice = 64;
+// The remainder of a slice keeps clients from starving on a relay that its daemons saturate.
+constexpr size_t kDaemonWritesPerSlice = 56;
+constexpr size_t kStandbyWritesPerSlice = 16;
+// Few, because a newer epoch is read only between slices.
+constexpr size_t kEarlyWritesPerSlice = 16;
+// Writes that are due within this time share one wakeup.
+constexpr auto kTimerSlack = 1ms;
+// A tier that is too small to need 5,000 writes per second gets a shorter interval.
+constexpr Duration kMaxIntervalPerDownstream = 200us;
+// Each announcement wakes the standby's process, and a failover waits for one.
+constexpr auto kStandbyInterval = 100ms;
+constexpr size_t kDownstreamsPerLossSampler = 16;
+constexpr size_t kBacklogBytesPerSlice = 8 * kMaxWriteBytes;
+constexpr auto kHeartbeatInterval = 2s;
+// A downstream that is served without receiving anything moves to the end of the heartbeat order. This bounds the
+// delay.
+constexpr auto kMaxHeartbeatDelay = 250ms;
+constexpr auto kIntervalCheckPeriod = 40ms;
+
+}  // namespace
+
+Distributor::Distributor(PublisherContext& context, FrameSource& frames, MismatchHandler on_hash_mismatch)
+    : context_(context),
+      frames_(frames),
+      on_hash_mismatch_(std::move(on_hash_mismatch)),
+      budget_(static_cast<double>(context.settings.write_time_percent) / 100),
+      tiers_{Tier{context.settings.daemon_interval, true}, Tier{context.settings.client_interval, true},
+             Tier{kStandbyInterval, false}},
+      backlog_bucket_(static_cast<double>(context.settings.catch_up_mib_per_second << 20), kBacklogBytesPerSlice) {}
+
+void Distributor::add_to_tier(Downstream& downstream, Downstream::Tier tier) {
+  downstream.tier = tier;
+  ++get_tier(tier).size;
+}
+
+Duration Distributor::estimate_write_interval() const {
+  const size_t count = get_tier_size(Downstream::Tier::kDaemons) + get_tier_size(Downstream::Tier::kClients);
+  return std::min<Duration>(budget_.estimate_round_time(count), context_.settings.client_interval);
+}
+
+void Distributor::start_round() {
+  ++round_;
+  for (Tier& tier : tiers_) tier.pending.splice(tier.pending.end(), tier.idle);
+  schedule_slice();
+}
+
+void Distributor::update_freshness() {
+  if (frames_.update_freshness()) start_round();
+}
+
+void Distributor::send_frame(Downstream& downstream, Frame frame) {
+  downstream.control_frames.push_back(std::move(frame));
+  update_freshness();
+  serve_downstream(downstream, context_.host.get_time());
+  schedule_slice();
+}
+
+void Distributor::resume_feed(Downstream& downstream) {
+  add_backlog(downstream);
+  schedule_slice();
+}
+
+void Distributor::request_service(Downstream& downstream) {
+  if (downstream.idle_round == round_) resume_feed(downstream);
+}
+
+TimePoint Distributor::Tier::get_due_time() const {
+  return pending.empty() ? TimePoint::max() : std::max(pending.front().service_time + interval, pacing_time);
+}
+
+void Distributor::schedule_slice() {
+  TimePoint due_time = check_time_;
+  for (const Tier& tier : tiers_) {
+    due_time = std::min(due_time, tier.get_due_time());
+    if (tier.has_early_writes && !tier.pending.empty()) due_time = std::min(due_time, budget_.get_ready_time());
+  }
+  if (!backlogged_.empty()) due_time = std::min(due_time, backlog_bucket_.get_ready_time(kMaxWriteBytes));
+  const TimePoint now = context_.host.get_time();
+  if (due_time < now || frames_.can_start_snapshot_transfer()) due_time = now;
+  if (due_time >= slice_time_) return;
+  slice_time_ = due_time;
+  context_.host.schedule_slice(due_time);
+}
+
+void Distributor::run_slice() {
+  const TimePoint now = context_.host.get_time();
+  update_freshness();
+  if (now >= check_time_) check_intervals(now);
+  auto& [daemons, clients, standbys] = tiers_;
+  size_t count = serve_due(daemons, kDaemonWritesPerSlice, now);
+  count += serve_due(clients, kWritesPerSlice - count, now);
+  if (budget_.get_ready_time() <= now)
+    count += serve_early(std::min(kEarlyWritesPerSlice, kWritesPerSlice - count), now);
+  count += serve_due(standbys, kStandbyWritesPerSlice, now);
+  if (count > 0) budget_.charge_writes(count, now, context_.host.get_time(), congestion_control_.get_cost_factor());
+  if (Downstream* downstream = frames_.start_snapshot_transfer(now)) add_backlog(*downstream);
+  serve_backlogs();
+  slice_time_ = TimePoint::max();
+  schedule_slice();
+}
+
+size_t Distributor::serve_due(Tier& tier, size_t max_count, TimePoint now) {
+  update_interval(tier);
+  size_t count = 0;
+  for (; count < max_count && tier.get_due_time() <= now + kTimerSlack; ++count) {
+    serve_downstream(tier.pending.front(), now);
+  }
+  if (count == 0) return 0;
+  if (congestion_control_.get_slowdown() > 1) context_.counters.slowed_write_count += count;
+  const auto write_spacing =
+      tier.interval * context_.settings.pacing_percent / (100 * std::max<int64_t>(static_cast<int64_t>(tier.size), 1));
+  tier.pacing_time = std::max(tier.pacing_time, now) + write_spacing * static_cast<int64_t>(count);
+  return count;
+}
+
+size_t Distributor::serve_early(size_t max_count, TimePoint now) {
+  size_t count = 0;
+  for (Tier* tier = nullptr; count < max_count && (tier = choose_early_tier(now)) != nullptr; ++count) {
+    serve_downstream(tier->pending.front(), now);
+  }
+  context_.counters.early_write_count += count;
+  return count;
+}
+
+// Chooses the tier that has waited for the larger part of its configured interval, so that a short budget keeps the
+// ratio of the intervals.
+Distributor::Tier* Distributor::choose_early_tier(TimePoint now) {
+  auto& [daemons, clients, standbys] = tiers_;
+  if (daemons.pending.empty()) return clients.pending.empty() ? nullptr : &clients;
+  if (clients.pending.empty()) return &daemons;
+  const auto weigh_wait = [now](const Tier& tier, const Tier& other) {
+    return (now - tier.pending.front().service_time) * std::chrono::duration<double>(other.configured_interval).count();
+  };
+  return weigh_wait(daemons, clients) >= weigh_wait(clients, daemons) ? &daemons : &clients;
+}
+
+void Distributor::update_interval(Tier& tier) const {
+  Duration interval = tier.configured_interval;
+  if (tier.has_early_writes) interval = std::min(interval, kMaxIntervalPerDownstream * static_cast<int64_t>(tier.size));
+  tier.interval = std::chrono::duration_cast<Duration>(interval * congestion_control_.get_slowdown());
+}
+
+void Distributor::add_backlog(Downstream& downstream) {
+  downstream.send_hook.unlink();
+  downstream.idle_round = 0;
+  const bool has_priority = downstream.tier == Downstream::Tier::kDaemons;
+  backlogged_.insert(has_priority ? backlogged_.begin() : backlogged_.end(), downstream);
+}
+
+void Distributor::serve_backlogs() {
+  if (backlogged_.empty()) return;
+  const TimePoint now = context_.host.get_time();
+  for (size_t count = 0; count < kWritesPerSlice; ++count) {
+    if (backlogged_.empty() || backlog_bucket_.get_ready_time(kMaxWriteBytes) > now) return;
+    serve_downstream(backlogged_.front(), now);
+    backlog_bucket_.take_tokens(static_cast<double>(buffer_.size()), now);
+  }
+}
+
+void Distributor::check_intervals(TimePoint now) {
+  check_time_ = now + kIntervalCheckPeriod;
+  for (Tier& tier : tiers_) {
+    while (!tier.idle.empty() && now - tier.idle.front().service_time >= kHeartbeatInterval) {
+      tier.idle.front().idle_round = 0;
+      tier.pending.splice(tier.pending.end(), tier.idle, tier.idle.begin());
+    }
+  }
+  for (const DownstreamId id : deferred_ids_) {
+    Downstream* downstream = context_.find_downstream(id, Phase::kAdmitted);
+    if (downstream != nullptr && downstream->nonce != 0) request_service(*downstream);
+  }
+  deferred_ids_.clear();
+  frames_.expire_snapshot_slots(now);
+}
+
+void Distributor::serve_downstream(Downstream& downstream, TimePoint now) {
+  downstream.send_hook.unlink();
+  downstream.idle_round = 0;
+  buffer_.clear();
+  if (downstream.is_blocked) return;
+  if (downstream.phase == Phase::kAdmitted) {
+    if (const Status status = frames_.check_cached_hash(downstream); !status) {
+      return on_hash_mismatch_(downstream, status.error());
+    }
+  }
+  const bool is_complete = frames_.fill_buffer(downstream, now, buffer_);
+  if (buffer_.empty() && downstream.phase == Phase::kAdmitted && now - downstream.write_time >= kMaxHeartbeatDelay) {
+    buffer_ = *frames_.take_heartbeat(downstream);
+  }
+  downstream.service_time = now;
+  if (!buffer_.empty()) write_buffer(downstream, now);
+  const bool has_backlog = !is_complete || downstream.is_blocked;
+  downstream.backlog_time = has_backlog ? std::min(downstream.backlog_time, now) : TimePoint::max();
+  if (downstream.is_blocked || downstream.phase == Phase::kClosed) return;
+  if (!is_complete) {
+    add_backlog(downstream);
+  } else if (downstream.phase == Phase::kAdmitted) {
+    get_tier(downstream.tier).idle.push_back(downstream);
+    downstream.idle_round = round_;
+  } else if (downstream.phase == Phase::kClosing) {
+    context_.host.end_output(downstream);
+  }
+}
+
+void Distributor::write_buffer(Downstream& downstream, TimePoint now) {
+  // Longer intervals would not prevent the retransmissions of a handshake or a snapshot.
+  if (downstream.id % kDownstreamsPerLossSampler == 0 && downstream.phase == Phase::kAdmitted) {
+    const std::optional<bool> was_lost = context_.host.sample_loss(downstream, now - downstream.write_time);
+    if (was_lost && downstream.backlog_time == TimePoint::max()) congestion_control_.add_sample(*was_lost, now);
+  }
+  downstream.write_time = now;
+  ++context_.counters.write_count;
+  context_.counters.sent_bytes += buffer_.size();
+  context_.host.write_bytes(downstream, buffer_);
+}
+
+}  // namespace clustermap::feed

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <array>
+#include <functional>
+
+#include "base/token_bucket.h"
+#include "feed/publisher/congestion_control.h"
+#include "feed/publisher/frame_source.h"
+#include "feed/publisher/write_budget.h"
+
+namespace clustermap::feed {
+
+// Decides which downstream is written to next. A write carries everything that the downstream lacks, up to a size
+// limit, so overload raises the number of epochs per write and never the memory in use.
+// A write is due one interval after the previous one, and is made earlier whenever the WriteBudget permits. So an epoch
+// goes out at once while there is spare capacity, and under load the cost does not depend on the rate of epochs.
+// Work is done in short slices: daemons, then clients, then standbys, then snapshots and long backlogs.
+class Distributor {
+ public:
+  using MismatchHandler = std::function<void(Downstream&, const Error&)>;
+
+  // `on_hash_mismatch` must disconnect the downstream.
+  Distributor(PublisherContext& context, FrameSource& frames, MismatchHandler on_hash_mismatch);
+
+  // An admitted downstream is counted in its `tier` between these two calls.
+  void add_to_tier(Downstream& downstream, Downstream::Tier tier);
+  void remove_from_tier(const Downstream& downstream) { --get_tier(downstream.tier).size; }
+  size_t get_tier_size(Downstream::Tier tier) const { return tiers_[static_cast<size_t>(tier)].size; }
+  // The time between two writes to one downstream that a continuous stream of epochs would cause.
+  Duration estimate_write_interval() const;
+
+  // Call when every downstream may lack something. Writes nothing before the next slice.
+  void start_round();
+  // Starts a round if the upstream's freshness has changed.
+  void update_freshness();
+  // Writes at once, unless the downstream is blocked.
+  void send_frame(Downstream& downstream, Frame frame);
+  // Serves the downstream in the next slice, whatever its interval.
+  void resume_feed(Downstream& downstream);
+  // As resume_feed(), unless the downstream has a write coming anyway.
+  void request_service(Downstream& downstream);
+  // As request_service(), after a short delay in which the next epoch may cause a write.
+  void request_deferred_service(const Downstream& downstream) { deferred_ids_.push_back(downstream.id); }
+  void schedule_slice();
+  void run_slice();
+
+ private:
+  using SendQueue = DownstreamQueue<&Downstream::send_hook>;
+
+  // Downstreams of one priority. Both queues are ordered by service_time, and `pending` precedes `idle`.
+  struct Tier {
+    Duration configured_interval;
+    bool has_early_writes;
+    Duration interval{};      // A write is due this long after the previous one.
+    TimePoint pacing_time{};  // No write of this tier is due earlier.
+    size_t size = 0;
+    SendQueue pending{};
+    SendQueue idle{};
+
+    TimePoint get_due_time() const;
+  };
+
+  Tier& get_tier(Downstream::Tier tier) { return tiers_[static_cast<size_t>(tier)]; }
+  // These two return the number of downstreams served.
+  size_t serve_due(Tier& tier, size_t max_count, TimePoint now);
+  size_t serve_early(size_t max_count, TimePoint now);
+  Tier* choose_early_tier(TimePoint now);
+  void update_interval(Tier& tier) const;
+  void add_backlog(Downstream& downstream);
+  void serve_backlogs();
+  void check_intervals(TimePoint now);
+  void serve_downstream(Downstream& downstream, TimePoint now);
+  void write_buffer(Downstream& downstream, TimePoint now);
+
+  PublisherContext& context_;
+  FrameSource& frames_;
+  MismatchHandler on_hash_mismatch_;
+  CongestionControl congestion_control_;
+  WriteBudget budget_;
+  std::array<Tier, 3> tiers_;
+  // Each round makes every idle downstream pending, so one is idle if its `idle_round` has this value.
+  uint64_t round_ = 1;
+  SendQueue backlogged_;  // Downstreams that lack more than one write can carry.
+  BasicTokenBucket<os::BootClock> backlog_bucket_;
+  std::vector<DownstreamId> deferred_ids_;
+  std::string buffer_;
+  TimePoint check_time_;
+  TimePoint slice_time_ = TimePoint::max();
+};
+
+}  // namespace clustermap::feed

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+#include <map>
+#include <vector>
+
+#include "feed/admission.h"
+#include "feed/freshness.h"
+#include "feed/metrics.h"
+#include "feed/publisher/frame.h"
+
+namespace clustermap::feed {
+
+struct Downstream;
+struct Snapshot;
+
+// Unique within a publisher. Callbacks that may outlive a downstream hold this instead of a pointer.
+using DownstreamId = uint64_t;
+using QueueHook = boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
+// A daemon or a client that a publisher feeds, directly or through agents and relays.
+struct SessionRecord {
+  uint64_t id = 0;  // Unique within the publisher.
+  Identity identity{};
+  std::string agent_host{};  // Empty unless it is attached to an agent.
+  int64_t connected_at_ms = 0;
+  EpochNumber held_epoch = 0;  // As confirmed by a daemon.
+  Downstream* downstream = nullptr;
+};
+
+// One connection of a publisher. It has a cursor into shared frames instead of a queue of its own.
+// The host allocates it, usually as the base of its own connection, and sets only the fields that say so.
+struct Downstream {
+  enum class Phase : uint8_t { kAwaitingHello, kAuthorizing, kAdmitted, kClosing, kClosed };
+  // In the order of priority. An agent is in kDaemons while daemons are attached to it, and a relay always.
+  enum class Tier : uint8_t { kDaemons, kClients, kStandbys };
+
+  DownstreamId id = 0;
+  Identity identity;  // The host sets `address`.
+  uint32_t protocol_version = 0;
+  int64_t connected_at_ms = 0;
+  std::string challenge;
+  std::string cached_hash;
+  EpochNumber first_verified_epoch = 0;  // From this epoch on, what it holds is known to be the publisher's.
+  size_t pending_past_epoch_count = 0;
+  size_t pending_barrier_count = 0;
+  TimePoint cursor_time;  // When it named its cached epoch.
+  TimePoint confirmation_request_time;
+  TimePoint credential_time;
+  size_t snapshot_chunk_index = 0;
+  TimePoint snapshot_start_time;
+  std::map<uint64_t, SessionRecord> sessions;  // By the sender's id.
+  size_t daemon_session_count = 0;
+  Metrics metrics;
+
+  // Every write reads the remaining fields, so they are adjacent, and next to the host's.
+  QueueHook send_hook;
+  QueueHook snapshot_hook;
+  Phase phase = Phase::kAwaitingHello;
+  Tier tier = Tier::kClients;
+  bool accepts_compression = false;
+  bool is_blocked = false;  // Set by the host while the transport has not accepted all of the last write.
+  bool was_told_stale = false;
+  bool needs_hash_check = false;
+  SectionMask sections = kPublishedSections;
+  EpochNumber sent_epoch = 0;  // The newest epoch that it cached or was sent; in standby mode, was told of.
+  std::optional<EpochNumber> barrier_epoch;  // Present until the held epochs are requested.
+  uint64_t nonce = 0;                        // Of the confirmation that it awaits.
+  uint64_t idle_round = 0;                   // See Distributor::round_.
+  TimePoint hello_time;
+  TimePoint service_time;
+  TimePoint write_time;
+  TimePoint backlog_time = TimePoint::max();  // Since when it has lacked epochs without being told so.
+  Frame partial_frame;
+  size_t partial_frame_offset = 0;
+  std::vector<Frame> control_frames;  // Sent before anything else.
+  std::shared_ptr<const Snapshot> snapshot;
+
+  bool is_standby() const { return tier == Tier::kStandbys; }
+};
+
+template <QueueHook Downstream::* hook>
+using DownstreamQueue = boost::intrusive::list<Downstream, boost::intrusive::member_hook<Downstream, QueueHook, hook>,
+                                               boost::intrusive::constant_time_size<false>>;
+
+}  // namespace clustermap::feed

@@ -1,0 +1,194 @@
+#include "feed/publisher/frame_source.h"
+
+#include <fmt/format.h>
+
+#include "protocol/subscriber_handshake.h"
+
+namespace clustermap::feed {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kMaxSnapshotTransfers = 16;
+// A transfer that takes longer continues without counting towards the limit, so slow readers cannot block others.
+constexpr auto kSnapshotSlotDuration = 250ms;
+// A version 1 subscriber learns only from a heartbeat that it is behind.
+constexpr auto kBacklogHeartbeatInterval = 500ms;
+
+Frame take_held_epoch_request(Downstream& downstream) {
+  pb::RelayEvent event;
+  if (downstream.identity.is_forwarder()) {
+    // An earlier epoch would not be counted.
+    event.set_barrier_epoch(std::max(*downstream.barrier_epoch, downstream.first_verified_epoch));
+  } else {
+    event.set_report_held_epoch(true);
+  }
+  downstream.barrier_epoch.reset();
+  return encode_event(event);
+}
+
+}  // namespace
+
+bool FrameSource::update_freshness() {
+  const bool had_unconfirmed_hello = confirmation_time_ < unconfirmed_hello_time_;
+  confirmation_time_ = context_.upstream.get_confirmation_time();
+  const bool was_stale = std::exchange(is_stale_, context_.upstream.is_stale());
+  return is_stale_ != was_stale || (had_unconfirmed_hello && confirmation_time_ >= unconfirmed_hello_time_);
+}
+
+bool FrameSource::is_ahead(const Downstream& downstream) const {
+  return downstream.sent_epoch > history_.get_newest_epoch() && confirmation_time_ >= downstream.cursor_time;
+}
+
+// Without a confirmation after its hello, a downstream may have been fenced before it connected.
+bool FrameSource::is_stale_for(const Downstream& downstream) const {
+  return is_stale_ || confirmation_time_ < downstream.hello_time || is_ahead(downstream);
+}
+
+Status FrameSource::check_cached_hash(Downstream& downstream) const {
+  if (!downstream.needs_hash_check || downstream.snapshot) return {};
+  const std::string* hash = history_.find_hash(downstream.sent_epoch);
+  if (hash == nullptr) return {};
+  if (*hash != downstream.cached_hash) {
+    return Error{ErrorCode::kHashMismatch,
+                 fmt::format("the cached hash of epoch {} is not the cluster's", downstream.sent_epoch)};
+  }
+  downstream.needs_hash_check = false;
+  downstream.first_verified_epoch = downstream.sent_epoch;
+  return {};
+}
+
+bool FrameSource::fill_buffer(Downstream& downstream, TimePoint now, std::string& buffer) {
+  while (buffer.size() < kMaxWriteBytes) {
+    if (!downstream.partial_frame) {
+      downstream.partial_frame = take_next_frame(downstream, now);
+      downstream.partial_frame_offset = 0;
+      if (!downstream.partial_frame) return true;
+    }
+    const std::string_view frame = *downstream.partial_frame;
+    const std::string_view part = frame.substr(downstream.partial_frame_offset, kMaxWriteBytes - buffer.size());
+    buffer.append(part);
+    downstream.partial_frame_offset += part.size();
+    if (downstream.partial_frame_offset == frame.size()) downstream.partial_frame.reset();
+  }
+  return false;
+}
+
+// A downstream learns that it is stale before its backlog, and that it is no longer stale after it.
+Frame FrameSource::take_next_frame(Downstream& downstream, TimePoint now) {
+  if (!downstream.control_frames.empty()) {
+    Frame frame = std::move(downstream.control_frames.front());
+    downstream.control_frames.erase(downstream.control_frames.begin());
+    return frame;
+  }
+  if (downstream.phase != Downstream::Phase::kAdmitted) return nullptr;
+  const bool is_stale = is_stale_for(downstream);
+  if (is_stale && !downstream.was_told_stale) return take_heartbeat(downstream);
+  if (downstream.nonce != 0) {
+    return make_confirmation(downstream, std::exchange(downstream.nonce, 0), downstream.confirmation_request_time);
+  }
+  if (downstream.backlog_time <= now - kBacklogHeartbeatInterval &&
+      downstream.protocol_version == kSubscriberProtocolVersion) {
+    downstream.backlog_time = now;
+    return take_heartbeat(downstream);
+  }
+  if (downstream.snapshot) return take_snapshot_chunk(downstream);
+  if (downstream.sent_epoch < history_.get_newest_epoch()) {
+    return downstream.is_standby() ? take_heartbeat(downstream) : take_delta(downstream);
+  }
+  if (downstream.was_told_stale != is_stale) return take_heartbeat(downstream);
+  return downstream.barrier_epoch ? take_held_epoch_request(downstream) : nullptr;
+}
+
+Frame FrameSource::take_heartbeat(Downstream& downstream) {
+  if (std::exchange(heartbeat_epoch_, history_.get_newest_epoch()) != heartbeat_epoch_) heartbeats_ = {};
+  if (downstream.is_standby()) downstream.sent_epoch = heartbeat_epoch_;
+  if (confirmation_time_ < downstream.hello_time) {
+    unconfirmed_hello_time_ = std::max(unconfirmed_hello_time_, downstream.hello_time);
+  }
+  downstream.was_told_stale = is_stale_for(downstream);
+  Frame& heartbeat = heartbeats_[downstream.was_told_stale ? 1 : 0];
+  if (!heartbeat) {
+    pb::RelayEvent event;
+    event.mutable_heartbeat()->set_epoch(heartbeat_epoch_);
+    event.mutable_heartbeat()->set_stale(downstream.was_told_stale);
+    heartbeat = encode_event(event);
+  }
+  return heartbeat;
+}
+
+// The age counts back from the request's arrival, so an answer that waits for the next write is no older for it.
+Frame FrameSource::make_confirmation(const Downstream& downstream, uint64_t nonce, TimePoint request_time) const {
+  pb::RelayEvent event;
+  pb::Confirmation& confirmation = *event.mutable_confirmation();
+  confirmation.set_nonce(nonce);
+  confirmation.set_epoch(history_.get_newest_epoch());
+  confirmation.set_hash(*history_.find_hash(history_.get_newest_epoch()));
+  if (confirmation_time_ >= downstream.hello_time) {
+    const Duration age = request_time - std::min(request_time, confirmation_time_);
+    confirmation.set_age_us(std::chrono::ceil<std::chrono::microseconds>(age).count());
+  }
+  return encode_event(event);
+}
+
+Frame FrameSource::take_snapshot_chunk(Downstream& downstream) {
+  Frame chunk = downstream.snapshot->chunks[downstream.snapshot_chunk_index++];
+  if (downstream.snapshot_chunk_index == downstream.snapshot->chunks.size()) {
+    downstream.sent_epoch = downstream.snapshot->epoch;
+    if (std::exchange(downstream.needs_hash_check, false)) downstream.first_verified_epoch = downstream.sent_epoch;
+    downstream.snapshot.reset();
+    downstream.snapshot_hook.unlink();
+    ++context_.counters.sent_snapshot_count;
+  }
+  return chunk;
+}
+
+Frame FrameSource::take_delta(Downstream& downstream) {
+  if (downstream.snapshot_hook.is_linked()) return nullptr;
+  const Frame* frame = find_next_delta(downstream);
+  if (frame == nullptr) {
+    const bool has_priority = downstream.identity.kind != Identity::Kind::kClient;
+    awaiting_snapshot_.insert(has_priority ? awaiting_snapshot_.begin() : awaiting_snapshot_.end(), downstream);
+    return nullptr;
+  }
+  ++downstream.sent_epoch;
+  if (!downstream.accepts_compression) return *frame;
+  const DeltaCompressor::Batch& batch = compressor_.get_batch(downstream.sent_epoch, downstream.sections);
+  if (!batch.frame) return *frame;
+  downstream.sent_epoch = batch.last_epoch;
+  return batch.frame;
+}
+
+const Frame* FrameSource::find_next_delta(const Downstream& downstream) {
+  return downstream.sent_epoch == 0 ? nullptr : history_.find_frame(downstream.sent_epoch + 1, downstream.sections);
+}
+
+void FrameSource::start_history_loading() {
+  is_history_loading_ = true;
+  snapshots_.clear_snapshots();
+}
+
+bool FrameSource::can_start_snapshot_transfer() const {
+  return !awaiting_snapshot_.empty() && !is_history_loading_ && snapshot_transfers_.size() < kMaxSnapshotTransfers;
+}
+
+Downstream* FrameSource::start_snapshot_transfer(TimePoint now) {
+  if (!can_start_snapshot_transfer()) return nullptr;
+  Downstream& downstream = awaiting_snapshot_.front();
+  if (find_next_delta(downstream) == nullptr) {
+    downstream.snapshot_start_time = now;
+    downstream.snapshot_chunk_index = 0;
+    downstream.snapshot = snapshots_.poll_snapshot(context_.upstream.get_state(), downstream.sections, now);
+    if (!downstream.snapshot) return nullptr;
+  }
+  downstream.snapshot_hook.unlink();
+  if (downstream.snapshot) snapshot_transfers_.push_back(downstream);
+  return &downstream;
+}
+
+void FrameSource::expire_snapshot_slots(TimePoint now) {
+  snapshot_transfers_.remove_if(
+      [&](const Downstream& downstream) { return now - downstream.snapshot_start_time >= kSnapshotSlotDuration; });
+}
+
+}  // namespace clustermap::feed

@@ -1,0 +1,65 @@
+#pragma once
+
+#include "feed/publisher/context.h"
+#include "feed/publisher/delta_compressor.h"
+#include "feed/publisher/snapshot_cache.h"
+
+namespace clustermap::feed {
+
+inline constexpr size_t kMaxWriteBytes = 64 << 10;
+
+// Decides what a downstream is sent next, and moves its cursor.
+class FrameSource {
+ public:
+  FrameSource(PublisherContext& context, EpochHistory& history)
+      : context_(context), history_(history), snapshots_(history, context.counters), compressor_(history) {}
+
+  // Reads the upstream's freshness, which the following frames report. Returns true if is_stale() has changed, or if a
+  // downstream that was admitted without a confirmation now has one.
+  bool update_freshness();
+  bool is_stale() const { return is_stale_; }
+  // Whether `downstream` holds an epoch that the cluster, by a later confirmation, does not have.
+  bool is_ahead(const Downstream& downstream) const;
+  // Returns `hash_mismatch` if the cached epoch is of another history. The check is deferred while that epoch is
+  // outside the history.
+  Status check_cached_hash(Downstream& downstream) const;
+
+  // Appends up to kMaxWriteBytes. Returns true if `buffer` then holds everything that `downstream` lacks.
+  bool fill_buffer(Downstream& downstream, TimePoint now, std::string& buffer);
+  Frame take_heartbeat(Downstream& downstream);
+  // `request_time` is not before the downstream sent `nonce`.
+  Frame make_confirmation(const Downstream& downstream, uint64_t nonce, TimePoint request_time) const;
+
+  // Required after the upstream has skipped epochs. No snapshot starts until end_history_loading(), because a history
+  // that is extended backwards may make it unnecessary.
+  void start_history_loading();
+  void end_history_loading() { is_history_loading_ = false; }
+  bool can_start_snapshot_transfer() const;
+  // Encodes one chunk for the first downstream that waits for a snapshot. Returns it once it can be served.
+  Downstream* start_snapshot_transfer(TimePoint now);
+  void expire_snapshot_slots(TimePoint now);
+
+ private:
+  using SnapshotQueue = DownstreamQueue<&Downstream::snapshot_hook>;
+
+  bool is_stale_for(const Downstream& downstream) const;
+  Frame take_next_frame(Downstream& downstream, TimePoint now);
+  Frame take_snapshot_chunk(Downstream& downstream);
+  Frame take_delta(Downstream& downstream);
+  const Frame* find_next_delta(const Downstream& downstream);
+
+  PublisherContext& context_;
+  EpochHistory& history_;
+  SnapshotCache snapshots_;
+  DeltaCompressor compressor_;
+  bool is_stale_ = true;
+  TimePoint confirmation_time_ = kNeverConfirmed;
+  TimePoint unconfirmed_hello_time_ = kNeverConfirmed;  // The latest hello that was accepted without a confirmation.
+  bool is_history_loading_ = false;
+  SnapshotQueue awaiting_snapshot_;
+  SnapshotQueue snapshot_transfers_;
+  EpochNumber heartbeat_epoch_ = 0;
+  std::array<Frame, 2> heartbeats_;  // By staleness.
+};
+
+}  // namespace clustermap::feed

@@ -1,0 +1,72 @@
+#include "feed/publisher/hello.h"
+
+#include <fmt/format.h>
+
+#include "net/ed25519.h"
+#include "protocol/subscriber_handshake.h"
+
+namespace clustermap::feed {
+namespace {
+
+Status check_fields(const pb::SubscriberHello& hello, uint32_t expected_version, const std::string& cluster_id) {
+  if (hello.protocol_version() != expected_version) {
+    return Error{ErrorCode::kUnsupportedVersion,
+                 fmt::format("protocol_version is {}, but this relay supports only {} in hello and {} in signed_hello",
+                             hello.protocol_version(), kSubscriberProtocolVersion, kSignedHelloProtocolVersion)};
+  }
+  if (hello.cluster_id() != cluster_id) {
+    return Error{ErrorCode::kWrongCluster,
+                 fmt::format("cluster_id is {:?}, but this relay belongs to {:?}", hello.cluster_id(), cluster_id)};
+  }
+  if (hello.identity_case() == pb::SubscriberHello::IDENTITY_NOT_SET) {
+    return Error{ErrorCode::kMalformed, "the hello has none of daemon_id, client_name, agent_host and relay_name"};
+  }
+  if ((hello.has_agent_host() || hello.has_relay_name()) && expected_version != kSignedHelloProtocolVersion) {
+    return Error{ErrorCode::kUnsupportedVersion, "agent_host and relay_name need signed_hello"};
+  }
+  if ((hello.sections() & ~kPublishedSections) != 0) {
+    return Error{ErrorCode::kForbidden,
+                 fmt::format("sections {:#b} includes a section that is not published", hello.sections())};
+  }
+  return check_instance_id(hello.instance_id());
+}
+
+void decode_identity(const pb::SubscriberHello& hello, Identity& identity) {
+  identity.name = hello.client_name() + hello.agent_host() + hello.relay_name();
+  identity.daemon_id = hello.daemon_id();
+  if (hello.has_daemon_id()) identity.kind = Identity::Kind::kDaemon;
+  if (hello.has_agent_host()) identity.kind = Identity::Kind::kAgent;
+  if (hello.has_relay_name()) identity.kind = Identity::Kind::kRelay;
+  identity.instance_id = hello.instance_id();
+  identity.public_key = hello.public_key();
+}
+
+}  // namespace
+
+Result<pb::SubscriberHello> authenticate_hello(const PublisherContext& context, const pb::SubscriberRequest& request,
+                                               Downstream& downstream) {
+  const bool is_signed = request.has_signed_hello();
+  pb::SubscriberHello hello = request.hello();
+  if (is_signed && !parse_message(request.signed_hello().hello(), hello)) {
+    return Error{ErrorCode::kMalformed, "signed_hello.hello is not a SubscriberHello"};
+  }
+  const std::string& cluster_id = context.settings.cluster_id;
+  downstream.protocol_version = is_signed ? kSignedHelloProtocolVersion : kSubscriberProtocolVersion;
+  if (Status status = check_fields(hello, downstream.protocol_version, cluster_id); !status) return status.error();
+  decode_identity(hello, downstream.identity);
+  downstream.sections = hello.sections() == 0 ? kPublishedSections : hello.sections();
+  downstream.accepts_compression = hello.accepts_compression();
+
+  const std::string challenge = std::exchange(downstream.challenge, {});
+  if (hello.has_relay_name()) return hello;
+  const std::string message = is_signed ? make_signed_hello_message(context.host.get_channel_binding(downstream),
+                                                                    request.signed_hello().hello())
+                                        : make_signed_message(cluster_id, challenge);
+  if (!net::verify_signature(hello.public_key(), message,
+                             is_signed ? request.signed_hello().signature() : hello.signature())) {
+    return Error{ErrorCode::kUnauthenticated, "signature does not verify with public_key"};
+  }
+  return hello;
+}
+
+}  // namespace clustermap::feed

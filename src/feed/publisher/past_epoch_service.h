@@ -1,0 +1,40 @@
+#pragma once
+
+#include <deque>
+
+#include "feed/publisher/distributor.h"
+
+namespace clustermap::feed {
+
+// Answers get_past_epoch from the upstream. One request at a time reaches it, whatever the number of downstreams.
+class PastEpochService {
+ public:
+  using Disconnector = std::function<void(Downstream&, const Error&)>;
+
+  PastEpochService(PublisherContext& context, const EpochHistory& history, Distributor& distributor,
+                   Disconnector disconnect)
+      : context_(context), history_(history), distributor_(distributor), disconnect_(std::move(disconnect)) {}
+
+  // Returns `overloaded` if too many requests are unanswered.
+  Status request_epoch(Downstream& downstream, EpochNumber epoch);
+
+ private:
+  struct Request {
+    DownstreamId downstream_id;
+    EpochNumber epoch;
+  };
+
+  void fetch_next_epoch();
+  Downstream* find_requester(const Request& request) const;
+  Status send_answer(Downstream& downstream, EpochNumber epoch, const Result<Upstream::PastEpochs>& reply);
+
+  PublisherContext& context_;
+  const EpochHistory& history_;
+  Distributor& distributor_;
+  Disconnector disconnect_;
+  std::deque<Request> requests_;  // The first is at the upstream.
+  // Shared with the deleters of the answers, which may outlive this object.
+  std::shared_ptr<size_t> unsent_bytes_ = std::make_shared<size_t>(0);
+};
+
+}  // namespace clustermap::feed

@@ -1,0 +1,368 @@
+#include "feed/publisher/publisher.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/revocation.h"
+#include "feed/publisher/hello.h"
+#include "map/keys.h"
+#include "net/agent_credential.h"
+#include "protocol/subscriber_handshake.h"
+
+namespace clustermap::feed {
+namespace {
+
+using namespace std::chrono_literals;
+using Kind = Identity::Kind;
+using Phase = Downstream::Phase;
+using Tier = Downstream::Tier;
+
+// A stale publisher waits this long for the read barrier of an admission, and then admits by the epoch that it has.
+constexpr auto kStaleAdmissionDelay = 200ms;
+constexpr size_t kMaxPendingBarriers = 64;
+constexpr auto kPeriodicCheckInterval = 1s;
+// Longer than a refused subscriber waits between its attempts.
+constexpr auto kMismatchRetention = 60s;
+constexpr size_t kMaxRetainedMismatches = 1000;
+
+Tier get_active_tier(const Downstream& downstream) {
+  const bool has_daemons = downstream.identity.is_daemon() || downstream.daemon_session_count > 0;
+  return has_daemons || downstream.identity.kind == Kind::kRelay ? Tier::kDaemons : Tier::kClients;
+}
+
+}  // namespace
+
+Publisher::Publisher(PublisherSettings settings, PublisherHost& host, Upstream& upstream)
+    : context_{std::move(settings), host, upstream},
+      history_(context_.settings.history_bytes),
+      frames_(context_, history_),
+      distributor_(context_, frames_, std::bind_front(&Publisher::handle_hash_mismatch, this)),
+      history_loader_(context_, history_,
+                      [this] {
+                        frames_.end_history_loading();
+                        distributor_.schedule_slice();
+                      }),
+      past_epochs_(context_, history_, distributor_, std::bind_front(&Publisher::disconnect_downstream, this)),
+      sessions_(context_) {}
+
+void Publisher::add_downstream(Downstream& downstream) {
+  downstream.id = ++last_id_;
+  downstream.connected_at_ms = context_.host.get_unix_time_ms();
+  downstream.challenge = context_.host.create_challenge();
+  context_.downstreams.emplace(downstream.id, &downstream);
+
+  pb::RelayEvent event;
+  pb::RelayEvent::Greeting& greeting = *event.mutable_greeting();
+  greeting.set_challenge(downstream.challenge);
+  greeting.set_stale(refusal_ || context_.upstream.is_stale());
+  greeting.set_protocol_version(kSignedHelloProtocolVersion);
+  greeting.set_member_id(context_.upstream.get_member_id());
+  greeting.set_epoch(history_.get_newest_epoch());
+  if (const TimePoint time = context_.upstream.get_confirmation_time(); time != kNeverConfirmed) {
+    greeting.set_age_us((context_.host.get_time() - time) / 1us);
+  }
+  distributor_.send_frame(downstream, encode_event(event));
+}
+
+void Publisher::handle_request(Downstream& downstream, const pb::SubscriberRequest& request) {
+  if (downstream.phase >= Phase::kClosing) return;
+  if (const Status status = dispatch_request(downstream, request); !status) {
+    disconnect_downstream(downstream, status.error());
+  }
+}
+
+Status Publisher::dispatch_request(Downstream& downstream, const pb::SubscriberRequest& request) {
+  const bool is_hello = request.has_hello() || request.has_signed_hello();
+  if (is_hello != (downstream.phase == Phase::kAwaitingHello)) {
+    return Error{ErrorCode::kMalformed, "the first request, and no other, must be a hello"};
+  }
+  if (is_hello) return handle_hello(downstream, request);
+  if (downstream.phase != Phase::kAdmitted) {
+    return Error{ErrorCode::kMalformed, "a request was sent before a heartbeat accepted the hello"};
+  }
+  if (request.has_confirmation_request()) return request_confirmation(downstream, request.confirmation_request());
+  if (request.has_get_past_epoch()) return past_epochs_.request_epoch(downstream, request.get_past_epoch());
+  if (request.has_start_feed()) return start_feed(downstream, request.start_feed());
+  if (request.has_report()) return handle_report(downstream, request.report());
+  if (request.has_notice() && !downstream.identity.is_daemon()) {
+    return Error{ErrorCode::kForbidden, "only a daemon may send a notice"};
+  }
+  if (!downstream.identity.is_daemon() || downstream.is_standby()) return {};
+  SessionRecord& daemon = downstream.sessions.begin()->second;
+  if (request.has_notice()) sessions_.forward_notice(daemon, request.notice());
+  if (request.has_held_epoch()) sessions_.record_held_epoch(daemon, request.held_epoch());
+  return {};
+}
+
+// Waits for a read barrier, because a grant or a fence may be acknowledged and not yet in the publisher's epoch.
+Status Publisher::handle_hello(Downstream& downstream, const pb::SubscriberRequest& request) {
+  if (refusal_) return *refusal_;
+  const Result<pb::SubscriberHello> hello = authenticate_hello(context_, request, downstream);
+  if (!hello) return hello.error();
+  downstream.phase = Phase::kAuthorizing;
+  downstream.hello_time = downstream.confirmation_request_time = context_.host.get_time();
+  downstream.nonce = hello->nonce();
+  downstream.tier = hello->standby() ? Tier::kStandbys : get_active_tier(downstream);
+  if (!hello->standby()) set_cursor(downstream, hello->epoch(), hello->hash());
+  pending_admissions_.push_back({downstream.id, downstream.hello_time});
+  context_.upstream.wait_for_read_barrier(std::bind_front(&Publisher::finish_admission, this, downstream.id));
+  return {};
+}
+
+void Publisher::finish_admission(DownstreamId id) {
+  Downstream* downstream = context_.find_downstream(id, Phase::kAuthorizing);
+  if (downstream == nullptr) return;
+  if (const Status status = admit_downstream(*downstream); !status) disconnect_downstream(*downstream, status.error());
+}
+
+Status Publisher::admit_downstream(Downstream& downstream) {
+  if (refusal_) return *refusal_;
+  if (Status status = authorize_downstream(downstream); !status) {
+    if (context_.upstream.get_confirmation_time() >= downstream.hello_time) return status;
+    return Error{ErrorCode::kUnavailable,
+                 fmt::format("the relay has no quorum, and in its epoch {}", status.error().message)};
+  }
+  if (index_.get_size() >= context_.settings.max_subscribers) {
+    return Error{ErrorCode::kOverloaded,
+                 fmt::format("the relay process has max_subscribers ({})", context_.settings.max_subscribers)};
+  }
+  ++context_.counters.admission_count;
+  downstream.phase = Phase::kAdmitted;
+  context_.host.handle_phase_change(downstream);
+  index_.add_downstream(downstream);
+  distributor_.add_to_tier(downstream, downstream.tier);
+  if (downstream.identity.kind == Kind::kAgent) downstream.control_frames.push_back(make_agent_admission(downstream));
+  accept_request(downstream);
+  return {};
+}
+
+Status Publisher::start_feed(Downstream& downstream, const pb::StartFeed& request) {
+  if (!downstream.is_standby()) return Error{ErrorCode::kMalformed, "start_feed was sent outside standby mode"};
+  set_cursor(downstream, request.epoch(), request.hash());
+  update_tier(downstream);
+  accept_request(downstream);
+  return {};
+}
+
+void Publisher::set_cursor(Downstream& downstream, EpochNumber cached_epoch, const std::string& cached_hash) const {
+  downstream.sent_epoch = cached_epoch;
+  downstream.cached_hash = cached_hash;
+  downstream.cursor_time = context_.host.get_time();
+  downstream.needs_hash_check = cached_epoch > 0;
+}
+
+void Publisher::accept_request(Downstream& downstream) {
+  if (!downstream.is_standby()) {
+    if (!downstream.identity.is_forwarder()) sessions_.add_direct_session(downstream);
+    if (downstream.sent_epoch > history_.get_newest_epoch()) unverified_ids_.insert(downstream.id);
+  }
+  distributor_.update_freshness();
+  const bool needs_path = downstream.identity.kind == Kind::kRelay && !downstream.is_standby();
+  if (needs_path) downstream.control_frames.push_back(frames_.take_heartbeat(downstream));
+  distributor_.send_frame(downstream, needs_path ? make_feed_path() : frames_.take_heartbeat(downstream));
+}
+
+Status Publisher::request_confirmation(Downstream& downstream, const pb::ConfirmationRequest& request) {
+  const TimePoint now = context_.host.get_time();
+  if (!request.barrier()) {
+    if (std::exchange(downstream.nonce, request.nonce()) == 0) distributor_.request_deferred_service(downstream);
+    downstream.confirmation_request_time = now;
+    return {};
+  }
+  if (downstream.pending_barrier_count + downstream.control_frames.size() >= kMaxPendingBarriers) {
+    return Error{ErrorCode::kOverloaded,
+                 fmt::format("a connection may have at most {} unanswered barrier requests", kMaxPendingBarriers)};
+  }
+  ++downstream.pending_barrier_count;
+  context_.upstream.wait_for_read_barrier([this, id = downstream.id, nonce = request.nonce(), now] {
+    Downstream* requester = context_.find_downstream(id, Phase::kAdmitted);
+    if (requester == nullptr) return;
+    --requester->pending_barrier_count;
+    distributor_.update_freshness();
+    distributor_.send_frame(*requester, frames_.make_confirmation(*requester, nonce, now));
+  });
+  return {};
+}
+
+Status Publisher::handle_report(Downstream& downstream, const pb::DownstreamReport& report) {
+  if (!downstream.identity.is_forwarder()) {
+    return Error{ErrorCode::kForbidden, "only an agent or a relay may send a report"};
+  }
+  if (downstream.is_standby()) return {};
+  Status status = sessions_.apply_report(downstream, report);
+  update_tier(downstream);
+  return status;
+}
+
+void Publisher::update_tier(Downstream& downstream) {
+  distributor_.remove_from_tier(downstream);
+  distributor_.add_to_tier(downstream, get_active_tier(downstream));
+}
+
+Frame Publisher::make_agent_admission(Downstream& agent) const {
+  agent.credential_time = context_.host.get_time();
+  pb::RelayEvent event;
+  event.mutable_agent_admission()->set_observed_address(map::format_ip_address(agent.identity.address.ip));
+  event.mutable_agent_admission()->set_agent_credential(context_.host.issue_agent_credential(agent.identity));
+  return encode_event(event);
+}
+
+Status Publisher::authorize_downstream(const Downstream& downstream) const {
+  const Identity& identity = downstream.identity;
+  if (identity.kind != Kind::kRelay) return authorize_identity(context_.get_records(), identity, downstream.sections);
+  if (history_.get_newest_epoch() == 0) return Error{ErrorCode::kUnavailable, "the relay has no epoch yet"};
+  if (identity.name == context_.settings.relay_name || std::ranges::count(ancestors_, identity.name) > 0) {
+    return Error{ErrorCode::kUnavailable, fmt::format("feeding relay {:?} would form a cycle", identity.name)};
+  }
+  return context_.host.check_relay_certificate(downstream);
+}
+
+void Publisher::enforce_access(const std::vector<Downstream*>& downstreams) {
+  for (Downstream* downstream : downstreams) {
+    const Status status = authorize_downstream(*downstream);
+    if (status) continue;
+    Error reason = status.error();
+    if (reason.code == ErrorCode::kUnauthenticated) reason.code = ErrorCode::kRevoked;
+    disconnect_downstream(*downstream, reason);
+  }
+}
+
+void Publisher::handle_hash_mismatch(Downstream& downstream, const Error& reason) {
+  std::string description = describe_divergence(downstream);
+  if (mismatch_times_.size() < kMaxRetainedMismatches || mismatch_times_.contains(description)) {
+    mismatch_times_[std::move(description)] = context_.host.get_time();
+  }
+  disconnect_downstream(downstream, reason);
+}
+
+void Publisher::disconnect_downstream(Downstream& downstream, const Error& reason) {
+  if (downstream.phase >= Phase::kClosing) return;
+  if (log_bucket_.try_take_tokens(1, context_.host.get_time())) {
+    spdlog::info("subscriber_disconnected address={} code={} reason={}",
+                 map::format_socket_address(downstream.identity.address), get_name(reason.code), reason.message);
+  }
+  ++context_.counters.disconnect_count;
+  pb::RelayEvent event;
+  pb::RelayEvent::Disconnect& disconnect = *event.mutable_disconnect();
+  disconnect.set_code(get_name(reason.code));
+  disconnect.set_message(reason.message);
+  disconnect.set_epoch(history_.get_newest_epoch());
+  if (reason.code == ErrorCode::kForbidden && downstream.phase != Phase::kAwaitingHello) {
+    const SectionMask permitted = get_permitted_sections(context_.get_records(), downstream.identity);
+    if ((downstream.sections & ~permitted) != 0) disconnect.set_permitted_sections(permitted);
+  }
+  end_feed(downstream, Phase::kClosing);
+  context_.host.handle_phase_change(downstream);
+  distributor_.send_frame(downstream, encode_event(event));
+}
+
+void Publisher::remove_downstream(Downstream& downstream) {
+  end_feed(downstream, Phase::kClosed);
+  context_.downstreams.erase(downstream.id);
+}
+
+void Publisher::end_feed(Downstream& downstream, Phase phase) {
+  downstream.control_frames.clear();
+  downstream.send_hook.unlink();
+  downstream.snapshot_hook.unlink();
+  if (std::exchange(downstream.phase, phase) != Phase::kAdmitted) return;
+  distributor_.remove_from_tier(downstream);
+  index_.remove_downstream(downstream);
+  sessions_.remove_sessions(downstream);
+  unverified_ids_.erase(downstream.id);
+}
+
+void Publisher::run_slice() {
+  const TimePoint now = context_.host.get_time();
+  for (; !pending_admissions_.empty(); pending_admissions_.pop_front()) {
+    const PendingAdmission& pending = pending_admissions_.front();
+    const Downstream* downstream = context_.find_downstream(pending.id, Phase::kAuthorizing);
+    if (downstream == nullptr) continue;
+    if (now < pending.hello_time + kStaleAdmissionDelay || !context_.upstream.is_stale()) break;
+    if (authorize_downstream(*downstream)) finish_admission(pending.id);
+  }
+  if (now >= periodic_check_time_) run_periodic_checks(now);
+  distributor_.run_slice();
+}
+
+void Publisher::run_periodic_checks(TimePoint now) {
+  periodic_check_time_ = now + kPeriodicCheckInterval;
+  std::erase_if(mismatch_times_, [now](const auto& entry) { return entry.second + kMismatchRetention <= now; });
+  std::erase_if(unverified_ids_, [this](DownstreamId id) { return !context_.downstreams.at(id)->needs_hash_check; });
+  update_refusal();
+  enforce_access(index_.find_by_key_prefix(map::kRelayPrefix));
+  if (context_.upstream.is_stale()) return;
+  for (Downstream* agent : index_.find_by_key_prefix(map::kAgentPrefix)) {
+    if (now < agent->credential_time + net::kAgentCredentialRenewalInterval || agent->is_blocked) continue;
+    distributor_.send_frame(*agent, make_agent_admission(*agent));
+    // Agents connect together, and a signature takes as long as several writes.
+    if (context_.host.get_time() >= now + 1ms) return;
+  }
+}
+
+void Publisher::handle_snapshot() {
+  const std::vector<Downstream*> downstreams = index_.find_by_key_prefix("");
+  // The new state may be of another history, for which nothing that a downstream holds is verified.
+  for (Downstream* downstream : downstreams) {
+    for (auto& [id, session] : downstream->sessions) session.held_epoch = 0;
+    const std::string* hash = history_.find_hash(downstream->sent_epoch);
+    if (hash == nullptr || downstream->needs_hash_check || downstream->is_standby()) continue;
+    set_cursor(*downstream, downstream->sent_epoch, *hash);
+  }
+  const EpochState& state = context_.upstream.get_state();
+  history_.reset_to_epoch(state.epoch, state.hash);
+  frames_.start_history_loading();
+  history_loader_.start_loading();
+  distributor_.start_round();
+  enforce_access(downstreams);
+  update_refusal();
+}
+
+void Publisher::handle_delta(const pb::EpochDelta& delta) {
+  if (!history_.append_delta(delta, context_.upstream.get_state().digests)) return handle_snapshot();
+  distributor_.start_round();
+  for (const pb::Write& write : delta.writes()) {
+    if (write.key().starts_with(kRevocationPrefix)) update_refusal();
+    enforce_access(index_.find_affected(write.key()));
+  }
+}
+
+void Publisher::set_ancestors(std::vector<std::string> relay_names) {
+  if (std::exchange(ancestors_, std::move(relay_names)) == ancestors_) return;
+  enforce_access(index_.find_by_key_prefix(map::kRelayPrefix));
+  for (Downstream* relay : index_.find_by_key_prefix(map::kRelayPrefix)) {
+    if (!relay->is_standby()) distributor_.send_frame(*relay, make_feed_path());
+  }
+}
+
+Frame Publisher::make_feed_path() const {
+  pb::RelayEvent event;
+  pb::RelayEvent::FeedPath& path = *event.mutable_feed_path();
+  path.set_member_id(context_.upstream.get_member_id());
+  path.mutable_relay_names()->Add(ancestors_.begin(), ancestors_.end());
+  if (!context_.settings.relay_name.empty()) path.add_relay_names(context_.settings.relay_name);
+  return encode_event(event);
+}
+
+void Publisher::set_revocation(std::optional<std::string> reason) {
+  if (std::exchange(upstream_revocation_, std::move(reason)) != upstream_revocation_) update_refusal();
+}
+
+// The code is retryable, because the subscribers keep their own access.
+void Publisher::update_refusal() {
+  const Status status = context_.host.check_own_certificate();
+  const std::optional<std::string> reason = status ? upstream_revocation_ : status.error().message;
+  if (!reason) return refusal_.reset();
+  if (!refusal_) spdlog::error("relay_revoked reason={}", *reason);
+  refusal_ = Error{ErrorCode::kUnavailable, "this relay is revoked: " + *reason};
+  for (Downstream* downstream : index_.find_by_key_prefix("")) disconnect_downstream(*downstream, *refusal_);
+}
+
+void Publisher::poll_barrier(EpochNumber epoch, const std::function<void(const SessionRecord&)>& on_confirmed) {
+  sessions_.visit_daemons([&](const SessionRecord& daemon) {
+    if (daemon.held_epoch >= epoch) return on_confirmed(daemon);
+    daemon.downstream->barrier_epoch = std::max(epoch, daemon.downstream->barrier_epoch.value_or(0));
+    distributor_.request_service(*daemon.downstream);
+  });
+}
+
+}  // namespace clustermap::feed

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <deque>
+
+#include "feed/publisher/downstream_index.h"
+#include "feed/publisher/history_loader.h"
+#include "feed/publisher/past_epoch_service.h"
+#include "feed/publisher/session_table.h"
+
+namespace clustermap::feed {
+
+// The serving side of docs/subscriber-protocol.md, without sockets or clocks: admits downstreams, sends them the epochs
+// of an Upstream, and aggregates what they report. The constructor calls neither `host` nor `upstream`.
+class Publisher {
+ public:
+  Publisher(PublisherSettings settings, PublisherHost& host, Upstream& upstream);
+
+  // For the host. A downstream must stay allocated until the outermost call of this class has returned.
+
+  // Sends the greeting.
+  void add_downstream(Downstream& downstream);
+  // Disconnects a downstream whose request is invalid. Ignores a request of an unknown kind.
+  void handle_request(Downstream& downstream, const pb::SubscriberRequest& request);
+  void resume_feed(Downstream& downstream) { distributor_.resume_feed(downstream); }
+  // Sends the reason and no further epoch. Does nothing if the downstream is closing already.
+  void disconnect_downstream(Downstream& downstream, const Error& reason);
+  // The connection is closed.
+  void remove_downstream(Downstream& downstream);
+  void run_slice();
+
+  // For the upstream. None of these writes an epoch, so no downstream receives the one that ends its access.
+
+  // Upstream::get_state() was replaced, and may have skipped epochs.
+  void handle_snapshot();
+  // Upstream::get_state() now includes `delta`.
+  void handle_delta(const pb::EpochDelta& delta);
+  // The confirmation time or the staleness may have changed.
+  void handle_upstream_status() { distributor_.update_freshness(); }
+  // While the upstream refuses this publisher as revoked, it serves no one.
+  void set_revocation(std::optional<std::string> reason);
+  // The standalone relays above this one, none of which it may feed.
+  void set_ancestors(std::vector<std::string> relay_names);
+  // Calls `on_confirmed` for each daemon that has confirmed `epoch`. Asks the others, whose answers go to
+  // Upstream::report_held_epoch().
+  void poll_barrier(EpochNumber epoch, const std::function<void(const SessionRecord&)>& on_confirmed);
+  // The host counts its timeouts here.
+  Counters& get_counters() { return context_.counters; }
+  const SessionTable& get_sessions() const { return sessions_; }
+  // Of the whole subtree.
+  Metrics collect_metrics() const;
+  // Describes each downstream that holds an epoch of another history, or was recently refused for that.
+  std::vector<std::string> list_diverged_downstreams() const;
+  // See Distributor::estimate_write_interval(). The maximum of the subtree.
+  Duration estimate_write_interval() const;
+
+ private:
+  struct PendingAdmission {
+    DownstreamId id;
+    TimePoint hello_time;
+  };
+
+  Status dispatch_request(Downstream& downstream, const pb::SubscriberRequest& request);
+  Status handle_hello(Downstream& downstream, const pb::SubscriberRequest& request);
+  void finish_admission(DownstreamId id);
+  Status admit_downstream(Downstream& downstream);
+  Status start_feed(Downstream& downstream, const pb::StartFeed& request);
+  // Answers a hello or a start_feed.
+  void accept_request(Downstream& downstream);
+  void set_cursor(Downstream& downstream, EpochNumber cached_epoch, const std::string& cached_hash) const;
+  Status request_confirmation(Downstream& downstream, const pb::ConfirmationRequest& request);
+  Status handle_report(Downstream& downstream, const pb::DownstreamReport& report);
+  Status authorize_downstream(const Downstream& downstream) const;
+  void enforce_access(const std::vector<Downstream*>& downstreams);
+  void update_refusal();
+  Frame make_feed_path() const;
+  void update_tier(Downstream& downstream);
+  Frame make_agent_admission(Downstream& agent) const;
+  void handle_hash_mismatch(Downstream& downstream, const Error& reason);
+  static std::string describe_divergence(const Downstream& downstream);
+  void end_feed(Downstream& downstream, Downstream::Phase phase);
+  void run_periodic_checks(TimePoint now);
+
+  PublisherContext context_;
+  EpochHistory history_;
+  FrameSource frames_;
+  Distributor distributor_;
+  HistoryLoader history_loader_;
+  PastEpochService past_epochs_;
+  DownstreamIndex index_;
+  SessionTable sessions_;
+  DownstreamId last_id_ = 0;
+  std::deque<PendingAdmission> pending_admissions_;
+  std::set<DownstreamId> unverified_ids_;  // Of the downstreams whose cached epoch was newer than the history.
+  std::map<std::string, TimePoint> mismatch_times_;  // By the description of the refused downstream.
+  std::optional<std::string> upstream_revocation_;
+  std::optional<Error> refusal_;  // While it is set, every downstream is disconnected with it.
+  std::vector<std::string> ancestors_;
+  BasicTokenBucket<os::BootClock> log_bucket_{10, 100};
+  TimePoint periodic_check_time_;
+};
+
+}  // namespace clustermap::feed

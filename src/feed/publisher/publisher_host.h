@@ -1,0 +1,37 @@
+#pragma once
+
+#include "feed/publisher/downstream.h"
+
+namespace clustermap::feed {
+
+// The clock and the transport of a publisher.
+class PublisherHost {
+ public:
+  virtual ~PublisherHost() = default;
+
+  // A publisher also uses it to measure what its writes cost.
+  virtual TimePoint get_time() const = 0;
+  virtual int64_t get_unix_time_ms() const = 0;
+  // Calls Publisher::run_slice() once, at `time` or later, and never before this returns. Replaces the previous time.
+  virtual void schedule_slice(TimePoint time) = 0;
+
+  // Takes all of `bytes`. If the transport cannot send them yet, sets `is_blocked`, and later clears it and calls
+  // Publisher::resume_feed(). If the connection has failed, calls Publisher::remove_downstream().
+  virtual void write_bytes(Downstream& downstream, std::string_view bytes) = 0;
+  // Whether the connection has lost packets since the previous sample, or nullopt if that is unknown.
+  virtual std::optional<bool> sample_loss(Downstream& downstream, Duration time_since_write) = 0;
+  // `phase` has become kAdmitted or kClosing. A closing connection is to be closed when its peer does, or soon.
+  virtual void handle_phase_change(Downstream& downstream) = 0;
+  // The last frame has been written.
+  virtual void end_output(Downstream& downstream) = 0;
+
+  // 32 unpredictable bytes.
+  virtual std::string create_challenge() = 0;
+  virtual std::string_view get_channel_binding(const Downstream& downstream) const = 0;
+  // Succeeds if the peer has a certificate for the relay `identity.name` that is not revoked.
+  virtual Status check_relay_certificate(const Downstream& relay) = 0;
+  virtual Status check_own_certificate() = 0;
+  virtual std::string issue_agent_credential(const Identity& agent) = 0;
+};
+
+}  // namespace clustermap::feed

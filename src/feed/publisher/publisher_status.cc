@@ -1,0 +1,79 @@
+// The methods of Publisher that describe it to its upstream.
+#include <fmt/format.h>
+
+#include "feed/publisher/publisher.h"
+#include "map/keys.h"
+
+namespace clustermap::feed {
+namespace {
+
+constexpr const char* kWriteIntervalMetric = "relay_write_interval_seconds_max";
+
+}  // namespace
+
+std::string Publisher::describe_divergence(const Downstream& downstream) {
+  return fmt::format("{} at {} holds epoch {}", describe_identity(downstream.identity),
+                     map::format_ip_address(downstream.identity.address.ip), downstream.sent_epoch);
+}
+
+std::vector<std::string> Publisher::list_diverged_downstreams() const {
+  std::vector<std::string> descriptions;
+  for (const DownstreamId id : unverified_ids_) {
+    const Downstream& downstream = *context_.downstreams.at(id);
+    if (frames_.is_ahead(downstream)) descriptions.push_back(describe_divergence(downstream));
+  }
+  for (const auto& [description, time] : mismatch_times_) descriptions.push_back(description);
+  return descriptions;
+}
+
+Duration Publisher::estimate_write_interval() const {
+  Duration interval = distributor_.estimate_write_interval();
+  for (const Downstream* relay : index_.find_by_key_prefix(map::kRelayPrefix)) {
+    const auto entry = relay->metrics.find(kWriteIntervalMetric);
+    if (entry == relay->metrics.end()) continue;
+    const std::chrono::duration<double> reported(std::clamp(entry->second, 0.0, 1.0));
+    interval = std::max(interval, std::chrono::duration_cast<Duration>(reported));
+  }
+  return interval;
+}
+
+Metrics Publisher::collect_metrics() const {
+  const Counters& counters = context_.counters;
+  const size_t standby_count = distributor_.get_tier_size(Downstream::Tier::kStandbys);
+  const size_t active_count = index_.get_size() - standby_count;
+  const auto is_active = [](const Downstream* downstream) { return !downstream->is_standby(); };
+  const std::initializer_list<std::pair<const char*, uint64_t>> own_values = {
+      {"relay_processes", 1},
+      {"relay_subscribers", active_count},
+      {"relay_process_subscribers_max", active_count},
+      {"relay_daemon_subscribers", std::ranges::count_if(index_.find_by_key_prefix(map::kDaemonPrefix), is_active)},
+      {"relay_standby_connections", standby_count},
+      {"relay_diverged_subscribers", list_diverged_downstreams().size()},
+      {"relay_agents", 0},
+      {"relay_attached_subscribers", 0},
+      {"relay_writes_total", counters.write_count},
+      {"relay_early_writes_total", counters.early_write_count},
+      {"relay_slowed_writes_total", counters.slowed_write_count},
+      {"relay_sent_bytes_total", counters.sent_bytes},
+      {"relay_admissions_total", counters.admission_count},
+      {"relay_disconnects_total", counters.disconnect_count},
+      {"relay_timeouts_total", counters.timeout_count},
+      {"relay_snapshots_sent_total", counters.sent_snapshot_count},
+      {"relay_snapshots_encoded_total", counters.encoded_snapshot_count},
+      {"relay_notices_forwarded_total", counters.forwarded_notice_count},
+      {"relay_notices_dropped_total", counters.dropped_notice_count},
+      {"relay_notices_refused_total", counters.refused_notice_count},
+  };
+  Metrics metrics(own_values.begin(), own_values.end());
+  metrics[kWriteIntervalMetric] = std::chrono::duration<double>(distributor_.estimate_write_interval()).count();
+  for (const Downstream* agent : index_.find_by_key_prefix(map::kAgentPrefix)) {
+    if (agent->is_standby()) continue;
+    ++metrics["relay_agents"];
+    metrics["relay_attached_subscribers"] += static_cast<double>(agent->sessions.size());
+    add_metrics(metrics, agent->metrics);
+  }
+  for (const Downstream* relay : index_.find_by_key_prefix(map::kRelayPrefix)) add_metrics(metrics, relay->metrics);
+  return metrics;
+}
+
+}  // namespace clustermap::feed

@@ -1,0 +1,200 @@
+#include "feed/publisher/session_table.h"
+
+#include <fmt/format.h>
+
+#include "map/access.h"
+#include "map/keys.h"
+
+namespace clustermap::feed {
+namespace {
+
+using Kind = Identity::Kind;
+
+constexpr int kMaxListedSessions = 1000;
+constexpr size_t kMaxAgentSessions = 4096;
+constexpr size_t kMaxRelaySessions = 1 << 20;
+constexpr size_t kMaxAgentMetrics = 32;
+constexpr size_t kMaxRelayMetrics = 256;
+
+std::string format_address(const map::SocketAddress& address) {
+  return address.port == 0 ? map::format_ip_address(address.ip) : map::format_socket_address(address);
+}
+
+Result<map::SocketAddress> parse_address(std::string_view text) {
+  if (const auto ip = map::parse_ip_address(text)) return map::SocketAddress{*ip};
+  return map::parse_socket_address(text);
+}
+
+bool is_metric_name(std::string_view name, std::string_view prefix) {
+  return name.starts_with(prefix) && name.size() <= map::kMaxNameBytes &&
+         name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789_") == std::string_view::npos;
+}
+
+Status replace_metrics(Downstream& forwarder, const google::protobuf::Map<std::string, double>& metrics) {
+  const bool is_agent = forwarder.identity.kind == Kind::kAgent;
+  const size_t max_count = is_agent ? kMaxAgentMetrics : kMaxRelayMetrics;
+  forwarder.metrics.clear();
+  for (const auto& [name, value] : metrics) {
+    if (!is_metric_name(name, is_agent ? "agent_" : "")) {
+      return Error{ErrorCode::kMalformed, fmt::format("the metric name {:.128?} is not permitted", name)};
+    }
+    if (forwarder.metrics.size() < max_count && std::isfinite(value)) forwarder.metrics[name] = value;
+  }
+  return {};
+}
+
+SessionRecord* find_daemon(Downstream& forwarder, uint64_t sender_id) {
+  const auto entry = forwarder.sessions.find(sender_id);
+  return entry != forwarder.sessions.end() && entry->second.identity.is_daemon() ? &entry->second : nullptr;
+}
+
+void encode_identity(const SessionRecord& session, auto& message) {
+  if (session.identity.is_daemon()) {
+    message.set_daemon_id(session.identity.daemon_id);
+  } else {
+    message.set_client_name(session.identity.name);
+  }
+  message.set_instance_id(session.identity.instance_id);
+  message.set_address(format_address(session.identity.address));
+  message.set_connected_at_ms(session.connected_at_ms);
+  message.set_agent_host(session.agent_host);
+}
+
+}  // namespace
+
+pb::DownstreamReport::Subscriber encode_attachment(const SessionRecord& session) {
+  pb::DownstreamReport::Subscriber attached;
+  attached.set_id(session.id);
+  attached.set_public_key(session.identity.public_key);
+  encode_identity(session, attached);
+  return attached;
+}
+
+bool SessionTable::Order::operator()(const SessionRecord* left, const SessionRecord* right) const {
+  const auto get_key = [](const SessionRecord* session) {
+    return std::tie(session->identity.kind, session->identity.daemon_id, session->identity.name, session->id);
+  };
+  return get_key(left) < get_key(right);
+}
+
+void SessionTable::add_direct_session(Downstream& downstream) {
+  add_session(downstream, 0, {.identity = downstream.identity, .connected_at_ms = downstream.connected_at_ms});
+}
+
+Status SessionTable::apply_report(Downstream& forwarder, const pb::DownstreamReport& report) {
+  for (const auto& attached : report.attached()) {
+    if (Status status = add_attached_session(forwarder, attached); !status) return status;
+  }
+  for (const auto& held : report.held_epochs()) {
+    if (SessionRecord* daemon = find_daemon(forwarder, held.id())) record_held_epoch(*daemon, held.epoch());
+  }
+  for (const auto& entry : report.notices()) {
+    if (const SessionRecord* daemon = find_daemon(forwarder, entry.id())) forward_notice(*daemon, entry.notice());
+  }
+  for (const uint64_t id : report.detached()) remove_session(forwarder, id);
+  return report.metrics().empty() ? Status() : replace_metrics(forwarder, report.metrics());
+}
+
+Status SessionTable::add_attached_session(Downstream& forwarder, const pb::DownstreamReport::Subscriber& attached) {
+  const bool is_agent = forwarder.identity.kind == Kind::kAgent;
+  const size_t max_count = is_agent ? kMaxAgentSessions : kMaxRelaySessions;
+  remove_session(forwarder, attached.id());
+  if (forwarder.sessions.size() >= max_count) {
+    return Error{ErrorCode::kOverloaded, fmt::format("a connection may report at most {} subscribers", max_count)};
+  }
+  if (Status status = check_instance_id(attached.instance_id()); !status) return status;
+  const auto address = attached.address().empty() ? map::SocketAddress{forwarder.identity.address.ip}
+                                                  : parse_address(attached.address());
+  if (!address) return Error{ErrorCode::kMalformed, "attached.address: " + address.error().message};
+  if (!attached.has_daemon_id() && !map::is_valid_name(attached.client_name())) {
+    return Error{ErrorCode::kMalformed, "an attached subscriber has neither daemon_id nor a valid client_name"};
+  }
+  Identity identity{.kind = attached.has_daemon_id() ? Kind::kDaemon : Kind::kClient,
+                    .daemon_id = attached.daemon_id(),
+                    .name = attached.client_name(),
+                    .instance_id = attached.instance_id(),
+                    .public_key = attached.public_key().substr(0, map::kPublicKeySize),
+                    .address = *address};
+  add_session(forwarder, attached.id(),
+              {.identity = std::move(identity),
+               .agent_host = is_agent ? forwarder.identity.name : attached.agent_host().substr(0, map::kMaxNameBytes),
+               .connected_at_ms = attached.connected_at_ms()});
+  return {};
+}
+
+void SessionTable::add_session(Downstream& downstream, uint64_t sender_id, SessionRecord session) {
+  session.id = ++last_id_;
+  session.downstream = &downstream;
+  if (session.identity.is_daemon()) {
+    ++downstream.daemon_session_count;
+  } else {
+    session.identity.public_key = std::string();
+  }
+  const SessionRecord& added = downstream.sessions[sender_id] = std::move(session);
+  index_.insert(&added);
+  context_.upstream.report_attachment(added);
+}
+
+void SessionTable::remove_sessions(Downstream& downstream) {
+  while (!downstream.sessions.empty()) remove_session(downstream, downstream.sessions.begin()->first);
+}
+
+void SessionTable::remove_session(Downstream& downstream, uint64_t sender_id) {
+  const auto entry = downstream.sessions.find(sender_id);
+  if (entry == downstream.sessions.end()) return;
+  if (entry->second.identity.is_daemon()) --downstream.daemon_session_count;
+  context_.upstream.report_detachment(entry->second);
+  index_.erase(&entry->second);
+  downstream.sessions.erase(entry);
+}
+
+void SessionTable::record_held_epoch(SessionRecord& daemon, EpochNumber epoch) {
+  const Downstream& downstream = *daemon.downstream;
+  if (downstream.needs_hash_check || epoch < downstream.first_verified_epoch || !is_authorized(daemon)) return;
+  daemon.held_epoch = std::min(epoch, downstream.sent_epoch);
+  context_.upstream.report_held_epoch(daemon);
+}
+
+void SessionTable::forward_notice(const SessionRecord& daemon, const pb::DaemonNotice& notice) {
+  if (!is_authorized(daemon)) {
+    ++context_.counters.refused_notice_count;
+  } else if (!notice_limiter_.try_admit_notice(daemon.identity.daemon_id, notice, context_.host.get_time())) {
+    ++context_.counters.dropped_notice_count;
+  } else {
+    ++context_.counters.forwarded_notice_count;
+    context_.upstream.forward_notice(daemon, notice);
+  }
+}
+
+// Checked at each use, because the map may gain or move the daemon after it was reported.
+bool SessionTable::is_authorized(const SessionRecord& session) const {
+  return !session.identity.is_daemon() || session.agent_host.empty() ||
+         is_daemon_of_host(context_.get_records(), session.identity, session.agent_host);
+}
+
+SessionTable::Index::const_iterator SessionTable::find_first(Identity identity) const {
+  const SessionRecord first{.identity = std::move(identity)};
+  return index_.lower_bound(&first);
+}
+
+void SessionTable::visit_sessions(const std::function<void(const SessionRecord&)>& visitor) const {
+  for (const SessionRecord* session : index_) visitor(*session);
+}
+
+void SessionTable::visit_daemons(const std::function<void(const SessionRecord&)>& visitor) const {
+  for (auto entry = find_first({.kind = Kind::kDaemon}); entry != index_.end(); ++entry) visitor(**entry);
+}
+
+void SessionTable::list_sessions(const std::string& client_name, pb::RelayAnswer& answer) const {
+  for (auto entry = find_first({.name = client_name}); entry != index_.end(); ++entry) {
+    const SessionRecord& session = **entry;
+    if (!client_name.empty() && session.identity.name != client_name) return;
+    if (!is_authorized(session)) continue;
+    if (answer.sessions_size() == kMaxListedSessions) return answer.set_truncated(true);
+    pb::RelayAnswer::Session& listed = *answer.add_sessions();
+    encode_identity(session, listed);
+    listed.set_epoch(session.downstream->sent_epoch);
+  }
+}
+
+}  // namespace clustermap::feed

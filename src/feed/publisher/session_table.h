@@ -1,0 +1,55 @@
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "feed/notice_limiter.h"
+#include "feed/publisher/context.h"
+#include "protocol/relay_control.pb.h"
+
+namespace clustermap::feed {
+
+// The daemons and clients of a publisher's subtree, as its downstreams report them. Passes each change to the upstream.
+class SessionTable {
+ public:
+  explicit SessionTable(PublisherContext& context) : context_(context) {}
+
+  // For a daemon or a client that is itself the downstream.
+  void add_direct_session(Downstream& downstream);
+  // Returns `malformed`, or `overloaded` if the sender exceeds its limit of sessions.
+  Status apply_report(Downstream& forwarder, const pb::DownstreamReport& report);
+  void remove_sessions(Downstream& downstream);
+  // Ignores an epoch that may be of another history.
+  void record_held_epoch(SessionRecord& daemon, EpochNumber epoch);
+  // Drops a notice above the daemon's rate limit, or one that its agent may not send.
+  void forward_notice(const SessionRecord& daemon, const pb::DaemonNotice& notice);
+
+  // `visitor` must not change the table. The first includes sessions that the agent may not speak for.
+  void visit_sessions(const std::function<void(const SessionRecord&)>& visitor) const;
+  void visit_daemons(const std::function<void(const SessionRecord&)>& visitor) const;
+  // Lists the sessions of `client_name`, or of everyone if it is empty, up to a limit.
+  void list_sessions(const std::string& client_name, pb::RelayAnswer& answer) const;
+
+ private:
+  // Clients by name, then daemons by id.
+  struct Order {
+    bool operator()(const SessionRecord* left, const SessionRecord* right) const;
+  };
+  using Index = std::set<const SessionRecord*, Order>;
+
+  Status add_attached_session(Downstream& forwarder, const pb::DownstreamReport::Subscriber& attached);
+  void add_session(Downstream& downstream, uint64_t sender_id, SessionRecord session);
+  void remove_session(Downstream& downstream, uint64_t sender_id);
+  bool is_authorized(const SessionRecord& session) const;
+  Index::const_iterator find_first(Identity identity) const;
+
+  PublisherContext& context_;
+  Index index_;
+  NoticeLimiter notice_limiter_;
+  uint64_t last_id_ = 0;
+};
+
+// Describes `session` to an upstream relay.
+pb::DownstreamReport::Subscriber encode_attachment(const SessionRecord& session);
+
+}  // namespace clustermap::feed

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "feed/publisher/downstream.h"
+#include "records/epoch_state.h"
+
+namespace clustermap::feed {
+
+// What feeds a publisher: a replica or another publisher. It calls Publisher::handle_snapshot(), handle_delta() and
+// handle_upstream_status() as its state changes. No function calls back before it returns.
+class Upstream {
+ public:
+  struct PastEpochs {
+    std::vector<pb::EpochDelta> deltas;  // Consecutive. Empty if the first epoch is not retained.
+    EpochNumber oldest_epoch = 0;        // The oldest that is retained, or 0 if it is unknown.
+  };
+  using PastEpochsHandler = std::function<void(Result<PastEpochs>)>;
+
+  virtual ~Upstream() = default;
+
+  // All published sections. Its epoch never decreases.
+  virtual const EpochState& get_state() const = 0;
+  // get_state() has every command that was acknowledged before this time.
+  virtual TimePoint get_confirmation_time() const = 0;
+  virtual bool is_stale() const = 0;
+  // The member at the top of the tree, or 0 if it is unknown.
+  virtual MemberId get_member_id() const = 0;
+  // Calls `on_done` once get_confirmation_time() has reached the time of this call, or that has failed.
+  virtual void wait_for_read_barrier(std::function<void()> on_done) = 0;
+  // Reads at most `limit` epochs, and calls `on_done` exactly once.
+  virtual void read_epochs(EpochNumber first_epoch, uint32_t limit, PastEpochsHandler on_done) = 0;
+
+  virtual void report_attachment(const SessionRecord& session) = 0;
+  virtual void report_held_epoch(const SessionRecord& daemon) = 0;
+  virtual void report_detachment(const SessionRecord& session) = 0;
+  virtual void forward_notice(const SessionRecord& daemon, const pb::DaemonNotice& notice) = 0;
+};
+
+}  // namespace clustermap::feed

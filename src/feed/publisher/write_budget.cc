@@ -1,0 +1,36 @@
+#include "feed/publisher/write_budget.h"
+
+#include <algorithm>
+
+namespace clustermap::feed {
+namespace {
+
+using namespace std::chrono_literals;
+
+// How much unused budget accumulates, so that a cluster of commands in a light load goes out without waiting.
+constexpr Duration kMaxCredit = 30ms;
+// One long preemption must not suspend early writes for longer than this.
+constexpr Duration kMaxDebt = 10ms;
+constexpr double kAveragedWriteCount = 4096;
+
+}  // namespace
+
+void WriteBudget::charge_writes(size_t write_count, TimePoint start_time, TimePoint end_time, double cost_factor) {
+  if (share_ == 0) return;
+  const auto cost = std::chrono::duration_cast<Duration>((end_time - start_time) * cost_factor / share_);
+  const auto max_debt = std::chrono::duration_cast<Duration>(kMaxDebt * cost_factor);
+  empty_time_ = std::min(std::max(empty_time_, start_time - kMaxCredit) + cost, end_time + max_debt);
+  recent_cost_ += cost;
+  recent_write_count_ += static_cast<double>(write_count);
+  if (recent_write_count_ < kAveragedWriteCount) return;
+  recent_cost_ /= 2;
+  recent_write_count_ /= 2;
+}
+
+Duration WriteBudget::estimate_round_time(size_t write_count) const {
+  if (share_ == 0) return Duration::max();
+  return std::chrono::duration_cast<Duration>(recent_cost_ *
+                                              (static_cast<double>(write_count) / std::max(recent_write_count_, 1.0)));
+}
+
+}  // namespace clustermap::feed

@@ -1,0 +1,25 @@
+#include "relay/connection.h"
+
+#include <linux/tcp.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+namespace clustermap::relay {
+
+std::optional<bool> Connection::sample_loss(feed::Duration time_since_write) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  ::getsockopt(socket.get_descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  // Without an acknowledgement since the last write, the peer may have failed, which is no sign of congestion.
+  if (std::chrono::milliseconds(info.tcpi_last_ack_recv) > time_since_write && info.tcpi_unacked > 0) {
+    return std::nullopt;
+  }
+  // A retransmission that the peer reports as a duplicate followed a late acknowledgement, not a loss.
+  const int64_t count = int64_t{info.tcpi_total_retrans} - info.tcpi_dsack_dups;
+  const std::optional<int64_t> previous_count = std::exchange(loss_count, count);
+  return previous_count ? std::optional(count > *previous_count) : std::nullopt;
+}
+
+void Connection::end_output() const { ::shutdown(socket.get_descriptor(), SHUT_WR); }
+
+}  // namespace clustermap::relay

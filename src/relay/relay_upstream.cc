@@ -1,0 +1,164 @@
+#include "relay/relay_upstream.h"
+
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <ranges>
+
+#include "replica_client/replica_client.h"
+
+namespace clustermap::relay {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kBarrierTimeout = 1500ms;
+constexpr auto kEpochReadTimeout = 5s;
+constexpr auto kTimeoutCheckInterval = 100ms;
+constexpr auto kMetricsInterval = 1s;
+constexpr auto kReportDelay = 1ms;
+constexpr uint32_t kMaxEpochsPerRead = 32;
+
+ClientConfig make_client_config(const NodeConfig& config) {
+  const auto members = std::views::values(config.members);
+  return {config.cluster_id, {members.begin(), members.end()}, config.tls.ca_file, {}};
+}
+
+}  // namespace
+
+RelayUpstream::RelayUpstream(net::EventLoop& loop, const NodeConfig& config, std::string relay_name,
+                             feed::Publisher& publisher)
+    : relay_name_(std::move(relay_name)),
+      publisher_(publisher),
+      group_(make_client_config(config), kPublishedSections,
+             {.identity_file = config.tls.identity_file, .preferred_relays = config.upstream_relays}),
+      session_(group_, {.relay_name = relay_name_, .instance_id = std::to_string(::getpid())}, *this),
+      group_watcher_(loop, group_.get_descriptor(), [this] { group_.process_events({}); }),
+      report_timer_(loop),
+      timeout_timer_(loop),
+      metrics_timer_(loop) {
+  timeout_timer_.start_periodic(kTimeoutCheckInterval, [this] {
+    finish_barriers();
+    finish_epoch_reads();
+  });
+  metrics_timer_.start_periodic(kMetricsInterval, [this] { report_metrics(); });
+}
+
+bool RelayUpstream::is_stale() const {
+  return get_confirmation_time() <= os::BootClock::now() - ReplicaClient::kMaxConfirmationAge;
+}
+
+void RelayUpstream::handle_epoch(const feed::VerifiedEpochPtr& epoch) {
+  epoch_ = epoch;
+  if (!epoch->delta) return publisher_.handle_snapshot();
+  publisher_.handle_delta(*epoch->delta);
+}
+
+void RelayUpstream::handle_confirmation() {
+  publisher_.handle_upstream_status();
+  finish_barriers();
+}
+
+void RelayUpstream::handle_feed_start() {
+  last_disconnect_reason_.clear();
+  publisher_.set_revocation(std::nullopt);
+  reports_ = {};
+  publisher_.get_sessions().visit_sessions(std::bind_front(&RelayUpstream::report_attachment, this));
+  report_metrics();
+}
+
+void RelayUpstream::handle_disconnect(const Error& error) {
+  if (std::exchange(last_disconnect_reason_, error.message) != error.message) {
+    spdlog::warn("upstream_disconnected code={} reason={}", get_name(error.code), error.message);
+  }
+  if (error.code == ErrorCode::kRevoked) publisher_.set_revocation(error.message);
+  publisher_.set_ancestors({});
+}
+
+void RelayUpstream::handle_relay_event(const pb::RelayEvent& event) {
+  if (event.has_barrier_epoch()) {
+    publisher_.poll_barrier(event.barrier_epoch(), std::bind_front(&RelayUpstream::report_held_epoch, this));
+  }
+  if (event.has_feed_path()) {
+    member_id_ = event.feed_path().member_id();
+    publisher_.set_ancestors({event.feed_path().relay_names().begin(), event.feed_path().relay_names().end()});
+  }
+}
+
+void RelayUpstream::wait_for_read_barrier(std::function<void()> on_done) {
+  barriers_.push_back({os::BootClock::now(), std::move(on_done)});
+  session_.request_confirmation();
+}
+
+void RelayUpstream::finish_barriers() {
+  const feed::TimePoint end_time = std::max(get_confirmation_time(), os::BootClock::now() - kBarrierTimeout);
+  while (!barriers_.empty() && barriers_.front().start_time <= end_time) {
+    const auto on_done = std::move(barriers_.front().on_done);
+    barriers_.pop_front();
+    on_done();
+  }
+}
+
+void RelayUpstream::read_epochs(EpochNumber first_epoch, uint32_t limit, PastEpochsHandler on_done) {
+  limit = std::min(limit, kMaxEpochsPerRead);
+  epoch_reads_.push_back({first_epoch, limit, os::BootClock::now() + kEpochReadTimeout, std::move(on_done)});
+  for (uint32_t index = 0; index < limit; ++index) session_.request_past_epoch(first_epoch + index);
+}
+
+void RelayUpstream::handle_past_epoch(EpochNumber epoch, const pb::EpochDelta* delta) {
+  for (EpochRead& read : epoch_reads_) {
+    if (epoch - read.first_epoch < read.limit) read.answers[epoch] = delta ? std::optional(*delta) : std::nullopt;
+  }
+  finish_epoch_reads();
+}
+
+void RelayUpstream::finish_epoch_reads() {
+  const auto is_finished = [now = os::BootClock::now()](const EpochRead& read) {
+    return read.answers.size() == read.limit || now >= read.deadline;
+  };
+  for (auto entry = epoch_reads_.begin(); entry != epoch_reads_.end();) {
+    if (!is_finished(*entry)) {
+      ++entry;
+      continue;
+    }
+    EpochRead read = std::move(*entry);
+    entry = epoch_reads_.erase(entry);
+    if (read.answers.size() < read.limit) {
+      read.on_done(Error{ErrorCode::kTimeout, "no upstream relay answered"});
+      continue;
+    }
+    PastEpochs epochs;
+    for (auto& [epoch, delta] : read.answers) {
+      if (!delta) break;
+      epochs.deltas.push_back(*std::move(delta));
+    }
+    read.on_done(std::move(epochs));
+  }
+}
+
+void RelayUpstream::report_attachment(const feed::SessionRecord& session) {
+  open_batch().add_attachment(feed::encode_attachment(session));
+}
+
+void RelayUpstream::report_held_epoch(const feed::SessionRecord& daemon) {
+  open_batch().add_held_epoch(daemon.id, daemon.held_epoch);
+}
+
+void RelayUpstream::report_detachment(const feed::SessionRecord& session) { open_batch().add_detachment(session.id); }
+
+void RelayUpstream::forward_notice(const feed::SessionRecord& daemon, const pb::DaemonNotice& notice) {
+  open_batch().add_notice(daemon.id, notice);
+}
+
+void RelayUpstream::report_metrics() { open_batch().add_metrics(publisher_.collect_metrics()); }
+
+feed::ReportBatch& RelayUpstream::open_batch() {
+  if (reports_.is_empty()) {
+    report_timer_.start_once(kReportDelay, [this] {
+      for (pb::SubscriberRequest& request : reports_.take_requests()) session_.send_request(std::move(request));
+    });
+  }
+  return reports_;
+}
+
+}  // namespace clustermap::relay

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <deque>
+#include <list>
+
+#include "client/session.h"
+#include "feed/publisher/publisher.h"
+#include "feed/report_batch.h"
+#include "net/event_loop.h"
+
+namespace clustermap::relay {
+
+// Feeds a publisher from other relays, and reports its sessions, notices and metrics to the one that feeds it.
+class RelayUpstream final : public feed::Upstream, private client::SessionListener {
+ public:
+  RelayUpstream(net::EventLoop& loop, const NodeConfig& config, std::string relay_name, feed::Publisher& publisher);
+
+  const EpochState& get_state() const override { return epoch_->state; }
+  feed::TimePoint get_confirmation_time() const override { return session_.get_confirmation_time(); }
+  bool is_stale() const override;
+  MemberId get_member_id() const override { return member_id_; }
+  void wait_for_read_barrier(std::function<void()> on_done) override;
+  void read_epochs(EpochNumber first_epoch, uint32_t limit, PastEpochsHandler on_done) override;
+
+  void report_attachment(const feed::SessionRecord& session) override;
+  void report_held_epoch(const feed::SessionRecord& daemon) override;
+  void report_detachment(const feed::SessionRecord& session) override;
+  void forward_notice(const feed::SessionRecord& daemon, const pb::DaemonNotice& notice) override;
+
+ private:
+  struct Barrier {
+    feed::TimePoint start_time;
+    std::function<void()> on_done;
+  };
+  struct EpochRead {
+    EpochNumber first_epoch;
+    uint32_t limit;
+    feed::TimePoint deadline;
+    PastEpochsHandler on_done;
+    std::map<EpochNumber, std::optional<pb::EpochDelta>> answers{};
+  };
+
+  void handle_epoch(const feed::VerifiedEpochPtr& epoch) override;
+  void handle_status_change() override { publisher_.handle_upstream_status(); }
+  void handle_confirmation() override;
+  void handle_feed_start() override;
+  void handle_disconnect(const Error& error) override;
+  void handle_past_epoch(EpochNumber epoch, const pb::EpochDelta* delta) override;
+  void handle_relay_event(const pb::RelayEvent& event) override;
+
+  void finish_barriers();
+  void finish_epoch_reads();
+  // Returns the batch to extend, which is then sent soon.
+  feed::ReportBatch& open_batch();
+  void report_metrics();
+
+  std::string relay_name_;
+  feed::Publisher& publisher_;
+  client::SessionGroup group_;
+  client::Session session_;
+  feed::VerifiedEpochPtr epoch_ = std::make_shared<feed::VerifiedEpoch>();
+  MemberId member_id_ = 0;
+  std::string last_disconnect_reason_;
+  std::deque<Barrier> barriers_;
+  std::list<EpochRead> epoch_reads_;
+  feed::ReportBatch reports_;
+  net::ReadWatcher group_watcher_;
+  net::Timer report_timer_;
+  net::Timer timeout_timer_;
+  net::Timer metrics_timer_;
+};
+
+}  // namespace clustermap::relay

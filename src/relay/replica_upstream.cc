@@ -1,0 +1,118 @@
+#include "relay/replica_upstream.h"
+
+#include <fmt/format.h>
+
+namespace clustermap::relay {
+namespace {
+
+constexpr std::chrono::milliseconds kNoticeBatchDelay(5);
+constexpr int kMaxNoticeBatchEntries = 256;
+
+}  // namespace
+
+ReplicaUpstream::ReplicaUpstream(net::EventLoop& loop, const NodeConfig& config, feed::Publisher& publisher)
+    : publisher_(publisher),
+      replica_(loop, config, pb::ROLE_RELAY, kPublishedSections,
+               {.on_snapshot = [this] { publisher_.handle_snapshot(); },
+                .on_update =
+                    [this](const pb::StateUpdate& update) {
+                      if (update.has_delta()) publisher_.handle_delta(update.delta());
+                    },
+                .on_status = std::bind_front(&ReplicaUpstream::handle_status, this),
+                .on_routed_message = std::bind_front(&ReplicaUpstream::handle_query, this)}),
+      barrier_timer_(loop),
+      notice_timer_(loop) {}
+
+void ReplicaUpstream::handle_status() {
+  publisher_.set_revocation(replica_.get_revocation());
+  publisher_.handle_upstream_status();
+  replica_.set_write_interval(publisher_.estimate_write_interval());
+}
+
+void ReplicaUpstream::wait_for_read_barrier(std::function<void()> on_done) {
+  barrier_handlers_.push_back(std::move(on_done));
+  if (barrier_handlers_.size() > 1) return;
+  const auto now = net::Clock::now();
+  barrier_timer_.start_once(std::max(barrier_bucket_.get_ready_time(1), now) - now, [this] { send_read_barrier(); });
+}
+
+void ReplicaUpstream::send_read_barrier() {
+  barrier_bucket_.take_tokens(1, net::Clock::now());
+  replica_.wait_for_read_barrier([handlers = std::exchange(barrier_handlers_, {})](bool /*is_current*/) {
+    for (const auto& handler : handlers) handler();
+  });
+}
+
+void ReplicaUpstream::read_epochs(EpochNumber first_epoch, uint32_t limit, PastEpochsHandler on_done) {
+  pb::ReplicaRequest request;
+  request.mutable_get_epochs()->set_first_epoch(first_epoch);
+  request.mutable_get_epochs()->set_limit(limit);
+  replica_.send_request(std::move(request), [on_done = std::move(on_done)](pb::ReplicaEvent& reply) {
+    if (!reply.has_epochs()) return on_done(Error{parse_error_code(reply.error().code()), reply.error().message()});
+    PastEpochs epochs{.deltas = {}, .oldest_epoch = reply.epochs().oldest_epoch()};
+    std::ranges::move(*reply.mutable_epochs()->mutable_deltas(), std::back_inserter(epochs.deltas));
+    on_done(std::move(epochs));
+  });
+}
+
+void ReplicaUpstream::forward_notice(const feed::SessionRecord& daemon, const pb::DaemonNotice& notice) {
+  pb::DaemonNoticeBatch::Entry& entry = *notices_.add_entries();
+  entry.set_daemon_id(daemon.identity.daemon_id);
+  entry.set_instance_id(daemon.identity.instance_id);
+  entry.set_public_key(daemon.identity.public_key);
+  entry.set_source_address(map::format_ip_address(daemon.identity.address.ip));
+  *entry.mutable_notice() = notice;
+  if (notices_.entries_size() == 1) notice_timer_.start_once(kNoticeBatchDelay, [this] { flush_notices(); });
+  if (notices_.entries_size() == kMaxNoticeBatchEntries) flush_notices();
+}
+
+void ReplicaUpstream::flush_notices() {
+  notice_timer_.cancel();
+  pb::RoutedMessage message;
+  message.set_scope(pb::RoutedMessage::LEADER);
+  message.set_role(pb::ROLE_CONTROLLER);
+  message.set_payload(notices_.SerializeAsString());
+  notices_.Clear();
+  replica_.send_routed_message(std::move(message));
+}
+
+void ReplicaUpstream::handle_query(const pb::RoutedMessage& message) {
+  pb::RelayQuery query;
+  if (!parse_message(message.payload(), query)) return;
+  pb::GatewayMessage answer;
+  *answer.mutable_relay_answer() = answer_query(query);
+  pb::RoutedMessage reply;
+  reply.set_scope(pb::RoutedMessage::CONNECTION);
+  reply.set_role(pb::ROLE_GATEWAY);
+  *reply.mutable_destination() = message.source();
+  reply.set_payload(answer.SerializeAsString());
+  replica_.send_routed_message(std::move(reply));
+}
+
+pb::RelayAnswer ReplicaUpstream::answer_query(const pb::RelayQuery& query) {
+  pb::RelayAnswer answer;
+  answer.set_query_id(query.query_id());
+  // A relay that has outlived a restore may hold epochs of the discarded history.
+  if (query.has_barrier_epoch() && replica_.is_state_verified()) {
+    publisher_.poll_barrier(query.barrier_epoch(), [&](const feed::SessionRecord& daemon) {
+      pb::RelayAnswer::Session& session = *answer.add_sessions();
+      session.set_daemon_id(daemon.identity.daemon_id);
+      session.set_instance_id(daemon.identity.instance_id);
+      session.set_epoch(daemon.held_epoch);
+    });
+  }
+  if (query.has_sessions_of_client()) publisher_.get_sessions().list_sessions(query.sessions_of_client(), answer);
+  if (!query.has_metrics()) return answer;
+
+  feed::Metrics metrics = publisher_.collect_metrics();
+  std::vector<std::string> diverged = publisher_.list_diverged_downstreams();
+  if (replica_.has_diverged()) {
+    ++metrics["relay_diverged_subscribers"];
+    diverged.push_back(fmt::format("a standalone relay holds epoch {}", get_state().epoch));
+  }
+  answer.mutable_metrics()->insert(metrics.begin(), metrics.end());
+  if (!diverged.empty()) answer.set_diverged_subscriber(diverged.back());
+  return answer;
+}
+
+}  // namespace clustermap::relay

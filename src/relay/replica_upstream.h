@@ -1,0 +1,43 @@
+#pragma once
+
+#include "feed/publisher/publisher.h"
+#include "replica_client/replica_client.h"
+
+namespace clustermap::relay {
+
+// Feeds a publisher from a replica. It is the top of a tree, so it also answers the gateways' queries and passes
+// notices to the leader's controller.
+class ReplicaUpstream final : public feed::Upstream {
+ public:
+  ReplicaUpstream(net::EventLoop& loop, const NodeConfig& config, feed::Publisher& publisher);
+
+  const EpochState& get_state() const override { return replica_.get_state(); }
+  feed::TimePoint get_confirmation_time() const override { return replica_.get_confirmation_time(); }
+  bool is_stale() const override { return replica_.is_stale(); }
+  MemberId get_member_id() const override { return replica_.get_status().member_id(); }
+  void wait_for_read_barrier(std::function<void()> on_done) override;
+  void read_epochs(EpochNumber first_epoch, uint32_t limit, PastEpochsHandler on_done) override;
+
+  void report_attachment(const feed::SessionRecord& /*session*/) override {}
+  void report_held_epoch(const feed::SessionRecord& /*daemon*/) override {}
+  void report_detachment(const feed::SessionRecord& /*session*/) override {}
+  void forward_notice(const feed::SessionRecord& daemon, const pb::DaemonNotice& notice) override;
+
+ private:
+  void handle_status();
+  void send_read_barrier();
+  void handle_query(const pb::RoutedMessage& message);
+  pb::RelayAnswer answer_query(const pb::RelayQuery& query);
+  void flush_notices();
+
+  feed::Publisher& publisher_;
+  ReplicaClient replica_;
+  std::vector<std::function<void()>> barrier_handlers_;
+  // Every admission needs a barrier, so those of a reconnect storm must share them.
+  TokenBucket barrier_bucket_{250, 8};
+  net::Timer barrier_timer_;
+  pb::DaemonNoticeBatch notices_;
+  net::Timer notice_timer_;
+};
+
+}  // namespace clustermap::relay

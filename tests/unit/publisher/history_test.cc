@@ -1,0 +1,97 @@
+#include <gtest/gtest.h>
+
+#include "base/encoding.h"
+#include "feed/publisher/delta_compressor.h"
+#include "feed/publisher/snapshot_cache.h"
+
+namespace clustermap::feed {
+namespace {
+
+using namespace std::chrono_literals;
+
+class HistoryTest : public testing::Test {
+ protected:
+  static constexpr size_t kMaxBytes = 1 << 20;
+
+  pb::EpochDelta publish_value(size_t value_bytes) {
+    pb::EpochDelta delta;
+    add_write(*delta.mutable_writes(), "p/x", std::string(value_bytes, 'v'));
+    apply_writes(state.records, delta.writes());
+    state.digests = get_published_digests(state.records);
+    delta.set_epoch(++state.epoch);
+    delta.set_parent_hash(std::exchange(state.hash, compute_epoch_hash(state.epoch, state.digests)));
+    delta.set_hash(state.hash);
+    EXPECT_TRUE(history.append_delta(delta, state.digests));
+    return delta;
+  }
+
+  std::shared_ptr<const Snapshot> get_snapshot(Duration time) {
+    while (true) {
+      if (auto snapshot = snapshots.poll_snapshot(state, kPublishedSections, TimePoint(time))) return snapshot;
+    }
+  }
+
+  EpochState state;
+  EpochHistory history{kMaxBytes};
+  Counters counters;
+  SnapshotCache snapshots{history, counters};
+  DeltaCompressor compressor{history};
+};
+
+TEST_F(HistoryTest, KeepsTheNewestDeltaWhateverItsSize) {
+  publish_value(10);
+  const pb::EpochDelta delta = publish_value(2 * kMaxBytes);
+  EXPECT_EQ(history.find_frame(1, kPublishedSections), nullptr);
+  EXPECT_NE(history.find_frame(2, kPublishedSections), nullptr);
+  EXPECT_EQ(*history.find_hash(1), delta.parent_hash());
+  EXPECT_EQ(history.count_bytes_after(0), std::nullopt);
+  publish_value(10);
+  EXPECT_EQ(history.get_base_epoch(), 2);
+}
+
+TEST_F(HistoryTest, JoinsOnlyAnUnbrokenChain) {
+  EXPECT_FALSE(history.append_delta(publish_value(1), state.digests));
+  const EpochHistory older = history;
+  history.reset_to_epoch(state.epoch, "the hash of a fork");
+  EXPECT_FALSE(history.prepend_history(older));
+  history.reset_to_epoch(state.epoch, state.hash);
+  publish_value(2);
+  EXPECT_TRUE(history.prepend_history(older));
+  EXPECT_EQ(history.get_base_epoch(), 0);
+  EXPECT_EQ(*history.find_hash(2), state.hash);
+}
+
+TEST_F(HistoryTest, SnapshotIsReplacedOnceItsDeltasAreLargeOrTrimmed) {
+  publish_value(1);
+  const auto snapshot = get_snapshot(0s);
+  EXPECT_EQ(get_snapshot(1h), snapshot);
+  publish_value(1000);
+  EXPECT_EQ(get_snapshot(2h)->epoch, 2);
+  publish_value(1000);
+  EXPECT_EQ(get_snapshot(2h + 1ms)->epoch, 2);
+  publish_value(kMaxBytes);
+  EXPECT_EQ(get_snapshot(2h + 2ms)->epoch, 4);
+}
+
+TEST_F(HistoryTest, BatchIsSharedAndGrowsWithEachEpoch) {
+  publish_value(1);
+  EXPECT_EQ(compressor.get_batch(1, kPublishedSections).frame, nullptr);
+  publish_value(1000);
+  const Frame frame = compressor.get_batch(1, kPublishedSections).frame;
+  EXPECT_LT(frame->size(), 300);
+  EXPECT_EQ(compressor.get_batch(1, kPublishedSections).frame, frame);
+  publish_value(1);
+  EXPECT_EQ(compressor.get_batch(1, kPublishedSections).last_epoch, 3);
+}
+
+TEST(SubscriberProtocolTest, DocumentedTestVector) {
+  RecordSet records;
+  records.put_record("t/a", "1");
+  records.put_record("t/b", "2");
+  records.put_record("a/c", "");
+  EXPECT_EQ(encode_hex(compute_epoch_hash(7, get_published_digests(records))),
+            "a73bb010cc51a3c8297ec94bd0d490342facbc33a6154a8de55deb3471fd8bd8");
+}
+
+}  // namespace
+}  // namespace clustermap::feed

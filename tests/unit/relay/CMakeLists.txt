@@ -1,1 +1,0 @@
-add_clustermap_test(relay clustermap_relay)
