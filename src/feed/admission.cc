@@ -37,6 +37,28 @@ Status check_instance_id(std::string_view instance_id) {
                fmt::format("instance_id {:?} does not match [A-Za-z0-9_][A-Za-z0-9_.:@+-]{{0,127}}", instance_id)};
 }
 
+Status check_hello(const pb::SubscriberHello& hello, std::string_view cluster_id) {
+  if (hello.cluster_id() != cluster_id) {
+    return Error{ErrorCode::kWrongCluster,
+                 fmt::format("cluster_id is {:?}, but this cluster is {:?}", hello.cluster_id(), cluster_id)};
+  }
+  if ((hello.sections() & ~kPublishedSections) != 0) {
+    return Error{ErrorCode::kForbidden,
+                 fmt::format("sections {:#b} includes a section that is not published", hello.sections())};
+  }
+  return check_instance_id(hello.instance_id());
+}
+
+void decode_identity(const pb::SubscriberHello& hello, Identity& identity) {
+  identity.name = hello.client_name() + hello.agent_host() + hello.relay_name();
+  identity.daemon_id = hello.daemon_id();
+  if (hello.has_daemon_id()) identity.kind = Kind::kDaemon;
+  if (hello.has_agent_host()) identity.kind = Kind::kAgent;
+  if (hello.has_relay_name()) identity.kind = Kind::kRelay;
+  identity.instance_id = hello.instance_id();
+  identity.public_key = hello.public_key();
+}
+
 SectionMask get_permitted_sections(const RecordReader& records, const Identity& identity) {
   return identity.kind == Kind::kClient ? map::get_client_sections(records, identity.name) : kPublishedSections;
 }

@@ -7,6 +7,7 @@
 #include "base/result.h"
 #include "base/section.h"
 #include "map/address.h"
+#include "protocol/subscriber.pb.h"
 
 // Who may subscribe, at a relay or at an agent. Error codes are those of RelayEvent.Disconnect.
 namespace clustermap::feed {
@@ -33,6 +34,10 @@ std::string make_identity_key(const Identity& identity);
 
 // Returns `malformed` for an id that blocklist.add refuses, because such an instance could not be fenced.
 Status check_instance_id(std::string_view instance_id);
+// Checks `cluster_id`, `sections` and `instance_id`.
+Status check_hello(const pb::SubscriberHello& hello, std::string_view cluster_id);
+// Sets every field but `address`.
+void decode_identity(const pb::SubscriberHello& hello, Identity& identity);
 SectionMask get_permitted_sections(const RecordReader& records, const Identity& identity);
 // Returns `unauthenticated` unless `records` list the identity's key, `blocklisted`, or `forbidden` if the grant
 // excludes one of `sections`. A relay has a certificate instead of a record, and always passes.

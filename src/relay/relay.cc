@@ -1,11 +1,11 @@
 #include "relay/relay.h"
 
 #include <fmt/format.h>
-#include <openssl/rand.h>
 
 #include <csignal>
 
 #include "net/agent_credential.h"
+#include "net/ed25519.h"
 #include "relay/connection_table.h"
 #include "relay/relay_upstream.h"
 #include "relay/replica_upstream.h"
@@ -18,7 +18,6 @@ using namespace std::chrono_literals;
 // Connections wait this long for the relay's first epoch before they are refused.
 constexpr auto kStartupTimeout = 2s;
 constexpr auto kStartupPollInterval = 5ms;
-constexpr int kChallengeBytes = 32;
 constexpr std::string_view kRelayCertificatePrefix = "relay-";
 
 // Runs a feed::Publisher on an event loop and TLS sockets.
@@ -60,13 +59,7 @@ class Relay final : public feed::PublisherHost {
 
   void end_output(feed::Downstream& downstream) override { static_cast<Connection&>(downstream).end_output(); }
 
-  std::string create_challenge() override {
-    std::string challenge(kChallengeBytes, '\0');
-    if (RAND_bytes(reinterpret_cast<unsigned char*>(challenge.data()), kChallengeBytes) != 1) {
-      throw std::runtime_error("the random number generator failed");
-    }
-    return challenge;
-  }
+  std::string create_challenge() override { return net::generate_challenge(); }
 
   std::string_view get_channel_binding(const feed::Downstream& downstream) const override {
     return static_cast<const Connection&>(downstream).socket.get_channel_binding();

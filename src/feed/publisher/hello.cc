@@ -14,31 +14,13 @@ Status check_fields(const pb::SubscriberHello& hello, uint32_t expected_version,
                  fmt::format("protocol_version is {}, but this relay supports only {} in hello and {} in signed_hello",
                              hello.protocol_version(), kSubscriberProtocolVersion, kSignedHelloProtocolVersion)};
   }
-  if (hello.cluster_id() != cluster_id) {
-    return Error{ErrorCode::kWrongCluster,
-                 fmt::format("cluster_id is {:?}, but this relay belongs to {:?}", hello.cluster_id(), cluster_id)};
-  }
   if (hello.identity_case() == pb::SubscriberHello::IDENTITY_NOT_SET) {
     return Error{ErrorCode::kMalformed, "the hello has none of daemon_id, client_name, agent_host and relay_name"};
   }
   if ((hello.has_agent_host() || hello.has_relay_name()) && expected_version != kSignedHelloProtocolVersion) {
     return Error{ErrorCode::kUnsupportedVersion, "agent_host and relay_name need signed_hello"};
   }
-  if ((hello.sections() & ~kPublishedSections) != 0) {
-    return Error{ErrorCode::kForbidden,
-                 fmt::format("sections {:#b} includes a section that is not published", hello.sections())};
-  }
-  return check_instance_id(hello.instance_id());
-}
-
-void decode_identity(const pb::SubscriberHello& hello, Identity& identity) {
-  identity.name = hello.client_name() + hello.agent_host() + hello.relay_name();
-  identity.daemon_id = hello.daemon_id();
-  if (hello.has_daemon_id()) identity.kind = Identity::Kind::kDaemon;
-  if (hello.has_agent_host()) identity.kind = Identity::Kind::kAgent;
-  if (hello.has_relay_name()) identity.kind = Identity::Kind::kRelay;
-  identity.instance_id = hello.instance_id();
-  identity.public_key = hello.public_key();
+  return check_hello(hello, cluster_id);
 }
 
 }  // namespace
