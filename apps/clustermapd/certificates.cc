@@ -42,11 +42,30 @@ std::string write_text(const auto& write_pem) {
   return {data, size};
 }
 
+auto parse_certificate(const std::string& pem) {
+  return take_ownership(PEM_read_bio_X509(open_text(pem).get(), nullptr, nullptr, nullptr), X509_free,
+                        "parse a certificate");
+}
+
+std::shared_ptr<EVP_PKEY> parse_private_key(const std::string& pem) {
+  return take_ownership(PEM_read_bio_PrivateKey(open_text(pem).get(), nullptr, nullptr, nullptr), EVP_PKEY_free,
+                        "parse the CA key");
+}
+
+std::shared_ptr<EVP_PKEY> generate_key() {
+  return take_ownership(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"), EVP_PKEY_free, "generate a key");
+}
+
+std::string write_certificate(const X509* certificate) {
+  return write_text([&](BIO* output) { return PEM_write_bio_X509(output, certificate); });
+}
+
 class CertificateBuilder {
  public:
   // `issuer` is nullptr for a self-signed certificate.
-  CertificateBuilder(X509* issuer, const std::string& common_name, int validity_days)
-      : issuer_(issuer != nullptr ? issuer : certificate_.get()) {
+  CertificateBuilder(X509* issuer, const std::string& common_name, int validity_days,
+                     std::shared_ptr<EVP_PKEY> key = generate_key())
+      : key_(std::move(key)), issuer_(issuer != nullptr ? issuer : certificate_.get()) {
     X509* certificate = certificate_.get();
     X509_set_version(certificate, X509_VERSION_3);
     ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), std::stoull(generate_random_hex(8), nullptr, 16));
@@ -73,37 +92,56 @@ class CertificateBuilder {
     add_extension(NID_authority_key_identifier, "keyid:always");
     check_call(X509_sign(certificate_.get(), issuer_key != nullptr ? issuer_key : key_.get(), EVP_sha256()) > 0,
                "sign the certificate");
-    return {write_text([&](BIO* output) { return PEM_write_bio_X509(output, certificate_.get()); }),
-            write_text([&](BIO* output) {
+    return {write_certificate(certificate_.get()), write_text([&](BIO* output) {
               return PEM_write_bio_PrivateKey(output, key_.get(), nullptr, nullptr, 0, nullptr, nullptr);
             })};
   }
 
  private:
-  std::shared_ptr<EVP_PKEY> key_ =
-      take_ownership(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"), EVP_PKEY_free, "generate a key");
+  std::shared_ptr<EVP_PKEY> key_;
   std::shared_ptr<X509> certificate_ = take_ownership(X509_new(), X509_free, "allocate a certificate");
   X509* issuer_;
 };
 
+CertifiedKey sign_authority(CertificateBuilder builder, EVP_PKEY* issuer_key) {
+  builder.add_extension(NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
+  builder.add_extension(NID_key_usage, "critical,keyCertSign");
+  return builder.sign_certificate(issuer_key);
+}
+
 }  // namespace
 
 CertifiedKey create_authority(const std::string& cluster_id) {
-  CertificateBuilder builder(nullptr, "clustermap " + cluster_id, kAuthorityValidityDays);
-  builder.add_extension(NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
-  builder.add_extension(NID_key_usage, "critical,keyCertSign");
-  return builder.sign_certificate(nullptr);
+  return sign_authority({nullptr, "clustermap " + cluster_id, kAuthorityValidityDays}, nullptr);
 }
+
+CertifiedKey find_authority(const std::string& bundle, const std::string& private_key) {
+  const auto key = parse_private_key(private_key);
+  const auto input = open_text(bundle);
+  while (true) {
+    const auto certificate = take_ownership(PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr), X509_free,
+                                            "match the CA key to a CA certificate");
+    if (X509_check_private_key(certificate.get(), key.get()) == 1) {
+      return {write_certificate(certificate.get()), private_key};
+    }
+    ERR_clear_error();
+  }
+}
+
+std::string issue_link_certificate(const CertifiedKey& old_authority, const CertifiedKey& new_authority) {
+  const auto issuer = parse_certificate(old_authority.certificate);
+  return sign_authority({issuer.get(), read_identity(new_authority.certificate).name, kAuthorityValidityDays,
+                         parse_private_key(new_authority.private_key)},
+                        parse_private_key(old_authority.private_key).get())
+      .certificate;
+}
+
+net::PeerIdentity read_identity(const std::string& pem) { return net::get_identity(parse_certificate(pem).get()); }
 
 CertifiedKey issue_certificate(const CertifiedKey& authority, const std::string& common_name, const std::string& host,
                                int validity_days) {
-  const auto issuer =
-      take_ownership(PEM_read_bio_X509(open_text(authority.certificate).get(), nullptr, nullptr, nullptr), X509_free,
-                     "parse the CA certificate");
-  const auto issuer_key =
-      take_ownership(PEM_read_bio_PrivateKey(open_text(authority.private_key).get(), nullptr, nullptr, nullptr),
-                     EVP_PKEY_free, "parse the CA key");
-  check_call(X509_check_private_key(issuer.get(), issuer_key.get()) == 1, "match the CA key to the CA certificate");
+  const auto issuer = parse_certificate(authority.certificate);
+  const auto issuer_key = parse_private_key(authority.private_key);
   CertificateBuilder builder(issuer.get(), common_name, validity_days);
   builder.add_extension(NID_basic_constraints, "critical,CA:FALSE");
   builder.add_extension(NID_key_usage, "critical,digitalSignature");

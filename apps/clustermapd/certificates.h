@@ -2,6 +2,8 @@
 
 #include <string>
 
+#include "net/peer_identity.h"
+
 // ECDSA P-256 certificates in PEM format. These functions throw std::runtime_error.
 namespace clustermap::server {
 
@@ -11,6 +13,13 @@ struct CertifiedKey {
 };
 
 CertifiedKey create_authority(const std::string& cluster_id);
+// Returns the certificate in `bundle` that belongs to `private_key`.
+CertifiedKey find_authority(const std::string& bundle, const std::string& private_key);
+// Returns a certificate for the key of `new_authority` from `old_authority`. A node that sends it after its own is
+// trusted by a peer that knows only the old CA. Both CAs have one name, so it does not count against the path length.
+std::string issue_link_certificate(const CertifiedKey& old_authority, const CertifiedKey& new_authority);
+// Of the first certificate in `pem`.
+net::PeerIdentity read_identity(const std::string& pem);
 
 // The certificate authenticates `common_name` as a client, and as a server at `host`, a DNS name or an IP address.
 CertifiedKey issue_certificate(const CertifiedKey& authority, const std::string& common_name, const std::string& host,

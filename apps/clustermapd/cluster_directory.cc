@@ -1,6 +1,7 @@
 #include "cluster_directory.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 #include <toml++/toml.h>
@@ -11,9 +12,11 @@
 #include <sstream>
 
 #include "base/encoding.h"
+#include "base/revocation.h"
 #include "certificates.h"
 #include "config/config.h"
 #include "file_owner.h"
+#include "net/denied_keys.h"
 #include "os/files.h"
 #include "records/sha256.h"
 
@@ -27,8 +30,8 @@ constexpr int kMemberPortCount = 3;
 constexpr mode_t kPublicFileMode = 0644;
 // Records every node's address, since node directories move to their machines.
 constexpr std::string_view kInventoryFile = "nodes.toml";
-
-std::string make_member_name(std::string_view member_id) { return fmt::format("member-{}", member_id); }
+// The certificates that lead from the current CA back to earlier ones, newest first.
+constexpr std::string_view kLinkFile = "ca-links.pem";
 
 net::Endpoint require_node_endpoint(Result<net::Endpoint> endpoint) {
   if (!endpoint) throw std::runtime_error(endpoint.error().message);
@@ -67,6 +70,8 @@ void replace_members_table(const fs::path& file, const toml::table& members) {
   os::write_file(file, new_text, kPublicFileMode);
 }
 
+std::string read_optional_file(const fs::path& file) { return fs::exists(file) ? os::read_file(file) : ""; }
+
 toml::table read_inventory(const fs::path& directory) {
   switch_to_owner(directory / kInventoryFile, RootAccess::kKeep);
   return toml::parse(os::read_file(directory / kInventoryFile));
@@ -77,12 +82,14 @@ class ClusterDirectory {
   ClusterDirectory(fs::path directory, const std::string& cluster_id)
       : directory_(std::move(directory)),
         inventory_{{"cluster_id", cluster_id}, {"members", toml::table{}}, {"relays", toml::table{}}},
-        authority_(create_authority(cluster_id)) {}
+        authority_(create_authority(cluster_id)),
+        trusted_authorities_(authority_.certificate) {}
 
   explicit ClusterDirectory(fs::path directory)
       : directory_(std::move(directory)),
         inventory_(read_inventory(directory_)),
-        authority_{os::read_file(directory_ / "ca.pem"), os::read_file(directory_ / "ca.key")} {
+        authority_(find_authority(os::read_file(directory_ / "ca.pem"), os::read_file(directory_ / "ca.key"))),
+        trusted_authorities_(os::read_file(directory_ / "ca.pem")) {
     if (!inventory_["cluster_id"].is_string() || !inventory_["members"].is_table() ||
         !inventory_["relays"].is_table()) {
       throw std::runtime_error(fmt::format("{} lacks cluster_id, [members] or [relays]", kInventoryFile));
@@ -104,31 +111,58 @@ class ClusterDirectory {
   void replace_members(const toml::table& members) {
     inventory_.insert_or_assign("last_member_id", get_last_member_id());
     get_members() = members;
-    for (const auto& [id, address] : members) update_node(make_member_name(id));
-    for (const auto& [name, address] : get_relays()) update_node(fmt::format("relay-{}", name.str()));
+    for (const std::string& node_name : list_node_names()) update_node(node_name);
     write_inventory();
   }
 
   void write_authority() const {
-    os::write_file(directory_ / "ca.pem", authority_.certificate, kPublicFileMode);
+    os::write_file(directory_ / "ca.pem", trusted_authorities_, kPublicFileMode);
     os::write_file(directory_ / "ca.key", authority_.private_key);
+  }
+
+  // After an interruption at any point, ca.pem still has the certificate of ca.key, and a second run succeeds.
+  std::vector<fs::path> rotate_authority(int validity_days) {
+    const CertifiedKey old_authority = std::exchange(authority_, create_authority(get_cluster_id()));
+    trusted_authorities_.insert(0, authority_.certificate);
+    const std::string links =
+        issue_link_certificate(old_authority, authority_) + read_optional_file(directory_ / kLinkFile);
+    os::write_file(directory_ / kLinkFile, links, kPublicFileMode);
+    write_authority();
+    for (const std::string& node_name : list_node_names()) write_identity(node_name, validity_days);
+    return write_trust_files();
+  }
+
+  std::vector<fs::path> retire_old_authorities() {
+    trusted_authorities_ = authority_.certificate;
+    write_authority();
+    return write_trust_files();
+  }
+
+  void deny_key(const net::PeerIdentity& identity) {
+    const fs::path file = net::get_denied_keys_file(directory_ / "ca.pem");
+    if (!net::read_denied_keys(file).contains(identity.key_sha256)) {
+      std::string text = read_optional_file(file);
+      if (!text.empty() && !text.ends_with('\n')) text += '\n';
+      text += identity.key_sha256;
+      if (!identity.name.empty()) text += "  # " + absl::CEscape(identity.name);
+      os::write_file(file, text + '\n', kPublicFileMode);
+    }
+    write_trust_files();
   }
 
   fs::path write_identity(const std::string& node_name, int validity_days) {
     const CertifiedKey identity = issue_certificate(authority_, node_name, find_address(node_name).host, validity_days);
-    fs::create_directory(directory_ / node_name);
-    fs::permissions(directory_ / node_name, fs::perms::owner_all);
-    fs::path file = directory_ / node_name / "identity.pem";
-    os::write_file(file, identity.certificate + identity.private_key);
+    fs::path file = write_trust_files(node_name) / "identity.pem";
+    os::write_file(file, identity.certificate + read_optional_file(directory_ / kLinkFile) + identity.private_key);
     return file;
   }
 
   // `config` holds the keys that are particular to the kind of node.
   fs::path write_node(const std::string& node_name, toml::table config) {
     fs::path node_directory = directory_ / node_name;
-    if (fs::exists(node_directory)) throw std::runtime_error(node_directory.string() + " already exists");
+    if (fs::exists(node_directory / "config.toml"))
+      throw std::runtime_error(node_directory.string() + " already exists");
     write_identity(node_name, kDefaultCertificateDays);
-    os::write_file(node_directory / "ca.pem", authority_.certificate, kPublicFileMode);
     // Debian resolves a machine's own name to a loopback address, which no other machine could reach.
     net::Endpoint listen = find_address(node_name);
     if (!net::is_ip_address(listen.host) && !net::is_loopback_host(listen.host)) listen.host = "::";
@@ -152,6 +186,31 @@ class ClusterDirectory {
   }
 
  private:
+  std::vector<std::string> list_node_names() {
+    std::vector<std::string> names;
+    for (const auto& [id, address] : get_members()) names.push_back(make_member_name(std::stoul(id.data())));
+    for (const auto& [name, address] : get_relays()) names.push_back(make_relay_name(name.str()));
+    return names;
+  }
+
+  // Copies the CA certificates and the deny list to the directory of `node_name`, which it creates and returns.
+  fs::path write_trust_files(const std::string& node_name) const {
+    fs::path node_directory = directory_ / node_name;
+    fs::create_directory(node_directory);
+    fs::permissions(node_directory, fs::perms::owner_all);
+    os::write_file(node_directory / "ca.pem", trusted_authorities_, kPublicFileMode);
+    if (const fs::path file = net::get_denied_keys_file(directory_ / "ca.pem"); fs::exists(file)) {
+      os::write_file(node_directory / file.filename(), os::read_file(file), kPublicFileMode);
+    }
+    return node_directory;
+  }
+
+  std::vector<fs::path> write_trust_files() {
+    std::vector<fs::path> directories;
+    for (const std::string& node_name : list_node_names()) directories.push_back(write_trust_files(node_name));
+    return directories;
+  }
+
   void update_node(const std::string& node_name) {
     const fs::path file = directory_ / node_name / "config.toml";
     if (fs::exists(file)) replace_members_table(load_node_config(file).file, get_members());
@@ -170,6 +229,7 @@ class ClusterDirectory {
   fs::path directory_;
   toml::table inventory_;
   CertifiedKey authority_;
+  std::string trusted_authorities_;  // The contents of ca.pem.
 };
 
 std::vector<net::Endpoint> parse_member_addresses(const std::vector<std::string>& addresses) {
@@ -210,7 +270,7 @@ void create_cluster_directory(const fs::path& directory, const std::vector<std::
   const std::string admin_token_sha256 = encode_hex(to_view(compute_sha256({admin_token})));
   fs::create_directories(directory);
   for (int64_t id = 1; id <= std::ssize(members); ++id) {
-    cluster.write_node(make_member_name(std::to_string(id)),
+    cluster.write_node(make_member_name(static_cast<MemberId>(id)),
                        toml::table{{"member_id", id}, {"admin_token_sha256", admin_token_sha256}});
   }
   cluster.write_authority();
@@ -238,7 +298,7 @@ fs::path create_joining_member(const fs::path& directory, MemberId member_id, co
   const std::string id = std::to_string(member_id);
   cluster.get_members().insert(id, net::format_endpoint(require_node_endpoint(net::parse_member_endpoint(address))));
   fs::path member_directory =
-      cluster.write_node(make_member_name(id), toml::table{{"member_id", member_id}, {"joins_cluster", true}});
+      cluster.write_node(make_member_name(member_id), toml::table{{"member_id", member_id}, {"joins_cluster", true}});
   cluster.write_inventory();
   return member_directory;
 }
@@ -250,7 +310,7 @@ fs::path create_relay_directory(const fs::path& directory, const std::string& na
   ClusterDirectory cluster(directory);
   cluster.get_relays().insert_or_assign(name,
                                         net::format_endpoint(require_node_endpoint(net::parse_endpoint(address))));
-  fs::path relay_directory = cluster.write_node("relay-" + name, {});
+  fs::path relay_directory = cluster.write_node(make_relay_name(name), {});
   cluster.write_inventory();
   return relay_directory;
 }
@@ -277,6 +337,18 @@ void update_members(const fs::path& directory, std::istream& status_json) try {
 
 fs::path renew_certificate(const fs::path& directory, const std::string& node_name, int validity_days) {
   return ClusterDirectory(directory).write_identity(node_name, validity_days);
+}
+
+void deny_key(const fs::path& directory, const net::PeerIdentity& identity) {
+  ClusterDirectory(directory).deny_key(identity);
+}
+
+std::vector<fs::path> rotate_authority(const fs::path& directory, int validity_days) {
+  return ClusterDirectory(directory).rotate_authority(validity_days);
+}
+
+std::vector<fs::path> retire_old_authorities(const fs::path& directory) {
+  return ClusterDirectory(directory).retire_old_authorities();
 }
 
 }  // namespace clustermap::server

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "net/peer_identity.h"
 
 // The operator's directory: the CA, the first admin token, client.toml, and one self-contained directory per node.
 // These functions throw std::runtime_error.
@@ -34,5 +35,13 @@ void update_members(const std::filesystem::path& directory, std::istream& status
 // Replaces the key and certificate of `node_name`, such as "member-1", and returns their file.
 std::filesystem::path renew_certificate(const std::filesystem::path& directory, const std::string& node_name,
                                         int validity_days);
+
+// Adds the key of `identity` to the deny list of `directory`, and copies that list to each node's directory.
+void deny_key(const std::filesystem::path& directory, const net::PeerIdentity& identity);
+
+// Each updates ca.pem and every node's files, and returns the nodes' directories. The first adds a new CA, which from
+// then on issues all certificates. The second removes the other CAs.
+std::vector<std::filesystem::path> rotate_authority(const std::filesystem::path& directory, int validity_days);
+std::vector<std::filesystem::path> retire_old_authorities(const std::filesystem::path& directory);
 
 }  // namespace clustermap::server

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/encoding.h"
+#include "certificate_commands.h"
 #include "certificates.h"
 #include "cluster_directory.h"
 #include "file_owner.h"
@@ -113,14 +114,7 @@ class CommandLine {
           update_members(directory_, std::cin);
         });
 
-    CLI::App* certificate = app_.add_subcommand("certificate", "Manage node certificates")->require_subcommand(1);
-    CLI::App* issue =
-        add_directory_command(*certificate, "issue", "Write a new identity.pem, which a running node reloads");
-    issue->add_option("--node", name_, "member-ID or relay-NAME")->required();
-    issue->add_option("--days", validity_days_, "Validity in days")
-        ->check(CLI::Range(1, 30 * 365))
-        ->capture_default_str();
-    issue->callback([this] { fmt::print("{}\n", renew_certificate(directory_, name_, validity_days_).string()); });
+    add_certificate_commands(app_);
   }
 
   void add_server_commands() {
@@ -226,7 +220,6 @@ class CommandLine {
   RestoreOptions restore_options_;
   MemberId member_id_ = 0;
   uint16_t base_port_ = 0;
-  int validity_days_ = kDefaultCertificateDays;
   int exit_status_ = 0;
 };
 

@@ -2,10 +2,9 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <sstream>
 
-#include "base/revocation.h"
+#include "net/peer_identity.h"
 #include "os/files.h"
 
 namespace clustermap::net {
@@ -20,14 +19,13 @@ std::set<std::string> read_denied_keys(const std::filesystem::path& file) {
   std::istringstream lines(os::read_file(file));
   size_t line_number = 1;
   for (std::string line; std::getline(lines, line); ++line_number) {
-    std::string key = line.substr(0, line.find('#'));
-    std::erase_if(key, [](unsigned char character) { return std::isspace(character) != 0 || character == ':'; });
-    if (key.empty()) continue;
-    std::ranges::transform(key, key.begin(), [](unsigned char character) { return std::tolower(character); });
-    if (!is_key_sha256(key)) {
+    const std::string text = line.substr(0, line.find('#'));
+    if (text.find_first_not_of(" \t\r") == std::string::npos) continue;
+    const auto key = parse_key_sha256(text);
+    if (!key) {
       throw std::runtime_error(fmt::format("{}: line {}: expected 64 hexadecimal digits", file.string(), line_number));
     }
-    keys.insert(std::move(key));
+    keys.insert(*key);
   }
   return keys;
 }

@@ -2,9 +2,11 @@
 
 #include <openssl/x509.h>
 
+#include <algorithm>
 #include <array>
 
 #include "base/encoding.h"
+#include "base/revocation.h"
 
 namespace clustermap::net {
 
@@ -18,6 +20,12 @@ PeerIdentity get_identity(const X509* certificate) {
     throw std::bad_alloc();
   }
   return {name.data(), encode_hex(digest)};
+}
+
+std::optional<std::string> parse_key_sha256(std::string text) {
+  std::erase_if(text, [](unsigned char character) { return std::isspace(character) != 0 || character == ':'; });
+  std::ranges::transform(text, text.begin(), [](unsigned char character) { return std::tolower(character); });
+  return is_key_sha256(text) ? std::optional(std::move(text)) : std::nullopt;
 }
 
 }  // namespace clustermap::net

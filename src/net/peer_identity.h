@@ -2,6 +2,7 @@
 
 #include <openssl/types.h>
 
+#include <optional>
 #include <string>
 
 namespace clustermap::net {
@@ -16,5 +17,7 @@ struct PeerIdentity {
 
 // `certificate` may be null.
 PeerIdentity get_identity(const X509* certificate);
+// Accepts 64 hexadecimal digits in either case, with any colons and spaces.
+std::optional<std::string> parse_key_sha256(std::string text);
 
 }  // namespace clustermap::net

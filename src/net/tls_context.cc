@@ -17,6 +17,10 @@ std::string read_contents(const TlsFiles& files) {
   return os::read_file(files.ca_file) + (files.identity_file.empty() ? "" : os::read_file(files.identity_file));
 }
 
+bool has_revocation(const RecordReader* records, std::string_view subject) {
+  return records != nullptr && records->find_record(make_revocation_key(subject));
+}
+
 void check_loaded(int result, std::string_view item, const std::filesystem::path& file) {
   if (result == 1) return;
   char reason[256];
@@ -92,18 +96,21 @@ const PeerIdentity& TlsContext::get_own_identity() {
 }
 
 Status TlsContext::check_peer(const PeerIdentity& peer, const RecordReader* records) {
+  if (!peer.name.empty() && has_revocation(records, peer.name)) return make_removal_error(peer);
+  return check_key(peer, records);
+}
+
+Status TlsContext::check_key(const PeerIdentity& peer, const RecordReader* records) {
   if (peer.key_sha256.empty()) return {};
   reload_files();
-  const auto is_revoked = [records](const std::string& subject) {
-    return records != nullptr && records->find_record(make_revocation_key(subject));
-  };
   const bool is_denied_locally = denied_keys_.contains(peer.key_sha256);
-  if (is_denied_locally || is_revoked(peer.key_sha256)) {
-    return Error{ErrorCode::kRevoked, fmt::format("the key {} of {} is on the {} deny list", peer.key_sha256, peer.name,
-                                                  is_denied_locally ? "local" : "cluster's")};
-  }
-  if (is_revoked(peer.name)) return Error{ErrorCode::kRevoked, peer.name + " was removed from the cluster"};
-  return {};
+  if (!is_denied_locally && !has_revocation(records, peer.key_sha256)) return {};
+  return Error{ErrorCode::kRevoked, fmt::format("the key {} of {} is on the {} deny list", peer.key_sha256, peer.name,
+                                                is_denied_locally ? "local" : "cluster's")};
+}
+
+Error make_removal_error(const PeerIdentity& peer) {
+  return {ErrorCode::kRevoked, peer.name + " was removed from the cluster"};
 }
 
 // SSL_set1_host recognizes an IP address.

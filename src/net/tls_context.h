@@ -39,6 +39,8 @@ class TlsContext {
   // name. `records` may be null. A handshake checks neither, so call this after it, for each new epoch, and
   // periodically.
   Status check_peer(const PeerIdentity& peer, const RecordReader* records);
+  // As check_peer(), without the name.
+  Status check_key(const PeerIdentity& peer, const RecordReader* records);
   // Of the certificate that a new connection presents.
   const PeerIdentity& get_own_identity();
 
@@ -53,6 +55,8 @@ class TlsContext {
   std::set<std::string> denied_keys_;
   Clock::time_point next_check_time_;
 };
+
+Error make_removal_error(const PeerIdentity& peer);
 
 // Makes the handshake of `session` fail unless the peer's certificate is for `host`, a DNS name or an IP address.
 void require_peer_host(SSL* session, const std::string& host);

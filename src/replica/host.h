@@ -17,6 +17,8 @@ class Host {
 
   // Used only by ClusterClock.
   virtual int64_t get_unix_time_ms() = 0;
+  // Of the certificate that this member presents to its peers.
+  virtual std::string get_key_sha256() { return {}; }
   // The message may be lost, duplicated or reordered.
   virtual void send_to_peer(MemberId peer_id, const pb::PeerMessage& message) = 0;
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "replica/key_denial.h"
+
 namespace clustermap::replica {
 namespace {
 
@@ -16,6 +18,11 @@ std::string make_request_key(const pb::Command& command) {
 // Cluster operations and the controller's commands bypass the queue.
 bool is_exempt_command(const pb::Command& command, bool is_single_epoch) {
   return is_single_epoch || (command.kind() != pb::Command::MAP && command.kind() != pb::Command::CANCEL);
+}
+
+// Only one such command is unresolved at a time, because each is checked against the members that work now.
+bool affects_quorum(const pb::Command& command) {
+  return is_membership_command(command) || !list_denied_keys(command).empty();
 }
 
 // A cancellation matches every command.
@@ -61,7 +68,7 @@ std::unique_ptr<Leader::OpenCommand> Leader::open_command(const pb::Command& com
 
 void Leader::track_command(const pb::Command& command, std::unique_ptr<OpenCommand> open) {
   admitted_.push_back(std::move(open));
-  if (is_membership_command(command)) last_membership_index_ = installed_index_ + admitted_.size();
+  if (affects_quorum(command)) last_membership_index_ = installed_index_ + admitted_.size();
   activations_.track_command(command, installed_index_ + admitted_.size());
 }
 
@@ -131,7 +138,7 @@ std::optional<pb::CommandError> Leader::find_reason_to_decline(const pb::Replica
   if (submit.single_epoch() && activations_.is_closed()) {
     return make_error(ErrorCode::kMigrating, "a finalization is in progress");
   }
-  if (submit.commands_size() == 1 && is_membership_command(submit.commands(0)) && is_membership_changing()) {
+  if (submit.commands_size() == 1 && affects_quorum(submit.commands(0)) && is_membership_changing()) {
     const std::string request_key = make_request_key(submit.commands(0));
     if (!open_by_request_key_.contains(request_key) &&
         !context_.sequencer.get_store().get_history().find_result(request_key)) {
@@ -235,7 +242,7 @@ std::optional<pb::CommandError> Leader::find_reason_to_refuse(const pb::Command&
     return is_membership_changing() ? check_membership_change(command) : activations_.check_activation(command);
   }
   if (command.kind() == pb::Command::TRANSFER_LEADER) return check_transfer(command);
-  if (is_membership_command(command)) return check_membership_change(command);
+  if (affects_quorum(command)) return check_membership_change(command);
   return std::nullopt;
 }
 
@@ -250,7 +257,9 @@ std::optional<pb::CommandError> Leader::check_membership_change(const pb::Comman
     const auto endpoint = net::parse_member_endpoint(command.member_address());
     if (!endpoint) return make_error(ErrorCode::kInvalidArgument, endpoint.error().message);
   }
-  const Status status = context_.core.check_membership_change(to_membership_change(command));
+  const Status status = is_membership_command(command)
+                            ? context_.core.check_membership_change(to_membership_change(command))
+                            : check_key_denial(context_, list_denied_keys(command));
   if (status) return std::nullopt;
   return make_error(status.error().code, status.error().message);
 }

@@ -44,6 +44,7 @@ pb::MemberStatus Node::make_member_status() const {
   pb::MemberStatus status;
   status.set_offered_module(options_.offered_module_hash);
   status.set_epoch(is_suspect() ? EpochNumber{} : get_published_state().epoch);
+  status.set_key_sha256(host_.get_key_sha256());
   status.set_executes_commands(quorum_seal_count_.has_value());
   if (storage_failure_ || role == paxos::Role::kHalted) {
     status.set_state("failed");
@@ -80,6 +81,7 @@ pb::ReplicaStatus Node::get_status() const {
     member.set_reachable(context_.is_reachable(id));
     member.set_offered_module(reported.offered_module());
     member.set_epoch(reported.epoch());
+    member.set_key_sha256(reported.key_sha256());
     member.set_state(member.reachable() ? reported.state() : "unknown");
   }
   add_warnings(status);

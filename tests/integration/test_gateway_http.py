@@ -112,6 +112,30 @@ def test_a_bad_request_gets_an_error_that_names_the_cause(member, header_line, b
         assert read_error(connection) == expected
 
 
+@pytest.mark.parametrize(
+    "header_lines",
+    [
+        [b"Transfer-Encoding: gzip"],
+        [b"Transfer-Encoding: identity"],
+        [b"Transfer-Encoding:"],
+        [b"Transfer-Encoding: gzip, chunked"],
+        [b"Transfer-Encoding: chunked, gzip"],
+        [b"Transfer-Encoding: gzip", b"Transfer-Encoding: chunked"],
+        [b"Transfer-Encoding: gzip", b"Content-Length: 0"],
+        [b"Transfer-Encoding: chunked", b"Content-Length: 0"],
+        [b"Content-Length: 0", b"Content-Length: 40"],
+    ],
+    ids=repr,
+)
+def test_a_body_of_ambiguous_length_never_runs_as_a_request(member, header_lines):
+    body = make_header(member, b"GET /livez", b"Connection: close")
+    with connect_tls(member) as connection:
+        connection.sendall(make_header(member, b"POST /v1/commands", *header_lines) + body)
+        output = connection.makefile("rb").read()
+    assert output.startswith(b"HTTP/1.1 400 ") and output.count(b"Content-Length:") == 1
+    assert b"malformed_request" in output and b"Connection: close" in output
+
+
 def test_the_header_limit_covers_fields_that_arrive_one_by_one(member):
     with connect_tls(member) as connection:
         connection.sendall(b"GET /livez HTTP/1.1\r\nP")

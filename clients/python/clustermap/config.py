@@ -36,7 +36,7 @@ def load_config(config_file: FilePath | None = None) -> ClientConfig:
     path = os.path.expanduser(config_file or os.environ.get("CLUSTERMAP_CONFIG") or DEFAULT_CONFIG_FILE)
     if path == DEFAULT_CONFIG_FILE and not os.path.exists(path):
         raise ConfigError(f"cannot access {path}; set --config or CLUSTERMAP_CONFIG to the cluster's client.toml")
-    text = _read_text(path, "configuration file")
+    text = read_text(path, "configuration file")
     try:
         return _parse_config(text, os.path.dirname(path))
     except ValueError as error:
@@ -50,7 +50,7 @@ def load_token(config: ClientConfig, token_file: FilePath | None = None) -> str:
     path = token_file or os.environ.get("CLUSTERMAP_TOKEN_FILE", config.token_file)
     if not path:
         raise ConfigError("no token: set CLUSTERMAP_TOKEN, CLUSTERMAP_TOKEN_FILE, or token_file in client.toml")
-    return _read_text(path, "token file")
+    return read_text(path, "token file")
 
 
 def create_tls_context(config: ClientConfig) -> ssl.SSLContext:
@@ -60,7 +60,7 @@ def create_tls_context(config: ClientConfig) -> ssl.SSLContext:
         raise ConfigError(f"cannot load ca_file {config.ca_file}: {error.strerror}") from error
 
 
-def _read_text(path: FilePath, description: str) -> str:
+def read_text(path: FilePath, description: str) -> str:
     try:
         with open(path, encoding="utf-8-sig") as file:
             return file.read()

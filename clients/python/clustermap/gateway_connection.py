@@ -9,6 +9,8 @@ import urllib.parse
 from typing import Any, NamedTuple
 
 from clustermap.config import Address
+from clustermap.connector import Connector, LookupTimeoutError
+from clustermap.trust import DeniedKeyError, Trust
 
 _HTTPS_PORT_OFFSET = 1
 _PORT_HINT = "check that the member address has the peer port, which is the HTTPS port minus 1"
@@ -35,6 +37,10 @@ class AttemptError(Exception):
 
 
 def _describe_failure(error: Exception, is_connected: bool) -> str:
+    if isinstance(error, LookupTimeoutError):
+        return "timeout resolving the host name"
+    if isinstance(error, DeniedKeyError):
+        return str(error)
     if isinstance(error, TimeoutError):
         return "timeout waiting for the response" if is_connected else "timeout in the TCP or TLS handshake"
     if isinstance(error, ssl.SSLCertVerificationError):
@@ -66,9 +72,10 @@ def _decode_body(status: int, data: bytes) -> Any:
 class Gateway:
     """The REST endpoint of the member at `peer_address`, with a pool of idle connections. Thread-safe."""
 
-    def __init__(self, peer_address: Address, context: ssl.SSLContext, token: str, cluster_id: str) -> None:
+    def __init__(self, peer_address: Address, trust: Trust, token: str, cluster_id: str) -> None:
         self._host, self._port = peer_address[0], peer_address[1] + _HTTPS_PORT_OFFSET
-        self._context = context
+        self._connector = Connector(self._host, self._port)
+        self._trust = trust
         self._headers = {
             "Authorization": f"Bearer {token}",
             "Clustermap-Cluster-Id": urllib.parse.quote(cluster_id),
@@ -91,6 +98,7 @@ class Gateway:
         connection = self._take_idle_connection() or self._open_connection(connect_timeout_s)
         is_reusable = False
         try:
+            self._trust.check_server(connection.sock)
             connection.sock.settimeout(response_timeout_s)
             connection.request(request.method, request.target, request.body, headers)
             response = connection.getresponse()
@@ -98,6 +106,8 @@ class Gateway:
             body = _decode_body(response.status, data) if request.expects_json or response.status != 200 else data
             is_reusable = connection.sock is not None
             return response.status, body
+        except DeniedKeyError as error:
+            raise AttemptError(error, may_be_sent=False) from error
         except (OSError, ValueError, http.client.HTTPException) as error:
             raise AttemptError(error, may_be_sent=True) from error
         finally:
@@ -107,11 +117,12 @@ class Gateway:
                 connection.close()
 
     def _open_connection(self, timeout_s: float) -> http.client.HTTPSConnection:
-        connection = http.client.HTTPSConnection(self._host, self._port, timeout=timeout_s, context=self._context)
+        context = self._trust.get_context()
+        connection = http.client.HTTPSConnection(self._host, self._port, context=context)
         try:
-            connection.connect()
+            with self._connector.open_socket(timeout_s) as tcp_socket:
+                connection.sock = context.wrap_socket(tcp_socket, server_hostname=self._host)
         except OSError as error:
-            connection.close()
             raise AttemptError(error, may_be_sent=False) from error
         return connection
 

@@ -7,10 +7,11 @@ from collections.abc import Mapping, Sequence
 from typing import Any, Self
 from urllib.parse import quote, urlencode
 
-from clustermap.config import FilePath, create_tls_context, load_config, load_token, parse_address
+from clustermap.config import FilePath, load_config, load_token, parse_address
 from clustermap.errors import ConfigError, RequestError, UnknownOutcomeError
 from clustermap.failover import Failover
 from clustermap.gateway_connection import Gateway, Request
+from clustermap.trust import Trust
 
 DEFAULT_TIMEOUT_S = 15.0
 _MAX_RECORD_PAGE_SIZE = 10_000
@@ -59,9 +60,9 @@ class Transport:
         token = (load_token(self.config, token_file) if token is None else token).strip()
         if not re.fullmatch(r"[ -~]+", token):
             raise ConfigError("the token must be one nonempty line of printable ASCII characters")
-        context = create_tls_context(self.config)
+        trust = Trust(self.config)
         addresses = [parse_address(member) for member in members] if members else self.config.members
-        self._gateways = [Gateway(address, context, token, self.config.cluster_id) for address in addresses]
+        self._gateways = [Gateway(address, trust, token, self.config.cluster_id) for address in addresses]
         self._preferred_index = os.urandom(1)[0] % len(addresses)
         self._unresolved_request_ids: set[str] = set()
 

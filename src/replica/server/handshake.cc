@@ -4,6 +4,7 @@
 
 #include <charconv>
 
+#include "base/revocation.h"
 #include "protocol/framing.h"
 #include "protocol/hello.h"
 #include "protocol/peer.pb.h"
@@ -15,20 +16,21 @@ namespace {
 constexpr std::chrono::seconds kHelloTimeout{3};
 constexpr size_t kMaxRemoteHandshakes = 256;
 constexpr size_t kMaxHelloBytes = 4 << 10;
+constexpr size_t kMaxRelayRequestBytes = 4 << 20;
 
 }  // namespace
 
 MemberId parse_member_name(std::string_view certificate_name) {
-  constexpr std::string_view kPrefix = "member-";
-  if (!certificate_name.starts_with(kPrefix)) return 0;
+  if (!certificate_name.starts_with(kMemberNamePrefix)) return 0;
   MemberId id = 0;
-  const auto parsed = std::from_chars(certificate_name.begin() + kPrefix.size(), certificate_name.end(), id);
+  const auto parsed = std::from_chars(certificate_name.begin() + kMemberNamePrefix.size(), certificate_name.end(), id);
   return parsed.ptr == certificate_name.end() ? id : 0;
 }
 
 HandshakeListener::HandshakeListener(net::EventLoop& loop, net::TlsContext& tls_context, const NodeConfig& config,
-                                     AcceptHandler on_accept)
+                                     PeerCheck check_peer, AcceptHandler on_accept)
     : config_(config),
+      check_peer_(std::move(check_peer)),
       on_accept_(std::move(on_accept)),
       expiry_timer_(loop),
       peer_listener_(net::listen_tls(loop, tls_context, config.listen,
@@ -62,10 +64,10 @@ void HandshakeListener::handle_hello(std::list<Handshake>::iterator handshake, s
   const bool is_local = handshake->is_local;
   net::Connection& connection = *handshake->channel->connection;
   pb::Hello hello;
-  const Status status = parse_message(payload, hello) ? check_hello(hello, connection.get_peer_name(), is_local)
+  const Status status = parse_message(payload, hello) ? check_hello(hello, connection.get_peer(), is_local)
                                                       : Error{ErrorCode::kMalformed, "the first frame is not a Hello"};
   if (status) {
-    connection.set_max_frame_bytes(kMaxFrameBytes);
+    connection.set_max_frame_bytes(hello.role() == pb::ROLE_RELAY ? kMaxRelayRequestBytes : kMaxFrameBytes);
     std::unique_ptr<Channel> channel = std::move(handshake->channel);
     handshakes_.erase(handshake);
     return on_accept_(hello.role(), std::move(channel));
@@ -85,8 +87,7 @@ void HandshakeListener::handle_hello(std::list<Handshake>::iterator handshake, s
   }
 }
 
-Status HandshakeListener::check_hello(const pb::Hello& hello, const std::string& certificate_name,
-                                      bool is_local) const {
+Status HandshakeListener::check_hello(const pb::Hello& hello, const net::PeerIdentity& peer, bool is_local) const {
   if (hello.protocol_version() != kReplicaProtocolVersion) {
     return Error{ErrorCode::kUnsupportedVersion,
                  fmt::format("protocol_version is {}, expected {}", hello.protocol_version(), kReplicaProtocolVersion)};
@@ -95,13 +96,13 @@ Status HandshakeListener::check_hello(const pb::Hello& hello, const std::string&
     return Error{ErrorCode::kWrongCluster,
                  fmt::format("cluster_id is '{:.64}', expected '{}'", hello.cluster_id(), config_.cluster_id)};
   }
-  const MemberId member_id = parse_member_name(certificate_name);
+  const MemberId member_id = parse_member_name(peer.name);
   const bool is_peer = hello.role() == pb::ROLE_REPLICA && member_id != 0 && member_id != config_.member_id;
-  const bool is_remote_relay = hello.role() == pb::ROLE_RELAY && certificate_name.starts_with("relay-");
+  const bool is_remote_relay = hello.role() == pb::ROLE_RELAY && peer.name.starts_with(kRelayNamePrefix);
   const bool is_local_role = is_local && hello.role() != pb::ROLE_REPLICA && pb::Role_IsValid(hello.role());
-  if (is_peer || is_remote_relay || is_local_role) return {};
+  if (is_peer || is_remote_relay || is_local_role) return check_peer_(peer);
   return Error{ErrorCode::kForbidden, fmt::format("role {} is not permitted with the certificate name '{}'",
-                                                  static_cast<int>(hello.role()), certificate_name)};
+                                                  static_cast<int>(hello.role()), peer.name)};
 }
 
 }  // namespace clustermap::replica

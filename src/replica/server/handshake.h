@@ -11,6 +11,9 @@ namespace clustermap::replica {
 // Returns 0 unless `certificate_name` is "member-ID".
 MemberId parse_member_name(std::string_view certificate_name);
 
+// Returns `revoked` for a certificate that may no longer connect.
+using PeerCheck = std::function<Status(const net::PeerIdentity& peer)>;
+
 // Listens on the peer port and the local socket, and checks the Hello and the certificate of each connection.
 class HandshakeListener {
  public:
@@ -23,7 +26,7 @@ class HandshakeListener {
   };
   using AcceptHandler = std::function<void(pb::Role role, std::unique_ptr<Channel> channel)>;
 
-  HandshakeListener(net::EventLoop& loop, net::TlsContext& tls_context, const NodeConfig& config,
+  HandshakeListener(net::EventLoop& loop, net::TlsContext& tls_context, const NodeConfig& config, PeerCheck check_peer,
                     AcceptHandler on_accept);
 
  private:
@@ -35,9 +38,10 @@ class HandshakeListener {
 
   void start_handshake(net::ConnectionPtr connection, bool is_local);
   void handle_hello(std::list<Handshake>::iterator handshake, std::string_view payload);
-  Status check_hello(const pb::Hello& hello, const std::string& certificate_name, bool is_local) const;
+  Status check_hello(const pb::Hello& hello, const net::PeerIdentity& peer, bool is_local) const;
 
   const NodeConfig& config_;
+  PeerCheck check_peer_;
   AcceptHandler on_accept_;
   std::list<Handshake> handshakes_;  // Oldest first.
   net::Timer expiry_timer_;

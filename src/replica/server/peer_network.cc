@@ -18,10 +18,12 @@ void PeerNetwork::connect_to_peers(const std::vector<pb::PaxosMember>& peers) {
   for (const pb::PaxosMember& member : peers) {
     const Peer& peer = peers_[member.id()];
     if (peer.outbound || net::Clock::now() < peer.next_connect_time) continue;
-    if (const auto configured = config_.members.find(member.id()); configured != config_.members.end()) {
+    const auto configured = config_.members.find(member.id());
+    const auto replicated = net::parse_endpoint(member.address());
+    if (configured != config_.members.end() && (!replicated || !peer.prefers_replicated_address)) {
       connect_to_peer(member.id(), configured->second);
-    } else if (const auto endpoint = net::parse_endpoint(member.address())) {
-      connect_to_peer(member.id(), *endpoint);
+    } else if (replicated) {
+      connect_to_peer(member.id(), *replicated);
     }
   }
 }
@@ -38,6 +40,9 @@ void PeerNetwork::connect_to_peer(MemberId peer_id, const net::Endpoint& endpoin
             if (parse_member_name(name) != peer_id) {
               return close_outbound(peer_id, "its certificate has the name " + name, kRefusedReconnectDelay);
             }
+            if (const Status status = handlers_.check_peer(peer.outbound->get_peer()); !status) {
+              return close_outbound(peer_id, status.error().message, kRefusedReconnectDelay);
+            }
             peer.is_outbound_open = true;
             peer.outbound->send_message(make_hello(config_.cluster_id, pb::ROLE_REPLICA));
           },
@@ -53,12 +58,23 @@ void PeerNetwork::adopt_channel(std::unique_ptr<Channel> channel) {
   peers_[peer_id].inbound = std::move(channel);
 }
 
+void PeerNetwork::close_revoked_connections() {
+  for (const auto& [peer_id, peer] : peers_) {
+    if (peer.inbound && !handlers_.check_peer(peer.inbound->connection->get_peer())) close_inbound(peer_id);
+    if (!peer.is_outbound_open) continue;
+    // The peer may already have a new certificate.
+    const Status status = handlers_.check_peer(peer.outbound->get_peer());
+    if (!status) close_outbound(peer_id, status.error().message, {});
+  }
+}
+
 void PeerNetwork::close_outbound(MemberId peer_id, const std::string& reason, net::Clock::duration retry_delay) {
   Peer& peer = peers_[peer_id];
   if (std::exchange(peer.last_error, reason) != reason) {
     spdlog::warn("peer_disconnected peer_id={} reason={}", peer_id, reason);
   }
   peer.outbound.reset();
+  if (!peer.is_outbound_open) peer.prefers_replicated_address = !peer.prefers_replicated_address;
   peer.next_connect_time = net::Clock::now() + retry_delay;
   if (std::exchange(peer.is_outbound_open, false) && !peer.inbound) handlers_.on_disconnection(peer_id);
 }

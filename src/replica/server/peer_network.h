@@ -15,14 +15,17 @@ class PeerNetwork {
     std::function<void(MemberId sender_id)> on_partial_message;
     // The last open connection with that peer has closed.
     std::function<void(MemberId peer_id)> on_disconnection;
+    PeerCheck check_peer;
   };
 
   PeerNetwork(net::EventLoop& loop, net::TlsContext& tls_context, const NodeConfig& config, Handlers handlers)
       : loop_(loop), tls_context_(tls_context), config_(config), handlers_(std::move(handlers)) {}
 
-  // Connects to each of `peers` whose retry delay has passed. An address in the configuration file takes precedence.
+  // Connects to each of `peers` whose retry delay has passed. It tries the address in the configuration file first, and
+  // changes between that and the replicated address after each attempt that fails.
   void connect_to_peers(const std::vector<pb::PaxosMember>& peers);
   void adopt_channel(std::unique_ptr<Channel> channel);
+  void close_revoked_connections();
   // Drops the message if no connection is open, or if the peer does not read.
   void send_message(MemberId peer_id, const pb::PeerMessage& message);
 
@@ -30,6 +33,7 @@ class PeerNetwork {
   struct Peer {
     net::ConnectionPtr outbound;
     bool is_outbound_open = false;
+    bool prefers_replicated_address = false;
     std::unique_ptr<Channel> inbound;
     net::Clock::time_point next_connect_time;
     std::string last_error;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "protocol/framing.h"
+#include "replica/key_denial.h"
 
 namespace clustermap::replica {
 namespace {
@@ -12,11 +13,14 @@ using Request = pb::ReplicaRequest;
 // A consumer that falls further behind is disconnected, and catches up from the history when it returns.
 constexpr size_t kMaxBacklogBytes = 64 << 20;
 constexpr size_t kMaxQueuedBytesForOptionalEvents = 8 << 20;
+constexpr int kMaxConnectionsPerRelay = 64;  // The highest process_count.
 constexpr std::chrono::microseconds kCatchUpStepInterval{200};
 constexpr std::chrono::milliseconds kBlockedFeedInterval{2};
 
 Status check_permission(pb::Role role, const Request& request) {
-  const auto is_repair = [](const pb::Command& command) { return command.kind() == pb::Command::REPAIR; };
+  const auto is_repair = [role](const pb::Command& command) {
+    return command.kind() == pb::Command::REPAIR && !(role == pb::ROLE_GATEWAY && writes_only_revocations(command));
+  };
   if (role != pb::ROLE_ADMIN && (request.has_backup() || std::ranges::any_of(request.submit().commands(), is_repair))) {
     return Error{ErrorCode::kForbidden, "repair and backup need the role ADMIN on the local socket"};
   }
@@ -58,11 +62,23 @@ RoleService::RoleService(net::EventLoop& loop, MemberId member_id, Node& node, P
       feed_timer_(loop) {}
 
 void RoleService::adopt_channel(pb::Role role, std::unique_ptr<Channel> channel, pb::ReplicaStatus status) {
+  const std::string& name = channel->connection->get_peer_name();
+  const auto has_name = [&](const auto& entry) { return entry.second.channel->connection->get_peer_name() == name; };
+  if (!name.empty() && std::ranges::count_if(sessions_, has_name) >= kMaxConnectionsPerRelay) {
+    return spdlog::warn("connection_refused certificate={} reason=it has {} connections", name,
+                        kMaxConnectionsPerRelay);
+  }
   const SessionId id = ++last_session_id_;
   channel->on_frame = [this, id](std::string_view payload) { handle_frame(id, payload); };
   channel->on_close = [this, id] { sessions_.erase(id); };
   status_event_ = make_status_event(std::move(status));
   send_status(sessions_.emplace(id, Session{role, std::move(channel), std::nullopt, {}}).first->second);
+}
+
+// The relay learns the cause when it connects again.
+void RoleService::close_revoked_connections(const PeerCheck& check_peer) {
+  std::erase_if(sessions_,
+                [&](const auto& entry) { return !check_peer(entry.second.channel->connection->get_peer()); });
 }
 
 void RoleService::handle_frame(SessionId id, std::string_view payload) {

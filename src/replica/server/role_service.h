@@ -14,6 +14,7 @@ class RoleService {
               net::Callback on_barrier_passed);
 
   void adopt_channel(pb::Role role, std::unique_ptr<Channel> channel, pb::ReplicaStatus status);
+  void close_revoked_connections(const PeerCheck& check_peer);
   void publish_status(pb::ReplicaStatus status);
   void publish_update(const pb::StateUpdate& update);
   void publish_snapshot();

@@ -35,7 +35,7 @@ Server::Server(const NodeConfig& config, NodeOptions options)
       roles_(
           loop_, config.member_id, node_, peers_, [this] { schedule_flush(); },
           [this] { publish_status_if_reconfigured(); }),
-      listener_(loop_, tls_context_, config, std::bind_front(&Server::adopt_channel, this)) {}
+      listener_(loop_, tls_context_, config, check_peer_, std::bind_front(&Server::adopt_channel, this)) {}
 
 Server::Exit Server::run_event_loop() {
   spdlog::info("replica_started epoch={} applied_index={} suspect={}", node_.get_published_state().epoch,
@@ -90,7 +90,8 @@ PeerNetwork::Handlers Server::make_peer_handlers() {
               [this](MemberId peer_id) {
                 node_.handle_peer_disconnection(peer_id);
                 schedule_flush();
-              }};
+              },
+          .check_peer = check_peer_};
 }
 
 void Server::adopt_channel(pb::Role role, std::unique_ptr<Channel> channel) {
@@ -120,6 +121,7 @@ void Server::flush_node() {
   node_time_ += elapsed_time;
   node_.advance_time(elapsed_time);
   node_.flush_effects();
+  if (checked_log_index_ != node_.get_store().get_state().applied_index()) close_revoked_connections();
   const bool expects_input = node_.has_open_submissions() || node_.has_unresolved_commands();
   poll_deadline_ = node_time_ + (expects_input ? busy_poll_time_ : Duration());
   if (!is_polling_) poll_for_input();
@@ -145,10 +147,20 @@ void Server::poll_for_input() {
   });
 }
 
+void Server::close_revoked_connections() {
+  checked_log_index_ = node_.get_store().get_state().applied_index();
+  peers_.close_revoked_connections();
+  roles_.close_revoked_connections(check_peer_);
+}
+
 void Server::handle_tick() {
   peers_.connect_to_peers(node_.get_core().get_peers());
   schedule_flush();
-  if (net::Clock::now() >= next_status_time_) publish_status();
+  if (net::Clock::now() >= next_status_time_) {
+    close_revoked_connections();  // For the local deny list.
+    revocations_.record_revocations();
+    publish_status();
+  }
   if (!shutdown_deadline_) return;
   const bool is_leader = node_.get_leader_id() == config_.member_id;
   const bool awaits_successor = is_transferring_ && (is_leader || node_.get_leader_id() == 0);

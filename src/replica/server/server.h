@@ -1,5 +1,6 @@
 #pragma once
 
+#include "replica/server/revocations.h"
 #include "replica/server/role_service.h"
 #include "store/disk_database.h"
 #include "worker_client/worker_client.h"
@@ -20,6 +21,7 @@ class Server final : private Host {
 
  private:
   int64_t get_unix_time_ms() override { return net::get_unix_time_ms(); }
+  std::string get_key_sha256() override { return tls_context_.get_own_identity().key_sha256; }
   void send_to_peer(MemberId peer_id, const pb::PeerMessage& message) override {
     peers_.send_message(peer_id, message);
   }
@@ -44,6 +46,7 @@ class Server final : private Host {
   void flush_node();
   // Keeps the event loop from sleeping until poll_deadline_: waking a thread takes longer than most steps of a commit.
   void poll_for_input();
+  void close_revoked_connections();
   void handle_tick();
   pb::ReplicaStatus get_status() const;
   void publish_status_if_reconfigured();
@@ -57,6 +60,8 @@ class Server final : private Host {
   net::TlsContext tls_context_;
   store::DiskDatabase database_;
   Node node_;
+  Revocations revocations_{config_, tls_context_, node_};
+  const PeerCheck check_peer_ = std::bind_front(&Revocations::check_peer, &revocations_);
   WorkerClient worker_;
   PeerNetwork peers_;
   RoleService roles_;
@@ -67,6 +72,7 @@ class Server final : private Host {
 
   bool is_flush_scheduled_ = false;
   bool is_polling_ = false;
+  uint64_t checked_log_index_ = 0;  // Open connections were checked against the revocations up to here.
   net::Clock::time_point poll_deadline_;
   net::Clock::time_point node_time_ = net::Clock::now();
   net::Clock::time_point next_status_time_;

@@ -1,0 +1,60 @@
+#include "replica/server/revocations.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/revocation.h"
+#include "os/files.h"
+#include "paxos/configuration.h"
+#include "replica/server/handshake.h"
+
+namespace clustermap::replica {
+namespace {
+
+std::filesystem::path get_file(const NodeConfig& config) { return config.file.parent_path() / "revocations.bin"; }
+
+std::string read_contents(const std::filesystem::path& file) {
+  return std::filesystem::exists(file) ? os::read_file(file) : "";
+}
+
+}  // namespace
+
+Status Revocations::check_peer(const net::PeerIdentity& peer) const {
+  const store::StateStore& store = node_.get_store();
+  if (const MemberId id = parse_member_name(peer.name); id != 0) {
+    // The removal of a member may need its vote until the new configuration is chosen.
+    if (paxos::find_member(node_.get_core().get_configuration(), id) != nullptr ||
+        store.get_state().membership_change().member_id() == id) {
+      return tls_context_.check_key(peer, &store.get_installed_records());
+    }
+    if (std::ranges::count(store.get_state().removed_member_ids(), id) > 0) return net::make_removal_error(peer);
+  }
+  return tls_context_.check_peer(peer, &store.get_installed_records());
+}
+
+void Revocations::record_revocations() try {
+  const CommandIndex installed_index = node_.get_store().get_state().installed_command_index();
+  if (!node_.has_quorum() || recorded_index_ == installed_index) return;
+  pb::WriteSet write_set;
+  node_.get_store().get_installed_records().scan_records(kRevocationPrefix, {},
+                                                         [&](std::string_view key, std::string_view value) {
+                                                           add_write(*write_set.mutable_writes(), key, value);
+                                                           return true;
+                                                         });
+  const std::string contents = write_set.SerializeAsString();
+  if (contents != read_contents(get_file(config_))) os::write_file(get_file(config_), contents);
+  recorded_index_ = installed_index;
+} catch (const std::system_error& error) {
+  spdlog::error("revocations_not_recorded error={}", error.what());
+}
+
+pb::WriteSet read_recorded_revocations(const NodeConfig& config) {
+  pb::WriteSet write_set;
+  const auto is_revocation = [](const pb::Write& write) { return write.key().starts_with(kRevocationPrefix); };
+  if (!write_set.ParseFromString(read_contents(get_file(config))) ||
+      !std::ranges::all_of(write_set.writes(), is_revocation)) {
+    throw std::runtime_error(get_file(config).string() + " is damaged; replace it with another member's, or delete it");
+  }
+  return write_set;
+}
+
+}  // namespace clustermap::replica

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "config/config.h"
+#include "replica/node.h"
+
+namespace clustermap::replica {
+
+// Decides which certificates may talk to this replica. It tests only keys of records, and decodes no value.
+class Revocations {
+ public:
+  Revocations(const NodeConfig& config, net::TlsContext& tls_context, const Node& node)
+      : config_(config), tls_context_(tls_context), node_(node) {}
+
+  // Returns `revoked` for a denied key and for a removed node.
+  Status check_peer(const net::PeerIdentity& peer) const;
+  // Copies the revocation records to a file beside config.toml, where a restore from an older backup finds them.
+  void record_revocations();
+
+ private:
+  const NodeConfig& config_;
+  net::TlsContext& tls_context_;
+  const Node& node_;
+  std::optional<CommandIndex> recorded_index_;
+};
+
+// Returns no writes if this member has recorded none.
+pb::WriteSet read_recorded_revocations(const NodeConfig& config);
+
+}  // namespace clustermap::replica
