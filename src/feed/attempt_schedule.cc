@@ -14,7 +14,7 @@ constexpr Duration kMaxRebalanceDelay = 40s;
 }  // namespace
 
 TimePoint AttemptSchedule::get_attempt_time(size_t open_attempt_count) const {
-  if (goal_ == Goal::kNone || open_attempt_count >= kMaxParallelAttempts) return TimePoint::max();
+  if (goal_ == Goal::kNone) return TimePoint::max();
   if (goal_ == Goal::kRebalance) return rebalance_endpoint_ ? attempt_time_ : TimePoint::max();
   const TimePoint time = goal_ == Goal::kFeed ? attempt_time_ : std::max(attempt_time_, probe_time_);
   if (open_attempt_count == 0) return time;
@@ -29,23 +29,35 @@ void AttemptSchedule::set_goal(Goal goal, TimePoint now) {
 }
 
 std::optional<net::Endpoint> AttemptSchedule::start_attempt(const RelayOrder& order,
-                                                            const std::vector<net::Endpoint>& in_use, TimePoint now) {
+                                                            const std::vector<net::Endpoint>& attempts,
+                                                            const std::vector<net::Endpoint>& connected,
+                                                            TimePoint now) {
   last_start_time_ = now;
   if (goal_ == Goal::kRebalance) return std::exchange(rebalance_endpoint_, std::nullopt);
-  std::optional<net::Endpoint> fallback;
+  const auto is_standalone = [&](const net::Endpoint& endpoint) {
+    return std::ranges::count(order.get_standalone_relays(), endpoint) > 0;
+  };
+  const size_t standalone_count = std::ranges::count_if(attempts, is_standalone);
+  std::optional<net::Endpoint> choice;
   for (size_t count = 0; count < order.get_period(); ++count) {
-    const net::Endpoint& endpoint = order.get_endpoint(order_index_++);
-    if (std::ranges::count(in_use, endpoint) > 0) continue;
-    if (endpoint != failed_endpoint_) return endpoint;
-    fallback = endpoint;
+    const net::Endpoint& endpoint = order.get_endpoint(order_index_ + count);
+    const bool is_tier_full = is_standalone(endpoint)
+                                  ? standalone_count >= kMaxStandaloneAttempts
+                                  : attempts.size() - standalone_count >= timing_.max_member_attempts;
+    if (is_tier_full || std::ranges::count(attempts, endpoint) + std::ranges::count(connected, endpoint) > 0) continue;
+    choice = endpoint;
+    if (endpoint == failed_endpoint_) continue;
+    order_index_ += count + 1;
+    break;
   }
-  if (!fallback) attempt_time_ = now + (goal_ == Goal::kFeed ? timing_.parallel_attempt_delay : draw_probe_delay());
-  return fallback;
+  if (!choice && attempts.empty()) attempt_time_ = now + draw_probe_delay();
+  return choice;
 }
 
 void AttemptSchedule::record_failure(const net::Endpoint& endpoint, bool was_reached, TimePoint now) {
   failed_endpoint_ = endpoint;
   attempt_time_ = now + draw_duration(1ms, timing_.retry_delay.get_delay(failure_count_++));
+  last_start_time_ = {};
   if (was_reached && goal_ != Goal::kFeed && goal_ != Goal::kRebalance) probe_time_ = now + draw_probe_delay();
 }
 

@@ -18,7 +18,7 @@ class AttemptSchedule {
     kFailover,   // The feeding link is suspect, and no standby is better.
     kRebalance,  // The feeding link is healthy, but its relay is not the preferred one.
   };
-  static constexpr size_t kMaxParallelAttempts = 3;
+  static constexpr size_t kMaxStandaloneAttempts = 2;
 
   // The first attempt for Goal::kFeed is due at once.
   AttemptSchedule(const SubscriberTiming& timing, std::mt19937_64& random_engine)
@@ -32,9 +32,10 @@ class AttemptSchedule {
   TimePoint get_rebalance_time() const { return rebalance_time_; }
 
   void set_goal(Goal goal, TimePoint now);
-  // Returns the next relay of `order` that is not `in_use`, or nullopt if there is none.
-  std::optional<net::Endpoint> start_attempt(const RelayOrder& order, const std::vector<net::Endpoint>& in_use,
-                                             TimePoint now);
+  // Returns the next relay of `order` that is neither among `attempts` nor `connected`, or nullopt if none may be
+  // tried.
+  std::optional<net::Endpoint> start_attempt(const RelayOrder& order, const std::vector<net::Endpoint>& attempts,
+                                             const std::vector<net::Endpoint>& connected, TimePoint now);
   // An attempt or a standby has ended. `was_reached` if it has cost its relay a handshake.
   void record_failure(const net::Endpoint& endpoint, bool was_reached, TimePoint now);
   void record_feed_start(TimePoint now);

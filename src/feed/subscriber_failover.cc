@@ -106,13 +106,15 @@ void Subscriber::maintain_links(TimePoint now) {
 }
 
 void Subscriber::start_attempt(TimePoint now) {
-  std::vector<net::Endpoint> in_use;
-  for (const LinkPtr& attempt : attempts_) in_use.push_back(attempt->get_endpoint());
+  std::vector<net::Endpoint> attempted;
+  std::vector<net::Endpoint> connected;
+  for (const LinkPtr& attempt : attempts_) attempted.push_back(attempt->get_endpoint());
   for (const SubscriberLink* link : {feeding_.get(), standby_.get()}) {
     // A silent connection may have outlived its relay's process or machine.
-    if (link != nullptr && now < link->get_last_input_time() + 2 * kMaxFreshAge) in_use.push_back(link->get_endpoint());
+    if (link != nullptr && now < link->get_last_input_time() + 2 * kMaxFreshAge)
+      connected.push_back(link->get_endpoint());
   }
-  const std::optional<net::Endpoint> endpoint = schedule_.start_attempt(get_relay_order(), in_use, now);
+  const std::optional<net::Endpoint> endpoint = schedule_.start_attempt(get_relay_order(), attempted, connected, now);
   if (!endpoint) return;
   attempts_.push_back(std::make_unique<SubscriberLink>(next_link_id_++, *endpoint, timing_, now));
   effects_.emplace_back(effect::OpenLink{attempts_.back()->get_id(), *endpoint});

@@ -13,7 +13,8 @@ constexpr SubscriberTiming kClientTiming{.keeps_standby = false,
                                          .probe_delay = {8s, 32s},
                                          .reconnect_delay = 3s,
                                          .retry_delay = {50ms, 2s},
-                                         .parallel_attempt_delay = 1s};
+                                         .parallel_attempt_delay = 1s,
+                                         .max_member_attempts = 1};
 constexpr SubscriberTiming kDaemonTiming{.keeps_standby = false,
                                          .refresh_age = 600ms,
                                          .request_interval = 150ms,
@@ -22,7 +23,8 @@ constexpr SubscriberTiming kDaemonTiming{.keeps_standby = false,
                                          .probe_delay = {4s, 8s},
                                          .reconnect_delay = 100ms,
                                          .retry_delay = {25ms, 500ms},
-                                         .parallel_attempt_delay = 250ms};
+                                         .parallel_attempt_delay = 250ms,
+                                         .max_member_attempts = 3};
 constexpr SubscriberTiming kAgentTiming{.keeps_standby = true,
                                         .refresh_age = 1250ms,
                                         .request_interval = 250ms,
@@ -31,7 +33,8 @@ constexpr SubscriberTiming kAgentTiming{.keeps_standby = true,
                                         .probe_delay = {2s, 4s},
                                         .reconnect_delay = 100ms,
                                         .retry_delay = {25ms, 500ms},
-                                        .parallel_attempt_delay = 250ms};
+                                        .parallel_attempt_delay = 250ms,
+                                        .max_member_attempts = 3};
 // The age of a relay adds to that of every subscriber below it.
 constexpr SubscriberTiming kRelayTiming{.keeps_standby = true,
                                         .refresh_age = 200ms,
@@ -41,7 +44,8 @@ constexpr SubscriberTiming kRelayTiming{.keeps_standby = true,
                                         .probe_delay = {500ms, 2s},
                                         .reconnect_delay = 10ms,
                                         .retry_delay = {25ms, 250ms},
-                                        .parallel_attempt_delay = 250ms};
+                                        .parallel_attempt_delay = 250ms,
+                                        .max_member_attempts = 3};
 
 }  // namespace
 

@@ -23,6 +23,8 @@ struct SubscriberTiming {
   Backoff retry_delay;
   // An attempt that has no greeting after this time continues, and the next relay is tried beside it.
   Duration parallel_attempt_delay;
+  // Of those attempts, the most that go to members. A busy member looks like a silent one, and more would slow it down.
+  size_t max_member_attempts;
 };
 
 // For the identity in `hello`.

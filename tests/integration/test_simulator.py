@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import BINARY_DIRECTORY
+from harness import BINARY_DIRECTORY, wait_until
 
 SMALL_FLEET = ("--daemons", 40, "--clients", 60, "--rate", 100)
 
@@ -81,10 +81,13 @@ def test_full_restart_with_stalled_and_uncached_subscribers(faults_cluster, star
 
 
 def test_subscribers_leave_a_paused_member(cluster, start_simulator):
-    simulator = start_simulator(cluster, *SMALL_FLEET, "--duration", 4)
+    simulator = start_simulator(cluster, *SMALL_FLEET, "--duration", 12)
     simulator.wait_for_output("Running the load")
+    connections, paused_connections = list_connections(cluster.members), list_connections(cluster.members[:1])
     cluster.members[0].send_signal(signal.SIGSTOP)
-    assert 0 < simulator.read_report()["reconnection"]["outage_ms"]["count"] < 60
+    wait_until(lambda: not paused_connections & list_connections(cluster.members[:1]), "the last failover")
+    assert 0 < len(connections - list_connections(cluster.members)) < 60
+    simulator.read_report()
 
 
 def test_loss_of_quorum_makes_subscribers_stale_without_reconnecting(cluster, start_simulator):
@@ -94,18 +97,18 @@ def test_loss_of_quorum_makes_subscribers_stale_without_reconnecting(cluster, st
     (replica_id,) = cluster.members[2].find_process_ids("replica")
     os.kill(replica_id, signal.SIGSTOP)
     simulator.wait_for_output(" 0/100 subscribers current")
-    connections = list_connections(cluster)
+    connections = list_connections(cluster.members)
     assert len(connections) >= 100
     # Every subscriber probes another relay within this time.
     time.sleep(5)
-    assert len(connections & list_connections(cluster)) >= 100
+    assert len(connections & list_connections(cluster.members)) >= 100
     os.kill(replica_id, signal.SIGCONT)
     assert simulator.read_report()["unavailable"]["refused"] > 0
 
 
-def list_connections(cluster):
+def list_connections(members):
     """Returns the local addresses of the established connections to the members' subscriber ports."""
-    ports = tuple(f":{member.subscriber_port:04X}" for member in cluster.members)
+    ports = tuple(f":{member.subscriber_port:04X}" for member in members)
     rows = map(str.split, Path("/proc/net/tcp").read_text().splitlines())
     return {local for _, local, remote, state, *_ in rows if remote.endswith(ports) and state == "01"}
 

@@ -46,13 +46,40 @@ BUGS = {
         "replica/forwarder.cc", "*answer.mutable_unknown() = std::move(error)", "*answer.mutable_refused() = error"),
     "read_does_not_wait_for_the_seal": ("replica/publisher.cc", "store.has_unsealed_writes()", "false"),
 }
+# The same, for `simulate --feed`.
+FEED_BUGS = {
+    "confirmation_ignores_the_age": (
+        "feed/freshness.cc", "TimePoint(Duration(confirmation.nonce)) - confirmation.age;",
+        "TimePoint(Duration(confirmation.nonce));"),
+    "confirmation_counts_from_the_latest_request": (
+        "feed/freshness.cc", "confirmation.nonce)) - confirmation.age", "last_nonce_)) - confirmation.age"),
+    "confirmation_does_not_wait_for_its_epoch": (
+        "feed/freshness.cc", "pending.hash.empty() ? pending.epoch <= epoch :", "pending.epoch > epoch ||"),
+    "confirmation_of_a_lower_epoch_counts": (
+        "feed/freshness.cc", "pending.hash.empty() ? pending.epoch <= epoch :", "pending.epoch < epoch ||"),
+    "standby_confirms_an_epoch_that_is_not_held": (
+        "feed/subscriber.cc", "standby_->get_confirmation_time()", "standby_->get_relay_confirmation_time()"),
+    "switch_resumes_without_an_epoch": (
+        "feed/subscriber_failover.cc", "set_epoch(get_held().epoch)", "set_epoch(0)"),
+    "staleness_has_no_timer": (
+        "feed/subscriber.cc", "if (!status_.is_stale) time = std::min(time, confirmation_time_ + kMaxFreshAge);", ""),
+    "subscriber_never_repeats_its_request": (
+        "feed/subscriber_link.cc", "if (!needs_barrier(barrier_time)) return time;",
+        "if (!needs_barrier(barrier_time)) return TimePoint::max();"),
+    "relay_reports_no_age": (
+        "feed/publisher/frame_source.cc", "microseconds>(age).count()", "microseconds>(0 * age).count()"),
+    "relay_does_not_check_the_cached_hash": (
+        "feed/publisher/frame_source.cc", "*hash != downstream.cached_hash", "false"),
+    "fence_does_not_disconnect": (
+        "feed/publisher/publisher.cc", "enforce_access(index_.find_affected(write.key()))", "(void)write"),
+}
 
 
-def find_failure(program: Path, seed_count: int, job_count: int) -> str | None:
+def find_failure(program: list[str], seed_count: int, job_count: int) -> str | None:
     """Returns the report of the lowest failing seed."""
 
     def run_shard(first_seed: int) -> str | None:
-        command = [str(program), f"--first-seed={first_seed}", f"--seed-count={SHARD_SEED_COUNT}"]
+        command = [*program, f"--first-seed={first_seed}", f"--seed-count={SHARD_SEED_COUNT}"]
         process = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False)
         if process.returncode == 0:
             return None
@@ -66,7 +93,7 @@ def find_failure(program: Path, seed_count: int, job_count: int) -> str | None:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("names", nargs="*", default=list(BUGS), help="the bugs to plant; default: all")
+    parser.add_argument("names", nargs="*", default=[*BUGS, *FEED_BUGS], help="the bugs to plant; default: all")
     parser.add_argument("--seed-count", type=int, default=20000)
     parser.add_argument("--job-count", type=int, default=8)
     options = parser.parse_args()
@@ -79,13 +106,14 @@ def main() -> int:
         subprocess.run(["cmake", "--preset=release", "-DCMAKE_CXX_FLAGS=-w"],
                        cwd=source_directory, stdout=subprocess.DEVNULL, check=True)
         for name in options.names:
-            relative_path, correct_text, faulty_text = BUGS[name]
+            relative_path, correct_text, faulty_text = (BUGS | FEED_BUGS)[name]
             source_file = source_directory / "src" / relative_path
             source = source_file.read_text()
             assert source.count(correct_text) == 1, f"{relative_path} must contain {correct_text!r} exactly once"
             source_file.write_text(source.replace(correct_text, faulty_text))
             subprocess.run(["ninja", "--quiet", "simulate"], cwd=build_directory, check=True)
-            failure = find_failure(build_directory / "test-bin/simulate", options.seed_count, options.job_count)
+            program = [str(build_directory / "test-bin/simulate"), *(["--feed"] if name in FEED_BUGS else [])]
+            failure = find_failure(program, options.seed_count, options.job_count)
             print(f"{name}: {failure or 'NOT CAUGHT'}", flush=True)
             missed_count += failure is None
             source_file.write_text(source)

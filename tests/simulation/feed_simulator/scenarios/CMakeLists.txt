@@ -1,0 +1,1 @@
+add_clustermap_test(feed_simulation feed_simulator)

@@ -1,0 +1,185 @@
+// What subscribers do after each kind of failure, on simulated time, so the limits hold on any machine.
+#include <gtest/gtest.h>
+
+#include "feed_simulator/fleet.h"
+
+namespace clustermap::simulation::feeds {
+namespace {
+
+constexpr FleetOptions kAgents{.agent_count = 30};
+constexpr FleetOptions kDaemons{.daemon_count = 30};
+constexpr FleetOptions kAllKinds{.client_count = 10, .daemon_count = 10, .agent_count = 10};
+
+// The parameter is the seed.
+class FailoverTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  FailoverTest() { spdlog::set_level(spdlog::level::off); }
+
+  void start_fleet(const FleetOptions& options) {
+    fleet.emplace(GetParam(), options);
+    fleet->wait_until_current(10s);
+    fleet->scheduler.run_for(5s);
+  }
+
+  Host& get_leader() { return *fleet->service.get_leader(); }
+  Host& get_follower() { return fleet->member_hosts[&fleet->member_hosts[0] == &get_leader() ? 1 : 0]; }
+
+  size_t count_subscribers(const Host& relay) {
+    return std::ranges::count(fleet->subscriber_hosts, relay.get_name(),
+                              [](SubscriberHost& host) { return host.get_process().get_relay_name(); });
+  }
+
+  uint64_t count_events_during(std::string_view name, Duration duration) {
+    const uint64_t count = fleet->count_events(name);
+    fleet->scheduler.run_for(duration);
+    return fleet->count_events(name) - count;
+  }
+
+  int64_t measure_max_lag_ms(Duration duration = 3s) { return fleet->measure_max_lag(duration) / 1ms; }
+
+  std::optional<Fleet> fleet;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, FailoverTest, testing::Range<uint64_t>(1, 3));
+
+TEST_P(FailoverTest, AgentsLeaveAKilledMemberWithoutAHandshakeOrStaleness) {
+  start_fleet(kAgents);
+  get_follower().stop();
+  EXPECT_LT(measure_max_lag_ms(), 20);
+  EXPECT_EQ(fleet->count_events("stale"), 0);
+}
+
+TEST_P(FailoverTest, AgentsLeaveASilentOrSlowFollowerWithin400Ms) {
+  const std::function<void(Host&)> faults[] = {[](Host& host) { host.stop(true); }, [](Host& host) { host.pause(); },
+                                               [](Host& host) { host.bytes_per_second = 2000; }};
+  for (const auto& inject_fault : faults) {
+    start_fleet(kAgents);
+    inject_fault(get_follower());
+    EXPECT_LT(measure_max_lag_ms(), 400);
+    EXPECT_EQ(count_subscribers(get_follower()), 0);
+  }
+}
+
+TEST_P(FailoverTest, AnElectionMovesOnlyTheSubscribersOfTheLostLeader) {
+  start_fleet(kAllKinds);
+  Host& leader = get_leader();
+  const uint64_t expected_count = fleet->count_events("feed_start") + count_subscribers(leader);
+  leader.stop(true);
+  fleet->scheduler.run_for(4500ms);
+  fleet->wait_until_current(4s);
+  EXPECT_EQ(fleet->count_events("feed_start"), expected_count);
+}
+
+TEST_P(FailoverTest, DaemonsLeaveASilentFollowerWithin1500Ms) {
+  start_fleet(kDaemons);
+  get_follower().stop(true);
+  EXPECT_LT(measure_max_lag_ms(), 1500);
+  EXPECT_EQ(fleet->count_events("stale"), 0);
+}
+
+TEST_P(FailoverTest, DaemonsAndAgentsLeaveASilentMemberWithoutNewEpochs) {
+  start_fleet({.daemon_count = 15, .agent_count = 15, .epochs_per_second = 0});
+  get_follower().pause();
+  EXPECT_EQ(count_events_during("stale", 3s), 0);
+  EXPECT_EQ(count_subscribers(get_follower()), 0);
+}
+
+TEST_P(FailoverTest, ALossOfQuorumMovesNoOneAndCostsFewHandshakes) {
+  start_fleet(kAllKinds);
+  const uint64_t feed_start_count = fleet->count_events("feed_start");
+  fleet->service.get_host().is_isolated = true;
+  // One for each agent in 2 s, for each daemon in 4 s, and for each client in 12 s.
+  EXPECT_LT(count_events_during("handshake", 60s), 10 * (30 + 15 + 5));
+  for (SubscriberHost& host : fleet->subscriber_hosts) EXPECT_TRUE(host.get_process().is_stale());
+  fleet->service.get_host().is_isolated = false;
+  EXPECT_LT(fleet->wait_until_current(10s), 1500ms);
+  EXPECT_EQ(count_events_during("feed_start", 3s) + fleet->count_events("feed_start"), feed_start_count);
+}
+
+TEST_P(FailoverTest, AgentsAndDaemonsReturnWithin4SecondsOfALongOutage) {
+  for (const bool loses_power : {false, true}) {
+    start_fleet({.daemon_count = 5, .agent_count = 10});
+    for (Host& member : fleet->member_hosts) member.stop(loses_power);
+    fleet->scheduler.run_for(300s);
+    for (size_t index = 0; index < 3; ++index) fleet->member_hosts[index].start();
+    EXPECT_LT(fleet->wait_until_current(60s), 4s);
+  }
+}
+
+TEST_P(FailoverTest, AgentsFollowARollingRestartWithin200Ms) {
+  start_fleet(kAgents);
+  for (Host& member : fleet->member_hosts) {
+    member.stop();
+    EXPECT_LT(measure_max_lag_ms(1s), 200);
+    member.start();
+    EXPECT_LT(measure_max_lag_ms(1s), 200);
+  }
+}
+
+TEST_P(FailoverTest, SilentRelaysDoNotHideTheMembers) {
+  fleet.emplace(GetParam(), FleetOptions{.silent_relay_count = 24, .daemon_count = 5, .agent_count = 5});
+  EXPECT_LT(fleet->wait_until_current(60s), 1500ms);
+  fleet.emplace(GetParam(), FleetOptions{.silent_relay_count = 24, .client_count = 10});
+  EXPECT_LT(fleet->wait_until_current(60s), 3500ms);
+}
+
+TEST_P(FailoverTest, SilentRelaysDoNotDelayTheReturnToARestartedMember) {
+  start_fleet({.member_count = 1, .silent_relay_count = 24, .daemon_count = 5, .agent_count = 5});
+  fleet->member_hosts[0].stop();
+  fleet->scheduler.run_for(20s);
+  fleet->member_hosts[0].start();
+  EXPECT_LT(fleet->wait_until_current(60s), 1500ms);
+}
+
+TEST_P(FailoverTest, SubscribersReturnToTheirRelayWithoutTurningStale) {
+  start_fleet(kAllKinds);
+  Host& follower = get_follower();
+  const size_t count = count_subscribers(follower);
+  follower.stop();
+  fleet->scheduler.run_for(10s);
+  follower.start();
+  EXPECT_EQ(count_events_during("stale", 45s), 0);
+  EXPECT_EQ(count_subscribers(follower), count);
+}
+
+TEST_P(FailoverTest, SubscribersBehindTheirOwnSlowLinksTurnStaleAndRarelySwitch) {
+  start_fleet({.client_count = 2, .daemon_count = 2, .agent_count = 2});
+  for (Host& host : fleet->subscriber_hosts) host.bytes_per_second = 3000;
+  EXPECT_LT(count_events_during("switch", 60s), 6 * 10);
+  for (SubscriberHost& host : fleet->subscriber_hosts) EXPECT_TRUE(host.get_process().is_stale());
+}
+
+TEST_P(FailoverTest, APausedAgentIsStaleWhenItResumesAndKeepsItsRelay) {
+  start_fleet(kAgents);
+  for (Host& host : fleet->subscriber_hosts) host.pause();
+  fleet->scheduler.run_for(4s);
+  const uint64_t switch_count = fleet->count_events("switch");
+  for (SubscriberHost& host : fleet->subscriber_hosts) {
+    host.resume();
+    EXPECT_TRUE(host.get_process().is_stale());
+  }
+  EXPECT_LT(fleet->wait_until_current(10s), 500ms);
+  fleet->scheduler.run_for(500ms);
+  EXPECT_EQ(fleet->count_events("switch"), switch_count);
+}
+
+TEST_P(FailoverTest, SubscribersAheadOfANewHistoryStayStale) {
+  start_fleet(kAllKinds);
+  fleet->restore_service(2);
+  // The new history passes their epoch meanwhile.
+  fleet->scheduler.run_for(3s);
+  EXPECT_EQ(count_events_during("fresh", 15s), 0);
+  EXPECT_GT(fleet->count_events("hash_mismatch"), 0);
+  for (SubscriberHost& host : fleet->subscriber_hosts) EXPECT_TRUE(host.get_process().is_stale());
+}
+
+TEST_P(FailoverTest, ASteadyFleetBelowThreeLevelsOfRelaysNeverSwitchesOrTurnsStale) {
+  start_fleet({.relay_level_count = 3, .client_count = 5, .daemon_count = 5, .agent_count = 5});
+  fleet->scheduler.run_for(90s);
+  const uint64_t stale_count = fleet->count_events("stale");
+  EXPECT_EQ(count_events_during("attempt", 30s), 0);
+  EXPECT_EQ(fleet->count_events("stale"), stale_count);
+}
+
+}  // namespace
+}  // namespace clustermap::simulation::feeds

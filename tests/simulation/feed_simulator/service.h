@@ -1,0 +1,63 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "feed/epoch_verifier.h"
+#include "feed_simulator/transport.h"
+#include "unit/placement/map_builder.h"
+
+namespace clustermap::simulation::feeds {
+
+// The replicas as one ideal state machine, with elections, and the record of what it has acknowledged and when.
+class Service {
+ public:
+  using EpochHandler = std::function<void(const feed::VerifiedEpochPtr&)>;
+
+  explicit Service(Scheduler& scheduler);
+
+  // Its end of the members' links.
+  Host& get_host() { return host_; }
+  const feed::VerifiedEpochPtr& get_head() const { return epochs_.back(); }
+  // Of the current history; nullptr for an epoch that it lacks.
+  feed::VerifiedEpochPtr find_epoch(EpochNumber epoch) const;
+  EpochNumber get_first_epoch() const { return epochs_.front()->state.epoch; }
+  // nullptr during an election and without quorum.
+  Host* get_leader() const;
+
+  void add_member(Host& member, EpochHandler on_epoch) { members_.emplace_back(&member, std::move(on_epoch)); }
+  // Applies with the next epoch.
+  void put_record(std::string key, std::string value) { writes_[std::move(key)] = std::move(value); }
+  void put_object(const auto& object) { put_record(test::make_key(object), map::encode_record(object)); }
+  void seal_epoch();
+  // Calls `task` as soon as there is a leader.
+  void wait_for_leader(Task task);
+  // Starts a new history from the records of an earlier epoch. Every member must be stopped.
+  void restore_epoch(EpochNumber source_epoch, EpochNumber first_epoch);
+
+  // These throw a Violation that names `holder`.
+  void check_epoch(const Host& holder, const EpochState& state) const;
+  void check_confirmation(const Host& holder, const EpochState& state, feed::TimePoint confirmation_time) const;
+  bool is_of_current_history(const EpochState& state) const { return positions_.at(state.hash).first == history_id_; }
+
+  double epochs_per_second = 0;
+
+ private:
+  using Position = std::pair<int, uint64_t>;  // The history's id and the epoch.
+
+  void run_tick();
+  void append_epoch(feed::VerifiedEpoch epoch);
+
+  Scheduler& scheduler_;
+  Host host_;
+  std::vector<std::pair<Host*, EpochHandler>> members_;
+  Host* leader_ = nullptr;
+  std::optional<Duration> election_end_time_;
+  std::vector<Task> waiting_tasks_;
+  std::map<std::string, std::string> writes_;
+  int history_id_ = 0;
+  std::vector<feed::VerifiedEpochPtr> epochs_;           // Of the current history.
+  std::unordered_map<std::string, Position> positions_;  // By hash.
+  std::map<Duration, Position> acknowledgements_;
+};
+
+}  // namespace clustermap::simulation::feeds
