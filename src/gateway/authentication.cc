@@ -22,7 +22,8 @@ std::optional<Caller> find_caller(const RecordReader& records, std::string_view 
   std::string credential(to_view(compute_sha256({token})));
   const auto* record = map::find_decoded<fb::Token>(records, map::make_token_key(credential));
   if (record == nullptr) return std::nullopt;
-  return Caller{record->name()->str(), std::move(credential), record->role() == fb::Role::Admin};
+  return Caller{record->name()->str(), std::move(credential), record->role() == fb::Role::Admin,
+                record->role() == fb::Role::Reader};
 }
 
 }  // namespace clustermap::gateway

@@ -24,6 +24,7 @@ struct Caller {
   std::string principal;
   std::string credential;  // SHA-256 of the token.
   bool is_admin = false;
+  bool is_reader = false;
 };
 
 // One HTTP request and the callback for its response.

@@ -1,5 +1,6 @@
 #include "gateway/router.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -109,10 +110,14 @@ void authorize_request(Services& services, const ExchangePtr& exchange, const Ro
     return call_handler(services, exchange, route);
   }
   authenticate_after_barrier(services, exchange, [&services, exchange, &route] {
-    if (route.access != Access::kAdmin || exchange->caller.is_admin) return call_handler(services, exchange, route);
+    const bool is_forbidden = route.access == Access::kAdmin
+                                  ? !exchange->caller.is_admin
+                                  : route.access == Access::kWriter && exchange->caller.is_reader;
+    if (!is_forbidden) return call_handler(services, exchange, route);
+    const char* role = route.access == Access::kAdmin ? "admin" : "orchestrator";
     send_error(*exchange,
-               {ErrorCode::kForbidden, fmt::format("{} requires the admin role, which principal '{}' does not have",
-                                                   route.name, exchange->caller.principal)});
+               {ErrorCode::kForbidden, fmt::format("{} requires the {} role, which principal '{}' does not have",
+                                                   route.name, role, exchange->caller.principal)});
   });
 }
 
@@ -131,8 +136,11 @@ void route_request(Services& services, const ExchangePtr& exchange) {
   try {
     const Route* route = find_route(*exchange);
     if (route == nullptr) return;
-    if (exchange->is_write() && route->name.find("{request_id}") != std::string_view::npos) {
-      exchange->request_id = exchange->path_argument;
+    if (route->name.find("{request_id}") != std::string_view::npos) {
+      // HTTP strips the outer whitespace of Idempotency-Key, so the command that was sent with this text has no such
+      // id.
+      absl::StripAsciiWhitespace(&exchange->path_argument);
+      if (exchange->is_write()) exchange->request_id = exchange->path_argument;
     }
     check_cluster_id(services, *exchange);
     exchange->parameters = parse_parameters(exchange->target);

@@ -18,6 +18,7 @@ enum class Access {
   kQuery,    // Any token, checked after a read barrier. The module checks the parameters.
   kToken,    // Any token, checked after a read barrier.
   kStatus,   // As kToken, but public while this member has no records and so cannot check a token.
+  kWriter,   // As kToken, without the reader role.
   kAdmin,    // A token with the admin role, checked after a read barrier.
 };
 

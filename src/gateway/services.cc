@@ -1,7 +1,7 @@
 #include "gateway/services.h"
 
 #include "gateway/authentication.h"
-#include "gateway/router.h"
+#include "gateway/routes/routes.h"
 #include "protocol/framing.h"
 #include "sandbox/module_directory.h"
 
@@ -15,6 +15,8 @@ void handle_routed_message(Services& services, const pb::RoutedMessage& routed) 
     services.relays.handle_answer(routed.source(), message.relay_answer());
   } else if (message.has_controller_warnings()) {
     services.health.set_controller_warnings(message.controller_warnings());
+  } else if (message.has_admitted_instances()) {
+    record_instances(services, std::move(*message.mutable_admitted_instances()));
   } else if (message.has_from_gateway() && routed.source().member_id() != services.config.member_id) {
     services.faults.handle_shared_report(message.from_gateway());
   }
@@ -66,6 +68,7 @@ Services::Services(net::EventLoop& event_loop, const NodeConfig& node_config, st
       health(loop, replica, workers, faults, tls),
       relays(loop, replica),
       epoch_waiters(loop),
+      instances(config.file.parent_path() / "instances.table"),
       background(loop),
       history(replica, background),
       server(loop, tls, net::get_https_endpoint(config.listen), settings, make_http_handlers(*this)) {

@@ -5,6 +5,7 @@
 #include "gateway/health.h"
 #include "gateway/history_reader.h"
 #include "gateway/http_server.h"
+#include "gateway/instance_table.h"
 #include "gateway/metrics.h"
 #include "gateway/relay_queries.h"
 #include "gateway/submitter.h"
@@ -35,6 +36,8 @@ struct Services {
   HealthMonitor health;
   RelayQueries relays;
   EpochWaiters epoch_waiters;
+  InstanceTable instances;
+  size_t queued_instance_count = 0;
   BackgroundThread background;
   HistoryReader history;
   HttpServer server;

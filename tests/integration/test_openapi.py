@@ -17,6 +17,7 @@ TARGETS = {
     "/v1/members/{id}": "/v1/members/9",
     "/v1/placement": "/v1/placement?pool=volumes&pg=5",
     "/v1/epochs/{epoch}": "/v1/epochs/1",
+    "/v1/instances": "/v1/instances?client=vm-1&instance_id=1",
     "/v1/barrier": "/v1/barrier?epoch=1",
 }
 

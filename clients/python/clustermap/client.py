@@ -155,6 +155,10 @@ class Client(Transport):
     def list_sessions(self, *, client: str | None = None) -> responses.SessionPage:
         return cast(responses.SessionPage, self.read_json("/v1/sessions", {"client": client}))
 
+    def has_seen_instance(self, client: str, instance_id: str) -> bool:
+        """True if the answering member has heard of a session, current or past, of this instance."""
+        return bool(self.read_json("/v1/instances", {"client": client, "instance_id": instance_id})["seen"])
+
     def wait_for_barrier(self, epoch: int, timeout_s: float = 10) -> responses.Barrier:
         """Returns once every up daemon holds `epoch`. Raises BarrierTimeoutError after `timeout_s` (at most 60)."""
         parameters = {"epoch": epoch, "timeout_ms": max(1, round(timeout_s * 1000))}

@@ -244,6 +244,7 @@ class Session(TypedDict):
     address: str
     epoch: int
     connected_at_ms: int
+    agent: NotRequired[str]
     member_id: int
 
 
@@ -251,6 +252,7 @@ class Barrier(State):
     barrier_epoch: int
     reached: bool
     pending_daemons: list[int]
+    unconfirmed_down_daemons: NotRequired[list[int]]
     error: NotRequired[Error]
 
 

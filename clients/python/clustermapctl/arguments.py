@@ -87,6 +87,7 @@ POOL_SETTINGS = [
     Argument("--quota-bytes --quota", "the quota, such as 500GiB; 0 for none", type=values.parse_size, metavar="SIZE"),
 ]
 CLIENT_NAME = Argument("name", "the client name")
+CLIENT = Argument("client", "the client name")
 CLIENT_FILTER = Argument("--client", "only this client")
 BLOCKLIST_TARGET = [
     Argument("address", "an IP address or a CIDR range", nargs="?"),

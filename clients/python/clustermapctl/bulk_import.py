@@ -1,12 +1,12 @@
 """Applies a file of commands as a sequence of batches, and resumes an import that did not finish.
 
 The request id of a batch derives from the import's id, the batch's index and its contents. The cluster's recorded
-results therefore tell which batches are applied, and only the import's id is stored locally.
+results therefore tell which batches are applied, and only the import's id is stored locally. The map may have
+changed since, so it decides what exists.
 """
 
 import contextlib
 import hashlib
-import itertools
 import os
 import sys
 import time
@@ -17,7 +17,8 @@ from clustermap import Client, NotFoundError, RequestError
 from clustermap.transport import encode_body, generate_request_id
 from clustermapctl import output
 from clustermapctl.command_files import Entry, read_commands
-from clustermapctl.operation import Invocation
+from clustermapctl.import_state import DaemonInventory, list_missing_records
+from clustermapctl.operation import EXIT_MISSING_RECORDS, Invocation
 from clustermapctl.values import MAX_BATCH_SIZE
 from clustermapctl.writes import confirm_commands
 
@@ -31,10 +32,21 @@ def import_file(invocation: Invocation) -> Any:
     batches = list(_split_batches(entries, min(invocation.options.batch_size, MAX_BATCH_SIZE)))
     if invocation.options.dry_run:
         return _preview_batches(invocation, batches)
-    confirm_commands(invocation, [entry.command for entry in entries])
-    summary = {"status": "applied", "command_count": len(entries), "batch_count": len(batches)}
+    commands = [entry.command for entry in entries]
+    confirm_commands(invocation, commands)
+    summary: dict[str, object] = {"status": "applied", "command_count": len(entries), "batch_count": len(batches)}
     with _keep_import_id(invocation) as import_id:
-        return summary | _apply_batches(invocation, batches, import_id)
+        summary |= _apply_batches(invocation, batches, import_id, DaemonInventory(invocation.client, commands))
+        missing_records = list_missing_records(invocation.client, commands) if summary["resumed_count"] else []
+    if not missing_records:
+        return summary
+    # Restoring them could undo a revocation.
+    output.print_diagnostic(
+        f"{output.format_count(len(missing_records), 'record')} that an earlier run created no longer exist: "
+        f"{output.format_names(missing_records)}; to create them, import their commands without --request-id"
+    )
+    invocation.exit_code = EXIT_MISSING_RECORDS
+    return summary | {"status": "incomplete", "missing_records": missing_records}
 
 
 def _split_batches(entries: list[Entry], batch_size: int) -> Iterator[list[Entry]]:
@@ -95,19 +107,30 @@ def _keep_import_id(invocation: Invocation) -> Iterator[str]:
         os.remove(link_path)
 
 
-def _apply_batches(invocation: Invocation, batches: list[list[Entry]], import_id: str) -> dict[str, object]:
+def _apply_batches(
+    invocation: Invocation, batches: list[list[Entry]], import_id: str, inventory: DaemonInventory
+) -> dict[str, object]:
     invocation.recovery_hint = "the import is incomplete; run the same command again to resume it"
     total_count = sum(map(len, batches))
     applied_count = resumed_count = epoch = 0
     next_log_time = 0.0
     for index, batch in enumerate(batches):
-        command = _build_batch(batch, invocation.options.force)
-        digest = hashlib.sha256(encode_body([import_id, index, command])).hexdigest()
+        digest = hashlib.sha256(encode_body([import_id, index, _build_batch(batch, invocation.options.force)]))
         with _locate_errors(invocation.options.file, batch, applied_count):
-            batch_epoch, is_resumed = _apply_batch(invocation.client, command, f"import-{digest[:24]}")
-        epoch = max(epoch, batch_epoch)
+            request_id, applied_epoch = _read_attempts(invocation.client, f"import-{digest.hexdigest()[:24]}")
+        if applied_epoch is None:
+            pending = [entry for entry in batch if not inventory.is_in_map(entry.command)]
+        elif invocation.options.request_id:
+            pending = []
+        else:
+            pending = [entry for entry in batch if inventory.concerns_missing_daemon(entry.command)]
+        if pending:
+            with _locate_errors(invocation.options.file, pending, applied_count):
+                command = _build_batch(pending, invocation.options.force)
+                applied_epoch = invocation.client.submit_command(command, request_id)["epoch"]
+        epoch = max(epoch, applied_epoch or invocation.client.get_status()["epoch"])
         applied_count += len(batch)
-        resumed_count += len(batch) if is_resumed else 0
+        resumed_count += len(batch) - len(pending)
         is_last = applied_count == total_count
         if is_last or sys.stderr.isatty() or time.monotonic() >= next_log_time:
             progress = f"imported {applied_count}/{total_count} commands ({100 * applied_count // total_count}%)"
@@ -116,17 +139,16 @@ def _apply_batches(invocation: Invocation, batches: list[list[Entry]], import_id
     return {"request_id": import_id, "resumed_count": resumed_count, "epoch": epoch}
 
 
-def _apply_batch(client: Client, command: Any, request_id_prefix: str) -> tuple[int, bool]:
-    """Returns the batch's epoch, and whether an earlier run applied it. A rejected request id cannot be used again."""
-    attempt_indexes = itertools.count()
+def _read_attempts(client: Client, request_id_prefix: str) -> tuple[str, int | None]:
+    """Returns the first request id that has no result, and the epoch of the last applied attempt, if there is one."""
+    attempt_index, applied_epoch = 0, None
     while True:
-        request_id = f"{request_id_prefix}-{next(attempt_indexes)}"
+        request_id = f"{request_id_prefix}-{attempt_index}"
         try:
-            result = client.get_result(request_id)
+            applied_epoch = client.get_result(request_id).get("epoch", applied_epoch)
         except NotFoundError:
-            return client.submit_command(command, request_id)["epoch"], False
-        if result["status"] == "applied":
-            return result["epoch"], True
+            return request_id, applied_epoch
+        attempt_index += 1
 
 
 def _preview_batches(invocation: Invocation, batches: list[list[Entry]]) -> Any:

@@ -8,7 +8,7 @@ import json
 import math
 import re
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NamedTuple
 
 from clustermapctl.operation import UsageError
@@ -50,6 +50,12 @@ def read_commands(path: str) -> list[Entry]:
     if not entries:
         raise UsageError(f"{path} contains no commands")
     return entries
+
+
+def flatten_commands(commands: Iterable[Any]) -> Iterator[Any]:
+    """Replaces each batch with its commands."""
+    for command in commands:
+        yield from command["commands"] if command["type"] == "batch" else [command]
 
 
 def _skip_whitespace(text: str, offset: int) -> int:
@@ -138,9 +144,24 @@ def _parse_csv(text: str) -> Iterator[Entry]:
         line_number = header_line_number + reader.line_num
         if any(cells := [cell.strip() for cell in row]):
             try:
+                if delimiter == ",":
+                    _check_decimal_comma(names, cells)
                 yield Entry(line_number, sum(map(len, cells)), _parse_daemon(names, cells))
             except ValueError as error:
                 raise ValueError(f"line {line_number}: {error}") from error
+
+
+def _check_decimal_comma(names: list[str], cells: list[str]) -> None:
+    """An unquoted decimal comma splits the weight, and shifts the later cells into columns that accept any text."""
+    index = names.index("weight")
+    if index + 1 >= min(len(names), len(cells)) or (names[index + 1] in _REQUIRED_COLUMNS and len(cells) <= len(names)):
+        return
+    weight, fraction = cells[index:index + 2]
+    if weight.isdecimal() and re.fullmatch(r"\d+ *([kmgtp]i?b?)?", fraction, re.IGNORECASE):
+        raise ValueError(
+            f"'{weight},{fraction}' is either one weight with a decimal comma, or a weight and the column "
+            f"{names[index + 1]!r}; write {weight}.{fraction} for the first, or {weight}.0,{fraction} for the second"
+        )
 
 
 def _parse_daemon(names: list[str], cells: list[str]) -> dict[str, Any]:

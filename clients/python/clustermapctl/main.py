@@ -60,6 +60,10 @@ def _run_invocation(invocation: Invocation) -> int:
     else:
         output.print_lines(invocation.operation.render(document))
     _warn_if_stale(document)
+    if down_daemons := document.get("barrier", document).get("unconfirmed_down_daemons"):
+        output.print_diagnostic(
+            f"warning: daemons {output.format_value(down_daemons)} are marked down and did not confirm the epoch"
+        )
     return _EXIT_LOCAL_FAILURE if document.get("reproduced") is False else invocation.exit_code
 
 

@@ -10,6 +10,8 @@ from clustermap import Client
 from clustermap.transport import generate_request_id, quote_segment
 
 EXIT_UNHEALTHY = 9
+EXIT_UNKNOWN_TARGET = 10
+EXIT_MISSING_RECORDS = 11
 
 
 class UsageError(Exception):

@@ -15,6 +15,7 @@ _TIME_LABELS = {
 _HASH_COLUMNS = {"hash", "offered_module"}
 SHORT_HASH_LENGTH = 12
 _MAX_CELL_LENGTH = 140
+_MAX_NAME_COUNT = 10
 
 
 def escape_text(text: str) -> str:
@@ -38,6 +39,11 @@ def print_diagnostic(message: str, end: str = "\n") -> None:
 
 def format_count(count: int, noun: str) -> str:
     return f"{count} {noun}" if count == 1 else f"{count} {noun}s"
+
+
+def format_names(names: Sequence[str]) -> str:
+    remainder = f" and {len(names) - _MAX_NAME_COUNT} more" if len(names) > _MAX_NAME_COUNT else ""
+    return ", ".join(names[:_MAX_NAME_COUNT]) + remainder
 
 
 def format_value(value: Any, name: str = "") -> str:

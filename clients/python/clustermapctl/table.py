@@ -209,7 +209,11 @@ _ACCESS = [
     _define_read(
         "session list", "List connected clients and daemons", "/v1/sessions", shared.CLIENT_FILTER,
         run=reads.list_sessions,
-        render=views.make_table_renderer("client daemon_id instance_id address epoch member_id connected_at_ms"),
+        render=views.make_table_renderer("client daemon_id instance_id address agent epoch member_id connected_at_ms"),
+    ),
+    _define_read(
+        "session find", "Show whether a member has seen a client instance, now or earlier", "/v1/instances",
+        shared.CLIENT, Argument("instance_id", "the instance id"),
     ),
     _define_list(
         "blocklist list", "List blocklist entries", "/v1/blocklist", "address client instance_id expires_at_ms version",

@@ -35,6 +35,8 @@ def render_token(result: Any) -> list[str]:
 def render_import(result: Any) -> list[str]:
     if result["status"] == "dry_run":
         return _render_preview(result)
+    if result["status"] == "incomplete":
+        return [f"incomplete: the map lacks {format_count(len(result['missing_records']), 'record')} of this file"]
     resumed = f" ({result['resumed_count']} by an earlier run)" if result["resumed_count"] else ""
     return [f"applied {format_count(result['command_count'], 'command')}{resumed}, up to epoch {result['epoch']}"]
 

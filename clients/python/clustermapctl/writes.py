@@ -9,9 +9,10 @@ from typing import Any
 
 from clustermap import BarrierTimeoutError, RejectedError, RequestError, UnknownOutcomeError
 from clustermapctl import output
-from clustermapctl.command_files import read_commands
+from clustermapctl.command_files import flatten_commands, read_commands
+from clustermapctl.fence_targets import list_unknown_targets
 from clustermapctl.keys import write_private_file
-from clustermapctl.operation import Invocation, UsageError
+from clustermapctl.operation import EXIT_UNKNOWN_TARGET, Invocation, UsageError
 
 _TOKEN_BYTE_COUNT = 32
 
@@ -31,14 +32,12 @@ def confirm_commands(invocation: Invocation, commands: Sequence[Any]) -> None:
     """Asks once for all destructive commands in `commands` and in the batches among them."""
     consequences = {operation.command_type: operation.consequence for operation in invocation.operations}
     targets_by_type = collections.defaultdict(list)
-    for command in commands:
-        for part in command["commands"] if command["type"] == "batch" else [command]:
-            if consequences.get(part["type"]):
-                targets_by_type[part["type"]].append(str(part.get("name", part.get("id", part.get("host")))))
+    for command in flatten_commands(commands):
+        if consequences.get(command["type"]):
+            targets_by_type[command["type"]].append(str(command.get("name", command.get("id", command.get("host")))))
     descriptions = []
     for command_type, targets in targets_by_type.items():
-        remainder = f" and {len(targets) - 10} more" if len(targets) > 10 else ""
-        descriptions.append(f"{command_type} of {', '.join(targets[:10])}{remainder} {consequences[command_type]}")
+        descriptions.append(f"{command_type} of {output.format_names(targets)} {consequences[command_type]}")
     if descriptions:
         confirm_action(invocation, "; ".join(descriptions))
 
@@ -62,6 +61,13 @@ def submit_and_wait(invocation: Invocation, command: Any) -> Any:
         return result
     epoch = result["epoch"]
     invocation.recovery_hint = f"the command is applied in epoch {epoch}; wait with `clustermapctl barrier {epoch}`"
+    if unknown_targets := list_unknown_targets(invocation, list(flatten_commands([command]))):
+        output.print_diagnostic(
+            f"the fence is committed, but may stop no writer: {output.format_names(unknown_targets)}; "
+            "compare with `clustermapctl session list`"
+        )
+        result = result | {"unknown_targets": unknown_targets}
+        invocation.exit_code = EXIT_UNKNOWN_TARGET
     try:
         return result | {"barrier": invocation.client.wait_for_barrier(epoch, invocation.options.wait_timeout)}
     except RequestError as error:

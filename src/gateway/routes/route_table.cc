@@ -8,7 +8,7 @@ std::span<const Route> get_routes() {
       {"POST /v1/commands", kCommand, handle_command, {"dry_run"}},
       {"GET /v1/commands", kToken, handle_list_results, {"since", "cursor", "principal", "order", "limit"}},
       {"GET /v1/commands/{request_id}", kToken, handle_get_result},
-      {"POST /v1/commands/{request_id}/cancel", kToken, handle_cancel},
+      {"POST /v1/commands/{request_id}/cancel", kWriter, handle_cancel},
 
       {"GET /v1/daemons", kQuery, handle_query},
       {"GET /v1/daemons/{id}", kQuery, handle_query},
@@ -32,6 +32,7 @@ std::span<const Route> get_routes() {
       {"GET /v1/faults/{id}", kToken, handle_get_fault},
       {"GET /v1/faults/{id}/bundle", kAdmin, handle_get_fault_bundle},
       {"GET /v1/sessions", kToken, handle_list_sessions, {"client"}},
+      {"GET /v1/instances", kToken, handle_get_instance, {"client", "instance_id"}},
       {"GET /v1/barrier", kToken, handle_barrier, {"epoch", "timeout_ms"}},
 
       {"GET /v1/status", kStatus, handle_get_status},

@@ -30,6 +30,10 @@ RouteHandler handle_list_faults, handle_get_fault, handle_get_fault_bundle;
 // subscribers.cc
 RouteHandler handle_list_sessions, handle_barrier;
 
+// instances.cc
+RouteHandler handle_get_instance;
+void record_instances(Services& services, pb::InstanceBatch batch);
+
 // status.cc
 RouteHandler handle_get_status, handle_get_health, handle_get_upgrade, handle_get_metrics, handle_liveness,
     handle_readiness;
