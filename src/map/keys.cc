@@ -51,6 +51,8 @@ std::string make_agent_key(std::string_view host) { return join_parts({kAgentPre
 
 std::string make_daemon_key(DaemonId id) { return join_parts({kDaemonPrefix, format_key_number(id)}); }
 
+std::string make_daemon_source_key(DaemonId id) { return join_parts({kDaemonSourcePrefix, format_key_number(id)}); }
+
 std::string make_flag_key(std::string_view flag, std::string_view scope) {
   return join_parts({kFlagPrefix, flag, "/", scope});
 }

@@ -18,6 +18,9 @@ inline constexpr std::string_view kPoolPrefix = "p/pool/";
 inline constexpr std::string_view kOverridePrefix = "p/override/";
 inline constexpr std::string_view kClientPrefix = "a/client/";
 inline constexpr std::string_view kBlocklistPrefix = "a/block/";
+inline constexpr std::string_view kDaemonSourcePrefix = "s/source/";
+// Followed by the last id of a range that a restore skipped. The value is the first id, as format_key_number gives it.
+inline constexpr std::string_view kLostPoolIdsPrefix = "s/lost_pool_ids/";
 // A token is keyed by its hash, so authentication is one lookup.
 inline constexpr std::string_view kTokenPrefix = "s/token/";
 // The pool ids that one restore skipped: the key ends in the last, and the value is the first, as key numbers.
@@ -33,6 +36,7 @@ std::string format_key_number(uint32_t number);
 uint32_t parse_key_number(std::string_view key);
 std::string make_agent_key(std::string_view host);
 std::string make_daemon_key(DaemonId id);
+std::string make_daemon_source_key(DaemonId id);
 std::string make_flag_key(std::string_view flag, std::string_view scope);
 std::string make_member_key(MemberId id);
 std::string make_relay_key(std::string_view name);

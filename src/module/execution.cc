@@ -3,7 +3,8 @@
 #include <algorithm>
 
 #include "map/record_json.h"
-#include "module/commands/command.h"
+#include "module/commands/change_guard.h"
+#include "module/commands/deleted_overrides.h"
 #include "module/commands/table.h"
 #include "module/inject.h"
 #include "module/invariants.h"
@@ -36,7 +37,8 @@ Status authorize_command(Role role, const CommandType& type) {
                     map::kRoleNames[static_cast<size_t>(type.role)]);
 }
 
-// One request. A single command is handled as a batch of one, so batch boundaries cannot change an outcome.
+// One request. A single command is handled as a batch of one, so batch boundaries change only what the guards judge
+// together.
 class Execution {
  public:
   Execution(Transaction& transaction, JsonValue& document, Role role)
@@ -56,6 +58,7 @@ class Execution {
 
   uint64_t compute_fuel() const {
     FuelEstimate estimate(commands_.size());
+    estimate.add_references(count_guarded_pools());
     for (const auto& [type, fields] : commands_) {
       if (type->estimate_fuel != nullptr) type->estimate_fuel(transaction_, *fields, estimate);
     }
@@ -69,15 +72,20 @@ class Execution {
   }
 
   Status apply_commands() {
+    ChangeGuard guard(transaction_, is_batch_);
     for (size_t index = 0; index < commands_.size(); ++index) {
+      const bool is_exempt = is_exempt_from_guard(commands_[index]);
+      if (is_exempt) RETURN_IF_ERROR(guard.check_changes());
       if (is_batch_) set_batch_index(index);
       Status status = apply_command(*commands_[index].type, *commands_[index].fields);
+      guard.record_command(is_exempt);
       if (status) continue;
       RETURN_IF_ERROR(finish_batch());
       if (is_batch_) set_batch_index(index);
       return status;
     }
-    return finish_batch();
+    RETURN_IF_ERROR(finish_batch());
+    return guard.check_changes();
   }
 
  private:
@@ -85,6 +93,29 @@ class Execution {
     const CommandType* type;
     const JsonValue* fields;
   };
+
+  bool is_forced(const JsonValue& fields) const {
+    return fields.get_number("force", document_.get_number("force")) != 0;
+  }
+
+  // The controller's handlers have their own guards.
+  bool is_exempt_from_guard(const ValidCommand& command) const {
+    return role_ == Role::kController || is_forced(*command.fields);
+  }
+
+  // The guard reads the pools at most once for each sequence of commands that it judges together.
+  size_t count_guarded_pools() const {
+    size_t scan_count = 0;
+    bool is_counted = false;
+    for (const ValidCommand& command : commands_) {
+      if (is_exempt_from_guard(command)) {
+        is_counted = false;
+      } else if (ChangeGuard::may_read_pools(*command.type, *command.fields) && !std::exchange(is_counted, true)) {
+        ++scan_count;
+      }
+    }
+    return scan_count == 0 ? 0 : scan_count * (read_totals(transaction_).pool_count + commands_.size());
+  }
 
   Status validate_command(JsonValue& command) {
     if (command.kind != JsonValue::Kind::kObject) {
@@ -102,7 +133,7 @@ class Execution {
   Status apply_command(const CommandType& type, const JsonValue& fields) {
     const HostRecords::ReadScope scope(transaction_);
     const size_t first_change_index = transaction_.get_changes().size();
-    const Command command{fields, /*is_forced=*/fields.get_number("force", document_.get_number("force")) != 0};
+    const Command command{fields, is_forced(fields)};
     const Status status = type.apply_command(transaction_, command);
     RETURN_IF_ERROR(
         inject_bug(transaction_, fields, status ? InjectionPoint::kHandlerSuccess : InjectionPoint::kHandlerFailure));
@@ -139,7 +170,9 @@ Status run_command(const Request& request) {
   if (request.header.operation != abi::Operation::kApply) host_enter_stage(static_cast<uint32_t>(abi::Stage::kDryRun));
   host_add_fuel(is_preview ? abi::kMaxFuel : execution.compute_fuel());
   RETURN_IF_ERROR(execution.apply_commands());
-  return is_preview ? write_preview(transaction) : Status();
+  if (is_preview) return write_preview(transaction);
+  report_deleted_overrides(transaction);
+  return {};
 }
 
 }  // namespace clustermap::module

@@ -4,7 +4,9 @@
 
 #include "base/encoding.h"
 #include "map/keys.h"
+#include "module/capacity.h"
 #include "module/errors.h"
+#include "module/spelling.h"
 
 namespace clustermap::module {
 namespace {
@@ -14,6 +16,9 @@ using map::to_view;
 constexpr uint32_t fb::TotalsT::* kCounters[] = {&fb::TotalsT::daemon_count, &fb::TotalsT::up_count,
                                                  &fb::TotalsT::active_count, &fb::TotalsT::active_down_count,
                                                  &fb::TotalsT::pool_count};
+
+constexpr uint64_t fb::TotalsT::* kWeightSums[] = {&fb::TotalsT::in_weight, &fb::TotalsT::booted_weight,
+                                                   &fb::TotalsT::up_weight, &fb::TotalsT::withdrawn_weight};
 
 std::string make_pool_index_key(std::string_view name) { return concatenate_text("s/i/pool/", name); }
 
@@ -41,6 +46,10 @@ void append_index_keys(std::vector<std::string>& keys, const fb::Daemon& daemon,
   if (is_active(daemon) && (needs_all || !is_active(*other))) {
     keys.push_back(concatenate_text(kActiveIndexPrefix, to_view(daemon.device_class()), "/", rack, "/", host, "/", id));
   }
+  if (other == nullptr || get_nominal_weight(daemon) != get_nominal_weight(*other)) {
+    keys.push_back(make_weight_index_key(daemon));
+  }
+  if (needs_all) append_spelling_keys(keys, daemon, other);
   if (!needs_all && has_same_addresses(daemon, *other)) return;
   for (const map::IpAddress& address : get_ip_addresses(daemon)) {
     keys.push_back(make_address_index_prefix(address) + id);
@@ -63,7 +72,13 @@ void append_index_keys(std::vector<std::string>& keys, const fb::Client& client,
   }
 }
 
+void append_index_keys(std::vector<std::string>& keys, const fb::DaemonSource& source, const fb::DaemonSource*) {
+  const auto address = map::parse_ip_address(to_view(source.address()));
+  if (address) keys.push_back(make_address_index_prefix(*address, kSourceIndexPrefix) + to_text(source.id()));
+}
+
 void add_to_totals(fb::TotalsT& totals, const fb::Daemon& daemon, int sign) {
+  add_weights(totals, daemon, sign);
   totals.daemon_count += sign;
   if (daemon.up()) totals.up_count += sign;
   if (is_active(daemon)) totals.active_count += sign;
@@ -132,9 +147,9 @@ std::string make_rack_index_prefix(std::string_view rack) { return concatenate_t
 
 std::string make_rack_up_index_prefix(std::string_view rack) { return concatenate_text("s/i/up/", rack, "/"); }
 
-std::string make_address_index_prefix(const map::IpAddress& address) {
+std::string make_address_index_prefix(const map::IpAddress& address, std::string_view index_prefix) {
   const std::string_view bytes(reinterpret_cast<const char*>(address.bytes.data()), address.get_bit_count() / 8);
-  return concatenate_text(kAddressIndexPrefix, address.is_ipv6 ? "6/" : "4/", encode_hex(bytes), "/");
+  return concatenate_text(index_prefix, address.is_ipv6 ? "6/" : "4/", encode_hex(bytes), "/");
 }
 
 std::string make_override_index_prefix(DaemonId daemon_id) { return concatenate_text("s/i/override/", daemon_id, "/"); }
@@ -146,15 +161,18 @@ DerivedChange derive_change(std::string_view key, OptionalValue previous_value, 
   if (key.starts_with(map::kClientPrefix)) return derive_table_change<fb::Client>(previous_value, value);
   if (key.starts_with(map::kOverridePrefix)) return derive_table_change<fb::Override>(previous_value, value);
   if (key.starts_with(map::kPoolPrefix)) return derive_table_change<fb::Pool>(previous_value, value);
+  if (key.starts_with(map::kDaemonSourcePrefix)) return derive_table_change<fb::DaemonSource>(previous_value, value);
   return {};
 }
 
 bool DerivedChange::changes_totals() const {
-  return std::ranges::any_of(kCounters, [this](auto counter) { return totals.*counter != 0; });
+  const auto is_changed = [this](auto counter) { return totals.*counter != 0; };
+  return std::ranges::any_of(kCounters, is_changed) || std::ranges::any_of(kWeightSums, is_changed);
 }
 
 void DerivedChange::update_totals(fb::TotalsT& map_totals) const {
   for (const auto counter : kCounters) map_totals.*counter += totals.*counter;
+  for (const auto sum : kWeightSums) map_totals.*sum += totals.*sum;
   map_totals.last_pool_id = std::max(map_totals.last_pool_id, totals.last_pool_id);
 }
 

@@ -34,8 +34,11 @@ std::string make_host_index_prefix(std::string_view host);
 std::string make_rack_index_prefix(std::string_view rack);
 std::string make_rack_up_index_prefix(std::string_view rack);
 // The daemons with an address. Key order is address order, with IPv4 first.
-std::string make_address_index_prefix(const map::IpAddress& address);
 inline constexpr std::string_view kAddressIndexPrefix = "s/i/address/";
+// Likewise the DaemonSource records.
+inline constexpr std::string_view kSourceIndexPrefix = "s/x/source/";
+std::string make_address_index_prefix(const map::IpAddress& address,
+                                      std::string_view index_prefix = kAddressIndexPrefix);
 // The overrides that name a daemon.
 std::string make_override_index_prefix(DaemonId daemon_id);
 // The clients with a grant for a pool. The client's name follows the prefix.
@@ -49,7 +52,7 @@ struct DerivedChange {
   // A key may be in both lists, so removals go first.
   std::vector<std::string> removed_keys;
   std::vector<std::string> added_keys;
-  fb::TotalsT totals;  // Differences modulo 2^32, except for last_pool_id.
+  fb::TotalsT totals;  // Differences modulo the range of each field, except for last_pool_id.
 };
 
 using OptionalValue = std::optional<std::string_view>;

@@ -153,6 +153,11 @@ Status check_record(const HostRecords&, std::string_view key, const fb::Relay& r
   return {};
 }
 
+Status check_record(const HostRecords&, std::string_view key, const fb::DaemonSource& source, const fb::DaemonSource*) {
+  REQUIRE(key == map::make_daemon_source_key(source.id()) && map::parse_ip_address(to_view(source.address())));
+  return {};
+}
+
 Status check_record(const HostRecords&, std::string_view key, const fb::Agent& agent, const fb::Agent*) {
   REQUIRE(key == map::make_agent_key(to_view(agent.host())) && agent.public_key()->size() == map::kPublicKeySize);
   return {};
@@ -202,6 +207,7 @@ constexpr RecordChecker kRecordCheckers[] = {
     {map::kFlagPrefix, check_table<fb::Flag>},
     {map::kMemberPrefix, check_table<fb::Member>},
     {map::kRelayPrefix, check_table<fb::Relay>},
+    {map::kDaemonSourcePrefix, check_table<fb::DaemonSource>},
     {map::kAgentPrefix, check_table<fb::Agent>},
     {map::kTokenPrefix, check_table<fb::Token>},
 };

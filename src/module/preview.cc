@@ -9,8 +9,10 @@
 #include "map/placement.h"
 #include "map/placement_filter.h"
 #include "map/record_json.h"
+#include "module/commands/deleted_overrides.h"
 #include "module/errors.h"
 #include "module/indexes.h"
+#include "module/previous_records.h"
 #include "module/request.h"
 
 namespace clustermap::module {
@@ -21,29 +23,6 @@ constexpr uint64_t kMaxScoreCount = 80'000'000;
 // Each device class takes a scan of the daemons.
 constexpr size_t kMaxPreviewReadCount = 2'000'000;
 constexpr size_t kMaxChangesBytes = abi::kMaxResponseBytes / 2;
-
-// The map before the transaction.
-class PreviousRecords final : public RecordReader {
- public:
-  using Values = std::map<std::string_view, std::optional<std::string_view>>;
-
-  explicit PreviousRecords(const Transaction& transaction) : transaction_(transaction) {
-    for (const auto& change : transaction.get_changes()) changed_values_.emplace(change.key, change.previous_value);
-  }
-
-  const Values& get_changed_values() const { return changed_values_; }
-
-  std::optional<std::string_view> find_record(std::string_view key) const override {
-    const auto changed = changed_values_.find(key);
-    return changed == changed_values_.end() ? transaction_.find_record(key) : changed->second;
-  }
-  // Placement on an existing topology does not scan.
-  void scan_records(std::string_view, std::string_view, const Visitor&) const override { std::abort(); }
-
- private:
-  const Transaction& transaction_;
-  Values changed_values_;
-};
 
 // One device class before and after the transaction.
 struct TopologyChange {
@@ -222,6 +201,7 @@ Status write_preview(const Transaction& transaction) {
   }
   writer.end_array();
   writer.write_field("change_count", change_count);
+  write_deleted_overrides(writer, transaction);
   RETURN_IF_ERROR(MovementCounter(transaction, previous_records).write_counts(writer));
   writer.end_object();
   write_output(abi::Channel::kResponse, writer.get_text());

@@ -59,6 +59,7 @@ _UInt32 = Annotated[int, _make_scalar_reader("I")]
 _UInt64 = Annotated[int, _make_scalar_reader("Q")]
 _Int64 = Annotated[int, _make_scalar_reader("q")]
 _Bool = Annotated[bool, _make_scalar_reader("B", convert=bool)]
+_Weight = Annotated[float, _make_scalar_reader("Q", convert=lambda millionths: millionths / 1e6)]
 _String = Annotated[str, _read_string]
 _OptionalString = Annotated[str | None, _read_string]
 
@@ -72,12 +73,12 @@ class Record:
 
 @dataclass(frozen=True)
 class Daemon(Record):
-    """`weight` is in TiB."""
+    """Weights are in TiB."""
 
     id: _UInt32
     host: _String
     rack: _String
-    weight: Annotated[float, _make_scalar_reader("Q", convert=lambda millionths: millionths / 1e6)]
+    weight: _Weight
     device_class: _OptionalString
     public_key: Annotated[bytes | None, _read_public_key]
     up: _Bool
@@ -88,6 +89,8 @@ class Daemon(Record):
     down_since_ms: _Int64
     mark_in_on_boot: _Bool
     recent_down_count: _UInt32
+    is_empty: _Bool
+    drained_weight: _Weight
 
 
 @dataclass(frozen=True)

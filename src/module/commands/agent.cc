@@ -10,6 +10,7 @@ Status add_agent(Transaction& transaction, const Command& command) {
   agent.public_key.assign(public_key.begin(), public_key.end());
   const std::string key = map::make_agent_key(agent.host);
   RETURN_IF_ERROR(check_record_version<fb::Agent>(transaction, command, key));
+  RETURN_IF_ERROR(check_spelling(command, "host"));
   return transaction.put_record(key, agent);
 }
 

@@ -36,15 +36,30 @@ Status check_range_safety(const HostRecords& records, const Command& command, st
   if (range.prefix_length < min_prefix_length) {
     return require_force(command, "address", text, " is larger than a /", min_prefix_length);
   }
-  // If the range contains an address of any daemon, it contains the least one that is not below its start.
-  const auto index_key = records.seek_key(kAddressIndexPrefix, make_address_index_prefix(range.network));
-  const auto* daemon = index_key ? map::find_decoded<fb::Daemon>(records, *records.find_record(*index_key)) : nullptr;
-  if (daemon == nullptr) return {};
-  for (const map::IpAddress& address : get_ip_addresses(*daemon)) {
-    if (!map::contains_address(range, address)) continue;
-    return require_force(command, "address", text, " contains an address of daemon ", daemon->id());
+  // If the range contains an address of an index, it contains the least one that is not below its start.
+  const auto find_first_key = [&](std::string_view prefix) {
+    const auto index_key = records.seek_key(prefix, make_address_index_prefix(range.network, prefix));
+    return index_key ? records.find_record(*index_key) : std::nullopt;
+  };
+  const auto daemon_key = find_first_key(kAddressIndexPrefix);
+  if (const auto* daemon = daemon_key ? map::find_decoded<fb::Daemon>(records, *daemon_key) : nullptr) {
+    for (const map::IpAddress& address : get_ip_addresses(*daemon)) {
+      if (!map::contains_address(range, address)) continue;
+      return require_force(command, "address", text, " contains an address of daemon ", daemon->id());
+    }
   }
-  return {};
+  const auto source_key = find_first_key(kSourceIndexPrefix);
+  const auto* source = source_key ? map::find_decoded<fb::DaemonSource>(records, *source_key) : nullptr;
+  if (source == nullptr) return {};
+  const auto address = map::parse_ip_address(map::to_view(source->address()));
+  if (!address || !map::contains_address(range, *address)) return {};
+  return require_force(command, "address", text, " contains ", map::to_view(source->address()), ", from which daemon ",
+                       source->id(), " connects");
+}
+
+// 0 means no expiry.
+int64_t select_later_expiry(int64_t first_ms, int64_t second_ms) {
+  return first_ms == 0 || second_ms == 0 ? 0 : std::max(first_ms, second_ms);
 }
 
 Status add_entry(Transaction& transaction, const Command& command) {
@@ -56,6 +71,9 @@ Status add_entry(Transaction& transaction, const Command& command) {
   entry.instance_id = command.fields.get_text("instance_id");
   if (const auto ttl_seconds = static_cast<int64_t>(command.fields.get_number("ttl_seconds")); ttl_seconds > 0) {
     entry.expires_at_ms = transaction.get_header().timestamp_ms + ttl_seconds * 1000;
+  }
+  if (const auto* previous = map::find_decoded<fb::BlocklistEntry>(transaction, key); previous && !command.is_forced) {
+    entry.expires_at_ms = select_later_expiry(entry.expires_at_ms, previous->expires_at_ms());
   }
   if (!entry.address.empty()) RETURN_IF_ERROR(check_range_safety(transaction, command, entry.address));
   return transaction.put_record(key, entry);

@@ -50,10 +50,17 @@ Status delete_existing_record(Transaction& transaction, const Command& command, 
   return transaction.delete_record(key);
 }
 
+Error make_unsafe_error(std::string_view field, const auto&... risk) {
+  return make_error(kUnsafeChange, field, risk..., "; set \"force\": true to proceed");
+}
+
 // Returns `unsafe_change` unless the command is forced.
 Status require_force(const Command& command, std::string_view field, const auto&... risk) {
   if (command.is_forced) return {};
-  return make_error(kUnsafeChange, field, risk..., "; set \"force\": true to proceed");
+  return make_unsafe_error(field, risk...);
 }
+
+// Returns `unsafe_change` if the `name` in `field` differs only in case from a name of that kind that daemons have.
+Status check_spelling(const Command& command, std::string_view field);
 
 }  // namespace clustermap::module

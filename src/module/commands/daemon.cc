@@ -1,5 +1,6 @@
 #include <cmath>
 
+#include "module/capacity.h"
 #include "module/commands/daemon_state.h"
 #include "module/commands/table.h"
 #include "module/host_summary.h"
@@ -31,6 +32,7 @@ Status create_daemon(Transaction& transaction, const Command& command) {
   daemon.weight = command.fields.get_number("weight");
   daemon.device_class = command.fields.get_text("device_class");
   daemon.mark_in_on_boot = true;
+  daemon.is_empty = true;
   set_public_key(daemon, command);
 
   if (map::find_decoded<fb::Daemon>(transaction, map::make_daemon_key(daemon.id)) != nullptr) {
@@ -45,24 +47,48 @@ Status create_daemon(Transaction& transaction, const Command& command) {
     return make_error(kFailedPrecondition, "rack", "host ", daemon.host, " is in rack ",
                       map::to_view(host_daemon->rack()), ", not ", daemon.rack, "; host.move changes its rack");
   }
+  for (const std::string_view field : {"host", "rack", "device_class"}) RETURN_IF_ERROR(check_spelling(command, field));
   return store_daemon(transaction, daemon);
 }
 
 Status replace_daemon(Transaction& transaction, const Command& command, fb::DaemonT& daemon) {
-  RETURN_IF_ERROR(check_up_ratio(transaction, command, daemon));
   set_down(daemon, transaction.get_header().timestamp_ms);
   set_public_key(daemon, command);
   daemon.addresses.clear();
   daemon.instance_id.clear();
   daemon.recent_down_count = 0;
+  daemon.is_empty = true;
   daemon.mark_in_on_boot = true;
   return {};
 }
 
-Status reweight_daemon(Transaction& transaction, const Command& command, fb::DaemonT& daemon) {
+// Returns the record from before the batch if the batch has changed it, and otherwise null. Valid until the next write.
+const fb::Daemon* find_initial_daemon(const Transaction& transaction, const fb::DaemonT& daemon) {
+  if (daemon.version != transaction.get_header().command_index) return nullptr;
+  const auto changes = transaction.get_changes();
+  const auto change = std::ranges::find(changes, map::make_daemon_key(daemon.id), &Transaction::Change::key);
+  return change != changes.end() && change->previous_value ? map::decode_record<fb::Daemon>(*change->previous_value)
+                                                           : nullptr;
+}
+
+// A cut to less than a tenth drains the daemon, unless it corrects a weight that was far above all others. A forced
+// nonzero weight is the daemon's new capacity.
+uint64_t compute_drained_weight(const Transaction& transaction, const Command& command, const fb::DaemonT& daemon) {
   const uint64_t weight = command.fields.get_number("weight");
-  if (weight == 0) RETURN_IF_ERROR(check_in_ratio(transaction, command, daemon));
-  daemon.weight = weight;
+  const fb::Daemon* initial = command.is_forced ? nullptr : find_initial_daemon(transaction, daemon);
+  const uint64_t nominal_weight =
+      initial != nullptr ? get_nominal_weight(*initial) : std::max(daemon.weight, daemon.drained_weight);
+  if (daemon.is_empty || weight * kMaxWeightFactor >= nominal_weight) return 0;
+  if (weight == 0) return nominal_weight;
+  if (command.is_forced) return 0;
+  const std::string daemon_key = map::make_daemon_key(daemon.id);
+  const uint64_t largest_weight = find_largest_weight(transaction, [&](auto key) { return key == daemon_key; });
+  return largest_weight > 0 && weight * kMaxWeightFactor >= largest_weight ? 0 : nominal_weight;
+}
+
+Status reweight_daemon(Transaction& transaction, const Command& command, fb::DaemonT& daemon) {
+  daemon.drained_weight = compute_drained_weight(transaction, command, daemon);
+  daemon.weight = command.fields.get_number("weight");
   return {};
 }
 
@@ -74,15 +100,13 @@ Status mark_daemon_in(Transaction& transaction, const Command&, fb::DaemonT& dae
   return {};
 }
 
-Status mark_daemon_out(Transaction& transaction, const Command& command, fb::DaemonT& daemon) {
-  RETURN_IF_ERROR(check_in_ratio(transaction, command, daemon));
+Status mark_daemon_out(Transaction&, const Command&, fb::DaemonT& daemon) {
   daemon.is_in = false;
   daemon.mark_in_on_boot = false;
   return {};
 }
 
-Status mark_daemon_down(Transaction& transaction, const Command& command, fb::DaemonT& daemon) {
-  RETURN_IF_ERROR(check_up_ratio(transaction, command, daemon));
+Status mark_daemon_down(Transaction& transaction, const Command&, fb::DaemonT& daemon) {
   set_down(daemon, transaction.get_header().timestamp_ms);
   return {};
 }
@@ -92,6 +116,14 @@ Status remove_daemon(Transaction& transaction, const Command& command) {
   RETURN_IF_ERROR(daemon);
   if (daemon->up || daemon->is_in) {
     RETURN_IF_ERROR(require_force(command, "id", "daemon ", daemon->id, " is still ", daemon->up ? "up" : "in"));
+  }
+  if (const fb::Daemon* initial = find_initial_daemon(transaction, *daemon);
+      initial && (initial->up() || initial->is_in())) {
+    RETURN_IF_ERROR(require_force(command, "id", "daemon ", daemon->id, " was ", initial->up() ? "up" : "in",
+                                  " before this batch, so its data has not moved"));
+  }
+  if (const std::string key = map::make_daemon_source_key(daemon->id); transaction.find_record(key)) {
+    RETURN_IF_ERROR(transaction.delete_record(key));
   }
   RETURN_IF_ERROR(transaction.delete_records(make_override_index_prefix(daemon->id)));
   return transaction.delete_record(map::make_daemon_key(daemon->id));
@@ -113,6 +145,7 @@ Status move_host(Transaction& transaction, const Command& command) {
   const fb::Daemon* host_daemon = find_host_daemon(transaction, host);
   if (host_daemon == nullptr) return make_error(kNotFound, "host", "host ", host, " has no daemon");
   RETURN_IF_ERROR(check_version(command, read_host_version(transaction, *host_daemon)));
+  RETURN_IF_ERROR(check_spelling(command, "rack"));
   const auto move_daemon = [&](std::string_view, const fb::Daemon& record) -> Status {
     fb::DaemonT daemon = map::unpack_record(record);
     daemon.rack = command.fields.get_text("rack");

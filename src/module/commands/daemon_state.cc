@@ -1,16 +1,11 @@
 #include "module/commands/daemon_state.h"
 
+#include "module/capacity.h"
+
 namespace clustermap::module {
 namespace {
 
 constexpr int64_t kFlapWindowMs = 600'000;
-
-Status check_ratio(const Command& command, uint64_t remaining_count, uint64_t daemon_count, uint64_t min_percent,
-                   std::string_view state) {
-  if (remaining_count * 100 >= daemon_count * min_percent) return {};
-  return require_force(command, "id", "only ", remaining_count, " of ", daemon_count, " daemons would be ", state,
-                       ", which is less than ", min_percent, "%");
-}
 
 }  // namespace
 
@@ -23,19 +18,22 @@ Result<fb::DaemonT> load_daemon(const RecordReader& records, const Command& comm
 }
 
 Status store_daemon(Transaction& transaction, fb::DaemonT& daemon) {
+  if (daemon.is_in && daemon.weight > 0) daemon.is_empty = false;
   return transaction.put_record(map::make_daemon_key(daemon.id), daemon);
 }
 
-Status check_up_ratio(const RecordReader& records, const Command& command, const fb::DaemonT& daemon) {
-  if (!daemon.up) return {};
+Status check_up_ratio(const RecordReader& records) {
   const fb::TotalsT totals = read_totals(records);
-  return check_ratio(command, totals.up_count - 1, totals.daemon_count, kMinUpPercent, "up");
+  if (!has_low_up_ratio(totals)) return {};
+  return make_unsafe_error("id", "only ", describe_ratio(totals.up_weight, totals.booted_weight),
+                           " would be up, which is less than ", kMinUpPercent, "%");
 }
 
-Status check_in_ratio(const RecordReader& records, const Command& command, const fb::DaemonT& daemon) {
-  if (!daemon.is_in || daemon.weight == 0) return {};
+Status check_in_ratio(const RecordReader& records) {
   const fb::TotalsT totals = read_totals(records);
-  return check_ratio(command, totals.active_count - 1, totals.daemon_count, kMinInPercent, "in with nonzero weight");
+  if (!has_low_in_ratio(totals)) return {};
+  return make_unsafe_error("id", "only ", describe_ratio(totals.in_weight, totals.in_weight + totals.withdrawn_weight),
+                           " would be in and not drained, which is less than ", kMinInPercent, "%");
 }
 
 void set_down(fb::DaemonT& daemon, int64_t timestamp_ms) {

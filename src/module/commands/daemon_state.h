@@ -18,9 +18,9 @@ Status update_daemon(Transaction& transaction, const Command& command) {
   return store_daemon(transaction, *daemon);
 }
 
-// Return `unsafe_change` if too few daemons would be up, or in with nonzero weight, without `daemon`.
-Status check_up_ratio(const RecordReader& records, const Command& command, const fb::DaemonT& daemon);
-Status check_in_ratio(const RecordReader& records, const Command& command, const fb::DaemonT& daemon);
+// Return `unsafe_change` if too little of the weight is up, or in.
+Status check_up_ratio(const RecordReader& records);
+Status check_in_ratio(const RecordReader& records);
 
 // Does nothing if `daemon` is down.
 void set_down(fb::DaemonT& daemon, int64_t timestamp_ms);

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "map/flags.h"
+#include "module/capacity.h"
 #include "module/commands/daemon_state.h"
 #include "module/commands/table.h"
 
@@ -42,10 +43,7 @@ Status fail_daemon(Transaction& transaction, const Command& command, fb::DaemonT
   RETURN_IF_ERROR(check_boot_epoch(command, "up_from_epoch", daemon));
   if (!daemon.up) return make_error(kFailedPrecondition, "id", "daemon ", daemon.id, " is already down");
   const bool is_failure = command.fields.get_text("reason") != "shutdown";
-  if (is_failure) {
-    RETURN_IF_ERROR(check_flag_unset(transaction, "nodown", daemon));
-    RETURN_IF_ERROR(check_up_ratio(transaction, command, daemon));
-  }
+  if (is_failure) RETURN_IF_ERROR(check_flag_unset(transaction, "nodown", daemon));
   set_down(daemon, transaction.get_header().timestamp_ms);
   if (is_failure) ++daemon.recent_down_count;
   return {};
@@ -60,9 +58,37 @@ Status mark_failed_daemon_out(Transaction& transaction, const Command& command, 
   if (!transaction.seek_key(make_rack_up_index_prefix(daemon.rack))) {
     return make_error(kUnsafeChange, "id", "every daemon of rack ", daemon.rack, " is down");
   }
-  RETURN_IF_ERROR(check_in_ratio(transaction, command, daemon));
   daemon.is_in = false;
   daemon.mark_in_on_boot = true;
+  return {};
+}
+
+// As update_daemon, and then `kCheckRatio` if the daemon counted in the ratios. A shutdown is a fact, and is exempt.
+template <auto kModifyDaemon, Status (*kCheckRatio)(const RecordReader&)>
+Status update_within_ratio(Transaction& transaction, const Command& command) {
+  const auto* daemon =
+      map::find_decoded<fb::Daemon>(transaction, map::make_daemon_key(command.fields.get_number("id")));
+  RETURN_IF_ERROR(update_daemon<kModifyDaemon>(transaction, command));
+  const bool is_exempt = !is_serving(*daemon) || command.is_forced || command.fields.get_text("reason") == "shutdown";
+  return is_exempt ? Status() : kCheckRatio(transaction);
+}
+
+// Ignores a daemon that has been removed, so that it fails no other command of a batch.
+Status set_daemon_source(Transaction& transaction, const Command& command) {
+  fb::DaemonSourceT source;
+  source.id = command.fields.get_number("id");
+  source.address = command.fields.get_text("source_address");
+  const std::string key = map::make_daemon_source_key(source.id);
+  RETURN_IF_ERROR(check_record_version<fb::DaemonSource>(transaction, command, key));
+  const auto* stored = map::find_decoded<fb::DaemonSource>(transaction, key);
+  if (stored != nullptr && map::to_view(stored->address()) == source.address) return {};
+  return transaction.find_record(map::make_daemon_key(source.id)) ? transaction.put_record(key, source) : Status();
+}
+
+Status validate_ip_address(JsonValue& value) {
+  const auto address = map::parse_ip_address(value.text);
+  if (!address) return make_value_error("an IP address");
+  value.text = map::format_ip_address(*address);
   return {};
 }
 
@@ -84,13 +110,16 @@ constexpr Field kBootFields[] = {
 };
 constexpr Field kFailFields[] = {
     {"id", validate_daemon_id}, {"up_from_epoch", validate_unsigned}, {"reason", validate_choice<kReasons>}};
+constexpr Field kSourceFields[] = {{"id", validate_daemon_id}, {"source_address", validate_ip_address}};
 constexpr Field kAutoOutFields[] = {{"id", validate_daemon_id}, {"up_from_epoch", validate_unsigned}};
 
 }  // namespace
 
 const CommandType kDaemonBoot{"daemon.boot", Role::kController, kBootFields, update_daemon<boot_daemon>};
-const CommandType kDaemonFail{"daemon.fail", Role::kController, kFailFields, update_daemon<fail_daemon>};
+const CommandType kDaemonFail{"daemon.fail", Role::kController, kFailFields,
+                              update_within_ratio<fail_daemon, check_up_ratio>};
 const CommandType kDaemonAutoOut{"daemon.auto_out", Role::kController, kAutoOutFields,
-                                 update_daemon<mark_failed_daemon_out>};
+                                 update_within_ratio<mark_failed_daemon_out, check_in_ratio>};
+const CommandType kDaemonSetSource{"daemon.set_source", Role::kController, kSourceFields, set_daemon_source};
 
 }  // namespace clustermap::module

@@ -31,11 +31,6 @@ Status check_min_size(const fb::PoolT& pool, ErrorCode error_code) {
   return make_error(error_code, "min_size", "min_size must be from ", minimum, " to the pool's size ", pool.size);
 }
 
-Status check_redundancy(const Command& command) {
-  if (command.fields.get_number("size") != 1) return {};
-  return require_force(command, "size", "size 1 loses data when one daemon fails");
-}
-
 Status check_name_unused(const RecordReader& records, std::string_view name, std::string_view field) {
   if (find_pool(records, name) == nullptr) return {};
   return make_error(kAlreadyExists, field, "pool ", name, " already exists");
@@ -72,17 +67,32 @@ Status validate_creation(const JsonValue& fields) {
   return check_min_size(make_pool(fields), kInvalidArgument);
 }
 
+// An explicit id recreates a pool that a restore lost.
+Status check_reused_id(const HostRecords& records, const Command& command, PoolId last_pool_id) {
+  const PoolId id = command.fields.get_number("id");
+  if (records.find_record(map::make_pool_key(id)))
+    return make_error(kAlreadyExists, "id", "pool id ", id, " is in use");
+  if (id > last_pool_id) {
+    return make_error(kFailedPrecondition, "id", "no pool can have had id ", id, "; omit id to create a new pool");
+  }
+  const std::string id_text = map::format_key_number(id);
+  const auto range_key = records.seek_key(map::kLostPoolIdsPrefix, concatenate_text(map::kLostPoolIdsPrefix, id_text));
+  if (range_key && *records.find_record(*range_key) <= id_text) return {};
+  return require_force(command, "id", "pool id ", id, " belonged to a deleted pool, whose objects may still exist");
+}
+
 Status create_pool(Transaction& transaction, const Command& command) {
   fb::PoolT pool = make_pool(command.fields);
   RETURN_IF_ERROR(check_name_unused(transaction, pool.name, "name"));
   RETURN_IF_ERROR(check_version(command, 0));
-  RETURN_IF_ERROR(check_redundancy(command));
+  RETURN_IF_ERROR(check_spelling(command, "device_class"));
   const fb::TotalsT totals = read_totals(transaction);
   if (totals.pool_count >= kMaxPoolCount) {
     return make_error(kLimitExceeded, "name", "the map already has the maximum of ", kMaxPoolCount, " pools");
   }
-  if (totals.last_pool_id == UINT32_MAX) return make_error(kLimitExceeded, "name", "every pool id has been used");
-  pool.id = totals.last_pool_id + 1;
+  pool.id = command.fields.get_number("id", totals.last_pool_id + 1);
+  if (pool.id == 0) return make_error(kLimitExceeded, "name", "every pool id has been used");
+  if (command.fields.has_member("id")) RETURN_IF_ERROR(check_reused_id(transaction, command, totals.last_pool_id));
   return transaction.put_record(map::make_pool_key(pool.id), pool);
 }
 
@@ -113,7 +123,6 @@ Status delete_overrides(Transaction& transaction, PoolId pool_id, uint32_t first
 
 Status resize_pool(Transaction& transaction, const Command& command, fb::PoolT& pool) {
   if (pool.erasure_k > 0) return make_error(kFailedPrecondition, "size", "the size of an erasure pool cannot change");
-  RETURN_IF_ERROR(check_redundancy(command));
   const bool has_default_min_size = pool.min_size == compute_default_min_size(pool);
   pool.size = command.fields.get_number("size");
   pool.min_size = has_default_min_size ? compute_default_min_size(pool) : std::min(pool.min_size, pool.size);
@@ -200,6 +209,7 @@ constexpr Field kPoolCreateFields[] = {
     {"pg_count", validate_integer<1, kMaxPgCount>},
     {"size", validate_size, kOptional},
     {"erasure", validate_erasure, kOptional},
+    {"id", validate_integer<1, UINT32_MAX>, kOptional},
     {"min_size", validate_integer<1, kMaxShardCount>, kOptional},
     {"failure_domain", validate_choice<map::kFailureDomainNames>, kOptional},
     {"device_class", validate_name, kOptional},

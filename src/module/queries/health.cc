@@ -1,7 +1,6 @@
 // Warnings about the map. The gateway polls them, so they come from counters and indexes, not from a daemon scan.
-#include <map>
-#include <set>
-
+#include "module/capacity.h"
+#include "module/failure_domains.h"
 #include "module/queries/query.h"
 
 namespace clustermap::module {
@@ -17,34 +16,13 @@ void write_warning(map::JsonWriter& writer, std::string_view code, std::string_v
   writer.end_object();
 }
 
-// Counts the failure domains in which the pool has an active daemon, up to the pool's size.
-size_t count_domains(const fb::Pool& pool) {
-  const std::string_view device_class = map::to_view(pool.device_class());
-  const std::string prefix = concatenate_text(kActiveIndexPrefix, device_class, device_class.empty() ? "" : "/");
-  std::set<std::string> domains;
-  for (auto key = HostRecords::seek_key(prefix); key && domains.size() < pool.size();) {
-    key->resize(key->rfind('/'));
-    if (pool.failure_domain() == fb::FailureDomain::Rack) key->resize(key->rfind('/'));
-    domains.insert(key->substr(key->rfind('/')));
-    // Skips the other daemons of this domain.
-    key = HostRecords::seek_key(prefix, *key + static_cast<char>('/' + 1));
-  }
-  return domains.size();
-}
-
 Status write_pool_warnings(const Query& query) {
-  std::map<std::tuple<std::string, fb::FailureDomain, uint32_t>, size_t> domain_counts;
+  DomainCounter counter;
   return visit_decoded<fb::Pool>(query.records, map::kPoolPrefix, [&](std::string_view, const fb::Pool& pool) {
-    const auto [entry, is_new] =
-        domain_counts.try_emplace({std::string(map::to_view(pool.device_class())), pool.failure_domain(), pool.size()});
-    if (is_new) entry->second = count_domains(pool);
-    if (entry->second >= pool.size()) return Status();
-    write_warning(
-        query.writer, "pool_unsatisfiable",
-        concatenate_text("pool ", map::to_view(pool.name()), " needs ", pool.size(),
-                         pool.failure_domain() == fb::FailureDomain::Rack ? " racks" : " hosts",
-                         " with a daemon of its device class that is in with nonzero weight, and has ", entry->second),
-        "add or mark in daemons in more failure domains, or lower the pool's size");
+    if (const size_t domain_count = counter.count_domains(pool); domain_count < pool.size()) {
+      write_warning(query.writer, "pool_unsatisfiable", describe_shortage(pool, domain_count),
+                    "add or mark in daemons in more failure domains, or lower the pool's size");
+    }
     return Status();
   });
 }
@@ -57,11 +35,12 @@ void write_daemon_warnings(const Query& query) {
         concatenate_text(totals.active_down_count, " of ", totals.daemon_count, " daemons are down but still in"),
         "list them with /v1/daemons?up=false&in=true, then restart them or send daemon.mark_out");
   }
-  if (uint64_t{totals.active_count} * 100 < totals.daemon_count * kMinInPercent) {
-    write_warning(query.writer, "low_in_ratio",
-                  concatenate_text("only ", totals.active_count, " of ", totals.daemon_count,
-                                   " daemons are in with nonzero weight, so none is marked out automatically"),
-                  "boot or mark in the other daemons, or send daemon.remove for those that are retired");
+  if (has_low_in_ratio(totals)) {
+    write_warning(
+        query.writer, "low_in_ratio",
+        concatenate_text("only ", describe_ratio(totals.in_weight, totals.in_weight + totals.withdrawn_weight),
+                         " is in and not drained, so no daemon is marked out automatically"),
+        "boot or mark in the other daemons, or send daemon.remove for those that are retired");
   }
 }
 

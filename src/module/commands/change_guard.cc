@@ -1,0 +1,215 @@
+#include "module/commands/change_guard.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "module/capacity.h"
+#include "module/commands/daemon_state.h"
+#include "module/commands/table.h"
+#include "module/failure_domains.h"
+
+namespace clustermap::module {
+namespace {
+
+using Changes = std::span<const Transaction::Change>;
+
+// Null means that the record did not exist, or is deleted.
+template <typename Table>
+struct NetChange {
+  const Table* previous;
+  const Table* current;
+  size_t last_change_index;
+};
+
+template <typename Table>
+using NetChanges = std::map<std::string_view, NetChange<Table>>;
+
+template <typename Table>
+const Table* decode_optional(const std::optional<std::string>& value) {
+  return value ? map::decode_record<Table>(*value) : nullptr;
+}
+
+template <typename Table>
+NetChanges<Table> merge_changes(Changes changes, std::string_view prefix) {
+  NetChanges<Table> net_changes;
+  for (size_t index = 0; index < changes.size(); ++index) {
+    const Transaction::Change& change = changes[index];
+    if (!change.key.starts_with(prefix)) continue;
+    const auto [entry, is_first] = net_changes.try_emplace(change.key);
+    if (is_first) entry->second.previous = decode_optional<Table>(change.previous_value);
+    entry->second.current = decode_optional<Table>(change.value);
+    entry->second.last_change_index = index;
+  }
+  return net_changes;
+}
+
+// One judgement. After an error, get_unsafe_change_index() tells which of `changes` it concerns.
+class NetEffect {
+ public:
+  NetEffect(const HostRecords& records, Changes changes)
+      : records_(records), changes_(changes), daemons_(merge_changes<fb::Daemon>(changes, map::kDaemonPrefix)) {}
+
+  Status check_safety() {
+    for (const auto& [key, pool] : merge_changes<fb::Pool>(changes_, map::kPoolPrefix)) {
+      unsafe_change_index_ = pool.last_change_index;
+      if (pool.current != nullptr) RETURN_IF_ERROR(check_pool_settings(*pool.current, pool.previous));
+      if (pool.current == nullptr && pool.previous != nullptr) RETURN_IF_ERROR(check_revoked_grants(*pool.previous));
+    }
+    if (daemons_.empty()) return {};
+    RETURN_IF_ERROR(check_raised_weights());
+    RETURN_IF_ERROR(check_ratios());
+    return check_vacated_domains();
+  }
+
+  size_t get_unsafe_change_index() const { return unsafe_change_index_; }
+
+ private:
+  static Status check_pool_settings(const fb::Pool& pool, const fb::Pool* previous) {
+    if (pool.size() == 1 && (previous == nullptr || previous->size() != 1)) {
+      return make_unsafe_error("size", "size 1 loses data when one daemon fails");
+    }
+    if (previous == nullptr) return {};
+    constexpr std::tuple<std::string_view, uint32_t (fb::Pool::*)() const, std::string_view> kSettings[] = {
+        {"size", &fb::Pool::size, "discards replicas"},
+        {"min_size", &fb::Pool::min_size, "permits writes with less redundancy"},
+        {"pg_count", &fb::Pool::pg_count, "merges PGs and moves their data"},
+    };
+    for (const auto& [field, get_value, consequence] : kSettings) {
+      if ((pool.*get_value)() >= (previous->*get_value)()) continue;
+      return make_unsafe_error(field, "lowering ", field, " of pool ", map::to_view(pool.name()), " from ",
+                               (previous->*get_value)(), " to ", (pool.*get_value)(), " ", consequence);
+    }
+    return {};
+  }
+
+  Status check_revoked_grants(const fb::Pool& deleted_pool) {
+    if (!granted_pool_ids_) {
+      granted_pool_ids_.emplace();
+      for (const auto& [key, client] : merge_changes<fb::Client>(changes_, map::kClientPrefix)) {
+        if (client.previous == nullptr) continue;
+        for (const PoolId id : subtract_grants(*client.previous, client.current)) granted_pool_ids_->insert(id);
+      }
+    }
+    if (!granted_pool_ids_->contains(deleted_pool.id())) return {};
+    return make_unsafe_error("name", "clients had grants for pool ", map::to_view(deleted_pool.name()),
+                             " before this batch");
+  }
+
+  static uint64_t get_weight_or_zero(const fb::Daemon* daemon) {
+    return daemon == nullptr ? 0 : get_nominal_weight(*daemon);
+  }
+
+  // Only the largest raised weight can be unsafe. It is compared with the other weights both before the changes, so
+  // that two equal mistakes do not excuse each other, and after them, which covers the first import.
+  Status check_raised_weights() {
+    const NetChange<fb::Daemon>* raised = nullptr;
+    for (const auto& [key, daemon] : daemons_) {
+      const uint64_t weight = get_weight_or_zero(daemon.current);
+      if (weight <= get_weight_or_zero(daemon.previous)) continue;
+      if (raised == nullptr || weight > get_nominal_weight(*raised->current)) raised = &daemon;
+    }
+    if (raised == nullptr) return {};
+    uint64_t previous_largest = find_largest_weight(records_, [this](auto key) { return daemons_.contains(key); });
+    uint64_t current_largest = previous_largest;
+    for (const auto& [key, daemon] : daemons_) {
+      if (&daemon == raised) continue;
+      previous_largest = std::max(previous_largest, get_weight_or_zero(daemon.previous));
+      current_largest = std::max(current_largest, get_weight_or_zero(daemon.current));
+    }
+    unsafe_change_index_ = raised->last_change_index;
+    const uint64_t weight = raised->current->weight();
+    for (const uint64_t largest : {previous_largest, current_largest}) {
+      if (largest == 0 || weight <= largest * kMaxWeightFactor) continue;
+      return make_unsafe_error("weight", "weight ", format_weight(weight), " of daemon ", raised->current->id(),
+                               " is more than ", kMaxWeightFactor, " times the largest other weight, ",
+                               format_weight(largest), " TiB");
+    }
+    return {};
+  }
+
+  // A ratio that is already low forbids only the changes that withdraw more weight than they return.
+  Status check_ratios() {
+    int64_t withdrawn_weight = 0;
+    std::optional<size_t> out_index, down_index;
+    for (const auto& [key, daemon] : daemons_) {
+      if (daemon.previous == nullptr || daemon.current == nullptr) continue;
+      const bool was_serving = is_serving(*daemon.previous);
+      if (was_serving != is_serving(*daemon.current)) {
+        withdrawn_weight +=
+            static_cast<int64_t>(get_withdrawn_weight(*daemon.current) - get_withdrawn_weight(*daemon.previous));
+        if (was_serving) out_index = std::max(out_index.value_or(0), daemon.last_change_index);
+      } else if (was_serving && daemon.previous->up() && !daemon.current->up()) {
+        down_index = std::max(down_index.value_or(0), daemon.last_change_index);
+      }
+    }
+    if (out_index && withdrawn_weight > 0) {
+      unsafe_change_index_ = *out_index;
+      RETURN_IF_ERROR(check_in_ratio(records_));
+    }
+    if (!down_index) return {};
+    unsafe_change_index_ = *down_index;
+    return check_up_ratio(records_);
+  }
+
+  // Refuses to empty a failure domain of a pool that then has too few.
+  Status check_vacated_domains() {
+    // By the pool's device class and failure domain, the last change that emptied such a domain.
+    std::map<std::pair<std::string_view, fb::FailureDomain>, size_t> vacancies;
+    DomainCounter counter;
+    for (const auto& [key, daemon] : daemons_) {
+      if (daemon.previous == nullptr || !is_active(*daemon.previous)) continue;
+      if (daemon.current != nullptr && is_active(*daemon.current) &&
+          has_same_location(*daemon.previous, *daemon.current))
+        continue;
+      for (const fb::FailureDomain type : {fb::FailureDomain::Host, fb::FailureDomain::Rack}) {
+        if (type == fb::FailureDomain::Host && daemon.current != nullptr && is_active(*daemon.current)) continue;
+        for (const std::string_view device_class :
+             {map::to_view(daemon.previous->device_class()), std::string_view()}) {
+          if (has_active_peer(*daemon.previous, type, device_class)) break;
+          vacancies[{device_class, type}] = daemon.last_change_index;
+        }
+      }
+    }
+    if (vacancies.empty()) return {};
+    return visit_decoded<fb::Pool>(records_, map::kPoolPrefix, [&](std::string_view, const fb::Pool& pool) -> Status {
+      const auto vacancy = vacancies.find({map::to_view(pool.device_class()), pool.failure_domain()});
+      if (vacancy == vacancies.end() || counter.count_domains(pool) >= pool.size()) return {};
+      unsafe_change_index_ = vacancy->second;
+      return make_unsafe_error("", describe_shortage(pool, counter.count_domains(pool)), " after this change");
+    });
+  }
+
+  const HostRecords& records_;
+  Changes changes_;
+  NetChanges<fb::Daemon> daemons_;
+  std::optional<std::set<PoolId>> granted_pool_ids_;
+  size_t unsafe_change_index_ = 0;
+};
+
+}  // namespace
+
+bool ChangeGuard::may_read_pools(const CommandType& type, const JsonValue& fields) {
+  return &type == &kDaemonMarkOut || &type == &kHostMove ||
+         (&type == &kDaemonReweight && fields.get_number("weight") == 0);
+}
+
+void ChangeGuard::record_command(bool is_exempt) {
+  change_counts_.push_back(transaction_.get_changes().size());
+  if (is_exempt) first_unchecked_index_ = change_counts_.back();
+}
+
+Status ChangeGuard::check_changes() {
+  const Changes changes = transaction_.get_changes().subspan(first_unchecked_index_);
+  if (changes.empty()) return {};
+  const HostRecords::ReadScope scope(transaction_);
+  NetEffect effect(transaction_, changes);
+  Status status = effect.check_safety();
+  if (!status && is_batch_) {
+    const size_t change_index = first_unchecked_index_ + effect.get_unsafe_change_index();
+    set_batch_index(std::ranges::upper_bound(change_counts_, change_index) - change_counts_.begin());
+  }
+  return status;
+}
+
+}  // namespace clustermap::module
