@@ -8,6 +8,7 @@
 #include "controller/batch_schedule.h"
 #include "controller/blocklist_expiry.h"
 #include "controller/liveness_tracker.h"
+#include "controller/source_tracker.h"
 #include "replica_client/replica_client.h"
 
 namespace clustermap::controller {
@@ -71,7 +72,10 @@ class Controller {
   void add_notices(const pb::RoutedMessage& message) {
     pb::DaemonNoticeBatch batch;
     if (!batch.ParseFromString(message.payload())) return;
-    for (const auto& entry : batch.entries()) tracker_.add_notice(entry, get_service_time());
+    for (const auto& entry : batch.entries()) {
+      tracker_.add_notice(entry, get_service_time());
+      sources_.add_notice(replica_.get_state().records, entry);
+    }
   }
 
   void handle_tick() {
@@ -81,13 +85,17 @@ class Controller {
     const ServiceTime now = get_service_time();
     const bool is_leader =
         !replica_.is_stale() && replica_.get_status().leader_id() == replica_.get_status().member_id();
-    if (!is_leader) tracker_.clear_notices(now);
+    if (!is_leader) {
+      tracker_.clear_notices(now);
+      sources_.clear_notices();
+    }
     const bool is_scan_due = now >= next_scan_time_;
     if (is_scan_due) {
       next_scan_time_ = now + kScanInterval;
       tracker_.scan_daemons(now);
     }
     if (!is_leader) return;
+    submit_sources(now);
     submit_due_commands(failures_, tracker_.list_failures(now));
     submit_due_commands(boots_, tracker_.list_boots(now));
     if (!is_scan_due) return;
@@ -108,14 +116,30 @@ class Controller {
     replica_.send_routed_message(std::move(message));
   }
 
+  void add_command(pb::ReplicaRequest& request, std::string body) {
+    pb::Command& command = *request.mutable_submit()->add_commands();
+    command.set_principal(std::string(kControllerPrincipal));
+    command.set_request_id(fmt::format("{:016x}", next_request_number_++));
+    command.set_body(std::move(body));
+  }
+
+  void submit_sources(ServiceTime now) {
+    auto body = sources_.take_command(now);
+    if (!body) return;
+    pb::ReplicaRequest request;
+    add_command(request, std::move(*body));
+    replica_.send_request(std::move(request), [this](const pb::ReplicaEvent& reply) {
+      const auto& answers = reply.submit_reply().answers();
+      sources_.handle_answer(!answers.empty() && answers[0].has_result() ? &answers[0].result() : nullptr,
+                             get_service_time());
+    });
+  }
+
   void submit_due_commands(Pipeline& pipeline, const CommandBodies& pending) {
     if (pipeline.is_waiting_for_reply) return;
     pb::ReplicaRequest request;
     for (std::string& body : pipeline.schedule.select_batch(pending, get_service_time())) {
-      pb::Command& command = *request.mutable_submit()->add_commands();
-      command.set_principal(std::string(kControllerPrincipal));
-      command.set_request_id(fmt::format("{:016x}", next_request_number_++));
-      command.set_body(std::move(body));
+      add_command(request, std::move(body));
     }
     if (!request.has_submit()) return;
     request.mutable_submit()->set_single_epoch(true);
@@ -128,6 +152,7 @@ class Controller {
 
   ReplicaClient replica_;
   LivenessTracker tracker_;
+  SourceTracker sources_;
   Pipeline failures_, boots_, mark_outs_, expiries_;
   net::Timer tick_timer_;
   net::Clock::time_point last_tick_time_ = net::Clock::now();

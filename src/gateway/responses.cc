@@ -60,6 +60,10 @@ Json describe_result(const pb::CommandResult& result) {
     json["error"] = describe_error(result.error());
   } else {
     json["epoch"] = result.epoch();
+    if (result.response().empty()) return json;
+    if (const Json fields = Json::parse(result.response(), nullptr, false); fields.is_object()) {
+      for (const auto& [name, value] : fields.items()) json.emplace(name, Json(value));
+    }
   }
   return json;
 }

@@ -95,6 +95,7 @@ constexpr Pass kMigrationPasses[] = {
     {"p", migrate_record},
     {"a", migrate_record},
     {map::kTokenPrefix, migrate_record},
+    {map::kDaemonSourcePrefix, migrate_record},
     {kHostSummaryPrefix, prune_summary},
     {kIndexPrefix, count_index_entry},
     {kAddedIndexPrefix, count_index_entry},

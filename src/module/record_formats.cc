@@ -1,11 +1,21 @@
 #include "module/record_formats.h"
 
+#include "map/record_codec.h"
+#include "module/errors.h"
+
 // The host reads the name of this export.
 extern "C" CLUSTERMAP_EXPORT("record_format_2") void declare_record_format() {}
 
 namespace clustermap::module {
 
-Result<std::optional<std::string>> convert_record(abi::MigrationHeader, std::string_view, std::string_view) {
+Result<std::optional<std::string>> convert_record(abi::MigrationHeader formats, std::string_view key,
+                                                  std::string_view value) {
+  if (formats.target_format == abi::kFirstRecordFormat && key.starts_with(map::kClientPrefix)) {
+    if (const auto* client = map::decode_record<fb::Client>(value); client != nullptr && client->sections() != 0) {
+      return make_error(kFailedPrecondition, "", "the earlier release would ignore the sections of record ", key,
+                        "; grant that client again without sections, or revoke it");
+    }
+  }
   return std::optional<std::string>();
 }
 

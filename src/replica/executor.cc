@@ -75,6 +75,7 @@ void Executor::handle_worker_result(pb::InvocationResult result) {
   pb::Outcome outcome;
   if (result.verdict() == pb::InvocationResult::OK) {
     outcome.mutable_writes()->Swap(result.mutable_writes());
+    outcome.set_response(std::move(*result.mutable_response()));
   } else {
     outcome.mutable_error()->Swap(result.mutable_error());
   }

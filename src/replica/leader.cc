@@ -260,8 +260,17 @@ std::optional<pb::CommandError> Leader::check_membership_change(const pb::Comman
   const Status status = is_membership_command(command)
                             ? context_.core.check_membership_change(to_membership_change(command))
                             : check_key_denial(context_, list_denied_keys(command));
-  if (status) return std::nullopt;
-  return make_error(status.error().code, status.error().message);
+  if (!status) return make_error(status.error().code, status.error().message);
+  const auto& members = context_.core.get_configuration().members();
+  const auto is_voter = [](const pb::PaxosMember& member) { return !member.learner(); };
+  if (command.kind() == pb::Command::REMOVE_MEMBER && !command.is_forced() &&
+      is_voter(*context_.find_member(command.member_id())) && std::ranges::count_if(members, is_voter) == 2) {
+    return make_error(ErrorCode::kUnsafeChange,
+                      fmt::format("without member {}, one disk would hold the only copy of the map; add a member "
+                                  "first, or set \"force\": true to proceed",
+                                  command.member_id()));
+  }
+  return std::nullopt;
 }
 
 std::optional<pb::CommandError> Leader::check_transfer(const pb::Command& command) const {

@@ -135,6 +135,7 @@ void Sequencer::add_result(const pb::Execution& execution, EpochNumber& installe
   result.set_epoch(installed_epoch);
   result.set_input_epoch(batch.entry.epoch());
   result.set_kind(command.kind());
+  if (!outcome_.response().empty()) result.set_response(outcome_.response());
   if (outcome_.has_error()) *result.mutable_error() = outcome_.error();
   if (command.kind() != pb::Command::CANCEL) {
     const Digest body_hash = compute_sha256({store::get_audit_body(command)});

@@ -9,6 +9,9 @@
 namespace clustermap::sandbox {
 namespace {
 
+// The response of an applied command is stored with its result.
+constexpr size_t kMaxResultResponseBytes = 256 << 10;
+
 using Outcome = pb::InvocationResult;
 
 static_assert(static_cast<int>(abi::Operation::kQuery) == pb::Invocation::QUERY);
@@ -112,7 +115,8 @@ Outcome Invoker::run_active_module(const SpeculativeRecords& records, const pb::
   const HostInterface& interface = (*module)->get_interface();
   HostCalls host(interface, records, invocation, operation, invocation.command().body());
   Outcome result = (*module)->run_instance(host);
-  if (operation == abi::Operation::kApply || operation == abi::Operation::kAdmit) result.clear_response();
+  const bool is_oversized = operation == abi::Operation::kApply && result.response().size() > kMaxResultResponseBytes;
+  if (operation == abi::Operation::kAdmit || is_oversized) result.clear_response();
   if (operation == abi::Operation::kQuery || operation == abi::Operation::kAdmit || result.verdict() != Outcome::OK) {
     return result;
   }

@@ -56,6 +56,8 @@ def test_formats_give_the_same_command(text, tmp_path):
         (b"id,host,weight\n", "missing column 'rack'"),
         (b"id,host,rack,weight,pubkey\n", "rename it to 'public_key'"),
         (b"id,host,rack,weight\n1,h,r,6,82\n", "line 2: value '82'"),
+        (b"id,host,rack,weight,device_class\n10,h,r,6,82\n", "line 2: '6,82' is either"),
+        (b"id,weight,notes,host,rack\n10,7,5TB,h,r\n", "line 2: '7,5TB' is either"),
     ],
 )
 def test_invalid_file_is_reported_with_its_cause(data, expected_message, tmp_path):
@@ -100,3 +102,26 @@ def test_destructive_command_in_a_batch_needs_confirmation(ctl, tmp_path):
     assert "daemon.remove of 50" in ctl.run_command(f"import {path}", 2).stderr
     ctl.run_command(f"import {path} --yes")
     assert [item["id"] for item in ctl.get_json("daemon list --host removed")["items"]] == [51]
+
+
+def test_repeated_import_creates_exactly_the_daemons_that_the_map_lacks(ctl, tmp_path):
+    commands = [*make_daemons("repeated", range(60, 64)), {"type": "daemon.mark_in", "id": 64}]
+    command = f"import {write_commands(tmp_path, commands)} --batch-size 2"
+    ctl.run_command(command, 4)
+    ctl.run_command("daemon create 64 --host repeated --rack r --weight 1")
+    for removed_id in (61, 62):
+        ctl.run_command(f"daemon remove {removed_id} --yes")
+        assert ctl.get_json(command)["resumed_count"] == 3
+        assert [item["id"] for item in ctl.get_json("daemon list --host repeated")["items"]] == list(range(60, 65))
+    ctl.run_command("daemon reweight 60 5")
+    assert "already_exists" in ctl.run_command(command, 4).stderr
+
+
+def test_repeated_import_names_a_missing_record_that_it_must_not_restore(ctl, tmp_path):
+    grant = {"type": "client.grant", "name": "vm", "public_keys": [ctl.get_json("key generate vm.pem")["public_key"]]}
+    command = f"import {write_commands(tmp_path, [grant | {'pools': {}}, *make_daemons('gone', [70])])} --request-id a"
+    ctl.run_command(command)
+    ctl.run_command("client revoke vm --yes")
+    ctl.run_command("daemon remove 70 --yes")
+    assert ctl.get_json(command, 11)["missing_records"] == ["daemon 70", "client vm"]
+    ctl.run_command("client show vm", 7)

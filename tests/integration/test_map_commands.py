@@ -39,7 +39,7 @@ def test_a_dry_run_predicts_the_pgs_that_move(cluster, member):
 
     create_pool(cluster, "moved")
     previous_placements = locate_pgs()
-    reweight = {"type": "daemon.reweight", "id": 0, "weight": 100}
+    reweight = {"type": "daemon.reweight", "id": 0, "weight": 100, "force": True}
     preview = member.send_request("POST", "/v1/commands?dry_run=true", reweight).json
     cluster.apply_command(reweight)
     assert preview["moved_pg_count"] == sum(map(set.__ne__, previous_placements, locate_pgs())) > 0

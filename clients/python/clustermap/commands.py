@@ -80,6 +80,7 @@ class HostMove(TypedDict):
 
 class PoolCreate(TypedDict):
     type: Literal["pool.create"]
+    id: NotRequired[int]
     name: str
     pg_count: int
     size: NotRequired[int]

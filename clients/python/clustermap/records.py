@@ -89,8 +89,8 @@ class Daemon(Record):
     down_since_ms: _Int64
     mark_in_on_boot: _Bool
     recent_down_count: _UInt32
-    is_empty: _Bool
-    drained_weight: _Weight
+    is_empty: _Bool = False
+    drained_weight: _Weight = 0
 
 
 @dataclass(frozen=True)
@@ -148,7 +148,7 @@ class Client(Record):
     name: _String
     public_keys: Annotated[tuple[bytes, ...], _read_public_keys]
     grants: Annotated[Mapping[int, Access], _read_grants]
-    sections: _UInt32
+    sections: _UInt32 = 0
 
 
 @dataclass(frozen=True)

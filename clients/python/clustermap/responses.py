@@ -34,11 +34,20 @@ class Error(TypedDict):
     fault: NotRequired[str]
 
 
+class Override(TypedDict):
+    pool: str
+    pg: int
+    daemons: list[int]
+    version: int
+
+
 class Result(TypedDict):
     status: Literal["applied", "rejected"]
     request_id: str
     log_index: int
     epoch: NotRequired[int]
+    deleted_overrides: NotRequired[list[Override]]
+    deleted_override_count: NotRequired[int]
     error: NotRequired[Error]
 
 
@@ -54,6 +63,8 @@ class Preview(State):
     request_id: str
     changes: NotRequired[list[Change]]
     change_count: NotRequired[int]
+    deleted_overrides: NotRequired[list[Override]]
+    deleted_override_count: NotRequired[int]
     moved_pg_count: NotRequired[int]
     moved_pg_count_is_estimate: NotRequired[bool]
     error: NotRequired[Error]
@@ -64,6 +75,8 @@ class AuditEntry(TypedDict):
     request_id: str
     log_index: int
     epoch: NotRequired[int]
+    deleted_overrides: NotRequired[list[Override]]
+    deleted_override_count: NotRequired[int]
     error: NotRequired[Error]
     principal: str
     timestamp_ms: int
@@ -120,13 +133,6 @@ class BlocklistEntry(TypedDict):
     client: str | None
     instance_id: str | None
     expires_at_ms: int | None
-    version: int
-
-
-class Override(TypedDict):
-    pool: str
-    pg: int
-    daemons: list[int]
     version: int
 
 

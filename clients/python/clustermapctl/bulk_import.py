@@ -112,7 +112,8 @@ def _apply_batches(
 ) -> dict[str, object]:
     invocation.recovery_hint = "the import is incomplete; run the same command again to resume it"
     total_count = sum(map(len, batches))
-    applied_count = resumed_count = epoch = 0
+    applied_count = resumed_count = deleted_override_count = epoch = 0
+    deleted_overrides: list[object] = []
     next_log_time = 0.0
     for index, batch in enumerate(batches):
         digest = hashlib.sha256(encode_body([import_id, index, _build_batch(batch, invocation.options.force)]))
@@ -127,7 +128,10 @@ def _apply_batches(
         if pending:
             with _locate_errors(invocation.options.file, pending, applied_count):
                 command = _build_batch(pending, invocation.options.force)
-                applied_epoch = invocation.client.submit_command(command, request_id)["epoch"]
+                result = invocation.client.submit_command(command, request_id)
+            applied_epoch = result["epoch"]
+            deleted_overrides += result.get("deleted_overrides", [])
+            deleted_override_count += result.get("deleted_override_count", 0)
         epoch = max(epoch, applied_epoch or invocation.client.get_status()["epoch"])
         applied_count += len(batch)
         resumed_count += len(batch) - len(pending)
@@ -136,7 +140,8 @@ def _apply_batches(
             progress = f"imported {applied_count}/{total_count} commands ({100 * applied_count // total_count}%)"
             output.print_diagnostic(progress, "\r" if sys.stderr.isatty() and not is_last else "\n")
             next_log_time = time.monotonic() + _LOG_PROGRESS_INTERVAL_S
-    return {"request_id": import_id, "resumed_count": resumed_count, "epoch": epoch}
+    deletions = {"deleted_overrides": deleted_overrides, "deleted_override_count": deleted_override_count}
+    return {"request_id": import_id, "resumed_count": resumed_count, "epoch": epoch, **deletions}
 
 
 def _read_attempts(client: Client, request_id_prefix: str) -> tuple[str, int | None]:

@@ -20,7 +20,8 @@ _WEIGHT_RESOLUTION = 0.000001
 
 def _read_records(client: Client, kind: str) -> dict[str, Any]:
     path, field, _, _ = _KINDS[kind]
-    return {_format_key(item.get(field)): item for item in client.read_list(path, {"consistency": "linearizable"})["items"]}
+    items = client.read_list(path, {"consistency": "linearizable"})["items"]
+    return {_format_key(item.get(field)): item for item in items}
 
 
 def _format_key(value: object) -> str:

@@ -150,6 +150,7 @@ _POOLS = [
         Argument("--erasure", "data and parity shards, such as 8+3", type=values.parse_erasure, metavar="K+M"),
         Argument("--failure-domain", "separates replicas (default: host)", choices=get_args(commands.FailureDomain)),
         Argument("--device-class", "use only daemons of this class"),
+        make_integer("--id", "the id of a pool that a restore lost (default: a new id)", True),
     ),
     _define_command(
         "pool update", "Change or rename a pool",
@@ -330,6 +331,7 @@ _SERVICE = [
     ),
     _define_cluster_operation(
         "member remove", "Remove a member", "DELETE /v1/members/{id}", shared.MEMBER_ID,
+        Argument("--force", "permit a cluster of one member", action="store_const", const=True),
         consequence="member {id} will permanently leave the cluster",
     ),
     _define_cluster_operation(

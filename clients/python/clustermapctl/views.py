@@ -25,6 +25,7 @@ def render_result(result: Any) -> list[str]:
     if result["status"] == "dry_run":
         return _render_preview(result)
     lines = [f"applied in epoch {result['epoch']} (log index {result['log_index']}, request id {result['request_id']})"]
+    lines += _render_deleted_overrides(result)
     return lines + (render_barrier(result["barrier"]) if "barrier" in result else [])
 
 
@@ -38,7 +39,8 @@ def render_import(result: Any) -> list[str]:
     if result["status"] == "incomplete":
         return [f"incomplete: the map lacks {format_count(len(result['missing_records']), 'record')} of this file"]
     resumed = f" ({result['resumed_count']} by an earlier run)" if result["resumed_count"] else ""
-    return [f"applied {format_count(result['command_count'], 'command')}{resumed}, up to epoch {result['epoch']}"]
+    summary = f"applied {format_count(result['command_count'], 'command')}{resumed}, up to epoch {result['epoch']}"
+    return [summary, *_render_deleted_overrides(result)]
 
 
 def render_barrier(barrier: Any) -> list[str]:
@@ -126,6 +128,14 @@ def _render_preview(preview: Any) -> list[str]:
         f"{qualifier}{format_count(preview['moved_pg_count'], 'PG')} would move"
     )
     return [*map(_render_change, preview["changes"]), summary]
+
+
+def _render_deleted_overrides(result: Any) -> list[str]:
+    if not result.get("deleted_override_count"):
+        return []
+    overrides, count = result["deleted_overrides"], result["deleted_override_count"]
+    remainder = f", of which {len(overrides)} are listed" if len(overrides) < count else ""
+    return [f"deleted {format_count(count, 'override')}{remainder}:", *format_table(overrides, "pool pg daemons")]
 
 
 def _render_warnings(warnings: list[Any]) -> list[str]:

@@ -85,9 +85,13 @@ void handle_add_member(Services& services, const ExchangePtr& exchange) {
 }
 
 void handle_remove_member(Services& services, const ExchangePtr& exchange) {
-  parse_fields(exchange->body, {});
+  const Json force = parse_fields(exchange->body, {"force"}).value("force", Json(false));
+  if (!force.is_boolean()) throw_invalid_field("force", "must be true or false");
   const MemberId id = parse_integer("id", exchange->path_argument, 1, kMaxMemberId);
-  auto command = make_operation(pb::Command::REMOVE_MEMBER, {{"type", "member.remove"}, {"id", id}}, id);
+  Json description{{"type", "member.remove"}, {"id", id}};
+  if (force) description["force"] = true;
+  auto command = make_operation(pb::Command::REMOVE_MEMBER, description, id);
+  command.set_is_forced(force);
   command.set_body(encode_member_write(id, std::nullopt));
   submit_command(services, exchange, std::move(command));
 }

@@ -25,6 +25,10 @@ constexpr Field kAgentFields[] = {{"host", validate_name}, {"public_key", valida
 }  // namespace
 
 const CommandType kAgentAdd{"agent.add", Role::kAdmin, kAgentFields, add_agent};
-const CommandType kAgentRemove{"agent.remove", Role::kAdmin, std::span(kAgentFields).first(1), remove_agent};
+const CommandType kAgentRemove{.name = "agent.remove",
+                               .role = Role::kAdmin,
+                               .fields = std::span(kAgentFields).first(1),
+                               .apply_command = remove_agent,
+                               .is_priority = true};
 
 }  // namespace clustermap::module

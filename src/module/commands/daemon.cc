@@ -183,8 +183,16 @@ const CommandType kDaemonCreate{"daemon.create", Role::kOperator, kCreateFields,
 const CommandType kDaemonReplace{"daemon.replace", Role::kOperator, kReplaceFields, update_daemon<replace_daemon>};
 const CommandType kDaemonReweight{"daemon.reweight", Role::kOperator, kReweightFields, update_daemon<reweight_daemon>};
 const CommandType kDaemonMarkIn{"daemon.mark_in", Role::kOperator, kIdFields, update_daemon<mark_daemon_in>};
-const CommandType kDaemonMarkOut{"daemon.mark_out", Role::kOperator, kIdFields, update_daemon<mark_daemon_out>};
-const CommandType kDaemonMarkDown{"daemon.mark_down", Role::kOperator, kIdFields, update_daemon<mark_daemon_down>};
+const CommandType kDaemonMarkOut{.name = "daemon.mark_out",
+                                 .role = Role::kOperator,
+                                 .fields = kIdFields,
+                                 .apply_command = update_daemon<mark_daemon_out>,
+                                 .is_priority = true};
+const CommandType kDaemonMarkDown{.name = "daemon.mark_down",
+                                  .role = Role::kOperator,
+                                  .fields = kIdFields,
+                                  .apply_command = update_daemon<mark_daemon_down>,
+                                  .is_priority = true};
 const CommandType kDaemonRemove{.name = "daemon.remove",
                                 .role = Role::kOperator,
                                 .fields = kIdFields,

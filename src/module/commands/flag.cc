@@ -41,7 +41,8 @@ constexpr Field kFlagFields[] = {{"flag", validate_choice<kFlagNames>}, {"scope"
 
 }  // namespace
 
-const CommandType kFlagSet{"flag.set", Role::kOperator, kFlagFields, set_flag};
+const CommandType kFlagSet{
+    .name = "flag.set", .role = Role::kOperator, .fields = kFlagFields, .apply_command = set_flag, .is_priority = true};
 const CommandType kFlagUnset{"flag.unset", Role::kOperator, kFlagFields, unset_flag};
 
 }  // namespace clustermap::module

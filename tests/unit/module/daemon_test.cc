@@ -49,7 +49,7 @@ TEST_F(DaemonTest, InRatioCountsOutAndZeroWeightDaemons) {
   EXPECT_EQ(mark_daemon("out", 5), "applied");
   expect_force_required(R"({"type": "daemon.mark_out", "id": 6})"_json, "id");
   expect_force_required(R"({"type": "daemon.reweight", "id": 7, "weight": 0})"_json, "id");
-  EXPECT_EQ(apply_text(R"({"type": "daemon.reweight", "id": 8, "weight": 0.000001})"), "applied");
+  expect_force_required(R"({"type": "daemon.reweight", "id": 8, "weight": 0.000001})"_json, "id");
   EXPECT_EQ(get_daemon(8)["weight"], 0.000001);
   ASSERT_EQ(fail_daemon(9), "applied");
   EXPECT_EQ(mark_out_automatically(9), "unsafe_change id");

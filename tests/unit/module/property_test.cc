@@ -102,6 +102,7 @@ TEST(PropertyTest, QueriedPlacementEqualsThatOfTheFullTopology) {
       if (seeds.size() % 4 == 0) map.run_operation(abi::Operation::kApply, generate_command(seed));
       json creation = make_daemon_creation(++id, 100 + seed % 60, seed % 10);
       creation["weight"] = seed % 7;
+      creation["force"] = true;
       map.apply_valid_command(creation);
       if (seed % 11 < seeds.size() % 11) map.apply_valid_command({{"type", "daemon.mark_in"}, {"id", id}});
     }
@@ -147,13 +148,14 @@ void compare_batch_with_single_commands(TestMap& map, const json& commands, std:
   RC_ASSERT(has_same_records(map.records, single_map.records));
 }
 
-TEST(PropertyTest, BatchBoundariesChangeNoOutcome) {
+TEST(PropertyTest, BatchBoundariesChangeNoOutcomeOfForcedCommands) {
   check_property([](const Seeds& seeds) {
     TestMap map = make_small_map();
     TestMap speculative_map = map;
     std::map<std::string_view, json> batches;
     for (const uint64_t seed : seeds) {
-      const SampleCommand command = generate_valid_command(seed);
+      SampleCommand command = generate_valid_command(seed);
+      command.body["force"] = true;
       const std::string_view principal = command.principal == kControllerPrincipal ? command.principal : "admin";
       // Drops most failing commands, so that long batches succeed too.
       if (speculative_map.apply_command(command.body, principal).has_error() && seed % 11 != 0) continue;

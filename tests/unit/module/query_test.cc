@@ -125,7 +125,8 @@ TEST_F(QueryTest, HealthWarnsOfDownDaemonsAndFlags) {
   EXPECT_EQ(TestMap().run_query("/v1/health")["warnings"], json::array());
   ASSERT_EQ(apply_text(R"({"type": "daemon.mark_down", "id": 0})"), "applied");
   ASSERT_EQ(apply_text(R"({"type": "flag.set", "flag": "pause", "scope": "cluster"})"), "applied");
-  for (DaemonId id = 24; id < 33; ++id) map.apply_valid_command(make_daemon_creation(id, 0, 0));
+  for (DaemonId id = 1; id < 8; ++id)
+    map.apply_valid_command({{"type", "daemon.mark_out"}, {"id", id * 3}, {"force", true}});
   EXPECT_EQ(list_warning_codes(), json({"daemons_down", "low_in_ratio", "flag_set"}));
 }
 

@@ -12,7 +12,7 @@ TEST_F(NextModuleTest, EachVersionAcceptsItsOwnCommands) {
       {R"({"type": "test.next_only"})", "invalid_argument type", "applied"},
       {R"({"type": "pool.create", "name": "a", "pg_count": 8, "size": 12})", "invalid_argument size", "applied"},
       {R"({"type": "pool.update", "name": "volumes", "size": 13})", "invalid_argument size", "invalid_argument size"},
-      {R"({"type": "pool.update", "name": "volumes", "size": 2})", "applied", "invalid_argument size"},
+      {R"({"type": "pool.update", "name": "volumes", "size": 2, "force": true})", "applied", "invalid_argument size"},
       {R"({"type": "daemon.mark_in", "id": 0, "inject": {"kind": "abort", "stage": "apply"}})",
        "invalid_argument inject", "fault"},
   };

@@ -61,7 +61,7 @@ TEST_F(InjectTest, DivergentResultWritesTheHostsValue) {
   for (const char* stage : {"validate", "dry_run", "apply"}) {
     EXPECT_EQ(run_command(pb::Invocation::APPLY, reweight, {{"kind", "divergent_result"}, {"stage", stage}}),
               "no fault");
-    ASSERT_EQ(result.writes_size(), 3);  // With the daemon and its host summary.
+    ASSERT_EQ(result.writes_size(), 6);  // With the daemon, its host summary, the totals and its weight index.
     EXPECT_THAT(result.writes(0).key(), testing::MatchesRegex("a/block/instance/injected/[0-9]+"));
   }
 }
