@@ -19,8 +19,6 @@ inline constexpr std::string_view kOverridePrefix = "p/override/";
 inline constexpr std::string_view kClientPrefix = "a/client/";
 inline constexpr std::string_view kBlocklistPrefix = "a/block/";
 inline constexpr std::string_view kDaemonSourcePrefix = "s/source/";
-// Followed by the last id of a range that a restore skipped. The value is the first id, as format_key_number gives it.
-inline constexpr std::string_view kLostPoolIdsPrefix = "s/lost_pool_ids/";
 // A token is keyed by its hash, so authentication is one lookup.
 inline constexpr std::string_view kTokenPrefix = "s/token/";
 // The pool ids that one restore skipped: the key ends in the last, and the value is the first, as key numbers.

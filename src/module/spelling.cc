@@ -8,7 +8,7 @@ namespace {
 
 // A key continues with NAME/DAEMON_ID.
 std::string make_spelling_prefix(std::string_view kind, std::string_view name) {
-  std::string prefix = concatenate_text("s/x/", kind, "/", name, "/");
+  std::string prefix = concatenate_text("s/x/", kind, "/", name.substr(0, name.find_last_not_of('.') + 1), "/");
   for (char& character : prefix) {
     if (character >= 'A' && character <= 'Z') character += 'a' - 'A';
   }
@@ -32,7 +32,7 @@ std::optional<std::string> find_other_spelling(std::string_view kind, std::strin
   if (HostRecords::seek_key(concatenate_text(prefix, name, "/"))) return std::nullopt;
   const auto key = HostRecords::seek_key(prefix);
   if (!key) return std::nullopt;
-  return key->substr(prefix.size(), name.size());
+  return key->substr(prefix.size(), key->rfind('/') - prefix.size());
 }
 
 }  // namespace clustermap::module

@@ -57,6 +57,8 @@ def test_formats_give_the_same_command(text, tmp_path):
         (b"id,host,rack,weight,pubkey\n", "rename it to 'public_key'"),
         (b"id,host,rack,weight\n1,h,r,6,82\n", "line 2: value '82'"),
         (b"id,host,rack,weight,device_class\n10,h,r,6,82\n", "line 2: '6,82' is either"),
+        (b'id,host,rack,weight,notes\n1,h,r,6.8,"spare\n2,h,r,6.8,\n', "line 3: a quoted cell"),
+        (b"1,h,r,6.8\nid,host,rack,weight\n2,h,r,6.8\n", "line 1: a daemon precedes the header"),
         (b"id,weight,notes,host,rack\n10,7,5TB,h,r\n", "line 2: '7,5TB' is either"),
     ],
 )

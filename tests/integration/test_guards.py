@@ -81,7 +81,7 @@ RETIREMENT = "".join(
         ("daemon reweight 0 6820", "more than 10 times the largest other weight, 6.82 TiB"),
         ("daemon reweight 0-8 0.000001", "only 25% of the weight"),
         ("command submit - --yes", "daemon 0 was in before this batch"),
-        ("daemon create 20 --host host20 --rack Rack1 --weight 1", "only in case from the existing rack rack1"),
+        ("daemon create 20 --host host20 --rack Rack1 --weight 1", "from the existing rack rack1"),
     ],
 )
 def test_mistake_needs_force(filled_ctl, command, expected_text):

@@ -138,10 +138,15 @@ def _check_columns(names: list[str]) -> None:
 def _parse_csv(text: str) -> Iterator[Entry]:
     header_line_number, delimiter, names = _find_header(text)
     _check_columns(names)
-    lines = io.StringIO(text).readlines()[header_line_number:]
-    reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True)
+    lines = io.StringIO(text).readlines()
+    for line_number, row in enumerate(csv.reader(lines[:header_line_number - 1], delimiter=delimiter), 1):
+        if sum(map(bool, row)) >= len(_REQUIRED_COLUMNS) and dict(zip(names, row)).get("id", "").strip().isdecimal():
+            raise ValueError(f"line {line_number}: a daemon precedes the header in line {header_line_number}")
+    reader = csv.reader(lines[header_line_number:], delimiter=delimiter, skipinitialspace=True)
     for row in reader:
         line_number = header_line_number + reader.line_num
+        if any(line.count(delimiter) >= len(_REQUIRED_COLUMNS) - 1 for cell in row for line in cell.split("\n")[1:]):
+            raise ValueError(f"line {line_number}: a quoted cell that ends here contains other rows; close its quote")
         if any(cells := [cell.strip() for cell in row]):
             try:
                 if delimiter == ",":

@@ -15,8 +15,8 @@ Status check_spelling(const Command& command, std::string_view field) {
   const std::string_view name = command.fields.get_text(field);
   const auto other_name = name.empty() ? std::nullopt : find_other_spelling(field, name);
   if (!other_name) return {};
-  return require_force(command, field, field, " ", name, " differs only in case from the existing ", field, " ",
-                       *other_name, ", and would be a separate one");
+  return require_force(command, field, field, " ", name, " differs only in case or a final period from the existing ",
+                       field, " ", *other_name, ", and would be a separate one");
 }
 
 }  // namespace clustermap::module

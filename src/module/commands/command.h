@@ -60,7 +60,7 @@ Status require_force(const Command& command, std::string_view field, const auto&
   return make_unsafe_error(field, risk...);
 }
 
-// Returns `unsafe_change` if the `name` in `field` differs only in case from a name of that kind that daemons have.
+// Returns `unsafe_change` if the `name` in `field` is another spelling of a name of that kind that daemons have.
 Status check_spelling(const Command& command, std::string_view field);
 
 }  // namespace clustermap::module

@@ -136,6 +136,7 @@ TEST_F(GuardTest, NameThatDiffersOnlyInCaseNeedsForce) {
             "unsafe_change host");
   EXPECT_EQ(apply_json(make_batch({make_creation(30, {{"rack", "new"}}), make_creation(31, {{"rack", "New"}})})),
             "unsafe_change rack");
+  EXPECT_EQ(apply_json(make_creation(30, {{"device_class", "ssd."}})), "unsafe_change device_class");
   expect_force_required(make_creation(30, {{"host", "HOST-1"}}), "host");
   expect_force_required(make_creation(31, {{"device_class", "Ssd"}}), "device_class");
   expect_force_required(make_creation(32, {{"rack", "Rack-1"}}), "rack");
