@@ -124,6 +124,7 @@ std::vector<Warning> HealthMonitor::get_warnings(const std::vector<Warning>& mod
   }
   check_recent_fault(*latest_fault, warnings);
   check_certificate(tls_.get_current(), warnings);
+  if (auto warning = relays_.find_divergence_warning()) warnings.push_back(std::move(*warning));
   warnings.insert(warnings.end(), module_warnings.begin(), module_warnings.end());
   if (net::Clock::now() - controller_warnings_time_ < kControllerWarningLifetime) {
     warnings.insert(warnings.end(), controller_warnings_.warnings().begin(), controller_warnings_.warnings().end());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "gateway/fault_tracker.h"
+#include "gateway/relay_queries.h"
 #include "gateway/worker_pool.h"
 #include "protocol/relay_control.pb.h"
 
@@ -14,8 +15,8 @@ Warning make_no_quorum_warning();
 class HealthMonitor {
  public:
   HealthMonitor(net::EventLoop& loop, ReplicaClient& replica, WorkerPool& workers, const FaultTracker& faults,
-                net::TlsContext& tls)
-      : replica_(replica), workers_(workers), faults_(faults), tls_(tls), wait_timer_(loop) {}
+                const RelayQueries& relays, net::TlsContext& tls)
+      : replica_(replica), workers_(workers), faults_(faults), relays_(relays), tls_(tls), wait_timer_(loop) {}
 
   // Updates the cached warnings of the module and the latest committed fault. Calls `on_done` when that is complete,
   // or after 250 ms.
@@ -38,6 +39,7 @@ class HealthMonitor {
   ReplicaClient& replica_;
   WorkerPool& workers_;
   const FaultTracker& faults_;
+  const RelayQueries& relays_;
   net::TlsContext& tls_;
   std::vector<net::Callback> waiters_;
   net::Timer wait_timer_;

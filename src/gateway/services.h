@@ -33,8 +33,8 @@ struct Services {
   ChangeLimiter change_limiter;
   net::Timer capacity_timer;
   FaultTracker faults;
-  HealthMonitor health;
   RelayQueries relays;
+  HealthMonitor health;
   EpochWaiters epoch_waiters;
   InstanceTable instances;
   size_t queued_instance_count = 0;

@@ -20,8 +20,13 @@ ReplicaUpstream::ReplicaUpstream(net::EventLoop& loop, const NodeConfig& config,
                     },
                 .on_status = std::bind_front(&ReplicaUpstream::handle_status, this),
                 .on_routed_message = std::bind_front(&ReplicaUpstream::handle_query, this)}),
+      instances_(loop, replica_),
       barrier_timer_(loop),
       notice_timer_(loop) {}
+
+void ReplicaUpstream::report_instance(const feed::Identity& identity) {
+  if (!identity.is_daemon()) instances_.record_instance(identity.name, identity.instance_id);
+}
 
 void ReplicaUpstream::handle_status() {
   publisher_.set_revocation(replica_.get_revocation());

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "feed/publisher/publisher.h"
-#include "replica_client/replica_client.h"
+#include "replica_client/instance_reporter.h"
 
 namespace clustermap::relay {
 
@@ -18,12 +18,13 @@ class ReplicaUpstream final : public feed::Upstream {
   void wait_for_read_barrier(std::function<void()> on_done) override;
   void read_epochs(EpochNumber first_epoch, uint32_t limit, PastEpochsHandler on_done) override;
 
-  void report_attachment(const feed::SessionRecord& /*session*/) override {}
+  void report_attachment(const feed::SessionRecord& session) override { report_instance(session.identity); }
   void report_held_epoch(const feed::SessionRecord& /*daemon*/) override {}
-  void report_detachment(const feed::SessionRecord& /*session*/) override {}
+  void report_detachment(const feed::SessionRecord& session) override { report_instance(session.identity); }
   void forward_notice(const feed::SessionRecord& daemon, const pb::DaemonNotice& notice) override;
 
  private:
+  void report_instance(const feed::Identity& identity);
   void handle_status();
   void send_read_barrier();
   void handle_query(const pb::RoutedMessage& message);
@@ -32,6 +33,7 @@ class ReplicaUpstream final : public feed::Upstream {
 
   feed::Publisher& publisher_;
   ReplicaClient replica_;
+  InstanceReporter instances_;
   std::vector<std::function<void()>> barrier_handlers_;
   // Every admission needs a barrier, so those of a reconnect storm must share them.
   TokenBucket barrier_bucket_{250, 8};

@@ -7,7 +7,7 @@ import pytest
 
 from harness import wait_until
 from harness.clustermapctl import Clustermapctl
-from harness.subscribers import expect_event, grant_client, send_hello
+from harness.subscribers import create_daemon, expect_event, grant_client, send_hello
 from harness.tokens import create_token
 
 ZERO_KEY = base64.b64encode(bytes(32)).decode()
@@ -130,6 +130,20 @@ def test_reader_cannot_add_a_result_by_cancelling(filled_ctl):
     token = create_token(filled_ctl.cluster, "dashboard", "reader")
     assert filled_ctl.cluster.members[0].send_request("POST", "/v1/commands/a/cancel", token=token).status == 403
     assert filled_ctl.get_json("command list --principal dashboard")["items"] == []
+
+
+def test_range_with_the_source_address_of_a_daemon_needs_force(ctl):
+    cluster = ctl.cluster
+    daemon = send_hello(cluster, cluster.members[0].subscriber_port, create_daemon(cluster, 1), "127.9.3.4")
+    expect_event(daemon, "heartbeat")
+
+    def boot_daemon():
+        daemon.send_request(notice={"boot": {"addresses": ["192.0.2.1:6800"]}})
+        return ctl.get_json("daemon show 1")["item"]["up"]
+
+    wait_until(boot_daemon, "daemon 1 up")
+    assert "127.9.3.4, from which daemon 1 connects" in ctl.run_command("blocklist add 127.9.0.0/16", 4).stderr
+    ctl.run_command("blocklist add 127.10.0.0/16")
 
 
 def test_waiting_fence_fails_for_an_unknown_target_but_not_for_a_dead_one(ctl):
