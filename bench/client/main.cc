@@ -50,7 +50,7 @@ class Benchmark {
     measure_operation("load_snapshot", 1,
                       [&](uint32_t) { map = advance_map(map, cache.load_epoch(kPublishedSections)); });
     measure_operation("epoch_with_cache_and_locate", kEpochCount, [&](uint32_t index) {
-      auto epoch = std::make_shared<VerifiedEpoch>(VerifiedEpoch{map.get_state().epoch->state});
+      auto epoch = std::make_shared<VerifiedEpoch>(VerifiedEpoch{map.get_state().contents});
       epoch->delta.emplace().ParseFromString(deltas_[index]);
       get_value_or_throw(apply_delta(epoch->state, *epoch->delta));
       cache.store_epoch(*epoch);
@@ -59,7 +59,9 @@ class Benchmark {
       check_result(cache.try_raise_mark(map.get_epoch(), false) && cache.get_error().empty());
       check_result(map.locate_object("pool1", "object").daemons.size() == 3);
     });
-    measure_operation("rebuild_indexes", 20, [&](uint32_t) { map = advance_map({}, map.get_state().epoch); });
+    measure_operation("rebuild_indexes", 20, [&](uint32_t) {
+      map = advance_map({}, std::make_shared<VerifiedEpoch>(map.get_state().contents));
+    });
     measure_operation("locate_object", kLookupCount, [&](uint32_t index) {
       check_result(map.locate_object("pool1", std::to_string(index)).daemons.size() == 3);
     });

@@ -17,12 +17,12 @@ void collect_id(std::set<uint32_t>& ids, std::string_view key, std::string_view 
 }
 
 EpochUpdate make_update(const ClusterMap& previous_map, const ClusterMap& current_map) {
-  const VerifiedEpoch& epoch = *current_map.get_state().epoch;
-  EpochUpdate update{.map = current_map, .previous_map = previous_map, .has_gap = !is_successor(previous_map, epoch)};
+  EpochUpdate update{
+      .map = current_map, .previous_map = previous_map, .has_gap = !is_successor(previous_map, current_map)};
   if (update.has_gap) return update;
   std::set<DaemonId> daemon_ids;
   std::set<PoolId> pool_ids;
-  for (const pb::Write& write : epoch.delta->writes()) {
+  for (const pb::Write& write : current_map.get_state().delta->writes()) {
     collect_id(daemon_ids, write.key(), map::kDaemonPrefix);
     collect_id(pool_ids, write.key(), map::kPoolPrefix);
     collect_id(pool_ids, write.key(), map::kOverridePrefix);

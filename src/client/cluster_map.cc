@@ -17,12 +17,12 @@ static_assert(static_cast<uint32_t>(Access::kWrite) == map::kWriteAccess);
 
 const RecordSet& require_section(const ClusterMap::State& state, Section section) {
   constexpr std::array<const char*, kPublishedSectionCount> kNames = {"topology", "pools", "access"};
-  if ((state.epoch->state.sections & to_mask(section)) == 0) {
+  if ((state.contents.sections & to_mask(section)) == 0) {
     throw ClientError("missing_section",
                       fmt::format("this call needs the {} section, which ClientOptions::sections omits",
                                   kNames[static_cast<size_t>(section)]));
   }
-  return state.epoch->state.records;
+  return state.contents.records;
 }
 
 // Returns nullptr if the record is absent.
@@ -75,12 +75,12 @@ PoolInfo convert_pool(const fb::Pool& pool) {
 
 const fb::Pool& require_pool(const ClusterMap::State& state, PoolId pool_id) {
   if (const auto* pool = find_table<fb::Pool>(state, map::make_pool_key(pool_id))) return *pool;
-  throw ClientError("not_found", fmt::format("epoch {} has no pool with id {}", state.epoch->state.epoch, pool_id));
+  throw ClientError("not_found", fmt::format("epoch {} has no pool with id {}", state.contents.epoch, pool_id));
 }
 
 Location locate_pool_pg(const ClusterMap::State& state, const fb::Pool& pool, uint32_t pg) {
   const RecordSet& records = require_section(state, Section::kTopology);
-  const map::Topology& topology = state.topologies.find(map::to_view(pool.device_class()))->second;
+  const map::TopologyView& topology = client::get_topology(records, map::to_view(pool.device_class()));
   map::Placement placement = client::get_value_or_throw(map::locate_pg(records, topology, pool, pg));
   return {pool.id(), pg, std::move(placement.daemons), std::move(placement.up), placement.primary};
 }
@@ -94,11 +94,11 @@ map::IpAddress parse_peer_address(std::string_view text) {
 
 }  // namespace
 
-ClusterMap::ClusterMap() : state_(std::make_shared<State>(State{std::make_shared<client::VerifiedEpoch>()})) {}
+ClusterMap::ClusterMap() : state_(std::make_shared<State>()) {}
 
-Epoch ClusterMap::get_epoch() const { return state_->epoch->state.epoch; }
+Epoch ClusterMap::get_epoch() const { return state_->contents.epoch; }
 
-std::string ClusterMap::get_hash() const { return encode_hex(state_->epoch->state.hash); }
+std::string ClusterMap::get_hash() const { return encode_hex(state_->contents.hash); }
 
 std::optional<DaemonInfo> ClusterMap::find_daemon(DaemonId daemon_id) const {
   const auto* daemon = find_table<fb::Daemon>(*state_, map::make_daemon_key(daemon_id));
@@ -115,8 +115,7 @@ std::optional<PoolInfo> ClusterMap::find_pool(PoolId pool_id) const {
 }
 
 std::optional<PoolInfo> ClusterMap::find_pool(std::string_view pool_name) const {
-  require_section(*state_, Section::kPools);
-  const auto key = state_->pool_keys.find_record(pool_name);
+  const auto key = client::find_pool_key(require_section(*state_, Section::kPools), pool_name);
   return key ? std::optional(convert_pool(*find_table<fb::Pool>(*state_, *key))) : std::nullopt;
 }
 
@@ -127,8 +126,7 @@ bool ClusterMap::has_flag(std::string_view flag, std::string_view scope) const {
 }
 
 Location ClusterMap::locate_object(std::string_view pool_name, std::string_view object_name) const {
-  require_section(*state_, Section::kPools);
-  const auto key = state_->pool_keys.find_record(pool_name);
+  const auto key = client::find_pool_key(require_section(*state_, Section::kPools), pool_name);
   if (!key) throw ClientError("not_found", fmt::format("epoch {} has no pool named {}", get_epoch(), pool_name));
   const fb::Pool& pool = *find_table<fb::Pool>(*state_, *key);
   return locate_pool_pg(*state_, pool, map::compute_pg(object_name, pool.pg_count()));
@@ -150,7 +148,7 @@ AccessDecision ClusterMap::authorize_client(const ClientCredentials& client, Poo
     return AccessDecision::kUnauthenticated;
   }
   if (map::is_instance_blocklisted(records, client.name, client.instance_id) ||
-      map::is_address_blocklisted(records, address, &state_->prefix_lengths)) {
+      map::is_address_blocklisted(records, address, &client::get_prefix_lengths(records))) {
     return AccessDecision::kBlocklisted;
   }
   const uint32_t missing_access = static_cast<uint32_t>(access) & ~map::get_pool_access(records, client.name, pool_id);

@@ -1,30 +1,29 @@
 #pragma once
 
-#include <map>
-
+#include "client/map_indexes.h"
 #include "client/session_epochs.h"
 #include "clustermap/cluster_map.h"
-#include "map/access.h"
-#include "map/placement_topology.h"
 
 namespace clustermap {
 
-// An epoch and the indexes that are derived from it.
+// An epoch whose records have the indexes of client/map_indexes.h.
 struct ClusterMap::State {
-  client::VerifiedEpochPtr epoch;
-  RecordSet pool_keys{};                                           // By pool name.
-  std::map<std::string, map::Topology, std::less<>> topologies{};  // By device class, for every pool.
-  map::PrefixLengthIndex prefix_lengths{};
+  EpochState contents{};
+  std::shared_ptr<const pb::EpochDelta> delta{};  // Null unless the map was made from the delta of its epoch.
+  client::IndexSources index_sources{};
 };
 
 namespace client {
 
-// Takes time in proportion to the delta of `epoch` if that follows `previous`. Scans the daemons after a gap, and
-// when a pool uses a new device class.
-ClusterMap advance_map(const ClusterMap& previous, VerifiedEpochPtr epoch);
+// Takes time in proportion to the delta of `epoch` if that follows `previous`. Scans the daemons after a gap, after
+// a map from a store, and when a pool uses a new device class.
+ClusterMap advance_map(const ClusterMap& previous, const VerifiedEpochPtr& epoch);
 
-// Whether `epoch` has a delta that starts at `previous`.
-bool is_successor(const ClusterMap& previous, const VerifiedEpoch& epoch);
+// `contents` must have its indexes, as an epoch from an agent's store does. `delta` is the one that led to it.
+ClusterMap make_map(EpochState contents, std::optional<pb::EpochDelta> delta = std::nullopt);
+
+// Whether `map` has a delta that starts at `previous`.
+bool is_successor(const ClusterMap& previous, const ClusterMap& map);
 
 template <typename T>
 T get_value_or_throw(Result<T> result) {

@@ -17,8 +17,8 @@ void PastMaps::record_map(const ClusterMap& map) {
   if (checkpoints_.size() >= 2) {
     // The newest map remains if it is the first, borders a gap or ends an interval.
     const ClusterMap& newest = checkpoints_.back();
-    const bool is_checkpoint = !newest.get_state().epoch->delta || !is_successor(newest, *map.get_state().epoch) ||
-                               newest.get_epoch() % kCheckpointInterval == 0;
+    const bool is_checkpoint =
+        !newest.get_state().delta || !is_successor(newest, map) || newest.get_epoch() % kCheckpointInterval == 0;
     if (!is_checkpoint) checkpoints_.pop_back();
   }
   checkpoints_.push_back(map);
@@ -62,7 +62,7 @@ std::optional<Result<ClusterMap>> PastMaps::advance_request(Request& request) {
                    fmt::format("epoch {} needs the delta of epoch {}, which the cluster no longer retains",
                                request.epoch, answer.key())};
     }
-    VerifiedEpoch next{map.get_state().epoch->state, std::move(answer.mapped())};
+    VerifiedEpoch next{map.get_state().contents, std::move(answer.mapped())};
     if (const Status status = apply_delta(next.state, *next.delta); !status) return status.error();
     map = advance_map(map, std::make_shared<VerifiedEpoch>(std::move(next)));
   }

@@ -33,6 +33,12 @@ void PrefixLengthIndex::count_record(std::string_view key, int change) {
   if (range) counts_[range->network.is_ipv6][range->prefix_length] += change;
 }
 
+bool PrefixLengthIndex::has_same_lengths(const PrefixLengthIndex& other) const {
+  const auto is_equivalent = [](int left, int right) { return (left > 0) == (right > 0); };
+  return std::ranges::equal(counts_[0], other.counts_[0], is_equivalent) &&
+         std::ranges::equal(counts_[1], other.counts_[1], is_equivalent);
+}
+
 bool is_address_blocklisted(const RecordReader& records, const IpAddress& address, const PrefixLengthIndex* index) {
   for (uint32_t prefix_length = 0; prefix_length <= address.get_bit_count(); ++prefix_length) {
     if (index != nullptr && !index->has_entries(address.is_ipv6, prefix_length)) continue;

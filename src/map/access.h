@@ -26,6 +26,8 @@ class PrefixLengthIndex {
   // `change` is 1 for a new record and -1 for a deleted one. Ignores a key that is not that of an address entry.
   void count_record(std::string_view key, int change);
   bool has_entries(bool is_ipv6, uint32_t prefix_length) const { return counts_[is_ipv6][prefix_length] > 0; }
+  // True if has_entries() has the same results.
+  bool has_same_lengths(const PrefixLengthIndex& other) const;
 
  private:
   std::array<std::array<int, 129>, 2> counts_{};

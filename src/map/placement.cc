@@ -15,7 +15,7 @@ namespace {
 // Selects the daemons of one PG, each in another failure domain.
 class Selector {
  public:
-  Selector(const Topology& topology, const fb::Pool& pool, uint32_t pg)
+  Selector(const TopologyView& topology, const fb::Pool& pool, uint32_t pg)
       : ranking_(topology),
         domain_type_(pool.failure_domain()),
         is_erasure_(pool.erasure_k() > 0),
@@ -129,7 +129,7 @@ Error make_pool_error(ErrorCode code, const fb::Pool& pool, const std::string& p
   return {.code = code, .message = "pool " + std::string(to_view(pool.name())) + " has " + problem};
 }
 
-Status check_arguments(const Topology& topology, const fb::Pool& pool, uint32_t pg) {
+Status check_arguments(const TopologyView& topology, const fb::Pool& pool, uint32_t pg) {
   if (pool.placement_version() != kPlacementVersion) {
     return make_pool_error(ErrorCode::kUnsupportedVersion, pool,
                            "the unsupported placement_version " + std::to_string(pool.placement_version()));
@@ -172,12 +172,13 @@ uint32_t compute_pg(std::string_view object_name, uint32_t pg_count) {
   return static_cast<uint32_t>(pg < pg_count ? pg : pg & (mask >> 1));
 }
 
-Result<DaemonList> select_daemons(const Topology& topology, const fb::Pool& pool, uint32_t pg) {
+Result<DaemonList> select_daemons(const TopologyView& topology, const fb::Pool& pool, uint32_t pg) {
   if (const Status status = check_arguments(topology, pool, pg); !status) return status.error();
   return Selector(topology, pool, pg).select_remaining().daemons;
 }
 
-Result<Placement> locate_pg(const RecordReader& records, const Topology& topology, const fb::Pool& pool, uint32_t pg) {
+Result<Placement> locate_pg(const RecordReader& records, const TopologyView& topology, const fb::Pool& pool,
+                            uint32_t pg) {
   if (const Status status = check_arguments(topology, pool, pg); !status) return status.error();
   Selector selector(topology, pool, pg);
   if (const Status status = pin_override(selector, records, pool, pg); !status) return status.error();

@@ -31,10 +31,11 @@ uint32_t compute_pg(std::string_view object_name, uint32_t pg_count);
 
 // Returns the daemons of `pg` without an override. `topology` must be that of the pool's device class.
 // Errors: `unsupported_version`, `malformed_record`, `invalid_argument`.
-Result<DaemonList> select_daemons(const Topology& topology, const fb::Pool& pool, uint32_t pg);
+Result<DaemonList> select_daemons(const TopologyView& topology, const fb::Pool& pool, uint32_t pg);
 
 // As select_daemons, with the override and the daemons' states in `records`. A daemon of an override that is out or
 // has weight 0 is replaced by a selected one.
-Result<Placement> locate_pg(const RecordReader& records, const Topology& topology, const fb::Pool& pool, uint32_t pg);
+Result<Placement> locate_pg(const RecordReader& records, const TopologyView& topology, const fb::Pool& pool,
+                            uint32_t pg);
 
 }  // namespace clustermap::map

@@ -11,31 +11,26 @@ namespace {
 
 using Hosts = std::span<const Topology::Host>;
 
-Hosts get_bucket_hosts(const Topology& topology, size_t bucket_index) {
-  const auto& bucket = topology.get_buckets()[bucket_index];
-  return bucket ? Hosts(*bucket) : Hosts();
-}
-
 bool contains_equal_host(Hosts hosts, const Topology::Host& host) {
   const auto get_hash = [](const Topology::Host& other) { return other.item.hash; };
   const auto other = std::ranges::lower_bound(hosts, host.item.hash, {}, get_hash);
   return other != hosts.end() && other->item == host.item && other->rack_hash == host.rack_hash &&
-         *other->daemons == *host.daemons;
+         std::ranges::equal(other->daemons, host.daemons);
 }
 
 }  // namespace
 
-PlacementFilter::PlacementFilter(const Topology& previous, const Topology& current) {
+PlacementFilter::PlacementFilter(const TopologyView& previous, const TopologyView& current) {
   for (size_t index = 0; index < current.get_buckets().size(); ++index) {
-    const Hosts previous_hosts = get_bucket_hosts(previous, index);
-    const Hosts current_hosts = get_bucket_hosts(current, index);
+    const Hosts previous_hosts = previous.get_buckets()[index];
+    const Hosts current_hosts = current.get_buckets()[index];
     for (const Topology::Host& host : previous_hosts) {
       if (!contains_equal_host(current_hosts, host)) changed_hosts_.push_back(host.item);
     }
     for (const Topology::Host& host : current_hosts) {
       if (!contains_equal_host(previous_hosts, host)) {
         changed_hosts_.push_back(host.item);
-      } else if (host.in_count == host.daemons->size()) {
+      } else if (host.in_count == host.daemons.size()) {
         unchanged_hosts_.push_back(&host);
       }
     }

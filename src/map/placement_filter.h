@@ -11,7 +11,7 @@ namespace clustermap::map {
 class PlacementFilter {
  public:
   // `current` must outlive the filter and stay unchanged.
-  PlacementFilter(const Topology& previous, const Topology& current);
+  PlacementFilter(const TopologyView& previous, const TopologyView& current);
 
   // If false, select_daemons() has the same result on both topologies. So has locate_pg(), unless the override of `pg`
   // or a daemon in it changed.

@@ -22,12 +22,12 @@ RankedDaemon rank_daemon(uint64_t seed, const Topology::Daemon& daemon) {
 // distributed as a score over the weight that is in, and marking a daemon out changes only the PGs that it held.
 uint64_t compute_host_score(uint64_t seed, const Topology::Host& host, bool skips_out) {
   uint64_t score = compute_score(seed, host.item.hash, host.item.weight);
-  if (!skips_out || host.in_count == host.daemons->size()) return score;
+  if (!skips_out || host.in_count == host.daemons.size()) return score;
   if (host.in_count == 0) return kNoScore;
 
   const RankedDaemon selected = rank_daemon(seed, select_host_daemon(seed, host, /*skips_out=*/true));
   std::vector<RankedDaemon> skipped_daemons;
-  for (const Topology::Daemon& daemon : *host.daemons) {
+  for (const Topology::Daemon& daemon : host.daemons) {
     if (daemon.is_in) continue;
     if (const RankedDaemon ranked = rank_daemon(seed, daemon); ranked < selected) skipped_daemons.push_back(ranked);
   }
@@ -54,10 +54,10 @@ Candidate* find_minimum(std::span<Candidate> candidates) {
 
 const Topology::Daemon& select_host_daemon(uint64_t seed, const Topology::Host& host, bool skips_out) {
   // The two lowest bounds usually decide, and finding them takes no unpredictable branch.
-  const Topology::Daemon* first = host.daemons->data();
+  const Topology::Daemon* first = host.daemons.data();
   uint64_t first_bound = kNoScore;
   uint64_t second_bound = kNoScore;
-  for (const Topology::Daemon& daemon : *host.daemons) {
+  for (const Topology::Daemon& daemon : host.daemons) {
     if (skips_out && !daemon.is_in) continue;
     const uint64_t bound = compute_score_bound(seed, daemon.item);
     first = __builtin_unpredictable(bound < first_bound) ? &daemon : first;
@@ -66,7 +66,7 @@ const Topology::Daemon& select_host_daemon(uint64_t seed, const Topology::Host& 
   }
   RankedDaemon best = rank_daemon(seed, *first);
   if (best.first < second_bound) return *first;
-  for (const Topology::Daemon& daemon : *host.daemons) {
+  for (const Topology::Daemon& daemon : host.daemons) {
     if (daemon.is_in || !skips_out) best = std::min(best, rank_daemon(seed, daemon));
   }
   return *best.second;
@@ -101,9 +101,8 @@ void HostRanking::raise_limit(uint64_t factor) {
   const uint64_t max_bits = compute_max_bits(limit, topology_.get_inverse_weight_bound());
   Candidate* end = candidates_.get();
   for (const auto& bucket : topology_.get_buckets()) {
-    if (!bucket) continue;
 #pragma unroll 4
-    for (const Topology::Host& host : *bucket) {
+    for (const Topology::Host& host : bucket) {
       if (draw_bits(seed, host.item.hash) > max_bits) [[likely]]
         continue;
       if (compute_score_bound(seed, host.item) < limit) {

@@ -26,7 +26,7 @@ const Topology::Daemon& select_host_daemon(uint64_t seed, const Topology::Host& 
 // when they are exhausted.
 class HostRanking {
  public:
-  explicit HostRanking(const Topology& topology)
+  explicit HostRanking(const TopologyView& topology)
       : topology_(topology), candidates_(std::make_unique_for_overwrite<Candidate[]>(topology.get_host_count())) {}
 
   // Starts a ranking. `selection_count` estimates the number of hosts that will be taken, and affects only the speed.
@@ -38,7 +38,7 @@ class HostRanking {
  private:
   void raise_limit(uint64_t factor);
 
-  const Topology& topology_;
+  const TopologyView& topology_;
   std::unique_ptr<Candidate[]> candidates_;
   std::span<Candidate> scored_;  // Includes every host whose score is less than score_limit_.
   uint64_t score_limit_ = 0;

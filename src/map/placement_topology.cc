@@ -13,16 +13,14 @@ namespace {
 // About 1 EiB. Larger weights are clamped, so a host's sum cannot overflow.
 constexpr uint64_t kMaxDaemonWeight = uint64_t{1} << 40;
 
-// Copy-on-write: returns a vector that no other topology shares.
-template <typename Vector>
-Vector& make_exclusive(std::shared_ptr<Vector>& pointer) {
-  if (pointer.use_count() != 1) pointer = pointer ? std::make_shared<Vector>(*pointer) : std::make_shared<Vector>();
+// Copy-on-write: returns an object that no other topology shares.
+template <typename T>
+T& make_exclusive(std::shared_ptr<T>& pointer) {
+  if (pointer.use_count() != 1) pointer = pointer ? std::make_shared<T>(*pointer) : std::make_shared<T>();
   // Orders the caller's writes after the reads of a thread that has just released its copy.
   std::atomic_thread_fence(std::memory_order_acquire);
   return *pointer;
 }
-
-std::pair<uint64_t, uint64_t> get_sort_key(const Topology::Host& host) { return {host.item.hash, host.rack_hash}; }
 
 }  // namespace
 
@@ -35,7 +33,18 @@ struct Topology::Entry {
   bool operator==(const Entry&) const = default;
 };
 
-Topology::Topology(const RecordReader& records, std::string_view device_class) : device_class_(device_class) {
+TopologyView TopologyView::relocate_view(std::span<const char> device_class, const Buckets& buckets) const {
+  TopologyView view = *this;
+  view.device_class_ = device_class;
+  view.buckets_ = buckets;
+  return view;
+}
+
+Topology::Topology(std::string_view device_class) : device_class_storage_(std::make_shared<std::string>(device_class)) {
+  device_class_ = std::span(*device_class_storage_);
+}
+
+Topology::Topology(const RecordReader& records, std::string_view device_class) : Topology(device_class) {
   records.scan_records(kDaemonPrefix, kDaemonPrefix, [this](std::string_view, std::string_view value) {
     update_daemon(nullptr, decode_record<fb::Daemon>(value));
     return true;
@@ -50,11 +59,10 @@ void Topology::update_daemon(const fb::Daemon* previous, const fb::Daemon* curre
   if (current_entry) update_host(*current_entry, /*is_insertion=*/true);
 }
 
-size_t Topology::count_domains(fb::FailureDomain type) const {
+size_t TopologyView::count_domains(fb::FailureDomain type) const {
   std::vector<uint64_t> domains;
   for (const auto& bucket : buckets_) {
-    if (!bucket) continue;
-    for (const Host& host : *bucket) {
+    for (const Host& host : bucket) {
       if (host.in_count > 0) domains.push_back(host.get_domain(type));
     }
   }
@@ -64,7 +72,7 @@ size_t Topology::count_domains(fb::FailureDomain type) const {
 
 std::optional<Topology::Entry> Topology::make_entry(const fb::Daemon* daemon) const {
   if (daemon == nullptr || daemon->weight() == 0) return std::nullopt;
-  if (!device_class_.empty() && to_view(daemon->device_class()) != device_class_) return std::nullopt;
+  if (!get_device_class().empty() && to_view(daemon->device_class()) != get_device_class()) return std::nullopt;
   const Item item = make_item(derive_hash(0, daemon->id()), std::min(daemon->weight(), kMaxDaemonWeight));
   return Entry{.host_hash = hash_name(to_view(daemon->host())),
                .rack_hash = hash_name(to_view(daemon->rack())),
@@ -72,15 +80,18 @@ std::optional<Topology::Entry> Topology::make_entry(const fb::Daemon* daemon) co
 }
 
 void Topology::update_host(const Entry& entry, bool is_insertion) {
-  auto& hosts = make_exclusive(buckets_[entry.host_hash >> (64 - kBucketBitCount)]);
-  const Host empty_host{.item = {.hash = entry.host_hash}, .rack_hash = entry.rack_hash, .daemons = nullptr};
-  auto host = std::ranges::lower_bound(hosts, get_sort_key(empty_host), {}, get_sort_key);
-  if (host == hosts.end() || get_sort_key(*host) != get_sort_key(empty_host)) {
+  const size_t bucket_index = entry.host_hash >> (64 - kBucketBitCount);
+  auto& [hosts, host_daemons] = make_exclusive(bucket_storage_[bucket_index]);
+  const Host empty_host{.item = {.hash = entry.host_hash}, .rack_hash = entry.rack_hash};
+  auto host = std::ranges::lower_bound(hosts, empty_host.get_sort_key(), {}, &Host::get_sort_key);
+  const ptrdiff_t host_index = host - hosts.begin();
+  if (host == hosts.end() || host->get_sort_key() != empty_host.get_sort_key()) {
     host = hosts.insert(host, empty_host);
+    host_daemons.emplace(host_daemons.begin() + host_index);
     ++host_count_;
   }
 
-  auto& daemons = make_exclusive(host->daemons);
+  auto& daemons = make_exclusive(host_daemons[host_index]);
   uint64_t weight = host->item.weight;
   if (is_insertion) {
     daemons.insert(std::ranges::lower_bound(daemons, entry.daemon.id, {}, &Daemon::id), entry.daemon);
@@ -93,13 +104,17 @@ void Topology::update_host(const Entry& entry, bool is_insertion) {
   }
 
   total_weight_ += weight - host->item.weight;
+  daemon_count_ += daemons.size() - host->daemons.size();
   if (daemons.empty()) {
     hosts.erase(host);
+    host_daemons.erase(host_daemons.begin() + host_index);
     --host_count_;
   } else {
+    host->daemons = std::span<const Daemon>(daemons);
     host->item = make_item(entry.host_hash, weight);
     inverse_weight_bound_ = std::min(inverse_weight_bound_, host->item.inverse_weight);
   }
+  buckets_[bucket_index] = std::span<const Host>(hosts);
 }
 
 }  // namespace clustermap::map

@@ -8,13 +8,14 @@
 
 #include "base/ids.h"
 #include "base/record_reader.h"
+#include "base/relative_span.h"
 #include "map/records_generated.h"
 
 namespace clustermap::map {
 
 // The daemons of one device class with nonzero weight, grouped by host. An empty device class selects every daemon.
-// Placement does not depend on the order of updates. A copy takes constant time and is unaffected by later updates.
-class Topology {
+// A view owns no memory and holds no address, so it can be part of the shared store, whose layout includes it.
+class TopologyView {
  public:
   // A candidate in rendezvous hashing.
   struct Item {
@@ -36,17 +37,46 @@ class Topology {
     Item item;  // The weight includes the daemons that are out.
     uint64_t rack_hash = 0;
     uint32_t in_count = 0;
-    std::shared_ptr<std::vector<Daemon>> daemons;  // Ordered by id.
+    RelativeSpan<Daemon> daemons;  // Ordered by id.
 
     uint64_t get_domain(fb::FailureDomain type) const {
       return type == fb::FailureDomain::Rack ? rack_hash : item.hash;
     }
+    std::pair<uint64_t, uint64_t> get_sort_key() const { return {item.hash, rack_hash}; }
   };
-  // Hosts in hash order, partitioned so that an update copies one bucket. A bucket may be null.
+  // Hosts in hash order, partitioned so that an update copies one bucket.
   static constexpr unsigned kBucketBitCount = 4;
-  using Buckets = std::array<std::shared_ptr<std::vector<Host>>, 1U << kBucketBitCount>;
+  using Buckets = std::array<RelativeSpan<Host>, 1U << kBucketBitCount>;
 
-  explicit Topology(std::string_view device_class = {}) : device_class_(device_class) {}
+  // Counts the failure domains with a daemon that is in. A pool with a larger size gets incomplete placements.
+  size_t count_domains(fb::FailureDomain type) const;
+  std::string_view get_device_class() const { return {device_class_.data(), device_class_.size()}; }
+  const Buckets& get_buckets() const { return buckets_; }
+  size_t get_host_count() const { return host_count_; }
+  size_t get_daemon_count() const { return daemon_count_; }
+  uint64_t get_total_weight() const { return total_weight_; }
+  // No host has a lower inverse weight.
+  uint64_t get_inverse_weight_bound() const { return inverse_weight_bound_; }
+
+  // Returns an equal view that refers to the given copies.
+  TopologyView relocate_view(std::span<const char> device_class, const Buckets& buckets) const;
+
+ private:
+  friend class Topology;
+
+  RelativeSpan<char> device_class_;
+  Buckets buckets_;
+  size_t host_count_ = 0;
+  size_t daemon_count_ = 0;
+  uint64_t total_weight_ = 0;
+  uint64_t inverse_weight_bound_ = UINT64_MAX;
+};
+
+// Owns what its view refers to. Placement does not depend on the order of updates. A copy takes constant time and is
+// unaffected by later updates.
+class Topology : public TopologyView {
+ public:
+  explicit Topology(std::string_view device_class = {});
   // Scans all daemon records and skips the malformed ones.
   Topology(const RecordReader& records, std::string_view device_class);
 
@@ -55,26 +85,18 @@ class Topology {
   // `previous` is the record that was last added for this daemon. Null means that there is no record.
   void update_daemon(const fb::Daemon* previous, const fb::Daemon* current);
 
-  // Counts the failure domains with a daemon that is in. A pool with a larger size gets incomplete placements.
-  size_t count_domains(fb::FailureDomain type) const;
-  const std::string& get_device_class() const { return device_class_; }
-  const Buckets& get_buckets() const { return buckets_; }
-  size_t get_host_count() const { return host_count_; }
-  uint64_t get_total_weight() const { return total_weight_; }
-  // No host has a lower inverse weight.
-  uint64_t get_inverse_weight_bound() const { return inverse_weight_bound_; }
-
  private:
   struct Entry;
+  struct BucketStorage {
+    std::vector<Host> hosts;
+    std::vector<std::shared_ptr<std::vector<Daemon>>> daemons;  // Of the host with the same index.
+  };
 
   std::optional<Entry> make_entry(const fb::Daemon* daemon) const;
   void update_host(const Entry& entry, bool is_insertion);
 
-  std::string device_class_;
-  Buckets buckets_;
-  size_t host_count_ = 0;
-  uint64_t total_weight_ = 0;
-  uint64_t inverse_weight_bound_ = UINT64_MAX;
+  std::shared_ptr<const std::string> device_class_storage_;
+  std::array<std::shared_ptr<BucketStorage>, std::tuple_size_v<Buckets>> bucket_storage_;
 };
 
 }  // namespace clustermap::map

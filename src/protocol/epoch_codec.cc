@@ -11,19 +11,6 @@ constexpr size_t kTargetChunkBytes = 256 << 10;
 
 using DigestList = google::protobuf::RepeatedPtrField<std::string>;
 
-std::optional<std::string_view> get_value(const pb::Write& write) {
-  if (!write.has_value()) return std::nullopt;
-  return write.value();
-}
-
-void set_record(RecordSet& records, std::string_view key, std::optional<std::string_view> value) {
-  if (value) {
-    records.put_record(key, *value);
-  } else {
-    records.delete_record(key);
-  }
-}
-
 bool is_omitted(SectionMask sections, size_t section_index) {
   return (sections & to_mask(static_cast<Section>(section_index))) == 0;
 }
@@ -53,7 +40,9 @@ Status verify_hash(const EpochState& state) {
 }  // namespace
 
 void apply_writes(RecordSet& records, const Writes& writes) {
-  for (const pb::Write& write : writes) set_record(records, write.key(), get_value(write));
+  for (const pb::Write& write : writes) {
+    write.has_value() ? records.put_record(write.key(), write.value()) : records.delete_record(write.key());
+  }
 }
 
 void add_write(Writes& writes, std::string_view key, std::optional<std::string_view> value) {
@@ -70,22 +59,11 @@ Status apply_delta(EpochState& state, const pb::EpochDelta& delta) {
     return Error{ErrorCode::kHashMismatch,
                  fmt::format("parent_hash of epoch {} is not the hash of epoch {}", delta.epoch(), state.epoch)};
   }
-  // Keeping the previous values is cheaper than keeping a copy of the records, which would copy every changed node.
-  std::vector<std::optional<std::string>> previous_values;
-  previous_values.reserve(delta.writes_size());
-  for (const pb::Write& write : delta.writes()) {
-    previous_values.emplace_back(state.records.find_record(write.key()));
-    set_record(state.records, write.key(), get_value(write));
-  }
-  EpochState next_state = make_state(delta, state.sections, state.records);
+  RecordSet records = state.records;
+  apply_writes(records, delta.writes());
+  EpochState next_state = make_state(delta, state.sections, std::move(records));
   Status status = verify_hash(next_state);
-  if (status) {
-    state = std::move(next_state);
-  } else {
-    for (int index = delta.writes_size() - 1; index >= 0; --index) {
-      set_record(state.records, delta.writes(index).key(), previous_values[index]);
-    }
-  }
+  if (status) state = std::move(next_state);
   return status;
 }
 

@@ -1,1 +1,1 @@
-add_clustermap_library(records USES base os LINKS OpenSSL::Crypto)
+add_clustermap_library(records USES base os LINKS OpenSSL::Crypto fmt::fmt)

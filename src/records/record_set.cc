@@ -1,60 +1,42 @@
-// A copy-on-write B+ tree. Nodes are removed when empty and never merged, so there is at most one leaf per record.
 #include "records/record_set.h"
 
 #include <algorithm>
-#include <atomic>
 #include <bit>
+#include <numeric>
 #include <utility>
-#include <vector>
+
+#include "records/record_tree.h"
 
 namespace clustermap {
 namespace {
 
+using record_tree::Cursor;
+using record_tree::Editor;
+using record_tree::Record;
+
 static_assert(std::endian::native == std::endian::little, "hashes and frames store integers in native byte order");
 
-constexpr size_t kMaxNodeEntries = 32;
+// A record's header, its padding and its share of the nodes, on average.
+constexpr size_t kRecordOverheadBytes = 32;
+// An upper bound of the same, after a compaction.
+constexpr size_t kMaxRecordOverheadBytes = 40;
+// A compaction starts when the garbage reaches 50 to 100% of the contents, or of this.
+constexpr size_t kMinGarbageBytes = 4 << 20;
+// A compaction copies this many bytes for each byte that a change appends.
+constexpr size_t kCompactionRatio = 8;
+// Address space, not memory.
+constexpr size_t kMinCapacity = 64 << 20;
+constexpr size_t kCapacityRatio = 8;
 
-// An immutable key and value in one shared allocation. Every server process holds all records, so the count is
-// intrusive: std::shared_ptr would add 24 bytes to each.
-class Record {
- public:
-  Record(std::string_view key, std::string_view value)
-      : header_(new(::operator new(sizeof(Header) + align_size(key.size()) + value.size()))
-                    Header{1, static_cast<uint32_t>(key.size()), static_cast<uint32_t>(value.size())}) {
-    std::ranges::copy(key, get_bytes());
-    std::ranges::copy(value, get_bytes() + align_size(key.size()));
-  }
-  Record(const Record& other) : header_(other.header_) { ++header_->reference_count; }
-  Record(Record&& other) noexcept : header_(std::exchange(other.header_, nullptr)) {}
-  Record& operator=(Record other) noexcept {
-    std::swap(header_, other.header_);
-    return *this;
-  }
-  ~Record() {
-    if (header_ != nullptr && --header_->reference_count == 0) ::operator delete(header_);
-  }
+// The first bytes at which a section's keys start, in key order. The system section has every other byte.
+constexpr std::array<std::string_view, 6> kSectionBoundaries = {"a", "b", "p", "q", "t", "u"};
 
-  std::string_view get_key() const { return {get_bytes(), header_->key_size}; }
-  std::string_view get_value() const { return {get_bytes() + align_size(header_->key_size), header_->value_size}; }
-  void prefetch_key() const { __builtin_prefetch(header_); }
-  Digest compute_digest() const {
-    const std::string_view key_size(reinterpret_cast<const char*>(&header_->key_size), sizeof header_->key_size);
-    return compute_sha256({key_size, get_key(), get_value()});
-  }
+size_t get_section_index(std::string_view key) { return static_cast<size_t>(get_section(key)); }
 
- private:
-  // Followed by the key, padding and the value.
-  struct alignas(uint64_t) Header {
-    std::atomic<uint32_t> reference_count;
-    uint32_t key_size;
-    uint32_t value_size;
-  };
-
-  static size_t align_size(size_t size) { return (size + alignof(Header) - 1) / alignof(Header) * alignof(Header); }
-  char* get_bytes() const { return reinterpret_cast<char*>(header_ + 1); }
-
-  Header* header_;
-};
+Digest compute_digest(std::string_view key, std::string_view value) {
+  const auto key_size = static_cast<uint32_t>(key.size());
+  return compute_sha256({{reinterpret_cast<const char*>(&key_size), sizeof key_size}, key, value});
+}
 
 // Adds `term`, multiplied by `sign` (1 or -1), to `sum`.
 void accumulate_digest(Digest& sum, const Digest& term, int64_t sign) {
@@ -70,150 +52,240 @@ void accumulate_digest(Digest& sum, const Digest& term, int64_t sign) {
   sum = std::bit_cast<Digest>(sum_limbs);
 }
 
+void account_record(RecordSet::SectionRoot& root, std::string_view key, std::string_view value, int64_t sign) {
+  accumulate_digest(root.digest, compute_digest(key, value), sign);
+  root.record_count += sign;
+  root.byte_count += sign * (key.size() + value.size());
+}
+
 }  // namespace
 
-// A leaf has no children. In an inner node, entries[N] for N > 0 is a lower bound of the keys below children[N].
-struct RecordSet::Node {
-  std::vector<Record> entries;
-  std::vector<std::shared_ptr<Node>> children;
+// Makes one change to one section, and holds the lock of its segment meanwhile.
+class RecordSet::SectionEditor {
+ public:
+  // Ensures that the segment has room for `byte_count` bytes.
+  SectionEditor(RecordSet& records, size_t section_index, size_t byte_count)
+      : records_(records),
+        section_index_(section_index),
+        root_(records.roots_[section_index]),
+        state_(records.edit_states_[section_index]),
+        byte_count_(byte_count) {
+    if (!records.segments_) records = {};
+    if (records.is_copied_.is_set.load(std::memory_order_relaxed)) {
+      records.is_copied_.is_set.store(false, std::memory_order_relaxed);
+      for (EditState& state : records.edit_states_) state.first_exclusive = state.next_first_exclusive = 0;
+    }
+    segment_ = records.get_segment(section_index);
+    if (segment_ != nullptr) lock_ = segment_->acquire_lock();
+    if (segment_ != nullptr && segment_->has_room(byte_count)) return;
+    start_compaction();
+    continue_compaction(SIZE_MAX);
+  }
+
+  Segment& get_segment() const { return *segment_; }
+
+  // Deletes `key` if `value` is nullopt.
+  void change_record(std::string_view key, std::optional<std::string_view> value) {
+    const size_t initial_size = segment_->get_size();
+    const auto change_tree = [&](Editor editor) {
+      return value ? editor.put_record(key, *value) : editor.delete_record(key);
+    };
+    if (const Record* previous = change_tree(make_editor(*segment_, root_.tree, state_.first_exclusive))) {
+      account_record(root_, key, previous->get_value(), -1);
+    }
+    if (value) account_record(root_, key, *value, 1);
+    root_.index = 0;
+    state_.end = segment_->get_end();
+
+    if (Segment* next = get_next_segment()) {
+      next_lock_ = next->acquire_lock();
+      if (!next->has_room(byte_count_ + get_max_compacted_bytes())) {
+        // Large changes or other copies of the set have filled it.
+        start_compaction();
+      } else if (key < get_first_uncopied_key()) {
+        change_tree(make_editor(*next, state_.next_tree, state_.next_first_exclusive));
+      }
+    } else if (needs_compaction()) {
+      start_compaction();
+    } else {
+      return;
+    }
+    continue_compaction(kCompactionRatio * (segment_->get_size() - initial_size));
+  }
+
+ private:
+  static Editor make_editor(Segment& segment, SegmentOffset& tree, SegmentOffset& first_exclusive) {
+    if (first_exclusive == 0) first_exclusive = segment.get_end();
+    return {segment, tree, first_exclusive};
+  }
+
+  Segment* get_next_segment() const { return records_.segments_->next[section_index_].get(); }
+
+  std::string_view get_first_uncopied_key() const {
+    return state_.first_uncopied == 0 ? "" : segment_->get_object<Record>(state_.first_uncopied)->get_key();
+  }
+
+  size_t get_max_compacted_bytes() const {
+    return root_.byte_count + root_.record_count * kMaxRecordOverheadBytes + 2 * record_tree::kMaxChangeBytes;
+  }
+
+  bool needs_compaction() const {
+    const size_t live_bytes = root_.byte_count + root_.record_count * kRecordOverheadBytes;
+    // The limit is random, because all machines apply the same changes and would otherwise compact at the same time.
+    const size_t garbage_limit = std::max(live_bytes, kMinGarbageBytes) / 512 * (256 + segment_->get_id() % 256);
+    return segment_->get_size() > std::min(live_bytes + garbage_limit, segment_->get_capacity() / 4 * 3) ||
+           segment_->get_extents().size() > Segment::kMaxExtentCount / 2;
+  }
+
+  void start_compaction() {
+    const size_t required_bytes = get_max_compacted_bytes() + byte_count_;
+    if (required_bytes > Segment::kMaxCapacity / 2) {
+      throw std::system_error(ENOMEM, std::generic_category(), "a section of the map exceeds 16 GiB");
+    }
+    auto next =
+        std::make_shared<Segment>(std::clamp(kCapacityRatio * required_bytes, kMinCapacity, Segment::kMaxCapacity));
+    if (segment_ != nullptr && segment_->is_writable() && !segment_->get_extents().empty()) next->start_extent();
+    next_lock_ = next->acquire_lock();
+    records_.set_segments(section_index_, segment_ == nullptr ? nullptr : records_.segments_->current[section_index_],
+                          std::move(next));
+    state_.next_tree = state_.next_first_exclusive = state_.first_uncopied = 0;
+  }
+
+  // Copies at least one leaf. After the last one, replaces the segment.
+  void continue_compaction(size_t byte_count) {
+    Segment& next = *get_next_segment();
+    if (root_.tree != 0) {
+      Editor editor = make_editor(next, state_.next_tree, state_.next_first_exclusive);
+      const size_t initial_size = next.get_size();
+      for (Cursor cursor(*segment_, root_.tree, get_first_uncopied_key()); !cursor.is_at_end();) {
+        state_.first_uncopied = cursor.get_offset();
+        if (next.get_size() - initial_size > byte_count) return;
+        std::array<const Record*, record_tree::kMaxEntryCount> leaf;
+        size_t count = 0;
+        for (; count < leaf.size() && !cursor.is_at_end(); cursor.advance()) {
+          __builtin_prefetch(leaf[count++] = &cursor.get_record());
+        }
+        editor.append_leaf({leaf.data(), count});
+      }
+    }
+    root_.tree = state_.next_tree;
+    root_.index = 0;
+    state_ = {.end = next.get_end(), .first_exclusive = state_.next_first_exclusive};
+    lock_ = std::move(next_lock_);
+    if (!retained_segments_) retained_segments_ = records_.segments_;
+    records_.set_segments(section_index_, records_.segments_->next[section_index_], nullptr);
+    segment_ = &next;
+  }
+
+  RecordSet& records_;
+  size_t section_index_;
+  SectionRoot& root_;
+  EditState& state_;
+  size_t byte_count_;
+  // The arguments of the change may point into a replaced segment.
+  std::shared_ptr<const Segments> retained_segments_;
+  Segment* segment_;
+  std::unique_lock<std::mutex> lock_;
+  std::unique_lock<std::mutex> next_lock_;
 };
 
-namespace {
-
-using Node = RecordSet::Node;
-
-// A binary search would otherwise wait for one cache miss after another.
-void prefetch_keys(const Node& node) {
-  for (const Record& record : node.entries) record.prefetch_key();
+void RecordSet::set_segments(size_t section_index, std::shared_ptr<Segment> current, std::shared_ptr<Segment> next) {
+  auto segments = segments_ ? std::make_shared<Segments>(*segments_) : std::make_shared<Segments>();
+  segments->current[section_index] = std::move(current);
+  segments->next[section_index] = std::move(next);
+  segments_ = std::move(segments);
 }
-
-ptrdiff_t find_child_index(const Node& node, std::string_view key) {
-  prefetch_keys(node);
-  const auto first_bound = node.entries.begin() + 1;
-  return std::ranges::upper_bound(first_bound, node.entries.end(), key, {}, &Record::get_key) - first_bound;
-}
-
-auto find_lower_bound(auto& leaf, std::string_view key) {
-  prefetch_keys(leaf);
-  return std::ranges::lower_bound(leaf.entries, key, {}, &Record::get_key);
-}
-
-Node& make_unshared(std::shared_ptr<Node>& node) {
-  if (node.use_count() > 1) node = std::make_shared<Node>(*node);
-  // Orders the coming writes after the reads of a thread that has just released its reference.
-  std::atomic_thread_fence(std::memory_order_acquire);
-  return *node;
-}
-
-template <typename T>
-std::vector<T> take_upper_half(std::vector<T>& items) {
-  const auto middle = items.begin() + std::ssize(items) / 2;
-  std::vector<T> upper_half(std::make_move_iterator(middle), std::make_move_iterator(items.end()));
-  items.erase(middle, items.end());
-  items.shrink_to_fit();
-  return upper_half;
-}
-
-void split_child_if_full(Node& parent, ptrdiff_t child_index) {
-  Node& child = *parent.children[child_index];
-  if (child.entries.size() < kMaxNodeEntries) return;
-  auto sibling = std::make_shared<Node>(Node{take_upper_half(child.entries), take_upper_half(child.children)});
-  parent.entries.emplace(parent.entries.begin() + child_index + 1, sibling->entries.front().get_key(), "");
-  parent.children.insert(parent.children.begin() + child_index + 1, std::move(sibling));
-}
-
-// Returns the record that `record` replaces.
-std::optional<Record> insert_record(Node& node, Record record) {
-  if (node.children.empty()) {
-    const auto position = find_lower_bound(node, record.get_key());
-    if (position != node.entries.end() && position->get_key() == record.get_key()) {
-      return std::exchange(*position, std::move(record));
-    }
-    node.entries.insert(position, std::move(record));
-    return std::nullopt;
-  }
-  const ptrdiff_t child_index = find_child_index(node, record.get_key());
-  auto replaced = insert_record(make_unshared(node.children[child_index]), std::move(record));
-  split_child_if_full(node, child_index);
-  return replaced;
-}
-
-// `key` must be present.
-Record remove_record(Node& node, std::string_view key) {
-  if (node.children.empty()) {
-    const auto position = find_lower_bound(node, key);
-    Record removed = std::move(*position);
-    node.entries.erase(position);
-    return removed;
-  }
-  const ptrdiff_t child_index = find_child_index(node, key);
-  Record removed = remove_record(make_unshared(node.children[child_index]), key);
-  if (node.children[child_index]->entries.empty()) {
-    node.entries.erase(node.entries.begin() + child_index);
-    node.children.erase(node.children.begin() + child_index);
-  }
-  return removed;
-}
-
-// Returns false once `visitor` has.
-bool visit_records(const Node& node, std::string_view first_key, const auto& visitor) {
-  if (node.children.empty()) return std::all_of(find_lower_bound(node, first_key), node.entries.end(), visitor);
-  return std::all_of(node.children.begin() + find_child_index(node, first_key), node.children.end(),
-                     [&](const auto& child) { return visit_records(*child, std::exchange(first_key, {}), visitor); });
-}
-
-}  // namespace
 
 std::optional<std::string_view> RecordSet::find_record(std::string_view key) const {
-  const Node* node = root_.get();
-  if (node == nullptr) return std::nullopt;
-  while (!node->children.empty()) node = node->children[find_child_index(*node, key)].get();
-  const auto position = find_lower_bound(*node, key);
-  if (position == node->entries.end() || position->get_key() != key) return std::nullopt;
-  return position->get_value();
+  const size_t index = get_section_index(key);
+  const Segment* segment = get_segment(index);
+  const Record* record = segment == nullptr ? nullptr : record_tree::find_record(*segment, roots_[index].tree, key);
+  return record == nullptr ? std::nullopt : std::optional(record->get_value());
+}
+
+// Visits records in key order until `visit` returns false.
+template <typename Visit>
+void RecordSet::visit_records(std::string_view first_key, const Visit& visit) const {
+  for (auto boundary = std::ranges::upper_bound(kSectionBoundaries, first_key);; first_key = *boundary++) {
+    const bool is_last = boundary == kSectionBoundaries.end();
+    const size_t index = get_section_index(first_key);
+    if (const Segment* segment = get_segment(index)) {
+      for (Cursor cursor(*segment, roots_[index].tree, first_key); !cursor.is_at_end(); cursor.advance()) {
+        const Record& record = cursor.get_record();
+        if (!is_last && record.get_key().substr(0, 1) >= *boundary) break;
+        if (!visit(record)) return;
+      }
+    }
+    if (is_last) return;
+  }
 }
 
 void RecordSet::scan_records(std::string_view prefix, std::string_view first_key, const Visitor& visitor) const {
-  if (!root_) return;
-  visit_records(*root_, std::max(prefix, first_key), [&](const Record& record) {
+  visit_records(std::max(prefix, first_key), [&](const Record& record) {
     return record.get_key().starts_with(prefix) && visitor(record.get_key(), record.get_value());
   });
 }
 
 std::optional<std::string_view> RecordSet::seek_key(std::string_view key) const {
   std::optional<std::string_view> found_key;
-  scan_records("", key, [&](std::string_view record_key, std::string_view) {
-    found_key = record_key;
+  visit_records(key, [&](const Record& record) {
+    found_key = record.get_key();
     return false;
   });
   return found_key;
 }
 
 void RecordSet::put_record(std::string_view key, std::string_view value) {
-  Record record(key, value);
-  Digest& digest = digests_[static_cast<size_t>(get_section(key))];
-  accumulate_digest(digest, record.compute_digest(), 1);
-  byte_count_ += key.size() + value.size();
-  if (!root_) root_ = std::make_shared<Node>();
-  if (const auto replaced = insert_record(make_unshared(root_), std::move(record))) {
-    accumulate_digest(digest, replaced->compute_digest(), -1);
-    byte_count_ -= key.size() + replaced->get_value().size();
-  } else {
-    ++record_count_;
-  }
-  if (root_->entries.size() == kMaxNodeEntries) {
-    root_ = std::make_shared<Node>(Node{{Record("", "")}, {root_}});
-    split_child_if_full(*root_, 0);
-  }
+  const size_t byte_count = Record::get_value_offset(key.size()) + value.size() + record_tree::kMaxChangeBytes;
+  SectionEditor(*this, get_section_index(key), byte_count).change_record(key, value);
 }
 
 void RecordSet::delete_record(std::string_view key) {
   if (!find_record(key)) return;
-  const Record removed = remove_record(make_unshared(root_), key);
-  accumulate_digest(digests_[static_cast<size_t>(get_section(removed.get_key()))], removed.compute_digest(), -1);
-  byte_count_ -= removed.get_key().size() + removed.get_value().size();
-  if (--record_count_ == 0) root_.reset();
-  while (root_ && root_->children.size() == 1) root_ = std::shared_ptr(root_->children.front());
+  SectionEditor(*this, get_section_index(key), record_tree::kMaxChangeBytes).change_record(key, std::nullopt);
+}
+
+size_t RecordSet::get_record_count() const {
+  return std::transform_reduce(roots_.begin(), roots_.end(), size_t{0}, std::plus(),
+                               std::mem_fn(&SectionRoot::record_count));
+}
+
+size_t RecordSet::get_byte_count() const {
+  return std::transform_reduce(roots_.begin(), roots_.end(), size_t{0}, std::plus(),
+                               std::mem_fn(&SectionRoot::byte_count));
+}
+
+const void* RecordSet::find_index(Section section) const {
+  const auto index = static_cast<size_t>(section);
+  return roots_[index].index == 0 ? nullptr : get_segment(index)->get_object<char>(roots_[index].index);
+}
+
+void RecordSet::write_index(Section section, size_t max_byte_count, const IndexWriter& writer) {
+  const SectionEditor editor(*this, static_cast<size_t>(section), max_byte_count);
+  Segment& segment = editor.get_segment();
+  const SegmentOffset begin = segment.get_end();
+  try_restore_index(section, writer(segment));
+  segment.mark_published_tail(begin);
+}
+
+bool RecordSet::try_restore_index(Section section, const void* index) {
+  const Segment* segment = get_segment(static_cast<size_t>(section));
+  if (segment == nullptr || !segment->contains(index)) return false;
+  roots_[static_cast<size_t>(section)].index =
+      (static_cast<const char*>(index) - segment->get_base()) / Segment::kAlignment;
+  return true;
+}
+
+void RecordSet::copy_section(Section section, const RecordSet& other) {
+  const auto index = static_cast<size_t>(section);
+  if (get_segment(index) != other.get_segment(index) ||
+      (segments_ && other.segments_ && segments_->next[index] != other.segments_->next[index])) {
+    const Segments segments = other.segments_ ? *other.segments_ : Segments();
+    set_segments(index, segments.current[index], segments.next[index]);
+  }
+  roots_[index] = other.roots_[index];
+  edit_states_[index] = other.edit_states_[index];
+  is_copied_ = other.is_copied_;
 }
 
 }  // namespace clustermap

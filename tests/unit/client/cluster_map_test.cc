@@ -4,8 +4,10 @@
 
 #include "base/encoding.h"
 #include "client/map_state.h"
+#include "map/placement.h"
 #include "unit/client/epoch_builder.h"
 #include "unit/client/error_code.h"
+#include "unit/records/store_support.h"
 
 namespace clustermap::client {
 namespace {
@@ -34,12 +36,13 @@ TEST(ClusterMapTest, IncrementalIndexesMatchRebuiltOnesAndStayImmutable) {
   std::mt19937 random(1);
   EpochBuilder builder;
   std::vector<ClusterMap> maps(1);
+  std::vector<VerifiedEpochPtr> epochs = {std::make_shared<VerifiedEpoch>()};
   for (int iteration = 0; iteration < 2000; ++iteration) {
     write_random_changes(builder, random);
-    maps.push_back(advance_map(maps.back(), builder.seal_delta()));
+    maps.push_back(advance_map(maps.back(), epochs.emplace_back(builder.seal_delta())));
   }
   for (const ClusterMap& actual : maps) {
-    const ClusterMap expected = advance_map({}, actual.get_state().epoch);
+    const ClusterMap expected = advance_map({}, epochs[actual.get_epoch()]);
     for (const char* pool_name : {"0", "1", "2"}) {
       ASSERT_EQ(actual.find_pool(pool_name).has_value(), expected.find_pool(pool_name).has_value());
       if (!expected.find_pool(pool_name)) continue;
@@ -48,6 +51,48 @@ TEST(ClusterMapTest, IncrementalIndexesMatchRebuiltOnesAndStayImmutable) {
       ASSERT_EQ(location.daemons, expected_location.daemons);
       ASSERT_EQ(location.up, expected_location.up);
     }
+  }
+}
+
+// The expected placement comes from a Topology in private memory, without any index.
+void expect_correct_placement(const ClusterMap& actual, const RecordSet& records) {
+  records.scan_records(map::kPoolPrefix, {}, [&](std::string_view, std::string_view value) {
+    const fb::Pool& pool = *map::decode_record<fb::Pool>(value);
+    const Location location = actual.locate_object(pool.name()->str(), actual.get_hash());
+    const auto expected =
+        map::locate_pg(records, map::Topology(records, map::to_view(pool.device_class())), pool, location.pg);
+    EXPECT_EQ(std::tie(location.daemons, location.up), std::tie(expected->daemons, expected->up));
+    return true;
+  });
+}
+
+TEST(ClusterMapTest, MapsOfAStoreHaveTheirIndexesInEveryGenerationAndCanBeAdvanced) {
+  std::mt19937 random(2);
+  EpochBuilder builder;
+  ClusterMap written_map;
+  ClusterMap read_map;
+  StoreWriter writer;
+  std::optional<StoreReader> reader;
+  for (int iteration = 0; iteration < 6000 && !HasFailure(); ++iteration) {
+    write_random_changes(builder, random);
+    const bool is_fenced = iteration % 3 == 0;
+    builder.write_record(map::make_address_blocklist_key("192.0.2.0/24"), is_fenced ? std::optional("") : std::nullopt);
+    for (const char* key : {"t/large", "p/large", "a/large"}) {
+      if (random() % 2 == 0) builder.write_record(key, std::string(5000, 'x'));
+    }
+    const VerifiedEpochPtr epoch = builder.seal_delta();
+    if (iteration % 101 == 0) writer.revoke_generation();
+    written_map = advance_map(written_map, epoch);
+    if (writer.publish_epoch(written_map.get_state().contents) || reader->is_retired()) reader = open_reader(writer);
+
+    VerifiedEpoch successor{read_map.get_state().contents, epoch->delta};
+    read_map = make_map(*reader->open_epoch(writer.encode_roots()));
+    expect_correct_placement(read_map, epoch->state.records);
+    ASSERT_EQ(get_prefix_lengths(read_map.get_state().contents.records).has_entries(false, 24), is_fenced);
+    if (iteration % 20 != 0) continue;
+    const ClusterMap previous = make_map(successor.state);
+    ASSERT_TRUE(apply_delta(successor.state, *successor.delta));
+    expect_correct_placement(advance_map(previous, std::make_shared<VerifiedEpoch>(successor)), epoch->state.records);
   }
 }
 

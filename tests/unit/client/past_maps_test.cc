@@ -51,7 +51,7 @@ TEST_F(PastMapsTest, RebuildsConcurrentRequestsFromNearestCheckpoints) {
   EXPECT_EQ(answer_requests(), 5 + 190 + 2);
   ASSERT_EQ(results.size(), 4U);
   for (const auto& [epoch, result] : results) {
-    EXPECT_EQ(result->get_state().epoch->state.records.find_record("t/key"), std::to_string(epoch));
+    EXPECT_EQ(result->get_state().contents.records.find_record("t/key"), std::to_string(epoch));
   }
 }
 

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "os/descriptors.h"
+
+namespace clustermap {
+
+// A position in a Segment, in units of Segment::kAlignment bytes. 0 means "none".
+using SegmentOffset = uint32_t;
+
+// An append-only range of memory at a fixed address. It starts in private memory, and can move in place to sealed
+// memory files that other processes map. Errors are std::system_error.
+class Segment {
+ public:
+  // A memory file as large as the segment. It holds the bytes from `start` to the start of the next extent.
+  struct Extent {
+    uint64_t start = 0;
+    std::shared_ptr<const UniqueDescriptor> file;
+  };
+
+  static constexpr size_t kAlignment = 8;
+  static constexpr size_t kMaxCapacity = kAlignment << 32;
+  static constexpr size_t kMaxExtentCount = 8;
+
+  // Reserves address space only.
+  explicit Segment(size_t capacity);
+  // Maps another process's segment read-only.
+  Segment(size_t capacity, uint64_t id, std::span<const uint64_t> starts, std::span<const int> descriptors,
+          bool keeps_descriptors);
+
+  char* get_base() const { return memory_.get(); }
+  template <typename T>
+  T* get_object(SegmentOffset offset) const {
+    return reinterpret_cast<T*>(get_base() + size_t{offset} * kAlignment);
+  }
+  bool contains(const void* object) const {
+    return std::less_equal<const void*>()(get_base(), object) &&
+           std::less<const void*>()(object, get_base() + capacity_);
+  }
+  size_t get_capacity() const { return capacity_; }
+  bool is_writable() const { return is_writable_; }
+  // Random, and different for each list of extents.
+  uint64_t get_id() const { return id_; }
+  // Empty in private memory.
+  const std::vector<Extent>& get_extents() const { return extents_; }
+
+  // The remaining functions need this lock, because the copies of a RecordSet in different threads share a segment.
+  std::unique_lock<std::mutex> acquire_lock() { return std::unique_lock(mutex_); }
+
+  size_t get_size() const { return size_; }
+  SegmentOffset get_end() const { return static_cast<SegmentOffset>(size_ / kAlignment); }
+  bool has_room(size_t byte_count) const { return is_writable_ && size_ + byte_count + kAlignment < capacity_; }
+  // Requires has_room(`byte_count`). The bytes are zero.
+  SegmentOffset allocate_bytes(size_t byte_count);
+
+  // Declares that readers may use the bytes before `end`.
+  void mark_published(SegmentOffset end);
+  // Declares the same of the bytes from `begin` to the current end, which may follow unpublished bytes.
+  void mark_published_tail(SegmentOffset begin);
+  // Continues in a new memory file, and erases the unpublished bytes from the previous one. Copies those bytes, or all
+  // bytes for the first extent and when there are kMaxExtentCount.
+  void start_extent();
+
+ private:
+  struct Unmapper {
+    size_t byte_count;
+    void operator()(char* address) const;
+  };
+  using Mapping = std::unique_ptr<char, Unmapper>;
+
+  void erase_unpublished_bytes(char* tail, size_t tail_start) const;
+
+  Mapping memory_;
+  size_t capacity_;
+  bool is_writable_;
+  uint64_t id_;
+  std::vector<Extent> extents_;
+
+  // On a cache line that lookups do not read.
+  alignas(64) std::mutex mutex_;
+  size_t size_ = kAlignment;
+  size_t populated_size_ = 0;
+  SegmentOffset published_end_ = 0;
+  std::vector<std::pair<SegmentOffset, SegmentOffset>> published_ranges_;  // After published_end_, ascending.
+};
+
+}  // namespace clustermap
