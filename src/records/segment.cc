@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <thread>
 
 #include "base/check.h"
 #include "os/system_call.h"
@@ -17,6 +18,8 @@ namespace {
 
 // One system call allocates this much, which is also what one page fault of a reader maps.
 constexpr size_t kPopulationBytes = 64 << 10;
+constexpr size_t kMinDeferredReleaseBytes = 1 << 20;
+constexpr std::chrono::milliseconds kReleaseDelay{250};
 constexpr int kPrivateFlags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
 
 uint64_t generate_id() {
@@ -48,6 +51,16 @@ Segment::Segment(size_t capacity, uint64_t id, std::span<const uint64_t> starts,
     if (!keeps_descriptors) continue;
     const int duplicate = check_system_call(fcntl(descriptor, F_DUPFD_CLOEXEC, 0), "F_DUPFD_CLOEXEC");
     extents_.push_back({start, std::make_shared<UniqueDescriptor>(duplicate)});
+  }
+}
+
+// Whoever releases a memory file last frees its pages, which takes about 0.4 ms per MB. A thread does that, after the
+// readers have moved on, so that it delays no epoch.
+Segment::~Segment() {
+  if (!is_writable_ || extents_.empty() || size_ < kMinDeferredReleaseBytes) return;
+  try {
+    std::thread([memory = std::move(memory_), extents = std::move(extents_)] { std::this_thread::sleep_for(kReleaseDelay); }).detach();
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): this thread has then released the memory.
   }
 }
 

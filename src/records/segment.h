@@ -32,6 +32,7 @@ class Segment {
   // Maps another process's segment read-only.
   Segment(size_t capacity, uint64_t id, std::span<const uint64_t> starts, std::span<const int> descriptors,
           bool keeps_descriptors);
+  ~Segment();
 
   char* get_base() const { return memory_.get(); }
   template <typename T>
