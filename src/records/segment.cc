@@ -59,7 +59,9 @@ Segment::Segment(size_t capacity, uint64_t id, std::span<const uint64_t> starts,
 Segment::~Segment() {
   if (!is_writable_ || extents_.empty() || size_ < kMinDeferredReleaseBytes) return;
   try {
-    std::thread([memory = std::move(memory_), extents = std::move(extents_)] { std::this_thread::sleep_for(kReleaseDelay); }).detach();
+    std::thread([memory = std::move(memory_), extents = std::move(extents_)] {
+      std::this_thread::sleep_for(kReleaseDelay);
+    }).detach();
   } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): this thread has then released the memory.
   }
 }
