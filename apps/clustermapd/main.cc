@@ -6,6 +6,7 @@
 #include <iostream>
 #include <nlohmann/json.hpp>
 
+#include "agent_command.h"
 #include "base/encoding.h"
 #include "certificate_commands.h"
 #include "certificates.h"
@@ -54,6 +55,7 @@ class CommandLine {
     });
     add_setup_commands();
     add_server_commands();
+    add_agent_command(app_);
     add_admin_commands();
     add_backup_commands();
     add_child_commands();

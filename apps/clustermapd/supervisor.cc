@@ -29,20 +29,6 @@ std::string describe_exit(int wait_status) {
   return fmt::format("exit_status={}", WEXITSTATUS(wait_status));
 }
 
-// The readiness message of sd_notify(3), so that `systemctl start` fails for a bad configuration.
-void notify_service_manager() {
-  const char* path = std::getenv("NOTIFY_SOCKET");
-  if (path == nullptr) return;
-  sockaddr_un address{.sun_family = AF_UNIX};
-  const size_t path_size = std::string_view(path).copy(address.sun_path, sizeof address.sun_path);
-  if (address.sun_path[0] == '@') address.sun_path[0] = '\0';
-  constexpr std::string_view kMessage = "READY=1";
-  const int descriptor = socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
-  sendto(descriptor, kMessage.data(), kMessage.size(), 0, reinterpret_cast<const sockaddr*>(&address),
-         offsetof(sockaddr_un, sun_path) + path_size);
-  close(descriptor);
-}
-
 class Supervisor {
  public:
   explicit Supervisor(std::filesystem::path restart_counts_file)
@@ -124,6 +110,19 @@ class Supervisor {
 };
 
 }  // namespace
+
+void notify_service_manager() {
+  const char* path = std::getenv("NOTIFY_SOCKET");
+  if (path == nullptr) return;
+  sockaddr_un address{.sun_family = AF_UNIX};
+  const size_t path_size = std::string_view(path).copy(address.sun_path, sizeof address.sun_path);
+  if (address.sun_path[0] == '@') address.sun_path[0] = '\0';
+  constexpr std::string_view kMessage = "READY=1";
+  const int descriptor = socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
+  sendto(descriptor, kMessage.data(), kMessage.size(), 0, reinterpret_cast<const sockaddr*>(&address),
+         offsetof(sockaddr_un, sun_path) + path_size);
+  close(descriptor);
+}
 
 void supervise_children(const std::vector<ChildSpecification>& specifications,
                         const std::filesystem::path& restart_counts_file) {

@@ -46,7 +46,7 @@ class AttachmentListener {
   // is_connected() has become true, or is_stale() or get_clock_offset() may have changed.
   virtual void handle_store_change() = 0;
   // After set_epoch_notifications(true): the newest epoch, and then each later one. `roots` locates it in the last
-  // generation, for StoreReader::open_epoch(). `delta` has keys but no values; it is nullptr in the first call and
+  // generation, for StoreReader::open_epoch(). `delta` is nullptr in the first call and
   // after skipped epochs. An error closes the connection.
   virtual Status handle_epoch(std::string_view roots, const pb::EpochDelta* delta) = 0;
   // A connection or an attempt has ended; the attachment retries with backoff whatever the cause. From here on,

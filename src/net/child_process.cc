@@ -16,6 +16,8 @@ namespace {
 struct ChildSetup {
   pid_t parent_id;
   int descriptor;
+  int error_descriptor;
+  const char* program;
   char* const* arguments;
 };
 
@@ -24,24 +26,28 @@ int execute_child(void* setup_pointer) {
   const ChildSetup& setup = *static_cast<ChildSetup*>(setup_pointer);
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != setup.parent_id) return 1;
+  if (setup.error_descriptor >= 0) dup2(setup.error_descriptor, STDERR_FILENO);
   int first_closed_descriptor = ChildProcess::kInheritedDescriptor;
   if (setup.descriptor >= 0) {
     fcntl(dup2(setup.descriptor, ChildProcess::kInheritedDescriptor), F_SETFD, 0);
     ++first_closed_descriptor;
   }
   closefrom(first_closed_descriptor);
-  execv("/proc/self/exe", setup.arguments);
+  execv(setup.program, setup.arguments);
   return 127;
 }
 
 }  // namespace
 
 ChildProcess::ChildProcess(EventLoop& loop, const std::vector<std::string>& arguments, int descriptor,
-                           ExitHandler on_exit) {
-  std::vector<char*> argument_pointers{program_invocation_name};
+                           ExitHandler on_exit, const Options& options) {
+  const bool is_own_program = options.program.empty();
+  std::vector<char*> argument_pointers{is_own_program ? program_invocation_name
+                                                      : const_cast<char*>(options.program.c_str())};
   for (const std::string& argument : arguments) argument_pointers.push_back(const_cast<char*>(argument.c_str()));
   argument_pointers.push_back(nullptr);
-  ChildSetup setup{getpid(), descriptor, argument_pointers.data()};
+  ChildSetup setup{getpid(), descriptor, options.error_descriptor,
+                   is_own_program ? "/proc/self/exe" : options.program.c_str(), argument_pointers.data()};
   std::vector<char> stack(64 << 10);
   process_id_ = clone(execute_child, stack.data() + stack.size(), CLONE_VM | CLONE_VFORK | CLONE_PIDFD | SIGCHLD,
                       &setup, &process_descriptor_);

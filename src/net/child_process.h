@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <filesystem>
 #include <functional>
 #include <optional>
 #include <string>
@@ -11,17 +12,25 @@
 
 namespace clustermap::net {
 
-// Another process of the running executable, even if its file has been replaced. The child is killed when this object
-// is destroyed or this process ends. The destructor waits for a live child; to avoid that, send SIGKILL and wait for
-// `on_exit`.
+// Another process, by default of the running executable, even if its file has been replaced. The child is killed when
+// this object is destroyed or this process ends. The destructor waits for a live child; to avoid that, send SIGKILL and
+// wait for `on_exit`.
 class ChildProcess {
  public:
   static constexpr int kInheritedDescriptor = 3;
   using ExitHandler = std::function<void(int wait_status)>;
 
+  struct Options {
+    std::filesystem::path program{};  // Empty for the running executable.
+    int error_descriptor = -1;        // Unless -1, the child's standard error.
+  };
+
   // `arguments` follow the program name. `descriptor`, unless -1, becomes the child's kInheritedDescriptor and stays
   // open in this process.
-  ChildProcess(EventLoop& loop, const std::vector<std::string>& arguments, int descriptor, ExitHandler on_exit);
+  ChildProcess(EventLoop& loop, const std::vector<std::string>& arguments, int descriptor, ExitHandler on_exit,
+               const Options& options);
+  ChildProcess(EventLoop& loop, const std::vector<std::string>& arguments, int descriptor, ExitHandler on_exit)
+      : ChildProcess(loop, arguments, descriptor, std::move(on_exit), Options()) {}
   ChildProcess(const ChildProcess&) = delete;
   ~ChildProcess();
 

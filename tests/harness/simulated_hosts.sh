@@ -20,15 +20,21 @@ chown() { test -e "$2"; }
 
 apt-get() {
   [[ $1 == install && $PWD == "$HOSTS_DIRECTORY"/* ]] || return 0
-  mkdir -p member relay
+  mkdir -p member relay agent
   ln -sf "$(<"${!#}")" clustermapd
   [[ ! -e pid ]] || systemctl restart "$(<unit)"
 }
 
 start_unit() {
-  local subcommand=run
-  [[ $1 == clustermap-member ]] || subcommand=relay
-  setsid ./clustermapd "$subcommand" --config "${1#clustermap-}/config.toml" </dev/null >>log 2>&1 &
+  local arguments=(run --config member/config.toml)
+  case $1 in
+    clustermap-relay) arguments=(relay --config relay/config.toml) ;;
+    clustermap-agent)
+      arguments=(agent --config agent/client.toml --key agent/key.pem --state-dir agent --socket agent/agent.sock
+        --host "$(sed -n 's/^AGENT_HOST=//p' agent/environment)")
+      ;;
+  esac
+  setsid ./clustermapd "${arguments[@]}" </dev/null >>log 2>&1 &
   echo $! >pid
   echo "$1" >unit
 }

@@ -16,6 +16,7 @@ from clustermap.subscriber import Credentials, Subscriber, SubscriptionError
 from harness.cluster import BINARY_DIRECTORY, REPOSITORY_DIRECTORY
 from harness.ports import PortRange
 from harness.subscribers import encode_public_key, fill_cache
+from harness.waiting import wait_until
 
 RUNBOOK_DIRECTORY = REPOSITORY_DIRECTORY / "docs/runbooks"
 
@@ -35,6 +36,7 @@ class Site:
             self.get_state_directory(host).mkdir(parents=True, exist_ok=True)
         for program in ["clustermapd", "clustermapd-faults", "clustermapd-next"]:
             (directory / program).mkdir()
+            (directory / program / "clustermap-agent_1.deb").touch()
             (directory / program / "clustermap-server_1.deb").write_text(str(BINARY_DIRECTORY.resolve() / program))
 
     def get_state_directory(self, host):
@@ -99,6 +101,15 @@ def site(tmp_path):
     for log_file in sorted(tmp_path.glob("hosts/*/log")):
         print(f"--- {log_file}", *log_file.read_text().splitlines()[-20:], sep="\n")
     shutil.rmtree(tmp_path, ignore_errors=True)
+
+
+def test_agent_is_added_and_removed(site):
+    site.install_cluster()
+    site.run_runbook("add-agent", slice(0, -1), host=site.relay_host)
+    log_file = site.get_state_directory(site.relay_host) / "log"
+    wait_until(lambda: "feed_started" in log_file.read_text(), "the agent's connection")
+    site.run_runbook("add-agent", slice(-1, None), host=site.relay_host)
+    assert site.list_values("agent", "host") == []
 
 
 def test_relay_follows_a_member_replacement_and_is_removed(site):

@@ -1,0 +1,24 @@
+#include "agent_command.h"
+
+#include "agent/agent.h"
+#include "logging.h"
+#include "supervisor.h"
+
+namespace clustermap::server {
+
+void add_agent_command(CLI::App& app) {
+  const auto options = std::make_shared<agent::AgentOptions>();
+  CLI::App* command = app.add_subcommand("agent", "Run a host's agent in the foreground");
+  command->add_option("--config", options->config_file, "client.toml")->required();
+  command->add_option("--host", options->host, "The host's name in the map")->required();
+  command->add_option("--key", options->key_file, "The Ed25519 key whose public key `agent.add` was given")->required();
+  command->add_option("--state-dir", options->state_directory, "The directory of the cache")->required();
+  command->add_option("--socket", options->socket_path,
+                      "By default $CLUSTERMAP_AGENT_SOCKET, or else /run/clustermap/CLUSTER_ID.sock");
+  command->callback([options] {
+    configure_logging("agent", 0);
+    agent::run_agent(*options, notify_service_manager);
+  });
+}
+
+}  // namespace clustermap::server

@@ -1,0 +1,1 @@
+add_clustermap_library(agent USES client)

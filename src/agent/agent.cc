@@ -1,0 +1,216 @@
+#include "agent/agent.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/signalfd.h>
+
+#include <csignal>
+
+#include "agent/local_server.h"
+#include "agent/state_directory.h"
+#include "base/encoding.h"
+#include "client/attachment.h"
+#include "client/map_state.h"
+#include "client/session.h"
+#include "clustermap/private_key.h"
+#include "map/keys.h"
+#include "os/system_call.h"
+#include "records/shared_store.h"
+
+namespace clustermap::agent {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kMetricsInterval = 10s;
+
+// Blocks the signals for the threads that start later, too.
+UniqueDescriptor open_termination_descriptor() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return UniqueDescriptor(check_system_call(signalfd(-1, &signals, SFD_CLOEXEC), "signalfd"));
+}
+
+// After one of these, the agent cannot follow the cluster until an operator acts.
+bool is_refusal(ErrorCode code) {
+  return code == ErrorCode::kUnauthenticated || code == ErrorCode::kRevoked || code == ErrorCode::kHashMismatch ||
+         code == ErrorCode::kWrongCluster || code == ErrorCode::kForbidden;
+}
+
+// Connects the dispatcher to the relays, the store, the disk and the local socket.
+class Agent final : Environment, client::SessionListener {
+ public:
+  Agent(const AgentOptions& options, const ClientConfig& config, const PrivateKey& key)
+      : termination_descriptor_(open_termination_descriptor()),
+        state_directory_(options.state_directory / config.cluster_id, options.host + " " + key.get_public_key()),
+        dispatcher_(*this, options.host),
+        group_(config) {
+    const feed::VerifiedEpochPtr cached_epoch = state_directory_.load_epoch();
+    const std::filesystem::path socket_path =
+        options.socket_path.empty() ? client::get_agent_socket_path(config.cluster_id) : options.socket_path;
+    server_.emplace(poller_, dispatcher_, socket_path, config.cluster_id, net::SigningKey(key.get_seed()));
+    if (cached_epoch) dispatcher_.handle_epoch(cached_epoch);
+    admission_ = state_directory_.load_admission();
+    start_service_if_ready();
+    session_.emplace(group_,
+                     client::SessionOptions{.agent_host = options.host,
+                                            .instance_id = encode_hex(net::generate_challenge().substr(0, 8)),
+                                            .private_key = key.get_seed(),
+                                            .cached_epoch = cached_epoch},
+                     static_cast<client::SessionListener&>(*this));
+    group_.watch_descriptor(poller_.get_descriptor(), [this] { poller_.process_events(); });
+    group_.watch_descriptor(termination_descriptor_.get(), [this] { is_stopping_ = true; });
+    report_metrics_periodically();
+    spdlog::info("agent_started host={} socket={} public_key={} cached_epoch={}", options.host, socket_path.string(),
+                 key.get_public_key(), map_.get_epoch());
+  }
+
+  void run() {
+    while (!is_stopping_) group_.process_events(1h);
+    server_.reset();
+  }
+
+ private:
+  feed::TimePoint get_time() const override { return os::BootClock::now(); }
+
+  void schedule_timer(feed::TimePoint time) override {
+    if (time >= timer_time_) return;
+    timer_time_ = time;
+    timer_.start_at(net::Clock::now() + std::max(time - get_time(), feed::Duration()), [this] {
+      timer_time_ = feed::TimePoint::max();
+      dispatcher_.handle_timer();
+    });
+  }
+
+  void start_generation() override { store_.revoke_generation(); }
+
+  bool publish_epoch(const feed::VerifiedEpochPtr& epoch) override {
+    map_ = client::advance_map(map_, epoch);
+    return store_.publish_epoch(map_.get_state().contents);
+  }
+
+  std::string encode_roots() const override { return store_.encode_roots(); }
+  void publish_confirmation(feed::TimePoint time) override { store_.set_confirmation_time(time); }
+  void request_confirmation() override { session_->request_confirmation(); }
+  void request_past_epoch(EpochNumber epoch) override { session_->request_past_epoch(epoch); }
+
+  void send_request(pb::SubscriberRequest request) override { session_->send_request(std::move(request)); }
+
+  bool try_send_event(SubscriberId id, const pb::AttachmentEvent& event) override {
+    return server_->try_send_event(id, event);
+  }
+
+  bool try_send_generation(SubscriberId id, SectionMask sections) override {
+    const std::vector<int> descriptors = store_.get_generation()->get_descriptors(sections);
+    pb::AttachmentEvent event;
+    event.mutable_generation()->set_sections(sections);
+    event.mutable_generation()->set_descriptor_count(descriptors.size());
+    return server_->try_send_event(id, event, descriptors);
+  }
+
+  bool is_peer_closed(SubscriberId id) const override { return server_->is_peer_closed(id); }
+  void close_connection(SubscriberId id, const Error& reason) override { server_->close_connection(id, reason); }
+
+  void handle_epoch(const feed::VerifiedEpochPtr& epoch) override {
+    dispatcher_.handle_epoch(epoch);
+    state_directory_.store_epoch(epoch);
+    if (!server_->is_serving()) start_service_if_ready();
+  }
+
+  void handle_confirmation() override { dispatcher_.handle_confirmation(session_->get_confirmation_time()); }
+
+  void handle_feed_start() override {
+    spdlog::info("feed_started epoch={}", map_.get_epoch());
+    last_error_code_.reset();
+    reported_metrics_.clear();
+    dispatcher_.handle_feed_start();
+    report_metrics();
+  }
+
+  void handle_disconnect(const Error& error) override {
+    if (std::exchange(last_error_code_, error.code) != error.code) {
+      spdlog::warn("relay_disconnected code={} reason={}", get_name(error.code), error.message);
+    }
+    if (is_refusal(error.code) && admission_) {
+      admission_.reset();
+      state_directory_.store_admission(admission_);
+    }
+    if (admission_) return;
+    server_->suspend_service({ErrorCode::kUnavailable,
+                              fmt::format("no relay admits the agent ({}: {})", get_name(error.code), error.message)});
+  }
+
+  void handle_past_epoch(EpochNumber epoch, const pb::EpochDelta* delta) override {
+    const auto answer = std::make_shared<pb::RelayEvent::PastEpoch>();
+    answer->set_epoch(epoch);
+    if (delta != nullptr) *answer->mutable_delta() = *delta;
+    dispatcher_.handle_past_epoch(answer);
+  }
+
+  void handle_relay_event(const pb::RelayEvent& event) override {
+    if (event.has_barrier_epoch()) dispatcher_.handle_barrier(event.barrier_epoch());
+    if (!event.has_agent_admission()) return;
+    admission_ = event.agent_admission();
+    state_directory_.store_admission(admission_);
+    start_service_if_ready();
+  }
+
+  void start_service_if_ready() {
+    if (!admission_ || map_.get_epoch() == 0) return;
+    const Result<map::IpAddress> address = map::parse_ip_address(admission_->observed_address());
+    if (!address) throw std::runtime_error("the relay's observed_address: " + address.error().message);
+    dispatcher_.set_source_address(*address);
+    server_->start_service(admission_->agent_credential());
+  }
+
+  void report_metrics() {
+    std::map<std::string, double> metrics{
+        {"agent_attached_subscribers", static_cast<double>(dispatcher_.get_subscriber_count())},
+        {"agent_cache_write_errors", state_directory_.has_write_error() ? 1 : 0}};
+    if (metrics == reported_metrics_) return;
+    pb::SubscriberRequest request;
+    request.mutable_report()->mutable_metrics()->insert(metrics.begin(), metrics.end());
+    send_request(std::move(request));
+    reported_metrics_ = std::move(metrics);
+  }
+
+  void report_metrics_periodically() {
+    metrics_timer_.start_at(net::Clock::now() + kMetricsInterval, [this] {
+      report_metrics();
+      report_metrics_periodically();
+    });
+  }
+
+  UniqueDescriptor termination_descriptor_;
+  bool is_stopping_ = false;
+  StateDirectory state_directory_;
+  std::optional<StateDirectory::Admission> admission_;
+  ClusterMap map_;
+  StoreWriter store_;
+  net::Poller poller_;
+  net::Poller::Timer timer_{poller_};
+  feed::TimePoint timer_time_ = feed::TimePoint::max();
+  net::Poller::Timer metrics_timer_{poller_};
+  std::map<std::string, double> reported_metrics_;
+  std::optional<ErrorCode> last_error_code_;
+  Dispatcher dispatcher_;
+  std::optional<LocalServer> server_;
+  client::SessionGroup group_;
+  std::optional<client::Session> session_;
+};
+
+}  // namespace
+
+void run_agent(const AgentOptions& options, const std::function<void()>& on_started) {
+  if (!map::is_valid_name(options.host)) {
+    throw std::invalid_argument(
+        fmt::format("--host {:?} does not match [A-Za-z0-9_][A-Za-z0-9_.:@+-]{{0,127}}", options.host));
+  }
+  Agent agent(options, load_client_config(options.config_file), PrivateKey::load_file(options.key_file));
+  on_started();
+  agent.run();
+}
+
+}  // namespace clustermap::agent

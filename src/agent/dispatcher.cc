@@ -1,0 +1,311 @@
+#include "agent/dispatcher.h"
+
+#include <fmt/format.h>
+
+#include "base/check.h"
+#include "protocol/past_epoch.h"
+
+namespace clustermap::agent {
+namespace {
+
+constexpr size_t kRecentHashCount = 1024;
+// A new generation lets the agent forget the readers that have left.
+constexpr size_t kMaxDepartedReaderCount = 1024;
+
+Digest to_digest(std::string_view bytes) {
+  Digest digest{};
+  bytes.copy(digest.data(), digest.size());
+  return digest;
+}
+
+}  // namespace
+
+Dispatcher::Dispatcher(Environment& environment, std::string host)
+    : environment_(environment), host_(std::move(host)), reporter_(environment), past_epochs_(environment) {}
+
+void Dispatcher::add_subscriber(SubscriberId id, Application application) {
+  const feed::TimePoint now = environment_.get_time();
+  applicants_.emplace(id, Applicant{std::move(application), now});
+  environment_.request_confirmation();
+  environment_.schedule_timer(now + kAdmissionDelay);
+}
+
+Status Dispatcher::handle_request(SubscriberId id, const pb::AttachmentRequest& request) {
+  const auto entry = subscribers_.find(id);
+  if (entry == subscribers_.end()) return Error{ErrorCode::kMalformed, "a request precedes the first generation"};
+  Subscriber& subscriber = entry->second;
+  const feed::Identity& identity = subscriber.reader.identity;
+  switch (request.body_case()) {
+    case pb::AttachmentRequest::kGenerationMapped:
+      if (!subscriber.offered_epoch) return Error{ErrorCode::kMalformed, "generation_mapped answers no generation"};
+      subscriber.mapped_epoch = *std::exchange(subscriber.offered_epoch, std::nullopt);
+      report_held_epoch(id, subscriber);
+      break;
+    case pb::AttachmentRequest::kEpochNotifications:
+      if (request.epoch_notifications()) {
+        subscriber.needs_epoch_event |= notified_ids_.insert(id).second;
+      } else {
+        notified_ids_.erase(id);
+      }
+      break;
+    case pb::AttachmentRequest::kPing:
+      subscriber.needs_clock_event = true;
+      break;
+    case pb::AttachmentRequest::kNotice:
+      if (!identity.is_daemon()) return Error{ErrorCode::kForbidden, "only a daemon may send a notice"};
+      if (notice_limiter_.try_admit_notice(identity.daemon_id, request.notice(), environment_.get_time())) {
+        reporter_.report_notice(id, request.notice());
+      }
+      break;
+    case pb::AttachmentRequest::kGetPastEpoch:
+      return past_epochs_.add_request(id, request.get_past_epoch());
+    default:
+      return Error{ErrorCode::kMalformed, "the request is unknown, or belongs to the handshake"};
+  }
+  send_pending_events(id, subscriber);
+  return {};
+}
+
+void Dispatcher::handle_writable(SubscriberId id) {
+  const auto entry = subscribers_.find(id);
+  if (entry != subscribers_.end()) send_pending_events(id, entry->second);
+}
+
+void Dispatcher::remove_subscriber(SubscriberId id) {
+  applicants_.erase(id);
+  if (subscribers_.erase(id) == 0) return;
+  notified_ids_.erase(id);
+  past_epochs_.remove_subscriber(id);
+  reporter_.report_detached(id);
+}
+
+void Dispatcher::set_source_address(const map::IpAddress& address) {
+  if (std::exchange(source_address_, address) == address || readers_.get_reader_count() == 0) return;
+  for (auto& [id, subscriber] : subscribers_) {
+    if (!subscriber.reader.has_own_address) subscriber.reader.identity.address.ip = address;
+  }
+  start_generation();
+  reauthorize_subscribers(epoch_->state.records);
+  send_all_pending_events();
+}
+
+void Dispatcher::handle_epoch(const feed::VerifiedEpochPtr& epoch) {
+  const bool may_change_access = !epoch->delta || readers_.is_affected_by(*epoch->delta);
+  if (may_change_access) {
+    if (readers_.has_unauthorized_reader(epoch->state.records, host_)) start_generation();
+    reauthorize_subscribers(epoch->state.records);
+  }
+  const bool is_new_generation = environment_.publish_epoch(epoch);
+  if (is_new_generation) leave_generation();
+  epoch_ = epoch;
+  if (!epoch->delta) recent_hashes_.clear();
+  recent_hashes_.push_back(to_digest(epoch->state.hash));
+  if (recent_hashes_.size() > kRecentHashCount) recent_hashes_.pop_front();
+
+  if (may_change_access || is_new_generation) send_all_pending_events();
+  send_epoch_events();
+  if (!applicants_.empty()) decide_applications();
+}
+
+void Dispatcher::handle_confirmation(feed::TimePoint time) {
+  const feed::TimePoint now = environment_.get_time();
+  const bool has_changed_staleness = feed::is_stale(confirmation_time_, now) != feed::is_stale(time, now);
+  confirmation_time_ = time;
+  environment_.publish_confirmation(time);
+  if (has_changed_staleness) {
+    for (auto& [id, subscriber] : subscribers_) subscriber.needs_staleness_event = true;
+    send_all_pending_events();
+  }
+  decide_applications();
+}
+
+void Dispatcher::handle_feed_start() {
+  reporter_.discard_reports();
+  for (auto& [id, subscriber] : subscribers_) {
+    reporter_.report_attached(id, subscriber.reader, subscriber.connected_at_ms);
+    subscriber.reported_epoch = 0;
+  }
+  if (!applicants_.empty()) environment_.request_confirmation();
+}
+
+void Dispatcher::handle_barrier(EpochNumber epoch) {
+  barrier_epoch_ = std::max(barrier_epoch_, epoch);
+  for (auto& [id, subscriber] : subscribers_) report_held_epoch(id, subscriber);
+}
+
+void Dispatcher::handle_past_epoch(const PastEpochQueue::Answer& answer) {
+  for (const SubscriberId id : past_epochs_.handle_answer(answer)) handle_writable(id);
+}
+
+void Dispatcher::handle_timer() {
+  decide_applications();
+  past_epochs_.forward_requests();
+  reporter_.handle_timer();
+}
+
+void Dispatcher::decide_applications() {
+  // The first epoch calls this function again.
+  if (!epoch_) return;
+  const feed::TimePoint now = environment_.get_time();
+  for (auto entry = applicants_.begin(); entry != applicants_.end();) {
+    const feed::TimePoint hello_time = entry->second.hello_time;
+    const bool is_confirmed = confirmation_time_ >= hello_time;
+    const feed::TimePoint deadline = std::max(hello_time + kAdmissionDelay, confirmation_time_ + feed::kMaxFreshAge);
+    if (!is_confirmed && now < deadline) {
+      environment_.schedule_timer(deadline);
+      ++entry;
+      continue;
+    }
+    const auto node = applicants_.extract(entry++);
+    const SubscriberId id = node.key();
+    Application& application = node.mapped().application;
+    if (!application.reader.has_own_address) application.reader.identity.address.ip = source_address_;
+    const Result<SectionMask> sections = judge_application(application, is_confirmed);
+    if (!sections) {
+      environment_.close_connection(id, sections.error());
+      continue;
+    }
+    if (readers_.get_reader_count() >= subscribers_.size() + kMaxDepartedReaderCount) {
+      start_generation();
+      send_all_pending_events();
+    }
+    Subscriber& subscriber = subscribers_[id] = {application.reader, application.connected_at_ms, *sections};
+    reporter_.report_attached(id, subscriber.reader, subscriber.connected_at_ms);
+    send_pending_events(id, subscriber);
+  }
+}
+
+Result<SectionMask> Dispatcher::judge_application(const Application& application, bool is_confirmed) const {
+  Result<SectionMask> sections = authorize_reader(epoch_->state.records, application.reader, host_);
+  if (!sections && !is_confirmed) {
+    return Error{ErrorCode::kUnavailable, fmt::format("the agent's map is stale, and in its epoch {}, {}",
+                                                      epoch_->state.epoch, sections.error().message)};
+  }
+  if (!sections) return sections;
+  if (const Status status = check_held_epoch(application, is_confirmed); !status) return status.error();
+  return sections;
+}
+
+Status Dispatcher::check_held_epoch(const Application& application, bool is_confirmed) const {
+  const EpochNumber epoch = epoch_->state.epoch;
+  if (application.held_epoch > epoch) {
+    return Error{is_confirmed ? ErrorCode::kHashMismatch : ErrorCode::kUnavailable,
+                 fmt::format("the subscriber holds epoch {}, but the {} newest is {}", application.held_epoch,
+                             is_confirmed ? "cluster's" : "stale agent's", epoch)};
+  }
+  const uint64_t distance = epoch - application.held_epoch;
+  if (application.held_hash.empty() || distance >= recent_hashes_.size() ||
+      to_view(recent_hashes_[recent_hashes_.size() - 1 - distance]) == application.held_hash) {
+    return {};
+  }
+  return Error{ErrorCode::kHashMismatch,
+               fmt::format("the subscriber's hash of epoch {} is not the cluster's", application.held_epoch)};
+}
+
+void Dispatcher::reauthorize_subscribers(const RecordReader& records) {
+  for (auto entry = subscribers_.begin(); entry != subscribers_.end();) {
+    auto& [id, subscriber] = *entry++;
+    const Result<SectionMask> sections = authorize_reader(records, subscriber.reader, host_);
+    if (!sections) {
+      Error reason = sections.error();
+      if (reason.code == ErrorCode::kUnauthenticated) reason.code = ErrorCode::kRevoked;
+      disconnect_subscriber(id, reason);
+    } else if (*sections != subscriber.sections) {
+      if (subscriber.is_on_current_generation()) subscriber.mapped_epoch = epoch_->state.epoch;
+      subscriber.sections = *sections;
+      subscriber.needs_generation = true;
+    }
+  }
+}
+
+void Dispatcher::start_generation() {
+  environment_.start_generation();
+  leave_generation();
+}
+
+// send_all_pending_events() must follow before the next epoch.
+void Dispatcher::leave_generation() {
+  readers_.clear();
+  for (auto& [id, subscriber] : subscribers_) {
+    if (subscriber.is_on_current_generation()) subscriber.mapped_epoch = epoch_->state.epoch;
+    subscriber.needs_generation = true;
+  }
+}
+
+void Dispatcher::disconnect_subscriber(SubscriberId id, const Error& reason) {
+  remove_subscriber(id);
+  environment_.close_connection(id, reason);
+}
+
+// One generation at a time is in transit, so a paused subscriber keeps at most two in memory.
+void Dispatcher::send_pending_events(SubscriberId id, Subscriber& subscriber) {
+  if (subscriber.needs_generation) {
+    const bool is_sent = !subscriber.offered_epoch && environment_.try_send_generation(id, subscriber.sections);
+    // A subscriber that must wait joins the set all the same, so that its fence is noticed.
+    readers_.add_reader(id, subscriber.reader, is_sent ? subscriber.sections : 0);
+    if (!is_sent) return;
+    CHECK_INVARIANT(static_cast<bool>(authorize_reader(epoch_->state.records, subscriber.reader, host_)));
+    subscriber.needs_generation = false;
+    subscriber.offered_epoch = epoch_->state.epoch;
+  }
+  if (subscriber.needs_epoch_event) {
+    subscriber.announced_epoch = epoch_->state.epoch;
+    subscriber.needs_epoch_event = !environment_.try_send_event(id, make_epoch_event(nullptr, subscriber.sections));
+  }
+  pb::AttachmentEvent event;
+  if (subscriber.needs_staleness_event) {
+    event.set_staleness_changed(true);
+    subscriber.needs_staleness_event = !environment_.try_send_event(id, event);
+  }
+  if (subscriber.needs_clock_event) {
+    event.set_clock_ns(environment_.get_time().time_since_epoch().count());
+    subscriber.needs_clock_event = !environment_.try_send_event(id, event);
+  }
+  while (try_send_past_epoch(id, subscriber)) past_epochs_.pop_answer(id);
+}
+
+void Dispatcher::send_all_pending_events() {
+  for (auto& [id, subscriber] : subscribers_) send_pending_events(id, subscriber);
+}
+
+void Dispatcher::send_epoch_events() {
+  std::map<SectionMask, pb::AttachmentEvent> events;
+  for (const SubscriberId id : notified_ids_) {
+    Subscriber& subscriber = subscribers_.at(id);
+    subscriber.needs_epoch_event |= subscriber.needs_generation;
+    if (subscriber.needs_epoch_event || subscriber.announced_epoch == epoch_->state.epoch) continue;
+    const auto [event, is_new] = events.try_emplace(subscriber.sections);
+    if (is_new) event->second = make_epoch_event(epoch_->delta ? &*epoch_->delta : nullptr, subscriber.sections);
+    subscriber.needs_epoch_event = !environment_.try_send_event(id, event->second);
+  }
+}
+
+pb::AttachmentEvent Dispatcher::make_epoch_event(const pb::EpochDelta* delta, SectionMask sections) const {
+  pb::AttachmentEvent event;
+  event.mutable_epoch()->set_roots(environment_.encode_roots());
+  if (delta != nullptr) *event.mutable_epoch()->mutable_delta() = filter_delta(*delta, epoch_->state.digests, sections);
+  return event;
+}
+
+bool Dispatcher::try_send_past_epoch(SubscriberId id, const Subscriber& subscriber) {
+  const pb::RelayEvent::PastEpoch* answer = past_epochs_.peek_answer(id);
+  if (answer == nullptr) return false;
+  pb::AttachmentEvent event;
+  event.mutable_past_epoch()->set_epoch(answer->epoch());
+  if (auto delta = answer->has_delta() ? filter_past_delta(answer->delta(), subscriber.sections) : std::nullopt) {
+    *event.mutable_past_epoch()->mutable_delta() = std::move(*delta);
+  }
+  return environment_.try_send_event(id, event);
+}
+
+// A subscriber that gives up on the agent closes its socket before it reads the store for the last time. If the socket
+// is still open now, that read will therefore return `held_epoch` or a later one.
+void Dispatcher::report_held_epoch(SubscriberId id, Subscriber& subscriber) {
+  if (!subscriber.reader.identity.is_daemon() || subscriber.reported_epoch >= barrier_epoch_) return;
+  const EpochNumber held_epoch = subscriber.is_on_current_generation() ? epoch_->state.epoch : subscriber.mapped_epoch;
+  if (held_epoch <= subscriber.reported_epoch || environment_.is_peer_closed(id)) return;
+  subscriber.reported_epoch = held_epoch;
+  reporter_.report_held_epoch(id, held_epoch);
+}
+
+}  // namespace clustermap::agent

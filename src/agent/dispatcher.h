@@ -1,0 +1,102 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "agent/past_epoch_queue.h"
+#include "agent/reporter.h"
+#include "feed/notice_limiter.h"
+
+namespace clustermap::agent {
+
+// An authenticated hello.
+struct Application {
+  Reader reader;
+  EpochNumber held_epoch = 0;
+  std::string held_hash;  // May be empty.
+  int64_t connected_at_ms = 0;
+};
+
+// The agent's logic, without I/O: it admits subscribers, publishes epochs, enforces fences and speaks for the daemons.
+// Two invariants hold.
+// 1. No reader of a generation can see an epoch that denies it a section that it has mapped.
+// 2. A daemon is reported to hold an epoch only if it has mapped a generation that has that epoch.
+class Dispatcher {
+ public:
+  // An admission waits this long for a read barrier. If the map is then stale, it is decided on that map.
+  static constexpr feed::Duration kAdmissionDelay = std::chrono::seconds(1);
+
+  Dispatcher(Environment& environment, std::string host);
+
+  // The local connections. An error from handle_request() must be followed by remove_subscriber().
+  void add_subscriber(SubscriberId id, Application application);
+  Status handle_request(SubscriberId id, const pb::AttachmentRequest& request);
+  void handle_writable(SubscriberId id);
+  void remove_subscriber(SubscriberId id);
+  size_t get_subscriber_count() const { return subscribers_.size(); }
+
+  // The relay. set_source_address() must precede the first add_subscriber().
+  void set_source_address(const map::IpAddress& address);
+  void handle_epoch(const feed::VerifiedEpochPtr& epoch);
+  void handle_confirmation(feed::TimePoint time);
+  void handle_feed_start();
+  void handle_barrier(EpochNumber epoch);
+  void handle_past_epoch(const PastEpochQueue::Answer& answer);
+
+  void handle_timer();
+
+ private:
+  struct Applicant {
+    Application application;
+    feed::TimePoint hello_time;
+  };
+
+  struct Subscriber {
+    Reader reader;
+    int64_t connected_at_ms = 0;
+    SectionMask sections = 0;
+    bool needs_generation = true;
+    // While a generation is unanswered: the newest epoch at the time at which it was sent.
+    std::optional<EpochNumber> offered_epoch{};
+    EpochNumber mapped_epoch = 0;  // It is in the last generation that the subscriber has answered.
+    EpochNumber reported_epoch = 0;
+    EpochNumber announced_epoch = 0;
+    bool needs_epoch_event = false;  // For the newest epoch, without a delta.
+    bool needs_staleness_event = false;
+    bool needs_clock_event = false;
+
+    bool is_on_current_generation() const { return !needs_generation && !offered_epoch; }
+  };
+
+  void decide_applications();
+  Result<SectionMask> judge_application(const Application& application, bool is_confirmed) const;
+  Status check_held_epoch(const Application& application, bool is_confirmed) const;
+  void reauthorize_subscribers(const RecordReader& records);
+  void start_generation();
+  void leave_generation();
+  void disconnect_subscriber(SubscriberId id, const Error& reason);
+  void send_pending_events(SubscriberId id, Subscriber& subscriber);
+  void send_all_pending_events();
+  void send_epoch_events();
+  pb::AttachmentEvent make_epoch_event(const pb::EpochDelta* delta, SectionMask sections) const;
+  bool try_send_past_epoch(SubscriberId id, const Subscriber& subscriber);
+  void report_held_epoch(SubscriberId id, Subscriber& subscriber);
+
+  Environment& environment_;
+  std::string host_;
+  map::IpAddress source_address_;
+  feed::VerifiedEpochPtr epoch_;
+  std::deque<Digest> recent_hashes_;  // Of consecutive epochs; the last is that of `epoch_`.
+  feed::TimePoint confirmation_time_ = feed::kNeverConfirmed;
+  EpochNumber barrier_epoch_ = 0;
+  std::map<SubscriberId, Applicant> applicants_;
+  std::map<SubscriberId, Subscriber> subscribers_;
+  std::set<SubscriberId> notified_ids_;  // Those that asked for an event at each epoch.
+  ReaderSet readers_;
+  Reporter reporter_;
+  PastEpochQueue past_epochs_;
+  feed::NoticeLimiter notice_limiter_;
+};
+
+}  // namespace clustermap::agent

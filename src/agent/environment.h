@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+
+#include "feed/epoch_verifier.h"
+#include "feed/freshness.h"
+#include "protocol/agent.pb.h"
+
+namespace clustermap::agent {
+
+// Names a local connection. Never reused.
+using SubscriberId = uint64_t;
+
+// What the agent's logic needs of the clock, the store, the relay and the local sockets. No function calls back.
+class Environment {
+ public:
+  virtual ~Environment() = default;
+
+  virtual feed::TimePoint get_time() const = 0;
+  // Asks for a call of Dispatcher::handle_timer() at `time` or earlier.
+  virtual void schedule_timer(feed::TimePoint time) = 0;
+
+  // After it, the descriptors of earlier generations show no later epoch and no later confirmation.
+  virtual void start_generation() = 0;
+  // Returns true if `epoch` is in a new generation, which the store starts by itself to reclaim space.
+  virtual bool publish_epoch(const feed::VerifiedEpochPtr& epoch) = 0;
+  // Locates the newest epoch in the current generation.
+  virtual std::string encode_roots() const = 0;
+  virtual void publish_confirmation(feed::TimePoint time) = 0;
+
+  // These are the functions of client::Session.
+  virtual void request_confirmation() = 0;
+  virtual void request_past_epoch(EpochNumber epoch) = 0;
+  virtual void send_request(pb::SubscriberRequest request) = 0;
+
+  // After a result of false, Dispatcher::handle_writable() follows.
+  virtual bool try_send_event(SubscriberId id, const pb::AttachmentEvent& event) = 0;
+  virtual bool try_send_generation(SubscriberId id, SectionMask sections) = 0;
+  virtual bool is_peer_closed(SubscriberId id) const = 0;
+  virtual void close_connection(SubscriberId id, const Error& reason) = 0;
+};
+
+}  // namespace clustermap::agent

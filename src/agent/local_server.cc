@@ -1,0 +1,256 @@
+#include "agent/local_server.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/epoll.h>
+#include <sys/file.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
+
+#include "protocol/agent_handshake.h"
+
+namespace clustermap::agent {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kHandshakeTimeout = 5s;
+constexpr auto kAcceptRetryDelay = 100ms;
+constexpr size_t kMaxConnectionCount = 16384;
+constexpr size_t kMaxConnectionsPerKey = 2048;
+// For the store, the cache and the relays.
+constexpr size_t kReservedDescriptorCount = 512;
+// With the timeout, this also bounds a user's unauthenticated connections.
+const TokenBucket kHandshakeLimit{500, 2000};
+constexpr double kRequestsPerSecond = 10'000;
+
+size_t raise_connection_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+  return std::min(limit.rlim_cur - std::min(kReservedDescriptorCount, limit.rlim_cur / 2), kMaxConnectionCount);
+}
+
+std::filesystem::path create_lock_path(const std::filesystem::path& socket_path) {
+  std::filesystem::create_directories(socket_path.parent_path());
+  return socket_path.string() + ".lock";
+}
+
+net::LocalConnection lock_and_listen(const os::File& lock_file, const std::filesystem::path& socket_path) {
+  if (flock(lock_file.get_descriptor(), LOCK_EX | LOCK_NB) != 0) {
+    throw std::runtime_error(fmt::format("another agent listens on {}", socket_path.string()));
+  }
+  return net::listen_on_local_socket(socket_path);
+}
+
+}  // namespace
+
+class LocalServer::Connection final : public net::LocalSocket::Owner {
+ public:
+  Connection(LocalServer& server, SubscriberId id, UniqueDescriptor descriptor)
+      : server_(server),
+        id_(id),
+        socket_(server.poller_, std::move(descriptor), {.max_payload_bytes = kMaxAttachmentRequestBytes}, *this),
+        handshake_timer_(server.poller_) {
+    handshake_timer_.start_at(net::Clock::now() + kHandshakeTimeout, [this] {
+      handle_close({ErrorCode::kTimeout,
+                    phase_ == Phase::kOpened ? "the agent has not reached a relay yet" : "the handshake timed out"});
+    });
+  }
+  Connection(const Connection&) = delete;
+  ~Connection() override {
+    if (phase_ == Phase::kAuthenticated && --server_.identity_counts_.at(public_key_) == 0) {
+      server_.identity_counts_.erase(public_key_);
+    }
+  }
+
+  net::LocalSocket& get_socket() { return socket_; }
+
+  void send_greeting_if_due() {
+    if (phase_ != Phase::kOpened || !server_.is_serving()) return;
+    phase_ = Phase::kGreeted;
+    const std::string subscriber_challenge = std::exchange(challenge_, net::generate_challenge());
+    pb::AttachmentEvent event;
+    pb::AttachmentEvent::Greeting& greeting = *event.mutable_greeting();
+    greeting.set_protocol_version(kAgentProtocolVersion);
+    greeting.set_credential(server_.credential_);
+    greeting.set_challenge(challenge_);
+    greeting.set_signature(server_.key_.sign_message(
+        make_agent_greeting_message(subscriber_challenge, challenge_, server_.listener_.socket_id)));
+    greeting.set_clock_ns(os::BootClock::now().time_since_epoch().count());
+    socket_.try_send_message(event);
+  }
+
+  Status handle_frame(std::string_view payload) override {
+    pb::AttachmentRequest request;
+    if (!parse_message(payload, request)) return Error{ErrorCode::kMalformed, "a frame is not an AttachmentRequest"};
+    if (!request_limit_.try_take_tokens(1, net::Clock::now())) {
+      return Error{ErrorCode::kOverloaded,
+                   fmt::format("a subscriber may send at most {} requests per second", kRequestsPerSecond)};
+    }
+    if (phase_ == Phase::kAuthenticated) return server_.dispatcher_.handle_request(id_, request);
+    if (phase_ == Phase::kAccepted && request.has_opening()) return handle_opening(request.opening());
+    if (phase_ == Phase::kGreeted && request.has_signed_hello()) return handle_hello(request.signed_hello());
+    return Error{ErrorCode::kMalformed, "expected `opening` and, after the greeting, `signed_hello`"};
+  }
+
+  void handle_writable() override { server_.dispatcher_.handle_writable(id_); }
+
+  void handle_close(const Error& error) override {
+    server_.dispatcher_.remove_subscriber(id_);
+    server_.close_connection(id_, error);
+  }
+
+ private:
+  enum class Phase { kAccepted, kOpened, kGreeted, kAuthenticated };
+
+  Status handle_opening(const pb::AttachmentRequest::Opening& opening) {
+    if (opening.protocol_version() < kAgentProtocolVersion) {
+      return Error{ErrorCode::kUnsupportedVersion, fmt::format("protocol_version is {}, but this agent needs {}",
+                                                               opening.protocol_version(), kAgentProtocolVersion)};
+    }
+    if (opening.challenge().size() != kAgentChallengeBytes) {
+      return Error{ErrorCode::kMalformed,
+                   fmt::format("challenge has {} bytes, not {}", opening.challenge().size(), kAgentChallengeBytes)};
+    }
+    challenge_ = opening.challenge();
+    phase_ = Phase::kOpened;
+    send_greeting_if_due();
+    return {};
+  }
+
+  Status handle_hello(const pb::SignedHello& signed_hello) {
+    Result<Application> application = parse_hello(signed_hello);
+    if (!application) return application.error();
+    public_key_ = application->reader.identity.public_key;
+    size_t& connection_count = server_.identity_counts_[public_key_];
+    if (connection_count >= kMaxConnectionsPerKey) {
+      return Error{ErrorCode::kOverloaded, fmt::format("this public_key has {} connections", connection_count)};
+    }
+    ++connection_count;
+    phase_ = Phase::kAuthenticated;
+    handshake_timer_.cancel();
+    server_.dispatcher_.add_subscriber(id_, std::move(*application));
+    return {};
+  }
+
+  Result<Application> parse_hello(const pb::SignedHello& signed_hello) const {
+    pb::AttachmentRequest::Hello message;
+    if (!parse_message(signed_hello.hello(), message)) return Error{ErrorCode::kMalformed, "`hello` is not a Hello"};
+    const pb::SubscriberHello& hello = message.subscriber();
+    if (!hello.has_daemon_id() && !hello.has_client_name()) {
+      return Error{ErrorCode::kMalformed, "the hello has neither daemon_id nor client_name"};
+    }
+    if (const Status status = feed::check_hello(hello, server_.cluster_id_); !status) return status.error();
+    const std::string signed_message =
+        make_attachment_hello_message(challenge_, server_.listener_.socket_id, signed_hello.hello());
+    if (!net::verify_signature(hello.public_key(), signed_message, signed_hello.signature())) {
+      return Error{ErrorCode::kUnauthenticated, "signature does not verify with public_key"};
+    }
+    Application application{.reader = {},
+                            .held_epoch = hello.epoch(),
+                            .held_hash = hello.hash(),
+                            .connected_at_ms = net::get_unix_time_ms()};
+    feed::decode_identity(hello, application.reader.identity);
+    if (hello.sections() != 0) application.reader.requested_sections = hello.sections();
+    if (message.source_address().empty()) return application;
+    const Result<map::IpAddress> address = map::parse_ip_address(message.source_address());
+    if (!address) return Error{ErrorCode::kMalformed, "source_address: " + address.error().message};
+    application.reader.identity.address.ip = *address;
+    application.reader.has_own_address = true;
+    return application;
+  }
+
+  LocalServer& server_;
+  SubscriberId id_;
+  net::LocalSocket socket_;
+  net::Poller::Timer handshake_timer_;
+  Phase phase_ = Phase::kAccepted;
+  std::string challenge_;  // The subscriber's until the greeting, and then the agent's.
+  std::string public_key_;
+  TokenBucket request_limit_{kRequestsPerSecond, kRequestsPerSecond};
+};
+
+LocalServer::LocalServer(net::Poller& poller, Dispatcher& dispatcher, const std::filesystem::path& socket_path,
+                         std::string cluster_id, net::SigningKey key)
+    : poller_(poller),
+      dispatcher_(dispatcher),
+      socket_path_(std::filesystem::absolute(socket_path)),
+      lock_file_(create_lock_path(socket_path_), O_RDWR | O_CREAT | O_NOFOLLOW, 0600),
+      listener_(lock_and_listen(lock_file_, socket_path_)),
+      accept_timer_(poller),
+      cluster_id_(std::move(cluster_id)),
+      key_(std::move(key)),
+      max_connection_count_(raise_connection_limit()) {
+  watch_listener();
+}
+
+LocalServer::~LocalServer() {
+  poller_.unwatch_descriptor(listener_.descriptor.get());
+  unlink(socket_path_.c_str());
+}
+
+void LocalServer::start_service(std::string credential) {
+  credential_ = std::move(credential);
+  suspension_.reset();
+  for (const auto& [id, connection] : connections_) connection->send_greeting_if_due();
+}
+
+void LocalServer::suspend_service(const Error& reason) {
+  credential_.clear();
+  suspension_ = reason;
+  while (!connections_.empty()) connections_.begin()->second->handle_close(reason);
+}
+
+bool LocalServer::try_send_event(SubscriberId id, const pb::AttachmentEvent& event, std::span<const int> descriptors) {
+  return connections_.at(id)->get_socket().try_send_message(event, descriptors);
+}
+
+bool LocalServer::is_peer_closed(SubscriberId id) const { return connections_.at(id)->get_socket().is_peer_closed(); }
+
+// If the socket is full, the subscriber learns the reason from its next attempt.
+void LocalServer::close_connection(SubscriberId id, const Error& reason) {
+  if (reason.code != ErrorCode::kConnectionClosed) {
+    if (log_limit_.try_take_tokens(1, net::Clock::now())) {
+      spdlog::info("subscriber_disconnected code={} reason={}", get_name(reason.code), reason.message);
+    }
+    pb::AttachmentEvent event;
+    event.mutable_disconnect()->set_code(get_name(reason.code));
+    event.mutable_disconnect()->set_message(reason.message);
+    try_send_event(id, event);
+  }
+  connections_.erase(id);
+}
+
+void LocalServer::watch_listener() {
+  poller_.watch_descriptor(listener_.descriptor.get(), EPOLLIN, [this] { accept_connection(); });
+}
+
+void LocalServer::accept_connection() {
+  const int descriptor = accept4(listener_.descriptor.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
+  if (descriptor < 0) {
+    if (errno == EAGAIN) return;
+    poller_.unwatch_descriptor(listener_.descriptor.get());
+    return accept_timer_.start_at(net::Clock::now() + kAcceptRetryDelay, [this] { watch_listener(); });
+  }
+  const Status status = admit_user(descriptor);
+  ++last_id_;
+  connections_.emplace(last_id_, std::make_unique<Connection>(*this, last_id_, UniqueDescriptor(descriptor)));
+  if (!status) close_connection(last_id_, status.error());
+}
+
+Status LocalServer::admit_user(int descriptor) {
+  if (suspension_) return *suspension_;
+  if (connections_.size() >= max_connection_count_) {
+    return Error{ErrorCode::kOverloaded, fmt::format("the agent has {} connections", connections_.size())};
+  }
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  getsockopt(descriptor, SOL_SOCKET, SO_PEERCRED, &peer, &size);
+  TokenBucket& limit = handshake_limits_.try_emplace(peer.uid, kHandshakeLimit).first->second;
+  if (limit.try_take_tokens(1, net::Clock::now())) return {};
+  return Error{ErrorCode::kOverloaded, fmt::format("user {} connects too often", peer.uid)};
+}
+
+}  // namespace clustermap::agent

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "agent/environment.h"
+#include "base/token_bucket.h"
+
+namespace clustermap::agent {
+
+// Forwards the subscribers' requests for past epochs in turn, within the relay's limits. It holds only a few answers
+// for a subscriber that does not read them.
+class PastEpochQueue {
+ public:
+  using Answer = std::shared_ptr<const pb::RelayEvent::PastEpoch>;
+
+  explicit PastEpochQueue(Environment& environment) : environment_(environment) {}
+
+  // Returns `overloaded` if the subscriber has too many unanswered requests.
+  Status add_request(SubscriberId id, EpochNumber epoch);
+  void remove_subscriber(SubscriberId id);
+  // Returns the subscribers that now have an answer.
+  std::set<SubscriberId> handle_answer(const Answer& answer);
+  // Returns nullptr if the subscriber has no answer.
+  const pb::RelayEvent::PastEpoch* peek_answer(SubscriberId id) const;
+  void pop_answer(SubscriberId id);
+  void forward_requests();
+
+ private:
+  struct Requester {
+    std::deque<EpochNumber> queued_epochs;
+    size_t forwarded_count = 0;
+    std::deque<Answer> answers;
+  };
+
+  static constexpr double kRequestsPerSecond = 4000;
+
+  std::map<SubscriberId, Requester>::iterator find_next_requester();
+
+  Environment& environment_;
+  std::map<SubscriberId, Requester> requesters_;
+  std::map<EpochNumber, std::set<SubscriberId>> forwarded_epochs_;
+  SubscriberId last_served_id_ = 0;
+  BasicTokenBucket<os::BootClock> rate_limit_{kRequestsPerSecond, kRequestsPerSecond / 10};
+};
+
+}  // namespace clustermap::agent

@@ -1,0 +1,54 @@
+#include "agent/reader_set.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "map/keys.h"
+
+namespace clustermap::agent {
+
+Result<SectionMask> authorize_reader(const RecordReader& records, const Reader& reader, std::string_view host) {
+  const feed::Identity& identity = reader.identity;
+  const bool requests_all = reader.requested_sections == kPublishedSections;
+  const SectionMask sections =
+      requests_all ? feed::get_permitted_sections(records, identity) : reader.requested_sections;
+  if (const Status status = feed::authorize_identity(records, identity, sections); !status) return status.error();
+  if (!identity.is_daemon() || feed::is_daemon_of_host(records, identity, host)) return sections;
+  return Error{ErrorCode::kForbidden,
+               fmt::format("the map does not place daemon {} on host {:?}", identity.daemon_id, host)};
+}
+
+void ReaderSet::add_reader(SubscriberId id, const Reader& reader, SectionMask sections) {
+  Entry& entry = entries_[id];
+  entry = {reader, entry.sections | sections};
+  const feed::Identity& identity = reader.identity;
+  keys_.insert(feed::make_identity_key(identity));
+  if (!identity.is_daemon()) keys_.insert(map::make_instance_blocklist_key(identity.name, identity.instance_id));
+  if (std::ranges::count(addresses_, identity.address.ip) == 0) addresses_.push_back(identity.address.ip);
+}
+
+void ReaderSet::clear() { *this = {}; }
+
+bool ReaderSet::is_affected_by(const pb::EpochDelta& delta) const {
+  return std::ranges::any_of(delta.writes(), [this](const pb::Write& write) { return is_affected_by(write); });
+}
+
+bool ReaderSet::is_affected_by(const pb::Write& write) const {
+  static const std::string address_prefix = map::make_address_blocklist_key("");
+  const std::string_view key = write.key();
+  if (!key.starts_with(address_prefix)) return keys_.contains(key);
+  const auto range = map::parse_address_range(key.substr(address_prefix.size()));
+  return range && std::ranges::any_of(addresses_, [&](const map::IpAddress& address) {
+           return map::contains_address(*range, address);
+         });
+}
+
+bool ReaderSet::has_unauthorized_reader(const RecordReader& records, std::string_view host) const {
+  return std::ranges::any_of(entries_, [&](const auto& entry) {
+    const Result<SectionMask> sections = authorize_reader(records, entry.second.reader, host);
+    return (entry.second.sections & ~(sections ? *sections : 0)) != 0;
+  });
+}
+
+}  // namespace clustermap::agent

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "agent/environment.h"
+#include "feed/admission.h"
+
+namespace clustermap::agent {
+
+// What a subscriber has proved and requested.
+struct Reader {
+  feed::Identity identity;
+  bool has_own_address = false;  // Otherwise `identity.address` follows the agent's source address.
+  SectionMask requested_sections = kPublishedSections;
+};
+
+// Returns the sections that `reader` may receive from the agent of `host`. Errors are those of
+// feed::authorize_identity(), and `forbidden`.
+Result<SectionMask> authorize_reader(const RecordReader& records, const Reader& reader, std::string_view host);
+
+// The subscribers that have received descriptors of the current generation. A mapping outlives its connection, so a
+// subscriber remains here after it has left.
+class ReaderSet {
+ public:
+  void add_reader(SubscriberId id, const Reader& reader, SectionMask sections);
+  void clear();
+  size_t get_reader_count() const { return entries_.size(); }
+
+  // False only if `delta` cannot change the result of authorize_reader() for any of them.
+  bool is_affected_by(const pb::EpochDelta& delta) const;
+  // Whether one of them can read a section that `records` denies it.
+  bool has_unauthorized_reader(const RecordReader& records, std::string_view host) const;
+
+ private:
+  struct Entry {
+    Reader reader;
+    SectionMask sections = 0;
+  };
+
+  bool is_affected_by(const pb::Write& write) const;
+
+  std::map<SubscriberId, Entry> entries_;
+  std::set<std::string, std::less<>> keys_;  // Of the records that name one of them.
+  std::vector<map::IpAddress> addresses_;    // Distinct.
+};
+
+}  // namespace clustermap::agent

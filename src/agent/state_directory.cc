@@ -1,0 +1,97 @@
+#include "agent/state_directory.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include "protocol/framing.h"
+
+namespace clustermap::agent {
+namespace {
+
+constexpr auto kWriteInterval = std::chrono::seconds(1);
+// If the disk falls further behind, a snapshot replaces the pending deltas.
+constexpr size_t kMaxPendingEpochCount = 4096;
+constexpr int kWriterNiceness = 10;
+
+}  // namespace
+
+StateDirectory::StateDirectory(const std::filesystem::path& directory, std::string identity)
+    : admission_file_(directory / "admission"),
+      identity_(std::move(identity)),
+      cache_(directory, os::read_file("/proc/sys/kernel/random/boot_id")) {}
+
+feed::VerifiedEpochPtr StateDirectory::load_epoch() {
+  feed::VerifiedEpochPtr epoch = cache_.load_epoch(kPublishedSections);
+  writer_ = std::jthread([this](const std::stop_token& stop_token) { run_writer(stop_token); });
+  return epoch;
+}
+
+std::optional<StateDirectory::Admission> StateDirectory::load_admission() const try {
+  const std::string contents = os::read_file(admission_file_);
+  const std::string_view payload = std::string_view(contents).substr(std::min(sizeof(Digest), contents.size()));
+  Admission admission;
+  if (add_checksum(payload) != contents || !parse_message(payload, admission)) return std::nullopt;
+  return admission;
+} catch (const std::system_error&) {
+  return std::nullopt;
+}
+
+void StateDirectory::store_epoch(feed::VerifiedEpochPtr epoch) {
+  const std::lock_guard lock(mutex_);
+  if (pending_epochs_.size() >= kMaxPendingEpochCount) {
+    epoch = std::make_shared<feed::VerifiedEpoch>(feed::VerifiedEpoch{epoch->state});
+  }
+  if (!epoch->delta) {
+    pending_epochs_.clear();
+    is_urgent_ = true;
+    condition_.notify_one();
+  }
+  pending_epochs_.push_back(std::move(epoch));
+}
+
+void StateDirectory::store_admission(const std::optional<Admission>& admission) {
+  const std::lock_guard lock(mutex_);
+  pending_admission_ = admission ? add_checksum(admission->SerializeAsString()) : "";
+  is_urgent_ = true;
+  condition_.notify_one();
+}
+
+void StateDirectory::run_writer(const std::stop_token& stop_token) {
+  setpriority(PRIO_PROCESS, gettid(), kWriterNiceness);
+  std::optional<std::string> admission;
+  std::string last_error;
+  for (bool is_stopping = false; !is_stopping;) {
+    std::unique_lock lock(mutex_);
+    condition_.wait_for(lock, stop_token, kWriteInterval, [this] { return is_urgent_; });
+    is_stopping = stop_token.stop_requested();
+    is_urgent_ = false;
+    const auto epochs = std::exchange(pending_epochs_, {});
+    if (pending_admission_) admission = std::exchange(pending_admission_, std::nullopt);
+    lock.unlock();
+
+    write_epochs(epochs);
+    std::string error = cache_.get_error();
+    try {
+      if (admission) os::write_file(admission_file_, *admission);
+      admission.reset();
+    } catch (const std::system_error& exception) {
+      error = exception.what();
+    }
+    if (!error.empty() && last_error.empty()) spdlog::warn("cache_write_failed error={}", error);
+    has_write_error_ = !error.empty();
+    last_error = std::move(error);
+  }
+}
+
+void StateDirectory::write_epochs(const std::vector<feed::VerifiedEpochPtr>& epochs) {
+  cache_.poll_snapshot();
+  for (const feed::VerifiedEpochPtr& epoch : epochs) cache_.store_epoch(*epoch);
+  if (!epochs.empty()) cache_.try_raise_mark(epochs.back()->state.epoch, false);
+}
+
+std::string StateDirectory::add_checksum(std::string_view contents) const {
+  return std::string(to_view(compute_sha256({identity_, contents}))).append(contents);
+}
+
+}  // namespace clustermap::agent

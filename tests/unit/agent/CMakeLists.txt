@@ -1,0 +1,1 @@
+add_clustermap_test(agent clustermap_agent)
