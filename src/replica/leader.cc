@@ -257,6 +257,11 @@ std::optional<pb::CommandError> Leader::check_membership_change(const pb::Comman
     const auto endpoint = net::parse_member_endpoint(command.member_address());
     if (!endpoint) return make_error(ErrorCode::kInvalidArgument, endpoint.error().message);
   }
+  // A member of an earlier release would compute another result.
+  if (command.kind() == pb::Command::UPDATE_MEMBER &&
+      context_.sequencer.get_active_module() != context_.members.get_status(context_.member_id).offered_module()) {
+    return make_error(ErrorCode::kUpgradeBlocked, "finalize the upgrade before changing a member's address");
+  }
   const Status status = is_membership_command(command)
                             ? context_.core.check_membership_change(to_membership_change(command))
                             : check_key_denial(context_, list_denied_keys(command));

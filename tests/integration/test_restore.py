@@ -164,6 +164,7 @@ def test_lost_pool_keeps_its_id_and_the_audit_trail_shows_the_restore(create_clu
     assert (restore["principal"], restore["epoch"]) == ("@local", epoch)
     assert list_items(cluster, f"commands?since={restore['log_index']}") == [restore, creation]
     assert list_items(cluster, f"commands?since={earlier_items[-1]['log_index']}")[0] == earlier_items[-1]
+    assert create_pool(cluster, "lost", id=lost_pool["id"])["id"] == lost_pool["id"]
 
 
 def test_cache_brings_back_every_published_change(create_cluster, tmp_path):

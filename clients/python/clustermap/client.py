@@ -167,6 +167,9 @@ class Client(Transport):
     def add_member(self, member_id: int, address: str, request_id: str | None = None) -> Result:
         return cast(Result, self.send_write("POST", "/v1/members", {"id": member_id, "address": address}, request_id))
 
+    def update_member(self, member_id: int, address: str, request_id: str | None = None) -> Result:
+        return cast(Result, self.send_write("POST", f"/v1/members/{member_id}", {"address": address}, request_id))
+
     def remove_member(self, member_id: int, request_id: str | None = None, *, force: bool = False) -> Result:
         body = {"force": True} if force else None
         return cast(Result, self.send_write("DELETE", f"/v1/members/{member_id}", body, request_id))

@@ -330,6 +330,10 @@ _SERVICE = [
         shared.MEMBER_ID, Argument("address", "its peer address", metavar="HOST:PORT"),
     ),
     _define_cluster_operation(
+        "member update", "Change a member's address", "POST /v1/members/{id}",
+        shared.MEMBER_ID, Argument("address", "its new peer address", metavar="HOST:PORT"),
+    ),
+    _define_cluster_operation(
         "member remove", "Remove a member", "DELETE /v1/members/{id}", shared.MEMBER_ID,
         Argument("--force", "permit a cluster of one member", action="store_const", const=True),
         consequence="member {id} will permanently leave the cluster",

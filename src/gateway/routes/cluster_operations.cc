@@ -58,6 +58,19 @@ std::string encode_member_write(MemberId id, std::optional<std::string> value) {
   return write_set.SerializeAsString();
 }
 
+pb::Command make_address_operation(pb::Command::Kind kind, std::string_view type, MemberId id, Json& fields) {
+  if (!fields["address"].is_string()) throw_invalid_field("address", "must be a string of the form HOST:PORT");
+  const auto endpoint = net::parse_member_endpoint(fields["address"].get<std::string>());
+  if (!endpoint) throw_invalid_field("address", "is invalid: " + endpoint.error().message);
+  fb::MemberT member;
+  member.id = id;
+  member.address = net::format_endpoint(*endpoint);
+  auto command = make_operation(kind, {{"type", type}, {"id", id}, {"address", member.address}}, id);
+  command.set_member_address(member.address);
+  command.set_body(encode_member_write(id, map::encode_record(member)));
+  return command;
+}
+
 }  // namespace
 
 void handle_finalize_upgrade(Services& services, const ExchangePtr& exchange) {
@@ -70,18 +83,14 @@ void handle_finalize_upgrade(Services& services, const ExchangePtr& exchange) {
 
 void handle_add_member(Services& services, const ExchangePtr& exchange) {
   Json fields = parse_fields(exchange->body, {"id", "address"});
-  fb::MemberT member;
-  member.id = get_member_id(fields, "id");
-  if (!fields["address"].is_string()) throw_invalid_field("address", "must be a string of the form HOST:PORT");
-  const auto endpoint = net::parse_member_endpoint(fields["address"].get<std::string>());
-  if (!endpoint) throw_invalid_field("address", "is invalid: " + endpoint.error().message);
-  member.address = net::format_endpoint(*endpoint);
+  submit_command(services, exchange,
+                 make_address_operation(pb::Command::ADD_MEMBER, "member.add", get_member_id(fields, "id"), fields));
+}
 
-  auto command = make_operation(pb::Command::ADD_MEMBER,
-                                {{"type", "member.add"}, {"id", member.id}, {"address", member.address}}, member.id);
-  command.set_member_address(member.address);
-  command.set_body(encode_member_write(member.id, map::encode_record(member)));
-  submit_command(services, exchange, std::move(command));
+void handle_update_member(Services& services, const ExchangePtr& exchange) {
+  Json fields = parse_fields(exchange->body, {"address"});
+  const MemberId id = parse_integer("id", exchange->path_argument, 1, kMaxMemberId);
+  submit_command(services, exchange, make_address_operation(pb::Command::UPDATE_MEMBER, "member.update", id, fields));
 }
 
 void handle_remove_member(Services& services, const ExchangePtr& exchange) {

@@ -40,6 +40,7 @@ std::span<const Route> get_routes() {
       {"GET /v1/upgrade", kToken, handle_get_upgrade},
       {"POST /v1/upgrade/finalize", kAdmin, handle_finalize_upgrade},
       {"POST /v1/members", kAdmin, handle_add_member},
+      {"POST /v1/members/{id}", kAdmin, handle_update_member},
       {"DELETE /v1/members/{id}", kAdmin, handle_remove_member},
       {"POST /v1/leader/transfer", kAdmin, handle_transfer_leader},
 

@@ -14,7 +14,8 @@ RouteHandler handle_command, handle_cancel, handle_query;
 void submit_command(Services& services, const ExchangePtr& exchange, pb::Command command);
 
 // cluster_operations.cc
-RouteHandler handle_finalize_upgrade, handle_add_member, handle_remove_member, handle_transfer_leader;
+RouteHandler handle_finalize_upgrade, handle_add_member, handle_update_member, handle_remove_member,
+    handle_transfer_leader;
 
 // history.cc
 RouteHandler handle_get_result, handle_list_results, handle_get_epoch, handle_list_epochs;
