@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 
 #include "replica/host.h"
@@ -27,6 +28,26 @@ class MemberTable {
     return member != members_.end() && now < member->second.expiry_time;
   }
 
+  // A relay that this member feeds has reported `interval`. The maximum is kept for up to a second.
+  void record_write_interval(Duration interval, Duration now) {
+    if (interval < get_own_write_interval(now)) return;
+    own_write_interval_ = interval;
+    write_interval_expiry_time_ = now + 10 * kStatusInterval;
+  }
+
+  Duration get_own_write_interval(Duration now) const {
+    return now < write_interval_expiry_time_ ? own_write_interval_ : Duration();
+  }
+
+  // Over the relays of all reachable members.
+  Duration get_max_write_interval(Duration now) const {
+    uint32_t interval_us = 0;
+    for (const auto& [id, member] : members_) {
+      if (now < member.expiry_time) interval_us = std::max(interval_us, member.status.write_interval_us());
+    }
+    return std::chrono::microseconds(interval_us);
+  }
+
  private:
   struct Member {
     pb::MemberStatus status;
@@ -34,6 +55,8 @@ class MemberTable {
   };
 
   std::map<MemberId, Member> members_;
+  Duration own_write_interval_{};
+  Duration write_interval_expiry_time_{};
 };
 
 }  // namespace clustermap::replica

@@ -10,10 +10,6 @@ constexpr size_t kMaxEntryBytes = 1 << 20;
 constexpr int kMaxEntryResults = 512;
 // This many entries may follow each other without Settings::entry_interval.
 constexpr int kMaxBurstEntries = 8;
-// An epoch costs every process of every member a copy of the changed tree nodes. Above 5,000 commands per second, the
-// seal interval therefore grows, up to this factor.
-constexpr Duration kSealIntervalPerCommand = std::chrono::microseconds(200);
-constexpr int kMaxSealIntervalFactor = 5;
 // Sealed at once, whatever else waits, so that a delta fits in a frame.
 constexpr size_t kMaxUnsealedBytes = 16 << 20;
 
@@ -43,7 +39,8 @@ Proposer::Proposer(const Context& context)
       sealed_epoch_(context.sequencer.get_store().get_state().epoch()),
       sealed_command_index_(tally_.get_decided_index()),
       unsealed_bytes_(context.sequencer.get_store().get_unsealed_bytes()),
-      has_unsealed_published_writes_(context.sequencer.get_store().get_installed_epoch() > sealed_epoch_) {
+      has_unsealed_published_writes_(context.sequencer.get_store().get_installed_epoch() > sealed_epoch_),
+      seal_schedule_(context.settings.seal_interval) {
   for (CommandIndex index = tally_.get_decided_index() + 1; index <= last_command_index_; ++index) {
     if (context.sequencer.get_command(index).batch->entry.single_epoch()) last_single_epoch_index_ = index;
   }
@@ -70,7 +67,7 @@ void Proposer::add_command(pb::Command command) {
 std::optional<Duration> Proposer::get_next_proposal_time() const {
   std::optional<Duration> next_time;
   for (const auto& [is_waiting, time] :
-       {std::pair(unsealed_bytes_ > 0, next_seal_time_),
+       {std::pair(unsealed_bytes_ > 0, seal_schedule_.get_next_seal_time()),
         std::pair(!command_entries_.empty(), get_ready_time(command_pacer_)),
         std::pair(!result_entry_.results().executions().empty(), get_ready_time(result_pacer_))}) {
     if (is_waiting && time > context_.now) next_time = std::min(time, next_time.value_or(time));
@@ -131,9 +128,7 @@ bool Proposer::propose_results() {
       const CommandIndex decided_index = tally_.get_decided_index();
       const auto command_count =
           static_cast<int64_t>(decided_index - std::exchange(sealed_command_index_, decided_index));
-      const Duration interval = context_.settings.seal_interval;
-      next_seal_time_ = context_.now + std::clamp(command_count * kSealIntervalPerCommand, interval,
-                                                  kMaxSealIntervalFactor * interval);
+      seal_schedule_.record_seal(context_.now, command_count, context_.members.get_max_write_interval(context_.now));
     }
     has_unsealed_published_writes_ = false;
     unsealed_bytes_ = 0;

@@ -2,6 +2,7 @@
 
 #include "base/token_bucket.h"
 #include "replica/result_tally.h"
+#include "replica/seal_schedule.h"
 
 namespace clustermap::replica {
 
@@ -28,7 +29,7 @@ class Proposer {
   void propose_commands();
   void propose_membership_change();
   bool is_result_entry_full() const;
-  bool is_seal_due() const { return unsealed_bytes_ > 0 && context_.now >= next_seal_time_; }
+  bool is_seal_due() const { return unsealed_bytes_ > 0 && context_.now >= seal_schedule_.get_next_seal_time(); }
   bool is_seal_blocked() const { return tally_.get_decided_index() < last_single_epoch_index_; }
 
   const Context& context_;
@@ -50,7 +51,7 @@ class Proposer {
   CommandIndex sealed_command_index_;
   size_t unsealed_bytes_;
   bool has_unsealed_published_writes_;
-  Duration next_seal_time_{};
+  SealSchedule seal_schedule_;
 };
 
 paxos::MembershipChange to_membership_change(const pb::Command& command);

@@ -9,7 +9,9 @@ namespace clustermap::replica {
 struct Settings {
   paxos::Settings paxos;
   store::Retention retention;
-  paxos::Duration seal_interval = std::chrono::milliseconds(10);
+  // 0 makes it follow the load. A fixed interval makes fewer epochs of a light load, and adds up to its length to each
+  // command's propagation; set one if epochs are costly to the application. See journal/adaptive-intervals.md.
+  paxos::Duration seal_interval{};
   // Under sustained load, the leader proposes one Commands and one Results entry per interval: every entry costs each
   // member several system calls and thread wakeups, whatever its size.
   paxos::Duration entry_interval = std::chrono::milliseconds(1);
