@@ -211,3 +211,27 @@ def test_relay_identity_needs_its_certificate(cluster, connect):
     for options in ({"relay_name": "rack1"}, {"relay_name": "rack2", "identity_file": identity_file}):
         assert expect_event(connect(key, **options), "disconnect").code == "unauthenticated"
     assert connect(key, relay_name="rack1", identity_file=identity_file).wait_for_event("feed_path").member_id == 1
+
+
+@pytest.mark.parametrize("epoch_offset", [10**9, 0])
+def test_daemon_of_another_history_is_stale_uncounted_and_critical(create_cluster, epoch_offset):
+    cluster = create_cluster(member_count=1)
+    member = cluster.members[0]
+    daemon = create_daemon(cluster, 1)
+    with contextlib.closing(send_hello(cluster, member.subscriber_port, daemon)) as connection:
+        expect_event(connection, "heartbeat")
+        wait_until_up(cluster, 1, lambda boot: connection.send_request(notice=boot))
+    epoch = advance_epoch(cluster)
+    cursor = {"epoch": get_cursor(cluster)["epoch"] + epoch_offset, "hash": os.urandom(32)}
+    with contextlib.closing(send_hello(cluster, member.subscriber_port, daemon, **cursor)) as connection:
+        event = connection.receive_event()
+        assert event.heartbeat.stale if epoch_offset else event.disconnect.code == "hash_mismatch"
+        connection.send_request(held_epoch=cursor["epoch"])
+        assert member.get(f"/v1/barrier?epoch={epoch}&timeout_ms=500").json["pending_daemons"] == [1]
+
+        def find_warning():
+            warnings = member.get("/v1/health").json["warnings"]
+            return next((warning for warning in warnings if warning["code"] == "subscriber_diverged"), None)
+
+        warning = wait_until(find_warning, "the warning subscriber_diverged")
+        assert warning["severity"] == "critical" and "daemon 1" in warning["message"]
