@@ -32,9 +32,25 @@ struct EpochUpdate {
   bool has_access_changes = false;
 };
 
+enum class DaemonPhase {
+  kDown,  // No boot was requested, or the shutdown is complete.
+  kBooting,
+  kUp,
+  kShuttingDown,
+  kMarkedDown,  // By the cluster, while the automatic boot is off. boot_daemon() ends it.
+  kReplaced,    // Another process has booted with this id. Stop serving; boot_daemon() would take the id back.
+};
+
+struct DaemonStatus {
+  DaemonPhase phase = DaemonPhase::kDown;
+  std::string message{};  // What blocks the boot, or which process has the id; otherwise empty.
+
+  bool operator==(const DaemonStatus&) const = default;
+};
+
 struct ClientStatus {
   bool is_connected = false;
-  // The map may be out of date: the client is disconnected or catching up, or its relay has no quorum.
+  // If false, the map has every epoch that was acknowledged more than 3 s ago.
   bool is_stale = true;
   // The cluster refused this identity, and has not accepted it since. The client keeps retrying.
   bool is_denied = false;
@@ -58,27 +74,43 @@ struct ClientOptions {
   std::filesystem::path cache_directory{};
   MapSections sections{};
   // Callbacks run one at a time on a thread of their own. They may call the client, but must not throw or destroy it.
-  // `on_epoch` sees strictly increasing epochs; if it falls 1,024 epochs behind, it gets a gap.
+  // `on_epoch` sees strictly increasing epochs; if it falls 1,024 epochs behind, it skips to the newest.
   std::function<void(Client&, const EpochUpdate&)> on_epoch{};
   std::function<void(Client&, const ClientStatus&)> on_status_change{};
 };
 
-// A subscription to the map. A background thread connects, verifies each epoch and reconnects. Thread-safe.
+// Apart from ClientOptions, whose layout compiled programs depend on.
+struct ExtendedOptions {
+  // Runs like the other callbacks.
+  std::function<void(Client&, const DaemonStatus&)> on_daemon_change{};
+  // The local IP address to which address fences apply. By default that of the connection, or of the host's agent.
+  std::string source_address{};
+  // By default CLUSTERMAP_AGENT_SOCKET, or else /run/clustermap/CLUSTER_ID.sock. Empty for no agent.
+  std::optional<std::filesystem::path> agent_socket{};
+};
+
+// A subscription to the map, through the host's agent if there is one. A background thread keeps it up. Thread-safe.
+// In a child of fork() the map is stale and the functions that wait or send throw `forked`; create a new client there.
 // A function with a timeout throws `timeout`, or the code of a denial that arrives while it waits.
 class Client {
  public:
   using Timeout = std::chrono::milliseconds;
   static constexpr Timeout kDefaultTimeout = std::chrono::seconds(30);
 
-  // Loads the cache and returns without waiting for a connection.
+  // Attaches to the agent or loads the cache, and returns without waiting for a relay.
   // Throws `invalid_argument`, `io_error` or `cache_locked`.
   Client(ClientOptions options, const PrivateKey& key);
+  Client(ClientOptions options, const PrivateKey& key, const ExtendedOptions& extended_options);
   // Waits for a running callback, in which a waiting function throws `cancelled`. The callback need not catch that.
   ~Client();
 
-  // The newest map; epoch 0 before the first. With a cache, the epoch does not decrease across restarts either.
+  // The newest map; epoch 0 before the first. Takes no lock.
+  // With a cache, the epoch does not decrease across restarts either.
   ClusterMap get_map() const;
   ClientStatus get_status() const;
+  // As get_status().is_stale, but cheap enough for every request. Call it before get_map().
+  bool is_stale() const;
+  bool uses_agent() const;
   const std::string& get_instance_id() const;
 
   // Returns the newest map once its epoch is at least `epoch`.
@@ -88,14 +120,18 @@ class Client {
   // Returns the map of exactly `epoch`, by applying the cluster's retained deltas to the newest earlier map among
   // `base_map` and a few that the client keeps. Throws `not_found` if one of those deltas is no longer retained.
   ClusterMap fetch_past_map(Epoch epoch, const ClusterMap& base_map = {}, Timeout timeout = kDefaultTimeout);
+  DaemonStatus get_daemon_status() const;
 
   // The remaining functions are for daemons, and throw `forbidden` for a client.
 
   // Returns the map that shows this process as up at `addresses` (IP:PORT). The boot continues after a timeout, and
   // is repeated if the daemon is marked down while it runs. To change the addresses, shut down first.
+  // Throws `replaced` if another process takes the id meanwhile.
   ClusterMap boot_daemon(const std::vector<std::string>& addresses, Timeout timeout = kDefaultTimeout);
-  // Asks to be marked down, and returns the map that no longer shows this process as up.
+  // Asks to be marked down, and returns once this process is down and no earlier boot can mark it up.
   ClusterMap shut_down_daemon(Timeout timeout = kDefaultTimeout);
+  // Whether the daemon boots again after the cluster marks it down; on by default.
+  void set_automatic_boot(bool is_enabled);
   // Reports the current boot of `target_id` until it is marked down or the report is withdrawn.
   void report_failure(DaemonId target_id);
   void withdraw_failure_report(DaemonId target_id);

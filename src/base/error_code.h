@@ -28,6 +28,7 @@
   ROW(kFault, "fault", 500, false) \
   ROW(kFaultRateLimited, "fault_rate_limited", 429, true) \
   ROW(kForbidden, "forbidden", 403, false) \
+  ROW(kForked, "forked", 500, false) \
   ROW(kFrameTooLarge, "frame_too_large", 413, false) \
   ROW(kHashMismatch, "hash_mismatch", 409, false) \
   ROW(kHeaderTooLarge, "header_too_large", 431, false) \

@@ -25,3 +25,9 @@ install(TARGETS clustermap_shared EXPORT clustermap-config LIBRARY COMPONENT cli
 install(EXPORT clustermap-config NAMESPACE clustermap:: DESTINATION ${package_directory} COMPONENT client)
 install(FILES ${version_file} DESTINATION ${package_directory} COMPONENT client)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/clustermap TYPE INCLUDE COMPONENT client)
+
+# The file names its prefix relative to itself, so that `cmake --install --prefix` works.
+cmake_path(RELATIVE_PATH CMAKE_INSTALL_PREFIX BASE_DIRECTORY ${CMAKE_INSTALL_FULL_LIBDIR}/pkgconfig
+           OUTPUT_VARIABLE prefix_from_pkgconfig)
+configure_file(clustermap.pc.in clustermap.pc @ONLY)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/clustermap.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig COMPONENT client)

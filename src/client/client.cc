@@ -5,20 +5,16 @@
 
 #include <algorithm>
 #include <csignal>
-#include <random>
 #include <thread>
 
-#include "client/subscription.h"
-#include "map/address.h"
-#include "map/keys.h"
-#include "module/map_limits.h"
+#include "client/callback_dispatcher.h"
+#include "client/subscription_thread.h"
 
 namespace clustermap::inline v1 {
 namespace {
 
-using client::Session;
-using client::Subscription;
-using PublishedState = Subscription::PublishedState;
+using client::SubscriptionStatus;
+using client::SubscriptionThread;
 
 // Blocks signals while it exists. Threads that start meanwhile leave every signal to the application's threads.
 class SignalBlocker {
@@ -43,7 +39,7 @@ std::jthread start_service(Service& service) {
   });
 }
 
-Subscription::Deadline make_deadline(Client::Timeout timeout) {
+SubscriptionThread::Deadline make_deadline(Client::Timeout timeout) {
   // Timeout::max() would overflow the clock.
   return std::chrono::steady_clock::now() + std::clamp<Client::Timeout>(timeout, {}, std::chrono::years(100));
 }
@@ -53,62 +49,25 @@ SectionMask make_section_mask(const MapSections& sections) {
          (sections.access ? to_mask(Section::kAccess) : 0);
 }
 
-void validate_name(std::string_view field, std::string_view name) {
-  if (map::is_valid_name(name)) return;
-  throw ClientError(
-      "invalid_argument",
-      fmt::format("{} must match [A-Za-z0-9_][A-Za-z0-9_.:@+-]* and have at most {} bytes", field, map::kMaxNameBytes));
-}
-
-void validate_options(const ClientOptions& options) {
-  if (options.config_file.empty()) throw ClientError("invalid_argument", "config_file is not set");
-  if (options.daemon_id.has_value() != options.client_name.empty()) {
-    throw ClientError("invalid_argument", "exactly one of daemon_id and client_name must be set");
-  }
-  if (!options.daemon_id) validate_name("client_name", options.client_name);
-  validate_name("instance_id", options.instance_id);
-  if (make_section_mask(options.sections) == 0) throw ClientError("invalid_argument", "sections selects no section");
-  if (options.daemon_id && !options.sections.topology) {
-    throw ClientError("invalid_argument", "a daemon needs sections.topology");
-  }
-}
-
-std::string generate_instance_id() {
-  std::random_device random;
-  return fmt::format("{:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random());
-}
-
-std::unique_ptr<client::MapCache> open_cache(const std::filesystem::path& directory, const std::string& cluster_id) {
-  if (directory.empty()) return nullptr;
-  try {
-    return std::make_unique<client::MapCache>(directory / cluster_id, os::read_file("/proc/sys/kernel/random/boot_id"));
-  } catch (const std::system_error& error) {
-    throw ClientError("io_error", error.what());
-  }
-}
-
-std::vector<std::string> canonicalize_addresses(const std::vector<std::string>& addresses) {
-  if (addresses.empty() || addresses.size() > module::kMaxDaemonAddressCount) {
-    throw ClientError("invalid_argument", fmt::format("addresses has {} elements, expected 1 to {}", addresses.size(),
-                                                      module::kMaxDaemonAddressCount));
-  }
-  std::vector<std::string> canonical_addresses;
-  for (const std::string& text : addresses) {
-    const auto address = map::parse_socket_address(text);
-    if (!address) throw ClientError("invalid_argument", fmt::format("address '{}': {}", text, address.error().message));
-    canonical_addresses.push_back(map::format_socket_address(*address));
-  }
-  return canonical_addresses;
-}
-
 template <typename Event>
 std::function<void(const Event&)> bind_callback(Client& client, std::function<void(Client&, const Event&)> callback) {
   return [&client, callback = std::move(callback)](const Event& event) {
     try {
       if (callback) callback(client, event);
     } catch (const ClientError& error) {
-      if (error.get_code() != "cancelled") throw;
+      if (error.get_code() != ErrorCode::kCancelled) throw;
     }
+  };
+}
+
+// Calls each handler when its part of the status has changed.
+std::function<void(const SubscriptionStatus&)> split_status(std::function<void(const ClientStatus&)> on_client,
+                                                            std::function<void(const DaemonStatus&)> on_daemon) {
+  return [on_client = std::move(on_client), on_daemon = std::move(on_daemon),
+          previous = SubscriptionStatus()](const SubscriptionStatus& status) mutable {
+    if (!status.ClientStatus::operator==(previous)) on_client(status);
+    if (status.daemon != previous.daemon) on_daemon(status.daemon);
+    previous = status;
   };
 }
 
@@ -116,46 +75,64 @@ std::function<void(const Event&)> bind_callback(Client& client, std::function<vo
 
 class Client::Implementation {
  public:
-  Implementation(Client& client, const ClientConfig& config, const ClientOptions& options, const PrivateKey& key)
-      : instance_id(options.instance_id),
-        daemon_id(options.daemon_id),
-        dispatcher(bind_callback(client, options.on_epoch), bind_callback(client, options.on_status_change)),
-        subscription(config, make_section_mask(options.sections),
-                     {.daemon_id = daemon_id,
-                      .client_name = options.client_name,
-                      .instance_id = instance_id,
-                      .private_key = key.get_seed()},
-                     open_cache(options.cache_directory, config.cluster_id), dispatcher) {}
+  Implementation(Client& client, const ClientOptions& options, const PrivateKey& key,
+                 const ExtendedOptions& extended_options)
+      : has_status_callback(options.on_status_change || extended_options.on_daemon_change),
+        dispatcher(bind_callback(client, options.on_epoch),
+                   split_status(bind_callback(client, options.on_status_change),
+                                bind_callback(client, extended_options.on_daemon_change))),
+        runner(client::read_client_config(options.config_file), make_options(options, key, extended_options),
+               [this](const SubscriptionStatus& status) {
+                 if (has_status_callback) dispatcher.queue_status(status);
+               }),
+        subscription(runner.get_subscription()) {}
 
-  void post_daemon_task(std::function<void(Session&)> task) {
-    if (!daemon_id) throw ClientError("forbidden", "only a daemon can boot, shut down or report failures");
-    subscription.post_task(std::move(task));
+  void change_notices(client::Subscription::NoticeChange change) {
+    subscription.require_daemon();
+    runner.post_task([change = std::move(change)](client::Subscription& core) { core.change_notices(change); });
   }
 
-  const std::string instance_id;
-  const std::optional<DaemonId> daemon_id;
+  const bool has_status_callback;
   client::CallbackDispatcher dispatcher;
-  Subscription subscription;
+  SubscriptionThread runner;
+  client::Subscription& subscription;
   std::jthread callback_thread;
   std::jthread network_thread;
+
+ private:
+  client::SubscriptionOptions make_options(const ClientOptions& options, const PrivateKey& key,
+                                           const ExtendedOptions& extended_options) {
+    client::SubscriptionOptions result{.daemon_id = options.daemon_id,
+                                       .client_name = options.client_name,
+                                       .instance_id = options.instance_id,
+                                       .private_key = key.get_seed(),
+                                       .sections = make_section_mask(options.sections),
+                                       .cache_directory = options.cache_directory,
+                                       .source_address = extended_options.source_address,
+                                       .agent_socket = extended_options.agent_socket};
+    if (options.on_epoch) result.on_map = [this](const ClusterMap& map) { dispatcher.queue_map(map); };
+    return result;
+  }
 };
 
-Client::Client(ClientOptions options, const PrivateKey& key) {
-  if (options.instance_id.empty()) options.instance_id = generate_instance_id();
-  validate_options(options);
-  try {
-    implementation_ = std::make_unique<Implementation>(*this, load_client_config(options.config_file), options, key);
-  } catch (const ClientError&) {
-    throw;
-  } catch (const std::runtime_error& error) {
-    throw ClientError("invalid_argument", error.what());
+Client::Client(ClientOptions options, const PrivateKey& key) : Client(std::move(options), key, {}) {}
+
+// NOLINTNEXTLINE(performance-unnecessary-value-param): as in the other constructor.
+Client::Client(ClientOptions options, const PrivateKey& key, const ExtendedOptions& extended_options)
+    : implementation_(std::make_unique<Implementation>(*this, options, key, extended_options)) {
+  implementation_->network_thread = start_service(implementation_->runner);
+  if (options.on_epoch || implementation_->has_status_callback) {
+    implementation_->callback_thread = start_service(implementation_->dispatcher);
   }
-  implementation_->network_thread = start_service(implementation_->subscription);
-  implementation_->callback_thread = start_service(implementation_->dispatcher);
 }
 
-// A running callback uses implementation_, so the threads end before it is destroyed.
 Client::~Client() {
+  if (implementation_->subscription.is_forked()) {
+    // The threads do not exist in this process, and may have left any lock held and any container half changed.
+    implementation_.release()->subscription.release_after_fork();
+    return;
+  }
+  // A running callback uses implementation_, so the threads end before it is destroyed.
   implementation_->dispatcher.stop();
   implementation_->network_thread = {};
   implementation_->callback_thread = {};
@@ -163,47 +140,69 @@ Client::~Client() {
 
 ClusterMap Client::get_map() const { return implementation_->subscription.get_map(); }
 
-ClientStatus Client::get_status() const { return implementation_->subscription.get_status(); }
+ClientStatus Client::get_status() const { return implementation_->runner.get_status(); }
 
-const std::string& Client::get_instance_id() const { return implementation_->instance_id; }
+bool Client::is_stale() const { return implementation_->subscription.is_stale(); }
+
+bool Client::uses_agent() const { return implementation_->runner.get_status().uses_agent; }
+
+DaemonStatus Client::get_daemon_status() const { return implementation_->runner.get_status().daemon; }
+
+const std::string& Client::get_instance_id() const { return implementation_->subscription.get_instance_id(); }
 
 ClusterMap Client::wait_for_epoch(Epoch epoch, Timeout timeout) {
-  return implementation_->subscription.wait_until(
-      [epoch](const PublishedState& state) { return state.map.get_epoch() >= epoch; }, make_deadline(timeout),
+  if (ClusterMap map = get_map(); map.get_epoch() >= epoch) return map;
+  return implementation_->runner.wait_until(
+      [epoch](const auto&, const ClusterMap& map) { return map.get_epoch() >= epoch; }, make_deadline(timeout),
       fmt::format("epoch {}", epoch));
 }
 
 ClusterMap Client::wait_until_fresh(Timeout timeout) {
-  return implementation_->subscription.wait_until([](const PublishedState& state) { return !state.status.is_stale; },
-                                                  make_deadline(timeout), "a fresh map");
+  if (!is_stale()) return get_map();
+  return implementation_->runner.wait_until(
+      [](const SubscriptionStatus& status, const ClusterMap&) { return !status.is_stale; }, make_deadline(timeout),
+      "a fresh map");
 }
 
 ClusterMap Client::fetch_past_map(Epoch epoch, const ClusterMap& base_map, Timeout timeout) {
   const auto deadline = make_deadline(timeout);
   wait_for_epoch(epoch, timeout);
-  return implementation_->subscription.fetch_past_map(epoch, base_map, deadline);
+  return implementation_->runner.fetch_past_map(epoch, base_map, deadline);
 }
 
 ClusterMap Client::boot_daemon(const std::vector<std::string>& addresses, Timeout timeout) {
-  implementation_->post_daemon_task(
-      [addresses = canonicalize_addresses(addresses)](Session& session) { session.boot_daemon(addresses); });
-  return implementation_->subscription.wait_until(
-      [](const PublishedState& state) { return state.is_daemon_up && !state.status.is_stale; }, make_deadline(timeout),
-      "the daemon to be marked up");
+  implementation_->subscription.require_daemon();
+  implementation_->change_notices([addresses = client::canonicalize_boot_addresses(addresses)](
+                                      auto& notices, const auto&) { notices.request_boot(addresses); });
+  std::string replacement_message;
+  ClusterMap map = implementation_->runner.wait_until(
+      [&](const SubscriptionStatus& status, const ClusterMap&) {
+        if (status.daemon.phase == DaemonPhase::kReplaced) replacement_message = status.daemon.message;
+        return !replacement_message.empty() || (status.daemon.phase == DaemonPhase::kUp && !status.is_stale);
+      },
+      make_deadline(timeout), "the daemon to be marked up");
+  if (!replacement_message.empty()) throw ClientError("replaced", replacement_message);
+  return map;
 }
 
 ClusterMap Client::shut_down_daemon(Timeout timeout) {
-  implementation_->post_daemon_task(&Session::shut_down_daemon);
-  return implementation_->subscription.wait_until([](const PublishedState& state) { return !state.is_daemon_up; },
-                                                  make_deadline(timeout), "the daemon to be marked down");
+  implementation_->change_notices([](auto& notices, const auto&) { notices.request_shutdown(); });
+  return implementation_->runner.wait_until(
+      [](const SubscriptionStatus& status, const ClusterMap&) { return status.daemon.phase == DaemonPhase::kDown; },
+      make_deadline(timeout), "the daemon to be marked down");
+}
+
+void Client::set_automatic_boot(bool is_enabled) {
+  implementation_->change_notices([is_enabled](auto& notices, const auto&) { notices.set_automatic_boot(is_enabled); });
 }
 
 void Client::report_failure(DaemonId target_id) {
-  implementation_->post_daemon_task([target_id](Session& session) { session.report_failure(target_id); });
+  implementation_->change_notices(
+      [target_id](auto& notices, const auto& records) { notices.report_failure(records, target_id); });
 }
 
 void Client::withdraw_failure_report(DaemonId target_id) {
-  implementation_->post_daemon_task([target_id](Session& session) { session.withdraw_failure_report(target_id); });
+  implementation_->change_notices([target_id](auto& notices, const auto&) { notices.withdraw_report(target_id); });
 }
 
 }  // namespace clustermap::inline v1

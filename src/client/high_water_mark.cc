@@ -14,6 +14,8 @@ namespace {
 
 // Replaces the boot id in a record that was synced after its last update.
 constexpr Digest kCleanShutdown{};
+// Replaces it in a record whose epoch is only a lower bound.
+constexpr Digest kDeferredToAgent{'a'};
 
 struct Record {
   EpochNumber epoch = 0;
@@ -50,12 +52,15 @@ HighWaterMark::HighWaterMark(const std::filesystem::path& path, std::string_view
   const Record record = decode_record(contents);
   const bool is_current = record.boot_id_hash == kCleanShutdown || record.boot_id_hash == boot_id_hash_;
   if (contents.empty() || (is_current && record.checksum == compute_checksum(record))) epoch_ = record.epoch;
+  if (record.boot_id_hash == kDeferredToAgent && record.checksum == compute_checksum(record)) {
+    deferred_epoch_ = record.epoch;
+  }
 }
 
 HighWaterMark::~HighWaterMark() {
-  if (!is_dirty_) return;
+  if (!is_dirty_ || !epoch_) return;
   try {
-    write_record(kCleanShutdown);
+    write_record(*epoch_, kCleanShutdown);
     file_.sync_to_disk();
   } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): the next start treats this as a crash.
   }
@@ -63,8 +68,20 @@ HighWaterMark::~HighWaterMark() {
 
 void HighWaterMark::set_epoch(EpochNumber epoch) {
   epoch_ = epoch;
+  update_record(epoch, boot_id_hash_);
+}
+
+void HighWaterMark::defer_to_agent(EpochNumber epoch) {
+  epoch_.reset();
+  deferred_epoch_ = epoch;
+  update_record(epoch, kDeferredToAgent);
+}
+
+void HighWaterMark::release_after_fork() const { close(file_.get_descriptor()); }
+
+void HighWaterMark::update_record(EpochNumber epoch, const Digest& boot_id_hash) {
   try {
-    write_record(boot_id_hash_);
+    write_record(epoch, boot_id_hash);
     if (!is_dirty_) file_.sync_to_disk();
     is_dirty_ = true;
   } catch (const std::system_error&) {
@@ -74,8 +91,8 @@ void HighWaterMark::set_epoch(EpochNumber epoch) {
   }
 }
 
-void HighWaterMark::write_record(const Digest& boot_id_hash) const {
-  Record record{.epoch = *epoch_, .boot_id_hash = boot_id_hash};
+void HighWaterMark::write_record(EpochNumber epoch, const Digest& boot_id_hash) const {
+  Record record{.epoch = epoch, .boot_id_hash = boot_id_hash};
   record.checksum = compute_checksum(record);
   file_.check_result(pwrite(file_.get_descriptor(), &record, sizeof(record), 0), "cannot write ");
 }

@@ -78,6 +78,19 @@ bool MapCache::try_raise_mark(EpochNumber epoch, bool is_stale) {
   return true;
 }
 
+bool MapCache::try_defer_mark_to_agent(EpochNumber epoch, bool is_stale) {
+  // An empty mark is unknown if the constructor has distrusted it.
+  const bool is_known = minimum_epoch_ || get_mark_lower_bound() > 0;
+  if (is_known ? epoch < get_mark_lower_bound() : is_stale) return false;
+  minimum_epoch_.reset();
+  try {
+    mark_.defer_to_agent(epoch);
+  } catch (const std::system_error& error) {
+    record_error(error);
+  }
+  return true;
+}
+
 void MapCache::poll_snapshot() {
   if (!pending_snapshot_.valid() || pending_snapshot_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) {
     return;

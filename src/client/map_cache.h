@@ -24,6 +24,11 @@ class MapCache {
   // Raises the high-water mark to `epoch`, before the application sees it. Returns false if an earlier process saw a
   // higher epoch, or if that is unknown and `epoch` is stale.
   bool try_raise_mark(EpochNumber epoch, bool is_stale);
+  // The same before the application follows an agent that holds `epoch`. The mark is then unknown until it is raised.
+  bool try_defer_mark_to_agent(EpochNumber epoch, bool is_stale);
+  bool is_mark_known() const { return minimum_epoch_.has_value(); }
+  EpochNumber get_mark_lower_bound() const { return mark_.get_epoch_before_agent().value_or(0); }
+  void release_after_fork() const { mark_.release_after_fork(); }
 
   // The last I/O error, until writing is retried; otherwise empty.
   const std::string& get_error() const { return error_; }

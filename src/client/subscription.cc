@@ -1,118 +1,291 @@
 #include "client/subscription.h"
 
 #include <fmt/core.h>
+#include <pthread.h>
+#include <sys/epoll.h>
+
+#include <mutex>
+#include <random>
 
 namespace clustermap::client {
 namespace {
 
-constexpr size_t kMaxQueuedTaskCount = 4096;
+using namespace std::chrono_literals;
+using Phase = feed::DaemonState::Phase;
 
-bool is_denial(const Error& error) {
-  return error.code == ErrorCode::kRevoked || error.code == ErrorCode::kBlocklisted ||
-         error.code == ErrorCode::kUnauthenticated;
+// An agent that restarts within this time, plus a random part of it, costs its subscribers no connection.
+constexpr std::chrono::milliseconds kAgentRestartTime = 1s;
+
+std::atomic<uint64_t> process_fork_count = 0;
+
+uint64_t start_counting_forks() {
+  static std::once_flag registration;
+  std::call_once(registration, [] { pthread_atfork(nullptr, nullptr, [] { ++process_fork_count; }); });
+  return process_fork_count;
 }
 
-std::string describe_status(const ClientStatus& status) {
-  if (status.is_connected) return status.is_stale ? "its map is stale" : "it is connected";
-  if (status.error_code.empty()) return "it is connecting";
-  return fmt::format("it is disconnected ({}: {})", status.error_code, status.error_message);
+std::unique_ptr<MapCache> open_cache(const std::filesystem::path& directory, const std::string& cluster_id) {
+  if (directory.empty()) return nullptr;
+  try {
+    return std::make_unique<MapCache>(directory / cluster_id, os::read_file("/proc/sys/kernel/random/boot_id"));
+  } catch (const std::system_error& error) {
+    throw ClientError(get_name(ErrorCode::kIoError), error.what());
+  }
+}
+
+std::string describe_daemon(const feed::DaemonState& state) {
+  using enum feed::DaemonState::BootBlocker;
+  if (state.phase == Phase::kReplaced)
+    return fmt::format("instance {} has booted with this id", state.other_instance_id);
+  switch (state.boot_blocker) {
+    case kNone:
+      return "";
+    case kNoupFlag:
+      return "the flag noup blocks the boot";
+    case kFlapDamping:
+      return "the boot is delayed because the daemon has failed repeatedly";
+    case kIsolated:
+      return "the boot waits because the daemon was reported as failed and may be cut off from its peers";
+    case kNotInMap:
+      return "the map has no daemon with this id";
+  }
+  return "";
 }
 
 }  // namespace
 
-Subscription::Subscription(const ClientConfig& config, SectionMask sections, SessionOptions options,
-                           std::unique_ptr<MapCache> cache, CallbackDispatcher& dispatcher)
-    : dispatcher_(dispatcher),
-      cache_(std::move(cache)),
-      past_maps_([this](EpochNumber epoch) { session_->request_past_epoch(epoch); }),
-      group_(config, sections) {
-  const auto empty_epoch = std::make_shared<VerifiedEpoch>();
-  empty_epoch->state.sections = sections;
-  install_epoch(empty_epoch);
-  if (cache_) options.cached_epoch = cache_->load_epoch(sections);
-  if (options.cached_epoch) install_epoch(options.cached_epoch);
-  cached_epoch_ = newest_map_.get_epoch();
-  session_.emplace(group_, std::move(options), static_cast<SessionListener&>(*this));
-  publish_state();
+bool is_denial(ErrorCode code) {
+  return code == ErrorCode::kRevoked || code == ErrorCode::kBlocklisted || code == ErrorCode::kUnauthenticated;
 }
 
-void Subscription::run() {
-  while (true) {
-    std::unique_lock lock(mutex_);
-    if (is_stopping_) return;
-    const auto tasks = std::exchange(tasks_, {});
-    lock.unlock();
-    for (const auto& task : tasks) task(*session_);
-    if (cache_) cache_->poll_snapshot();
-    publish_state();
-    group_.process_events(std::chrono::seconds(1));
+// A session with a relay, on the subscription's poller.
+class Subscription::DirectConnection final : private SessionListener {
+ public:
+  DirectConnection(Subscription& owner, SectionMask sections, VerifiedEpochPtr cached_epoch)
+      : owner_(owner),
+        group_(owner.config_, sections, {.fixed_relays = owner.options_.fixed_relays}),
+        session_(group_,
+                 {.daemon_id = owner.options_.daemon_id,
+                  .client_name = owner.options_.client_name,
+                  .instance_id = owner.options_.instance_id,
+                  .private_key = owner.options_.private_key,
+                  .cached_epoch = std::move(cached_epoch),
+                  .source_address = owner.options_.source_address},
+                 *this) {
+    owner.poller_.watch_descriptor(group_.get_descriptor(), EPOLLIN, [this] { group_.process_events({}); });
+  }
+  ~DirectConnection() override { owner_.poller_.unwatch_descriptor(group_.get_descriptor()); }
+
+  Session& get_session() { return session_; }
+
+ private:
+  void handle_epoch(const VerifiedEpochPtr& epoch) override {
+    if (owner_.cache_) owner_.cache_->store_epoch(*epoch);
+    owner_.install_epoch(epoch);
+    owner_.publish_state();
+  }
+  void handle_status_change() override { owner_.publish_state(); }
+  void handle_confirmation() override { owner_.publish_state(); }
+  void handle_disconnect(const Error& error) override {
+    owner_.record_failure(error, std::exchange(relay_epoch_, 0));
+    owner_.publish_state();
+  }
+  void handle_past_epoch(EpochNumber epoch, const pb::EpochDelta* delta) override {
+    owner_.handle_past_epoch(epoch, delta);
+  }
+  void handle_relay_event(const pb::RelayEvent& event) override {
+    if (event.has_disconnect()) relay_epoch_ = event.disconnect().epoch();
+  }
+
+  Subscription& owner_;
+  EpochNumber relay_epoch_ = 0;
+  SessionGroup group_;
+  Session session_;
+};
+
+Subscription::Subscription(const ClientConfig& config, SubscriptionOptions options)
+    : config_(config),
+      options_(complete_options(std::move(options), config)),
+      fork_count_(start_counting_forks()),
+      cache_(open_cache(options_.cache_directory, config.cluster_id)),
+      source_(options_.sections),
+      newest_map_(source_.get_map()),
+      past_maps_([this](EpochNumber epoch) { request_past_epoch(epoch); }) {
+  past_maps_.record_map(newest_map_);
+  if (options_.daemon_id) {
+    notices_.emplace(*options_.daemon_id, options_.instance_id, std::bind_front(&Subscription::send_notice, this));
+  }
+  try {
+    if (!options_.agent_socket->empty()) {
+      attachment_.emplace(poller_, config_,
+                          AttachmentOptions{.socket_path = *options_.agent_socket,
+                                            .daemon_id = options_.daemon_id,
+                                            .client_name = options_.client_name,
+                                            .instance_id = options_.instance_id,
+                                            .private_key = options_.private_key,
+                                            .source_address = options_.source_address,
+                                            .sections = options_.sections},
+                          static_cast<AttachmentListener&>(*this));
+      update_notifications();
+    }
+    std::error_code error;
+    if (!std::filesystem::is_socket(*options_.agent_socket, error)) connect_directly();
+  } catch (const std::runtime_error& error) {
+    throw ClientError(get_name(ErrorCode::kInvalidArgument), error.what());
   }
 }
 
-void Subscription::stop() {
-  const std::lock_guard lock(mutex_);
-  is_stopping_ = true;
-  condition_.notify_all();
-  group_.interrupt_wait();
+Subscription::~Subscription() {
+  if (cache_ && reader_) cache_->try_raise_mark(get_map().get_epoch(), false);
 }
 
-void Subscription::post_task(std::function<void(Session&)> task) {
-  std::unique_lock lock(mutex_);
-  condition_.wait(lock, [this] { return is_stopping_ || tasks_.size() < kMaxQueuedTaskCount; });
-  if (is_stopping_) return;
-  tasks_.push_back(std::move(task));
-  group_.interrupt_wait();
+bool Subscription::is_forked() const { return process_fork_count.load(std::memory_order_relaxed) != fork_count_; }
+
+void Subscription::require_own_process() const {
+  if (is_forked()) throw ClientError(get_name(ErrorCode::kForked), kForkedMessage);
 }
 
-ClusterMap Subscription::get_map() const {
-  const std::lock_guard lock(mutex_);
-  return published_.map;
+void Subscription::release_after_fork() {
+  if (cache_) cache_->release_after_fork();
 }
 
-ClientStatus Subscription::get_status() const {
-  const std::lock_guard lock(mutex_);
-  return published_.status;
+SubscriptionStatus Subscription::get_status() const {
+  const feed::DaemonState daemon = get_daemon_state();
+  SubscriptionStatus status{
+      {.is_connected = is_connected(), .is_stale = is_stale(), .cache_error = cache_ ? cache_->get_error() : ""},
+      reader_.has_value(),
+      {static_cast<DaemonPhase>(daemon.phase), describe_daemon(daemon)}};
+  static_assert(static_cast<DaemonPhase>(Phase::kReplaced) == DaemonPhase::kReplaced);
+  if (failure_.error) {
+    status.is_denied = is_denial(failure_.error->code);
+    status.error_code = get_name(failure_.error->code);
+    status.error_message = failure_.error->message;
+  }
+  return status;
 }
 
-ClusterMap Subscription::wait_until(const std::function<bool(const PublishedState&)>& is_satisfied, Deadline deadline,
-                                    std::string_view description) {
-  std::unique_lock lock(mutex_);
-  const auto previous_denial = last_denial_;
-  condition_.wait_until(lock, deadline,
-                        [&] { return is_satisfied(published_) || is_stopping_ || last_denial_ != previous_denial; });
-  if (is_satisfied(published_)) return published_.map;
-  if (is_stopping_) throw ClientError("cancelled", fmt::format("the client closed while waiting for {}", description));
-  if (last_denial_ != previous_denial) throw ClientError(get_name(last_denial_->code), last_denial_->message);
-  throw ClientError("timeout", fmt::format("timeout waiting for {}; the client has epoch {} and {}", description,
-                                           published_.map.get_epoch(), describe_status(published_.status)));
+void Subscription::set_waiting(bool is_waiting) {
+  is_waiting_ = is_waiting;
+  update_notifications();
 }
 
-ClusterMap Subscription::fetch_past_map(EpochNumber epoch, const ClusterMap& base_map, Deadline deadline) {
-  const auto result = std::make_shared<std::optional<Result<ClusterMap>>>();
-  const auto store_result = [this, result](Result<ClusterMap> value) {
-    const std::lock_guard lock(mutex_);
-    *result = std::move(value);
-    condition_.notify_all();
-  };
-  post_task([=, this](Session&) { past_maps_.add_request({epoch, base_map, deadline, store_result}); });
-  wait_until([&](const PublishedState&) { return result->has_value(); }, deadline, fmt::format("past epoch {}", epoch));
-  return get_value_or_throw(std::move(**result));
+void Subscription::request_past_map(PastMaps::Request request) {
+  // Without notifications, no map of the agent has been recorded.
+  past_maps_.record_map(get_map());
+  past_maps_.add_request(std::move(request));
 }
 
-void Subscription::handle_epoch(const VerifiedEpochPtr& epoch) {
-  if (cache_) cache_->store_epoch(*epoch);
-  install_epoch(epoch);
+void Subscription::require_daemon() const {
+  if (!options_.daemon_id) {
+    throw ClientError(get_name(ErrorCode::kForbidden), "only a daemon can boot, shut down or report failures");
+  }
+}
+
+void Subscription::change_notices(const NoticeChange& change) {
+  require_daemon();
+  const ClusterMap map = get_map();
+  change(*notices_, map.get_state().contents.records);
+  // A report is sent by `change` itself, and repeating all notices for each of many reports would flood the relay.
+  if (!std::exchange(are_notices_started_, true) || get_daemon_state() != daemon_state_) repeat_notices();
+}
+
+AttachmentListener::HeldEpoch Subscription::get_held_epoch() const {
+  const ClusterMap map = get_map();
+  const EpochNumber marked_epoch = cache_ ? cache_->get_mark_lower_bound() : EpochNumber{};
+  if (marked_epoch > map.get_epoch()) return {.epoch = marked_epoch};
+  return {map.get_epoch(), map.get_state().contents.hash};
+}
+
+Status Subscription::handle_generation(std::vector<UniqueDescriptor> descriptors, SectionMask sections) {
+  std::vector<int> numbers;
+  numbers.reserve(descriptors.size());
+  for (const UniqueDescriptor& descriptor : descriptors) numbers.push_back(descriptor.get());
+  Result<StoreReader> reader =
+      StoreReader::open_generation(numbers, sections, {.previous = reader_ ? &*reader_ : nullptr});
+  if (!reader) return reader.error();
+  if (!reader_) {
+    const bool may_be_older = reader->get_confirmation_time() < start_time_ - attachment_->get_clock_offset();
+    if (cache_ && !cache_->try_defer_mark_to_agent(reader->get_epoch(), may_be_older)) {
+      return Error{ErrorCode::kUnavailable,
+                   "its map is unconfirmed, and may be older than one that this client has seen"};
+    }
+    has_tried_agent_ = true;
+    is_fallback_pending_ = false;
+    fallback_timer_.cancel();
+    direct_.reset();
+    newest_map_ = {};
+    for (const EpochNumber epoch : unanswered_epochs_) attachment_->request_past_epoch(epoch);
+  }
+  reader_ = *std::move(reader);
+  attach_reader();
+  return {};
+}
+
+void Subscription::handle_epoch(std::string_view roots, const pb::EpochDelta* delta) {
+  if (options_.on_map) {
+    if (Result<EpochState> state = reader_->open_epoch(roots)) {
+      const ClusterMap map = make_map(*std::move(state), delta != nullptr ? std::optional(*delta) : std::nullopt);
+      past_maps_.record_map(map);
+      announce_map(map);
+    }
+  }
   publish_state();
 }
 
 void Subscription::handle_disconnect(const Error& error) {
-  // A denial stands until a relay accepts the identity, whatever other errors follow it.
-  if (is_denial(error) || !is_denial(connection_error_)) connection_error_ = error;
+  const bool was_attached = reader_.has_value();
+  has_tried_agent_ = true;
+  if (was_attached) {
+    source_.detach_reader();
+    source_.set_confirmation_time(feed::kNeverConfirmed);
+    reader_.reset();
+    if (cache_) cache_->try_raise_mark(get_map().get_epoch(), false);
+  }
+  if (direct_) return;
+  record_failure(error, 0);
+  if (is_denial(error.code)) {
+    is_fallback_pending_ = false;
+    fallback_timer_.cancel();
+  } else if (!std::exchange(is_fallback_pending_, true)) {
+    const bool may_restart = was_attached && error.code != ErrorCode::kTimeout;
+    const auto delay = kAgentRestartTime + std::random_device()() % kAgentRestartTime.count() * 1ms;
+    fallback_timer_.start_at(net::Clock::now() + (may_restart ? delay : 0ms), [this] { fall_back_to_relays(); });
+  }
   publish_state();
-  if (!is_denial(error)) return;
-  const std::lock_guard lock(mutex_);
-  last_denial_ = std::make_shared<Error>(error);
-  condition_.notify_all();
+}
+
+void Subscription::handle_past_epoch(EpochNumber epoch, const pb::EpochDelta* delta) {
+  unanswered_epochs_.erase(epoch);
+  past_maps_.handle_delta(epoch, delta);
+}
+
+void Subscription::fall_back_to_relays() {
+  is_fallback_pending_ = false;
+  try {
+    connect_directly();
+  } catch (const std::runtime_error& error) {
+    // The next failure of the attachment repeats this.
+    record_failure({ErrorCode::kIoError, error.what()}, 0);
+    publish_state();
+  }
+}
+
+void Subscription::connect_directly() {
+  if (!options_.allows_direct_connection) return;
+  newest_map_ = get_map();
+  const EpochState state = newest_map_.get_state().contents;
+  VerifiedEpochPtr epoch;
+  if (state.epoch > 0) {
+    epoch = std::make_shared<VerifiedEpoch>(VerifiedEpoch{state});
+    if (cache_) cache_->store_epoch(*epoch);
+  } else if (cache_ && (epoch = cache_->load_epoch(state.sections))) {
+    install_epoch(epoch);
+  }
+  cached_epoch_ = newest_map_.get_epoch();
+  direct_ = std::make_unique<DirectConnection>(*this, state.sections, std::move(epoch));
+  if (cache_ && !cache_->is_mark_known()) direct_->get_session().request_confirmation();
+  for (const EpochNumber unanswered : unanswered_epochs_) direct_->get_session().request_past_epoch(unanswered);
+  publish_state();
 }
 
 void Subscription::install_epoch(const VerifiedEpochPtr& epoch) {
@@ -120,35 +293,99 @@ void Subscription::install_epoch(const VerifiedEpochPtr& epoch) {
   past_maps_.record_map(newest_map_);
 }
 
-bool Subscription::try_release_map() {
+void Subscription::record_failure(const Error& error, EpochNumber relay_epoch) {
+  ++failure_.count;
+  if (is_denial(error.code)) {
+    ++failure_.denial_count;
+  } else if (failure_.error && is_denial(failure_.error->code)) {
+    return;
+  }
+  failure_.error = error;
+  failure_.relay_epoch = relay_epoch;
+}
+
+bool Subscription::is_connected() const {
+  return direct_ ? direct_->get_session().is_connected() : reader_.has_value();
+}
+
+bool Subscription::try_release_map(EpochNumber published_epoch) {
   const EpochNumber epoch = newest_map_.get_epoch();
-  if (epoch <= published_.map.get_epoch()) return false;
+  const Session& session = direct_->get_session();
   // A relay reuses its snapshots, so one may predate this client's own grant.
-  if (published_.map.get_epoch() == 0 && epoch != cached_epoch_ && !session_->has_caught_up()) return false;
-  return !cache_ || cache_->try_raise_mark(epoch, session_->is_stale());
+  if (published_epoch == 0 && epoch != cached_epoch_ && !session.has_caught_up()) return false;
+  // An earlier process may have seen any epoch that was acknowledged before this one started.
+  return !cache_ || cache_->try_raise_mark(epoch, session.get_confirmation_time() < start_time_);
 }
 
 void Subscription::publish_state() {
-  // This thread is the only writer of published_, so it reads without the lock.
-  PublishedState state = published_;
-  const bool has_new_map = try_release_map();
-  if (has_new_map) state.map = newest_map_;
-  const bool is_map_withheld = state.map.get_epoch() < newest_map_.get_epoch();
-  if (session_->is_connected()) connection_error_ = {};
-  state.is_daemon_up = !is_map_withheld && session_->is_daemon_up();
-  state.status = {.is_connected = session_->is_connected(),
-                  .is_stale = is_map_withheld || session_->is_stale(),
-                  .is_denied = is_denial(connection_error_),
-                  .error_code = connection_error_.message.empty() ? "" : get_name(connection_error_.code),
-                  .error_message = connection_error_.message,
-                  .cache_error = cache_ ? cache_->get_error() : ""};
-  {
-    const std::lock_guard lock(mutex_);
-    std::swap(published_, state);
+  if (is_connected()) failure_.error.reset();
+  if (direct_) {
+    const EpochNumber published_epoch = get_map().get_epoch();
+    const bool is_released = newest_map_.get_epoch() == published_epoch || try_release_map(published_epoch);
+    if (is_released && newest_map_.get_epoch() > published_epoch) source_.publish_map(newest_map_);
+    source_.set_confirmation_time(is_released ? direct_->get_session().get_confirmation_time() : feed::kNeverConfirmed);
+    if (is_released) announce_map(newest_map_);
+    if (cache_) cache_->poll_snapshot();
+  } else if (reader_ && attachment_->get_clock_offset() != clock_offset_) {
+    attach_reader();
   }
-  condition_.notify_all();
-  if (has_new_map) dispatcher_.queue_map(published_.map);
-  if (published_.status != state.status) dispatcher_.queue_status(published_.status);
+  if (are_notices_started_) {
+    const bool had_caught_up = std::exchange(had_caught_up_, has_caught_up());
+    if (had_caught_up_ && !had_caught_up) return repeat_notices();
+    daemon_state_ = get_daemon_state();
+    update_notifications();
+  }
+  on_change_();
+}
+
+void Subscription::attach_reader() {
+  clock_offset_ = attachment_->get_clock_offset();
+  source_.attach_reader(*reader_, clock_offset_);
+}
+
+void Subscription::announce_map(const ClusterMap& map) {
+  if (!options_.on_map || map.get_epoch() <= announced_epoch_) return;
+  announced_epoch_ = map.get_epoch();
+  options_.on_map(map);
+}
+
+void Subscription::update_notifications() {
+  const bool is_daemon_changing = daemon_state_.phase == Phase::kBooting || daemon_state_.phase == Phase::kShuttingDown;
+  if (attachment_) attachment_->set_epoch_notifications(options_.on_map || is_waiting_ || is_daemon_changing);
+}
+
+void Subscription::request_past_epoch(EpochNumber epoch) {
+  unanswered_epochs_.insert(epoch);
+  if (direct_) {
+    direct_->get_session().request_past_epoch(epoch);
+  } else if (attachment_) {
+    attachment_->request_past_epoch(epoch);
+  }
+}
+
+void Subscription::send_notice(const pb::DaemonNotice& notice) {
+  if (reader_) return attachment_->send_notice(notice);
+  pb::SubscriberRequest request;
+  *request.mutable_notice() = notice;
+  if (direct_) direct_->get_session().send_request(std::move(request));
+}
+
+bool Subscription::has_caught_up() const {
+  return direct_ ? direct_->get_session().has_caught_up() && newest_map_.get_epoch() == get_map().get_epoch()
+                 : reader_.has_value();
+}
+
+void Subscription::repeat_notices() {
+  had_caught_up_ = has_caught_up();
+  if (had_caught_up_) notices_->repeat_notices(get_map().get_state().contents.records, os::BootClock::now());
+  notice_timer_.start_at(net::Clock::now() + feed::DaemonNotices::kRepeatInterval, [this] { repeat_notices(); });
+  publish_state();
+}
+
+feed::DaemonState Subscription::get_daemon_state() const {
+  if (!notices_) return {};
+  const feed::TimePoint confirmation_time = get_confirmation_time();
+  return notices_->get_state(get_map().get_state().contents.records, confirmation_time);
 }
 
 }  // namespace clustermap::client

@@ -1,75 +1,127 @@
 #pragma once
 
-#include <condition_variable>
-#include <mutex>
-
-#include "client/callback_dispatcher.h"
+#include "client/attachment.h"
 #include "client/map_cache.h"
+#include "client/map_source.h"
 #include "client/past_maps.h"
 #include "client/session.h"
+#include "client/subscription_options.h"
+#include "client/subscription_status.h"
+#include "feed/daemon_notices.h"
 
 namespace clustermap::client {
 
-// Runs one Session and its cache on the network thread, and publishes their state to the application's threads.
-class Subscription final : private SessionListener {
- public:
-  using Deadline = std::chrono::steady_clock::time_point;
+inline constexpr char kForkedMessage[] = "the client was created before fork(); create another in this process";
 
-  struct PublishedState {
-    ClusterMap map;
-    ClientStatus status;
-    bool is_daemon_up = false;
+// The core of the library, which Client, the C interface and the Python subscriber wrap. It reads the store of the
+// host's agent if there is one, and otherwise connects to a relay. It starts no thread and never waits for the network.
+// Use it from one thread at a time, except for the functions marked thread-safe.
+class Subscription final : private AttachmentListener {
+ public:
+  using NoticeChange = std::function<void(feed::DaemonNotices&, const RecordReader&)>;
+  // The last failure of a connection or an attempt. A denial stands until the identity is accepted again.
+  struct Failure {
+    std::optional<Error> error{};
+    uint64_t count = 0;
+    uint64_t denial_count = 0;
+    EpochNumber relay_epoch = 0;
   };
 
-  // Loads and publishes the cached epoch. `cache` may be null; `dispatcher` must outlive the subscription.
-  Subscription(const ClientConfig& config, SectionMask sections, SessionOptions options,
-               std::unique_ptr<MapCache> cache, CallbackDispatcher& dispatcher);
+  // Without an agent, this also loads the cache. Throws ClientError `invalid_argument`, `io_error` or `cache_locked`.
+  Subscription(const ClientConfig& config, SubscriptionOptions options);
+  ~Subscription() override;
 
-  // The body of the network thread; returns after stop(). The other functions are for any other thread.
-  void run();
-  void stop();
+  // Readable while process_events() has work. All callbacks run from the constructor or from process_events().
+  int get_descriptor() const { return poller_.get_descriptor(); }
+  void process_events() { poller_.process_events(); }
 
-  // Runs `task` on the network thread. Blocks while too many tasks are queued.
-  void post_task(std::function<void(Session&)> task);
-  ClusterMap get_map() const;
-  ClientStatus get_status() const;
-  // Returns the published map once `is_satisfied` holds. `description` names the condition in an error message.
-  // Throws ClientError `timeout`, `cancelled`, or the code of a denial that arrives meanwhile.
-  ClusterMap wait_until(const std::function<bool(const PublishedState&)>& is_satisfied, Deadline deadline,
-                        std::string_view description);
-  // `epoch` must not exceed the published epoch.
-  ClusterMap fetch_past_map(EpochNumber epoch, const ClusterMap& base_map, Deadline deadline);
+  // These five are thread-safe, and also work in a child of fork(), where the map is stale.
+  ClusterMap get_map() const { return source_.get_map(); }
+  bool is_stale() const { return feed::is_stale(get_confirmation_time(), os::BootClock::now()); }
+  // A later get_map() has every command that was acknowledged before this time.
+  feed::TimePoint get_confirmation_time() const {
+    return is_forked() ? feed::kNeverConfirmed : source_.get_confirmation_time();
+  }
+  const std::string& get_instance_id() const { return options_.instance_id; }
+  // True in a child of fork(). It must call nothing else but release_after_fork(), and must not destroy this object.
+  bool is_forked() const;
+  void release_after_fork();
+  // Thread-safe. Throws ClientError `forked`.
+  void require_own_process() const;
+
+  SubscriptionStatus get_status() const;
+  const Failure& get_failure() const { return failure_; }
+  // True until the agent has either admitted or failed this subscriber for the first time.
+  bool is_attaching() const { return attachment_ && !direct_ && !has_tried_agent_; }
+  // `handler` is called whenever the map or the status may have changed.
+  void set_change_handler(std::function<void()> handler) { on_change_ = std::move(handler); }
+  // While set, each epoch from an agent causes a call of that handler.
+  void set_waiting(bool is_waiting);
+  // `request.epoch` must not exceed the epoch of get_map().
+  void request_past_map(PastMaps::Request request);
+
+  // Thread-safe. Throws ClientError `forbidden` for a client.
+  void require_daemon() const;
+  // Runs `change` on the daemon's notices, and sends what is due.
+  void change_notices(const NoticeChange& change);
 
  private:
-  void handle_epoch(const VerifiedEpochPtr& epoch) override;
-  void handle_status_change() override { publish_state(); }
+  class DirectConnection;
+
+  HeldEpoch get_held_epoch() const override;
+  Status handle_generation(std::vector<UniqueDescriptor> descriptors, SectionMask sections) override;
+  feed::TimePoint get_store_confirmation_time() const override { return reader_->get_confirmation_time(); }
+  void handle_store_change() override { publish_state(); }
+  void handle_epoch(std::string_view roots, const pb::EpochDelta* delta) override;
   void handle_disconnect(const Error& error) override;
-  void handle_past_epoch(EpochNumber epoch, const pb::EpochDelta* delta) override {
-    past_maps_.handle_delta(epoch, delta);
-  }
+  void handle_past_epoch(EpochNumber epoch, const pb::EpochDelta* delta) override;
 
+  void fall_back_to_relays();
+  void connect_directly();
   void install_epoch(const VerifiedEpochPtr& epoch);
+  void record_failure(const Error& error, EpochNumber relay_epoch);
+  bool is_connected() const;
+  bool has_caught_up() const;
   // Returns whether the application may see newest_map_, and if so raises the cache's high-water mark.
-  bool try_release_map();
+  bool try_release_map(EpochNumber published_epoch);
   void publish_state();
+  void attach_reader();
+  void announce_map(const ClusterMap& map);
+  void update_notifications();
+  void request_past_epoch(EpochNumber epoch);
+  void send_notice(const pb::DaemonNotice& notice);
+  void repeat_notices();
+  feed::DaemonState get_daemon_state() const;
 
-  // Only the network thread uses these, apart from SessionGroup::interrupt_wait().
-  CallbackDispatcher& dispatcher_;
+  const ClientConfig config_;
+  const SubscriptionOptions options_;
+  const uint64_t fork_count_;
+  const feed::TimePoint start_time_ = os::BootClock::now();
+  std::function<void()> on_change_ = [] {};
+  net::Poller poller_;
   std::unique_ptr<MapCache> cache_;
-  ClusterMap newest_map_;  // Unpublished until try_release_map() succeeds.
+  MapSource source_;
+  ClusterMap newest_map_;  // Of the direct connection; unpublished until try_release_map() succeeds.
   EpochNumber cached_epoch_ = 0;
+  EpochNumber announced_epoch_ = 0;
   PastMaps past_maps_;
-  Error connection_error_;
-  SessionGroup group_;
-  std::optional<Session> session_;
-
-  // Guards the remaining members.
-  mutable std::mutex mutex_;
-  std::condition_variable condition_;
-  PublishedState published_;
-  std::shared_ptr<const Error> last_denial_;
-  std::vector<std::function<void(Session&)>> tasks_;
-  bool is_stopping_ = false;
+  std::set<EpochNumber> unanswered_epochs_;
+  Failure failure_;
+  bool has_tried_agent_ = false;
+  bool is_waiting_ = false;
+  bool are_notices_started_ = false;
+  bool had_caught_up_ = false;
+  feed::DaemonState daemon_state_;
+  std::optional<feed::DaemonNotices> notices_;
+  net::Poller::Timer notice_timer_{poller_};
+  net::Poller::Timer fallback_timer_{poller_};
+  bool is_fallback_pending_ = false;
+  std::optional<StoreReader> reader_;
+  feed::Duration clock_offset_{};
+  std::optional<Attachment> attachment_;
+  std::unique_ptr<DirectConnection> direct_;
 };
+
+bool is_denial(ErrorCode code);
 
 }  // namespace clustermap::client

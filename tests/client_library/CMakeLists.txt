@@ -1,2 +1,7 @@
 add_executable(client-driver driver.cc)
 target_link_libraries(client-driver PRIVATE clustermap::client nlohmann_json::nlohmann_json)
+
+add_executable(c-driver c_driver.c)
+target_compile_options(c-driver PRIVATE -std=c99 -Wall -Wextra -Wpedantic -Werror)
+target_link_libraries(c-driver PRIVATE clustermap::client)
+set_target_properties(c-driver PROPERTIES LINKER_LANGUAGE CXX)

@@ -1,9 +1,13 @@
 // Exposes libclustermap.so to the integration tests: one JSON request and one JSON response per line.
 #include <clustermap/client.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
+#include <atomic>
 #include <iostream>
 #include <mutex>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 namespace {
 
@@ -19,6 +23,8 @@ Json describe_status(const ClientStatus& status) {
           {"error_code", status.error_code},
           {"cache_error", status.cache_error}};
 }
+
+Json describe_daemon(const DaemonStatus& status) { return {{"phase", status.phase}, {"message", status.message}}; }
 
 Json describe_location(const Location& location) {
   const auto describe_id = [](std::optional<DaemonId> id) { return id ? Json(*id) : Json(); };
@@ -43,6 +49,11 @@ class Driver {
     if (method == "fetch_past_map") return describe_map(client_->fetch_past_map(epoch, {}, timeout));
     if (method == "boot_daemon") return describe_map(client_->boot_daemon(request.at("addresses"), timeout));
     if (method == "shut_down_daemon") return describe_map(client_->shut_down_daemon(timeout));
+    if (method == "set_automatic_boot") return client_->set_automatic_boot(request.at("is_enabled")), nullptr;
+    if (method == "uses_agent") return client_->uses_agent();
+    if (method == "get_daemon_status") return describe_daemon(client_->get_daemon_status());
+    if (method == "fork") return fork_children(request.at("child_count"));
+    if (method == "release_callback") return is_callback_blocked_ = false, is_callback_blocked_.notify_all(), nullptr;
     if (method == "has_flag") return client_->get_map().has_flag(request.value("flag", ""));
     if (method == "locate_object") {
       return describe_location(
@@ -60,7 +71,42 @@ class Driver {
     return key.get_public_key();
   }
 
+  // Returns how many children found the inherited client stale, got `forked` from a wait, destroyed it, and then got a
+  // fresh map from a client of their own. Another thread uses the client meanwhile, so that some fork finds locks held.
+  Json fork_children(int child_count) {
+    const std::jthread reader([this](const std::stop_token& stop_token) {
+      while (!stop_token.stop_requested()) client_->get_map(), client_->get_status();
+    });
+    int success_count = 0;
+    for (int index = 0; index < child_count; ++index) {
+      const pid_t process_id = fork();
+      if (process_id == 0) _exit(check_forked_client() ? 0 : 1);
+      int wait_status = 0;
+      waitpid(process_id, &wait_status, 0);
+      if (wait_status != 0) break;
+      ++success_count;
+    }
+    return success_count;
+  }
+
+  bool check_forked_client() {
+    alarm(30);
+    if (!client_->get_status().is_stale || client_->get_map().get_epoch() == 0) return false;
+    try {
+      client_->wait_until_fresh();
+      return false;
+    } catch (const ClientError& error) {
+      if (error.get_code() != "forked") return false;
+    }
+    client_.reset();
+    Client client({.config_file = open_request_.value("config_file", ""), .client_name = "vm"},
+                  PrivateKey::load_file(open_request_.value("key_file", "")));
+    return client.wait_until_fresh().get_epoch() > 0;
+  }
+
   Json open_client(const Json& request) {
+    open_request_ = request;
+    is_callback_blocked_ = request.value("blocks_callback", false);
     ClientOptions options{.config_file = request.value("config_file", ""),
                           .client_name = request.value("client_name", ""),
                           .instance_id = request.value("instance_id", ""),
@@ -74,8 +120,15 @@ class Driver {
     options.on_epoch = [this, awaited_epoch](Client& client, const EpochUpdate& update) {
       record_event("epochs", {update.previous_map.get_epoch(), update.map.get_epoch(), update.has_gap});
       client.wait_for_epoch(awaited_epoch, Client::Timeout::max());
+      is_callback_blocked_.wait(true);
     };
-    return client_.emplace(options, PrivateKey::load_file(request.value("key_file", ""))).get_instance_id();
+    if (!request.value("has_on_epoch", true)) options.on_epoch = nullptr;
+    ExtendedOptions extended_options{.on_daemon_change = [this](Client&, const DaemonStatus& status) {
+      record_event("daemon_statuses", describe_daemon(status));
+    }};
+    if (request.contains("agent_socket")) extended_options.agent_socket = request.value("agent_socket", "");
+    return client_.emplace(options, PrivateKey::load_file(request.value("key_file", "")), extended_options)
+        .get_instance_id();
   }
 
   void record_event(const char* kind, Json event) {
@@ -83,8 +136,10 @@ class Driver {
     events_[kind].push_back(std::move(event));
   }
 
+  Json open_request_;
+  std::atomic<bool> is_callback_blocked_ = false;
   std::mutex mutex_;
-  Json events_ = {{"epochs", Json::array()}, {"statuses", Json::array()}};
+  Json events_ = {{"epochs", Json::array()}, {"statuses", Json::array()}, {"daemon_statuses", Json::array()}};
   std::optional<Client> client_;
 };
 

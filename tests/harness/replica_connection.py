@@ -3,7 +3,7 @@
 import socket
 import ssl
 
-from clustermap.relay_connection import FrameStream
+from harness.relay_connection import FrameStream
 from harness.scripted_replica import get_message_type
 from harness.waiting import wait_until
 

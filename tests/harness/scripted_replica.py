@@ -12,8 +12,8 @@ import flatbuffers
 import zstandard
 from google.protobuf import descriptor_pb2, message_factory
 
-from clustermap.map_state import hash_epoch, hash_record
-from clustermap.relay_connection import Credentials, FrameStream
+from harness.map_state import hash_epoch, hash_record
+from harness.relay_connection import Credentials, FrameStream
 from harness.cluster import BINARY_DIRECTORY, REPOSITORY_DIRECTORY
 from harness.subscribers import send_hello
 from harness.waiting import wait_until

@@ -8,8 +8,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from clustermap.relay_connection import Credentials, RelayConnection
 from harness.cluster import BINARY_DIRECTORY, Cluster
+from harness.relay_connection import Credentials, RelayConnection
 
 
 def encode_public_key(credentials: Credentials) -> str:

@@ -1,8 +1,6 @@
 """libclustermap.so and its examples against real clusters."""
 
 import base64
-import contextlib
-import json
 import re
 import shutil
 import subprocess
@@ -10,73 +8,11 @@ import subprocess
 import pytest
 from cryptography.hazmat.primitives import serialization
 
-from clustermap.relay_connection import Credentials
+from harness.relay_connection import Credentials
 from harness import BINARY_DIRECTORY, REPOSITORY_DIRECTORY, wait_until
+from harness.library import ClientError, wait_for_updates
 from harness.scripted_replica import ScriptedReplica, make_identity_record
 from harness.subscribers import create_daemon
-
-
-class ClientError(Exception):
-    pass
-
-
-class LineProcess(subprocess.Popen):
-    def exchange_line(self, line):
-        print(line, file=self.stdin, flush=True)
-        return self.stdout.readline().strip()
-
-    def call_method(self, method, **arguments):
-        """For client-driver."""
-        response = json.loads(self.exchange_line(json.dumps({"method": method} | arguments, default=str)))
-        if "error" in response:
-            raise ClientError(response["error"])
-        return response["result"]
-
-    def expect_clean_exit(self):
-        self.stdin.close()
-        assert self.wait(60) == 0
-
-    def kill_and_wait(self):
-        self.kill()
-        self.wait()
-
-
-@pytest.fixture
-def start_program():
-    with contextlib.ExitStack() as stack:
-
-        def start_process(program, *arguments):
-            command = [BINARY_DIRECTORY / program, *map(str, arguments)]
-            process = LineProcess(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
-            stack.enter_context(process)
-            stack.callback(process.kill)
-            return process
-
-        yield start_process
-
-
-@pytest.fixture
-def key_file(tmp_path):
-    return tmp_path / "key.pem"
-
-
-@pytest.fixture
-def public_key(start_program, key_file):
-    return start_program("client-driver").call_method("generate_key", key_file=key_file)
-
-
-@pytest.fixture
-def open_client(cluster, start_program, key_file, public_key):
-    """Grants the client "vm", and returns a function that starts a driver with that identity."""
-    cluster.apply_command({"type": "client.grant", "name": "vm", "public_keys": [public_key], "pools": {}})
-
-    def start_driver(**options):
-        driver = start_program("client-driver")
-        defaults = {"config_file": cluster.client_config_file, "key_file": key_file, "client_name": "vm"}
-        driver.instance_id = driver.call_method("open_client", **defaults | options)
-        return driver
-
-    return start_driver
 
 
 def create_pool(cluster, name, **fields):
@@ -86,12 +22,6 @@ def create_pool(cluster, name, **fields):
 
 def get_epoch_identity(cluster, epoch):
     return {"epoch": epoch, "hash": cluster.wait_for_leader().get(f"/v1/epochs/{epoch}").json["hash"]}
-
-
-def wait_for_updates(driver, last_epoch):
-    """Returns [previous epoch, epoch, has_gap] for each call of on_epoch."""
-    wait_until(lambda: last_epoch in (update[1] for update in driver.call_method("get_events")["epochs"]), "on_epoch")
-    return driver.call_method("get_events")["epochs"]
 
 
 def test_examples_boot_locate_fence_and_report(cluster, start_program, key_file, public_key, tmp_path):
@@ -353,7 +283,7 @@ def test_examples_build_against_installed_package(tmp_path):
     source_directory = shutil.copytree(REPOSITORY_DIRECTORY / "examples", tmp_path / "examples")
     # A sanitized library needs the compiler and the flags of its own build.
     cache = (build_directory / "CMakeCache.txt").read_text()
-    settings = re.findall(r"^CMAKE_(?:BUILD_TYPE|CXX_COMPILER|CXX_FLAGS_RELEASE):.*", cache, re.MULTILINE)
+    settings = re.findall(r"^CMAKE_(?:BUILD_TYPE|C_COMPILER|CXX_COMPILER|CXX_FLAGS_RELEASE):.*", cache, re.MULTILINE)
     definitions = [f"-D{setting}" for setting in [*settings, f"CMAKE_PREFIX_PATH={prefix}"]]
     subprocess.check_call(["cmake", "--install", build_directory, "--component", "client", "--prefix", prefix])
     subprocess.check_call(["cmake", "-G", "Ninja", "-S", source_directory, "-B", output_directory, *definitions])

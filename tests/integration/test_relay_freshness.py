@@ -11,7 +11,7 @@ from functools import partial
 
 import pytest
 
-from clustermap.relay_connection import Credentials
+from harness.relay_connection import Credentials
 from harness import wait_until
 from harness.slow_link import SlowLink
 from harness.subscribers import encode_public_key, expect_event, grant_client, send_hello

@@ -14,8 +14,8 @@ from pathlib import Path
 import pytest
 import zstandard
 
-from clustermap.map_state import MapState, Sections
-from clustermap.relay_connection import Credentials, RelayConnection, parse_message
+from harness.map_state import MapState, Sections
+from harness.relay_connection import Credentials, RelayConnection, parse_message
 from clustermap.subscriber import Subscriber, SubscriptionError
 from harness import REPOSITORY_DIRECTORY, wait_until
 from harness.scripted_replica import ScriptedReplica, get_message_type, make_identity_record
@@ -101,7 +101,7 @@ def get_resident_bytes(process):
 
 def test_python_schema_is_current(tmp_path):
     subprocess.run([REPOSITORY_DIRECTORY / "scripts/generate-python-protocol", tmp_path / "schema"], check=True)
-    committed_file = REPOSITORY_DIRECTORY / "clients/python/clustermap/subscriber.binpb"
+    committed_file = REPOSITORY_DIRECTORY / "tests/harness/subscriber.binpb"
     assert committed_file.read_bytes() == (tmp_path / "schema").read_bytes(), "run scripts/generate-python-protocol"
 
 

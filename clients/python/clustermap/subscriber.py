@@ -1,42 +1,118 @@
-"""A subscription to the map that verifies every epoch and resumes on another relay."""
+"""A subscription to the map, on libclustermap."""
 
-import contextlib
+import collections
+import ctypes
+import enum
 import math
-import random
+import os
+import secrets
+import select
 import time
 from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any
 
-from clustermap.config import Address, create_tls_context, load_config, parse_address
-from clustermap.map_state import MapState, Sections, Update
-from clustermap.records import Member, Relay, select_records
-from clustermap.relay_connection import Credentials, RelayConnection, SubscriptionError, load_private_key
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat, PublicFormat
+
+from clustermap import native
+from clustermap.config import Address, load_config
 
 __all__ = ["Credentials", "Sections", "Subscriber", "SubscriptionError", "Update", "load_private_key"]
 
-_SUBSCRIBER_PORT_OFFSET = 2
-_SILENCE_TIMEOUT_S = 5.0
-_MAX_RETRY_DELAY_S = 2.0
-_PROBE_DELAY_RANGE_S = (1.0, 5.0)
-_RETRYABLE_CODES = {"overloaded", "unavailable", "invalid_data"}
+_SEED_SIZE = 32
+_FINAL_CODES = {"unauthenticated", "revoked", "blocklisted", "forbidden", "wrong_cluster", "unsupported_version"}
+# These are final only as a relay's refusal. As the result of a verification, another relay may do better.
+_FINAL_REFUSAL_CODES = {"malformed", "hash_mismatch"}
 
 
-def _list_relay_addresses(records: dict[bytes, bytes]) -> Iterator[Address]:
-    with contextlib.suppress(ValueError):
-        for member in select_records(records, Member):
-            host, port = parse_address(member.address)
-            yield host, port + _SUBSCRIBER_PORT_OFFSET
-        for relay in select_records(records, Relay):
-            with contextlib.suppress(ValueError):
-                yield parse_address(relay.address, max_port=65535)
+class SubscriptionError(Exception):
+    """`code` is that of the refusal, such as `revoked`, and `epoch` is the relay's newest at that time."""
+
+    def __init__(self, code: str, description: str, epoch: int = 0) -> None:
+        super().__init__(f"{code}: {description}")
+        self.code = code
+        self.epoch = epoch
+
+
+@dataclass(frozen=True)
+class Credentials:
+    """The identity of a client (`client_name`) or a daemon (`daemon_id`). `private_key` is a 32-byte Ed25519 seed."""
+
+    private_key: bytes = field(repr=False)
+    client_name: str | None = None
+    daemon_id: int | None = None
+    instance_id: str = field(default_factory=lambda: secrets.token_hex(8))
+
+    def __post_init__(self) -> None:
+        if (self.client_name is None) == (self.daemon_id is None):
+            raise ValueError("exactly one of client_name and daemon_id is required")
+        if len(self.private_key) != _SEED_SIZE:
+            raise ValueError(f"private_key has {len(self.private_key)} bytes, expected {_SEED_SIZE}")
+
+    def get_public_key(self) -> bytes:
+        key = Ed25519PrivateKey.from_private_bytes(self.private_key)
+        return key.public_key().public_bytes(Encoding.Raw, PublicFormat.Raw)
+
+
+def load_private_key(key_file: str | Path) -> bytes:
+    """Returns the `private_key` of Credentials from an unencrypted PKCS #8 PEM file."""
+    key = serialization.load_pem_private_key(Path(key_file).read_bytes(), password=None)
+    if not isinstance(key, Ed25519PrivateKey):
+        raise ValueError(f"{key_file} is not an Ed25519 private key")
+    return key.private_bytes(Encoding.Raw, PrivateFormat.Raw, NoEncryption())
+
+
+class Sections(enum.IntFlag):
+    TOPOLOGY = 1
+    POOLS = 2
+    ACCESS = 4
+    ALL = 7
+
+
+@dataclass(frozen=True)
+class Update:
+    """A verified epoch. In `writes`, None deletes a record. A snapshot lists all records and may skip epochs."""
+
+    epoch: int
+    hash: bytes
+    parent_hash: bytes
+    writes: dict[bytes, bytes | None]
+    is_snapshot: bool
+
+
+@dataclass
+class MapState:
+    """The records of `sections` in one epoch."""
+
+    sections: Sections
+    epoch: int = 0
+    hash: bytes = b""
+    records: dict[bytes, bytes] = field(default_factory=dict)
+
+    def apply_update(self, update: Update) -> None:
+        if update.is_snapshot:
+            self.records = {}
+        for key, value in update.writes.items():
+            if value is None:
+                self.records.pop(key, None)
+            else:
+                self.records[key] = value
+        self.epoch, self.hash = update.epoch, update.hash
+
+
+def _check_result(error: int) -> None:
+    if error != native.OK:
+        raise SubscriptionError(native.get_error_name(error), native.get_error_message())
 
 
 class Subscriber:
     """Follows the cluster of `config_file` (client.toml). Works only during calls, and is not thread-safe.
 
-    `addresses` restricts it to those relays; by default it uses those of the configuration and of the map.
-    Iteration yields each Update. A refusal that a retry cannot fix, such as `revoked`, raises SubscriptionError.
+    `addresses` restricts it to those relays; by default it uses the host's agent, or the relays of the configuration
+    and of the map. Iteration yields each Update. `state` is the newest map, which may be ahead of the last returned
+    update. A refusal that a retry cannot fix, such as `revoked`, raises SubscriptionError.
     """
 
     def __init__(
@@ -46,20 +122,35 @@ class Subscriber:
         sections: Sections = Sections.ALL,
         addresses: Sequence[Address] | None = None,
     ) -> None:
-        config = load_config(config_file)
+        self._client = ctypes.c_void_p()
+        load_config(config_file)  # Raises the same errors as the REST client.
         self.state = MapState(sections)
-        self.last_error: Exception | None = None
-        self._cluster_id = config.cluster_id
-        self._tls_context = create_tls_context(config)
-        self._credentials = credentials
-        self._fixed_addresses = addresses
-        self._member_addresses = [(host, port + _SUBSCRIBER_PORT_OFFSET) for host, port in config.members]
-        self._untried_addresses: list[Address] = []
-        self._connection: RelayConnection | None = None
-        self._heartbeat: Any = None
-        self._chunks: list[Any] = []
-        self._failure_count = 0
-        self._input_time = self._next_attempt_time = time.monotonic()
+        self.last_error: SubscriptionError | None = None
+        self._library = native.load_library()
+        self._updates: collections.deque[Update] = collections.deque()
+        self._returned_epoch = 0
+        self._error_count = 0
+        self._refusal: SubscriptionError | None = None
+        relays = [(f"[{host}]:{port}" if ":" in host else f"{host}:{port}").encode() for host, port in addresses or ()]
+        options = native.Options(
+            struct_size=ctypes.sizeof(native.Options),
+            config_file=os.fsencode(config_file),
+            client_name=None if credentials.client_name is None else credentials.client_name.encode(),
+            daemon_id=credentials.daemon_id or 0,
+            sections=sections,
+            key_seed=credentials.private_key,
+            instance_id=credentials.instance_id.encode(),
+            # An agent would confirm a barrier for a daemon whose `state` advances only during calls.
+            agent_socket=None if credentials.daemon_id is None else b"",
+            relays=(ctypes.c_char_p * len(relays))(*relays),
+            relay_count=len(relays),
+            queues_updates=True,
+        )
+        _check_result(self._library.clustermap_open(ctypes.byref(options), ctypes.byref(self._client)))
+        self._map = native.Map()
+        self._library.clustermap_get_map(self._client, ctypes.byref(self._map))
+        self._poller = select.poll()
+        self._poller.register(self._library.clustermap_get_descriptor(self._client), select.POLLIN)
 
     def __enter__(self) -> "Subscriber":
         return self
@@ -67,39 +158,53 @@ class Subscriber:
     def __exit__(self, *exception_info: object) -> None:
         self.close()
 
+    def __del__(self) -> None:
+        self.close()
+
     def __iter__(self) -> Iterator[Update]:
         while update := self.receive_update():
             yield update
 
     def close(self) -> None:
-        if self._connection is not None:
-            self._connection.close()
-        self._connection = self._heartbeat = None
+        if self._client:
+            self._library.clustermap_release_map(ctypes.byref(self._map))
+            self._library.clustermap_close(self._client)
+            self._client = ctypes.c_void_p()
 
     def is_stale(self) -> bool:
-        """False only after catching up with a relay that has quorum and has sent a frame in the last 5 s."""
-        return not self._is_relay_fresh() or self.state.epoch < self._heartbeat.epoch
+        """If this is false, `state` has every epoch that was acknowledged more than 3 s ago."""
+        if not self._client or self._library.clustermap_is_stale(self._client):
+            return True
+        # An agent's store advances between calls.
+        newest_map = native.Map()
+        self._library.clustermap_get_map(self._client, ctypes.byref(newest_map))
+        newest_epoch = self._library.clustermap_get_epoch(ctypes.byref(newest_map))
+        if newest_epoch > self.state.epoch:
+            self._process_events(0)
+        if newest_epoch > self.state.epoch:
+            self._install_map(newest_map)
+        else:
+            self._library.clustermap_release_map(ctypes.byref(newest_map))
+        return False
 
     def receive_update(self, timeout_s: float = math.inf) -> Update | None:
-        """Advances `state` by one update and returns it, or returns None after `timeout_s`."""
+        """Returns the next update, or None after `timeout_s`."""
         deadline = time.monotonic() + timeout_s
-        while True:
-            try:
-                if update := self._process_event(deadline):
-                    return update
-            except (OSError, SubscriptionError) as error:
-                self.close()
-                self._record_failure(error)
-                if isinstance(error, SubscriptionError) and error.code not in _RETRYABLE_CODES:
-                    raise
-            if time.monotonic() >= deadline:
+        while not self._updates:
+            if refusal := self._refusal:
+                self._refusal = None
+                raise refusal
+            self._process_events(min(max(deadline - time.monotonic(), 0), 60))
+            if not self._updates and not self._refusal and time.monotonic() >= deadline:
                 return None
+        self._returned_epoch = self._updates[0].epoch
+        return self._updates.popleft()
 
     def wait_for_epoch(self, epoch: int, timeout_s: float = 60) -> list[Update]:
-        """Returns the updates received until `state` is at `epoch` or later. Raises TimeoutError after `timeout_s`."""
+        """Returns the updates up to the first of `epoch` or later. Raises TimeoutError after `timeout_s`."""
         deadline = time.monotonic() + timeout_s
         updates = []
-        while self.state.epoch < epoch:
+        while self._returned_epoch < epoch:
             if (update := self.receive_update(deadline - time.monotonic())) is None:
                 raise TimeoutError(
                     f"epoch {epoch} not received in {timeout_s} s; holding epoch {self.state.epoch}"
@@ -107,71 +212,47 @@ class Subscriber:
             updates.append(update)
         return updates
 
-    def _is_relay_fresh(self) -> bool:
-        is_silent = time.monotonic() - self._input_time > _SILENCE_TIMEOUT_S
-        return self._heartbeat is not None and not self._heartbeat.stale and not is_silent
+    def _process_events(self, timeout_s: float) -> None:
+        if not self._client:
+            raise ValueError("the subscriber is closed")
+        self._poller.poll(math.ceil(timeout_s * 1000))
+        _check_result(self._library.clustermap_process_events(self._client))
+        while self._library.clustermap_take_update(self._client, ctypes.byref(new_map := native.Map())) == native.OK:
+            if self._library.clustermap_get_epoch(ctypes.byref(new_map)) > self.state.epoch:
+                self._install_map(new_map)
+            else:
+                self._library.clustermap_release_map(ctypes.byref(new_map))
 
-    def _process_event(self, deadline: float) -> Update | None:
-        if self._connection is None:
-            time.sleep(max(0, min(deadline, self._next_attempt_time) - time.monotonic()))
-        else:
-            with contextlib.suppress(TimeoutError):
-                return self._handle_event(self._connection, min(deadline - time.monotonic(), 0.5))
-        if not self._is_relay_fresh() and time.monotonic() >= self._next_attempt_time:
-            self._try_next_relay()
-        return None
+        status = native.Status()
+        _check_result(self._library.clustermap_get_status(self._client, ctypes.byref(status)))
+        if status.error != native.OK and status.error_count != self._error_count:
+            code = native.get_error_name(status.error)
+            self.last_error = SubscriptionError(code, status.error_message.decode(errors="replace"), status.error_epoch)
+            if code in _FINAL_CODES or (code in _FINAL_REFUSAL_CODES and status.error_epoch != 0):
+                self._refusal = self.last_error
+        self._error_count = status.error_count
 
-    def _handle_event(self, connection: RelayConnection, timeout_s: float) -> Update | None:
-        event = connection.receive_event(timeout_s)
-        if self._is_relay_fresh():
-            self._delay_probe()
-        self._input_time = time.monotonic()
-        match event.WhichOneof("body"):
-            case "heartbeat":
-                self._heartbeat = event.heartbeat
-            case "delta":
-                update = self.state.apply_delta(event.delta)
-                self._failure_count = 0
-                return update
-            case "snapshot_chunk":
-                self._chunks[event.snapshot_chunk.chunk_index:] = [event.snapshot_chunk]
-                if event.snapshot_chunk.is_last:
-                    chunks, self._chunks = self._chunks, []
-                    return self.state.apply_snapshot(chunks)
-            case "report_held_epoch":
-                connection.send_request(held_epoch=self.state.epoch)
-            case "disconnect":
-                raise SubscriptionError(event.disconnect.code, event.disconnect.message, event.disconnect.epoch)
-        return None
+    def _install_map(self, new_map: native.Map) -> None:
+        """Takes ownership of `new_map`, applies it to `state` and queues its update."""
+        writes: dict[bytes, bytes | None] = {}
 
-    def _try_next_relay(self) -> None:
-        """An existing connection is replaced only by one to a relay that is not stale."""
-        if not self._untried_addresses:
-            addresses = self._fixed_addresses or {*self._member_addresses, *_list_relay_addresses(self.state.records)}
-            self._untried_addresses = random.sample(list(addresses), len(addresses))
-        try:
-            connection = RelayConnection(self._untried_addresses.pop(), self._tls_context, _SILENCE_TIMEOUT_S)
-        except OSError as error:
-            self._record_failure(error)
-            return
-        self._delay_probe()
-        if self._connection is not None and connection.greeting.stale:
-            connection.close()
-            return
-        self.close()
-        self._connection = connection
-        hello = self._credentials.make_hello(self._cluster_id, connection.greeting.challenge)
-        cursor = {"sections": int(self.state.sections), "epoch": self.state.epoch, "hash": self.state.hash}
-        connection.send_request(hello=hello | cursor)
+        def add_write(_: int, key: int, key_size: int, value: int | None, value_size: int) -> None:
+            writes[ctypes.string_at(key, key_size)] = None if value is None else ctypes.string_at(value, value_size)
 
-    def _record_failure(self, error: Exception) -> None:
-        self.last_error = error
-        if self._connection is not None:
-            self._delay_probe()
-            return
-        self._failure_count += 1
-        max_delay_s = min(0.025 * 2 ** min(self._failure_count, 10), _MAX_RETRY_DELAY_S)
-        self._next_attempt_time = time.monotonic() + random.uniform(0, max_delay_s)
-
-    def _delay_probe(self) -> None:
-        self._next_attempt_time = time.monotonic() + random.uniform(*_PROBE_DELAY_RANGE_S)
+        visitor, previous, current = native.RecordVisitor(add_write), ctypes.byref(self._map), ctypes.byref(new_map)
+        is_snapshot = self._library.clustermap_visit_changes(previous, current, visitor, None) != native.OK
+        if is_snapshot:
+            _check_result(self._library.clustermap_visit_records(current, b"", visitor, None))
+        epoch_hash, parent_hash = (ctypes.create_string_buffer(native.HASH_SIZE) for _ in range(2))
+        self._library.clustermap_get_hashes(current, epoch_hash, parent_hash)
+        update = Update(
+            self._library.clustermap_get_epoch(current),
+            epoch_hash.raw,
+            parent_hash.raw if any(parent_hash.raw) else b"",
+            writes,
+            is_snapshot,
+        )
+        self._library.clustermap_release_map(previous)
+        self._map = new_map
+        self.state.apply_update(update)
+        self._updates.append(update)

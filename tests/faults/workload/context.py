@@ -8,7 +8,7 @@ import ssl
 import threading
 import tomllib
 
-from clustermap.relay_connection import RelayConnection
+from harness.relay_connection import RelayConnection
 from harness import wait_until
 
 PRINCIPAL = "fault-test"

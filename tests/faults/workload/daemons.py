@@ -6,7 +6,7 @@ import queue
 import random
 import time
 
-from clustermap.relay_connection import Credentials
+from harness.relay_connection import Credentials
 from faults.recorder import get_time
 from faults.workload.subscribers import POOLS_SECTION, Subscription
 from faults.workload.threads import ThreadGroup

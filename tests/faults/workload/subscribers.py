@@ -11,7 +11,7 @@ import time
 
 import zstandard
 
-from clustermap.relay_connection import Credentials, parse_message
+from harness.relay_connection import Credentials, parse_message
 from faults.recorder import get_time
 from harness.subscribers import encode_public_key
 

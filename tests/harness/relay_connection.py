@@ -1,19 +1,18 @@
-"""One TLS connection to a relay. docs/subscriber-protocol.md specifies its messages."""
+"""One TLS connection to a relay, written from docs/subscriber-protocol.md and independent of the library."""
 
-import secrets
 import socket
 import ssl
 import struct
 import time
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from importlib import resources
-from pathlib import Path
 from typing import Any
 
-from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat, PublicFormat
 from google.protobuf import descriptor_pb2, message, message_factory  # type: ignore[import]
+
+from clustermap import subscriber
+from clustermap.subscriber import SubscriptionError
 
 MAX_FRAME_BYTES = 64 << 20
 _FRAME_HEADER = struct.Struct("<I")
@@ -21,32 +20,8 @@ _SCHEMA = descriptor_pb2.FileDescriptorSet.FromString((resources.files(__package
 _MESSAGE_TYPES = message_factory.GetMessages(_SCHEMA.file)
 
 
-class SubscriptionError(Exception):
-    """`code` is that of the relay's Disconnect event, or `invalid_data` if received data fails verification."""
-
-    def __init__(self, code: str, description: str, epoch: int = 0) -> None:
-        super().__init__(f"{code}: {description}")
-        self.code = code
-        self.epoch = epoch
-
-
 @dataclass(frozen=True)
-class Credentials:
-    """The identity of a client (`client_name`) or a daemon (`daemon_id`). `private_key` is a 32-byte Ed25519 seed."""
-
-    private_key: bytes = field(repr=False)
-    client_name: str | None = None
-    daemon_id: int | None = None
-    instance_id: str = field(default_factory=lambda: secrets.token_hex(8))
-
-    def __post_init__(self) -> None:
-        if (self.client_name is None) == (self.daemon_id is None):
-            raise ValueError("exactly one of client_name and daemon_id is required")
-
-    def get_public_key(self) -> bytes:
-        key = Ed25519PrivateKey.from_private_bytes(self.private_key)
-        return key.public_key().public_bytes(Encoding.Raw, PublicFormat.Raw)
-
+class Credentials(subscriber.Credentials):
     def make_hello(self, cluster_id: str, challenge: bytes) -> dict[str, Any]:
         """Returns the fields of a SubscriberHello that authenticate this identity."""
         key = Ed25519PrivateKey.from_private_bytes(self.private_key)
@@ -59,14 +34,6 @@ class Credentials:
             "public_key": self.get_public_key(),
             "signature": key.sign(b"clustermap subscriber v1" + cluster_id.encode() + challenge),
         }
-
-
-def load_private_key(key_file: str | Path) -> bytes:
-    """Returns the `private_key` of Credentials from an unencrypted PKCS #8 PEM file."""
-    key = serialization.load_pem_private_key(Path(key_file).read_bytes(), password=None)
-    if not isinstance(key, Ed25519PrivateKey):
-        raise ValueError(f"{key_file} is not an Ed25519 private key")
-    return key.private_bytes(Encoding.Raw, PrivateFormat.Raw, NoEncryption())
 
 
 def parse_message(type_name: str, payload: bytes) -> Any:

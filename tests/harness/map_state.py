@@ -1,36 +1,16 @@
-"""A subscriber's verified copy of the map."""
+"""A verified copy of the map, independent of the library."""
 
-import enum
 import hashlib
 import struct
 from collections.abc import Sequence
-from dataclasses import dataclass
 from typing import Any
 
 import zstandard
 
-from clustermap.relay_connection import MAX_FRAME_BYTES, SubscriptionError, parse_message
-
-
-class Sections(enum.IntFlag):
-    TOPOLOGY = 1
-    POOLS = 2
-    ACCESS = 4
-    ALL = 7
-
+from clustermap.subscriber import Sections, SubscriptionError, Update
+from harness.relay_connection import MAX_FRAME_BYTES, parse_message
 
 _SECTIONS_BY_PREFIX = {b"t": Sections.TOPOLOGY, b"p": Sections.POOLS, b"a": Sections.ACCESS}
-
-
-@dataclass(frozen=True)
-class Update:
-    """A verified epoch. In `writes`, None deletes a record. A snapshot lists all records and may skip epochs."""
-
-    epoch: int
-    hash: bytes
-    parent_hash: bytes
-    writes: dict[bytes, bytes | None]
-    is_snapshot: bool
 
 
 def hash_record(key: bytes, value: bytes | None) -> int:

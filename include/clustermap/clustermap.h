@@ -1,0 +1,245 @@
+#ifndef CLUSTERMAP_CLUSTERMAP_H
+#define CLUSTERMAP_CLUSTERMAP_H
+
+/* The C interface of libclustermap, for a program with an event loop of its own. No call waits for the network, and the
+ * library starts no thread unless `cache_directory` is set. All results go to buffers that the caller owns.
+ *
+ * Use a client from one thread at a time, except that any thread may call clustermap_get_map() and
+ * clustermap_is_stale(). A map is immutable, and any thread may use it. */
+
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+/* NOLINTBEGIN(modernize-use-using): this header is C. */
+
+#define CLUSTERMAP_NAME_SIZE 129    /* The longest name, with its terminating NUL. */
+#define CLUSTERMAP_ADDRESS_SIZE 56  /* The same for IP:PORT. */
+#define CLUSTERMAP_MESSAGE_SIZE 512 /* Longer messages are truncated. */
+#define CLUSTERMAP_HASH_SIZE 32
+#define CLUSTERMAP_KEY_SIZE 32
+#define CLUSTERMAP_MAX_ADDRESSES 8
+#define CLUSTERMAP_MAX_POOL_SIZE 32
+#define CLUSTERMAP_NO_DAEMON UINT32_MAX
+
+/* Later versions only append values. Treat an unknown one as CLUSTERMAP_INTERNAL. */
+typedef enum clustermap_error {
+  CLUSTERMAP_OK,
+  CLUSTERMAP_PENDING, /* The result is not there yet. Call again after clustermap_process_events(). */
+  CLUSTERMAP_INTERNAL,
+  CLUSTERMAP_INVALID_ARGUMENT,
+  CLUSTERMAP_BUFFER_TOO_SMALL,
+  CLUSTERMAP_IO_ERROR,
+  CLUSTERMAP_CACHE_LOCKED,
+  CLUSTERMAP_FORKED, /* The client was opened in a parent process. */
+  CLUSTERMAP_NOT_FOUND,
+  CLUSTERMAP_MISSING_SECTION,
+  CLUSTERMAP_MALFORMED_RECORD,
+  CLUSTERMAP_UNSUPPORTED_VERSION,
+  CLUSTERMAP_HASH_MISMATCH,
+  CLUSTERMAP_FORBIDDEN,
+  CLUSTERMAP_UNAUTHENTICATED,
+  CLUSTERMAP_REVOKED,
+  CLUSTERMAP_BLOCKLISTED,
+  CLUSTERMAP_WRONG_CLUSTER,
+  CLUSTERMAP_MALFORMED,
+  CLUSTERMAP_TIMEOUT,
+  CLUSTERMAP_OVERLOADED,
+  CLUSTERMAP_UNAVAILABLE /* No relay is reachable, or none can serve this client now. */
+} clustermap_error;
+
+/* Returns a static string, such as "not_found". */
+const char* clustermap_get_error_name(clustermap_error error);
+/* Copies the message of this thread's last failed call, as snprintf() does, and returns its full length. */
+size_t clustermap_get_error_message(char* buffer, size_t capacity);
+
+/* Maps. */
+
+/* One verified epoch. Pass each one that a function has filled to clustermap_release_map() once. It outlives its
+ * client. It may be moved with memcpy(), but only clustermap_copy_map() copies it. */
+typedef struct clustermap_map {
+  void* internal[2];
+} clustermap_map;
+
+typedef enum clustermap_section {
+  CLUSTERMAP_SECTION_TOPOLOGY = 1,
+  CLUSTERMAP_SECTION_POOLS = 2,
+  CLUSTERMAP_SECTION_ACCESS = 4
+} clustermap_section;
+
+typedef struct clustermap_daemon {
+  uint32_t id;
+  bool is_up;
+  bool is_in;
+  double weight_tib;
+  uint64_t up_from_epoch; /* Identifies the latest boot. */
+  char host[CLUSTERMAP_NAME_SIZE];
+  char rack[CLUSTERMAP_NAME_SIZE];
+  char device_class[CLUSTERMAP_NAME_SIZE];
+  uint32_t address_count;
+  char addresses[CLUSTERMAP_MAX_ADDRESSES][CLUSTERMAP_ADDRESS_SIZE];
+} clustermap_daemon;
+
+typedef struct clustermap_pool {
+  uint32_t id;
+  uint32_t pg_count;
+  uint32_t size; /* The replica count, or erasure_k + erasure_m. */
+  uint32_t min_size;
+  uint32_t erasure_k; /* 0 in a replicated pool. */
+  uint32_t erasure_m;
+  uint64_t quota_bytes; /* 0 for no quota. */
+  char name[CLUSTERMAP_NAME_SIZE];
+  char failure_domain[CLUSTERMAP_NAME_SIZE]; /* "host" or "rack". */
+  char device_class[CLUSTERMAP_NAME_SIZE];   /* Empty for every class. */
+} clustermap_pool;
+
+typedef struct clustermap_location {
+  uint32_t pool_id;
+  uint32_t pg;
+  uint32_t primary; /* The first daemon in `up`, or CLUSTERMAP_NO_DAEMON. */
+  uint32_t daemon_count;
+  uint32_t daemons[CLUSTERMAP_MAX_POOL_SIZE]; /* CLUSTERMAP_NO_DAEMON for an erasure shard without a daemon. */
+  uint32_t up[CLUSTERMAP_MAX_POOL_SIZE];      /* `daemons`, with CLUSTERMAP_NO_DAEMON for each that is down. */
+} clustermap_location;
+
+/* A client process, as a daemon has identified it on a connection. */
+typedef struct clustermap_credentials {
+  const char* name;
+  const char* instance_id;
+  const char* public_key; /* Base64. The daemon must have verified that the peer holds the private key. */
+  const char* address;    /* IP or IP:PORT. */
+} clustermap_credentials;
+
+typedef enum clustermap_access {
+  CLUSTERMAP_ACCESS_READ = 1,
+  CLUSTERMAP_ACCESS_WRITE = 2,
+  CLUSTERMAP_ACCESS_READ_WRITE = 3
+} clustermap_access;
+
+/* `value` is NULL for a deleted record. The pointers are valid during the call. */
+typedef void (*clustermap_record_visitor)(void* context, const char* key, size_t key_size, const void* value,
+                                          size_t value_size);
+
+void clustermap_copy_map(const clustermap_map* source, clustermap_map* copy);
+void clustermap_release_map(clustermap_map* map);
+
+/* 0 before the first map. */
+uint64_t clustermap_get_epoch(const clustermap_map* map);
+/* Either of the two buffers, of CLUSTERMAP_HASH_SIZE bytes, may be NULL. An absent hash is all zeros. */
+void clustermap_get_hashes(const clustermap_map* map, uint8_t* hash, uint8_t* parent_hash);
+
+clustermap_error clustermap_find_daemon(const clustermap_map* map, uint32_t daemon_id, clustermap_daemon* daemon);
+clustermap_error clustermap_find_pool(const clustermap_map* map, const char* pool_name, clustermap_pool* pool);
+clustermap_error clustermap_find_pool_by_id(const clustermap_map* map, uint32_t pool_id, clustermap_pool* pool);
+/* These set `*count` also with CLUSTERMAP_BUFFER_TOO_SMALL. */
+clustermap_error clustermap_list_daemon_ids(const clustermap_map* map, uint32_t* ids, size_t capacity, size_t* count);
+clustermap_error clustermap_list_pool_ids(const clustermap_map* map, uint32_t* ids, size_t capacity, size_t* count);
+/* `scope` is "cluster", "rack:NAME" or "host:NAME". */
+clustermap_error clustermap_has_flag(const clustermap_map* map, const char* flag, const char* scope, bool* is_set);
+
+clustermap_error clustermap_locate_object(const clustermap_map* map, uint32_t pool_id, const char* object_name,
+                                          size_t name_size, clustermap_location* location);
+clustermap_error clustermap_locate_pg(const clustermap_map* map, uint32_t pool_id, uint32_t pg,
+                                      clustermap_location* location);
+/* Only CLUSTERMAP_OK permits the access. A denial is CLUSTERMAP_UNAUTHENTICATED, _BLOCKLISTED or _FORBIDDEN. */
+clustermap_error clustermap_authorize_client(const clustermap_map* map, const clustermap_credentials* credentials,
+                                             uint32_t pool_id, clustermap_access access);
+
+/* Visits the encoded records whose keys start with `prefix`, in key order. */
+clustermap_error clustermap_visit_records(const clustermap_map* map, const char* prefix,
+                                          clustermap_record_visitor visitor, void* context);
+/* Visits the records that the epoch of `map` wrote. CLUSTERMAP_NOT_FOUND means a gap: `map` is not known to follow
+ * `previous_map` directly, and any record may differ. */
+clustermap_error clustermap_visit_changes(const clustermap_map* previous_map, const clustermap_map* map,
+                                          clustermap_record_visitor visitor, void* context);
+
+/* Clients. */
+
+typedef struct clustermap_client clustermap_client;
+
+/* Start from `{.struct_size = sizeof(clustermap_options)}`: 0 and NULL select the defaults. */
+typedef struct clustermap_options {
+  size_t struct_size;
+  const char* config_file; /* client.toml */
+  const char* client_name; /* NULL for a daemon. */
+  uint32_t daemon_id;      /* Used only without `client_name`. */
+  uint32_t sections;       /* A sum of clustermap_section values; by default all that the grant permits. */
+  /* Set one of these two: a PKCS #8 PEM file, or an Ed25519 seed of CLUSTERMAP_KEY_SIZE bytes. */
+  const char* key_file;
+  const uint8_t* key_seed;
+  const char* instance_id;     /* Identifies this process, and must not be reused. Random by default. */
+  const char* cache_directory; /* Keeps the map across restarts while there is no agent. */
+  const char* source_address;  /* The local IP address to which address fences apply. */
+  const char* agent_socket;    /* By default CLUSTERMAP_AGENT_SOCKET or the standard path. "" for no agent. */
+  /* HOST:PORT subscriber addresses. If there are any, the client uses no other relay and no agent. */
+  const char* const* relays;
+  size_t relay_count;
+  /* Queues every epoch for clustermap_take_update(). Otherwise an epoch from an agent wakes nobody. */
+  bool queues_updates;
+} clustermap_options;
+
+typedef enum clustermap_daemon_phase {
+  CLUSTERMAP_DAEMON_DOWN, /* No boot was requested, or the shutdown is complete. */
+  CLUSTERMAP_DAEMON_BOOTING,
+  CLUSTERMAP_DAEMON_UP,
+  CLUSTERMAP_DAEMON_SHUTTING_DOWN,
+  CLUSTERMAP_DAEMON_MARKED_DOWN, /* By the cluster, while the automatic boot is off. */
+  CLUSTERMAP_DAEMON_REPLACED     /* Another process has booted with this id. */
+} clustermap_daemon_phase;
+
+typedef struct clustermap_status {
+  bool is_connected;
+  bool uses_agent;
+  bool is_stale;
+  bool is_denied;         /* The cluster refused this identity, and has not accepted it since. */
+  clustermap_error error; /* Why the client is disconnected. */
+  uint64_t error_count;   /* Increases with every failed connection or attempt. */
+  uint64_t error_epoch;   /* The relay's newest epoch when it refused the client, or 0. */
+  char error_message[CLUSTERMAP_MESSAGE_SIZE];
+  char cache_error[CLUSTERMAP_MESSAGE_SIZE];
+  clustermap_daemon_phase daemon_phase;
+  char daemon_message[CLUSTERMAP_MESSAGE_SIZE]; /* What blocks the boot, or which process has the id. */
+} clustermap_status;
+
+/* Reads the configuration, the key and the cache, and starts to connect. */
+clustermap_error clustermap_open(const clustermap_options* options, clustermap_client** client);
+void clustermap_close(clustermap_client* client);
+
+/* Call clustermap_process_events() whenever this descriptor is readable. It covers all sockets and timers. */
+int clustermap_get_descriptor(const clustermap_client* client);
+clustermap_error clustermap_process_events(clustermap_client* client);
+
+/* The newest map. Takes no lock. */
+void clustermap_get_map(const clustermap_client* client, clustermap_map* map);
+/* If this is false, a following clustermap_get_map() has every epoch that was acknowledged more than 3 s ago. */
+bool clustermap_is_stale(const clustermap_client* client);
+clustermap_error clustermap_get_status(const clustermap_client* client, clustermap_status* status);
+/* Valid until clustermap_close(). */
+const char* clustermap_get_instance_id(const clustermap_client* client);
+
+/* With `queues_updates`: the next epoch, or CLUSTERMAP_PENDING. A queue of over 1,024 epochs skips to the newest. */
+clustermap_error clustermap_take_update(clustermap_client* client, clustermap_map* map);
+/* The map of exactly `epoch`, which must not exceed the newest, or CLUSTERMAP_PENDING. `base_map`, which may be NULL,
+ * is an earlier map to start from. A call for another epoch abandons a pending one. */
+clustermap_error clustermap_fetch_past_map(clustermap_client* client, uint64_t epoch, const clustermap_map* base_map,
+                                           clustermap_map* map);
+
+/* For daemons. These start a request, and `daemon_phase` shows its progress. `addresses` are IP:PORT. */
+clustermap_error clustermap_boot_daemon(clustermap_client* client, const char* const* addresses, size_t address_count);
+clustermap_error clustermap_shut_down_daemon(clustermap_client* client);
+/* Whether the daemon boots again after it is marked down; on by default. */
+clustermap_error clustermap_set_automatic_boot(clustermap_client* client, bool is_enabled);
+clustermap_error clustermap_report_failure(clustermap_client* client, uint32_t target_id);
+clustermap_error clustermap_withdraw_failure_report(clustermap_client* client, uint32_t target_id);
+
+/* NOLINTEND(modernize-use-using) */
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif

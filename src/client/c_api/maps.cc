@@ -1,0 +1,175 @@
+#include <fmt/core.h>
+
+#include <cstring>
+
+#include "client/c_api/support.h"
+#include "client/map_state.h"
+#include "module/map_limits.h"
+
+using namespace clustermap;
+using namespace clustermap::client;
+
+namespace {
+
+static_assert(CLUSTERMAP_NAME_SIZE == map::kMaxNameBytes + 1 && CLUSTERMAP_MAX_POOL_SIZE == module::kMaxShardCount &&
+              CLUSTERMAP_MAX_ADDRESSES == module::kMaxDaemonAddressCount);
+
+clustermap_error report_absence(const clustermap_map* map, std::string_view kind, const auto& name) {
+  return report_error(CLUSTERMAP_NOT_FOUND,
+                      fmt::format("epoch {} has no {} {}", clustermap_get_epoch(map), kind, name));
+}
+
+clustermap_error find_pool(const clustermap_map* map, const auto& name_or_id, clustermap_pool* pool) {
+  return call_guarded([&] {
+    const std::optional<PoolInfo> found = get_stored_map(map).find_pool(name_or_id);
+    if (!found) return report_absence(map, "pool", name_or_id);
+    *pool = {found->id,
+             found->pg_count,
+             found->size,
+             found->min_size,
+             found->erasure_k,
+             found->erasure_m,
+             found->quota_bytes,
+             {},
+             {},
+             {}};
+    copy_text(found->name, pool->name);
+    copy_text(found->failure_domain, pool->failure_domain);
+    copy_text(found->device_class, pool->device_class);
+    return CLUSTERMAP_OK;
+  });
+}
+
+clustermap_error copy_ids(const auto& items, uint32_t* ids, size_t capacity, size_t* count) {
+  *count = items.size();
+  if (items.size() > capacity) {
+    return report_error(CLUSTERMAP_BUFFER_TOO_SMALL, fmt::format("capacity is {}, expected {}", capacity, *count));
+  }
+  std::ranges::transform(items, ids, [](const auto& item) { return item.id; });
+  return CLUSTERMAP_OK;
+}
+
+clustermap_error copy_location(const Location& source, clustermap_location* location) {
+  if (source.daemons.size() > CLUSTERMAP_MAX_POOL_SIZE) {
+    return report_error(CLUSTERMAP_UNSUPPORTED_VERSION, "the pool's size exceeds CLUSTERMAP_MAX_POOL_SIZE");
+  }
+  const auto to_id = [](std::optional<DaemonId> id) { return id.value_or(CLUSTERMAP_NO_DAEMON); };
+  location->pool_id = source.pool_id;
+  location->pg = source.pg;
+  location->primary = to_id(source.primary);
+  location->daemon_count = source.daemons.size();
+  std::ranges::transform(source.daemons, location->daemons, to_id);
+  std::ranges::transform(source.up, location->up, to_id);
+  return CLUSTERMAP_OK;
+}
+
+void copy_hash(const std::string& source, uint8_t* hash) {
+  if (hash == nullptr) return;
+  std::memset(hash, 0, CLUSTERMAP_HASH_SIZE);
+  source.copy(reinterpret_cast<char*>(hash), CLUSTERMAP_HASH_SIZE);
+}
+
+}  // namespace
+
+void clustermap_copy_map(const clustermap_map* source, clustermap_map* copy) {
+  store_map(get_stored_map(source), copy);
+}
+
+void clustermap_release_map(clustermap_map* map) { get_stored_map(map).~ClusterMap(); }
+
+uint64_t clustermap_get_epoch(const clustermap_map* map) { return get_stored_map(map).get_epoch(); }
+
+void clustermap_get_hashes(const clustermap_map* map, uint8_t* hash, uint8_t* parent_hash) {
+  const EpochState& state = get_stored_map(map).get_state().contents;
+  copy_hash(state.hash, hash);
+  copy_hash(state.parent_hash, parent_hash);
+}
+
+clustermap_error clustermap_find_daemon(const clustermap_map* map, uint32_t daemon_id, clustermap_daemon* daemon) {
+  return call_guarded([&] {
+    const std::optional<DaemonInfo> found = get_stored_map(map).find_daemon(daemon_id);
+    if (!found) return report_absence(map, "daemon", daemon_id);
+    *daemon = {found->id, found->is_up, found->is_in, found->weight_tib, found->up_from_epoch, {}, {}, {}, 0, {}};
+    copy_text(found->host, daemon->host);
+    copy_text(found->rack, daemon->rack);
+    copy_text(found->device_class, daemon->device_class);
+    daemon->address_count = std::min<size_t>(found->addresses.size(), CLUSTERMAP_MAX_ADDRESSES);
+    for (uint32_t index = 0; index < daemon->address_count; ++index) {
+      copy_text(found->addresses[index], daemon->addresses[index]);
+    }
+    return CLUSTERMAP_OK;
+  });
+}
+
+clustermap_error clustermap_find_pool(const clustermap_map* map, const char* pool_name, clustermap_pool* pool) {
+  return find_pool(map, std::string_view(get_text_or_empty(pool_name)), pool);
+}
+
+clustermap_error clustermap_find_pool_by_id(const clustermap_map* map, uint32_t pool_id, clustermap_pool* pool) {
+  return find_pool(map, pool_id, pool);
+}
+
+clustermap_error clustermap_list_daemon_ids(const clustermap_map* map, uint32_t* ids, size_t capacity, size_t* count) {
+  return call_guarded([&] { return copy_ids(get_stored_map(map).list_daemons(), ids, capacity, count); });
+}
+
+clustermap_error clustermap_list_pool_ids(const clustermap_map* map, uint32_t* ids, size_t capacity, size_t* count) {
+  return call_guarded([&] { return copy_ids(get_stored_map(map).list_pools(), ids, capacity, count); });
+}
+
+clustermap_error clustermap_has_flag(const clustermap_map* map, const char* flag, const char* scope, bool* is_set) {
+  return call_guarded(
+      [&] { *is_set = get_stored_map(map).has_flag(get_text_or_empty(flag), get_text_or_empty(scope)); });
+}
+
+clustermap_error clustermap_locate_object(const clustermap_map* map, uint32_t pool_id, const char* object_name,
+                                          size_t name_size, clustermap_location* location) {
+  return call_guarded(
+      [&] { return copy_location(get_stored_map(map).locate_object(pool_id, {object_name, name_size}), location); });
+}
+
+clustermap_error clustermap_locate_pg(const clustermap_map* map, uint32_t pool_id, uint32_t pg,
+                                      clustermap_location* location) {
+  return call_guarded([&] { return copy_location(get_stored_map(map).locate_pg(pool_id, pg), location); });
+}
+
+clustermap_error clustermap_authorize_client(const clustermap_map* map, const clustermap_credentials* credentials,
+                                             uint32_t pool_id, clustermap_access access) {
+  return call_guarded([&] {
+    const ClientCredentials client{get_text_or_empty(credentials->name), get_text_or_empty(credentials->instance_id),
+                                   get_text_or_empty(credentials->public_key), get_text_or_empty(credentials->address)};
+    switch (get_stored_map(map).authorize_client(client, pool_id, static_cast<Access>(access))) {
+      case AccessDecision::kAllowed:
+        return CLUSTERMAP_OK;
+      case AccessDecision::kUnauthenticated:
+        return report_error(CLUSTERMAP_UNAUTHENTICATED, "the map has no such client, or not with this key");
+      case AccessDecision::kBlocklisted:
+        return report_error(CLUSTERMAP_BLOCKLISTED, "the client's address or instance is fenced");
+      default:
+        return report_error(CLUSTERMAP_FORBIDDEN, "the client's grant does not cover this pool and access");
+    }
+  });
+}
+
+clustermap_error clustermap_visit_records(const clustermap_map* map, const char* prefix,
+                                          clustermap_record_visitor visitor, void* context) {
+  return call_guarded([&] {
+    const RecordSet& records = get_stored_map(map).get_state().contents.records;
+    records.scan_records(get_text_or_empty(prefix), "", [&](std::string_view key, std::string_view value) {
+      visitor(context, key.data(), key.size(), value.empty() ? "" : value.data(), value.size());
+      return true;
+    });
+  });
+}
+
+clustermap_error clustermap_visit_changes(const clustermap_map* previous_map, const clustermap_map* map,
+                                          clustermap_record_visitor visitor, void* context) {
+  if (!is_successor(get_stored_map(previous_map), get_stored_map(map))) {
+    return report_error(CLUSTERMAP_NOT_FOUND, "map is not known to follow previous_map");
+  }
+  for (const pb::Write& write : get_stored_map(map).get_state().delta->writes()) {
+    visitor(context, write.key().data(), write.key().size(), write.has_value() ? write.value().data() : nullptr,
+            write.value().size());
+  }
+  return CLUSTERMAP_OK;
+}

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <new>
+#include <string_view>
+
+#include "base/result.h"
+#include "clustermap/cluster_map.h"
+#include "clustermap/clustermap.h"
+
+// What the files of the C interface share.
+namespace clustermap::client {
+
+// Returns `fallback` for a code that the C interface lacks.
+clustermap_error to_c_error(ErrorCode code, clustermap_error fallback = CLUSTERMAP_INTERNAL);
+// Keeps `message` for clustermap_get_error_message(), and returns `error`.
+clustermap_error report_error(clustermap_error error, std::string_view message);
+// Reports the exception that is being handled.
+clustermap_error report_exception();
+
+// Runs `function`, which returns a clustermap_error or nothing, and converts its exceptions.
+template <typename Function>
+clustermap_error call_guarded(const Function& function) noexcept try {
+  if constexpr (std::is_void_v<decltype(function())>) {
+    function();
+    return CLUSTERMAP_OK;
+  } else {
+    return function();
+  }
+} catch (...) {
+  return report_exception();
+}
+
+// Truncates `text` to fit, with its terminating NUL.
+template <size_t capacity>
+void copy_text(std::string_view text, char (&buffer)[capacity]) {
+  buffer[text.copy(buffer, capacity - 1)] = '\0';
+}
+
+inline const char* get_text_or_empty(const char* text) { return text == nullptr ? "" : text; }
+
+static_assert(sizeof(ClusterMap) == sizeof(clustermap_map));
+
+inline void store_map(ClusterMap source, clustermap_map* map) { new (map) ClusterMap(std::move(source)); }
+
+inline const ClusterMap& get_stored_map(const clustermap_map* map) {
+  return *std::launder(reinterpret_cast<const ClusterMap*>(map));
+}
+
+}  // namespace clustermap::client

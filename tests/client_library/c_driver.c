@@ -1,0 +1,116 @@
+/* Calls every function of clustermap.h as a daemon, and exits with 0 if all results are as expected.
+ * Usage: c-driver CLIENT_TOML KEY_FILE PUBLIC_KEY. The map has daemons 0 to 2, the pool "volumes" of size 2, and the
+ * client "vm" with that key and read access. */
+#include <clustermap/clustermap.h>
+#include <poll.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+
+#define EXPECT(condition) expect_true(condition, #condition, __LINE__)
+#define RUN_UNTIL(condition) \
+  while (process_events(), !(condition)) poll(&(struct pollfd){clustermap_get_descriptor(client), POLLIN, 0}, 1, -1)
+
+static clustermap_client* client;
+static clustermap_status status;
+
+static void expect_true(bool is_true, const char* condition, int line) {
+  if (is_true) return;
+  char message[CLUSTERMAP_MESSAGE_SIZE];
+  clustermap_get_error_message(message, sizeof(message));
+  fprintf(stderr, "line %d: expected %s; the last error is: %s\n", line, condition, message);
+  exit(1);
+}
+
+static void process_events(void) {
+  EXPECT(clustermap_process_events(client) == CLUSTERMAP_OK);
+  EXPECT(clustermap_get_status(client, &status) == CLUSTERMAP_OK);
+}
+
+static void count_record(void* count, const char* key, size_t key_size, const void* value, size_t value_size) {
+  EXPECT(key_size > 9 && memcmp(key, "t/daemon/", 9) == 0 && value != NULL && value_size > 0);
+  ++*(int*)count;
+}
+
+static void check_lookups(const clustermap_map* map, const char* public_key) {
+  clustermap_pool pool;
+  clustermap_daemon daemon;
+  clustermap_location location;
+  clustermap_location pg_location;
+  uint32_t ids[3];
+  size_t count = 0;
+  bool is_set = true;
+  int record_count = 0;
+  EXPECT(clustermap_find_pool(map, "absent", &pool) == CLUSTERMAP_NOT_FOUND);
+  EXPECT(clustermap_find_pool(map, "volumes", &pool) == CLUSTERMAP_OK && pool.size == 2);
+  EXPECT(clustermap_find_pool_by_id(map, pool.id, &pool) == CLUSTERMAP_OK && strcmp(pool.name, "volumes") == 0);
+  EXPECT(clustermap_list_pool_ids(map, ids, 3, &count) == CLUSTERMAP_OK && count == 1 && ids[0] == pool.id);
+  EXPECT(clustermap_list_daemon_ids(map, ids, 2, &count) == CLUSTERMAP_BUFFER_TOO_SMALL && count == 3);
+  EXPECT(clustermap_list_daemon_ids(map, ids, 3, &count) == CLUSTERMAP_OK && ids[2] == 2);
+  EXPECT(clustermap_find_daemon(map, 0, &daemon) == CLUSTERMAP_OK && daemon.is_up && daemon.address_count == 1);
+  EXPECT(strcmp(daemon.addresses[0], "10.0.0.1:6800") == 0 && strcmp(daemon.host, "host0") == 0);
+  EXPECT(clustermap_has_flag(map, "pause", "cluster", &is_set) == CLUSTERMAP_OK && !is_set);
+  EXPECT(clustermap_locate_object(map, pool.id, "disk", 4, &location) == CLUSTERMAP_OK && location.daemon_count == 2);
+  EXPECT(clustermap_locate_pg(map, pool.id, location.pg, &pg_location) == CLUSTERMAP_OK);
+  EXPECT(pg_location.daemons[1] == location.daemons[1]);
+  EXPECT(location.up[1] == (location.daemons[1] == 0 ? 0 : CLUSTERMAP_NO_DAEMON));
+  EXPECT(clustermap_locate_pg(map, pool.id, pool.pg_count, &location) == CLUSTERMAP_INVALID_ARGUMENT);
+  const clustermap_credentials vm = {"vm", "1", public_key, "192.0.2.1"};
+  EXPECT(clustermap_authorize_client(map, &vm, pool.id, CLUSTERMAP_ACCESS_READ) == CLUSTERMAP_OK);
+  EXPECT(clustermap_authorize_client(map, &vm, pool.id, CLUSTERMAP_ACCESS_WRITE) == CLUSTERMAP_FORBIDDEN);
+  EXPECT(clustermap_visit_records(map, "t/daemon/", count_record, &record_count) == CLUSTERMAP_OK && record_count == 3);
+}
+
+static void check_past_map(const clustermap_map* map) {
+  const uint64_t epoch = clustermap_get_epoch(map) - 1;
+  clustermap_map past_map;
+  clustermap_error error = CLUSTERMAP_PENDING;
+  uint8_t hash[CLUSTERMAP_HASH_SIZE];
+  uint8_t parent_hash[CLUSTERMAP_HASH_SIZE];
+  RUN_UNTIL((error = clustermap_fetch_past_map(client, epoch, NULL, &past_map)) != CLUSTERMAP_PENDING);
+  EXPECT(error == CLUSTERMAP_OK && clustermap_get_epoch(&past_map) == epoch);
+  clustermap_get_hashes(&past_map, hash, NULL);
+  clustermap_get_hashes(map, NULL, parent_hash);
+  EXPECT(memcmp(hash, parent_hash, sizeof(hash)) == 0);
+  clustermap_release_map(&past_map);
+}
+
+int main(int argc, char** argv) {
+  EXPECT(argc == 4);
+  clustermap_options options = {.struct_size = sizeof(options), .config_file = argv[1], .queues_updates = true};
+  EXPECT(strcmp(clustermap_get_error_name(clustermap_open(&options, &client)), "invalid_argument") == 0);
+  options.key_file = argv[2];
+  EXPECT(clustermap_open(&options, &client) == CLUSTERMAP_OK && strlen(clustermap_get_instance_id(client)) == 32);
+  clustermap_map first_map;
+  RUN_UNTIL(!clustermap_is_stale(client));
+  RUN_UNTIL(clustermap_take_update(client, &first_map) == CLUSTERMAP_OK);
+  check_past_map(&first_map);
+
+  EXPECT(clustermap_boot_daemon(client, (const char*[]){"10.0.0.1"}, 1) == CLUSTERMAP_INVALID_ARGUMENT);
+  EXPECT(clustermap_set_automatic_boot(client, false) == CLUSTERMAP_OK);
+  EXPECT(clustermap_boot_daemon(client, (const char*[]){"10.0.0.1:6800"}, 1) == CLUSTERMAP_OK);
+  RUN_UNTIL(status.daemon_phase == CLUSTERMAP_DAEMON_UP);
+  clustermap_map boot_map;
+  int change_count = 0;
+  RUN_UNTIL(clustermap_take_update(client, &boot_map) == CLUSTERMAP_OK);
+  EXPECT(clustermap_visit_changes(&first_map, &boot_map, count_record, &change_count) == CLUSTERMAP_OK);
+  EXPECT(change_count == 1);
+  EXPECT(clustermap_visit_changes(&boot_map, &first_map, count_record, &change_count) == CLUSTERMAP_NOT_FOUND);
+  EXPECT(clustermap_report_failure(client, 1) == CLUSTERMAP_OK);
+  EXPECT(clustermap_withdraw_failure_report(client, 1) == CLUSTERMAP_OK);
+
+  clustermap_map map;
+  clustermap_map copy;
+  clustermap_get_map(client, &map);
+  clustermap_copy_map(&map, &copy);
+  clustermap_release_map(&map);
+  EXPECT(clustermap_shut_down_daemon(client) == CLUSTERMAP_OK);
+  RUN_UNTIL(status.daemon_phase == CLUSTERMAP_DAEMON_DOWN);
+  printf("uses_agent=%d\n", status.uses_agent);
+  clustermap_close(client);
+  check_lookups(&copy, argv[3]);
+  clustermap_release_map(&copy);
+  clustermap_release_map(&boot_map);
+  clustermap_release_map(&first_map);
+  return 0;
+}
