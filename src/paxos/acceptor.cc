@@ -6,6 +6,8 @@
 #include <stdexcept>
 #include <utility>
 
+#include "base/check.h"
+
 namespace clustermap::paxos {
 namespace {
 
@@ -56,6 +58,7 @@ void Acceptor::fill_header(pb::PaxosMessage& message) const {
 }
 
 void Acceptor::raise_promise(Ballot ballot) {
+  CHECK_INVARIANT(ballot >= get_promised_ballot());
   state_.set_promised_ballot(ballot);
   schedule_write();
 }
@@ -98,6 +101,7 @@ void Acceptor::append(pb::PaxosEntry entry) {
 }
 
 void Acceptor::truncate_from(LogIndex index) {
+  CHECK_INVARIANT(index > get_commit_index());
   log_.truncate_from(index);
   if (index > written_index_) return;
   schedule_write().truncate_from = index;
@@ -107,6 +111,7 @@ void Acceptor::truncate_from(LogIndex index) {
 }
 
 void Acceptor::trim_log(LogIndex index) {
+  CHECK_INVARIANT(index <= get_commit_index());
   log_.trim(schedule_write().checkpoint.emplace(log_.make_checkpoint(index, get_promised_ballot())));
 }
 
@@ -162,6 +167,7 @@ Acceptor::WriteSummary Acceptor::summarize_state() const {
 std::optional<Write> Acceptor::take_write() {
   std::optional<Write> write = std::exchange(pending_write_, std::nullopt);
   if (!write) return write;
+  CHECK_INVARIANT(get_commit_index() <= log_.get_last_index());
   write->sequence = ++write_sequence_;
   if (has_new_incarnation_) state_.mutable_mark()->set_write_sequence(write_sequence_);
   for (LogIndex index = std::max(written_index_, log_.get_base_index()) + 1; index <= log_.get_last_index(); ++index) {

@@ -8,6 +8,8 @@
 #include <stdexcept>
 #include <utility>
 
+#include "base/check.h"
+
 namespace clustermap::paxos {
 namespace {
 
@@ -114,6 +116,7 @@ pb::PaxosCheckpoint Log::make_checkpoint(LogIndex index, Ballot promised_ballot)
 }
 
 void Log::append(EntryPointer entry) {
+  CHECK_INVARIANT(entry->index() == get_last_index() + 1 && entry->ballot() >= get_last_position().ballot());
   if (entry->has_configuration()) configuration_indexes_.push_back(entry->index());
   const size_t end_offset = get_end_offset(get_last_index()) + entry->payload().size() + kEntryOverheadBytes;
   slots_.push_back({std::move(entry), end_offset});

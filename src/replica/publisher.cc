@@ -1,5 +1,7 @@
 #include "replica/publisher.h"
 
+#include "base/check.h"
+
 namespace clustermap::replica {
 namespace {
 
@@ -21,6 +23,7 @@ void Publisher::add_sealed_state(uint64_t sequence, std::optional<pb::StateUpdat
 void Publisher::publish_synced_states(uint64_t synced_sequence) {
   for (; !pending_.empty() && pending_.front().sequence <= synced_sequence; pending_.pop_front()) {
     PendingState& pending = pending_.front();
+    CHECK_INVARIANT(pending.state.epoch >= state_.epoch);
     state_ = std::move(pending.state);
     seal_count_ = pending.seal_count;
     if (pending.update) {
