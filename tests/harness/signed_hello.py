@@ -13,7 +13,7 @@ from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDFExpand
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
-from clustermap.relay_connection import RelayConnection
+from harness.relay_connection import RelayConnection
 from harness.cluster import Cluster
 from harness.scripted_replica import get_message_type
 

@@ -4,6 +4,7 @@
 
 #include "client/c_api/support.h"
 #include "client/map_state.h"
+#include "map/keys.h"
 #include "module/map_limits.h"
 
 using namespace clustermap;
