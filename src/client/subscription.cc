@@ -221,15 +221,16 @@ Status Subscription::handle_generation(std::vector<UniqueDescriptor> descriptors
   return {};
 }
 
-void Subscription::handle_epoch(std::string_view roots, const pb::EpochDelta* delta) {
+Status Subscription::handle_epoch(std::string_view roots, const pb::EpochDelta* delta) {
   if (options_.on_map) {
-    if (Result<EpochState> state = reader_->open_epoch(roots)) {
-      const ClusterMap map = make_map(*std::move(state), delta != nullptr ? std::optional(*delta) : std::nullopt);
-      past_maps_.record_map(map);
-      announce_map(map);
-    }
+    Result<EpochState> state = reader_->open_epoch(roots);
+    if (!state) return state.error();
+    const ClusterMap map = make_map(*std::move(state), delta != nullptr ? std::optional(*delta) : std::nullopt);
+    past_maps_.record_map(map);
+    announce_map(map);
   }
   publish_state();
+  return {};
 }
 
 void Subscription::handle_disconnect(const Error& error) {
@@ -331,8 +332,9 @@ void Subscription::publish_state() {
   }
   if (are_notices_started_) {
     const bool had_caught_up = std::exchange(had_caught_up_, has_caught_up());
-    if (had_caught_up_ && !had_caught_up) return repeat_notices();
-    daemon_state_ = get_daemon_state();
+    const bool was_up = std::exchange(daemon_state_, get_daemon_state()).phase == Phase::kUp;
+    // The notices must see this process's own boot, or they would take the id back from a successor.
+    if (had_caught_up_ && (!had_caught_up || (!was_up && daemon_state_.phase == Phase::kUp))) return repeat_notices();
     update_notifications();
   }
   on_change_();

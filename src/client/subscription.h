@@ -72,7 +72,7 @@ class Subscription final : private AttachmentListener {
   Status handle_generation(std::vector<UniqueDescriptor> descriptors, SectionMask sections) override;
   feed::TimePoint get_store_confirmation_time() const override { return reader_->get_confirmation_time(); }
   void handle_store_change() override { publish_state(); }
-  void handle_epoch(std::string_view roots, const pb::EpochDelta* delta) override;
+  Status handle_epoch(std::string_view roots, const pb::EpochDelta* delta) override;
   void handle_disconnect(const Error& error) override;
   void handle_past_epoch(EpochNumber epoch, const pb::EpochDelta* delta) override;
 

@@ -17,8 +17,9 @@ from harness.waiting import wait_until
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 BINARY_DIRECTORY = Path(os.environ.get("CLUSTERMAP_BINARY_DIRECTORY", REPOSITORY_DIRECTORY / "build/release/bin"))
 MEMBER_PORT_COUNT = 3
-
-os.environ.setdefault("CLUSTERMAP_LIBRARY", str(REPOSITORY_DIRECTORY / "build/release/src/client/libclustermap.so"))
+LIBRARY_FILE = os.environ.setdefault(
+    "CLUSTERMAP_LIBRARY", str(REPOSITORY_DIRECTORY / "build/release/src/client/libclustermap.so")
+)
 
 Settings = dict[str, dict[str, int]]
 

@@ -13,6 +13,7 @@ import pytest
 from clustermap import Client, NotFoundError, RefusedError, RejectedError, records
 from clustermap.subscriber import Subscriber
 from harness import REPOSITORY_DIRECTORY, wait_until
+from harness.cluster import LIBRARY_FILE
 from harness.clustermapctl import Clustermapctl
 from harness.poison import make_poison
 from harness.subscribers import create_daemon
@@ -136,7 +137,8 @@ def test_documented_examples_run_as_written(create_cluster):
     ctl = Clustermapctl(create_cluster(member_count=3))
     manual = (REPOSITORY_DIRECTORY / "docs/python-client.md").read_text()
     rest_example, subscriber_example = re.findall(r"```python\n(.*?)```", manual, re.DOTALL)
-    options = {"cwd": ctl.cluster.directory, "env": {"PYTHONPATH": REPOSITORY_DIRECTORY / "clients/python"}}
+    environment = {"PYTHONPATH": REPOSITORY_DIRECTORY / "clients/python", "CLUSTERMAP_LIBRARY": LIBRARY_FILE}
+    options = {"cwd": ctl.cluster.directory, "env": environment}
     # With -S, only the standard library is importable.
     assert subprocess.check_output([sys.executable, "-S", "-c", rest_example], **options) == b"images 256\n"
     ctl.run_command("key generate vm-17.pem")

@@ -70,6 +70,12 @@ void copy_hash(const std::string& source, uint8_t* hash) {
   source.copy(reinterpret_cast<char*>(hash), CLUSTERMAP_HASH_SIZE);
 }
 
+void visit_record(clustermap_record_visitor visitor, void* context, std::string_view key,
+                  std::optional<std::string_view> value) {
+  if (!value) return visitor(context, key.data(), key.size(), nullptr, 0);
+  visitor(context, key.data(), key.size(), value->empty() ? "" : value->data(), value->size());
+}
+
 }  // namespace
 
 void clustermap_copy_map(const clustermap_map* source, clustermap_map* copy) {
@@ -157,7 +163,7 @@ clustermap_error clustermap_visit_records(const clustermap_map* map, const char*
   return call_guarded([&] {
     const RecordSet& records = get_stored_map(map).get_state().contents.records;
     records.scan_records(get_text_or_empty(prefix), "", [&](std::string_view key, std::string_view value) {
-      visitor(context, key.data(), key.size(), value.empty() ? "" : value.data(), value.size());
+      visit_record(visitor, context, key, value);
       return true;
     });
   });
@@ -168,9 +174,10 @@ clustermap_error clustermap_visit_changes(const clustermap_map* previous_map, co
   if (!is_successor(get_stored_map(previous_map), get_stored_map(map))) {
     return report_error(CLUSTERMAP_NOT_FOUND, "map is not known to follow previous_map");
   }
-  for (const pb::Write& write : get_stored_map(map).get_state().delta->writes()) {
-    visitor(context, write.key().data(), write.key().size(), write.has_value() ? write.value().data() : nullptr,
-            write.value().size());
+  // A delta from an agent has only keys.
+  const ClusterMap::State& state = get_stored_map(map).get_state();
+  for (const pb::Write& write : state.delta->writes()) {
+    visit_record(visitor, context, write.key(), state.contents.records.find_record(write.key()));
   }
   return CLUSTERMAP_OK;
 }

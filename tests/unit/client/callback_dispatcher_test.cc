@@ -8,8 +8,8 @@
 namespace clustermap::client {
 namespace {
 
-TEST(CallbackDispatcherTest, OverflowBecomesGapAndLaterUpdatesListChanges) {
-  constexpr EpochNumber kLastEpoch = CallbackDispatcher::kMaxQueueSize + 10;
+TEST(CallbackDispatcherTest, OverflowSkipsToTheNewestAndLaterUpdatesListChanges) {
+  constexpr EpochNumber kLastEpoch = kMaxUpdateQueueSize + 10;
   std::vector<EpochUpdate> updates;
   CallbackDispatcher dispatcher(
       [&](const EpochUpdate& update) {
@@ -25,11 +25,11 @@ TEST(CallbackDispatcherTest, OverflowBecomesGapAndLaterUpdatesListChanges) {
   }
   dispatcher.run();
 
-  ASSERT_EQ(updates.size(), CallbackDispatcher::kMaxQueueSize);
+  ASSERT_EQ(updates.size(), 10U);
   EXPECT_TRUE(updates[0].has_gap);
   EXPECT_FALSE(updates[1].has_gap);
-  EXPECT_EQ(updates[1].previous_map.get_epoch(), 11U);
-  EXPECT_EQ(updates[1].changed_daemon_ids, std::vector<DaemonId>{12});
+  EXPECT_EQ(updates[1].previous_map.get_epoch(), 1025U);
+  EXPECT_EQ(updates[1].changed_daemon_ids, std::vector<DaemonId>{1026});
   EXPECT_EQ(updates[1].changed_pool_ids, std::vector<PoolId>{7});
   EXPECT_FALSE(updates[1].has_access_changes);
 }
