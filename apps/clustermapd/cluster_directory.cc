@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 #include <toml++/toml.h>
@@ -47,6 +48,20 @@ void write_toml(const fs::path& file, const toml::table& table) {
   std::ostringstream text;
   text << toml::toml_formatter(table, toml::format_flags::indent_array_elements) << '\n';
   os::write_file(file, text.str(), kPublicFileMode);
+}
+
+// Debian resolves a machine's own name to a loopback address, which no other machine could reach.
+std::string format_listen_address(net::Endpoint endpoint) {
+  if (!net::is_ip_address(endpoint.host) && !net::is_loopback_host(endpoint.host)) endpoint.host = "::";
+  return net::format_endpoint(endpoint);
+}
+
+void replace_listen_address(const fs::path& file, const net::Endpoint& endpoint) {
+  const std::string old_text = os::read_file(file);
+  std::vector<std::string> lines = absl::StrSplit(old_text, '\n');
+  lines.at(toml::parse(old_text).at("listen").source().begin.line - 1) =
+      fmt::format("listen = \"{}\"", format_listen_address(endpoint));
+  os::write_file(file, absl::StrJoin(lines, "\n"), kPublicFileMode);
 }
 
 // Edits lines, because serializing the parsed file would drop the operator's comments.
@@ -163,11 +178,8 @@ class ClusterDirectory {
     if (fs::exists(node_directory / "config.toml"))
       throw std::runtime_error(node_directory.string() + " already exists");
     write_identity(node_name, kDefaultCertificateDays);
-    // Debian resolves a machine's own name to a loopback address, which no other machine could reach.
-    net::Endpoint listen = find_address(node_name);
-    if (!net::is_ip_address(listen.host) && !net::is_loopback_host(listen.host)) listen.host = "::";
     config.insert("cluster_id", inventory_["cluster_id"]);
-    config.insert("listen", net::format_endpoint(listen));
+    config.insert("listen", format_listen_address(find_address(node_name)));
     config.insert("ca_file", "ca.pem");
     config.insert("identity_file", "identity.pem");
     config.insert("members", get_members());
@@ -301,6 +313,30 @@ fs::path create_joining_member(const fs::path& directory, MemberId member_id, co
       cluster.write_node(make_member_name(member_id), toml::table{{"member_id", member_id}, {"joins_cluster", true}});
   cluster.write_inventory();
   return member_directory;
+}
+
+fs::path move_member(const fs::path& directory, MemberId member_id, const std::string& address) {
+  ClusterDirectory cluster(directory);
+  const net::Endpoint endpoint = require_node_endpoint(net::parse_member_endpoint(address));
+  toml::table members = cluster.get_members();
+  const std::string id = std::to_string(member_id);
+  if (!members.contains(id)) {
+    throw std::runtime_error(fmt::format("{} lists no member {}", (directory / kInventoryFile).string(), id));
+  }
+  for (const auto& [other_id, other_address] : members) {
+    if (other_id.str() != id && other_address.value_or(std::string()) == net::format_endpoint(endpoint)) {
+      throw std::runtime_error(fmt::format("--address {} belongs to member {}", address, other_id.str()));
+    }
+  }
+  const std::string node_name = make_member_name(member_id);
+  const fs::path config_file = directory / node_name / "config.toml";
+  if (!fs::exists(config_file)) {
+    throw std::runtime_error(config_file.string() + " does not exist; copy it from the member's machine");
+  }
+  replace_listen_address(load_node_config(config_file).file, endpoint);
+  members.insert_or_assign(id, net::format_endpoint(endpoint));
+  cluster.replace_members(members);
+  return cluster.write_identity(node_name, kDefaultCertificateDays).parent_path();
 }
 
 fs::path create_relay_directory(const fs::path& directory, const std::string& name, const std::string& address) {

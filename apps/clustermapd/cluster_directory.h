@@ -28,6 +28,11 @@ std::filesystem::path create_joining_member(const std::filesystem::path& directo
 std::filesystem::path create_relay_directory(const std::filesystem::path& directory, const std::string& name,
                                              const std::string& address);
 
+// Writes the new address of a member to every file that has it, and issues a certificate for the new host. Returns the
+// member's directory.
+std::filesystem::path move_member(const std::filesystem::path& directory, MemberId member_id,
+                                  const std::string& address);
+
 // Writes the members in `status_json`, a /v1/status document, to client.toml, nodes.toml and the config.toml of each
 // current node. Refuses a status that is stale or from another cluster.
 void update_members(const std::filesystem::path& directory, std::istream& status_json);

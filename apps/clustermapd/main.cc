@@ -101,6 +101,12 @@ class CommandLine {
     join->add_option("--address", address_, "HOST:PORT for peers")->required();
     join->callback([this] { fmt::print("{}\n", create_joining_member(directory_, member_id_, address_).string()); });
 
+    CLI::App* move = add_directory_command(
+        app_, "move-member", "Write a member's new address and certificate, for `clustermapctl member update`");
+    move->add_option("--id", member_id_, "The member's id")->required();
+    move->add_option("--address", address_, "HOST:PORT for peers")->required();
+    move->callback([this] { fmt::print("{}\n", move_member(directory_, member_id_, address_).string()); });
+
     CLI::App* relay =
         add_directory_command(app_, "init-relay", "Create the directory of a relay for a machine of its own");
     relay->add_option("--name", name_, "The relay's name")->required();

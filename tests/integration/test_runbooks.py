@@ -131,6 +131,24 @@ def test_relay_follows_a_member_replacement_and_is_removed(site):
     assert site.list_values("relay", "name") == []
 
 
+def test_all_members_move_at_once(site):
+    site.install_cluster()
+    site.run_runbook("add-relay", slice(0, -1), host=site.relay_host, port=site.port + 2)
+    new_hosts = {member_id: f"127.0.2.{member_id}" for member_id in range(1, 6)}
+    site.run_script(*(f"ssh {site.hosts[member_id]} systemctl stop clustermap-member" for member_id in new_hosts))
+    for member_id, host in new_hosts.items():
+        shutil.copytree(site.get_state_directory(site.hosts[member_id]), site.get_state_directory(host), symlinks=True)
+    site.hosts = new_hosts
+    variables = {"hosts": site.format_hosts(*new_hosts), "relay_hosts": f"([edge1]={site.relay_host})"}
+    site.run_runbook("move-member", moved_ids="(1 2 3 4 5)", **variables)
+
+    addresses = [f"{host}:{site.port}" for host in new_hosts.values()]
+    assert site.list_values("member", "address") == addresses
+    assert [member["address"] for member in site.run_clustermapctl("status")["members"]] == addresses
+    for host in [new_hosts[3], site.relay_host]:
+        site.connect_subscriber(host).close()
+
+
 def test_disks_are_replaced(site):
     site.install_cluster()
     site.run_clustermapctl("daemon create 17 --host h --rack r --weight 1")
