@@ -10,11 +10,13 @@
 #include "initial_records.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
+#include "map/revocation_record.h"
 #include "module/indexes.h"
 #include "net/event_loop.h"
 #include "node.h"
 #include "replica/restore.h"
 #include "replica/server/member_files.h"
+#include "replica/server/revocations.h"
 #include "sandbox/activation.h"
 #include "sandbox/embedded_module.h"
 
@@ -96,6 +98,7 @@ class RestorePlan {
         records_(source_.get_installed_records()),
         observations_(restore.list_observations()) {
     history_.time_ms = net::get_unix_time_ms();
+    apply_writes(revocations_, replica::read_recorded_revocations(config).writes());
     add_observation(records_, {.epoch = min_epoch}, history_.time_ms);
     restore.visit_surviving_stores([&](const store::StateStore& store, int64_t time_ms) {
       add_observation(store.get_installed_records(), store.get_counters(), time_ms);
@@ -123,6 +126,7 @@ class RestorePlan {
     history_.counters = replica::compute_first_counters(observations_, history_.time_ms);
     pause_cluster();
     replace_members();
+    restore_revocations();
     skip_pool_ids();
     history_.description = describe_restore({{"type", "cluster.restore"}}).dump();
     return history_;
@@ -158,6 +162,10 @@ class RestorePlan {
     counters.pool_id = std::max(counters.pool_id, find_last_pool_id(records));
     observations_.push_back({counters, time_ms});
     for (const auto& [id, address] : read_member_addresses(records)) history_.former_member_ids.insert(id);
+    records.scan_records(kRevocationPrefix, {}, [&](std::string_view key, std::string_view value) {
+      revocations_.put_record(key, value);
+      return true;
+    });
   }
 
   void add_writes(const Writes& writes) {
@@ -200,6 +208,29 @@ class RestorePlan {
     }
   }
 
+  // Keeps the revocations of every earlier history, except those of current members and of relays that were added
+  // again.
+  void restore_revocations() {
+    for (const MemberId id : history_.former_member_ids) {
+      const std::string key = make_revocation_key(make_member_name(id));
+      if (revocations_.find_record(key)) continue;
+      revocations_.put_record(key, map::encode_revocation(make_member_name(id), "removed", history_.time_ms));
+    }
+    revocations_.scan_records({}, {}, [&](std::string_view key, std::string_view value) {
+      if (const std::string_view subject = key.substr(kRevocationPrefix.size());
+          subject.starts_with(kRelayNamePrefix)) {
+        const std::string relay_key = map::make_relay_key(subject.substr(kRelayNamePrefix.size()));
+        const auto* relay = map::find_decoded<fb::Relay>(records_, relay_key);
+        const auto* revocation = map::decode_record<fb::Revocation>(value);
+        if (relay != nullptr && revocation != nullptr && relay->version() > revocation->version()) return true;
+        write_record(relay_key, std::nullopt);
+      }
+      write_record(key, value);
+      return true;
+    });
+    for (const auto& [id, endpoint] : config_.members) write_record(make_revocation_key(make_member_name(id)), {});
+  }
+
   void skip_pool_ids() {
     const PoolId first_id = read_totals(source_.get_installed_records()).last_pool_id + 1;
     fb::TotalsT totals = read_totals(records_);
@@ -214,6 +245,7 @@ class RestorePlan {
   const uint64_t source_epoch_ = source_.get_installed_epoch();
   RecordSet records_;  // Those of the source, with the writes of `history_`.
   std::vector<replica::CounterObservation> observations_;
+  RecordSet revocations_;
   std::optional<uint64_t> cache_epoch_;
   replica::NewHistory history_;
 };

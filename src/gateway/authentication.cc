@@ -2,8 +2,10 @@
 
 #include <boost/beast/core/string.hpp>
 
+#include "map/access.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
+#include "net/event_loop.h"
 #include "records/sha256.h"
 
 namespace clustermap::gateway {
@@ -21,7 +23,7 @@ std::optional<Caller> find_caller(const RecordReader& records, std::string_view 
   if (token.empty()) return std::nullopt;
   std::string credential(to_view(compute_sha256({token})));
   const auto* record = map::find_decoded<fb::Token>(records, map::make_token_key(credential));
-  if (record == nullptr) return std::nullopt;
+  if (record == nullptr || map::has_expired(record->expires_at_ms(), net::get_unix_time_ms())) return std::nullopt;
   return Caller{record->name()->str(), std::move(credential), record->role() == fb::Role::Admin,
                 record->role() == fb::Role::Reader};
 }

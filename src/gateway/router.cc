@@ -96,7 +96,7 @@ std::optional<Error> check_caller(const Services& services, Exchange& exchange) 
   }
   if (authenticate_caller(services, exchange)) return std::nullopt;
   return Error{ErrorCode::kUnauthorized, exchange.is_stale ? "the bearer token is not in this member's stale records"
-                                                           : "the bearer token is unknown or revoked"};
+                                                           : "the bearer token is unknown, revoked or expired"};
 }
 
 void authorize_request(Services& services, const ExchangePtr& exchange, const Route& route) {

@@ -51,4 +51,6 @@ uint32_t get_pool_access(const RecordReader& records, std::string_view client_na
 // Returns the published sections that the client may receive, or 0 without a grant.
 SectionMask get_client_sections(const RecordReader& records, std::string_view client_name);
 
+inline bool has_expired(int64_t expires_at_ms, int64_t now_ms) { return expires_at_ms != 0 && now_ms >= expires_at_ms; }
+
 }  // namespace clustermap::map

@@ -18,7 +18,7 @@ class JsonWriter {
   void end_array() { end_container(']'); }
   JsonWriter& write_key(std::string_view key);
 
-  // Writes each byte outside printable ASCII as \u00XX, so any bytes give valid JSON.
+  // Writes each control character, and each byte that is not valid UTF-8, as \u00XX, so any bytes give valid JSON.
   void write_value(std::string_view text);
   void write_value(std::nullopt_t) { write_literal("null"); }
   template <std::integral Integer>

@@ -18,6 +18,7 @@ inline constexpr std::string_view kPoolPrefix = "p/pool/";
 inline constexpr std::string_view kOverridePrefix = "p/override/";
 inline constexpr std::string_view kClientPrefix = "a/client/";
 inline constexpr std::string_view kBlocklistPrefix = "a/block/";
+inline constexpr std::string_view kOwnerPrefix = "s/owner/";
 inline constexpr std::string_view kDaemonSourcePrefix = "s/source/";
 // A token is keyed by its hash, so authentication is one lookup.
 inline constexpr std::string_view kTokenPrefix = "s/token/";

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "base/encoding.h"
+#include "base/revocation.h"
 #include "map/access.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
@@ -104,6 +105,7 @@ void write_fields(JsonWriter& writer, const RecordReader& records, const fb::Cli
     }
   }
   writer.end_object();
+  if (client.owner() != nullptr) writer.write_field("owner", to_view(client.owner()));
   // Omitted without a restriction, so that a client has the same item under every module.
   if (client.sections() == 0) return;
   writer.write_key("sections").begin_array();
@@ -120,9 +122,21 @@ void write_fields(JsonWriter& writer, const RecordReader&, const fb::BlocklistEn
   writer.write_nullable_field("expires_at_ms", entry.expires_at_ms());
 }
 
-void write_fields(JsonWriter& writer, const RecordReader&, const fb::Token& token) {
+void write_fields(JsonWriter& writer, const RecordReader&, const fb::Revocation& revocation) {
+  writer.write_field("subject", to_view(revocation.subject()));
+  writer.write_field("reason", to_view(revocation.reason()));
+  writer.write_field("revoked_at_ms", revocation.revoked_at_ms());
+}
+
+void write_fields(JsonWriter& writer, const RecordReader& records, const fb::Token& token) {
   writer.write_field("name", to_view(token.name()));
   writer.write_field("role", get_name(kRoleNames, static_cast<size_t>(token.role())));
+  if (token.expires_at_ms() != 0) writer.write_field("expires_at_ms", token.expires_at_ms());
+  if (token.has_client_prefix()) writer.write_field("client_prefix", to_view(token.client_prefix()));
+  if (token.pool_ids() == nullptr) return;
+  writer.write_key("pools").begin_array();
+  for (const PoolId pool_id : *token.pool_ids()) writer.write_value(get_pool_name(records, pool_id));
+  writer.end_array();
 }
 
 // Returns false if `value` is malformed.
@@ -150,6 +164,7 @@ constexpr RecordKind kRecordKinds[] = {
     {kFlagPrefix, "flag", write_table<fb::Flag>},
     {kMemberPrefix, "member", write_table<fb::Member>},
     {kRelayPrefix, "relay", write_table<fb::Relay>},
+    {kRevocationPrefix, "revocation", write_table<fb::Revocation>},
     {kAgentPrefix, "agent", write_table<fb::Agent>},
     {kTokenPrefix, "token", write_table<fb::Token>},
     {"", "unknown", [](JsonWriter&, const RecordReader&, std::string_view) { return false; }},

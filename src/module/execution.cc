@@ -9,6 +9,7 @@
 #include "module/inject.h"
 #include "module/invariants.h"
 #include "module/preview.h"
+#include "module/token_scope.h"
 
 namespace clustermap::module {
 namespace {
@@ -41,8 +42,11 @@ Status authorize_command(Role role, const CommandType& type) {
 // together.
 class Execution {
  public:
-  Execution(Transaction& transaction, JsonValue& document, Role role)
-      : transaction_(transaction), document_(document), role_(role), is_batch_(document.get_text("type") == "batch") {}
+  Execution(Transaction& transaction, JsonValue& document, Caller caller)
+      : transaction_(transaction),
+        document_(document),
+        caller_(caller),
+        is_batch_(document.get_text("type") == "batch") {}
 
   Status validate_commands() {
     if (!is_batch_) return validate_command(document_);
@@ -100,7 +104,7 @@ class Execution {
 
   // The controller's handlers have their own guards.
   bool is_exempt_from_guard(const ValidCommand& command) const {
-    return role_ == Role::kController || is_forced(*command.fields);
+    return caller_.role == Role::kController || is_forced(*command.fields);
   }
 
   // The guard reads the pools at most once for each sequence of commands that it judges together.
@@ -123,7 +127,7 @@ class Execution {
     }
     const auto type = get_command_type(command.get_text("type"));
     RETURN_IF_ERROR(type);
-    RETURN_IF_ERROR(authorize_command(role_, **type));
+    RETURN_IF_ERROR(authorize_command(caller_.role, **type));
     RETURN_IF_ERROR(validate_fields(command, (*type)->fields, kCommonFields));
     if ((*type)->validate_command != nullptr) RETURN_IF_ERROR((*type)->validate_command(command));
     commands_.push_back({*type, &command});
@@ -133,7 +137,8 @@ class Execution {
   Status apply_command(const CommandType& type, const JsonValue& fields) {
     const HostRecords::ReadScope scope(transaction_);
     const size_t first_change_index = transaction_.get_changes().size();
-    const Command command{fields, is_forced(fields)};
+    const Command command{fields, is_forced(fields), caller_};
+    RETURN_IF_ERROR(check_token_scope(transaction_, caller_, type.name, fields));
     const Status status = type.apply_command(transaction_, command);
     RETURN_IF_ERROR(
         inject_bug(transaction_, fields, status ? InjectionPoint::kHandlerSuccess : InjectionPoint::kHandlerFailure));
@@ -149,7 +154,7 @@ class Execution {
 
   Transaction& transaction_;
   JsonValue& document_;
-  Role role_;
+  Caller caller_;
   bool is_batch_;
   std::vector<ValidCommand> commands_;
 };
@@ -158,11 +163,11 @@ class Execution {
 
 Status run_command(const Request& request) {
   Transaction transaction(request.header);
-  const auto role = authenticate_request(transaction, request);
-  RETURN_IF_ERROR(role);
+  const auto caller = authenticate_request(transaction, request);
+  RETURN_IF_ERROR(caller);
   auto document = parse_json(request.body);
   RETURN_IF_ERROR(document);
-  Execution execution(transaction, *document, *role);
+  Execution execution(transaction, *document, *caller);
   RETURN_IF_ERROR(execution.validate_commands());
   if (execution.is_priority()) host_declare_priority();
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/revocation.h"
 #include "map/access.h"
 #include "map/placement.h"
 #include "map/placement_score.h"
@@ -163,6 +164,16 @@ Status check_record(const HostRecords&, std::string_view key, const fb::Agent& a
   return {};
 }
 
+Status check_record(const HostRecords&, std::string_view key, const fb::Revocation& revocation, const fb::Revocation*) {
+  REQUIRE(key == make_revocation_key(to_view(revocation.subject())));
+  return {};
+}
+
+Status check_record(const HostRecords&, std::string_view key, const fb::Owner&, const fb::Owner*) {
+  REQUIRE(map::is_valid_name(key.substr(map::kOwnerPrefix.size())));
+  return {};
+}
+
 Status check_record(const HostRecords&, std::string_view key, const fb::Token& token, const fb::Token*) {
   REQUIRE(token.token_sha256()->size() == kTokenHashBytes && key == map::make_token_key(to_view(token.token_sha256())));
   REQUIRE(map::is_valid_name(to_view(token.name())) && token.role() <= fb::Role::MAX);
@@ -209,6 +220,8 @@ constexpr RecordChecker kRecordCheckers[] = {
     {map::kRelayPrefix, check_table<fb::Relay>},
     {map::kDaemonSourcePrefix, check_table<fb::DaemonSource>},
     {map::kAgentPrefix, check_table<fb::Agent>},
+    {kRevocationPrefix, check_table<fb::Revocation>},
+    {map::kOwnerPrefix, check_table<fb::Owner>},
     {map::kTokenPrefix, check_table<fb::Token>},
 };
 

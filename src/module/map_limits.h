@@ -31,6 +31,7 @@ inline constexpr uint32_t kMaxReplicaCount = 10;
 
 inline constexpr size_t kMaxClientKeyCount = 8;
 inline constexpr size_t kMaxGrantCount = 256;
+inline constexpr size_t kMaxRemovedRelayCount = 1000;
 inline constexpr uint64_t kMaxTtlSeconds = 10ULL * 365 * 24 * 3600;
 inline constexpr size_t kMaxTokenCount = 500;
 inline constexpr size_t kTokenHashBytes = 32;

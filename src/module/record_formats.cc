@@ -16,6 +16,14 @@ Result<std::optional<std::string>> convert_record(abi::MigrationHeader formats, 
                         "; grant that client again without sections, or revoke it");
     }
   }
+  if (formats.target_format == abi::kFirstRecordFormat && key.starts_with(map::kTokenPrefix)) {
+    const auto* token = map::decode_record<fb::Token>(value);
+    if (token != nullptr &&
+        (token->expires_at_ms() != 0 || token->client_prefix() != nullptr || token->pool_ids() != nullptr)) {
+      return make_error(kFailedPrecondition, "", "the earlier release would ignore the expiry and the scope of token ",
+                        map::to_view(token->name()), "; revoke it");
+    }
+  }
   return std::optional<std::string>();
 }
 

@@ -1,18 +1,20 @@
 #include "module/request.h"
 
-#include "map/record_codec.h"
+#include "map/access.h"
 #include "module/errors.h"
 #include "module/map_limits.h"
 
 namespace clustermap::module {
 
-Result<Role> authenticate_request(const RecordReader& records, const Request& request) {
-  if (request.principal == kControllerPrincipal) return Role::kController;
-  if (request.principal == kLocalPrincipal) return Role::kAdmin;
+Result<Caller> authenticate_request(const RecordReader& records, const Request& request) {
+  if (request.principal == kControllerPrincipal) return Caller{Role::kController};
+  if (request.principal == kLocalPrincipal) return Caller{Role::kAdmin};
   if (request.credential.size() == kTokenHashBytes) {
     const auto* token = map::find_decoded<fb::Token>(records, map::make_token_key(request.credential));
     if (token != nullptr && map::to_view(token->name()) == request.principal && token->role() <= fb::Role::MAX) {
-      return static_cast<Role>(token->role());
+      if (!map::has_expired(token->expires_at_ms(), request.header.timestamp_ms))
+        return Caller{static_cast<Role>(token->role()), token};
+      return make_error(kForbidden, "", "the token of ", request.principal, " has expired");
     }
   }
   return make_error(kForbidden, "", "the token of ", truncate_input(request.principal), " is unknown or revoked");

@@ -5,6 +5,7 @@
 
 #include "base/record_reader.h"
 #include "base/result.h"
+#include "map/record_codec.h"
 #include "module/abi.h"
 
 namespace clustermap::module {
@@ -19,8 +20,14 @@ struct Request {
 // The first four equal fb::Role, and each includes those before it. kController includes no other role.
 enum class Role : uint8_t { kReader, kOrchestrator, kOperator, kAdmin, kController };
 
-// Returns `forbidden` unless the principal is built in, or the map holds its token under the request's credential.
-Result<Role> authenticate_request(const RecordReader& records, const Request& request);
+struct Caller {
+  Role role;
+  const fb::Token* token = nullptr;  // Null for a built-in principal.
+};
+
+// Returns `forbidden` unless the principal is built in, or the map holds its unexpired token under the request's
+// credential.
+Result<Caller> authenticate_request(const RecordReader& records, const Request& request);
 
 void write_output(abi::Channel channel, std::string_view text);
 // The host attributes a later error or trap to this command of a batch.

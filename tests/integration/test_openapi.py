@@ -15,6 +15,7 @@ TARGETS = {
     "/v1/pools/{name}": "/v1/pools/volumes",
     "/v1/clients/{name}": "/v1/clients/vm-1",
     "/v1/members/{id}": "/v1/members/9",
+    "/v1/revocations/{subject}": "/v1/revocations/relay-absent",
     "/v1/placement": "/v1/placement?pool=volumes&pg=5",
     "/v1/epochs/{epoch}": "/v1/epochs/1",
     "/v1/instances": "/v1/instances?client=vm-1&instance_id=1",
@@ -33,6 +34,7 @@ def member(open_cluster):
         schemas = member.get("/v1/openapi.json").json["components"]["schemas"]
         for name in ("OverrideSet", "BlocklistAdd", "FlagSet", "RelayAdd", "AgentAdd"):
             cluster.apply_command(schemas[name]["examples"][0])
+        assert member.send_request("POST", "/v1/revocations", {"key_sha256": 64 * "0"}).status == 200
         for stage in ("validate", "apply"):
             cluster.resolve_command(schemas["FlagSet"]["examples"][0] | {"inject": {"kind": "throw", "stage": stage}})
         connection = send_hello(cluster, member.subscriber_port, grant_client(cluster, "vm-1", {"volumes": "rw"}))

@@ -6,6 +6,7 @@ import os
 import re
 import shutil
 import signal
+import socket
 import ssl
 import subprocess
 import tomllib
@@ -205,6 +206,22 @@ def test_backup_from_before_a_member_replacement_is_restored(site):
     site.run_runbook("backup-and-restore", slice(1, None), **variables)
     assert site.list_values("member", "id") == [1, 3, 4, 5, 6]
     assert (site.list_values("pool", "name"), site.list_values("flag", "flag")) == (["volumes", "later"], [])
+
+
+def test_ca_is_rotated_and_a_leaked_certificate_is_revoked(site):
+    site.install_cluster()
+    site.run_runbook("add-relay", slice(0, -1), host=site.relay_host, port=site.port + 2)
+    old_context = ssl.create_default_context(cafile=site.cluster_directory / "ca.pem")
+    variables = {"hosts": site.format_hosts(1, 2, 3, 4, 5), "relay_hosts": f"([edge1]={site.relay_host})"}
+    site.run_runbook("rotate-ca", **variables)
+    for host in (site.hosts[5], site.relay_host):
+        site.connect_subscriber(host).close()
+        old_context.wrap_socket(socket.create_connection((host, site.port + 2)), server_hostname=host).close()
+
+    site.run_runbook("revoke-certificate", host=site.hosts[1], **variables)
+    (key_sha256,) = site.list_values("revocation", "subject")
+    assert key_sha256 in (site.get_state_directory(site.relay_host) / "relay/denied_keys.txt").read_text()
+    site.run_clustermapctl("member wait")
 
 
 def test_certificate_is_renewed_and_admin_token_is_recovered(site):

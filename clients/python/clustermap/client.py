@@ -174,6 +174,16 @@ class Client(Transport):
         body = {"force": True} if force else None
         return cast(Result, self.send_write("DELETE", f"/v1/members/{member_id}", body, request_id))
 
+    def list_revocations(self) -> Page[responses.Revocation]:
+        return cast(Page[responses.Revocation], self.read_list("/v1/revocations"))
+
+    def add_revocation(self, key_sha256: str, reason: str = "", request_id: str | None = None) -> Result:
+        body = {"key_sha256": key_sha256, "reason": reason}
+        return cast(Result, self.send_write("POST", "/v1/revocations", body, request_id))
+
+    def remove_revocation(self, subject: str, request_id: str | None = None) -> Result:
+        return cast(Result, self.send_write("DELETE", f"/v1/revocations/{quote_segment(subject)}", None, request_id))
+
     def transfer_leader(self, member_id: int | None = None, request_id: str | None = None) -> Result:
         body = {} if member_id is None else {"member_id": member_id}
         return cast(Result, self.send_write("POST", "/v1/leader/transfer", body, request_id))

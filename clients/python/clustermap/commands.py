@@ -195,6 +195,9 @@ class TokenCreate(TypedDict):
     name: str
     role: Role
     token_sha256: str
+    ttl_seconds: NotRequired[int]
+    client_prefix: NotRequired[str]
+    pools: NotRequired[list[str]]
     if_version: NotRequired[int]
     force: NotRequired[bool]
 

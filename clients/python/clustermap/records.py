@@ -149,6 +149,7 @@ class Client(Record):
     public_keys: Annotated[tuple[bytes, ...], _read_public_keys]
     grants: Annotated[Mapping[int, Access], _read_grants]
     sections: _UInt32 = 0
+    owner: _OptionalString = None
 
 
 @dataclass(frozen=True)

@@ -124,6 +124,7 @@ class Client(TypedDict):
     name: str
     public_keys: list[str]
     pools: dict[str, Access]
+    owner: NotRequired[str]
     sections: NotRequired[list[SectionName]]
     version: int
 
@@ -145,6 +146,9 @@ class Flag(TypedDict):
 class Token(TypedDict):
     name: str
     role: Role
+    expires_at_ms: NotRequired[int]
+    client_prefix: NotRequired[str]
+    pools: NotRequired[list[str]]
     version: int
 
 
@@ -157,6 +161,13 @@ class Relay(TypedDict):
 class Agent(TypedDict):
     host: str
     public_key: str
+    version: int
+
+
+class Revocation(TypedDict):
+    subject: str
+    reason: str
+    revoked_at_ms: int
     version: int
 
 
@@ -268,6 +279,7 @@ class MemberStatus(TypedDict):
     state: str
     reachable: bool
     epoch: int
+    key_sha256: NotRequired[str | None]
     offered_module: str | None
 
 

@@ -5,6 +5,7 @@ import os
 import re
 import subprocess
 
+from clustermap.trust import compute_key_sha256, normalize_key_sha256
 from clustermapctl.operation import Invocation
 
 # The DER encoding of an Ed25519 SubjectPublicKeyInfo, up to the key (RFC 8410).
@@ -36,6 +37,18 @@ def parse_public_key(text: str) -> str:
     if not encoded_key.startswith(_PUBLIC_KEY_PREFIX):
         raise ValueError(f"{text} is not an unencrypted Ed25519 key in PEM format")
     return base64.b64encode(encoded_key.removeprefix(_PUBLIC_KEY_PREFIX)).decode()
+
+
+def parse_key_sha256(text: str) -> str:
+    """Returns the hash for `text`, which is that hash or the path of a PEM file whose first certificate has it."""
+    if key_sha256 := normalize_key_sha256(text):
+        return key_sha256
+    if not os.path.isfile(text):
+        raise ValueError(f"{text!r} is neither 64 hexadecimal digits nor an existing file")
+    command = ["openssl", "x509", "-in", text, "-outform", "DER"]
+    if not (certificate := subprocess.run(command, capture_output=True, check=False).stdout):
+        raise ValueError(f"{text} holds no certificate in PEM format")
+    return compute_key_sha256(certificate)
 
 
 def generate_key(invocation: Invocation) -> dict[str, str]:

@@ -231,12 +231,21 @@ _ACCESS = [
         run=writes.run_blocklist_command,
     ),
     _define_command("blocklist remove", "Delete an entry", *shared.BLOCKLIST_TARGET, run=writes.run_blocklist_command),
-    _define_list("token list", "List API tokens", "/v1/tokens", "name role version"),
+    _define_list("token list", "List API tokens", "/v1/tokens", "name role client_prefix pools expires_at_ms version"),
     Operation(
         "token create", "Create an API token and print its secret", _COMMAND_ROUTE,
         [
             shared.TOKEN_NAME,
             Argument("--role", "the token's role", choices=get_args(commands.Role), required=True),
+            Argument(
+                "--ttl --ttl-seconds", "expire after this time, such as 12h or 30d (default: never)",
+                dest="ttl_seconds", type=values.parse_ttl, metavar="DURATION",
+            ),
+            Argument("--client-prefix", "for an orchestrator: only these clients, whoever created them ('': all)"),
+            Argument(
+                "--pool --pools", "for an orchestrator: only clients of these pools; repeatable",
+                dest="pools", type=values.parse_names, action="extend", metavar="POOL",
+            ),
             Argument("--secret-file", "write the secret to this new file instead", is_field=False, metavar="FILE"),
             Argument("--token-sha256", "register an existing secret by its hash", metavar="HEX"),
             shared.IF_VERSION,
@@ -338,6 +347,20 @@ _SERVICE = [
         Argument("--force", "permit a cluster of one member", action="store_const", const=True),
         consequence="member {id} will permanently leave the cluster",
     ),
+    _define_list(
+        "revocation list", "List denied keys and removed nodes", "/v1/revocations", "subject revoked_at_ms reason"
+    ),
+    _define_cluster_operation(
+        "revocation add", "Deny the key of a leaked certificate", "POST /v1/revocations",
+        Argument("key_sha256", "a certificate file, or its key's SHA-256", type=keys.parse_key_sha256, metavar="KEY"),
+        Argument("--reason", "a note for `revocation list`"),
+        consequence="every node that presents the key {key_sha256} will be disconnected",
+    ),
+    _define_cluster_operation(
+        "revocation remove", "Accept a denied key or a removed relay again", "DELETE /v1/revocations/{subject}",
+        Argument("subject", "a subject from `revocation list`"),
+        consequence="certificates of {subject} will be accepted again",
+    ),
     _define_cluster_operation(
         "leader transfer", "Make another member the leader", "POST /v1/leader/transfer",
         make_integer("member_id", "the new leader (default: any other member)", nargs="?"),
@@ -353,7 +376,7 @@ _SERVICE = [
         "relay add", "Publish a standalone relay, or change its address",
         shared.RELAY_NAME, Argument("address", "its address for subscribers", metavar="HOST:PORT"),
     ),
-    _define_command("relay remove", "Withdraw a standalone relay", shared.RELAY_NAME),
+    _define_command("relay remove", "Withdraw a standalone relay and revoke its certificates", shared.RELAY_NAME),
     _define_list("agent list", "List the hosts that may run an agent", "/v1/agents", "host public_key version"),
     _define_command(
         "agent add", "Authorize a host's agent, or replace its key", shared.HOST_NAME, make_public_key(required=True)

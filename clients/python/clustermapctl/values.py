@@ -90,9 +90,13 @@ def parse_erasure(text: str) -> dict[str, int]:
     return {"k": int(match[1]), "m": int(match[2])}
 
 
+def parse_names(text: str) -> list[str]:
+    return [name.strip() for name in text.split(",")]
+
+
 def parse_sections(text: str) -> list[str]:
     """Parses "topology,pools"."""
-    names = [name.strip() for name in text.split(",")]
+    names = parse_names(text)
     if not set(names) <= set(get_args(SectionName)):
         raise ValueError(f"expected any of {', '.join(get_args(SectionName))}, got {text!r}")
     return names

@@ -4,11 +4,14 @@
 #include "gateway/routes/routes.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
+#include "map/revocation_record.h"
 
 namespace clustermap::gateway {
 namespace {
 
 constexpr size_t kMaxOperationBytes = 4096;
+constexpr size_t kMaxReasonBytes = 256;
+constexpr size_t kMaxDeniedKeyCount = 1024;
 constexpr MemberId kMaxMemberId = std::numeric_limits<MemberId>::max();
 
 [[noreturn]] void throw_invalid_field(const std::string& name, std::string_view requirement) {
@@ -71,6 +74,32 @@ pb::Command make_address_operation(pb::Command::Kind kind, std::string_view type
   return command;
 }
 
+std::string encode_revocation_write(const std::string& subject, const std::string& reason) {
+  pb::WriteSet write_set;
+  add_write(*write_set.mutable_writes(), make_revocation_key(subject),
+            map::encode_revocation(subject, reason, net::get_unix_time_ms()));
+  return write_set.SerializeAsString();
+}
+
+// A member of release 0.1 neither enforces the deny list nor, as the leader, protects the quorum from it.
+void check_members_support_denial(const pb::ReplicaStatus& status) {
+  for (const pb::ReplicaStatus::Member& member : status.members()) {
+    if (!member.reachable() || !member.key_sha256().empty()) continue;
+    throw Error{ErrorCode::kUpgradeBlocked,
+                fmt::format("member {} runs a release without the deny list; upgrade it first", member.id())};
+  }
+}
+
+void check_revocation_count(const RecordReader& records) {
+  size_t count = 0;
+  records.scan_records(kRevocationPrefix, {}, [&](std::string_view key, std::string_view) {
+    return (count += is_key_sha256(key.substr(kRevocationPrefix.size())) ? 1 : 0) < kMaxDeniedKeyCount;
+  });
+  if (count < kMaxDeniedKeyCount) return;
+  throw Error{ErrorCode::kLimitExceeded,
+              fmt::format("the deny list has the maximum of {} keys; delete those of expired certificates", count)};
+}
+
 }  // namespace
 
 void handle_finalize_upgrade(Services& services, const ExchangePtr& exchange) {
@@ -101,7 +130,39 @@ void handle_remove_member(Services& services, const ExchangePtr& exchange) {
   if (force) description["force"] = true;
   auto command = make_operation(pb::Command::REMOVE_MEMBER, description, id);
   command.set_is_forced(force);
-  command.set_body(encode_member_write(id, std::nullopt));
+  // Concatenated encodings parse as one WriteSet.
+  command.set_body(encode_member_write(id, std::nullopt) + encode_revocation_write(make_member_name(id), "removed"));
+  submit_command(services, exchange, std::move(command));
+}
+
+void handle_add_revocation(Services& services, const ExchangePtr& exchange) {
+  Json fields = parse_fields(exchange->body, {"key_sha256", "reason"});
+  const auto key = fields["key_sha256"].is_string() ? net::parse_key_sha256(fields["key_sha256"]) : std::nullopt;
+  if (!key) throw_invalid_field("key_sha256", "must be a SHA-256 in 64 hexadecimal digits");
+  const Json reason = fields.value("reason", Json(""));
+  if (!reason.is_string() || reason.get<std::string>().size() > kMaxReasonBytes) {
+    throw_invalid_field("reason", fmt::format("must be a string of at most {} bytes", kMaxReasonBytes));
+  }
+  check_members_support_denial(services.replica.get_status());
+  const RecordReader& records = services.replica.get_state().records;
+  if (!records.find_record(make_revocation_key(*key))) check_revocation_count(records);
+
+  auto command =
+      make_operation(pb::Command::REPAIR, {{"type", "revocation.add"}, {"key_sha256", *key}, {"reason", reason}}, 0);
+  command.set_body(encode_revocation_write(*key, reason));
+  submit_command(services, exchange, std::move(command));
+}
+
+void handle_remove_revocation(Services& services, const ExchangePtr& exchange) {
+  parse_fields(exchange->body, {});
+  const std::string subject = net::parse_key_sha256(exchange->path_argument).value_or(exchange->path_argument);
+  if (!is_key_sha256(subject) && !(subject.starts_with(kRelayNamePrefix) && map::is_valid_name(subject))) {
+    throw_invalid_field("subject", "must be a key's SHA-256 or relay-NAME; the removal of a member is permanent");
+  }
+  auto command = make_operation(pb::Command::REPAIR, {{"type", "revocation.remove"}, {"subject", subject}}, 0);
+  pb::WriteSet write_set;
+  add_write(*write_set.mutable_writes(), make_revocation_key(subject), std::nullopt);
+  command.set_body(write_set.SerializeAsString());
   submit_command(services, exchange, std::move(command));
 }
 

@@ -24,6 +24,7 @@ std::span<const Route> get_routes() {
       {"GET /v1/relays", kQuery, handle_query},
       {"GET /v1/agents", kQuery, handle_query},
       {"GET /v1/members", kQuery, handle_query},
+      {"GET /v1/revocations", kQuery, handle_query},
       {"GET /v1/topology", kQuery, handle_query},
 
       {"GET /v1/epochs", kToken, handle_list_epochs, {"since", "cursor", "limit", "changes", "wait_ms"}},
@@ -42,6 +43,8 @@ std::span<const Route> get_routes() {
       {"POST /v1/members", kAdmin, handle_add_member},
       {"POST /v1/members/{id}", kAdmin, handle_update_member},
       {"DELETE /v1/members/{id}", kAdmin, handle_remove_member},
+      {"POST /v1/revocations", kAdmin, handle_add_revocation},
+      {"DELETE /v1/revocations/{subject}", kAdmin, handle_remove_revocation},
       {"POST /v1/leader/transfer", kAdmin, handle_transfer_leader},
 
       {"GET /metrics", kPublic, handle_get_metrics},

@@ -15,7 +15,7 @@ void submit_command(Services& services, const ExchangePtr& exchange, pb::Command
 
 // cluster_operations.cc
 RouteHandler handle_finalize_upgrade, handle_add_member, handle_update_member, handle_remove_member,
-    handle_transfer_leader;
+    handle_transfer_leader, handle_add_revocation, handle_remove_revocation;
 
 // history.cc
 RouteHandler handle_get_result, handle_list_results, handle_get_epoch, handle_list_epochs;

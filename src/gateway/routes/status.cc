@@ -26,6 +26,7 @@ Json describe_members(const pb::ReplicaStatus& status) {
                        {"state", member.state()},
                        {"reachable", member.reachable()},
                        {"epoch", member.epoch()},
+                       {"key_sha256", member.key_sha256().empty() ? Json() : Json(member.key_sha256())},
                        {"offered_module", member.offered_module().empty() ? Json() : Json(member.offered_module())}});
   }
   return members;

@@ -2,6 +2,7 @@
 
 #include "map/record_json.h"
 #include "module/commands/table.h"
+#include "module/token_scope.h"
 
 namespace clustermap::module {
 namespace {
@@ -46,6 +47,8 @@ Status grant_client(Transaction& transaction, const Command& command) {
   if (const JsonValue* sections = command.fields.find_member("sections")) {
     for (const JsonValue& section : sections->children) client.sections |= 1U << section.number;
   }
+  RETURN_IF_ERROR(
+      assign_client_owner(transaction, command.caller, map::find_decoded<fb::Client>(transaction, key), client));
   return transaction.put_record(key, client);
 }
 

@@ -15,6 +15,7 @@ namespace clustermap::module {
 struct Command {
   const JsonValue& fields;  // Validated and normalized.
   bool is_forced = false;
+  Caller caller{Role::kAdmin};
 };
 
 struct CommandType {

@@ -1,3 +1,4 @@
+#include "base/revocation.h"
 #include "module/commands/table.h"
 
 namespace clustermap::module {
@@ -17,18 +18,39 @@ Status validate_endpoint(JsonValue& value) {
   return {};
 }
 
+std::string make_relay_revocation_key(std::string_view name) { return make_revocation_key(make_relay_name(name)); }
+
 Status add_relay(Transaction& transaction, const Command& command) {
   fb::RelayT relay;
   relay.name = command.fields.get_text("name");
   relay.address = command.fields.get_text("address");
   const std::string key = map::make_relay_key(relay.name);
   RETURN_IF_ERROR(check_record_version<fb::Relay>(transaction, command, key));
+  if (const std::string revocation_key = make_relay_revocation_key(relay.name);
+      transaction.find_record(revocation_key)) {
+    RETURN_IF_ERROR(transaction.delete_record(revocation_key));
+  } else if (!transaction.find_record(key) &&
+             HostRecords::count_keys(make_relay_revocation_key(""), kMaxRemovedRelayCount) == kMaxRemovedRelayCount) {
+    // The limit applies here because a removal must always succeed.
+    return make_error(kLimitExceeded, "name", "the map has ", kMaxRemovedRelayCount,
+                      " removed relays; use one of their names, or remove the revocation of an expired certificate");
+  }
   return transaction.put_record(key, relay);
 }
 
 Status remove_relay(Transaction& transaction, const Command& command) {
   const std::string_view name = command.fields.get_text("name");
-  return delete_existing_record<fb::Relay>(transaction, command, map::make_relay_key(name), "name", "relay ", name);
+  RETURN_IF_ERROR(
+      delete_existing_record<fb::Relay>(transaction, command, map::make_relay_key(name), "name", "relay ", name));
+  fb::RevocationT revocation;
+  revocation.subject = make_relay_name(name);
+  revocation.reason = "removed";
+  revocation.revoked_at_ms = transaction.get_header().timestamp_ms;
+  return transaction.put_record(make_relay_revocation_key(name), revocation);
+}
+
+void estimate_relay_fuel(const RecordReader&, const JsonValue&, FuelEstimate& estimate) {
+  estimate.add_records(make_relay_revocation_key(""));
 }
 
 constexpr Field kRelayAddFields[] = {{"name", validate_name}, {"address", validate_endpoint}};
@@ -36,7 +58,11 @@ constexpr Field kRelayRemoveFields[] = {{"name", validate_name}};
 
 }  // namespace
 
-const CommandType kRelayAdd{"relay.add", Role::kOperator, kRelayAddFields, add_relay};
-const CommandType kRelayRemove{"relay.remove", Role::kOperator, kRelayRemoveFields, remove_relay};
+const CommandType kRelayAdd{"relay.add", Role::kOperator, kRelayAddFields, add_relay, nullptr, estimate_relay_fuel};
+const CommandType kRelayRemove{.name = "relay.remove",
+                               .role = Role::kOperator,
+                               .fields = kRelayRemoveFields,
+                               .apply_command = remove_relay,
+                               .is_priority = true};
 
 }  // namespace clustermap::module

@@ -1,6 +1,9 @@
+#include <algorithm>
+
 #include "base/encoding.h"
 #include "map/record_json.h"
 #include "module/commands/table.h"
+#include "module/token_scope.h"
 
 namespace clustermap::module {
 namespace {
@@ -13,12 +16,46 @@ Status validate_token_hash(JsonValue& value) {
   return {};
 }
 
+Status validate_client_prefix(JsonValue& value) {
+  if (value.kind == JsonValue::Kind::kString && (value.text.empty() || map::is_valid_name(value.text))) return {};
+  return make_value_error(R"(the start of a client name, without a wildcard, or "" for all clients)");
+}
+
+Status validate_scope(const JsonValue& fields) {
+  for (const std::string_view field : {"client_prefix", "pools"}) {
+    if (!fields.has_member(field) || static_cast<Role>(fields.get_number("role")) == Role::kOrchestrator) continue;
+    return make_error(kInvalidArgument, field, field, " requires the role orchestrator");
+  }
+  return {};
+}
+
+Status set_restrictions(const Transaction& transaction, const JsonValue& fields, fb::TokenT& token) {
+  if (const auto ttl_seconds = static_cast<int64_t>(fields.get_number("ttl_seconds")); ttl_seconds > 0) {
+    token.expires_at_ms = transaction.get_header().timestamp_ms + ttl_seconds * 1000;
+  }
+  token.has_client_prefix = fields.has_member("client_prefix");
+  token.client_prefix = fields.get_text("client_prefix");
+  if (!fields.has_member("pools")) return {};
+  for (const JsonValue& name : fields.get_member("pools").children) {
+    const auto pool = get_pool(transaction, name.text, "pools");
+    RETURN_IF_ERROR(pool);
+    token.pool_ids.push_back((*pool)->id());
+  }
+  std::ranges::sort(token.pool_ids);
+  return {};
+}
+
+bool is_permanent_admin(const fb::Token& token) {
+  return token.role() == fb::Role::Admin && token.expires_at_ms() == 0;
+}
+
 Status create_token(Transaction& transaction, const Command& command) {
   const std::string_view digest = command.fields.get_text("token_sha256");
   fb::TokenT token;
   token.name = command.fields.get_text("name");
   token.role = static_cast<fb::Role>(command.fields.get_number("role"));
   token.token_sha256.assign(digest.begin(), digest.end());
+  RETURN_IF_ERROR(set_restrictions(transaction, command.fields, token));
 
   size_t token_count = 0;
   const auto check_other_token = [&](std::string_view, const fb::Token& other) -> Status {
@@ -45,28 +82,36 @@ Status revoke_token(Transaction& transaction, const Command& command) {
   bool has_other_admin = false;
   const auto revoke_match = [&](std::string_view key, const fb::Token& token) -> Status {
     if (map::to_view(token.name()) != name) {
-      has_other_admin |= token.role() == fb::Role::Admin;
+      has_other_admin |= is_permanent_admin(token);
       return {};
     }
     is_found = true;
-    is_admin |= token.role() == fb::Role::Admin;
+    is_admin |= is_permanent_admin(token);
     RETURN_IF_ERROR(check_version(command, token.version()));
     return transaction.delete_record(key);
   };
   RETURN_IF_ERROR(visit_decoded<fb::Token>(transaction, map::kTokenPrefix, revoke_match));
   if (!is_found) return make_error(kNotFound, "name", "token ", name, " does not exist");
   if (is_admin && !has_other_admin) {
-    return make_error(kUnsafeChange, "name", name, " is the last admin token; create another one first");
+    return make_error(kUnsafeChange, "name", name,
+                      " is the last admin token without an expiry; create another one first");
   }
-  return {};
+  return release_owned_clients(transaction, name);
 }
 
-void estimate_token_fuel(const RecordReader&, const JsonValue&, FuelEstimate& estimate) {
+void estimate_token_fuel(const RecordReader&, const JsonValue& fields, FuelEstimate& estimate) {
+  if (const JsonValue* pools = fields.find_member("pools")) estimate.add_references(pools->children.size());
   estimate.add_records(map::kTokenPrefix);
 }
 
 constexpr Field kTokenCreateFields[] = {
-    {"name", validate_name}, {"role", validate_choice<map::kRoleNames>}, {"token_sha256", validate_token_hash}};
+    {"name", validate_name},
+    {"role", validate_choice<map::kRoleNames>},
+    {"token_sha256", validate_token_hash},
+    {"ttl_seconds", validate_integer<1, kMaxTtlSeconds>, kOptional},
+    {"client_prefix", validate_client_prefix, kOptional},
+    {"pools", validate_list<validate_name, kMaxGrantCount>, kOptional},
+};
 constexpr Field kTokenRevokeFields[] = {{"name", validate_name}};
 
 }  // namespace
@@ -75,6 +120,7 @@ const CommandType kTokenCreate{.name = "token.create",
                                .role = Role::kAdmin,
                                .fields = kTokenCreateFields,
                                .apply_command = create_token,
+                               .validate_command = validate_scope,
                                .estimate_fuel = estimate_token_fuel};
 const CommandType kTokenRevoke{.name = "token.revoke",
                                .role = Role::kAdmin,

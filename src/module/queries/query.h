@@ -24,7 +24,7 @@ struct Route {
 };
 
 extern const Route kDaemonList, kDaemonItem, kPoolList, kPoolItem, kClientList, kClientItem, kBlocklistList,
-    kOverrideList, kFlagList, kTokenList, kRelayList, kMemberList, kAgentList;
+    kOverrideList, kFlagList, kTokenList, kRelayList, kMemberList, kAgentList, kRevocationList;
 extern const Route kPlacementRoute, kTopologyRoute, kHealthRoute;
 
 // Parameters are text. These validators convert them first.

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/encoding.h"
+#include "base/revocation.h"
 #include "module/host_summary.h"
 #include "module/queries/query.h"
 
@@ -259,6 +260,7 @@ const Route kOverrideList{"/v1/overrides", kOverrideParameters, list_overrides};
 const Route kFlagList{"/v1/flags", kPageParameters, list_all_records<map::kFlagPrefix>};
 const Route kTokenList{"/v1/tokens", kPageParameters, list_tokens};
 const Route kRelayList{"/v1/relays", kPageParameters, list_all_records<map::kRelayPrefix>};
+const Route kRevocationList{"/v1/revocations", kPageParameters, list_all_records<kRevocationPrefix>};
 const Route kAgentList{"/v1/agents", kPageParameters, list_all_records<map::kAgentPrefix>};
 const Route kMemberList{"/v1/members", kPageParameters, list_all_records<map::kMemberPrefix>};
 

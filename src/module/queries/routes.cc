@@ -11,9 +11,9 @@ namespace {
 constexpr size_t kMaxParameterCount = 16;
 
 constexpr const Route* kRoutes[] = {
-    &kDaemonList,    &kDaemonItem,     &kPoolList,      &kPoolItem,    &kClientList, &kClientItem,
-    &kBlocklistList, &kOverrideList,   &kFlagList,      &kTokenList,   &kRelayList,  &kMemberList,
-    &kAgentList,     &kPlacementRoute, &kTopologyRoute, &kHealthRoute,
+    &kDaemonList,    &kDaemonItem,     &kPoolList,       &kPoolItem,      &kClientList,  &kClientItem,
+    &kBlocklistList, &kOverrideList,   &kFlagList,       &kTokenList,     &kRelayList,   &kMemberList,
+    &kAgentList,     &kRevocationList, &kPlacementRoute, &kTopologyRoute, &kHealthRoute,
 };
 
 // Removes and returns the text before the first `separator`, which it also removes.

@@ -1,0 +1,86 @@
+#include "module/token_scope.h"
+
+#include <algorithm>
+
+namespace clustermap::module {
+namespace {
+
+using map::to_view;
+
+std::string make_owner_key(std::string_view token_name) { return concatenate_text(map::kOwnerPrefix, token_name); }
+
+bool has_live_owner(const RecordReader& records, const fb::Client& client) {
+  return client.owner() != nullptr && records.find_record(make_owner_key(to_view(client.owner())));
+}
+
+bool is_pool_in_scope(const fb::Token& token, PoolId pool_id) {
+  const auto* ids = token.pool_ids();
+  return ids == nullptr || std::binary_search(ids->data(), ids->data() + ids->size(), pool_id);
+}
+
+Status check_pools(const RecordReader& records, const fb::Token& token, const fb::Client* client,
+                   const JsonValue& fields) {
+  if (token.pool_ids() == nullptr) return {};
+  if (client != nullptr && client->grants() != nullptr) {
+    for (const fb::Grant* grant : *client->grants()) {
+      if (is_pool_in_scope(token, grant->pool_id())) continue;
+      return make_error(kForbidden, "", "client ", to_view(client->name()), " has a grant outside the pools of token ",
+                        to_view(token.name()));
+    }
+  }
+  const JsonValue* pools = fields.find_member("pools");
+  if (pools == nullptr) return {};
+  for (const JsonValue& grant : pools->children) {
+    const fb::Pool* pool = find_pool(records, grant.key);
+    if (pool == nullptr || is_pool_in_scope(token, pool->id())) continue;
+    return make_error(kForbidden, "pools", "pool ", grant.key, " is not among the pools of token ",
+                      to_view(token.name()));
+  }
+  return {};
+}
+
+}  // namespace
+
+Status check_token_scope(const RecordReader& records, const Caller& caller, std::string_view type_name,
+                         const JsonValue& fields) {
+  if (caller.role != Role::kOrchestrator) return {};
+  const fb::Token& token = *caller.token;
+  const std::string_view prefix = to_view(token.client_prefix());
+  const bool changes_client = type_name.starts_with("client.");
+  const std::string_view field = changes_client ? "name" : "client";
+  const std::string_view name = fields.get_text(field);
+  if (name.empty()) {
+    if (prefix.empty() && token.pool_ids() == nullptr) return {};
+    return make_error(kForbidden, "", "token ", to_view(token.name()), " is limited to some clients, and this ",
+                      type_name, " names none; use client and instance_id");
+  }
+  if (!name.starts_with(prefix)) {
+    return make_error(kForbidden, field, "token ", to_view(token.name()), " is limited to the client_prefix ", prefix);
+  }
+  const auto* client = map::find_decoded<fb::Client>(records, map::make_client_key(name));
+  if (changes_client && client != nullptr && !token.has_client_prefix() &&
+      to_view(client->owner()) != to_view(token.name()) && has_live_owner(records, *client)) {
+    return make_error(kForbidden, field, "client ", name, " belongs to the token ", to_view(client->owner()),
+                      "; use that token, or one with a client_prefix");
+  }
+  return check_pools(records, token, client, fields);
+}
+
+Status assign_client_owner(Transaction& transaction, const Caller& caller, const fb::Client* previous,
+                           fb::ClientT& client) {
+  if (previous != nullptr) client.owner = to_view(previous->owner());
+  if (caller.role != Role::kOrchestrator) return {};
+  if (previous != nullptr && (previous->owner() == nullptr || has_live_owner(transaction, *previous))) return {};
+  client.owner = to_view(caller.token->name());
+  const std::string key = make_owner_key(client.owner);
+  if (transaction.find_record(key)) return {};
+  fb::OwnerT owner;
+  return transaction.put_record(key, owner);
+}
+
+Status release_owned_clients(Transaction& transaction, std::string_view name) {
+  const std::string key = make_owner_key(name);
+  return transaction.find_record(key) ? transaction.delete_record(key) : Status();
+}
+
+}  // namespace clustermap::module

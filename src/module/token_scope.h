@@ -1,0 +1,19 @@
+#pragma once
+
+#include "module/commands/command.h"
+
+// Which clients an orchestrator may change.
+namespace clustermap::module {
+
+// Returns `forbidden` if the command `type_name` with the validated `fields` is outside the scope of the caller's
+// token, or changes a client of another orchestrator.
+Status check_token_scope(const RecordReader& records, const Caller& caller, std::string_view type_name,
+                         const JsonValue& fields);
+
+// Sets the owner of `client`, which `caller` grants. `previous` is null for a new client.
+Status assign_client_owner(Transaction& transaction, const Caller& caller, const fb::Client* previous,
+                           fb::ClientT& client);
+// Ends the ownership of the token `name`.
+Status release_owned_clients(Transaction& transaction, std::string_view name);
+
+}  // namespace clustermap::module

@@ -1,0 +1,277 @@
+"""Removed nodes, denied keys and CA rotation."""
+
+import hashlib
+import json
+import shutil
+import socket
+import ssl
+import subprocess
+
+import pytest
+
+import clustermap
+from harness import BINARY_DIRECTORY, wait_until
+from harness.clustermapctl import Clustermapctl
+from harness.replica_connection import ReplicaConnection, create_daemons
+from harness.scripted_replica import get_message_type
+from harness.subscribers import grant_client, send_hello
+
+CONNECTION_ERRORS = (OSError, EOFError)
+
+
+def copy_identity(node):
+    return shutil.copy(node.directory / "identity.pem", node.cluster.directory / f"{node.directory.name}-copy.pem")
+
+
+def compute_key_sha256(identity_file):
+    command = ["openssl", "pkey", "-in", identity_file, "-pubout", "-outform", "DER"]
+    return hashlib.sha256(subprocess.check_output(command)).hexdigest()
+
+
+def list_key_hashes(member):
+    return {entry["id"]: entry["key_sha256"] for entry in member.get_status()["members"]}
+
+
+def renew_certificate(member):
+    cluster = member.cluster
+    cluster.run_program("certificate", "issue", "--dir", cluster.directory, "--node", f"member-{member.id}")
+    key_sha256 = compute_key_sha256(member.directory / "identity.pem")
+    for other in cluster.get_running_members():
+        wait_until(lambda: list_key_hashes(other)[member.id] == key_sha256, "the new key in the status")
+
+
+def find_peer_refusal(member, identity_file):
+    """Returns the code with which `member` refuses a replica's Hello, or None if it sends another message first."""
+    with ReplicaConnection(member, "REPLICA", identity_file) as connection:
+        try:
+            return get_message_type("PeerMessage").FromString(connection.stream.receive_frame(2)).hello_refusal.code
+        except CONNECTION_ERRORS:
+            return None
+
+
+def wait_for_peer_refusal(members, identity_file):
+    for member in members:
+        wait_until(lambda: find_peer_refusal(member, identity_file) == b"revoked", "the refusal", 20)
+
+
+def expect_close(stream):
+    def is_closed():
+        try:
+            stream.receive_frame(1)
+        except TimeoutError:
+            return False
+        except CONNECTION_ERRORS:
+            return True
+
+    wait_until(is_closed, "the end of the connection", 20)
+
+
+def deny_key(member, identity_file):
+    return member.send_request("POST", "/v1/revocations", {"key_sha256": compute_key_sha256(identity_file)})
+
+
+def is_admitted(cluster, port, credentials):
+    connection = send_hello(cluster, port, credentials)
+    try:
+        return not connection.receive_event().HasField("disconnect")
+    except CONNECTION_ERRORS:
+        return False
+    finally:
+        connection.close()
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    return create_cluster(member_count=3)
+
+
+@pytest.mark.parametrize("removes_leader", [False, True])
+def test_removed_member_is_disconnected_and_refused(cluster, removes_leader):
+    leader = cluster.wait_for_leader()
+    removed = next(member for member in cluster.members if (member is leader) == removes_leader)
+    others = [member for member in cluster.members if member is not removed]
+    Clustermapctl(cluster).run_command(f"member remove {removed.id} --yes")
+    cluster.wait_for_leader(others)
+    wait_for_peer_refusal(others, removed.directory / "identity.pem")
+
+    epoch = create_daemons(cluster, [1])["epoch"]
+    recovery = subprocess.run([BINARY_DIRECTORY / "clustermapd", "token", "recover", "--config", removed.config_file])
+    assert recovery.returncode == 1 and removed.get_status()["epoch"] < epoch
+    assert [item["subject"] for item in others[0].get("/v1/revocations").json["items"]] == [f"member-{removed.id}"]
+    assert others[0].send_request("DELETE", f"/v1/revocations/member-{removed.id}").status == 422
+
+
+def test_removed_relay_neither_reads_nor_serves_the_map_until_it_is_added_again(cluster):
+    relay = cluster.create_relay("edge")
+    relay.start()
+    credentials = grant_client(cluster, "vm")
+    wait_until(lambda: is_admitted(cluster, relay.port, credentials), "service by a relay that was never added")
+    add_command = {"type": "relay.add", "name": "edge", "address": relay.address}
+    cluster.apply_command(add_command)
+    subscriber = send_hello(cluster, relay.port, credentials)
+    with ReplicaConnection(cluster.members[0], "RELAY", relay.directory / "identity.pem") as connection:
+        connection.receive_event("status")
+        cluster.apply_command({"type": "relay.remove", "name": "edge"})
+        expect_close(connection.stream)
+    expect_close(subscriber)
+    assert not is_admitted(cluster, relay.port, credentials)
+    cluster.wait_for_convergence()
+    for member in cluster.members:
+        with ReplicaConnection(member, "RELAY", relay.directory / "identity.pem") as connection:
+            assert connection.receive_event("error").code == b"revoked"
+
+    cluster.apply_command(add_command)
+    wait_until(lambda: is_admitted(cluster, relay.port, credentials), "service by the relay")
+
+
+def test_renewal_revokes_nothing_and_a_denied_key_is_refused_until_its_entry_is_removed(cluster):
+    relay = cluster.create_relay("edge")
+    leaked_file = copy_identity(relay)
+    cluster.run_program("certificate", "issue", "--dir", cluster.directory, "--node", "relay-edge")
+    tool = Clustermapctl(cluster)
+    with ReplicaConnection(cluster.members[0], "RELAY", leaked_file) as connection:
+        connection.receive_event("status")
+        tool.run_command(f"revocation add {leaked_file} --reason leaked --yes")
+        expect_close(connection.stream)
+    with ReplicaConnection(cluster.members[0], "RELAY", leaked_file) as connection:
+        assert b"deny list" in connection.receive_event("error").message
+    with ReplicaConnection(cluster.members[0], "RELAY", relay.directory / "identity.pem") as connection:
+        connection.receive_event("status")
+
+    (item,) = tool.get_json("revocation list --consistency linearizable")["items"]
+    assert (item["subject"], item["reason"]) == (compute_key_sha256(leaked_file), "leaked")
+    tool.run_command(f"revocation remove {item['subject']} --yes")
+    cluster.wait_for_convergence()
+    with ReplicaConnection(cluster.members[0], "RELAY", leaked_file) as connection:
+        connection.receive_event("status")
+
+
+def test_denial_that_would_lose_quorum_is_refused(cluster):
+    leader = cluster.wait_for_leader()
+    first, second = (member for member in cluster.members if member is not leader)
+    first_file, second_file = copy_identity(first), copy_identity(second)
+    wait_until(lambda: deny_key(leader, first_file).status == 200, "the first denial")
+    for identity_file in (second_file, leader.directory / "identity.pem"):
+        response = deny_key(leader, identity_file)
+        assert (response.status, response.json["error"]["code"]) == (422, "would_lose_quorum")
+    wait_for_peer_refusal([leader, second], first_file)
+    wait_until(lambda: not first.get_status()["quorum"], "the isolation of the member with the denied key")
+
+    renew_certificate(first)
+    renew_certificate(second)
+    cluster.wait_for_leader()
+    wait_until(lambda: deny_key(leader, second_file).status == 200, "the second denial")
+    create_daemons(cluster, [1])
+    cluster.wait_for_convergence()
+
+
+def test_local_deny_list_works_without_quorum(cluster):
+    member, leaked, _ = cluster.members
+    leaked_file = copy_identity(leaked)
+    cluster.kill_nodes(cluster.members[1:])
+    with ReplicaConnection(member, "REPLICA", leaked_file) as connection:
+        connection.stream.receive_frame(60)
+        output = cluster.run_program("certificate", "deny", "--dir", cluster.directory, leaked_file)
+        expect_close(connection.stream)
+    assert output.strip() == compute_key_sha256(leaked_file)
+    wait_for_peer_refusal([member], leaked_file)
+
+    leaked.start()
+    with clustermap.Client(cluster.client_config_file, members=[leaked.address], timeout_s=1) as client:
+        def is_denied():
+            with pytest.raises(clustermap.UnavailableError) as failure:
+                client.get_status()
+            return "denied_keys.txt" in str(failure.value)
+
+        wait_until(is_denied, "the REST client's refusal")
+
+
+def test_subscriber_refuses_a_relay_with_a_denied_key(cluster, tmp_path):
+    """The relay serves because neither it nor the members have the local deny list of the subscriber."""
+    relay = cluster.create_relay("edge")
+    relay.start()
+    cluster.apply_command({"type": "relay.add", "name": "edge", "address": relay.address})
+    shutil.copy(cluster.ca_file, tmp_path)
+    config = f'cluster_id = "{cluster.cluster_id}"\nca_file = "ca.pem"\nmembers = ["127.0.0.1:{relay.port - 2}"]\n'
+    (tmp_path / "client.toml").write_text(config)
+    options = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True, "cwd": tmp_path}
+    with subprocess.Popen([BINARY_DIRECTORY / "client-driver"], **options) as driver:
+        def call_method(method, **arguments):
+            print(json.dumps({"method": method} | arguments), file=driver.stdin, flush=True)
+            return json.loads(driver.stdout.readline())["result"]
+
+        def is_connected_to_relay():
+            command = ["ss", "-Htn", "state", "established", "dport", str(relay.port)]
+            return bool(subprocess.check_output(command))
+
+        public_key = call_method("generate_key", key_file="key.pem")
+        cluster.apply_command({"type": "client.grant", "name": "vm", "public_keys": [public_key], "pools": {}})
+        call_method("open_client", config_file="client.toml", key_file="key.pem", client_name="vm")
+        call_method("wait_until_fresh")
+        assert is_connected_to_relay()
+        key_sha256 = compute_key_sha256(relay.directory / "identity.pem")
+        (tmp_path / "denied_keys.txt").write_text(f"# Leaked.\r\n{key_sha256.upper()}\r\n")
+        wait_until(lambda: not is_connected_to_relay(), "the end of the connection")
+        call_method("wait_for_epoch", epoch=create_daemons(cluster, [1])["epoch"])
+
+
+def test_revocations_survive_the_restore_of_an_older_backup(cluster):
+    survivor, other, removed = cluster.members
+    relay = cluster.create_relay("edge")
+    cluster.apply_command({"type": "relay.add", "name": "edge", "address": relay.address})
+    backup_file = cluster.directory / "map.backup"
+    cluster.wait_for_convergence()
+    cluster.run_program("backup", "save", "--config", survivor.config_file, backup_file)
+    leaked_file = copy_identity(other)
+    renew_certificate(other)
+    tool = Clustermapctl(cluster)
+    for arguments in [f"revocation add {leaked_file}", "relay remove edge", f"member remove {removed.id}"]:
+        tool.run_command(f"{arguments} --yes")
+    wait_until(lambda: b"member-3" in (survivor.directory / "revocations.bin").read_bytes(), "the recorded removal")
+    wait_until(lambda: removed.address.encode() not in (survivor.directory / "members.bin").read_bytes(), "the members")
+    cluster.kill_nodes()
+    for member in (survivor, other):
+        shutil.rmtree(member.data_directory)
+    cluster.run_program("backup", "restore", "--config", survivor.config_file, "--file", backup_file)
+    survivor.start()
+    other.start()
+    cluster.wait_for_leader()
+
+    subjects = {item["subject"] for item in other.get("/v1/revocations").json["items"]}
+    assert subjects == {compute_key_sha256(leaked_file), "relay-edge", "member-3"}
+    assert other.get("/v1/relays").json["items"] == []
+    wait_for_peer_refusal([survivor], leaked_file)
+    wait_for_peer_refusal([survivor, other], removed.directory / "identity.pem")
+
+
+def test_first_frame_of_a_peer_is_limited(cluster):
+    context = ssl.create_default_context(cafile=cluster.ca_file)
+    context.load_cert_chain(cluster.members[1].directory / "identity.pem")
+    tcp_socket = socket.create_connection(("127.0.0.1", cluster.members[0].port), timeout=60)
+    with context.wrap_socket(tcp_socket, server_hostname="127.0.0.1") as connection, pytest.raises(OSError):
+        connection.sendall((64 << 20).to_bytes(4, "little") + bytes(32 << 20))
+
+
+def test_clients_that_know_only_the_old_ca_work_through_two_rotations(cluster):
+    credentials = grant_client(cluster, "vm")
+    relay = cluster.create_relay("edge")
+    old_relay_file = copy_identity(relay)
+    ballot = cluster.wait_for_leader().get_status()["ballot"]
+    for daemon_id in (1, 2):
+        cluster.run_program("ca", "rotate", "--dir", cluster.directory)
+        for member in cluster.members:
+            key_sha256 = compute_key_sha256(member.directory / "identity.pem")
+            wait_until(lambda: list_key_hashes(member)[member.id] == key_sha256, "the new key")
+        with ReplicaConnection(cluster.members[0], "RELAY", relay.directory / "identity.pem") as connection:
+            connection.receive_event("status")
+        cluster.run_program("ca", "retire", "--dir", cluster.directory)
+        create_daemons(cluster, [daemon_id])
+        for member in cluster.members:
+            wait_until(lambda: is_admitted(cluster, member.subscriber_port, credentials), "admission")
+    assert cluster.wait_for_leader().get_status()["ballot"] == ballot
+    assert cluster.ca_file.read_text().count("BEGIN CERTIFICATE") == 1
+
+    with pytest.raises(CONNECTION_ERRORS), ReplicaConnection(cluster.members[0], "RELAY", old_relay_file) as connection:
+        connection.receive_event("status")
+    cluster.kill_nodes()
+    cluster.start()

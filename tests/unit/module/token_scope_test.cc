@@ -1,0 +1,98 @@
+#include "unit/module/fixture.h"
+
+namespace clustermap::module_support {
+namespace {
+
+class TokenScopeTest : public ModuleTest {
+ protected:
+  std::string create_token(const char* name, json fields = json::object()) {
+    json command{
+        {"type", "token.create"}, {"name", name}, {"role", "orchestrator"}, {"token_sha256", make_token_hash(name)}};
+    command.update(fields);
+    return apply_json(command);
+  }
+
+  std::string grant_client(const char* principal, const char* name, const char* pool = "volumes") {
+    return apply_json({{"type", "client.grant"},
+                       {"name", name},
+                       {"public_keys", {make_public_key(map.command_index)}},
+                       {"pools", {{pool, "rw"}}}},
+                      principal);
+  }
+
+  std::string revoke_client(const char* principal, const char* name) {
+    return apply_json({{"type", "client.revoke"}, {"name", name}}, principal);
+  }
+
+  std::string fence_client(const char* principal, const char* name, const char* type = "blocklist.add") {
+    return apply_json({{"type", type}, {"client", name}, {"instance_id", "1"}}, principal);
+  }
+};
+
+TEST_F(TokenScopeTest, AnOrchestratorCannotChangeTheClientOfAnother) {
+  ASSERT_EQ(create_token("other"), "applied");
+  ASSERT_EQ(grant_client("orchestrator", "vm-a"), "applied");
+  EXPECT_EQ(grant_client("other", "vm-a"), "forbidden name");
+  EXPECT_EQ(revoke_client("other", "vm-a"), "forbidden name");
+  EXPECT_EQ(fence_client("other", "vm-a"), "applied");
+  EXPECT_EQ(grant_client("operator", "vm-a"), "applied");
+  EXPECT_EQ(get_item("/v1/clients/vm-a")["owner"], "orchestrator");
+  EXPECT_EQ(grant_client("orchestrator", "vm-a"), "applied");
+}
+
+TEST_F(TokenScopeTest, OwnershipEndsWithTheTokenAndAClientWithoutOwnerStaysShared) {
+  ASSERT_EQ(create_token("other"), "applied");
+  ASSERT_EQ(create_token("third"), "applied");
+  EXPECT_EQ(grant_client("other", "vm-0"), "applied");
+  EXPECT_EQ(grant_client("third", "vm-0"), "applied");
+  ASSERT_EQ(grant_client("orchestrator", "vm-a"), "applied");
+  ASSERT_EQ(apply_text(R"({"type": "token.revoke", "name": "orchestrator"})"), "applied");
+  EXPECT_EQ(grant_client("other", "vm-a"), "applied");
+  EXPECT_EQ(grant_client("third", "vm-a"), "forbidden name");
+}
+
+TEST_F(TokenScopeTest, APrefixLimitsEveryCommandAndOverridesOwnership) {
+  ASSERT_EQ(create_token("tenant", {{"client_prefix", "t1-"}}), "applied");
+  ASSERT_EQ(create_token("everything", {{"client_prefix", ""}}), "applied");
+  ASSERT_EQ(grant_client("orchestrator", "t1-a"), "applied");
+  EXPECT_EQ(grant_client("tenant", "t1-a"), "applied");
+  EXPECT_EQ(fence_client("tenant", "t1-a"), "applied");
+  EXPECT_EQ(grant_client("tenant", "t2-a"), "forbidden name");
+  EXPECT_EQ(revoke_client("tenant", "vm-0"), "forbidden name");
+  EXPECT_EQ(fence_client("tenant", "vm-0"), "forbidden client");
+  EXPECT_EQ(fence_client("tenant", "vm-0", "blocklist.remove"), "forbidden client");
+  const json address_fence{{"type", "blocklist.add"}, {"address", "192.0.2.7"}};
+  EXPECT_EQ(apply_json(make_batch(json::array({address_fence})), "tenant"), "forbidden");
+  EXPECT_EQ(apply_json(address_fence, "everything"), "applied");
+  EXPECT_EQ(revoke_client("everything", "t1-a"), "applied");
+}
+
+TEST_F(TokenScopeTest, PoolsLimitTheOldAndTheNewGrants) {
+  EXPECT_EQ(create_token("tenant", {{"pools", {"absent"}}}), "not_found pools");
+  EXPECT_EQ(create_token("tenant", {{"pools", {"archive"}}, {"role", "admin"}}), "invalid_argument pools");
+  ASSERT_EQ(create_token("tenant", {{"pools", {"archive"}}}), "applied");
+  EXPECT_EQ(grant_client("tenant", "vm-a", "archive"), "applied");
+  EXPECT_EQ(grant_client("tenant", "vm-a", "volumes"), "forbidden pools");
+  EXPECT_EQ(grant_client("tenant", "vm-0", "archive"), "forbidden");
+  EXPECT_EQ(fence_client("tenant", "vm-0"), "forbidden");
+  ASSERT_EQ(apply_text(R"({"type": "pool.update", "name": "archive", "new_name": "cold"})"), "applied");
+  ASSERT_EQ(apply_text(R"({"type": "pool.update", "name": "volumes", "new_name": "archive"})"), "applied");
+  EXPECT_EQ(grant_client("tenant", "vm-a", "cold"), "applied");
+  EXPECT_EQ(grant_client("tenant", "vm-a", "archive"), "forbidden pools");
+}
+
+TEST_F(TokenScopeTest, ATokenExpiresAtApplyAndCannotReplaceTheLastAdmin) {
+  ASSERT_EQ(create_token("temporary", {{"role", "admin"}, {"ttl_seconds", 60}}), "applied");
+  EXPECT_EQ(apply_text(R"({"type": "token.revoke", "name": "admin"})", "temporary"), "unsafe_change name");
+  EXPECT_EQ(grant_client("temporary", "vm-a"), "applied");
+  map.timestamp_ms += 60'000;
+  EXPECT_EQ(grant_client("temporary", "vm-a"), "forbidden");
+}
+
+TEST_F(TokenScopeTest, ARestrictedTokenBlocksTheRollbackToAModuleThatWouldIgnoreIt) {
+  ASSERT_EQ(create_token("tenant", {{"client_prefix", "t1-"}}), "applied");
+  EXPECT_THAT(map.migrate_records({2, 1}).error().message, testing::HasSubstr("scope of token tenant"));
+}
+
+}  // namespace
+}  // namespace clustermap::module_support
