@@ -339,14 +339,21 @@ fs::path move_member(const fs::path& directory, MemberId member_id, const std::s
   return cluster.write_identity(node_name, kDefaultCertificateDays).parent_path();
 }
 
-fs::path create_relay_directory(const fs::path& directory, const std::string& name, const std::string& address) {
+fs::path create_relay_directory(const fs::path& directory, const std::string& name, const std::string& address,
+                                const std::vector<std::string>& upstream_addresses) {
   if (!std::regex_match(name, std::regex("[A-Za-z0-9_-]{1,50}"))) {
     throw std::runtime_error(fmt::format("relay name '{}' is not 1 to 50 letters, digits, '_' or '-'", name));
+  }
+  toml::array upstream_relays;
+  for (const std::string& upstream : upstream_addresses) {
+    upstream_relays.push_back(net::format_endpoint(require_node_endpoint(net::parse_endpoint(upstream))));
   }
   ClusterDirectory cluster(directory);
   cluster.get_relays().insert_or_assign(name,
                                         net::format_endpoint(require_node_endpoint(net::parse_endpoint(address))));
-  fs::path relay_directory = cluster.write_node(make_relay_name(name), {});
+  toml::table config;
+  if (!upstream_relays.empty()) config.insert("upstream_relays", std::move(upstream_relays));
+  fs::path relay_directory = cluster.write_node(make_relay_name(name), std::move(config));
   cluster.write_inventory();
   return relay_directory;
 }

@@ -26,7 +26,8 @@ std::vector<std::filesystem::path> list_member_configs(const std::filesystem::pa
 std::filesystem::path create_joining_member(const std::filesystem::path& directory, MemberId member_id,
                                             const std::string& address);
 std::filesystem::path create_relay_directory(const std::filesystem::path& directory, const std::string& name,
-                                             const std::string& address);
+                                             const std::string& address,
+                                             const std::vector<std::string>& upstream_addresses);
 
 // Writes the new address of a member to every file that has it, and issues a certificate for the new host. Returns the
 // member's directory.

@@ -111,7 +111,10 @@ class CommandLine {
         add_directory_command(app_, "init-relay", "Create the directory of a relay for a machine of its own");
     relay->add_option("--name", name_, "The relay's name")->required();
     relay->add_option("--address", address_, "HOST:PORT for subscribers")->required();
-    relay->callback([this] { fmt::print("{}\n", create_relay_directory(directory_, name_, address_).string()); });
+    relay->add_option("--upstream", addresses_, "HOST:PORT,...: subscriber ports of the relays that are to feed it")
+        ->delimiter(',');
+    relay->callback(
+        [this] { fmt::print("{}\n", create_relay_directory(directory_, name_, address_, addresses_).string()); });
 
     add_directory_command(app_, "update-members",
                           "Copy the members from `clustermapctl status -o json`, on standard input, into the "

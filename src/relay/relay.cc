@@ -6,6 +6,7 @@
 
 #include "net/agent_credential.h"
 #include "net/ed25519.h"
+#include "os/idle_meter.h"
 #include "relay/connection_table.h"
 #include "relay/relay_upstream.h"
 #include "relay/replica_upstream.h"
@@ -18,6 +19,7 @@ using namespace std::chrono_literals;
 // Connections wait this long for the relay's first epoch before they are refused.
 constexpr auto kStartupTimeout = 2s;
 constexpr auto kStartupPollInterval = 5ms;
+constexpr auto kIdleSampleInterval = 100ms;
 constexpr std::string_view kRelayCertificatePrefix = "relay-";
 
 // Runs a feed::Publisher on an event loop and TLS sockets.
@@ -30,7 +32,10 @@ class Relay final : public feed::PublisherHost {
         publisher_(make_publisher_settings(), *this, *upstream_),
         connections_(loop, config, settings_, tls_context_, publisher_),
         slice_timer_(loop),
+        idle_timer_(loop),
         startup_timer_(loop) {
+    idle_timer_.start_periodic(kIdleSampleInterval,
+                               [this] { publisher_.record_idle_fraction(idle_meter_.measure_idle_fraction()); });
     startup_timer_.start_periodic(kStartupPollInterval, [this, deadline = net::Clock::now() + kStartupTimeout] {
       if (upstream_->get_state().epoch == 0 && net::Clock::now() < deadline) return;
       connections_.start_accepting();
@@ -107,6 +112,8 @@ class Relay final : public feed::PublisherHost {
   feed::Publisher publisher_;
   ConnectionTable connections_;
   net::Timer slice_timer_;
+  os::IdleMeter idle_meter_;
+  net::Timer idle_timer_;
   net::Timer startup_timer_;
 };
 

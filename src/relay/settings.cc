@@ -46,6 +46,7 @@ Settings load_settings(const NodeConfig& config) {
       take_duration("client_interval_ms", is_standalone ? 50 : publisher.client_interval.count(), 0, 1000);
   publisher.write_time_percent =
       table.take_integer("write_time_percent", is_standalone ? 60 : publisher.write_time_percent, 0, 100);
+  publisher.min_idle_percent = table.take_integer("min_idle_percent", publisher.min_idle_percent, 0, 100);
   publisher.pacing_percent = table.take_integer("pacing_percent", publisher.pacing_percent, 0, 100);
   publisher.catch_up_mib_per_second =
       table.take_integer("catch_up_mib_per_second", publisher.catch_up_mib_per_second, 1, 1 << 20);

@@ -183,10 +183,11 @@ class Cluster:
         self.members.append(Member(self, member_id, port))
         return self.members[-1]
 
-    def create_relay(self, name: str) -> Node:
+    def create_relay(self, name: str, *options: str) -> Node:
         """Runs `clustermapd init-relay`. The relay is neither started nor added to the map."""
         port = self.ports.allocate_ports()
-        self.run_program("init-relay", "--dir", self.directory, "--name", name, "--address", f"127.0.0.1:{port}")
+        address = f"127.0.0.1:{port}"
+        self.run_program("init-relay", "--dir", self.directory, "--name", name, "--address", address, *options)
         self.relays.append(Node(self, f"relay-{name}", port))
         return self.relays[-1]
 

@@ -9,12 +9,6 @@ from harness import wait_until
 from harness.subscribers import create_daemon, expect_event, grant_client, send_hello
 
 
-def create_fed_relay(cluster, name, *upstream_ports):
-    relay = cluster.create_relay(name)
-    set_upstream_ports(relay, *upstream_ports)
-    return relay
-
-
 def set_upstream_ports(relay, *ports):
     addresses = ", ".join(f'"127.0.0.1:{port}"' for port in ports)
     relay.config_file.write_text(f"upstream_relays = [{addresses}]\n{relay.config_file.read_text()}")
@@ -62,8 +56,8 @@ def connect(cluster):
 
 def test_epochs_descend_and_reports_ascend_three_levels(cluster, connect):
     top = cluster.create_relay("top")
-    middle = create_fed_relay(cluster, "middle", top.port)
-    leaf = create_fed_relay(cluster, "leaf", middle.port)
+    middle = cluster.create_relay("middle", "--upstream", top.address)
+    leaf = cluster.create_relay("leaf", "--upstream", middle.address)
     client, daemon = grant_client(cluster, "vm"), create_daemon(cluster, 1)
     old_epoch, old_hash = cluster.wait_for_convergence()
     advance_epoch(cluster)

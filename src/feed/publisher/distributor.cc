@@ -32,7 +32,8 @@ Distributor::Distributor(PublisherContext& context, FrameSource& frames, Mismatc
     : context_(context),
       frames_(frames),
       on_hash_mismatch_(std::move(on_hash_mismatch)),
-      budget_(static_cast<double>(context.settings.write_time_percent) / 100),
+      budget_(static_cast<double>(context.settings.write_time_percent) / 100,
+              static_cast<double>(context.settings.min_idle_percent) / 100),
       tiers_{Tier{context.settings.daemon_interval, true}, Tier{context.settings.client_interval, true},
              Tier{kStandbyInterval, false}},
       backlog_bucket_(static_cast<double>(context.settings.catch_up_mib_per_second << 20), kBacklogBytesPerSlice) {}

@@ -41,6 +41,7 @@ class Distributor {
   void request_service(Downstream& downstream);
   // As request_service(), after a short delay in which the next epoch may cause a write.
   void request_deferred_service(const Downstream& downstream) { deferred_ids_.push_back(downstream.id); }
+  void record_idle_fraction(double idle_fraction) { budget_.record_idle_fraction(idle_fraction); }
   void schedule_slice();
   void run_slice();
 

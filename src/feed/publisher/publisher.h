@@ -27,6 +27,8 @@ class Publisher {
   // The connection is closed.
   void remove_downstream(Downstream& downstream);
   void run_slice();
+  // See WriteBudget. Without this call the machine counts as idle.
+  void record_idle_fraction(double idle_fraction) { distributor_.record_idle_fraction(idle_fraction); }
 
   // For the upstream. None of these writes an epoch, so no downstream receives the one that ends its access.
 

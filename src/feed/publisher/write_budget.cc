@@ -12,8 +12,17 @@ constexpr Duration kMaxCredit = 30ms;
 // One long preemption must not suspend early writes for longer than this.
 constexpr Duration kMaxDebt = 10ms;
 constexpr double kAveragedWriteCount = 4096;
+// Writes and their receivers take at most the whole machine, so with a gain below 2 the share converges.
+constexpr double kIdleGain = 1.5;
+// The load may be someone else's, in which case giving up the whole budget would gain nothing.
+constexpr double kMinShareFraction = 0.3;
 
 }  // namespace
+
+void WriteBudget::record_idle_fraction(double idle_fraction) {
+  const double factor = 1 + kIdleGain * (idle_fraction - min_idle_fraction_);
+  share_ = std::clamp(share_ * factor, kMinShareFraction * max_share_, max_share_);
+}
 
 void WriteBudget::charge_writes(size_t write_count, TimePoint start_time, TimePoint end_time, double cost_factor) {
   if (share_ == 0) return;

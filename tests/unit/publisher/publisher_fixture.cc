@@ -1,0 +1,86 @@
+#include "unit/publisher/publisher_fixture.h"
+
+#include "map/keys.h"
+#include "map/record_codec.h"
+#include "net/ed25519.h"
+
+namespace clustermap::feed {
+
+using namespace std::chrono_literals;
+
+void PublisherFixture::start_publisher(PublisherSettings settings) {
+  const net::SigningKey key(std::string(32, 'k'));
+  const std::string public_key = key.get_public_key();
+  pb::SubscriberHello& hello = *hello_.mutable_hello();
+  hello.set_protocol_version(kSubscriberProtocolVersion);
+  hello.set_client_name("vm");
+  hello.set_instance_id("boot");
+  hello.set_public_key(public_key);
+  hello.set_signature(key.sign_message(make_signed_message("", create_challenge())));
+
+  fb::ClientT client;
+  client.name = "vm";
+  client.public_keys.assign(public_key.begin(), public_key.end());
+  state.records.put_record(map::make_client_key("vm"), map::encode_record(client));
+  state.digests = get_published_digests(state.records);
+  state.hash = compute_epoch_hash(++state.epoch, state.digests);
+  publisher.emplace(std::move(settings), *this, *this).handle_snapshot();
+}
+
+PublisherFixture::Connection& PublisherFixture::send_hello() {
+  Connection& connection = connections.emplace_back();
+  connection.held_epoch = state.epoch;
+  hello_.mutable_hello()->set_epoch(state.epoch);
+  hello_.mutable_hello()->set_hash(state.hash);
+  publisher->add_downstream(connection);
+  publisher->handle_request(connection, hello_);
+  return connection;
+}
+
+void PublisherFixture::connect_clients(int count) {
+  for (int index = 0; index < count; ++index) send_hello();
+  end_barriers(true);
+}
+
+void PublisherFixture::publish_epoch(size_t value_bytes) {
+  pb::EpochDelta delta;
+  add_write(*delta.mutable_writes(), "p/x", std::string(value_bytes, 'v'));
+  apply_writes(state.records, delta.writes());
+  state.digests = get_published_digests(state.records);
+  delta.set_epoch(++state.epoch);
+  delta.set_parent_hash(std::exchange(state.hash, compute_epoch_hash(state.epoch, state.digests)));
+  delta.set_hash(state.hash);
+  publisher->handle_delta(delta);
+}
+
+void PublisherFixture::end_barriers(bool has_passed) {
+  if (has_passed) confirmation_time = now;
+  for (const auto& on_done : std::exchange(barriers, {})) on_done();
+}
+
+void PublisherFixture::run_until(TimePoint end_time) {
+  while (now < end_time && slice_time < end_time) {
+    now = std::max(now, std::exchange(slice_time, TimePoint::max()));
+    publisher->run_slice();
+    if (now < sample_time_ + 100ms) continue;
+    const auto sampled_count = static_cast<double>(write_count - std::exchange(sampled_write_count_, write_count));
+    const double load = sampled_count * machine_cost / (now - std::exchange(sample_time_, now));
+    publisher->record_idle_fraction(std::max(0.0, 1 - load));
+  }
+  now = std::max(now, end_time);
+}
+
+void PublisherFixture::write_bytes(Downstream& downstream, std::string_view bytes) {
+  auto& connection = static_cast<Connection&>(downstream);
+  now += write_cost;
+  ++write_count;
+  connection.is_blocked = connection.blocks_after_write;
+  while (connection.held_epoch < connection.sent_epoch) delivery_times[++connection.held_epoch] = now;
+  if (!records_events) return;
+  std::string_view input = connection.input.append(bytes);
+  while (const auto payload = *take_frame(input))
+    ASSERT_TRUE(parse_message(*payload, connection.events.emplace_back()));
+  connection.input = std::string(input);
+}
+
+}  // namespace clustermap::feed

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <list>
+
+#include "feed/publisher/publisher.h"
+#include "protocol/subscriber_handshake.h"
+
+namespace clustermap::feed {
+
+// A publisher in virtual time, in which only writes take time. Its downstreams are clients that share one record.
+class PublisherFixture : public testing::Test, public PublisherHost, public Upstream {
+ protected:
+  struct Connection : Downstream {
+    std::string input;
+    std::vector<pb::RelayEvent> events;
+    EpochNumber held_epoch = 0;
+    bool blocks_after_write = false;
+  };
+
+  void start_publisher(PublisherSettings settings = {});
+  // Sends a version 1 hello with the newest epoch.
+  Connection& send_hello();
+  void connect_clients(int count);
+  void publish_epoch(size_t value_bytes = 8);
+  // Passes or fails the pending read barriers.
+  void end_barriers(bool has_passed);
+  // Also tells the publisher every 100 ms how idle the machine is.
+  void run_until(TimePoint end_time);
+
+  const EpochState& get_state() const override { return state; }
+  TimePoint get_confirmation_time() const override { return is_confirming ? now : confirmation_time; }
+  bool is_stale() const override { return get_confirmation_time() <= now - std::chrono::seconds(2); }
+  MemberId get_member_id() const override { return 1; }
+  void wait_for_read_barrier(std::function<void()> on_done) override { barriers.push_back(std::move(on_done)); }
+  void read_epochs(EpochNumber /*first_epoch*/, uint32_t /*limit*/, PastEpochsHandler /*on_done*/) override {}
+  void report_attachment(const SessionRecord& /*session*/) override {}
+  void report_held_epoch(const SessionRecord& /*daemon*/) override {}
+  void report_detachment(const SessionRecord& /*session*/) override {}
+  void forward_notice(const SessionRecord& /*daemon*/, const pb::DaemonNotice& /*notice*/) override {}
+
+  TimePoint get_time() const override { return now; }
+  int64_t get_unix_time_ms() const override { return 0; }
+  void schedule_slice(TimePoint time) override { slice_time = time; }
+  void write_bytes(Downstream& downstream, std::string_view bytes) override;
+  std::optional<bool> sample_loss(Downstream& /*downstream*/, Duration /*time*/) override { return loses_packets; }
+  void handle_phase_change(Downstream& /*downstream*/) override {}
+  void end_output(Downstream& /*downstream*/) override {}
+  std::string create_challenge() override { return "challenge"; }
+  std::string_view get_channel_binding(const Downstream& /*downstream*/) const override { return {}; }
+  Status check_relay_certificate(const Downstream& /*relay*/) override { return {}; }
+  Status check_own_certificate() override { return {}; }
+  std::string issue_agent_credential(const Identity& /*agent*/) override { return {}; }
+
+  TimePoint now{std::chrono::hours(1)};
+  TimePoint slice_time = TimePoint::max();
+  Duration write_cost{};
+  // The CPU time that a write causes on the whole machine, divided by its cores.
+  Duration machine_cost{};
+  bool loses_packets = false;
+  bool records_events = true;
+  uint64_t write_count = 0;
+  std::map<EpochNumber, TimePoint> delivery_times;  // To the last downstream so far.
+
+  EpochState state;
+  bool is_confirming = true;  // The upstream's confirmation has the age 0.
+  TimePoint confirmation_time = kNeverConfirmed;
+  std::vector<std::function<void()>> barriers;
+  std::list<Connection> connections;
+  std::optional<Publisher> publisher;
+
+ private:
+  pb::SubscriberRequest hello_;
+  TimePoint sample_time_ = now;
+  uint64_t sampled_write_count_ = 0;
+};
+
+}  // namespace clustermap::feed
