@@ -51,6 +51,8 @@ void merge_measurements(Measurements& total, const Measurements& part, TimeNs cl
   for (const auto& [code, count] : part.disconnect_counts) total.disconnect_counts[code] += count;
   total.snapshot_count += part.snapshot_count;
   total.library_subscriber_count += part.library_subscriber_count;
+  total.lookup_count += part.lookup_count;
+  total.feed_start_count += part.feed_start_count;
   total.violations.insert(total.violations.end(), part.violations.begin(), part.violations.end());
   total.violations.resize(std::min(total.violations.size(), kMaxViolationCount));
 }

@@ -26,7 +26,8 @@ enum class ControlOperation {
   kStopSubscribers,  // Closes the clients and shuts the daemons down.
 };
 
-// A subscriber process runs each subscriber whose index, modulo `process_count`, is `process_index`.
+// A subscriber process runs each subscriber whose index, modulo `process_count`, is `process_index`; with agents, each
+// host.
 struct Assignment {
   std::string cluster_id;
   uint32_t process_index = 0;
@@ -35,9 +36,10 @@ struct Assignment {
   uint32_t client_count = 0;
   uint32_t stalled_count = 0;
   uint32_t cacheless_count = 0;
+  bool uses_agents = false;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Assignment, cluster_id, process_index, process_count, daemon_count, client_count,
-                                   stalled_count, cacheless_count)
+                                   stalled_count, cacheless_count, uses_agents)
 
 // Excludes failed daemons and suspended subscribers.
 struct FleetProgress {
@@ -85,10 +87,12 @@ struct Measurements {
   std::map<std::string, uint64_t> disconnect_counts;  // By error code; includes failed attempts.
   uint64_t snapshot_count = 0;
   uint32_t library_subscriber_count = 0;
+  uint64_t lookup_count = 0;
+  uint64_t feed_start_count = 0;
   std::vector<std::string> violations;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Measurements, arrivals, hashes, reports, outages, disconnect_counts, snapshot_count,
-                                   library_subscriber_count, violations)
+                                   library_subscriber_count, lookup_count, feed_start_count, violations)
 
 // Records `hash`, and a violation if `epoch` is known with another hash.
 void record_hash(Measurements& measurements, EpochNumber epoch, const std::string& hash);

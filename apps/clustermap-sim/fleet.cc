@@ -30,6 +30,22 @@ std::string make_daemon_address(DaemonId id) {
 
 std::string make_client_name(uint32_t index) { return fmt::format("sim-vm-{}", index); }
 
+std::string generate_instance_id() { return encode_hex(net::generate_challenge().substr(0, 8)); }
+
+std::vector<uint32_t> list_hosts(uint32_t daemon_count, uint32_t client_count) {
+  std::vector<uint32_t> hosts;
+  for (DaemonId id = 0; id < std::min(daemon_count, kDaemonHostCount); ++id) hosts.push_back(get_daemon_host(id));
+  for (uint32_t index = 0; index < client_count; index += kClientsPerHost) hosts.push_back(get_client_host(index));
+  return hosts;
+}
+
+std::string make_agent_host_name(uint32_t host_index) {
+  return host_index < kDaemonHostCount ? make_host_name(host_index)
+                                       : fmt::format("sim-hv-{}", host_index - kDaemonHostCount);
+}
+
+std::string make_agent_name(std::string_view host) { return fmt::format("agent {}", host); }
+
 std::string ClusterAccess::derive_secret(std::string_view name) const {
   return std::string(to_view(compute_sha256({"clustermap-sim\n", name, "\n", token})));
 }

@@ -2,6 +2,7 @@
 
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/ids.h"
 #include "config/config.h"
@@ -20,6 +21,16 @@ std::string make_host_name(DaemonId id);
 std::string make_daemon_name(DaemonId id);
 std::string make_daemon_address(DaemonId id);
 std::string make_client_name(uint32_t index);
+std::string generate_instance_id();
+
+// Hosts are numbered: those of the daemons from 0, and those of the clients from kDaemonHostCount.
+inline constexpr uint32_t kDaemonHostCount = kRackCount * kHostsPerRack;
+inline constexpr uint32_t kClientsPerHost = 30;
+inline uint32_t get_daemon_host(DaemonId id) { return id % kDaemonHostCount; }
+inline uint32_t get_client_host(uint32_t index) { return kDaemonHostCount + index / kClientsPerHost; }
+std::vector<uint32_t> list_hosts(uint32_t daemon_count, uint32_t client_count);
+std::string make_agent_host_name(uint32_t host_index);
+std::string make_agent_name(std::string_view host);
 
 // Access to one cluster. Every secret derives from the API token, so only its holder can act as the fleet.
 struct ClusterAccess {

@@ -27,8 +27,10 @@ void add_fleet_options(CLI::App& app, Options& options) {
   app.add_option("--stalled", options.stalled_count, "Additional subscribers that read nothing during the load")
       ->check(CLI::Range(0, 1'000'000));
   app.add_option("--drop-cache", options.cacheless_count, "Clients that download the whole map after a disconnect");
+  app.add_flag("--agents", options.uses_agents, "Run an agent process for each host, and attach the subscribers to it")
+      ->excludes("--drop-cache");
   app.add_flag("--load-only", options.is_load_only, "Connect no fleet; --daemons and --clients only size the map")
-      ->excludes("--fail-rack-at", "--stalled", "--drop-cache");
+      ->excludes("--fail-rack-at", "--stalled", "--drop-cache", "--agents");
   app.add_option("--processes", options.process_count, "Processes that hold the subscribers; 0 is automatic")
       ->check(CLI::Range(0, 4000));
   app.add_option("--listen", options.listen_address,
@@ -106,7 +108,6 @@ int run_program(int argument_count, char** arguments) {
   app.set_version_flag("--version", "clustermap-sim " CLUSTERMAP_VERSION);
   Options options;
   std::string coordinator_address;
-  bool is_subscriber_process = false;
   app.option_defaults()->always_capture_default();
   app.add_option("--config", options.config_file, "client.toml with an admin token")
       ->required()
@@ -119,7 +120,7 @@ int run_program(int argument_count, char** arguments) {
   app.add_option("--join", coordinator_address,
                  "Run only --processes subscriber processes, for the simulator at this HOST:PORT")
       ->excludes("--listen");
-  app.add_flag("--subscriber-process", is_subscriber_process)->group("");
+  app.add_option("--subscriber-process", options.scratch_directory)->group("");
   add_load_options(app, options);
   try {
     app.parse(argument_count, arguments);
@@ -130,9 +131,9 @@ int run_program(int argument_count, char** arguments) {
 
   raise_file_limit();
   setlinebuf(stdout);
-  if (is_subscriber_process) {
+  if (!options.scratch_directory.empty()) {
     prctl(PR_SET_NAME, "sim-subscribers");
-    run_subscriber_process(options.config_file, net::ChildProcess::kInheritedDescriptor);
+    run_subscriber_process(options, net::ChildProcess::kInheritedDescriptor);
   } else if (!coordinator_address.empty()) {
     join_coordinator(options, coordinator_address);
   } else {

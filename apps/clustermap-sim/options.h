@@ -38,6 +38,7 @@ struct Options {
   uint32_t map_scale = 1;
   uint32_t stalled_count = 0;
   uint32_t cacheless_count = 0;
+  bool uses_agents = false;
   bool is_load_only = false;
   double rate = 200;
   double burst_rate = 0;
@@ -49,6 +50,7 @@ struct Options {
   uint64_t seed = 1;
   uint32_t process_count = 0;  // 0 derives it from the subscriber count and the core count.
   std::string listen_address;
+  std::filesystem::path scratch_directory;  // Of a subscriber process, for its agents.
 };
 
 }  // namespace clustermap::sim

@@ -27,13 +27,14 @@ size_t choose_process_count(const Options& options) {
   const size_t subscriber_count = options.daemon_count + options.client_count + options.stalled_count;
   rlimit file_limit{};
   getrlimit(RLIMIT_NOFILE, &file_limit);
-  // A subscriber holds two descriptors while it probes another relay.
-  const size_t min_count = 1 + subscriber_count * 9 / 4 / file_limit.rlim_cur;
+  // A direct subscriber holds two descriptors while it probes another relay, and an attached one always three.
+  const size_t descriptor_count = subscriber_count * (options.uses_agents ? 14 : 9) / 4;
+  const size_t min_count = 1 + descriptor_count / file_limit.rlim_cur;
   return std::max(min_count, std::min<size_t>(subscriber_count / 1000, std::thread::hardware_concurrency() / 2));
 }
 
-std::vector<std::string> make_process_arguments(const Options& options) {
-  return {"--config", options.config_file, "--subscriber-process"};
+std::vector<std::string> make_process_arguments(const Options& options, const ScratchDirectory& directory) {
+  return {"--config", options.config_file, "--subscriber-process", directory.get_path()};
 }
 
 void send_request(const ControlChannel& channel, ControlOperation operation, const nlohmann::json& argument) {
@@ -78,7 +79,7 @@ void ProcessPool::spawn_processes(const Options& options) {
       throw std::system_error(errno, std::system_category(), "socketpair");
     }
     processes_.emplace_back(descriptors[0]);
-    children_.emplace_back(loop_, make_process_arguments(options), descriptors[1], [](int) {});
+    children_.emplace_back(loop_, make_process_arguments(options, scratch_directory_), descriptors[1], [](int) {});
     close(descriptors[1]);
   }
 }
@@ -167,12 +168,13 @@ ProcessPool::ClockOffset ProcessPool::measure_clock_offset(const Process& proces
 void join_coordinator(const Options& options, const std::string& coordinator_address) {
   const net::Endpoint endpoint = parse_address(coordinator_address);
   const TimeNs deadline = get_time_ns() + to_nanoseconds(options.timeout_seconds);
+  const ScratchDirectory scratch_directory;
   net::EventLoop loop;
   std::list<net::ChildProcess> processes;
   size_t running_count = options.process_count;
   while (processes.size() < options.process_count) {
     const int descriptor = connect_to_coordinator(endpoint, deadline);
-    processes.emplace_back(loop, make_process_arguments(options), descriptor, [&](int wait_status) {
+    processes.emplace_back(loop, make_process_arguments(options, scratch_directory), descriptor, [&](int wait_status) {
       if (wait_status != 0)
         throw std::runtime_error(fmt::format("a subscriber process ended with wait status {}", wait_status));
       if (--running_count == 0) loop.stop();

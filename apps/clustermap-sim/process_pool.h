@@ -3,6 +3,7 @@
 #include <list>
 
 #include "clustermap-sim/control_protocol.h"
+#include "clustermap-sim/scratch_directory.h"
 #include "net/child_process.h"
 
 namespace clustermap::sim {
@@ -45,6 +46,7 @@ class ProcessPool {
   bool is_remote_;
   TimeNs timeout_;
   TimeNs clock_error_ = 0;
+  ScratchDirectory scratch_directory_;
   net::EventLoop loop_;
   std::list<Process> processes_;
   std::list<net::ChildProcess> children_;

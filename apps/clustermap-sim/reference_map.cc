@@ -160,4 +160,16 @@ std::vector<std::string> plan_contents(const ClusterAccess& access, const MapSiz
   return plan.take_batches();
 }
 
+std::vector<std::string> plan_agents(const ClusterAccess& access, const std::vector<uint32_t>& hosts,
+                                     const RecordReader& records) {
+  BatchPlan plan;
+  for (const uint32_t index : hosts) {
+    const std::string host = make_agent_host_name(index);
+    if (records.find_record(map::make_agent_key(host))) continue;
+    plan.add_command(fmt::format(R"({{"type":"agent.add","host":"{}","public_key":"{}"}})", host,
+                                 access.derive_public_key(make_agent_name(host))));
+  }
+  return plan.take_batches();
+}
+
 }  // namespace clustermap::sim

@@ -53,5 +53,7 @@ std::string format_batch(const std::vector<std::string>& bodies);
 // of an earlier, larger run. The second needs the result of the first.
 std::vector<std::string> plan_topology(const ClusterAccess& access, const MapSize& size, const RecordReader& records);
 std::vector<std::string> plan_contents(const ClusterAccess& access, const MapSize& size, const RecordReader& records);
+std::vector<std::string> plan_agents(const ClusterAccess& access, const std::vector<uint32_t>& hosts,
+                                     const RecordReader& records);
 
 }  // namespace clustermap::sim

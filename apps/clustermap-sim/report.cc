@@ -158,6 +158,7 @@ Json describe_reconnection(const RunRecord& run) {
   }
   return {{"outage_ms", summarize_durations(std::move(durations))},
           {"all_current_at_ms", to_milliseconds(last_end_time - run.start_time)},
+          {"feed_start_count", run.measurements.feed_start_count},
           {"snapshot_count", run.measurements.snapshot_count},
           {"disconnects", run.measurements.disconnect_counts}};
 }
@@ -212,6 +213,8 @@ Json build_report(const Options& options, const RunRecord& run) {
       {"start_unix_ms", run.start_unix_ms},
       {"subscriber_count", run.subscriber_count},
       {"library_subscriber_count", run.measurements.library_subscriber_count},
+      {"agent_count", run.agent_count},
+      {"lookup_count", run.measurements.lookup_count},
       {"process_count", run.process_count},
       {"clock_error_ms", to_milliseconds(run.clock_error)},
       {"poison_mode", run.supports_injection ? "injected" : "substituted"},

@@ -8,6 +8,7 @@ namespace clustermap::sim {
 // Everything that one run observed. Times are on the coordinator's clock.
 struct RunRecord {
   uint32_t subscriber_count = 0;
+  size_t agent_count = 0;
   size_t process_count = 0;
   bool supports_injection = false;
   TimeNs start_time = 0;  // Of the load.

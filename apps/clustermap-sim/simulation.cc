@@ -53,6 +53,13 @@ class Simulation {
                                       kObserverName, access_.derive_public_key(kObserverName))});
     apply_setup_commands(plan_topology(access_, size, observer_->get_state().records));
     apply_setup_commands(plan_contents(access_, size, observer_->get_state().records));
+    if (options_.uses_agents) {
+      // Stalled subscribers are on the hosts of the clients.
+      const std::vector<uint32_t> hosts =
+          list_hosts(options_.daemon_count, std::max(options_.client_count, std::min(options_.stalled_count, 1U)));
+      run_.agent_count = hosts.size();
+      apply_setup_commands(plan_agents(access_, hosts, observer_->get_state().records));
+    }
     remove_temporary_records();
     run_.supports_injection =
         options_.mix.poison_percent > 0 &&
@@ -79,12 +86,14 @@ class Simulation {
     if (options_.is_load_only) return;
     run_.subscriber_count = options_.daemon_count + options_.client_count;
     run_.process_count = processes_.get_process_count();
-    fmt::print("Connecting {} subscribers from {} processes\n", run_.subscriber_count, run_.process_count);
+    fmt::print("Connecting {} subscribers from {} processes{}\n", run_.subscriber_count, run_.process_count,
+               options_.uses_agents ? fmt::format(" through {} agents", run_.agent_count) : "");
     processes_.start_daemons({.cluster_id = access_.config.cluster_id,
                               .daemon_count = options_.daemon_count,
                               .client_count = options_.client_count,
                               .stalled_count = options_.stalled_count,
-                              .cacheless_count = options_.cacheless_count});
+                              .cacheless_count = options_.cacheless_count,
+                              .uses_agents = options_.uses_agents});
     wait_for_fleet();
     processes_.call_processes(ControlOperation::kStartClients);
     wait_for_fleet();

@@ -70,15 +70,34 @@ class LibrarySubscriber final : public Subscriber {
 
 void Recorder::record_epoch(SubscriberState& subscriber, EpochNumber epoch, const std::string& hash, bool is_snapshot) {
   const std::lock_guard lock(mutex_);
-  if (epoch <= subscriber.epoch || (!is_snapshot && epoch != subscriber.epoch + 1)) {
+  if (is_measuring_ && is_snapshot) ++measurements_.snapshot_count;
+  record_arrival(subscriber, epoch, hash, is_snapshot);
+}
+
+void Recorder::Batch::record_epoch(SubscriberState& subscriber, EpochNumber epoch, const std::string& hash) {
+  if (previous_state_ != subscriber || epoch != epoch_ || hash != hash_) {
+    flush_run();
+    previous_state_ = subscriber;
+    epoch_ = epoch;
+    hash_ = hash;
+  }
+  subscriber.epoch = epoch;
+}
+
+void Recorder::Batch::flush_run() {
+  if (!previous_state_) return;
+  const std::lock_guard lock(recorder_.mutex_);
+  recorder_.record_arrival(*previous_state_, epoch_, hash_, true);
+}
+
+void Recorder::record_arrival(SubscriberState& subscriber, EpochNumber epoch, const std::string& hash, bool may_skip) {
+  if (epoch <= subscriber.epoch || (!may_skip && epoch != subscriber.epoch + 1)) {
     add_violation(measurements_.violations, "increasing_epochs",
                   fmt::format("a subscriber received epoch {} after epoch {}", epoch, subscriber.epoch));
   }
   record_hash(measurements_, epoch, hash);
   const EpochNumber previous_epoch = std::exchange(subscriber.epoch, epoch);
-  if (!is_measuring_) return;
-  measurements_.snapshot_count += is_snapshot ? 1 : 0;
-  if (!subscriber.is_live) return;
+  if (!is_measuring_ || !subscriber.is_live) return;
   const TimeNs now = get_time_ns();
   for (EpochNumber covered = epoch; covered > previous_epoch && epoch - covered < kMaxSkippedEpochs; --covered) {
     EpochArrival& arrival = measurements_.arrivals[covered];
@@ -118,6 +137,21 @@ void Recorder::record_disconnect(const std::string& code, const std::string& mes
 void Recorder::record_report(DaemonId reporter_id, DaemonId target_id) {
   const std::lock_guard lock(mutex_);
   measurements_.reports.push_back({reporter_id, target_id, get_time_ns()});
+}
+
+void Recorder::record_violation(std::string_view check, std::string_view detail) {
+  const std::lock_guard lock(mutex_);
+  add_violation(measurements_.violations, check, detail);
+}
+
+void Recorder::count_lookup() {
+  const std::lock_guard lock(mutex_);
+  ++measurements_.lookup_count;
+}
+
+void Recorder::count_feed_starts(uint64_t count) {
+  const std::lock_guard lock(mutex_);
+  if (is_measuring_) measurements_.feed_start_count += count;
 }
 
 void Recorder::count_library_subscriber() {

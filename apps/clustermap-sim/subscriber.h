@@ -16,17 +16,41 @@ struct SubscriberState {
   bool is_live = true;  // Counts toward latency. A stalled subscriber or a restarted daemon does not.
   bool is_disturbed = false;
   bool is_current = false;
+
+  bool operator==(const SubscriberState&) const = default;
 };
 
 // Checks and times what the subscribers of one process receive. Thread-safe; it guards their SubscriberState too.
 class Recorder {
  public:
+  // Records epochs that were polled, which may skip some. Consecutive subscribers with the same change are recorded
+  // once, at the time of the last. No other thread may use their states.
+  class Batch {
+   public:
+    explicit Batch(Recorder& recorder) : recorder_(recorder) {}
+    Batch(const Batch&) = delete;
+    ~Batch() { flush_run(); }
+
+    void record_epoch(SubscriberState& subscriber, EpochNumber epoch, const std::string& hash);
+
+   private:
+    void flush_run();
+
+    Recorder& recorder_;
+    std::optional<SubscriberState> previous_state_;  // Of each subscriber in the current run.
+    EpochNumber epoch_ = 0;
+    std::string hash_;
+  };
+
   void record_epoch(SubscriberState& subscriber, EpochNumber epoch, const std::string& hash, bool is_snapshot);
   // For an epoch that the subscriber had held before it dropped its cache.
   void record_repeated_epoch(EpochNumber epoch, const std::string& hash, bool is_snapshot);
   void record_status(SubscriberState& subscriber, bool is_connected, bool is_stale);
   void record_disconnect(const std::string& code, const std::string& message);
   void record_report(DaemonId reporter_id, DaemonId target_id);
+  void record_violation(std::string_view check, std::string_view detail);
+  void count_lookup();
+  void count_feed_starts(uint64_t count);
   void count_library_subscriber();
   // Times and counts are recorded only after this call; violations always are.
   void begin_measurement();
@@ -36,6 +60,8 @@ class Recorder {
   Measurements get_measurements() const;
 
  private:
+  void record_arrival(SubscriberState& subscriber, EpochNumber epoch, const std::string& hash, bool may_skip);
+
   mutable std::mutex mutex_;
   bool is_measuring_ = false;
   Measurements measurements_;
@@ -77,6 +103,7 @@ class LightweightSubscriber final : public Subscriber, client::SessionListener {
  private:
   void handle_epoch(const client::VerifiedEpochPtr& epoch) override;
   void handle_status_change() override;
+  void handle_feed_start() override { recorder_.count_feed_starts(1); }
   void handle_disconnect(const Error& error) override;
 
   bool is_replaying_ = false;  // The session has not passed the last epoch of its predecessor.

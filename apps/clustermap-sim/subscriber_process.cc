@@ -3,35 +3,25 @@
 #include <fmt/format.h>
 
 #include <deque>
-#include <random>
 
-#include "clustermap-sim/caching_verifier.h"
-#include "clustermap-sim/fleet.h"
-#include "clustermap-sim/subscriber.h"
+#include "clustermap-sim/deployment.h"
 
 namespace clustermap::sim {
 namespace {
 
-constexpr size_t kSharedEpochCount = 4096;
-constexpr uint32_t kSubscribersPerLibrarySubscriber = 500;
-constexpr size_t kMaxStartingSubscribers = 64;
+constexpr uint32_t kSubscribersPerCallbackUser = 500;
 // A subscriber process polls its sockets. If it blocked on them, a relay on the same machine would pay for a wakeup per
 // frame, which a remote subscriber does not cost it.
 constexpr TimeNs kPollInterval = 1'000'000;
 
 class SubscriberProcess {
  public:
-  explicit SubscriberProcess(const std::filesystem::path& config_file)
-      : config_file_(config_file),
-        access_(load_cluster_access(config_file)),
-        group_(access_.config, kPublishedSections, {.verifier = std::make_unique<CachingVerifier>(kSharedEpochCount)}),
-        stalled_group_(access_.config, kPublishedSections,
-                       {.verifier = std::make_unique<CachingVerifier>(kSharedEpochCount)}) {}
+  explicit SubscriberProcess(const Options& options)
+      : options_(options), access_(load_cluster_access(options.config_file)) {}
 
   void process_events() {
-    group_.process_events({});
-    if (!is_stalled_ && assignment_.stalled_count > 0) stalled_group_.process_events({});
-    for (LightweightSubscriber* subscriber : std::exchange(restart_queue_, {})) subscriber->restart_session();
+    if (!deployment_) return;
+    deployment_->process_events(is_stalled_);
     start_pending_subscribers();
     send_due_reports();
   }
@@ -43,6 +33,7 @@ class SubscriberProcess {
       case ControlOperation::kGetProgress:
         return get_progress();
       case ControlOperation::kGetMeasurements:
+        if (deployment_) deployment_->flush_counts();
         return recorder_.get_measurements();
       case ControlOperation::kStartDaemons:
         accept_assignment(argument);
@@ -51,6 +42,7 @@ class SubscriberProcess {
         enqueue_subscribers(assignment_.daemon_count + assignment_.client_count + assignment_.stalled_count);
         break;
       case ControlOperation::kBeginMeasurement:
+        if (deployment_) deployment_->flush_counts();
         recorder_.begin_measurement();
         is_stalled_ = true;
         break;
@@ -74,62 +66,55 @@ class SubscriberProcess {
   void accept_assignment(const Assignment& assignment) {
     if (assignment.cluster_id != access_.config.cluster_id) {
       throw std::invalid_argument(fmt::format("the coordinator uses cluster_id '{}', but {} has '{}'",
-                                              assignment.cluster_id, config_file_.string(), access_.config.cluster_id));
+                                              assignment.cluster_id, options_.config_file.string(),
+                                              access_.config.cluster_id));
     }
     assignment_ = assignment;
-    next_index_ = assignment.process_index;
+    deployment_ = assignment.uses_agents
+                      ? create_agent_deployment(recorder_, options_, access_)
+                      : create_direct_deployment(recorder_, options_.config_file, access_, assignment);
     enqueue_subscribers(assignment.daemon_count);
-    map_source_.emplace(recorder_, SubscriberState{.is_live = false}, group_,
-                        make_session_options(std::nullopt, std::string(kObserverName)), nullptr);
   }
 
   void enqueue_subscribers(uint32_t end_index) {
-    for (; next_index_ < end_index; next_index_ += assignment_.process_count) pending_indexes_.push_back(next_index_);
+    for (; next_index_ < end_index; ++next_index_) {
+      const uint32_t unit_index = assignment_.uses_agents ? get_host(next_index_) : next_index_;
+      if (unit_index % assignment_.process_count == assignment_.process_index) pending_indexes_.push_back(next_index_);
+    }
   }
 
-  client::SessionOptions make_session_options(std::optional<DaemonId> daemon_id, const std::string& name) {
-    client::SessionOptions options{.daemon_id = daemon_id,
-                                   .client_name = daemon_id ? "" : name,
-                                   .instance_id = fmt::format("{:016x}", random_engine_()),
-                                   .private_key = access_.derive_secret(name)};
-    // One source address has about 28,000 ports for each relay address.
-    const auto is_loopback = [](const net::Endpoint& member) { return member.host.starts_with("127."); };
-    if (std::ranges::all_of(access_.config.members, is_loopback)) {
-      options.source_address =
-          fmt::format("127.1.{}.{}", assignment_.process_index / 200, 1 + assignment_.process_index % 200);
-    }
-    return options;
+  // Indexes enumerate the daemons, then the clients, then the stalled subscribers, which are instances of one client.
+  uint32_t get_host(uint32_t index) const {
+    if (index < assignment_.daemon_count) return get_daemon_host(index);
+    return get_client_host((index - assignment_.daemon_count) % std::max(assignment_.client_count, 1U));
   }
 
   void start_pending_subscribers() {
-    if (pending_indexes_.empty() || !map_source_->get_state().is_current) return;
+    if (pending_indexes_.empty()) return;
     std::erase_if(starting_indexes_, [this](uint32_t index) { return subscribers_.at(index)->get_state().is_current; });
-    while (!pending_indexes_.empty() && starting_indexes_.size() < kMaxStartingSubscribers) {
+    while (!pending_indexes_.empty() && starting_indexes_.size() < deployment_->get_start_limit()) {
       start_subscriber(starting_indexes_.emplace_back(pending_indexes_.front()), true);
       pending_indexes_.pop_front();
     }
   }
 
-  // Indexes enumerate the daemons, then the clients, then the stalled subscribers, which are instances of one client.
   void start_subscriber(uint32_t index, bool is_first_start) {
     const bool is_daemon = index < assignment_.daemon_count;
     const uint32_t number = is_daemon ? index : index - assignment_.daemon_count;
     const bool is_stalled = !is_daemon && number >= assignment_.client_count;
-    const SubscriberState state{.is_daemon = is_daemon, .is_live = is_first_start && !is_stalled};
-    client::SessionOptions options =
-        is_daemon ? make_session_options(index, make_daemon_name(index))
-                  : make_session_options(std::nullopt, make_client_name(is_stalled ? 0 : number));
-    options.cached_epoch = map_source_->get_epoch();
-    if (state.is_live && number % kSubscribersPerLibrarySubscriber == 1) {
-      subscribers_[index] = create_library_subscriber(recorder_, state, config_file_, options);
-      return;
-    }
-    const uint32_t preceding_library_count =
-        (number + kSubscribersPerLibrarySubscriber - 2) / kSubscribersPerLibrarySubscriber;
-    const bool drops_cache =
-        !is_daemon && !is_stalled && number - preceding_library_count < assignment_.cacheless_count;
-    subscribers_[index] = std::make_unique<LightweightSubscriber>(
-        recorder_, state, is_stalled ? stalled_group_ : group_, options, drops_cache ? &restart_queue_ : nullptr);
+    const std::string name = is_daemon ? make_daemon_name(index) : make_client_name(is_stalled ? 0 : number);
+    const bool is_live = is_first_start && !is_stalled;
+    const uint32_t preceding_callback_count = (number + kSubscribersPerCallbackUser - 2) / kSubscribersPerCallbackUser;
+    subscribers_[index] = deployment_->create_subscriber(
+        {.options = {.daemon_id = is_daemon ? std::optional(index) : std::nullopt,
+                     .client_name = is_daemon ? "" : name,
+                     .instance_id = generate_instance_id(),
+                     .private_key = access_.derive_secret(name)},
+         .state = {.is_daemon = is_daemon, .is_live = is_live},
+         .host_index = get_host(index),
+         .is_stalled = is_stalled,
+         .uses_callbacks = is_live && number % kSubscribersPerCallbackUser == 1,
+         .drops_cache = !is_daemon && !is_stalled && number - preceding_callback_count < assignment_.cacheless_count});
   }
 
   FleetProgress get_progress() const {
@@ -171,30 +156,25 @@ class SubscriberProcess {
     for (const auto& [index, subscriber] : subscribers_) subscriber->shut_down_daemon();
   }
 
-  std::filesystem::path config_file_;
+  const Options& options_;
   ClusterAccess access_;
   Assignment assignment_;
-  std::mt19937_64 random_engine_{std::random_device()()};
   Recorder recorder_;
-  client::SessionGroup group_;
-  client::SessionGroup stalled_group_;
+  std::unique_ptr<Deployment> deployment_;
   bool is_stalled_ = false;
-  // Downloads the map once. The lightweight subscribers start from its epoch, as from a cache on disk.
-  std::optional<LightweightSubscriber> map_source_;
   std::map<uint32_t, std::unique_ptr<Subscriber>> subscribers_;
   uint32_t next_index_ = 0;
   std::deque<uint32_t> pending_indexes_;
   std::vector<uint32_t> starting_indexes_;
-  LightweightSubscriber::RestartQueue restart_queue_;
   std::vector<DaemonId> failed_daemon_ids_;
   std::deque<FailureReport> pending_reports_;
 };
 
 }  // namespace
 
-void run_subscriber_process(const std::filesystem::path& config_file, int control_descriptor) {
+void run_subscriber_process(const Options& options, int control_descriptor) {
   const ControlChannel channel(control_descriptor);
-  SubscriberProcess process(config_file);
+  SubscriberProcess process(options);
   while (true) {
     const TimeNs next_poll_time = get_time_ns() + kPollInterval;
     process.process_events();

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <filesystem>
+#include "clustermap-sim/options.h"
 
 namespace clustermap::sim {
 
 // Runs the subscribers that the coordinator at `control_descriptor` assigns, until it closes that connection.
-void run_subscriber_process(const std::filesystem::path& config_file, int control_descriptor);
+void run_subscriber_process(const Options& options, int control_descriptor);
 
 }  // namespace clustermap::sim

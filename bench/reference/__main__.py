@@ -20,6 +20,7 @@ from reference.clustermap_runs import (
     measure_reference,
     restart_all_members,
 )
+from reference.host_runs import measure_host
 from reference.measurement import Result, Run
 from reference.output import Results, format_number, format_table, plot_latency
 from reference.peers import measure_etcd_commits, measure_etcd_propagation, measure_floor
@@ -31,13 +32,14 @@ SEARCH_DURATION_S = 10
 # A member's relay writes to one subscriber in 16 every 25 ms, and to the others every 100 ms.
 MEAN_WRITE_INTERVAL_MS = 84
 VALID_LOAD_ONLY = ("--load-only", "--malformed-percent", 0, "--poison-percent", 0)
-DEFAULT_DURATIONS_S = {"propagation": 60, "recovery": 40, "isolation": 20, "commit": 20, "throughput": 10}
+DEFAULT_DURATIONS_S = {"propagation": 60, "recovery": 40, "isolation": 20, "commit": 20, "throughput": 10, "host": 60}
 
 
 def list_cases(options: argparse.Namespace) -> dict[str, Case]:
     scenarios: dict[str, dict[str, Case]] = {
         "propagation": {
             "clustermap": measure_reference,
+            "agents": lambda run: measure_reference(dataclasses.replace(run, uses_agents=True)),
             "etcd": lambda run: measure_etcd_propagation(run, options.etcd_batch_ms),
             "floor": partial(measure_floor, batch_ms=options.floor_batch_ms),
             "floor-same-rate": partial(measure_floor, batch_ms=MEAN_WRITE_INTERVAL_MS),
@@ -63,6 +65,7 @@ def list_cases(options: argparse.Namespace) -> dict[str, Case]:
             "clustermap": lambda run: measure_load(run, *VALID_LOAD_ONLY, "--writers", 1000),
             "etcd": partial(measure_etcd_commits, writer_count=1000),
         },
+        "host": {"direct": partial(measure_host, uses_agent=False), "agent": partial(measure_host, uses_agent=True)},
     }
     cases = scenarios[options.scenario]
     if unknown_names := set(options.cases or ()) - set(cases):
@@ -77,8 +80,8 @@ def run_case(options: argparse.Namespace, label: str, case: Case, seed: int, dur
         settings.setdefault(role, {})[name] = value
     # The output directory is on a real disk, which the system's temporary directory may not be.
     with tempfile.TemporaryDirectory(dir=options.output_directory) as directory:
-        result = case(Run(Path(directory), seed, options.subscribers, duration_s, settings))
-    names = ("p99_ms", "commands_per_s", "server_cores", "steal_cores")
+        result = case(Run(Path(directory), seed, options.subscribers, duration_s, settings, options.agents))
+    names = ("p99_ms", "commands_per_s", "server_cores", "agent_cores", "load_cores", "host_cores", "steal_cores")
     figures = [f"{name} {format_number(result.figures[name])}" for name in names if name in result.figures]
     print(", ".join(figures), *result.violations, sep="\n  ", flush=True)
     return result
@@ -118,6 +121,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("scenario", nargs="?", default="propagation", choices=DEFAULT_DURATIONS_S)
     parser.add_argument("--cases", type=lambda text: text.split(","), help="comma-separated; by default all")
     parser.add_argument("--subscribers", type=int, default=64000, help="default: %(default)s")
+    parser.add_argument("--agents", action="store_true", help="attach the fleet to agents in every case")
     parser.add_argument("--duration", type=int, help="seconds of load in each run; the default depends on the scenario")
     parser.add_argument("--rounds", type=int, default=3, help="default: %(default)s")
     parser.add_argument("--seed", type=int, default=1, help="of the first round; default: %(default)s")

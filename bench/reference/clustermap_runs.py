@@ -30,6 +30,8 @@ def run_simulator(
         *(BINARY_DIRECTORY / "clustermap-sim", "--config", cluster.client_config_file, "--report", report_file),
         *("--daemons", daemon_count, "--clients", run.subscriber_count - daemon_count, *arguments),
     ]
+    if run.uses_agents and "--load-only" not in arguments:
+        command.append("--agents")
     result = run_load(run, command, inject_faults)
     if result.violations:
         return result, None

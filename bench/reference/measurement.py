@@ -22,6 +22,7 @@ class Run:
     subscriber_count: int
     duration_s: int
     settings: dict[str, dict[str, int]]  # Of clustermap's members, by role.
+    uses_agents: bool = False
 
     @property
     def samples_file(self) -> Path:

@@ -8,13 +8,18 @@ from dataclasses import dataclass
 import psutil
 
 LOAD_ROLE = "load"
-CLUSTERMAP_ROLES = ("replica", "gateway", "relay", "controller", "worker")
+AGENT_ROLE = "agent"
+READER_ROLE = "reader"
+FLEET_ROLES = (LOAD_ROLE, AGENT_ROLE, READER_ROLE)
+CLUSTERMAP_ROLES = ("replica", "gateway", "relay", "controller", "worker", AGENT_ROLE)
 
 
 def get_role(process: psutil.Process) -> str:
     name = process.name()
     if name.startswith("clustermapd"):
         return next((word for word in process.cmdline()[1:3] if word in CLUSTERMAP_ROLES), "supervisor")
+    if name == "sim-subscribers":
+        return READER_ROLE
     return name if name in ("etcd", "floor-sender") else LOAD_ROLE
 
 
@@ -47,7 +52,7 @@ def measure_server_memory() -> dict[str, float]:
     resident_bytes = anonymous_bytes = 0
     for process, role in list_processes():
         with contextlib.suppress(psutil.NoSuchProcess):
-            if role != LOAD_ROLE:
+            if role not in FLEET_ROLES:
                 memory = process.memory_info()
                 resident_bytes += memory.rss
                 anonymous_bytes += memory.rss - memory.shared
@@ -61,7 +66,8 @@ def compute_usage(first: UsageSample, last: UsageSample) -> dict[str, float]:
     for (process_id, role), cpu_s in last.cpu_s.items():
         cores[role] += (cpu_s - first.cpu_s.get((process_id, role), 0)) / elapsed_s
     return {
-        "server_cores": sum(count for role, count in cores.items() if role != LOAD_ROLE),
+        "server_cores": sum(count for role, count in cores.items() if role not in FLEET_ROLES),
         "steal_cores": (last.steal_s - first.steal_s) / elapsed_s,
-        **{f"{role}_cores": cores[role] for role in (LOAD_ROLE, "replica", "relay") if role in cores},
+        "load_cores": cores.get(LOAD_ROLE, 0) + cores.get(READER_ROLE, 0),
+        **{f"{role}_cores": cores[role] for role in ("replica", "relay", AGENT_ROLE, READER_ROLE) if role in cores},
     }

@@ -33,10 +33,10 @@ UniqueDescriptor open_termination_descriptor() {
   return UniqueDescriptor(check_system_call(signalfd(-1, &signals, SFD_CLOEXEC), "signalfd"));
 }
 
-// After one of these, the agent cannot follow the cluster until an operator acts.
+// While one of these persists, the agent cannot follow the cluster, but a direct subscriber may.
 bool is_refusal(ErrorCode code) {
-  return code == ErrorCode::kUnauthenticated || code == ErrorCode::kRevoked || code == ErrorCode::kHashMismatch ||
-         code == ErrorCode::kWrongCluster || code == ErrorCode::kForbidden;
+  return code == ErrorCode::kUnauthenticated || code == ErrorCode::kUnsupportedVersion ||
+         code == ErrorCode::kHashMismatch || code == ErrorCode::kWrongCluster || code == ErrorCode::kForbidden;
 }
 
 // Connects the dispatcher to the relays, the store, the disk and the local socket.
@@ -124,6 +124,7 @@ class Agent final : Environment, client::SessionListener {
   void handle_feed_start() override {
     spdlog::info("feed_started epoch={}", map_.get_epoch());
     last_error_code_.reset();
+    disconnect_time_.reset();
     reported_metrics_.clear();
     dispatcher_.handle_feed_start();
     report_metrics();
@@ -133,7 +134,10 @@ class Agent final : Environment, client::SessionListener {
     if (std::exchange(last_error_code_, error.code) != error.code) {
       spdlog::warn("relay_disconnected code={} reason={}", get_name(error.code), error.message);
     }
-    if (is_refusal(error.code) && admission_) {
+    // One diverged or older relay must not detach the subscribers.
+    if (!disconnect_time_) disconnect_time_ = get_time();
+    const bool is_persistent = get_time() - *disconnect_time_ >= feed::kMaxFreshAge;
+    if (admission_ && (error.code == ErrorCode::kRevoked || (is_refusal(error.code) && is_persistent))) {
       admission_.reset();
       state_directory_.store_admission(admission_);
     }
@@ -195,6 +199,7 @@ class Agent final : Environment, client::SessionListener {
   net::Poller::Timer metrics_timer_{poller_};
   std::map<std::string, double> reported_metrics_;
   std::optional<ErrorCode> last_error_code_;
+  std::optional<feed::TimePoint> disconnect_time_;
   Dispatcher dispatcher_;
   std::optional<LocalServer> server_;
   client::SessionGroup group_;

@@ -4,6 +4,8 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <random>
+
 #include "protocol/framing.h"
 
 namespace clustermap::agent {
@@ -14,12 +16,18 @@ constexpr auto kWriteInterval = std::chrono::seconds(1);
 constexpr size_t kMaxPendingEpochCount = 4096;
 constexpr int kWriterNiceness = 10;
 
+// Random, so that the hosts of a fleet, which all receive the same deltas, do not write their snapshots at once.
+double draw_compaction_ratio() {
+  std::random_device device;
+  return std::uniform_real_distribution(4.0, 8.0)(device);
+}
+
 }  // namespace
 
 StateDirectory::StateDirectory(const std::filesystem::path& directory, std::string identity)
     : admission_file_(directory / "admission"),
       identity_(std::move(identity)),
-      cache_(directory, os::read_file("/proc/sys/kernel/random/boot_id")) {}
+      cache_(directory, os::read_file("/proc/sys/kernel/random/boot_id"), draw_compaction_ratio()) {}
 
 feed::VerifiedEpochPtr StateDirectory::load_epoch() {
   feed::VerifiedEpochPtr epoch = cache_.load_epoch(kPublishedSections);

@@ -32,8 +32,9 @@ size_t write_snapshot(const Path& path, const EpochState& state, const std::set<
 
 }  // namespace
 
-MapCache::MapCache(const Path& directory, std::string_view boot_id)
+MapCache::MapCache(const Path& directory, std::string_view boot_id, double compaction_ratio)
     : directory_(std::filesystem::absolute(directory)),
+      compaction_ratio_(compaction_ratio),
       mark_(create_mark_path(directory_), boot_id),
       minimum_epoch_(mark_.get_epoch()) {
   // An empty mark beside a snapshot may have been deleted or truncated.
@@ -58,7 +59,8 @@ void MapCache::store_epoch(const VerifiedEpoch& epoch) {
   try {
     if (error_.empty() && epoch.delta) {
       append_delta(*epoch.delta);
-      if (pending_snapshot_.valid() || delta_bytes_ < std::max(snapshot_bytes_, kMinCompactionBytes)) return;
+      const auto max_delta_bytes = static_cast<size_t>(static_cast<double>(snapshot_bytes_) * compaction_ratio_);
+      if (pending_snapshot_.valid() || delta_bytes_ < std::max(max_delta_bytes, kMinCompactionBytes)) return;
     }
     start_snapshot(epoch.state);
     error_.clear();

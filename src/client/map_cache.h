@@ -13,8 +13,9 @@ namespace clustermap::client {
 class MapCache {
  public:
   // Creates and locks `directory`. `boot_id` identifies the running kernel.
+  // The snapshot is rewritten when the deltas are `compaction_ratio` times as large.
   // Throws ClientError `cache_locked`, or std::system_error.
-  MapCache(const std::filesystem::path& directory, std::string_view boot_id);
+  MapCache(const std::filesystem::path& directory, std::string_view boot_id, double compaction_ratio = 1);
 
   // Returns the newest intact epoch, or nullptr. Call it once, before store_epoch().
   VerifiedEpochPtr load_epoch(SectionMask sections);
@@ -41,6 +42,7 @@ class MapCache {
   void record_error(const std::system_error& error);
 
   std::filesystem::path directory_;
+  double compaction_ratio_;
   HighWaterMark mark_;
   std::optional<EpochNumber> minimum_epoch_;
   std::optional<os::File> segment_;

@@ -174,3 +174,16 @@ def test_errors_name_their_cause(create_cluster, start_simulator, arguments, exp
 def test_the_version_needs_no_configuration():
     output = subprocess.check_output([BINARY_DIRECTORY / "clustermap-sim", "--version"], text=True)
     assert output.split()[1] in subprocess.check_output([BINARY_DIRECTORY / "clustermapd", "--version"], text=True)
+
+
+def test_agents_deployment_survives_a_rack_failure_and_the_loss_of_the_leader(faults_cluster, start_simulator):
+    arguments = ("--agents", "--daemons", 20, "--clients", 100, "--stalled", 5, "--rate", 100, "--duration", 6)
+    simulator = start_simulator(faults_cluster, *arguments, "--fail-rack-at", 2)
+    simulator.wait_for_output(" 3 s:")
+    faults_cluster.wait_for_leader().kill()
+    report = simulator.read_report()
+    assert report["violations"] == []
+    assert (report["agent_count"], report["subscriber_count"]) == (24, 120)
+    assert report["propagation_ms"]["count"] == report["commands"]["applied"] > 0
+    assert report["rack_failure"]["down_count"] == report["rack_return"]["up_count"] == 1
+    assert report["lookup_count"] > 0

@@ -1,0 +1,222 @@
+#include <fmt/format.h>
+#include <sys/epoll.h>
+
+#include "client/subscription.h"
+#include "clustermap-sim/agent_process.h"
+#include "clustermap-sim/deployment.h"
+#include "clustermap-sim/reference_map.h"
+#include "os/system_call.h"
+
+namespace clustermap::sim {
+namespace {
+
+constexpr size_t kMaxStartingSubscribers = 120;
+constexpr TimeNs kLookupInterval = 2'000'000'000;
+constexpr TimeNs kAgentCheckInterval = 50'000'000;
+// Bounds the delay that a burst of socket events adds to the observation of an epoch.
+constexpr int kMaxEventsPerPoll = 64;
+
+class AttachedSubscriber;
+
+struct Host {
+  std::optional<AgentProcess> agent;
+  std::vector<AttachedSubscriber*> polled_subscribers;
+  size_t subscriber_count = 0;
+  // While all of `polled_subscribers` hold one epoch, only the first is polled.
+  bool is_uniform = false;
+};
+
+// Has its own identity, connection to the agent and mappings, through the library's core.
+class AttachedSubscriber final : public Subscriber {
+ public:
+  AttachedSubscriber(Recorder& recorder, const ClientConfig& config, const SubscriberPlan& plan, Host& host,
+                     int epoll_descriptor)
+      : Subscriber(recorder, plan.state), host_(host), is_stalled_(plan.is_stalled) {
+    client::SubscriptionOptions options{.daemon_id = plan.options.daemon_id,
+                                        .client_name = plan.options.client_name,
+                                        .instance_id = plan.options.instance_id,
+                                        .private_key = plan.options.private_key,
+                                        .agent_socket = host.agent->get_socket_path(),
+                                        .allows_direct_connection = false};
+    if (plan.uses_callbacks) options.on_map = [this](const ClusterMap& map) { handle_map(map); };
+    subscription_.emplace(config, std::move(options));
+    if (const std::optional<DaemonId> id = plan.options.daemon_id) {
+      subscription_->change_notices(
+          [&](auto& notices, const auto&) { notices.request_boot({make_daemon_address(*id)}); });
+    }
+    epoll_event event{EPOLLIN, {.ptr = this}};
+    check_system_call(epoll_ctl(epoll_descriptor, EPOLL_CTL_ADD, subscription_->get_descriptor(), &event), "epoll_ctl");
+    recorder.count_library_subscriber();
+    if (!plan.uses_callbacks) host.polled_subscribers.push_back(this);
+    host.is_uniform = false;
+    ++host.subscriber_count;
+  }
+  AttachedSubscriber(const AttachedSubscriber&) = delete;
+  ~AttachedSubscriber() override {
+    std::erase(host_.polled_subscribers, this);
+    if (--host_.subscriber_count == 0) host_.agent.reset();
+  }
+
+  bool is_daemon_up() const override {
+    const DaemonPhase phase = subscription_->get_status().daemon.phase;
+    return phase == DaemonPhase::kUp || phase == DaemonPhase::kShuttingDown;
+  }
+  void report_failure(DaemonId target_id) override {
+    subscription_->change_notices(
+        [&](auto& notices, const auto& records) { notices.report_failure(records, target_id); });
+  }
+  void shut_down_daemon() override {
+    subscription_->change_notices([](auto& notices, const auto&) { notices.request_shutdown(); });
+  }
+
+  bool is_stalled() const { return is_stalled_; }
+  EpochNumber get_observed_epoch() const { return state_.epoch; }
+
+  // A stale map counts as an outage, because the connection to the agent survives the loss of every relay.
+  void process_events() {
+    subscription_->process_events();
+    const bool is_stale = subscription_->is_stale();
+    if (is_stale == state_.is_current) recorder_.record_status(state_, !is_stale, is_stale);
+    const client::Subscription::Failure& failure = subscription_->get_failure();
+    if (std::exchange(failure_count_, failure.count) != failure.count && failure.error) {
+      recorder_.record_disconnect(get_name(failure.error->code), failure.error->message);
+    }
+  }
+
+  // Returns whether get_map() has another epoch.
+  bool poll_map(Recorder::Batch& batch) {
+    const ClusterMap map = subscription_->get_map();
+    const EpochState& contents = map.get_state().contents;
+    if (contents.epoch == state_.epoch) return false;
+    batch.record_epoch(state_, contents.epoch, contents.hash);
+    return true;
+  }
+
+  void locate_object(uint64_t object_number) try {
+    const ClusterMap map = subscription_->get_map();
+    if (map.get_epoch() == 0) return;
+    const std::string name = fmt::format("object-{}", object_number);
+    if (map.locate_object(make_pool_name(object_number % kPoolCount), name).daemons.empty()) {
+      recorder_.record_violation("valid_lookup", fmt::format("{} has no daemon in epoch {}", name, map.get_epoch()));
+    }
+    recorder_.count_lookup();
+  } catch (const ClientError& error) {
+    recorder_.record_violation("valid_lookup", error.what());
+  }
+
+ private:
+  void handle_map(const ClusterMap& map) {
+    const ClusterMap::State& state = map.get_state();
+    if (map.get_epoch() > 0) recorder_.record_epoch(state_, state.contents.epoch, state.contents.hash, !state.delta);
+  }
+
+  Host& host_;
+  bool is_stalled_;
+  uint64_t failure_count_ = 0;
+  std::optional<client::Subscription> subscription_;
+};
+
+class AgentDeployment final : public Deployment {
+ public:
+  AgentDeployment(Recorder& recorder, const Options& options, const ClusterAccess& access)
+      : recorder_(recorder), options_(options), access_(access) {}
+
+  void process_events(bool skips_stalled_subscribers) override {
+    handle_socket_events(epoll_);
+    if (!skips_stalled_subscribers) handle_socket_events(stalled_epoll_);
+    if (std::exchange(skips_stalled_subscribers_, skips_stalled_subscribers) != skips_stalled_subscribers) {
+      for (auto& [index, host] : hosts_) host.is_uniform = false;
+    }
+    for (auto& [index, host] : hosts_) poll_host(host);
+    const TimeNs now = get_time_ns();
+    run_due_lookups(now);
+    if (now < next_agent_check_time_) return;
+    next_agent_check_time_ = now + kAgentCheckInterval;
+    loop_.post([this] { loop_.stop(); });
+    loop_.run();
+  }
+
+  void flush_counts() override {
+    for (auto& [index, host] : hosts_) {
+      if (host.agent) host.agent->flush_counts();
+    }
+  }
+
+  size_t get_start_limit() const override { return kMaxStartingSubscribers; }
+
+  std::unique_ptr<Subscriber> create_subscriber(SubscriberPlan plan) override {
+    Host& host = hosts_[plan.host_index];
+    if (!host.agent) {
+      const std::string name = make_agent_host_name(plan.host_index);
+      host.agent.emplace(loop_, recorder_, options_.config_file, access_, name, options_.scratch_directory / name);
+    }
+    return std::make_unique<AttachedSubscriber>(recorder_, access_.config, plan, host,
+                                                (plan.is_stalled ? stalled_epoll_ : epoll_).get());
+  }
+
+ private:
+  static UniqueDescriptor create_epoll() {
+    return UniqueDescriptor(check_system_call(epoll_create1(EPOLL_CLOEXEC), "epoll_create1"));
+  }
+
+  static void handle_socket_events(const UniqueDescriptor& epoll) {
+    epoll_event events[kMaxEventsPerPoll];
+    const int count = epoll_wait(epoll.get(), events, kMaxEventsPerPoll, 0);
+    for (int index = 0; index < count; ++index)
+      static_cast<AttachedSubscriber*>(events[index].data.ptr)->process_events();
+  }
+
+  bool is_active(const AttachedSubscriber& subscriber) const {
+    return !skips_stalled_subscribers_ || !subscriber.is_stalled();
+  }
+
+  // Skipping a subscriber can only make its epoch count later than it arrived.
+  void poll_host(Host& host) {
+    Recorder::Batch batch(recorder_);
+    std::optional<EpochNumber> first_epoch;
+    for (AttachedSubscriber* subscriber : host.polled_subscribers) {
+      if (!is_active(*subscriber)) continue;
+      const bool has_changed = subscriber->poll_map(batch);
+      if (!first_epoch) {
+        if (!has_changed && host.is_uniform) return;
+        first_epoch = subscriber->get_observed_epoch();
+        host.is_uniform = true;
+      }
+      host.is_uniform &= subscriber->get_observed_epoch() == *first_epoch;
+    }
+  }
+
+  // One host at a time, so that each has its turn once per kLookupInterval.
+  void run_due_lookups(TimeNs now) {
+    if (now < next_lookup_time_ || hosts_.empty()) return;
+    next_lookup_time_ = now + kLookupInterval / std::ssize(hosts_);
+    const auto next = hosts_.upper_bound(lookup_host_index_);
+    const auto& [index, host] = next == hosts_.end() ? *hosts_.begin() : *next;
+    lookup_host_index_ = index;
+    for (AttachedSubscriber* subscriber : host.polled_subscribers) {
+      if (is_active(*subscriber)) subscriber->locate_object(++object_number_);
+    }
+  }
+
+  Recorder& recorder_;
+  const Options& options_;
+  const ClusterAccess& access_;
+  net::EventLoop loop_;
+  UniqueDescriptor epoll_ = create_epoll();
+  UniqueDescriptor stalled_epoll_ = create_epoll();
+  std::map<uint32_t, Host> hosts_;
+  bool skips_stalled_subscribers_ = false;
+  TimeNs next_agent_check_time_ = 0;
+  TimeNs next_lookup_time_ = 0;
+  uint32_t lookup_host_index_ = 0;
+  uint64_t object_number_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Deployment> create_agent_deployment(Recorder& recorder, const Options& options,
+                                                    const ClusterAccess& access) {
+  return std::make_unique<AgentDeployment>(recorder, options, access);
+}
+
+}  // namespace clustermap::sim

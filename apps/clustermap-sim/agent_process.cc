@@ -1,0 +1,63 @@
+#include "clustermap-sim/agent_process.h"
+
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/wait.h>
+
+#include "clustermap/private_key.h"
+#include "os/files.h"
+
+namespace clustermap::sim {
+namespace {
+
+constexpr auto kRestartDelay = std::chrono::milliseconds(100);
+
+std::filesystem::path find_server_program() {
+  std::filesystem::path program = std::filesystem::read_symlink("/proc/self/exe").replace_filename("clustermapd");
+  if (!exists(program)) throw std::runtime_error(fmt::format("--agents needs {}", program.string()));
+  return program;
+}
+
+}  // namespace
+
+AgentProcess::AgentProcess(net::EventLoop& loop, Recorder& recorder, const std::filesystem::path& config_file,
+                           const ClusterAccess& access, const std::string& host, const std::filesystem::path& directory)
+    : loop_(loop),
+      recorder_(recorder),
+      host_(host),
+      socket_path_(directory / "agent.sock"),
+      log_file_(directory / "log"),
+      restart_timer_(loop) {
+  const std::filesystem::path key_file = directory / "key.pem";
+  if (create_directories(directory)) PrivateKey(access.derive_secret(make_agent_name(host))).save_file(key_file);
+  if (exists(log_file_)) counted_log_bytes_ = file_size(log_file_);
+  arguments_ = {"agent",  "--config",    config_file, "--host",   host,        "--key",
+                key_file, "--state-dir", directory,   "--socket", socket_path_};
+  start_process();
+}
+
+void AgentProcess::flush_counts() {
+  const std::string log = os::read_file(log_file_);
+  const std::string new_lines = log.substr(std::exchange(counted_log_bytes_, log.size()));
+  const std::vector<std::string> parts = absl::StrSplit(new_lines, "feed_started");
+  recorder_.count_feed_starts(parts.size() - 1);
+}
+
+void AgentProcess::start_process() {
+  const os::File log(log_file_, O_WRONLY | O_CREAT | O_APPEND, 0600);
+  process_.emplace(
+      loop_, arguments_, -1, [this](int wait_status) { handle_exit(wait_status); },
+      net::ChildProcess::Options{find_server_program(), log.get_descriptor()});
+}
+
+void AgentProcess::handle_exit(int wait_status) {
+  if (wait_status != 0 && !(WIFSIGNALED(wait_status) && WTERMSIG(wait_status) == SIGKILL)) {
+    const std::vector<std::string> lines = absl::StrSplit(os::read_file(log_file_), '\n', absl::SkipEmpty());
+    recorder_.record_violation("agent_runs", fmt::format("the agent of {} ended with wait status {}: {}", host_,
+                                                         wait_status, lines.empty() ? "" : lines.back()));
+  }
+  restart_timer_.start_once(kRestartDelay, [this] { start_process(); });
+}
+
+}  // namespace clustermap::sim

@@ -1,0 +1,2 @@
+add_executable(host-client main.cc)
+target_link_libraries(host-client PRIVATE clustermap::client)
