@@ -19,6 +19,8 @@ constexpr size_t kMaxReplyBytes = 512 << 10;
 constexpr size_t kMaxScannedResults = 5000;
 constexpr uint32_t kMaxListedResults = 1000;
 constexpr uint64_t kMaxListedEpochs = 250;
+constexpr uint64_t kMaxTrimmedBlockCount = 2000;
+constexpr int64_t kResultProtectionMs = 3'600'000;
 
 Table get_table(Series series) {
   return static_cast<Table>(static_cast<int>(Table::kCommands) + static_cast<int>(series));
@@ -149,8 +151,51 @@ uint64_t History::find_first_retained_row(Series series, uint64_t retained_weigh
   return find_last_row(range.first(), std::min(end_row, range.end()), starts_before_offset);
 }
 
+// Estimates which principals have at least a quarter of the latest `result_count` results.
+std::set<std::string> History::find_dominant_principals(uint64_t result_count) const {
+  constexpr uint64_t kSampleCount = 16;
+  std::multiset<std::string> samples;
+  std::set<std::string> principals;
+  for (uint64_t index = 0; index < kSampleCount; ++index) {
+    const uint64_t offset = 1 + result_count * index / kSampleCount;  // From the end.
+    const auto block =
+        read_message<pb::ResultBlock>(Series::kResults, find_first_retained_row(Series::kResults, offset));
+    const std::string& principal = block.results(static_cast<int>(offset % block.results_size())).principal();
+    samples.insert(principal);
+    if (samples.count(principal) * 4 >= kSampleCount) principals.insert(principal);
+  }
+  return principals;
+}
+
+// A flood of results must not displace the request ids that other principals may still retry. A built-in principal
+// never retries an id.
+uint64_t History::find_first_retained_block(const Retention& retention) const {
+  const pb::SeriesRange& range = get_range(Series::kResults);
+  const uint64_t window_start = find_first_retained_row(Series::kResults, retention.result_count);
+  if (window_start == range.first()) return window_start;
+  const auto get_time_ms = [this](uint64_t block_number) {
+    return read_message<pb::ResultBlock>(Series::kResults, block_number).results(0).timestamp_ms();
+  };
+  const int64_t oldest_protected_ms = get_time_ms(range.end() - 1) - kResultProtectionMs;
+  if (get_time_ms(window_start) < oldest_protected_ms) return window_start;
+
+  const std::set<std::string> dominant_principals = find_dominant_principals(retention.result_count);
+  const auto is_protected = [&](const pb::CommandResult& result) {
+    return result.timestamp_ms() >= oldest_protected_ms && !result.principal().starts_with('@') &&
+           !dominant_principals.contains(result.principal());
+  };
+  uint64_t block_number =
+      find_first_retained_row(Series::kResults, retention.result_count + retention.protected_result_count);
+  const uint64_t end_block = std::min(window_start, block_number + kMaxTrimmedBlockCount);
+  while (block_number < end_block &&
+         std::ranges::none_of(read_message<pb::ResultBlock>(Series::kResults, block_number).results(), is_protected)) {
+    ++block_number;
+  }
+  return block_number;
+}
+
 void History::trim_rows(const Retention& retention) {
-  const uint64_t first_block = find_first_retained_row(Series::kResults, retention.result_count);
+  const uint64_t first_block = find_first_retained_block(retention);
   uint64_t first_batch = find_first_retained_row(Series::kCommands, retention.command_bytes);
   if (first_block > get_range(Series::kResults).first()) {
     first_batch = std::max(first_batch, read_message<pb::ResultBlock>(Series::kResults, first_block).batch_numbers(0));

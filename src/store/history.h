@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "base/ids.h"
 #include "base/section.h"
 #include "protocol/local.pb.h"
@@ -18,6 +20,9 @@ struct Retention {
   uint64_t command_bytes = 2ULL << 30;  // An eighth of this is kept in addition for the reproducers of faults.
   uint64_t epoch_count = 2'500'000;
   uint64_t epoch_bytes = 2ULL << 30;
+  // The most results that are kept beyond `result_count`, so that one principal's flood displaces no recent result of
+  // another.
+  uint64_t protected_result_count = 20'000'000;
 };
 
 std::string make_request_key(std::string_view principal, std::string_view request_id);
@@ -62,6 +67,8 @@ class History {
   // Returns the last retained block that starts at or before `command_index`, or the first block if there is none.
   uint64_t find_block(CommandIndex command_index) const;
   uint64_t find_first_retained_row(Series series, uint64_t retained_weight) const;
+  std::set<std::string> find_dominant_principals(uint64_t result_count) const;
+  uint64_t find_first_retained_block(const Retention& retention) const;
   void add_reproducer(const pb::ResultBlock& block, pb::CommandResult& result) const;
   std::optional<uint64_t> seek_block(const pb::ReplicaRequest::ListResults& request, uint64_t block_number) const;
 

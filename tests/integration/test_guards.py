@@ -1,13 +1,14 @@
 """Ordinary mistakes, made with clustermapctl on a running cluster, lose no data and report no false success."""
 
 import base64
+import itertools
 import re
 
 import pytest
 
 from harness import wait_until
 from harness.clustermapctl import Clustermapctl
-from harness.subscribers import create_daemon, expect_event, grant_client, send_hello
+from harness.subscribers import create_daemon, encode_public_key, expect_event, grant_client, send_hello
 from harness.tokens import create_token
 
 ZERO_KEY = base64.b64encode(bytes(32)).decode()
@@ -90,6 +91,12 @@ def test_mistake_needs_force(filled_ctl, command, expected_text):
     filled_ctl.run_command(f"{command} --dry-run --force", 0, RETIREMENT)
 
 
+def test_unquoted_decimal_comma_creates_no_daemon(filled_ctl):
+    text = "id,host,rack,weight,device_class\n30,h,r,6,82\n"
+    assert "write 6.82" in filled_ctl.run_command("import -", 2, text).stderr
+    filled_ctl.run_command("daemon show 30", 7)
+
+
 def test_daemons_without_data_do_not_block_a_mark_out(filled_ctl):
     rows = "".join(f"{index},new{index},rack0,6.82\n" for index in range(100, 150))
     filled_ctl.run_command("import -", input_text="id,host,rack,weight\n" + rows)
@@ -130,6 +137,26 @@ def test_reader_cannot_add_a_result_by_cancelling(filled_ctl):
     token = create_token(filled_ctl.cluster, "dashboard", "reader")
     assert filled_ctl.cluster.members[0].send_request("POST", "/v1/commands/a/cancel", token=token).status == 403
     assert filled_ctl.get_json("command list --principal dashboard")["items"] == []
+
+
+def test_flood_of_cancellations_displaces_no_request_id_of_another_principal(create_cluster):
+    cluster = create_cluster(member_count=1, settings={"replica": {"retained_results": 20}})
+    (member,) = cluster.members
+    flood_token = create_token(cluster, "flood", "orchestrator")
+    public_key = encode_public_key(grant_client(cluster, "vm"))
+    grant = {"type": "client.grant", "name": "vm", "public_keys": [public_key], "pools": {}}
+    result = cluster.apply_command(grant, request_id="grant")
+    cluster.apply_command({"type": "client.revoke", "name": "vm"})
+    request_ids = itertools.count()
+
+    def cancel_until_trimmed():
+        for request_id in itertools.islice(request_ids, 100):
+            assert member.send_request("POST", f"/v1/commands/{request_id}/cancel", token=flood_token).status == 409
+        return member.get("/v1/commands?limit=1").json["items"][0]["log_index"] > 1
+
+    wait_until(cancel_until_trimmed, "the trimming of the bootstrap's result")
+    assert cluster.apply_command(grant, request_id="grant") == result
+    assert member.get("/v1/clients/vm").status == 404
 
 
 def test_range_with_the_source_address_of_a_daemon_needs_force(ctl):

@@ -47,7 +47,7 @@ NetChanges<Table> merge_changes(Changes changes, std::string_view prefix) {
 // One judgement. After an error, get_unsafe_change_index() tells which of `changes` it concerns.
 class NetEffect {
  public:
-  NetEffect(const HostRecords& records, Changes changes)
+  NetEffect(const Transaction& records, Changes changes)
       : records_(records), changes_(changes), daemons_(merge_changes<fb::Daemon>(changes, map::kDaemonPrefix)) {}
 
   Status check_safety() {
@@ -156,14 +156,20 @@ class NetEffect {
   Status check_vacated_domains() {
     // By the pool's device class and failure domain, the last change that emptied such a domain.
     std::map<std::pair<std::string_view, fb::FailureDomain>, size_t> vacancies;
+    // A search skips each index entry that the request has deleted, so it runs once for each domain and class.
+    std::set<std::tuple<fb::FailureDomain, std::string_view, std::string_view>> searched_domains;
     DomainCounter counter;
     for (const auto& [key, daemon] : daemons_) {
       if (daemon.previous == nullptr || !is_active(*daemon.previous)) continue;
+      RETURN_IF_ERROR(records_.check_work_limits());
       if (daemon.current != nullptr && is_active(*daemon.current) &&
           has_same_location(*daemon.previous, *daemon.current))
         continue;
       for (const fb::FailureDomain type : {fb::FailureDomain::Host, fb::FailureDomain::Rack}) {
         if (type == fb::FailureDomain::Host && daemon.current != nullptr && is_active(*daemon.current)) continue;
+        const auto* domain = type == fb::FailureDomain::Host ? daemon.previous->host() : daemon.previous->rack();
+        if (!searched_domains.emplace(type, map::to_view(domain), map::to_view(daemon.previous->device_class())).second)
+          continue;
         for (const std::string_view device_class :
              {map::to_view(daemon.previous->device_class()), std::string_view()}) {
           if (has_active_peer(*daemon.previous, type, device_class)) break;
@@ -173,6 +179,7 @@ class NetEffect {
     }
     if (vacancies.empty()) return {};
     return visit_decoded<fb::Pool>(records_, map::kPoolPrefix, [&](std::string_view, const fb::Pool& pool) -> Status {
+      RETURN_IF_ERROR(records_.check_work_limits());
       const auto vacancy = vacancies.find({map::to_view(pool.device_class()), pool.failure_domain()});
       if (vacancy == vacancies.end() || counter.count_domains(pool) >= pool.size()) return {};
       unsafe_change_index_ = vacancy->second;
@@ -180,7 +187,7 @@ class NetEffect {
     });
   }
 
-  const HostRecords& records_;
+  const Transaction& records_;
   Changes changes_;
   NetChanges<fb::Daemon> daemons_;
   std::optional<std::set<PoolId>> granted_pool_ids_;

@@ -81,6 +81,22 @@ TEST(FuelTest, MapOfTenTimesTheReferenceSize) {
   }
   EXPECT_EQ(admit_within_margin(map, make_pool_command("pool.delete", "pool-0")), "limit_exceeded");
 
+  const CommandFactory guarded_factories[] = {
+      [](uint32_t index) { return make_daemon_creation(50'000 + index, 50'000 + index, 0); },
+      [](uint32_t index) { return json{{"type", "daemon.mark_out"}, {"id", index}}; },
+      [](uint32_t index) { return json{{"type", "daemon.reweight"}, {"id", index}, {"weight", 8}}; },
+      [](uint32_t index) { return json{{"type", "daemon.reweight"}, {"id", index % 500}, {"weight", 0.01}}; },
+  };
+  for (const CommandFactory& make_element : guarded_factories) {
+    for (const uint32_t count : {1, 20, 1000}) {
+      json batch = generate_batch(count, make_element);
+      batch.erase("force");
+      const auto result = map.run_operation(pb::Invocation::ADMIT, make_command(batch.dump()));
+      std::cout << count << " FUEL " << result.fuel_used() << " " << result.fuel_limit() << "\n";
+      EXPECT_EQ(admit_within_margin(map, batch), "");
+    }
+  }
+
   EXPECT_EQ(apply_within_margin(map, R"({"type": "pool.update", "name": "pool-0", "new_name": "volumes"})"_json), "");
   for (const std::string& target : make_sample_queries()) {
     expect_fuel_margin(map.run_operation(pb::Invocation::QUERY, make_command(target)), target);
@@ -142,6 +158,16 @@ TEST(FuelTest, DaemonsWithTheLongestNamesInTheWidestOverrides) {
     if (pg != 0 && pg != 50 && pg != 4095) continue;
     for (const json& command : commands) admit_within_margin(map, command);
   }
+}
+
+TEST(FuelTest, VacatedDomainWithTheMostPools) {
+  SandboxedMap map(make_small_map());
+  const auto make_creation = [](uint32_t index) -> json {
+    return {{"type", "pool.create"}, {"name", std::to_string(index)}, {"pg_count", 1}, {"size", 1 + index % 10}};
+  };
+  ASSERT_EQ(apply_within_margin(map, generate_batch(module::kMaxPoolCount - 2, make_creation)), "");
+  ASSERT_EQ(apply_within_margin(map, {{"type", "daemon.mark_out"}, {"id", 0}}), "");
+  EXPECT_EQ(apply_within_margin(map, {{"type", "daemon.mark_out"}, {"id", 1}}), "");
 }
 
 TEST(FuelTest, TokensUpToTheirLimit) {

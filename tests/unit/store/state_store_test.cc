@@ -105,6 +105,23 @@ TEST(HistoryTest, TrimsBodiesBySizeAndResultsByCount) {
   EXPECT_TRUE(store->get_history().find_result(make_request_key("ann", "r51")));
 }
 
+TEST(HistoryTest, FloodDisplacesTheResultsOfOthersOnlyAfterAnHourOrAtTheLimit) {
+  TestStore store;
+  const auto append_flood = [&store](const Retention& retention) {
+    for (int block = 0; block < 10; ++block) store.append_block("flood", 10);
+    store->get_history().trim_rows(retention);
+    return store->get_history().list_results({}).results(0).command_index();
+  };
+  store.append_block("flood", 10);
+  store.append_block("ann", 1);
+  store.timestamp_ms += 3'600'000;
+  EXPECT_EQ(append_flood({.result_count = 20}), 11);
+  store.append_block("ann", 1);
+  store.timestamp_ms += 1;
+  EXPECT_EQ(append_flood({.result_count = 20}), 112);
+  EXPECT_EQ(append_flood({.result_count = 20, .protected_result_count = 100}), 293);
+}
+
 TEST(HistoryTest, TrimsEpochsByCountAndBySize) {
   TestStore store;
   for (char value = 'a'; value < 'k'; ++value) {

@@ -49,6 +49,7 @@ class TestStore {
       pb::CommandResult& result = *block.add_results();
       result.set_command_index(index);
       result.set_principal(principal);
+      result.set_timestamp_ms(timestamp_ms);
       result.set_request_id("r" + std::to_string(index));
       if (fault != nullptr) *result.mutable_error()->mutable_fault() = *fault;
       block.add_batch_numbers(state.first_unresolved_batch());
@@ -60,6 +61,8 @@ class TestStore {
     block.set_chain_hash(state.chain_hash());
     store_->get_history().append_results(block);
   }
+
+  int64_t timestamp_ms = 0;
 
  private:
   void open_store() {
