@@ -38,6 +38,17 @@ domains covers that, and a `host.move` that merges racks.
 The largest other weight and the spellings of names come from indexes, four entries for each daemon. A scan would read
 40,000 records for each reweight at 10 times the reference map.
 
+Fuel without `force` at 10 times the reference map, where a command may use 50 million:
+
+| Command | One | Batch of 1,000 |
+| --- | --: | --: |
+| `daemon.create` | 9,200 | 8.3 million |
+| `daemon.reweight` | 5,500 | 4.5 million |
+| `daemon.mark_out` | 5,100 | 14.4 million |
+
+The batch of `mark_out` first exceeded the limit. The guard searched each daemon's rack for an active one, and every search
+paid for skipping the index entries that the batch had deleted. It now searches each domain once.
+
 ## Source addresses
 
 A fence applies to the address that a relay observes, which the map did not know.

@@ -91,8 +91,6 @@ TEST(FuelTest, MapOfTenTimesTheReferenceSize) {
     for (const uint32_t count : {1, 20, 1000}) {
       json batch = generate_batch(count, make_element);
       batch.erase("force");
-      const auto result = map.run_operation(pb::Invocation::ADMIT, make_command(batch.dump()));
-      std::cout << count << " FUEL " << result.fuel_used() << " " << result.fuel_limit() << "\n";
       EXPECT_EQ(admit_within_margin(map, batch), "");
     }
   }
