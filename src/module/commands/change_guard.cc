@@ -152,36 +152,34 @@ class NetEffect {
     return check_up_ratio(records_);
   }
 
+  // Records whether the host or the rack that `daemon` has left is now empty for a pool.
+  void record_vacancies(const NetChange<fb::Daemon>& daemon, fb::FailureDomain type) {
+    const fb::Daemon& previous = *daemon.previous;
+    const std::string_view own_class = map::to_view(previous.device_class());
+    const std::string_view domain = map::to_view(type == fb::FailureDomain::Host ? previous.host() : previous.rack());
+    if (!searched_domains_.emplace(type, domain, own_class).second) return;
+    for (const std::string_view device_class : {own_class, std::string_view()}) {
+      if (has_active_peer(previous, type, device_class)) return;
+      vacancies_[{device_class, type}] = daemon.last_change_index;
+    }
+  }
+
   // Refuses to empty a failure domain of a pool that then has too few.
   Status check_vacated_domains() {
-    // By the pool's device class and failure domain, the last change that emptied such a domain.
-    std::map<std::pair<std::string_view, fb::FailureDomain>, size_t> vacancies;
-    // A search skips each index entry that the request has deleted, so it runs once for each domain and class.
-    std::set<std::tuple<fb::FailureDomain, std::string_view, std::string_view>> searched_domains;
-    DomainCounter counter;
     for (const auto& [key, daemon] : daemons_) {
       if (daemon.previous == nullptr || !is_active(*daemon.previous)) continue;
+      const bool stays_active = daemon.current != nullptr && is_active(*daemon.current);
+      if (stays_active && has_same_location(*daemon.previous, *daemon.current)) continue;
       RETURN_IF_ERROR(records_.check_work_limits());
-      if (daemon.current != nullptr && is_active(*daemon.current) &&
-          has_same_location(*daemon.previous, *daemon.current))
-        continue;
-      for (const fb::FailureDomain type : {fb::FailureDomain::Host, fb::FailureDomain::Rack}) {
-        if (type == fb::FailureDomain::Host && daemon.current != nullptr && is_active(*daemon.current)) continue;
-        const auto* domain = type == fb::FailureDomain::Host ? daemon.previous->host() : daemon.previous->rack();
-        if (!searched_domains.emplace(type, map::to_view(domain), map::to_view(daemon.previous->device_class())).second)
-          continue;
-        for (const std::string_view device_class :
-             {map::to_view(daemon.previous->device_class()), std::string_view()}) {
-          if (has_active_peer(*daemon.previous, type, device_class)) break;
-          vacancies[{device_class, type}] = daemon.last_change_index;
-        }
-      }
+      if (!stays_active) record_vacancies(daemon, fb::FailureDomain::Host);
+      record_vacancies(daemon, fb::FailureDomain::Rack);
     }
-    if (vacancies.empty()) return {};
+    if (vacancies_.empty()) return {};
+    DomainCounter counter;
     return visit_decoded<fb::Pool>(records_, map::kPoolPrefix, [&](std::string_view, const fb::Pool& pool) -> Status {
       RETURN_IF_ERROR(records_.check_work_limits());
-      const auto vacancy = vacancies.find({map::to_view(pool.device_class()), pool.failure_domain()});
-      if (vacancy == vacancies.end() || counter.count_domains(pool) >= pool.size()) return {};
+      const auto vacancy = vacancies_.find({map::to_view(pool.device_class()), pool.failure_domain()});
+      if (vacancy == vacancies_.end() || counter.count_domains(pool) >= pool.size()) return {};
       unsafe_change_index_ = vacancy->second;
       return make_unsafe_error("", describe_shortage(pool, counter.count_domains(pool)), " after this change");
     });
@@ -191,6 +189,10 @@ class NetEffect {
   Changes changes_;
   NetChanges<fb::Daemon> daemons_;
   std::optional<std::set<PoolId>> granted_pool_ids_;
+  // By a pool's device class and failure domain, a change that emptied such a domain.
+  std::map<std::pair<std::string_view, fb::FailureDomain>, size_t> vacancies_;
+  // A search skips each index entry that the request has deleted, so it runs once for each domain and class.
+  std::set<std::tuple<fb::FailureDomain, std::string_view, std::string_view>> searched_domains_;
   size_t unsafe_change_index_ = 0;
 };
 
