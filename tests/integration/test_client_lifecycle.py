@@ -1,6 +1,8 @@
 """libclustermap across pauses, forks, slow callbacks, and a daemon's boots and shutdowns."""
 
+import os
 import signal
+import threading
 import time
 
 import pytest
@@ -70,16 +72,20 @@ def test_overflowing_callback_skips_to_the_newest_epochs(cluster, open_client):
 
 def test_shutdown_waits_for_a_pending_automatic_boot(cluster, open_daemon):
     driver = open_daemon()
-    for _ in range(3):
-        driver.call_method("boot_daemon", addresses=ADDRESSES)
-        epoch = cluster.apply_command({"type": "daemon.mark_down", "id": 0, "force": True})["epoch"]
-        driver.call_method("wait_for_epoch", epoch=epoch)
-        cluster.apply_command({"type": "flag.set", "flag": "noup", "scope": "cluster"})
-        time.sleep(1.1)
-        cluster.apply_command({"type": "flag.unset", "flag": "noup", "scope": "cluster"})
-        driver.call_method("shut_down_daemon")
-        time.sleep(1.5)
-        assert not get_daemon(cluster)["up"]
+    driver.call_method("boot_daemon", addresses=ADDRESSES)
+    (controller_id,) = cluster.wait_for_leader().find_process_ids("controller")
+    os.kill(controller_id, signal.SIGSTOP)
+    epoch = cluster.apply_command({"type": "daemon.mark_down", "id": 0, "force": True})["epoch"]
+    driver.call_method("wait_for_epoch", epoch=epoch)
+    # The boot notice now waits for the controller.
+    time.sleep(1.5)
+    resumption = threading.Timer(0.5, os.kill, [controller_id, signal.SIGCONT])
+    resumption.start()
+    driver.call_method("shut_down_daemon")
+    driver.kill_and_wait()
+    resumption.join()
+    time.sleep(3)
+    assert not get_daemon(cluster)["up"]
 
 
 def test_daemon_learns_why_its_boot_is_blocked_and_who_took_its_id(cluster, open_daemon):
