@@ -1,16 +1,20 @@
 // Times the client library's snapshot load, per-epoch work and lookups, on the reference map and at 10 times its size.
 // It excludes the network and TLS. Times are process CPU time, so they include the cache's background snapshots.
 #include <fmt/core.h>
-#include <malloc.h>
+#include <unistd.h>
 
 #include <ctime>
+#include <fstream>
 #include <random>
+#include <thread>
 
 #include "base/encoding.h"
 #include "client/map_cache.h"
+#include "client/map_source.h"
 #include "client/past_maps.h"
 #include "temporary_directory.h"
 #include "unit/client/epoch_builder.h"
+#include "unit/records/store_support.h"
 
 namespace {
 
@@ -21,6 +25,13 @@ constexpr uint32_t kPoolCount = 16;
 // Enough for several cache snapshots at each scale.
 constexpr uint32_t kEpochCount = 50'000;
 constexpr uint32_t kLookupCount = 100'000;
+constexpr size_t kThreadCount = 8;
+
+int64_t get_resident_bytes() {
+  int64_t page_count = 0;
+  std::ifstream("/proc/self/statm") >> page_count >> page_count;
+  return page_count * sysconf(_SC_PAGESIZE);
+}
 
 class Benchmark {
  public:
@@ -43,16 +54,15 @@ class Benchmark {
 
   void run() {
     MapCache cache(directory_.get_path(), "boot");
+    run_agent(cache.load_epoch(kPublishedSections));
     ClusterMap map;
     PastMaps past_maps([](Epoch) {});
     past_maps.record_map(map);
-    initial_heap_bytes_ = mallinfo2().uordblks;
+    initial_resident_bytes_ = get_resident_bytes();
     measure_operation("load_snapshot", 1,
                       [&](uint32_t) { map = advance_map(map, cache.load_epoch(kPublishedSections)); });
     measure_operation("epoch_with_cache_and_locate", kEpochCount, [&](uint32_t index) {
-      auto epoch = std::make_shared<VerifiedEpoch>(VerifiedEpoch{map.get_state().contents});
-      epoch->delta.emplace().ParseFromString(deltas_[index]);
-      get_value_or_throw(apply_delta(epoch->state, *epoch->delta));
+      const VerifiedEpochPtr epoch = verify_next_epoch(map.get_state().contents, index);
       cache.store_epoch(*epoch);
       map = advance_map(map, epoch);
       past_maps.record_map(map);
@@ -74,6 +84,77 @@ class Benchmark {
   }
 
  private:
+  VerifiedEpochPtr verify_next_epoch(const EpochState& state, uint32_t index) const {
+    auto epoch = std::make_shared<VerifiedEpoch>(state);
+    epoch->delta.emplace().ParseFromString(deltas_[index]);
+    get_value_or_throw(apply_delta(epoch->state, *epoch->delta));
+    return epoch;
+  }
+
+  // An agent's work for each epoch, and that of a subscriber that is attached to it.
+  void run_agent(VerifiedEpochPtr epoch) {
+    initial_resident_bytes_ = get_resident_bytes();
+    ClusterMap map = advance_map({}, epoch);
+    StoreWriter writer;
+    MapSource source;
+    uint32_t delta_index = 0;
+    const auto publish_next_epoch = [&] {
+      epoch = verify_next_epoch(epoch->state, delta_index++);
+      map = advance_map(map, epoch);
+      return writer.publish_epoch(map.get_state().contents);
+    };
+    measure_operation("publish_snapshot", 1, [&](uint32_t) { writer.publish_epoch(map.get_state().contents); });
+    measure_operation("publish_epoch", kEpochCount - 1000, [&](uint32_t) { publish_next_epoch(); });
+    measure_operation("revoke_generation_and_publish", 2, [&](uint32_t) {
+      writer.revoke_generation();
+      publish_next_epoch();
+    });
+    measure_operation("attach_and_locate", 100, [&](uint32_t) {
+      source.attach_reader(test::open_reader(writer));
+      check_result(source.get_map().locate_object("pool1", "object").daemons.size() == 3);
+    });
+    compare_with_saved_map("attached", source, [&] {
+      if (publish_next_epoch()) source.attach_reader(test::open_reader(writer));
+    });
+    compare_with_saved_map("direct", source, [&] {
+      publish_next_epoch();
+      source.publish_map(map);
+    });
+  }
+
+  // Threads locate objects in a saved map and through get_map(), alternately, while 100 epochs per second arrive.
+  void compare_with_saved_map(std::string_view name, const MapSource& source,
+                              const std::function<void()>& publish_next_epoch) const {
+    const auto count_lookups = [&](const std::function<Location(const std::string&)>& locate_object) {
+      std::atomic<uint64_t> total_count = 0;
+      std::array<std::jthread, kThreadCount> threads;
+      for (std::jthread& thread : threads) {
+        thread = std::jthread([&](const std::stop_token& stop_token) {
+          uint64_t count = 0;
+          while (!stop_token.stop_requested()) check_result(locate_object(std::to_string(++count)).daemons.size() == 3);
+          total_count += count;
+        });
+      }
+      for (int count = 0; count < 50; ++count) {
+        publish_next_epoch();
+        std::this_thread::sleep_for(std::chrono::milliseconds(10));
+      }
+      for (std::jthread& thread : threads) thread.request_stop();
+      threads = {};
+      return static_cast<double>(total_count);
+    };
+    for (int round = 0; round < 3; ++round) {
+      publish_next_epoch();
+      const ClusterMap saved_map = source.get_map();
+      const double saved_count =
+          count_lookups([&](const auto& object) { return saved_map.locate_object("pool1", object); });
+      const double count =
+          count_lookups([&](const auto& object) { return source.get_map().locate_object("pool1", object); });
+      fmt::print("scale={} operation=get_map_and_locate({}) threads={} ratio_to_saved_map={:.2f}\n", scale_, name,
+                 kThreadCount, count / saved_count);
+    }
+  }
+
   static void check_result(bool is_correct) {
     if (!is_correct) throw std::runtime_error("an operation returned an unexpected result");
   }
@@ -82,8 +163,8 @@ class Benchmark {
     const std::clock_t start_time = std::clock();
     for (uint32_t index = 0; index < count; ++index) operation(index);
     const double mean_us = static_cast<double>(std::clock() - start_time) * 1e6 / CLOCKS_PER_SEC / count;
-    fmt::print("scale={} operation={} mean_us={:.2f} heap_mib={}\n", scale_, name, mean_us,
-               (mallinfo2().uordblks - initial_heap_bytes_) >> 20);
+    fmt::print("scale={} operation={} mean_us={:.2f} resident_mib={}\n", scale_, name, mean_us,
+               (get_resident_bytes() - initial_resident_bytes_) >> 20);
   }
 
   uint32_t draw_index(uint64_t reference_count) { return random_() % (reference_count * scale_); }
@@ -118,7 +199,7 @@ class Benchmark {
   std::mt19937 random_{1};
   test::TemporaryDirectory directory_;
   std::vector<std::string> deltas_;
-  size_t initial_heap_bytes_ = 0;
+  int64_t initial_resident_bytes_ = 0;
 };
 
 }  // namespace

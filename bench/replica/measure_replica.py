@@ -1,4 +1,4 @@
-"""Measures five replicas on this machine: commit latency, throughput, restart time, and a soak past retention."""
+"""Measures five replicas on this machine: commit latency, throughput, restart time, memory, and a soak."""
 
 import argparse
 import contextlib
@@ -87,6 +87,26 @@ def measure_restart(cluster: Cluster) -> Iterator[Figures]:
         yield figures | {"empty_disk_recovery_s": time.monotonic() - start_time}
 
 
+def get_memory_gib(cluster: Cluster) -> float:
+    """Returns the proportional set size of all members, which counts each shared page once."""
+    byte_count = 0
+    for member in cluster.members:
+        for process_id in member.find_process_ids():
+            with contextlib.suppress(psutil.NoSuchProcess):
+                byte_count += psutil.Process(process_id).memory_full_info().pss
+    return byte_count / 2**30
+
+
+def measure_large_map(cluster: Cluster) -> Iterator[Figures]:
+    """Uses 10 times the reference map. Memory is measured after 10 s of the reference workload's commands."""
+    command = [BINARY_DIRECTORY / "clustermap-sim", "--config", cluster.client_config_file, "--load-only"]
+    command += ["--daemons", "4000", "--clients", "60000", "--map-scale", "10", "--duration", "10"]
+    while True:
+        subprocess.run(list(map(str, command)), check=True, stdout=subprocess.DEVNULL)
+        memory_gib = get_memory_gib(cluster)
+        yield {"memory_gib": memory_gib, "first_write_s": time_first_write(cluster, len(cluster.members))}
+
+
 def get_resident_bytes(process_id: int) -> int:
     try:
         return int(psutil.Process(process_id).memory_info().rss)
@@ -122,6 +142,7 @@ SCENARIOS: dict[str, Callable[[Cluster], Iterator[Figures]]] = {
     "burst": measure_burst,
     "throughput": measure_throughput,
     "restart": measure_restart,
+    "large-map": measure_large_map,
     "soak": measure_soak,
 }
 
@@ -133,7 +154,9 @@ def main() -> None:
     parser.add_argument("--setting", action="append", default=[], metavar="NAME=VALUE", help="a setting of [replica]")
     arguments = parser.parse_args()
     replica_settings = {name: int(value) for name, value in (setting.split("=") for setting in arguments.setting)}
-    settings = {"replica": replica_settings, "relay": {"process_count": 1}}
+    settings = {"replica": replica_settings}
+    if arguments.scenario != "large-map":
+        settings["relay"] = {"process_count": 1}
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with tempfile.TemporaryDirectory() as directory:
         with Cluster(Path(directory), "clustermapd-faults", settings=settings) as cluster:
