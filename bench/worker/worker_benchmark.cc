@@ -48,7 +48,8 @@ class ApplyDriver {
 
   void finish_command(pb::InvocationResult::Verdict verdict, const Writes& writes) {
     if (verdict != expected_verdict_) throw std::runtime_error("unexpected verdict " + std::to_string(verdict));
-    worker_.install_writes(++installed_index_, writes);
+    apply_writes(map_.records, writes);
+    worker_.refresh_records(++installed_index_);
     send_next_command();
     if (--unanswered_count_ == 0) loop_.stop();
   }

@@ -24,9 +24,6 @@ class RelativeSpan {
   size_t size() const { return size_; }
   const T* begin() const { return data(); }
   const T* end() const { return data() + size_; }
-  explicit operator bool() const { return size_ > 0; }
-  const RelativeSpan& operator*() const { return *this; }
-  const RelativeSpan* operator->() const { return this; }
 
  private:
   void assign(std::span<const T> elements) {

@@ -11,7 +11,7 @@
 namespace clustermap::gateway {
 
 // `result` is null if no worker answered in time. `state` has the epoch and the hash of what the module read, but no
-// records: a copy of them would make each update copy the tree nodes that it changes.
+// records: they would keep a replaced generation of the store in memory.
 using ResultHandler =
     std::function<void(pb::Invocation& invocation, const pb::InvocationResult* result, const EpochState& state)>;
 

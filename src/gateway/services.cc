@@ -30,8 +30,7 @@ ReplicaClient::Handlers make_replica_handlers(Services& services) {
   };
   handlers.on_update = [&services](const pb::StateUpdate& update) {
     services.change_limiter.record_epoch(update.delta().writes_size(), net::Clock::now());
-    services.workers.install_writes(update.delta().writes());
-    services.workers.install_writes(update.system_writes());
+    services.workers.refresh_records();
     services.epoch_waiters.notify_waiters(services.replica.get_state().epoch);
   };
   handlers.on_status = [&services] { services.quorum_gate.handle_status(); };

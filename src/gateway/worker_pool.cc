@@ -50,9 +50,8 @@ void WorkerPool::invoke(pb::Invocation invocation, ResultHandler on_result) {
   schedule_dispatch();
 }
 
-void WorkerPool::install_writes(const Writes& writes) {
-  if (writes.empty()) return;
-  for (Worker& worker : workers_) worker.client->install_writes(0, writes);
+void WorkerPool::refresh_records() {
+  for (Worker& worker : workers_) worker.client->refresh_records(0);
 }
 
 void WorkerPool::reload_records() {

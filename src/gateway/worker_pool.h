@@ -11,16 +11,16 @@ namespace clustermap::gateway {
 // Returns the hash of the module that runs against `state`.
 std::string get_active_module(const EpochState& state);
 
-// Runs invocations on worker processes that follow the gateway's copy of the records, in the order of a FairQueue.
+// Runs invocations on worker processes that map the gateway's records, in the order of a FairQueue.
 class WorkerPool {
  public:
-  // `state` must outlive the pool, and each change to it must be reported by install_writes() or reload_records().
+  // `state` must outlive the pool, and each change to it must be reported by refresh_records() or reload_records().
   WorkerPool(net::EventLoop& loop, const std::filesystem::path& module_directory, size_t worker_count,
              const EpochState& state);
 
   // `on_result` runs from the event loop, exactly once.
   void invoke(pb::Invocation invocation, ResultHandler on_result);
-  void install_writes(const Writes& writes);
+  void refresh_records();
   void reload_records();
 
   size_t get_queued_count() const { return queue_.get_queued_count(); }

@@ -46,9 +46,8 @@ uint64_t estimate_score_count(const map::Topology& topology, const fb::Pool& poo
   uint64_t ranking_count = 0;
   uint64_t max_daemon_count = 0;
   for (const auto& bucket : topology.get_buckets()) {
-    if (!bucket) continue;
-    for (const auto& host : *bucket) {
-      const uint64_t daemon_count = host.daemons->size();
+    for (const auto& host : bucket) {
+      const uint64_t daemon_count = host.daemons.size();
       ranking_count += host.in_count == daemon_count ? 1 : daemon_count;
       max_daemon_count = std::max(max_daemon_count, daemon_count);
     }

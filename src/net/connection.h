@@ -10,6 +10,7 @@
 #include "net/endpoint.h"
 #include "net/event_loop.h"
 #include "net/tls_context.h"
+#include "os/descriptors.h"
 
 namespace clustermap::net {
 
@@ -30,6 +31,10 @@ class Connection {
   // The queue is unbounded: the caller limits it with get_queued_bytes().
   virtual void send_message(const google::protobuf::MessageLite& message) = 0;
   virtual size_t get_queued_bytes() const = 0;
+  // Duplicates of `descriptors` arrive before the end of the next frame. Only for a Unix socket.
+  virtual void send_descriptors(std::span<const int> descriptors) = 0;
+  // Returns up to `count` received descriptors, oldest first. Only a connection from connect_unix() receives any.
+  virtual std::vector<UniqueDescriptor> take_descriptors(size_t count) = 0;
   // A larger incoming frame closes the connection. The limit is kMaxFrameBytes at first, and applies from the next
   // frame.
   virtual void set_max_frame_bytes(size_t max_payload_bytes) = 0;

@@ -9,21 +9,13 @@
 #include <sys/un.h>
 #include <unistd.h>
 
-#include <cstring>
-
 #include "os/files.h"
 
 namespace clustermap::net {
 namespace {
 
-// The kernel's limit for one message.
-constexpr size_t kMaxDescriptorCount = 253;
 // Bounds the work for one peer before the others are served.
 constexpr size_t kReadBytes = 16 << 10;
-
-struct DescriptorBuffer {
-  alignas(cmsghdr) char bytes[CMSG_SPACE(kMaxDescriptorCount * sizeof(int))];
-};
 
 // A path through /proc refers to exactly the opened file, and is short enough for an address.
 sockaddr_un make_address(const os::File& file, std::string_view suffix) {
@@ -78,14 +70,6 @@ bool LocalSocket::try_send_message(const google::protobuf::MessageLite& message,
   return true;
 }
 
-std::vector<UniqueDescriptor> LocalSocket::take_descriptors(size_t count) {
-  std::vector<UniqueDescriptor> descriptors;
-  for (; descriptors.size() < count && !received_descriptors_.empty(); received_descriptors_.pop_front()) {
-    descriptors.push_back(std::move(received_descriptors_.front()));
-  }
-  return descriptors;
-}
-
 bool LocalSocket::has_input() const { return has_events(descriptor_, POLLIN); }
 
 bool LocalSocket::is_peer_closed() const { return has_events(descriptor_, POLLRDHUP); }
@@ -110,24 +94,11 @@ void LocalSocket::handle_events() {
 
 Status LocalSocket::receive_frames() {
   char buffer[kReadBytes];
-  DescriptorBuffer control;
-  iovec data{buffer, sizeof buffer};
-  msghdr header{.msg_iov = &data, .msg_iovlen = 1};
-  if (accepts_descriptors_) {
-    header.msg_control = control.bytes;
-    header.msg_controllen = sizeof control.bytes;
-  }
-  const ssize_t size = recvmsg(descriptor_.get(), &header, MSG_CMSG_CLOEXEC);
+  const ssize_t size = accepts_descriptors_ ? received_descriptors_.receive_bytes(descriptor_.get(), buffer)
+                                            : recv(descriptor_.get(), buffer, sizeof buffer, 0);
   if (size < 0 && errno == EAGAIN) return {};
   if (size <= 0) return Error{ErrorCode::kConnectionClosed, "the connection was closed"};
-  for (cmsghdr* entry = CMSG_FIRSTHDR(&header); entry != nullptr; entry = CMSG_NXTHDR(&header, entry)) {
-    for (size_t offset = 0; offset < entry->cmsg_len - CMSG_LEN(0); offset += sizeof(int)) {
-      int descriptor = -1;
-      std::memcpy(&descriptor, CMSG_DATA(entry) + offset, sizeof descriptor);
-      received_descriptors_.emplace_back(descriptor);
-    }
-  }
-  if (received_descriptors_.size() > kMaxDescriptorCount) {
+  if (received_descriptors_.get_count() > kMaxPassedDescriptorCount) {
     return Error{ErrorCode::kMalformed, "the peer sent descriptors that no frame announces"};
   }
   for (std::string_view input(buffer, size);;) {
@@ -140,23 +111,7 @@ Status LocalSocket::receive_frames() {
 
 // After an error it discards `bytes`; the frames that the peer has already sent are read before the close is reported.
 size_t LocalSocket::send_bytes(std::string_view bytes, std::span<const int> descriptors) const {
-  DescriptorBuffer control;
-  iovec data{const_cast<char*>(bytes.data()), bytes.size()};
-  msghdr header{.msg_iov = &data, .msg_iovlen = 1};
-  if (!descriptors.empty()) {
-    if (descriptors.size() > kMaxDescriptorCount) {
-      throw std::length_error(fmt::format("a frame cannot carry {} descriptors", descriptors.size()));
-    }
-    control = {};
-    header.msg_control = control.bytes;
-    header.msg_controllen = CMSG_SPACE(descriptors.size_bytes());
-    cmsghdr* entry = CMSG_FIRSTHDR(&header);
-    entry->cmsg_len = CMSG_LEN(descriptors.size_bytes());
-    entry->cmsg_level = SOL_SOCKET;
-    entry->cmsg_type = SCM_RIGHTS;
-    std::memcpy(CMSG_DATA(entry), descriptors.data(), descriptors.size_bytes());
-  }
-  const ssize_t size = sendmsg(descriptor_.get(), &header, MSG_NOSIGNAL);
+  const ssize_t size = clustermap::send_bytes(descriptor_.get(), bytes, descriptors);
   if (size >= 0) return size;
   if (errno == EAGAIN) return 0;
   shut_down();

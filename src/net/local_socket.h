@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <filesystem>
 #include <span>
 #include <vector>
@@ -38,7 +37,7 @@ class LocalSocket {
   // than the rest of one frame.
   bool try_send_message(const google::protobuf::MessageLite& message, std::span<const int> descriptors = {});
   // Returns up to `count` of the received descriptors, oldest first.
-  std::vector<UniqueDescriptor> take_descriptors(size_t count);
+  std::vector<UniqueDescriptor> take_descriptors(size_t count) { return received_descriptors_.take_descriptors(count); }
   bool has_input() const;
   bool is_peer_closed() const;
   // Unlike destruction, it also ends the connection if a child of fork() has the descriptor.
@@ -58,7 +57,7 @@ class LocalSocket {
   FrameDecoder decoder_;
   std::string output_;
   size_t output_offset_ = 0;
-  std::deque<UniqueDescriptor> received_descriptors_;
+  DescriptorQueue received_descriptors_;
 };
 
 struct LocalConnection {

@@ -34,6 +34,11 @@ class FrameStream : public std::enable_shared_from_this<FrameStream<Socket>> {
     error = socket_.lowest_layer().close(error);
   }
 
+  virtual void send_descriptors(std::span<const int>) {
+    throw std::logic_error("only a Unix socket passes descriptors");
+  }
+  virtual std::vector<UniqueDescriptor> take_descriptors(size_t) { return {}; }
+
   size_t get_queued_bytes() const { return queued_output_.size() + active_output_.size(); }
   const PeerIdentity& get_peer() const { return peer_; }
   FrameDecoder& get_decoder() { return decoder_; }
@@ -126,6 +131,8 @@ class StreamConnection final : public Connection {
   void start(Handlers handlers) override { stream_->start_stream(std::move(handlers)); }
   void send_message(const google::protobuf::MessageLite& message) override { stream_->send_message(message); }
   size_t get_queued_bytes() const override { return stream_->get_queued_bytes(); }
+  void send_descriptors(std::span<const int> descriptors) override { stream_->send_descriptors(descriptors); }
+  std::vector<UniqueDescriptor> take_descriptors(size_t count) override { return stream_->take_descriptors(count); }
   void set_max_frame_bytes(size_t size) override { stream_->get_decoder().set_max_payload_bytes(size); }
   const PeerIdentity& get_peer() const override { return stream_->get_peer(); }
 

@@ -4,6 +4,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/local/stream_protocol.hpp>
 
+#include "net/descriptor_socket.h"
 #include "net/stream_connection.h"
 
 namespace clustermap::net {
@@ -27,16 +28,22 @@ class SocketAddress {
   Protocol::endpoint endpoint_;
 };
 
-class UnixStream final : public FrameStream<Protocol::socket> {
+class UnixStream final : public FrameStream<DescriptorSocket> {
  public:
   // An empty `path` means that `socket` is connected.
   UnixStream(Protocol::socket socket, std::filesystem::path path)
-      : FrameStream(std::move(socket)), path_(std::move(path)) {}
+      : FrameStream({std::move(socket), /*accepts_descriptors=*/!path.empty()}), path_(std::move(path)) {}
+
+  void send_descriptors(std::span<const int> descriptors) override { get_socket().queue_descriptors(descriptors); }
+  std::vector<UniqueDescriptor> take_descriptors(size_t count) override {
+    return get_socket().get_received_descriptors().take_descriptors(count);
+  }
 
  private:
   void open_socket() override {
     if (path_.empty()) return finish_opening({});
-    get_socket().async_connect(SocketAddress(path_).get_endpoint(), make_handler([this] { finish_opening({}); }));
+    get_socket().lowest_layer().async_connect(SocketAddress(path_).get_endpoint(),
+                                              make_handler([this] { finish_opening({}); }));
   }
 
   std::filesystem::path path_;

@@ -1,6 +1,5 @@
 #include "records/segment.h"
 
-#include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/random.h>
 #include <unistd.h>
@@ -48,9 +47,8 @@ Segment::Segment(size_t capacity, uint64_t id, std::span<const uint64_t> starts,
     check_memory_file(descriptor, capacity_);
     char* address = map_memory(get_base() + start, capacity_ - start, PROT_READ, MAP_SHARED, descriptor, start);
     if (!memory_) memory_ = Mapping(address, {capacity_});
-    if (!keeps_descriptors) continue;
-    const int duplicate = check_system_call(fcntl(descriptor, F_DUPFD_CLOEXEC, 0), "F_DUPFD_CLOEXEC");
-    extents_.push_back({start, std::make_shared<UniqueDescriptor>(duplicate)});
+    if (keeps_descriptors)
+      extents_.push_back({start, std::make_shared<UniqueDescriptor>(duplicate_descriptor(descriptor))});
   }
 }
 

@@ -101,7 +101,7 @@ void Executor::handle_worker_loss(bool is_fault) {
 void Executor::handle_installation(const Installation& installation) {
   if (installation.entry.executions().empty()) return;
   const CommandIndex installed_index = sequencer_.get_installed_index();
-  host_.install_writes(installed_index, installation.write_set.writes());
+  host_.refresh_records(installed_index);
   worker_fault_counts_.erase(worker_fault_counts_.begin(), worker_fault_counts_.upper_bound(installed_index));
 
   CommandIndex index = installation.entry.first_command_index();
@@ -133,7 +133,7 @@ void Executor::handle_installation(const Installation& installation) {
   add_results_without_worker();
 }
 
-// The worker's copy of the records may be what is wrong, so it is replaced too.
+// The zygote's memory may be what is wrong, so it is replaced too.
 void Executor::handle_divergence(CommandIndex index) {
   spdlog::error("result_diverged command_index={}", index);
   ++divergence_count_;

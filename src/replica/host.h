@@ -24,7 +24,7 @@ class Host {
 
   // These have the contracts of the WorkerClient methods of the same names.
   virtual void invoke(pb::Invocation invocation) = 0;
-  virtual void install_writes(CommandIndex command_index, const Writes& writes) = 0;
+  virtual void refresh_records(CommandIndex command_index) = 0;
   virtual void discard_speculative_writes() = 0;
   virtual void reload_records() = 0;
   virtual void restart_executor() { reload_records(); }

@@ -45,6 +45,8 @@ ReplicaClient::ReplicaClient(net::EventLoop& loop, const NodeConfig& config, pb:
       liveness_timer_(loop),
       barrier_timer_(loop),
       snapshot_decoder_(sections),
+      // The gateway passes the records on to its workers.
+      shared_epoch_decoder_(sections, /*keeps_descriptors=*/role == pb::ROLE_GATEWAY),
       state_{.sections = sections} {
   if (config.member_id == 0) {
     tls_context_.emplace(config.tls, net::TlsContext::Mode::kVerifyPeer);
@@ -140,10 +142,12 @@ void ReplicaClient::connect_to_replica() {
   connection_->send_message(make_hello(config_.cluster_id, role_));
   if (sections_ == 0) return;
   lagging_state_.reset();
+  next_shared_state_.reset();
   pb::ReplicaRequest request;
   request.mutable_subscribe()->set_sections(sections_);
   request.mutable_subscribe()->set_epoch(state_.epoch);
   request.mutable_subscribe()->set_hash(state_.hash);
+  request.mutable_subscribe()->set_maps_store(!tls_context_);
   connection_->send_message(request);
 }
 
@@ -178,6 +182,8 @@ Status ReplicaClient::handle_event(pb::ReplicaEvent& event) {
   Status status;
   if (event.has_status()) handle_status(*event.mutable_status());
   if (event.has_snapshot_chunk()) status = handle_snapshot_chunk(event.snapshot_chunk());
+  if (event.has_shared_snapshot()) status = handle_shared_epoch(event.shared_snapshot(), /*is_snapshot=*/true);
+  if (event.has_shared_update()) status = handle_shared_epoch(event.shared_update(), /*is_snapshot=*/false);
   if (event.has_update()) status = handle_update(event.update());
   if (event.has_routed_message()) handlers_.on_routed_message(event.routed_message());
   if (std::exchange(was_stale_, is_stale()) != was_stale_ || event.has_status()) handlers_.on_status();
@@ -203,19 +209,39 @@ Status ReplicaClient::handle_snapshot_chunk(const pb::SnapshotChunk& chunk) {
   stale_tick_count_ = 0;
   auto snapshot = snapshot_decoder_.add_chunk(chunk);
   if (!snapshot) return snapshot.error();
-  if (!*snapshot) return {};
-  lagging_state_ = *std::move(snapshot);
+  if (*snapshot) handle_snapshot(std::move(**snapshot));
+  return {};
+}
+
+Status ReplicaClient::handle_shared_epoch(const pb::SharedEpoch& message, bool is_snapshot) {
+  auto state = shared_epoch_decoder_.open_epoch(message, connection_->take_descriptors(message.descriptor_count()));
+  if (!state) return state.error();
+  if (!is_snapshot) {
+    next_shared_state_ = *std::move(state);
+  } else if (state->hash == state_.hash && !lagging_state_ && (sections_ & ~kPublishedSections) == 0) {
+    // The records are equal, and this releases a private copy or the memory of the replica's previous process.
+    state_ = *std::move(state);
+    is_state_verified_ = true;
+  } else {
+    handle_snapshot(*std::move(state));
+  }
+  return {};
+}
+
+void ReplicaClient::handle_snapshot(EpochState snapshot) {
+  lagging_state_ = std::move(snapshot);
   is_state_verified_ = false;
   adopt_state_if_caught_up();
-  return {};
 }
 
 Status ReplicaClient::handle_update(const pb::StateUpdate& update) {
   EpochState& state = lagging_state_ ? *lagging_state_ : state_;
-  if (update.has_delta()) {
-    if (Status status = apply_delta(state, update.delta()); !status) return status;
+  if (next_shared_state_) {
+    state = *std::exchange(next_shared_state_, std::nullopt);
+  } else {
+    if (Status status = update.has_delta() ? apply_delta(state, update.delta()) : Status(); !status) return status;
+    apply_writes(state.records, update.system_writes());
   }
-  apply_writes(state.records, update.system_writes());
   if (lagging_state_) {
     adopt_state_if_caught_up();
   } else {

@@ -10,12 +10,13 @@
 #include "net/connection.h"
 #include "protocol/epoch_codec.h"
 #include "protocol/local.pb.h"
+#include "protocol/shared_epoch_codec.h"
 
 namespace clustermap {
 
-// A role's connection to a replica, with a verified copy of the sealed records, whose epoch never decreases.
-// A member's role uses its own replica. A relay on a machine of its own uses any member, and moves to another when
-// that member is silent or stale. Reconnects indefinitely. Handlers run only from the event loop.
+// A role's connection to a replica, with the sealed records, whose epoch never decreases. A member's role maps them
+// from its own replica. A relay on a machine of its own keeps a verified copy from any member, and moves to another
+// when that member is silent or stale. Reconnects indefinitely. Handlers run only from the event loop.
 class ReplicaClient {
  public:
   struct Handlers {
@@ -70,6 +71,8 @@ class ReplicaClient {
   Status handle_event(pb::ReplicaEvent& event);
   void handle_status(pb::ReplicaStatus& status);
   Status handle_snapshot_chunk(const pb::SnapshotChunk& chunk);
+  Status handle_shared_epoch(const pb::SharedEpoch& message, bool is_snapshot);
+  void handle_snapshot(EpochState snapshot);
   Status handle_update(const pb::StateUpdate& update);
   void adopt_state_if_caught_up();
   void check_liveness();
@@ -100,6 +103,8 @@ class ReplicaClient {
   std::string last_disconnect_reason_;
 
   SnapshotDecoder snapshot_decoder_;
+  SharedEpochDecoder shared_epoch_decoder_;
+  std::optional<EpochState> next_shared_state_;  // The result of the next update.
   EpochState state_;
   // Follows the connected replica for as long as that is behind state_.
   std::optional<EpochState> lagging_state_;

@@ -1,5 +1,6 @@
 #include "sandbox/confinement.h"
 
+#include <fcntl.h>
 #include <seccomp.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
@@ -14,17 +15,30 @@
 namespace clustermap::sandbox {
 namespace {
 
-constexpr rlim_t kMaxDescriptorCount = 64;
+constexpr rlim_t kMaxDescriptorCount = 256;
 
-constexpr int kExecutorCalls[] = {
-    SCMP_SYS(read),           SCMP_SYS(write),          SCMP_SYS(close),        SCMP_SYS(brk),
-    SCMP_SYS(munmap),         SCMP_SYS(mremap),         SCMP_SYS(madvise),      SCMP_SYS(futex),
-    SCMP_SYS(rt_sigaction),   SCMP_SYS(rt_sigprocmask), SCMP_SYS(rt_sigreturn), SCMP_SYS(sigaltstack),
-    SCMP_SYS(getpid),         SCMP_SYS(gettid),         SCMP_SYS(exit_group),   SCMP_SYS(clock_gettime),
-    SCMP_SYS(restart_syscall)};
-constexpr int kAdditionalZygoteCalls[] = {SCMP_SYS(recvmsg), SCMP_SYS(clone),       SCMP_SYS(set_robust_list),
-                                          SCMP_SYS(kill),    SCMP_SYS(wait4),       SCMP_SYS(prctl),
-                                          SCMP_SYS(getppid), SCMP_SYS(close_range), SCMP_SYS(seccomp)};
+constexpr int kExecutorCalls[] = {SCMP_SYS(read),
+                                  SCMP_SYS(write),
+                                  SCMP_SYS(close),
+                                  SCMP_SYS(brk),
+                                  SCMP_SYS(munmap),
+                                  SCMP_SYS(mremap),
+                                  SCMP_SYS(madvise),
+                                  SCMP_SYS(futex),
+                                  SCMP_SYS(rt_sigaction),
+                                  SCMP_SYS(rt_sigprocmask),
+                                  SCMP_SYS(rt_sigreturn),
+                                  SCMP_SYS(sigaltstack),
+                                  SCMP_SYS(getpid),
+                                  SCMP_SYS(gettid),
+                                  SCMP_SYS(exit_group),
+                                  SCMP_SYS(clock_gettime),
+                                  SCMP_SYS(restart_syscall),
+                                  SCMP_SYS(recvmsg),
+                                  SCMP_SYS(lseek)};
+constexpr int kAdditionalZygoteCalls[] = {SCMP_SYS(clone),       SCMP_SYS(set_robust_list), SCMP_SYS(kill),
+                                          SCMP_SYS(wait4),       SCMP_SYS(prctl),           SCMP_SYS(getppid),
+                                          SCMP_SYS(close_range), SCMP_SYS(seccomp)};
 
 void check_seccomp_result(int result) {
   if (result < 0) throw std::system_error(-result, std::generic_category(), "cannot install the seccomp filter");
@@ -39,6 +53,8 @@ void install_filter(std::span<const int> additional_calls) {
   for (const int call : {SCMP_SYS(mmap), SCMP_SYS(mprotect)}) {
     check_seccomp_result(seccomp_rule_add_array(filter.get(), SCMP_ACT_ALLOW, call, 1, &is_not_executable));
   }
+  const scmp_arg_cmp gets_seals{.arg = 1, .op = SCMP_CMP_EQ, .datum_a = F_GET_SEALS, .datum_b = 0};
+  check_seccomp_result(seccomp_rule_add_array(filter.get(), SCMP_ACT_ALLOW, SCMP_SYS(fcntl), 1, &gets_seals));
   check_seccomp_result(seccomp_load(filter.get()));
 }
 

@@ -9,6 +9,7 @@
 #include "os/descriptors.h"
 #include "os/system_call.h"
 #include "protocol/framing.h"
+#include "protocol/shared_epoch_codec.h"
 #include "sandbox/confinement.h"
 #include "sandbox/request_reader.h"
 
@@ -79,7 +80,7 @@ pb::InvocationResult run_invocation(Invoker& invoker, SpeculativeRecords& record
 
 }  // namespace
 
-void run_executor(int descriptor, Invoker& invoker, SpeculativeRecords& records) {
+void run_executor(int descriptor, Invoker& invoker) {
   output.descriptor = descriptor;
   close_range(STDERR_FILENO + 1, descriptor - 1, 0);
   close_range(descriptor + 1, ~0U, 0);
@@ -90,6 +91,8 @@ void run_executor(int descriptor, Invoker& invoker, SpeculativeRecords& records)
   event.set_process_id(getpid());
   append_frame(output.frames, event);
   RequestReader reader(descriptor);
+  SharedEpochDecoder decoder(kAllSections, /*keeps_descriptors=*/false);
+  SpeculativeRecords records;
   std::chrono::steady_clock::time_point flush_deadline;
   while (true) {
     if (!reader.has_request() || std::chrono::steady_clock::now() >= flush_deadline) flush_output();
@@ -100,7 +103,10 @@ void run_executor(int descriptor, Invoker& invoker, SpeculativeRecords& records)
       event.set_is_interpreting(invoker.is_interpreting());
       append_frame(output.frames, event);
     } else if (request.has_install()) {
-      records.install_writes(request.install().command_index(), request.install().writes());
+      const pb::SharedEpoch& shared = request.install().records();
+      auto state = decoder.open_epoch(shared, reader.take_descriptors(shared.descriptor_count()));
+      if (!state) _exit(1);
+      records.install_records(request.install().command_index(), std::move(state->records));
     } else {
       records.discard_speculative_writes();
     }

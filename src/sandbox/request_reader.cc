@@ -2,7 +2,6 @@
 
 #include <unistd.h>
 
-#include <cerrno>
 #include <stdexcept>
 #include <utility>
 
@@ -31,7 +30,7 @@ const pb::WorkerRequest& RequestReader::read_request() {
 
 void RequestReader::fill_buffer() {
   buffer_.resize(kReadBytes);
-  const ssize_t size = TEMP_FAILURE_RETRY(read(descriptor_, buffer_.data(), buffer_.size()));
+  const ssize_t size = received_descriptors_.receive_bytes(descriptor_, buffer_);
   if (size <= 0) _exit(0);
   unread_ = {buffer_.data(), static_cast<size_t>(size)};
 }

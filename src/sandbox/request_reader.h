@@ -3,6 +3,7 @@
 #include <string>
 #include <string_view>
 
+#include "os/descriptors.h"
 #include "protocol/frame_decoder.h"
 #include "protocol/worker.pb.h"
 
@@ -17,11 +18,13 @@ class RequestReader {
   bool has_request();
   // The result is valid until the next call. Exits the process when the owner closes the socket.
   const pb::WorkerRequest& read_request();
+  std::vector<UniqueDescriptor> take_descriptors(size_t count) { return received_descriptors_.take_descriptors(count); }
 
  private:
   void fill_buffer();
 
   int descriptor_;
+  DescriptorQueue received_descriptors_;
   std::string buffer_;
   std::string_view unread_;  // Within `buffer_`.
   FrameDecoder decoder_{kMaxFrameBytes};

@@ -2,13 +2,6 @@
 
 namespace clustermap::sandbox {
 
-SpeculativeRecords::SpeculativeRecords(const RecordSet& committed) {
-  committed.scan_records({}, {}, [this](std::string_view key, std::string_view value) {
-    committed_.put_record(key, value);
-    return true;
-  });
-}
-
 std::optional<std::string_view> SpeculativeRecords::find_record(std::string_view key) const {
   return speculative_.find_record(committed_, key);
 }
@@ -16,6 +9,11 @@ std::optional<std::string_view> SpeculativeRecords::find_record(std::string_view
 std::optional<std::string_view> SpeculativeRecords::seek_key(std::string_view prefix, std::string_view key) const {
   return speculative_.skip_tombstones([this](std::string_view bound) { return committed_.seek_key(bound); }, prefix,
                                       key);
+}
+
+MapSize SpeculativeRecords::get_size() const {
+  if (!written_keys_.empty()) return speculative_size_;
+  return {static_cast<int64_t>(committed_.get_record_count()), static_cast<int64_t>(committed_.get_byte_count())};
 }
 
 void SpeculativeRecords::add_speculative_writes(CommandIndex command_index, const Writes& writes) {
@@ -27,11 +25,9 @@ void SpeculativeRecords::add_speculative_writes(CommandIndex command_index, cons
   }
 }
 
-void SpeculativeRecords::install_writes(CommandIndex command_index, const Writes& writes) {
+void SpeculativeRecords::install_records(CommandIndex command_index, RecordSet committed) {
   speculative_.empty_ranges.clear();
-  for (const pb::Write& write : writes) {
-    write.has_value() ? committed_.put_record(write.key(), write.value()) : committed_.delete_record(write.key());
-  }
+  committed_ = std::move(committed);
   for (; !written_keys_.empty() && written_keys_.front().first <= command_index; written_keys_.pop_front()) {
     const auto entry = speculative_.entries.find(written_keys_.front().second);
     if (entry != speculative_.entries.end() && entry->second.command_index <= command_index) {

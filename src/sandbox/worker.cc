@@ -9,7 +9,6 @@
 
 #include "os/descriptors.h"
 #include "os/system_call.h"
-#include "protocol/framing.h"
 #include "sandbox/confinement.h"
 #include "sandbox/executor.h"
 #include "sandbox/module_directory.h"
@@ -17,17 +16,6 @@
 
 namespace clustermap::sandbox {
 namespace {
-
-// Returns at the next `start_executor` request.
-void serve_installs(RequestReader& reader, SpeculativeRecords& records) {
-  pb::WorkerRequest::Install install;
-  while (true) {
-    const pb::WorkerRequest& request = reader.read_request();
-    if (request.has_start_executor()) return;
-    if (!parse_message(request.encoded_installs(), install)) throw std::runtime_error("malformed encoded_installs");
-    records.install_writes(install.command_index(), install.writes());
-  }
-}
 
 // A confined process cannot load code, so every module that can become active is loaded in advance.
 Invoker load_native_modules(const std::filesystem::path& directory, const EmbeddedModule& embedded_module,
@@ -45,30 +33,30 @@ Invoker load_native_modules(const std::filesystem::path& directory, const Embedd
   return invoker;
 }
 
-pid_t fork_executor(const UniqueDescriptor& socket, Invoker& invoker, SpeculativeRecords& records) {
+pid_t fork_executor(const UniqueDescriptor& socket, Invoker& invoker) {
   const pid_t zygote_id = getpid();
   if (const pid_t executor_id = check_system_call(fork(), "fork")) return executor_id;
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != zygote_id) _exit(0);
-  run_executor(socket.get(), invoker, records);
+  run_executor(socket.get(), invoker);
 }
 
-[[noreturn]] void run_zygote(int control_socket, const std::filesystem::path& module_directory,
+[[noreturn]] void run_zygote(int socket, const std::filesystem::path& module_directory,
                              const EmbeddedModule& embedded_module) {
-  const UniqueDescriptor socket = receive_descriptor(control_socket);
-  RequestReader reader(socket.get());
-  SpeculativeRecords records;
-  serve_installs(reader, records);
-  Invoker invoker = load_native_modules(module_directory, embedded_module, records.find_record(kModuleHashKey));
+  RequestReader reader(socket);
+  const std::string active_hash = reader.read_request().active_module();
+  Invoker invoker =
+      load_native_modules(module_directory, embedded_module,
+                          active_hash.empty() ? std::nullopt : std::optional<std::string_view>(active_hash));
   confine_zygote();
 
-  pid_t executor_id = fork_executor(receive_descriptor(control_socket), invoker, records);
-  while (true) {
-    serve_installs(reader, records);
-    kill(executor_id, SIGKILL);
+  for (pid_t executor_id = 0;;) {
+    if (!reader.read_request().start_executor()) throw std::runtime_error("the request is not start_executor");
+    const pid_t previous_id = executor_id;
+    if (previous_id != 0) kill(previous_id, SIGKILL);
+    executor_id = fork_executor(reader.take_descriptors(1).at(0), invoker);
     // Waiting for the exit first would delay the replacement.
-    waitpid(std::exchange(executor_id, fork_executor(receive_descriptor(control_socket), invoker, records)), nullptr,
-            0);
+    if (previous_id != 0) waitpid(previous_id, nullptr, 0);
   }
 }
 

@@ -6,6 +6,7 @@
 #include <ctime>
 
 #include "base/backoff.h"
+#include "net/shared_epoch_sender.h"
 #include "protocol/framing.h"
 #include "worker_client/zygote_process.h"
 
@@ -18,10 +19,6 @@ constexpr auto kCheckInterval = 100ms;
 // Timeouts count checks, so that time in which this process was suspended too does not count.
 constexpr int kStallCheckCount = 20;
 constexpr int kDiscardCheckCount = 3;
-// Installs end the sharing of pages between the zygote and the executor. A new fork restores it.
-constexpr int kRenewalCheckCount = 100;
-constexpr size_t kRenewalWriteCount = 1000;
-constexpr int kMaxReusedRequestBytes = 256 << 10;
 constexpr size_t kMaxQueuedBytes = 512 << 20;
 constexpr Backoff kStartBackoff{50ms, 1s};
 
@@ -51,21 +48,33 @@ struct Executor {
   size_t unanswered_count = 0;
   size_t discarded_count = 0;  // The oldest of the unanswered invocations.
   int discard_check_count = 0;
-  std::optional<CommandIndex> last_speculative_index;
-  size_t installed_write_count = 0;
-  int64_t check_count = 0;
+  net::SharedEpochSender epoch_sender;
+  bool has_current_records = false;
   StallDetector stall_detector;
 };
 
 }  // namespace
 
 struct WorkerClient::State {
-  // Starting lazily lets a new worker take its records at the last moment, with no install lost or repeated.
   void ensure_started() {
     if (zygote) return;
-    zygote.emplace(loop, module_directory, handlers.get_records(), start_delay, [this] { replace_zygote("exited"); });
+    const RecordSet records = handlers.get_records();
+    zygote.emplace(loop, module_directory, records.find_record(kModuleHashKey).value_or(""), start_delay,
+                   [this] { replace_zygote("exited"); });
     zygote_stall_detector = {};
     start_executor();
+  }
+
+  // Waiting for an invocation saves the executor a wakeup for each install.
+  void ensure_current_records() {
+    if (std::exchange(executor.has_current_records, true)) return;
+    store.publish_epoch({.records = handlers.get_records()});
+    pb::WorkerRequest request;
+    request.mutable_install()->set_command_index(installed_index);
+    pb::SharedEpoch& records = *request.mutable_install()->mutable_records();
+    records.set_roots(store.encode_roots());
+    executor.epoch_sender.pass_generation(*executor.connection, *store.get_generation(), kAllSections, records);
+    executor.connection->send_message(request);
   }
 
   void stop_processes() {
@@ -107,10 +116,8 @@ struct WorkerClient::State {
   void check_progress() {
     if (!zygote) return;
     const size_t queued_bytes = executor.connection->get_queued_bytes();
-    const bool has_zygote_work = zygote->get_queued_bytes() > 0 || executor.process_id == 0;
     const bool has_executor_work = queued_bytes > 0 || executor.unanswered_count > 0;
-    if (zygote_stall_detector.is_stalled(zygote->get_process_id(), has_zygote_work) ||
-        zygote->get_queued_bytes() > kMaxQueuedBytes) {
+    if (zygote_stall_detector.is_stalled(zygote->get_process_id(), executor.process_id == 0)) {
       replace_zygote("stalled");
     } else if (executor.stall_detector.is_stalled(executor.process_id, has_executor_work) ||
                queued_bytes > kMaxQueuedBytes) {
@@ -118,9 +125,9 @@ struct WorkerClient::State {
     } else if (executor.discarded_count > 0 && executor.process_id != 0 &&
                ++executor.discard_check_count >= kDiscardCheckCount) {
       replace_executor(Loss::kInterrupted, "still runs discarded invocations");
-    } else if (++executor.check_count >= kRenewalCheckCount && executor.installed_write_count >= kRenewalWriteCount &&
-               executor.process_id != 0 && !has_executor_work && !executor.last_speculative_index) {
-      start_executor();
+    } else if (!has_executor_work) {
+      // An idle executor would keep its generation in memory.
+      ensure_current_records();
     }
   }
 
@@ -148,7 +155,8 @@ struct WorkerClient::State {
   StallDetector zygote_stall_detector{};
   Executor executor{};
   net::Clock::duration start_delay{};
-  pb::WorkerRequest install_request{};  // Reused, to keep its allocations.
+  StoreWriter store{};
+  CommandIndex installed_index = 0;
   uint32_t restart_count = 0;
   bool is_interpreting = false;
   std::string fault_stage{};
@@ -166,26 +174,16 @@ WorkerClient::~WorkerClient() = default;
 
 void WorkerClient::invoke(pb::Invocation invocation) {
   state_->ensure_started();
-  if (invocation.operation() == pb::Invocation::APPLY) {
-    state_->executor.last_speculative_index = invocation.command_index();
-  }
+  state_->ensure_current_records();
   pb::WorkerRequest request;
   *request.mutable_invocation() = std::move(invocation);
   state_->executor.connection->send_message(request);
   ++state_->executor.unanswered_count;
 }
 
-void WorkerClient::install_writes(CommandIndex command_index, const Writes& writes) {
-  if (!state_->zygote) return;
-  pb::WorkerRequest::Install& install = *state_->install_request.mutable_install();
-  install.set_command_index(command_index);
-  *install.mutable_writes() = writes;
-  Executor& executor = state_->executor;
-  executor.connection->send_message(state_->install_request);
-  executor.installed_write_count += writes.size();
-  if (executor.last_speculative_index <= command_index) executor.last_speculative_index.reset();
-  if (!writes.empty()) state_->zygote->send_install(install);
-  if (install.GetCachedSize() > kMaxReusedRequestBytes) state_->install_request.Clear();
+void WorkerClient::refresh_records(CommandIndex command_index) {
+  state_->installed_index = command_index;
+  state_->executor.has_current_records = false;
 }
 
 void WorkerClient::discard_speculative_writes() {

@@ -21,7 +21,7 @@ class WorkerClient {
     kInterrupted,  // It was killed or stopped, or fell too far behind, which says nothing about any invocation.
   };
   struct Handlers {
-    // Returns all records installed so far, for a new process. invoke() may call it.
+    // Returns all records installed so far, which the worker maps read-only. invoke() may call it.
     std::function<RecordSet()> get_records;
     // Answers the oldest unanswered invocation.
     std::function<void(pb::InvocationResult)> on_result;
@@ -33,15 +33,16 @@ class WorkerClient {
   ~WorkerClient();
 
   void invoke(pb::Invocation invocation);
-  // Applies committed writes and drops the worker's speculative writes up to `command_index`.
-  void install_writes(CommandIndex command_index, const Writes& writes);
+  // Reports that get_records() has changed, and now includes the commands up to `command_index`, whose speculative
+  // writes the worker drops.
+  void refresh_records(CommandIndex command_index);
   // Drops all speculative writes. Unanswered invocations get no result and cause no kFaulted.
   // If they do not end promptly, the worker is replaced, with kInterrupted.
   void discard_speculative_writes();
   // As discard_speculative_writes(), and replaces the process that ran the module with a fork of one that never has.
   // Takes a few milliseconds.
   void restart_executor();
-  // As restart_executor(), but with the records of get_records(). Takes time in proportion to their number.
+  // As restart_executor(), and replaces the zygote, which loads the code of the active module in get_records().
   void reload_records();
   uint32_t get_restart_count() const;
   // The stage of the invocation at the latest kFaulted, as in pb::Fault.

@@ -27,17 +27,17 @@ struct SandboxedMap {
   pb::InvocationResult apply_command(const pb::Command& command) {
     pb::InvocationResult result = run_operation(pb::Invocation::APPLY, command);
     apply_writes(map.records, result.writes());
-    records.install_writes(0, result.writes());
+    records.install_records(0, map.records);
     return result;
   }
 
   // Activates the module as the successor of another, and leaves the records unchanged.
   pb::InvocationResult check_map() {
     const auto install_hash = [this](std::string_view hash) {
-      Writes writes;
-      add_write(writes, kModuleHashKey, hash);
+      RecordSet committed = map.records;
+      committed.put_record(kModuleHashKey, hash);
       records.discard_speculative_writes();
-      records.install_writes(0, writes);
+      records.install_records(0, committed);
     };
     pb::Command command = make_command(sandbox::get_embedded_module().wasm, kLocalPrincipal);
     command.set_kind(pb::Command::ACTIVATE_MODULE);

@@ -8,14 +8,14 @@ constexpr uint64_t kMinReplayedEpochs = 1000;
 
 }  // namespace
 
-void Feed::add_event(EventPointer event) {
+void Feed::add_event(EventPointer event, std::optional<SharedState> shared_state) {
   const size_t size_bytes = event->ByteSizeLong() + sizeof(pb::ReplicaEvent);
   backlog_bytes_ += size_bytes;
-  backlog_.push_back({std::move(event), size_bytes});
+  backlog_.push_back({std::move(event), size_bytes, std::move(shared_state)});
 }
 
 void Feed::add_update(EventPointer event) {
-  if (is_started_) add_event(std::move(event));
+  if (is_started_) add_event(std::move(event), share_published_state());
 }
 
 void Feed::add_reply(pb::ReplicaEvent event) { add_event(std::make_shared<pb::ReplicaEvent>(std::move(event))); }
@@ -38,6 +38,7 @@ bool Feed::send_events() {
   if (catch_up_target_ && is_writable()) continue_catch_up();
   if (catch_up_target_) return true;
   for (; !backlog_.empty() && is_writable(); backlog_.pop_front()) {
+    if (const auto& state = backlog_.front().shared_state) send_shared_state(*state, /*is_snapshot=*/false);
     send_event(*backlog_.front().event);
     backlog_bytes_ -= backlog_.front().size_bytes;
   }
@@ -54,19 +55,40 @@ void Feed::send_event(const pb::ReplicaEvent& event) {
   if (event.snapshot_chunk().is_last()) set_position(event.snapshot_chunk());
 }
 
+std::optional<Feed::SharedState> Feed::share_published_state() {
+  // Only a connection on the Unix socket has no peer name.
+  if (!position_.maps_store() || !connection_.get_peer_name().empty()) return std::nullopt;
+  store_.publish_epoch(node_.get_published_state());
+  return SharedState{store_.get_generation(), store_.encode_roots()};
+}
+
+void Feed::send_shared_state(const SharedState& state, bool is_snapshot) {
+  pb::ReplicaEvent event;
+  pb::SharedEpoch& message = is_snapshot ? *event.mutable_shared_snapshot() : *event.mutable_shared_update();
+  message.set_roots(state.roots);
+  epoch_sender_.pass_generation(connection_, *state.generation, get_sections(), message);
+  connection_.send_message(event);
+}
+
 // A consumer that is ahead of this member waits for it.
 void Feed::start_catch_up() {
   const EpochState& state = node_.get_published_state();
   if (node_.is_suspect() || state.epoch == 0 || state.epoch < position_.epoch()) return;
   is_started_ = true;
   catch_up_target_ = state;
+  shared_catch_up_target_ = share_published_state();
 }
 
 void Feed::continue_catch_up() {
-  if (!encoder_ && send_past_deltas()) {
-    if (position_.epoch() == catch_up_target_->epoch) catch_up_target_.reset();
-    return;
+  const bool has_history = !encoder_ && send_past_deltas();
+  if (has_history && position_.epoch() != catch_up_target_->epoch) return;
+  if (shared_catch_up_target_) {
+    send_shared_state(*std::exchange(shared_catch_up_target_, std::nullopt), /*is_snapshot=*/true);
+    position_.set_epoch(catch_up_target_->epoch);
+    position_.set_hash(catch_up_target_->hash);
+    return catch_up_target_.reset();
   }
+  if (has_history) return catch_up_target_.reset();
   if (!encoder_) encoder_.emplace(*catch_up_target_, get_sections());
   pb::ReplicaEvent event;
   *event.mutable_snapshot_chunk() = encoder_->encode_next_chunk();

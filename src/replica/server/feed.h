@@ -1,12 +1,12 @@
 #pragma once
 
-#include "net/connection.h"
+#include "net/shared_epoch_sender.h"
 #include "replica/node.h"
 
 namespace clustermap::replica {
 
 // One consumer's ordered stream: a snapshot or past deltas, then every seal. Events wait here, shared with the other
-// consumers, until the connection is writable.
+// consumers, until the connection is writable. A consumer on this machine maps each state from the replica's memory.
 class Feed {
  public:
   using EventPointer = std::shared_ptr<const pb::ReplicaEvent>;
@@ -27,16 +27,24 @@ class Feed {
   size_t get_backlog_bytes() const { return backlog_bytes_; }
 
  private:
+  struct SharedState {
+    std::shared_ptr<const StoreGeneration> generation;
+    std::string roots;
+  };
   struct QueuedEvent {
     EventPointer event;
     size_t size_bytes;
+    std::optional<SharedState> shared_state;  // The result of an update.
   };
 
   void start_catch_up();
   void continue_catch_up();
   // Returns false if the history does not continue position_.
   bool send_past_deltas();
-  void add_event(EventPointer event);
+  void add_event(EventPointer event, std::optional<SharedState> shared_state = std::nullopt);
+  // Returns nullopt unless the consumer maps the store.
+  std::optional<SharedState> share_published_state();
+  void send_shared_state(const SharedState& state, bool is_snapshot);
   void send_event(const pb::ReplicaEvent& event);
 
   const Node& node_;
@@ -44,9 +52,12 @@ class Feed {
   pb::ReplicaRequest::Subscribe position_;  // With the epoch and hash of the last event sent.
   bool is_started_ = false;
   std::optional<EpochState> catch_up_target_;
+  std::optional<SharedState> shared_catch_up_target_;
   std::optional<SnapshotEncoder> encoder_;
   std::deque<QueuedEvent> backlog_;  // Follows catch_up_target_.
   size_t backlog_bytes_ = 0;
+  StoreWriter store_;
+  net::SharedEpochSender epoch_sender_;
 };
 
 }  // namespace clustermap::replica

@@ -26,9 +26,7 @@ class Server final : private Host {
     peers_.send_message(peer_id, message);
   }
   void invoke(pb::Invocation invocation) override { worker_.invoke(std::move(invocation)); }
-  void install_writes(CommandIndex command_index, const Writes& writes) override {
-    worker_.install_writes(command_index, writes);
-  }
+  void refresh_records(CommandIndex command_index) override { worker_.refresh_records(command_index); }
   void discard_speculative_writes() override { worker_.discard_speculative_writes(); }
   void reload_records() override { worker_.reload_records(); }
   void restart_executor() override { worker_.restart_executor(); }

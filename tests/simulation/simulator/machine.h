@@ -45,7 +45,9 @@ class Machine final : private replica::Host {
   int64_t get_unix_time_ms() override;
   void send_to_peer(MemberId peer_id, const pb::PeerMessage& message) override;
   void invoke(pb::Invocation invocation) override { worker_.invoke(std::move(invocation)); }
-  void install_writes(CommandIndex index, const Writes& writes) override { worker_.install_writes(index, writes); }
+  void refresh_records(CommandIndex index) override {
+    worker_.refresh_records(index, node_->get_store().get_installed_records());
+  }
   void discard_speculative_writes() override { worker_.discard_speculative_writes(); }
   void reload_records() override { worker_.load_records(node_->get_store().get_installed_records()); }
   void publish_update(pb::StateUpdate update) override;

@@ -20,36 +20,24 @@ std::string compute_updated_value(std::string_view old_value, std::string_view r
   return std::to_string(XXH3_64bits_withSeed(request_id.data(), request_id.size(), old_hash));
 }
 
-void Worker::install_writes(CommandIndex command_index, const Writes& writes) {
-  pb::WorkerRequest::Install& install = *requests_.emplace_back().mutable_install();
-  install.set_command_index(command_index);
-  *install.mutable_writes() = writes;
-  apply_leading_installs();
-}
-
-void Worker::apply_leading_installs() {
-  for (; !requests_.empty() && requests_.front().has_install(); requests_.pop_front()) {
-    const pb::WorkerRequest::Install& install = requests_.front().install();
-    for (const pb::Write& write : install.writes()) records_[write.key()] = write.value();
-    speculative_writes_.erase(speculative_writes_.begin(), speculative_writes_.upper_bound(install.command_index()));
-  }
+void Worker::refresh_records(CommandIndex command_index, const RecordSet& records) {
+  installed_index_ = command_index;
+  records_ = records;
 }
 
 void Worker::discard_speculative_writes() {
-  std::erase_if(requests_, [](const pb::WorkerRequest& request) { return request.has_invocation(); });
-  apply_leading_installs();
+  requests_.clear();
   speculative_writes_.clear();
 }
 
 void Worker::load_records(const RecordSet& record_set) {
   discard_speculative_writes();
-  records_ = copy_records(record_set);
+  records_ = record_set;
   is_corrupt_ = false;
 }
 
 std::string_view Worker::read_record(const std::string& key) const {
-  const auto record = records_.find(key);
-  std::string_view value = record == records_.end() ? std::string_view() : record->second;
+  std::string_view value = requests_.front().records.find_record(key).value_or("");
   for (const auto& [command_index, writes] : speculative_writes_) {
     for (const pb::Write& write : writes) {
       if (write.key() == key) value = write.value();
@@ -59,7 +47,9 @@ std::string_view Worker::read_record(const std::string& key) const {
 }
 
 std::optional<pb::InvocationResult> Worker::run_invocation() {
-  const pb::Invocation& invocation = requests_.front().invocation();
+  const pb::Invocation& invocation = requests_.front().invocation;
+  speculative_writes_.erase(speculative_writes_.begin(),
+                            speculative_writes_.upper_bound(requests_.front().installed_index));
   const pb::Command& command = invocation.command();
   if (command.body() == kWorkerCrashCommand) return std::nullopt;
   pb::InvocationResult result;
@@ -78,7 +68,6 @@ std::optional<pb::InvocationResult> Worker::run_invocation() {
   }
   speculative_writes_[invocation.command_index()] = writes;
   requests_.pop_front();
-  apply_leading_installs();
   return result;
 }
 

@@ -25,8 +25,8 @@ class Worker {
  public:
   explicit Worker(MemberId member_id) : member_id_(member_id) {}
 
-  void invoke(pb::Invocation invocation) { requests_.emplace_back().mutable_invocation()->Swap(&invocation); }
-  void install_writes(CommandIndex command_index, const Writes& writes);
+  void invoke(pb::Invocation invocation) { requests_.push_back({std::move(invocation), installed_index_, records_}); }
+  void refresh_records(CommandIndex command_index, const RecordSet& records);
   void discard_speculative_writes();
   void load_records(const RecordSet& record_set);
   // Makes every later update wrong, in a way that is unique to this member, until the next load_records().
@@ -37,14 +37,21 @@ class Worker {
   std::optional<pb::InvocationResult> run_invocation();
 
  private:
-  void apply_leading_installs();
+  // An invocation, and what was installed when it was sent.
+  struct Request {
+    pb::Invocation invocation;
+    CommandIndex installed_index;
+    RecordSet records;
+  };
+
   std::string_view read_record(const std::string& key) const;
 
   MemberId member_id_;
   bool is_corrupt_ = false;
-  Records records_;
+  CommandIndex installed_index_ = 0;
+  RecordSet records_;
   std::map<CommandIndex, Writes> speculative_writes_;
-  std::deque<pb::WorkerRequest> requests_;  // Starts with an invocation.
+  std::deque<Request> requests_;
 };
 
 }  // namespace clustermap::simulation

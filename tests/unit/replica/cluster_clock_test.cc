@@ -15,7 +15,7 @@ struct ClockHost : Host {
   int64_t get_unix_time_ms() override { return time_ms; }
   void send_to_peer(MemberId, const pb::PeerMessage&) override {}
   void invoke(pb::Invocation) override {}
-  void install_writes(CommandIndex, const Writes&) override {}
+  void refresh_records(CommandIndex) override {}
   void discard_speculative_writes() override {}
   void reload_records() override {}
   void publish_update(pb::StateUpdate) override {}

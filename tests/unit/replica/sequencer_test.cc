@@ -10,7 +10,7 @@ struct RecordingHost final : Host {
   int64_t get_unix_time_ms() override { return 0; }
   void send_to_peer(MemberId, const pb::PeerMessage&) override {}
   void invoke(pb::Invocation invocation) override { invoked_indexes.push_back(invocation.command_index()); }
-  void install_writes(CommandIndex, const Writes&) override {}
+  void refresh_records(CommandIndex) override {}
   void discard_speculative_writes() override { ++discard_count; }
   void reload_records() override { ++reload_count; }
   void publish_update(pb::StateUpdate) override {}

@@ -3,6 +3,7 @@
 #include "protocol/epoch_codec.h"
 #include "protocol/worker.pb.h"
 #include "sandbox/module_directory.h"
+#include "sandbox/speculative_records.h"
 
 namespace clustermap::sandbox {
 
@@ -23,6 +24,12 @@ inline pb::Invocation make_invocation(pb::Invocation::Operation operation, std::
   invocation.mutable_command()->set_principal(std::string(kLocalPrincipal));
   invocation.mutable_command()->set_body(std::move(body));
   return invocation;
+}
+
+inline void install_writes(SpeculativeRecords& records, CommandIndex command_index, const Writes& writes) {
+  RecordSet committed = records.get_committed_records();
+  apply_writes(committed, writes);
+  records.install_records(command_index, committed);
 }
 
 }  // namespace clustermap::sandbox

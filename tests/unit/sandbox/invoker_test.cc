@@ -164,7 +164,7 @@ TEST_F(InvokerTest, InstallDropsOnlyEarlierSpeculativeWritesAndDoesNotChangeFuel
   const auto query = make_invocation(pb::Invocation::QUERY, "get t/a\nlist t/");
   const Outcome before = run_invocation(query);
   EXPECT_EQ(before.response(), "second;t/a;t/c;");
-  records.install_writes(1, first.writes());
+  install_writes(records, 1, first.writes());
   EXPECT_EQ(run_invocation(query).SerializeAsString(), before.SerializeAsString());
   records.discard_speculative_writes();
   EXPECT_EQ(run_invocation(query).response(), "first;t/a;t/c;");
@@ -188,7 +188,7 @@ TEST_F(InvokerTest, ReproducerRepeatsTheFaultOnItsOwnRecords) {
   EXPECT_EQ(format_writes(reproducer.records()), "t/a=old;t/c=old;t/d=speculative;");
 
   records = SpeculativeRecords(make_module_records(get_embedded_module().wasm));
-  records.install_writes(0, reproducer.records());
+  install_writes(records, 0, reproducer.records());
   reproducer.mutable_invocation()->mutable_command()->set_body(script);
   EXPECT_EQ(run_invocation(reproducer.invocation()).SerializeAsString(), original.SerializeAsString());
 }

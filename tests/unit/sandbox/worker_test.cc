@@ -58,10 +58,8 @@ class WorkerTest : public testing::Test {
   }
 
   void install_record(CommandIndex command_index, const std::string& key, const std::string& value) {
-    Writes writes;
-    add_write(writes, key, value);
-    apply_writes(records, writes);
-    worker.install_writes(command_index, writes);
+    records.put_record(key, value);
+    worker.refresh_records(command_index);
   }
 
   fs::path directory = fs::path(testing::TempDir()) / ("worker-test-" + std::to_string(getpid()));
@@ -69,15 +67,10 @@ class WorkerTest : public testing::Test {
   RecordSet records = make_module_records(get_embedded_module().wasm);
   std::vector<std::string> events;
   size_t expected_event_count = 0;
-  int snapshot_count = 0;
   WorkerClient worker{
       loop,
       directory,
-      {.get_records =
-           [this] {
-             ++snapshot_count;
-             return records;
-           },
+      {.get_records = [this] { return records; },
        .on_result = [this](const auto& result) { record_event(result.response() + result.error().fault().kind()); },
        .on_loss =
            [this](auto loss) { record_event(loss == WorkerClient::Loss::kFaulted ? "faulted" : "interrupted"); }}};
@@ -94,7 +87,9 @@ TEST_F(WorkerTest, RequestsTakeEffectInCallOrder) {
   EXPECT_EQ(worker.get_restart_count(), 0);
 }
 
-TEST_F(WorkerTest, CrashFollowsTheEarlierResultsAndNeedsNoNewSnapshot) {
+TEST_F(WorkerTest, CrashFollowsTheEarlierResultsAndNeedsNoNewZygote) {
+  ASSERT_EQ(run_query("count"), "1;");
+  const pid_t zygote_id = find_zygote();
   for (int index = 1; index <= 20; ++index) {
     const std::string value = std::to_string(index);
     send_query("count");
@@ -106,7 +101,7 @@ TEST_F(WorkerTest, CrashFollowsTheEarlierResultsAndNeedsNoNewSnapshot) {
     ASSERT_EQ(run_query("get t/a"), value + ";");
   }
   EXPECT_EQ(worker.get_restart_count(), 20);
-  EXPECT_EQ(snapshot_count, 1);
+  EXPECT_EQ(find_zygote(), zygote_id);
 }
 
 TEST_F(WorkerTest, SignalFromAnotherProcessIsNeverAFault) {
@@ -123,7 +118,7 @@ TEST_F(WorkerTest, ReplacesAKilledZygoteWithCurrentRecords) {
   ASSERT_EQ(run_query("count"), "1;");
   kill(find_zygote(), SIGKILL);
   install_record(1, "t/a", "value");
-  while (snapshot_count < 2) run_query("count");
+  while (worker.get_restart_count() == 0) run_query("count");
   EXPECT_EQ(run_query("get t/a"), "value;");
 }
 
@@ -172,31 +167,34 @@ TEST_F(WorkerTest, CrashNamesItsStage) {
 
 TEST_F(WorkerTest, RestartedExecutorHoldsOnlyTheInstalledWrites) {
   ASSERT_EQ(run_query("count"), "1;");
+  const pid_t zygote_id = find_zygote();
   install_record(1, "t/a", "installed");
   worker.invoke(make_invocation(pb::Invocation::APPLY, "put t/a speculative", 2));
   worker.restart_executor();
   EXPECT_EQ(run_query("get t/a"), "installed;");
-  EXPECT_EQ(snapshot_count, 1);
+  EXPECT_EQ(find_zygote(), zygote_id);
 }
 
-TEST_F(WorkerTest, RenewsItsExecutorOnlyWhenNoSpeculativeWriteIsLost) {
-  ASSERT_EQ(run_query("count"), "1;");
-  const pid_t executor_id = find_executor();
-  for (int index = 1; index <= 1000; ++index) install_record(index, "t/a", std::to_string(index));
+TEST_F(WorkerTest, KeepsSpeculativeWritesAcrossGenerationsAndReleasesOldOnes) {
   worker.invoke(make_invocation(pb::Invocation::APPLY, "put t/b speculative", 1001));
-  net::Timer timer(loop);
-  timer.start_once(11s, [&] { send_query("get t/b"); });
-  EXPECT_THAT(wait_for_events(2), ElementsAre("", "speculative;"));
-
-  install_record(1001, "t/b", "installed");
-  const auto deadline = net::Clock::now() + 60s;
-  while (fs::exists(get_process_directory(executor_id))) {
-    ASSERT_LT(net::Clock::now(), deadline);
-    timer.start_once(50ms, [&] { send_query("get t/a\nget t/b"); });
-    ASSERT_THAT(wait_for_events(1), ElementsAre("1000;installed;"));
+  std::vector<std::string> expected = {""};
+  // The executor is several generations behind, because nothing is sent before the loop runs.
+  for (int index = 1; index <= 100; ++index) {
+    records.put_record("t/large", std::string(500'000, 'x'));
+    install_record(index, "t/a", std::to_string(index));
+    send_query("get t/a\nget t/b");
+    expected.push_back(std::to_string(index) + ";speculative;");
   }
-  EXPECT_EQ(run_query("get t/a\nget t/b"), "1000;installed;");
+  EXPECT_EQ(wait_for_events(expected.size()), expected);
   EXPECT_EQ(worker.get_restart_count(), 0);
+
+  std::istringstream mappings(os::read_file(get_process_directory(find_executor()) / "maps"));
+  std::vector<std::string> permissions;
+  for (std::string line; std::getline(mappings, line);) {
+    if (line.find("memfd:clustermap ") != std::string::npos) permissions.push_back(line.substr(line.find(' ') + 1, 4));
+  }
+  // The header, `topology` and `system`.
+  EXPECT_THAT(permissions, ElementsAre("r--s", "r--s", "r--s"));
 }
 
 TEST_F(WorkerTest, ReloadReplacesTheRecords) {
