@@ -9,6 +9,8 @@ using namespace std::chrono_literals;
 
 // A relay that accepts the hello and fails sooner counts toward the backoff.
 constexpr Duration kStableDuration = 2s;
+// After a relay has refused the subscriber, or has ended its feed at once. That may never change.
+constexpr Backoff kRefusalDelay{25ms, 2s};
 constexpr Duration kMaxRebalanceDelay = 40s;
 
 }  // namespace
@@ -56,7 +58,9 @@ std::optional<net::Endpoint> AttemptSchedule::start_attempt(const RelayOrder& or
 
 void AttemptSchedule::record_failure(const net::Endpoint& endpoint, bool was_reached, TimePoint now) {
   failed_endpoint_ = endpoint;
-  attempt_time_ = now + draw_duration(1ms, timing_.retry_delay.get_delay(failure_count_++));
+  Duration max_delay = timing_.retry_delay.get_delay(failure_count_++);
+  if (was_reached) max_delay = std::max(max_delay, kRefusalDelay.get_delay(refusal_count_++));
+  attempt_time_ = now + draw_duration(1ms, max_delay);
   last_start_time_ = {};
   if (was_reached && goal_ != Goal::kFeed && goal_ != Goal::kRebalance) probe_time_ = now + draw_probe_delay();
 }
@@ -71,11 +75,11 @@ void AttemptSchedule::record_feed_end(const net::Endpoint& endpoint, TimePoint n
   if (now - feed_start_time_ >= kStableDuration) record_success();
   failed_endpoint_ = endpoint;
   attempt_time_ =
-      now + draw_duration(1ms, std::max(timing_.reconnect_delay, timing_.retry_delay.get_delay(failure_count_++)));
+      now + draw_duration(1ms, std::max(timing_.reconnect_delay, kRefusalDelay.get_delay(refusal_count_++)));
 }
 
 void AttemptSchedule::record_success() {
-  failure_count_ = probe_count_ = 0;
+  failure_count_ = refusal_count_ = probe_count_ = 0;
   order_index_ = 0;
   probe_time_ = {};
 }

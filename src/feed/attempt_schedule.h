@@ -64,6 +64,7 @@ class AttemptSchedule {
   std::optional<net::Endpoint> failed_endpoint_;  // The next attempt avoids it.
   std::optional<net::Endpoint> rebalance_endpoint_;
   int failure_count_ = 0;
+  int refusal_count_ = 0;
   int probe_count_ = 0;  // The consecutive relays that were reached and were no better.
   uint64_t rebalance_count_ = 0;
 };

@@ -23,7 +23,7 @@ class FailoverDetector {
   // The earliest time after `now` at which one of the two functions above changes its answer, or the switch time.
   TimePoint get_deadline(TimePoint now) const;
   void record_switch(TimePoint now);
-  // For evidence that may stem from a pause of the subscriber itself.
+  // One of the links has been replaced.
   void discard_evidence();
 
  private:

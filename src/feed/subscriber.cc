@@ -10,8 +10,6 @@ namespace {
 
 // A relay permits 64, and version 1 counts its other unsent answers and the request that stands for a confirmation.
 constexpr size_t kMaxPastEpochRequests = 60;
-// A timer that is later than this shows that the subscriber itself did not run.
-constexpr std::chrono::milliseconds kMaxTimerDelay{100};
 // A request that is due this soon goes with one that is due now, which saves a wakeup.
 constexpr std::chrono::milliseconds kRequestSlack{20};
 
@@ -36,7 +34,6 @@ Subscriber::Subscriber(SubscriberContext& context, pb::SubscriberHello hello, Ve
 }
 
 void Subscriber::handle_timer(TimePoint now) {
-  if (now > deadline_ + kMaxTimerDelay) failover_detector_.discard_evidence();
   update_state(now);
   maintain_links(now);
   send_confirmation_requests(now);

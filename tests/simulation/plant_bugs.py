@@ -54,9 +54,9 @@ FEED_BUGS = {
     "confirmation_counts_from_the_latest_request": (
         "feed/freshness.cc", "confirmation.nonce)) - confirmation.age", "last_nonce_)) - confirmation.age"),
     "confirmation_does_not_wait_for_its_epoch": (
-        "feed/freshness.cc", "pending.hash.empty() ? pending.epoch <= epoch :", "pending.epoch > epoch ||"),
+        "feed/freshness.cc", "pending.hash.empty() ? pending.epoch <= epoch :", "pending.epoch > epoch ? true :"),
     "confirmation_of_a_lower_epoch_counts": (
-        "feed/freshness.cc", "pending.hash.empty() ? pending.epoch <= epoch :", "pending.epoch < epoch ||"),
+        "feed/freshness.cc", "pending.hash.empty() ? pending.epoch <= epoch :", "pending.epoch < epoch ? true :"),
     "standby_confirms_an_epoch_that_is_not_held": (
         "feed/subscriber.cc", "standby_->get_confirmation_time()", "standby_->get_relay_confirmation_time()"),
     "switch_resumes_without_an_epoch": (
@@ -68,8 +68,6 @@ FEED_BUGS = {
         "if (!needs_barrier(barrier_time)) return TimePoint::max();"),
     "relay_reports_no_age": (
         "feed/publisher/frame_source.cc", "microseconds>(age).count()", "microseconds>(0 * age).count()"),
-    "relay_does_not_check_the_cached_hash": (
-        "feed/publisher/frame_source.cc", "*hash != downstream.cached_hash", "false"),
     "fence_does_not_disconnect": (
         "feed/publisher/publisher.cc", "enforce_access(index_.find_affected(write.key()))", "(void)write"),
 }

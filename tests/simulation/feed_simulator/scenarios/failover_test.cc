@@ -170,6 +170,7 @@ TEST_P(FailoverTest, SubscribersAheadOfANewHistoryStayStale) {
   fleet->scheduler.run_for(3s);
   EXPECT_EQ(count_events_during("fresh", 15s), 0);
   EXPECT_GT(fleet->count_events("hash_mismatch"), 0);
+  EXPECT_LT(count_events_during("handshake", 10s), 30 * 12);
   for (SubscriberHost& host : fleet->subscriber_hosts) EXPECT_TRUE(host.get_process().is_stale());
 }
 
