@@ -40,7 +40,7 @@ pb::SubscriberHello make_hello(const SessionGroup::State& group, const SessionOp
 
 class Session::Implementation final : public LinkOwner {
  public:
-  Implementation(SessionGroup::State& group, SessionOptions options, SessionListener& listener)
+  Implementation(SessionGroup::State& group, const SessionOptions& options, SessionListener& listener)
       : group_(group),
         listener_(listener),
         epoch_(options.cached_epoch),
@@ -189,8 +189,8 @@ class Session::Implementation final : public LinkOwner {
   SessionGroup::State::Timers::iterator timer_;
 };
 
-Session::Session(SessionGroup& group, SessionOptions options, SessionListener& listener)
-    : implementation_(std::make_unique<Implementation>(*group.state_, std::move(options), listener)) {}
+Session::Session(SessionGroup& group, const SessionOptions& options, SessionListener& listener)
+    : implementation_(std::make_unique<Implementation>(*group.state_, options, listener)) {}
 
 Session::~Session() = default;
 
@@ -227,17 +227,6 @@ void Session::boot_daemon(std::vector<std::string> addresses) {
 void Session::shut_down_daemon() {
   implementation_->subscriber_.get_notices().request_shutdown();
   implementation_->expedite_notices();
-}
-
-void Session::set_automatic_boot(bool is_enabled) {
-  implementation_->subscriber_.get_notices().set_automatic_boot(is_enabled);
-  implementation_->expedite_notices();
-}
-
-feed::DaemonState Session::get_daemon_state() const {
-  static const RecordSet no_records;
-  return implementation_->subscriber_.get_notices().get_state(get_epoch() ? get_epoch()->state.records : no_records,
-                                                              get_confirmation_time());
 }
 
 bool Session::is_daemon_up() const {

@@ -7,7 +7,7 @@
 
 #include "client/session_epochs.h"
 #include "client/session_group.h"
-#include "feed/daemon_notices.h"
+#include "feed/freshness.h"
 
 namespace clustermap::client {
 
@@ -56,7 +56,7 @@ class Session {
   class Implementation;
 
   // `listener` must outlive the session. Throws std::invalid_argument for a malformed key or source address.
-  Session(SessionGroup& group, SessionOptions options, SessionListener& listener);
+  Session(SessionGroup& group, const SessionOptions& options, SessionListener& listener);
   ~Session();
 
   // nullptr until the first epoch.
@@ -76,12 +76,9 @@ class Session {
   // Sends `request`, such as a DownstreamReport, on the feeding connection. Drops it unless is_connected().
   void send_request(pb::SubscriberRequest request);
 
-  // The remaining functions are for daemons; see feed::DaemonNotices.
+  // The remaining functions are for a daemon that lives only as long as its session; see feed::DaemonNotices.
   void boot_daemon(std::vector<std::string> addresses);
   void shut_down_daemon();
-  void set_automatic_boot(bool is_enabled);
-  // It can change with each epoch and each confirmation.
-  feed::DaemonState get_daemon_state() const;
   // The current epoch shows this instance as up. False for any other identity.
   bool is_daemon_up() const;
   // Concerns the boot of `target_id` in the current epoch; has no effect if that daemon is not up.

@@ -74,6 +74,8 @@ class Subscriber {
   Status handle_greeting(SubscriberLink& link, const pb::RelayEvent::Greeting& greeting, TimePoint now);
   void send_hello(SubscriberLink& link, const pb::RelayEvent::Greeting& greeting, TimePoint now);
   void maintain_links(TimePoint now);
+  void expire_links(TimePoint now);
+  void update_rebalance(TimePoint now);
   void start_attempt(TimePoint now);
   void switch_to_standby(TimePoint now);
   void fail_link(SubscriberLink& link, const Error& cause, TimePoint now);

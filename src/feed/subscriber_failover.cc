@@ -77,24 +77,8 @@ void Subscriber::maintain_links(TimePoint now) {
   } else if (can_complete_rebalance(now)) {
     switch_to_standby(now);
   }
-  std::vector<SubscriberLink*> links{standby_.get(), feeding_.get()};
-  std::ranges::transform(attempts_, std::inserter(links, links.begin()), &LinkPtr::get);
-  // In this order, no failure closes a link that is still to be checked.
-  for (SubscriberLink* link : links) {
-    if (link == nullptr || now < get_timeout_time(*link)) continue;
-    const char* message = link->is_admitted()                       ? "the relay is silent"
-                          : link->get_phase() == Phase::kConnecting ? "the name lookup or the connection timed out"
-                                                                    : "the handshake timed out";
-    fail_link(*link, {ErrorCode::kTimeout, message}, now);
-  }
-  if (rebalance_ && now >= rebalance_->end_time) rebalance_.reset();
-  if (is_connected() && !rebalance_ && now >= schedule_.get_rebalance_time()) {
-    const auto endpoint = schedule_.start_rebalance(get_relay_order(), feeding_->get_endpoint(), now);
-    if (!is_feed_suspect(now) && !feeding_->is_catching_up()) {
-      if (schedule_.get_goal() == Goal::kNone) schedule_.record_success();
-      if (endpoint) rebalance_ = {*endpoint, now + kRebalanceTimeout};
-    }
-  }
+  expire_links(now);
+  update_rebalance(now);
   if (is_standby_obsolete(now)) {
     // A comparison that found no fault counts toward the backoff, because false alarms may continue.
     schedule_.record_failure(standby_->get_endpoint(), true, now);
@@ -105,10 +89,32 @@ void Subscriber::maintain_links(TimePoint now) {
   if (now >= schedule_.get_attempt_time(attempts_.size())) start_attempt(now);
 }
 
+void Subscriber::expire_links(TimePoint now) {
+  std::vector<SubscriberLink*> links{standby_.get(), feeding_.get()};
+  std::ranges::transform(attempts_, std::inserter(links, links.begin()), &LinkPtr::get);
+  // In this order, no failure closes a link that is still to be checked.
+  for (SubscriberLink* link : links) {
+    if (link == nullptr || now < get_timeout_time(*link)) continue;
+    const char* message = link->is_admitted()                       ? "the relay is silent"
+                          : link->get_phase() == Phase::kConnecting ? "the name lookup or the connection timed out"
+                                                                    : "the handshake timed out";
+    fail_link(*link, {ErrorCode::kTimeout, message}, now);
+  }
+}
+
+void Subscriber::update_rebalance(TimePoint now) {
+  if (rebalance_ && now >= rebalance_->end_time) rebalance_.reset();
+  if (!is_connected() || rebalance_ || now < schedule_.get_rebalance_time()) return;
+  const auto endpoint = schedule_.start_rebalance(get_relay_order(), feeding_->get_endpoint(), now);
+  if (is_feed_suspect(now) || feeding_->is_catching_up()) return;
+  if (schedule_.get_goal() == Goal::kNone) schedule_.record_success();
+  if (endpoint) rebalance_ = {*endpoint, now + kRebalanceTimeout};
+}
+
 void Subscriber::start_attempt(TimePoint now) {
   std::vector<net::Endpoint> attempted;
   std::vector<net::Endpoint> connected;
-  for (const LinkPtr& attempt : attempts_) attempted.push_back(attempt->get_endpoint());
+  std::ranges::transform(attempts_, std::back_inserter(attempted), &SubscriberLink::get_endpoint);
   for (const SubscriberLink* link : {feeding_.get(), standby_.get()}) {
     // A silent connection may have outlived its relay's process or machine.
     if (link != nullptr && now < link->get_last_input_time() + 2 * kMaxFreshAge)

@@ -68,14 +68,13 @@ bool Fleet::is_current() const { return std::ranges::all_of(subscriber_hosts, &S
 Duration Fleet::wait_until_current(Duration timeout) {
   const Duration start_time = scheduler.get_time();
   // Under load, the subscribers need not hold the newest epoch all at the same moment.
-  std::vector<const SubscriberHost*> hosts;
-  for (const SubscriberHost& host : subscriber_hosts) hosts.push_back(&host);
+  auto host = subscriber_hosts.begin();
   const auto is_done = [&] {
-    while (!hosts.empty() && hosts.back()->is_current()) hosts.pop_back();
-    return hosts.empty();
+    while (host != subscriber_hosts.end() && host->is_current()) ++host;
+    return host == subscriber_hosts.end();
   };
   if (!scheduler.run_until(is_done, timeout)) {
-    throw Violation(fmt::format("{} is not current after {} ms", hosts.back()->get_name(), timeout / 1ms));
+    throw Violation(fmt::format("{} is not current after {} ms", host->get_name(), timeout / 1ms));
   }
   return scheduler.get_time() - start_time;
 }
@@ -101,6 +100,7 @@ uint64_t Fleet::count_events(std::string_view name) const {
 
 std::vector<Host*> Fleet::list_hosts() {
   std::vector<Host*> hosts;
+  hosts.reserve(member_hosts.size() + relay_hosts.size() + subscriber_hosts.size());
   for (Host& host : member_hosts) hosts.push_back(&host);
   for (Host& host : relay_hosts) hosts.push_back(&host);
   for (Host& host : subscriber_hosts) hosts.push_back(&host);

@@ -81,7 +81,7 @@ void Service::run_tick() {
     scheduler_.record_event("election", "{} leads", leader_->get_name());
   }
   election_end_time_.reset();
-  if (scheduler_.draw_chance(epochs_per_second * (kTickInterval / 1.0s))) {
+  if (scheduler_.draw_chance(epochs_per_second * std::chrono::duration<double>(kTickInterval).count())) {
     std::string value(scheduler_.draw_number(1000), '\0');
     std::ranges::generate(value, [state = scheduler_.draw_number()]() mutable {
       return static_cast<char>((state = state * 6364136223846793005 + 1) >> 56);
