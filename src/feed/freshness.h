@@ -42,6 +42,8 @@ class Freshness {
   // Call it for every epoch that the owner installs. A confirmation whose hash was skipped is dropped. Returns false,
   // and resets the confirmation time, if an upstream has confirmed another hash for `epoch`.
   bool handle_epoch(EpochNumber epoch, std::string_view hash) { return pending_.empty() || apply_pending(epoch, hash); }
+  // Call it before the owner installs a snapshot, which need not descend from the epoch that was confirmed.
+  void handle_snapshot() { confirmation_time_ = kNeverConfirmed; }
   // Forgets every confirmation, and ignores the answers to earlier requests.
   void reset_confirmation();
 

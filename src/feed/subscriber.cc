@@ -179,8 +179,10 @@ Status Subscriber::handle_chunk(const pb::SnapshotChunk& chunk, std::string_view
     return Error{ErrorCode::kEpochRegression, fmt::format("received epoch {} after epoch {}",
                                                           uint64_t{(*epoch)->state.epoch}, uint64_t{get_held().epoch})};
   }
-  // The snapshot may have skipped the epoch of a confirmation.
-  feeding_->expedite_request();
+  feeding_->handle_snapshot();
+  if (standby_) standby_->handle_snapshot();
+  confirmation_time_ = kNeverConfirmed;
+  update_status(now);
   return install_epochs(std::make_shared<const std::vector<VerifiedEpochPtr>>(1, *std::move(epoch)));
 }
 

@@ -40,6 +40,11 @@ class SubscriberLink {
                    TimePoint now);
   void handle_heartbeat(const pb::RelayEvent::Heartbeat& heartbeat, TimePoint now);
   void start_catch_up(TimePoint now);
+  // Precedes handle_epoch() for a snapshot, which may also have skipped the epoch of a pending confirmation.
+  void handle_snapshot() {
+    freshness_.handle_snapshot();
+    expedite_request();
+  }
   // These two return `hash_mismatch` if the relay has confirmed another hash for an epoch that the subscriber holds.
   Status handle_confirmation(const pb::Confirmation& confirmation, const EpochState& held);
   Status handle_epoch(const EpochState& held) {

@@ -61,7 +61,8 @@ def test_subscriber_behind_a_slow_link_turns_stale_and_moves(cluster, open_clien
                 """Returns whether the subscriber is fresh, and was compared with an epoch of the slow period."""
                 now = time.monotonic()
                 acknowledged_epochs.append((now, max((sample.answer["epoch"] for sample in load.samples), default=0)))
-                required_epoch = max((epoch for at, epoch in acknowledged_epochs if at < now - MAX_FRESH_AGE_S), default=0)
+                old_epochs = [number for ack_time, number in acknowledged_epochs if ack_time < now - MAX_FRESH_AGE_S]
+                required_epoch = max(old_epochs, default=0)
                 if driver.call_method("get_status")["is_stale"]:
                     return False
                 assert driver.call_method("get_map")["epoch"] >= required_epoch

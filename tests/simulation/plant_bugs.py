@@ -61,6 +61,7 @@ FEED_BUGS = {
         "feed/subscriber.cc", "standby_->get_confirmation_time()", "standby_->get_relay_confirmation_time()"),
     "switch_resumes_without_an_epoch": (
         "feed/subscriber_failover.cc", "set_epoch(get_held().epoch)", "set_epoch(0)"),
+    "snapshot_keeps_the_confirmation": ("feed/freshness.h", "{ confirmation_time_ = kNeverConfirmed; }", "{}"),
     "staleness_has_no_timer": (
         "feed/subscriber.cc", "if (!status_.is_stale) time = std::min(time, confirmation_time_ + kMaxFreshAge);", ""),
     "subscriber_never_repeats_its_request": (

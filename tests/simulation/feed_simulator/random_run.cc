@@ -23,7 +23,9 @@ FleetOptions draw_options(uint64_t seed) {
 
 class RandomRun {
  public:
-  explicit RandomRun(uint64_t seed) : fleet_(seed, draw_options(seed)), hosts_(fleet_.list_hosts()) {}
+  explicit RandomRun(uint64_t seed) : fleet_(seed, draw_options(seed)), hosts_(fleet_.list_hosts()) {
+    for (MemberHost& member : fleet_.member_hosts) hosts_.push_back(&member.peer_link);
+  }
 
   EventCounts run_phases() {
     const Duration fault_interval = scheduler_.draw_element<Duration>({500ms, 2s, 6s});

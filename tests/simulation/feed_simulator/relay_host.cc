@@ -90,17 +90,17 @@ void RelayHost::end_barriers(feed::TimePoint time) {
 }
 
 MemberHost::MemberHost(World& world, std::string name, size_t history_bytes)
-    : RelayHost(world, std::move(name), history_bytes) {
+    : RelayHost(world, std::move(name), history_bytes), peer_link(world.scheduler, "the peer link of " + get_name()) {
   world.members.push_back({get_name(), 1});
-  world.service.add_member(*this, [this](const auto& epoch) {
-    if (is_running()) send_epoch(epoch);
-  });
+  world.service.add_member({this, &peer_link, [this](const auto& epoch) {
+                              if (is_running()) send_epoch(epoch);
+                            }});
 }
 
 void MemberHost::start_process() {
   Service& service = world_.service;
-  to_service_ = &world_.pipes.emplace_back(*this, service.get_host());
-  from_service_ = &world_.pipes.emplace_back(service.get_host(), *this);
+  to_service_ = &world_.pipes.emplace_back(*this, peer_link);
+  from_service_ = &world_.pipes.emplace_back(peer_link, *this);
   freshness_ = {};
   if (epoch_->state.epoch == 0 || !service.is_of_current_history(epoch_->state)) {
     epoch_ = service.find_epoch(service.get_first_epoch());

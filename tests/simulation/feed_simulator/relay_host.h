@@ -74,6 +74,9 @@ class MemberHost final : public RelayHost {
  public:
   MemberHost(World& world, std::string name, size_t history_bytes);
 
+  // The far end of the link to the service. Its faults leave the member's subscribers connected.
+  Host peer_link;
+
  private:
   void start_process() override;
   void request_barrier() override;

@@ -13,8 +13,7 @@ constexpr Duration kMaxElectionDuration = 550ms;
 
 }  // namespace
 
-Service::Service(Scheduler& scheduler) : scheduler_(scheduler), host_(scheduler, "service") {
-  host_.start();
+Service::Service(Scheduler& scheduler) : scheduler_(scheduler) {
   scheduler_.schedule_event(kTickInterval, [this] { run_tick(); });
 }
 
@@ -23,8 +22,8 @@ feed::VerifiedEpochPtr Service::find_epoch(EpochNumber epoch) const {
 }
 
 Host* Service::get_leader() const {
-  const auto count = std::ranges::count_if(members_, [](const auto& member) { return member.first->is_available(); });
-  return 2 * count > std::ssize(members_) && leader_ != nullptr && leader_->is_available() ? leader_ : nullptr;
+  const auto count = std::ranges::count_if(members_, &Member::is_available);
+  return 2 * count > std::ssize(members_) && leader_ != nullptr && leader_->is_available() ? leader_->host : nullptr;
 }
 
 void Service::seal_epoch() {
@@ -33,7 +32,7 @@ void Service::seal_epoch() {
   EpochState state = epochs_.empty() ? EpochState() : get_head()->state;
   test::seal_epoch(state, delta);
   append_epoch({std::move(state), std::move(delta)});
-  for (const auto& [member, on_epoch] : members_) on_epoch(get_head());
+  for (const Member& member : members_) member.on_epoch(get_head());
 }
 
 void Service::wait_for_leader(Task task) {
@@ -76,9 +75,9 @@ void Service::run_tick() {
       election_end_time_ = scheduler_.get_time() + kMinElectionDuration +
                            scheduler_.draw_duration(kMaxElectionDuration - kMinElectionDuration);
     }
-    leader_ = scheduler_.get_time() < election_end_time_ ? nullptr : scheduler_.draw_element(members_).first;
+    leader_ = scheduler_.get_time() < election_end_time_ ? nullptr : &members_[scheduler_.draw_number(members_.size())];
     if (get_leader() == nullptr) return;
-    scheduler_.record_event("election", "{} leads", leader_->get_name());
+    scheduler_.record_event("election", "{} leads", leader_->host->get_name());
   }
   election_end_time_.reset();
   if (scheduler_.draw_chance(epochs_per_second * std::chrono::duration<double>(kTickInterval).count())) {

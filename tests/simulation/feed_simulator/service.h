@@ -11,12 +11,16 @@ namespace clustermap::simulation::feeds {
 // The replicas as one ideal state machine, with elections, and the record of what it has acknowledged and when.
 class Service {
  public:
-  using EpochHandler = std::function<void(const feed::VerifiedEpochPtr&)>;
+  struct Member {
+    Host* host;
+    Host* peer_link;
+    std::function<void(const feed::VerifiedEpochPtr&)> on_epoch;
+
+    bool is_available() const { return host->is_available() && peer_link->is_reachable(); }
+  };
 
   explicit Service(Scheduler& scheduler);
 
-  // Its end of the members' links.
-  Host& get_host() { return host_; }
   const feed::VerifiedEpochPtr& get_head() const { return epochs_.back(); }
   // Of the current history; nullptr for an epoch that it lacks.
   feed::VerifiedEpochPtr find_epoch(EpochNumber epoch) const;
@@ -24,7 +28,7 @@ class Service {
   // nullptr during an election and without quorum.
   Host* get_leader() const;
 
-  void add_member(Host& member, EpochHandler on_epoch) { members_.emplace_back(&member, std::move(on_epoch)); }
+  void add_member(Member member) { members_.push_back(std::move(member)); }
   // Applies with the next epoch.
   void put_record(std::string key, std::string value) { writes_[std::move(key)] = std::move(value); }
   void put_object(const auto& object) { put_record(test::make_key(object), map::encode_record(object)); }
@@ -48,9 +52,8 @@ class Service {
   void append_epoch(feed::VerifiedEpoch epoch);
 
   Scheduler& scheduler_;
-  Host host_;
-  std::vector<std::pair<Host*, EpochHandler>> members_;
-  Host* leader_ = nullptr;
+  std::vector<Member> members_;
+  const Member* leader_ = nullptr;
   std::optional<Duration> election_end_time_;
   std::vector<Task> waiting_tasks_;
   std::map<std::string, std::string> writes_;

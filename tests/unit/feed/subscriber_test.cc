@@ -144,6 +144,16 @@ TEST_F(SubscriberTest, LeavesARelayThatConfirmsAnotherHash) {
   EXPECT_EQ(status, SubscriberStatus());
 }
 
+TEST_F(SubscriberTest, ASnapshotVoidsTheConfirmation) {
+  receive_greeting(0);
+  receive_heartbeat(2);
+  answer_past_epoch(false);
+  EXPECT_FALSE(status.is_stale);
+  SnapshotEncoder encoder(builder.seal_snapshot()->state, kPublishedSections);
+  receive_event([&](auto& event) { *event.mutable_snapshot_chunk() = encoder.encode_next_chunk(); });
+  EXPECT_TRUE(status.is_connected && status.is_stale);
+}
+
 TEST_F(SubscriberTest, RefusesADeltaBeforeItsAdmission) {
   receive_greeting(2);
   receive_deltas(1);

@@ -21,8 +21,12 @@ class FailoverTest : public testing::TestWithParam<uint64_t> {
     fleet->scheduler.run_for(5s);
   }
 
-  Host& get_leader() { return *fleet->service.get_leader(); }
-  Host& get_follower() { return fleet->member_hosts[&fleet->member_hosts[0] == &get_leader() ? 1 : 0]; }
+  MemberHost& get_leader() { return dynamic_cast<MemberHost&>(*fleet->service.get_leader()); }
+  MemberHost& get_follower() { return fleet->member_hosts[&fleet->member_hosts[0] == &get_leader() ? 1 : 0]; }
+
+  void set_peer_links_isolated(bool is_isolated) {
+    for (MemberHost& member : fleet->member_hosts) member.peer_link.is_isolated = is_isolated;
+  }
 
   size_t count_subscribers(const Host& relay) {
     return std::ranges::count(fleet->subscriber_hosts, relay.get_name(),
@@ -50,8 +54,10 @@ TEST_P(FailoverTest, AgentsLeaveAKilledMemberWithoutAHandshakeOrStaleness) {
 }
 
 TEST_P(FailoverTest, AgentsLeaveASilentOrSlowFollowerWithin400Ms) {
-  const std::function<void(Host&)> faults[] = {[](Host& host) { host.stop(true); }, [](Host& host) { host.pause(); },
-                                               [](Host& host) { host.bytes_per_second = 2000; }};
+  const std::function<void(MemberHost&)> faults[] = {[](Host& host) { host.stop(true); },
+                                                     [](Host& host) { host.pause(); },
+                                                     [](Host& host) { host.bytes_per_second = 2000; },
+                                                     [](MemberHost& member) { member.peer_link.is_isolated = true; }};
   for (const auto& inject_fault : faults) {
     start_fleet(kAgents);
     inject_fault(get_follower());
@@ -68,6 +74,31 @@ TEST_P(FailoverTest, AnElectionMovesOnlyTheSubscribersOfTheLostLeader) {
   fleet->scheduler.run_for(4500ms);
   fleet->wait_until_current(4s);
   EXPECT_EQ(fleet->count_events("feed_start"), expected_count);
+}
+
+TEST_P(FailoverTest, AnEpochThatOnlyTheLostLeaderHasAttractsNoAgent) {
+  start_fleet(kAgents);
+  MemberHost& leader = get_leader();
+  const size_t expected_count = fleet->count_events("switch") + count_subscribers(leader);
+  set_peer_links_isolated(true);
+  leader.peer_link.is_isolated = false;
+  fleet->service.put_record("p/last", "");
+  fleet->service.seal_epoch();
+  leader.peer_link.is_isolated = true;
+  fleet->scheduler.run_for(390ms);
+  set_peer_links_isolated(false);
+  leader.peer_link.is_isolated = true;
+  fleet->scheduler.run_for(3s);
+  EXPECT_EQ(fleet->count_events("switch"), expected_count);
+}
+
+TEST_P(FailoverTest, EverySubscriberLeavesAFollowerThatLagsBehindItsPeers) {
+  start_fleet(kAllKinds);
+  get_follower().peer_link.bytes_per_second = 2000;
+  fleet->scheduler.run_for(1500ms);
+  EXPECT_EQ(fleet->count_events("stale"), 0);
+  fleet->scheduler.run_for(12s);
+  EXPECT_EQ(count_subscribers(get_follower()), 0);
 }
 
 TEST_P(FailoverTest, DaemonsLeaveASilentFollowerWithin1500Ms) {
@@ -87,11 +118,11 @@ TEST_P(FailoverTest, DaemonsAndAgentsLeaveASilentMemberWithoutNewEpochs) {
 TEST_P(FailoverTest, ALossOfQuorumMovesNoOneAndCostsFewHandshakes) {
   start_fleet(kAllKinds);
   const uint64_t feed_start_count = fleet->count_events("feed_start");
-  fleet->service.get_host().is_isolated = true;
+  set_peer_links_isolated(true);
   // One for each agent in 2 s, for each daemon in 4 s, and for each client in 12 s.
   EXPECT_LT(count_events_during("handshake", 60s), 10 * (30 + 15 + 5));
   for (SubscriberHost& host : fleet->subscriber_hosts) EXPECT_TRUE(host.get_process().is_stale());
-  fleet->service.get_host().is_isolated = false;
+  set_peer_links_isolated(false);
   EXPECT_LT(fleet->wait_until_current(10s), 1500ms);
   EXPECT_EQ(count_events_during("feed_start", 3s) + fleet->count_events("feed_start"), feed_start_count);
 }
