@@ -20,3 +20,8 @@ Kernel TLS would also free the session, but the test kernel lacks it.
 
 We own 170 lines of record framing and key updates; the handshake and the ciphers remain OpenSSL's. The code supports
 one cipher suite, and gets the secrets from the key log callback. Tests run it against OpenSSL in both roles.
+
+Three duties of a record layer were overlooked at first, because no subscriber of ours needed them: delivering the data
+that arrives together with close_notify, sending alerts, and honouring a `max_fragment_length` that OpenSSL had accepted
+in the handshake. An error that follows data is now returned by the next read; `shutdown(SHUT_RD)` keeps the descriptor
+readable, so that callers need no second path.

@@ -4,6 +4,7 @@
 #include "feed/publisher/downstream.h"
 #include "net/event_loop.h"
 #include "net/tls_socket.h"
+#include "protocol/frame_decoder.h"
 
 namespace clustermap::relay {
 
@@ -20,7 +21,7 @@ struct Connection : feed::Downstream {
   net::TlsSocket socket;
   Stage stage = Stage::kAccepted;
   std::optional<int64_t> loss_count;  // Lost packets as of the previous sample.
-  std::string partial_request;
+  FrameDecoder decoder{0};            // The limit is set before each frame.
   TokenBucket request_bucket{10'000, 20'000};
   feed::QueueHook timeout_hook;
   net::Clock::time_point timeout_start_time;

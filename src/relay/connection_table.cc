@@ -179,7 +179,7 @@ void ConnectionTable::start_queued_handshakes() {
 }
 
 void ConnectionTable::read_requests(Connection& connection) {
-  input_buffer_.assign(connection.partial_request);
+  input_buffer_.clear();
   if (const Status status = connection.socket.read_available(input_buffer_); !status) {
     spdlog::debug("subscriber_closed address={} reason={}", map::format_socket_address(connection.identity.address),
                   status.error().message);
@@ -190,18 +190,17 @@ void ConnectionTable::read_requests(Connection& connection) {
     connection.stage = Stage::kEstablished;
     publisher_.add_downstream(connection);
   }
-  std::string_view input = input_buffer_;
-  if (const Status status = dispatch_requests(connection, input); !status) {
+  if (const Status status = dispatch_requests(connection, input_buffer_); !status) {
     publisher_.disconnect_downstream(connection, status.error());
   }
-  connection.partial_request = connection.stage < Stage::kClosing ? input : std::string_view();
 }
 
-Status ConnectionTable::dispatch_requests(Connection& connection, std::string_view& input) {
+Status ConnectionTable::dispatch_requests(Connection& connection, std::string_view input) {
   pb::SubscriberRequest request;
   while (connection.stage < Stage::kClosing) {
     const bool may_report = connection.stage == Stage::kAdmitted && connection.identity.is_forwarder();
-    const auto payload = take_frame(input, may_report ? kMaxDownstreamReportBytes : kMaxSubscriberRequestBytes);
+    connection.decoder.set_max_payload_bytes(may_report ? kMaxDownstreamReportBytes : kMaxSubscriberRequestBytes);
+    const auto payload = connection.decoder.take_frame(input);
     if (!payload) return Error{ErrorCode::kMalformed, payload.error().message};
     if (!*payload) break;
     if (!parse_message(**payload, request)) return Error{ErrorCode::kMalformed, "a frame is not a SubscriberRequest"};

@@ -47,7 +47,7 @@ class ConnectionTable {
   void start_handshake(Connection& connection);
   void start_queued_handshakes();
   void read_requests(Connection& connection);
-  Status dispatch_requests(Connection& connection, std::string_view& input);
+  Status dispatch_requests(Connection& connection, std::string_view input);
   void update_blocked_state(Connection& connection);
   void update_listener();
   void watch_descriptor(int operation, int descriptor, uint32_t events, Connection* connection) const;

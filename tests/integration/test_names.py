@@ -9,11 +9,12 @@ import time
 
 import pytest
 
+from faults.injection.network import UNSHARE_COMMAND
 from harness import BINARY_DIRECTORY, wait_until
+from harness.library import LineProcess
 from harness.name_server import TYPE_AAAA, NameServer
 
 NAMESPACE_VARIABLE = "CLUSTERMAP_TEST_IN_NAMESPACE"
-UNSHARE_COMMAND = ["unshare", "--map-root-user", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"]
 SILENT_ADDRESS = "198.51.100.1"
 # A lookup that blocks anything for this long makes the test fail by a timeout.
 LONG_LOOKUP_OPTIONS = "options timeout:30 attempts:5\n"
@@ -81,23 +82,15 @@ class Site:
         return self.run_clustermapctl(f"client grant other --pools volumes:r --public-key {self.public_key}")["epoch"]
 
     def start_subscriber(self):
-        self.subscriber = subprocess.Popen(
-            [BINARY_DIRECTORY / "client-driver"], cwd=self.directory, stdin=subprocess.PIPE, stdout=subprocess.PIPE
-        )
-        self.public_key = self.call_subscriber("generate_key", key_file="key.pem")
+        options = {"cwd": self.directory, "stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+        self.subscriber = LineProcess([BINARY_DIRECTORY / "client-driver"], **options)
+        self.public_key = self.subscriber.call_method("generate_key", key_file="key.pem")
         self.run_clustermapctl("pool create volumes --pg-count 8 --size 3")
         self.run_clustermapctl(f"client grant vm --pools volumes:r --public-key {self.public_key}")
-        self.call_subscriber("open_client", config_file="client.toml", key_file="key.pem", client_name="vm")
-
-    def call_subscriber(self, method, **arguments):
-        self.subscriber.stdin.write(json.dumps({"method": method} | arguments).encode() + b"\n")
-        self.subscriber.stdin.flush()
-        response = json.loads(self.subscriber.stdout.readline())
-        assert "result" in response, response
-        return response["result"]
+        self.subscriber.call_method("open_client", config_file="client.toml", key_file="key.pem", client_name="vm")
 
     def expect_propagation(self):
-        self.call_subscriber("wait_for_epoch", epoch=self.commit_epoch(), timeout_ms=25_000)
+        self.subscriber.call_method("wait_for_epoch", epoch=self.commit_epoch(), timeout_ms=25_000)
 
 
 @pytest.fixture
@@ -161,4 +154,4 @@ def test_ipv4_fence_applies_on_a_listener_for_both_families(site):
     site.expect_propagation()
     assert site.run_clustermapctl("session list")["items"][0]["address"].startswith("127.0.0.1:")
     site.run_clustermapctl("blocklist add 127.0.0.1")
-    wait_until(lambda: site.call_subscriber("get_status")["error_code"] == "blocklisted", "the fence")
+    wait_until(lambda: site.subscriber.call_method("get_status")["error_code"] == "blocklisted", "the fence")

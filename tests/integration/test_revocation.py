@@ -1,7 +1,7 @@
 """Removed nodes, denied keys and CA rotation."""
 
+import contextlib
 import hashlib
-import json
 import shutil
 import socket
 import ssl
@@ -12,7 +12,8 @@ import pytest
 import clustermap
 from harness import BINARY_DIRECTORY, wait_until
 from harness.clustermapctl import Clustermapctl
-from harness.replica_connection import ReplicaConnection, create_daemons
+from harness.relay_connection import FrameStream
+from harness.replica_connection import ReplicaConnection, create_daemons, wait_for_warning
 from harness.scripted_replica import get_message_type
 from harness.subscribers import grant_client, send_hello
 
@@ -186,33 +187,58 @@ def test_local_deny_list_works_without_quorum(cluster):
         wait_until(is_denied, "the REST client's refusal")
 
 
-def test_subscriber_refuses_a_relay_with_a_denied_key(cluster, tmp_path):
-    """The relay serves because neither it nor the members have the local deny list of the subscriber."""
+def write_relay_client_config(cluster, relay, directory):
+    """Returns a client.toml whose only member has the subscriber port of `relay`."""
+    shutil.copy(cluster.ca_file, directory)
+    config = f'cluster_id = "{cluster.cluster_id}"\nca_file = "ca.pem"\nmembers = ["127.0.0.1:{relay.port - 2}"]\n'
+    (directory / "client.toml").write_text(config)
+    return directory / "client.toml"
+
+
+def test_subscriber_leaves_a_relay_that_is_on_its_local_deny_list(cluster, open_client, tmp_path):
+    def is_connected_to_relay():
+        return bool(subprocess.check_output(["ss", "-Htn", "state", "established", "dport", str(relay.port)]))
+
     relay = cluster.create_relay("edge")
     relay.start()
     cluster.apply_command({"type": "relay.add", "name": "edge", "address": relay.address})
-    shutil.copy(cluster.ca_file, tmp_path)
-    config = f'cluster_id = "{cluster.cluster_id}"\nca_file = "ca.pem"\nmembers = ["127.0.0.1:{relay.port - 2}"]\n'
-    (tmp_path / "client.toml").write_text(config)
-    options = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True, "cwd": tmp_path}
-    with subprocess.Popen([BINARY_DIRECTORY / "client-driver"], **options) as driver:
-        def call_method(method, **arguments):
-            print(json.dumps({"method": method} | arguments), file=driver.stdin, flush=True)
-            return json.loads(driver.stdout.readline())["result"]
+    driver = open_client(config_file=write_relay_client_config(cluster, relay, tmp_path))
+    driver.call_method("wait_until_fresh")
+    assert is_connected_to_relay()
+    key_sha256 = compute_key_sha256(relay.directory / "identity.pem")
+    (tmp_path / "denied_keys.txt").write_text(f"# Leaked.\r\n{key_sha256.upper()}\r\n")
+    wait_until(lambda: not is_connected_to_relay(), "the end of the connection")
+    driver.call_method("wait_for_epoch", epoch=create_daemons(cluster, [1])["epoch"])
 
-        def is_connected_to_relay():
-            command = ["ss", "-Htn", "state", "established", "dport", str(relay.port)]
-            return bool(subprocess.check_output(command))
 
-        public_key = call_method("generate_key", key_file="key.pem")
-        cluster.apply_command({"type": "client.grant", "name": "vm", "public_keys": [public_key], "pools": {}})
-        call_method("open_client", config_file="client.toml", key_file="key.pem", client_name="vm")
-        call_method("wait_until_fresh")
-        assert is_connected_to_relay()
-        key_sha256 = compute_key_sha256(relay.directory / "identity.pem")
-        (tmp_path / "denied_keys.txt").write_text(f"# Leaked.\r\n{key_sha256.upper()}\r\n")
-        wait_until(lambda: not is_connected_to_relay(), "the end of the connection")
-        call_method("wait_for_epoch", epoch=create_daemons(cluster, [1])["epoch"])
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_subscriber_answers_the_certificate_of_a_member_only_until_its_removal(cluster, open_client, is_removed):
+    """The server is this test, because a real relay stops serving by itself."""
+    member = cluster.members[2]
+    if is_removed:
+        Clustermapctl(cluster).run_command(f"member remove {member.id} --yes")
+    open_client().call_method("wait_for_epoch", epoch=create_daemons(cluster, [1])["epoch"])
+    cluster.kill_nodes()
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(member.directory / "identity.pem")
+    with socket.create_server(("127.0.0.1", member.subscriber_port)) as listener:
+        listener.settimeout(60)
+        with context.wrap_socket(listener.accept()[0], server_side=True) as connection:
+            greeting = get_message_type("RelayEvent")(greeting={"protocol_version": 1, "challenge": bytes(32)})
+            stream = FrameStream(connection)
+            with pytest.raises(CONNECTION_ERRORS) if is_removed else contextlib.nullcontext():
+                stream.send_frame(greeting.SerializeToString())
+                assert b"vm" in stream.receive_frame(60)
+
+
+def test_denial_of_the_leaders_key_moves_the_leadership(cluster):
+    leader = cluster.wait_for_leader()
+    wait_until(lambda: all(list_key_hashes(leader).values()), "every member's key")
+    Clustermapctl(cluster).run_command(f"revocation add {leader.directory}/identity.pem --yes")
+    cluster.wait_for_leader(member for member in cluster.members if member is not leader)
+    wait_for_warning(leader, "certificate_revoked")
+    renew_certificate(leader)
+    cluster.wait_for_leader()
 
 
 def test_revocations_survive_the_restore_of_an_older_backup(cluster):

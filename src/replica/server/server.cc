@@ -189,6 +189,10 @@ pb::ReplicaStatus Server::get_status() const {
         fmt::format("the disk of {} has {} MiB free", config_.data_directory.string(), *disk.available_bytes >> 20),
         "free disk space; a member with a full disk stops voting");
   }
+  if (const Status certificate = revocations_.check_own_certificate(); !certificate) {
+    add_warning(status, "certificate_revoked", certificate.error().message,
+                "stop a removed member; for a denied key, run `clustermapd certificate issue` and copy identity.pem");
+  }
   if (worker_.is_interpreting()) {
     add_warning(status, "module_interpreted",
                 "this member has no native build of the active module and applies commands slowly",
