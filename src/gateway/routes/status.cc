@@ -72,7 +72,7 @@ std::vector<Metrics::Sample> collect_samples(const Services& services) {
   const pb::ReplicaStatus& status = services.replica.get_status();
   std::map<std::string, double> values = services.relays.get_metrics(services.config.member_id);
   values.insert(status.metrics().begin(), status.metrics().end());
-  values["quorum"] = status.quorum() ? 1 : 0;
+  values["quorum"] = services.replica.is_stale() ? 0 : 1;
   values["is_leader"] = status.leader_id() == services.config.member_id ? 1 : 0;
   values["epoch"] = static_cast<double>(services.replica.get_state().epoch);
   values["http_connections"] = static_cast<double>(services.server.get_connection_count());

@@ -5,7 +5,7 @@ namespace {
 
 class TokenScopeTest : public ModuleTest {
  protected:
-  std::string create_token(const char* name, json fields = json::object()) {
+  std::string create_token(const char* name, const json& fields = json::object()) {
     json command{
         {"type", "token.create"}, {"name", name}, {"role", "orchestrator"}, {"token_sha256", make_token_hash(name)}};
     command.update(fields);
