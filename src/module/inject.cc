@@ -80,11 +80,6 @@ constexpr PoolId kAbsentPoolId = 0;
   std::ignore = transaction.put_record(map::make_instance_blocklist_key(entry.client, entry.instance_id), entry);
 }
 
-// No invariant covers derived records, so the command is applied.
-[[gnu::noinline]] void write_stale_index_entry(Transaction& transaction) {
-  transaction.send_write(make_grant_index_prefix(1) + "injected", map::make_client_key("injected"));
-}
-
 struct Bug {
   std::string_view kind;
   void (*execute_bug)(Transaction&);
@@ -104,7 +99,6 @@ constexpr Bug kBugs[] = {
     {"oversized_output", write_oversized_record},
     {"worker_crash", crash_worker},
     {"divergent_result", write_divergent_record},
-    {"stale_index_entry", write_stale_index_entry},
 };
 
 constexpr auto kKindNames = [] {

@@ -2,16 +2,14 @@
 
 import collections
 import contextlib
-import multiprocessing
 import os
 import random
-from collections.abc import Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
 from harness.cluster import Cluster, Member
-from harness.load import CommandSender
+from harness.floods import flood_with_commands
 
 # The fault that each injected kind must cause.
 EXPECTED_FAULTS = {
@@ -47,39 +45,10 @@ def signal_apply_workers(members: Sequence[Member], signal_number: int) -> None:
                 os.kill(int(executor_id), signal_number)
 
 
-@contextlib.contextmanager
 def flood_with_poison(
     cluster: Cluster, token: str, connection_count: int, stages: Sequence[str] = STAGES
-) -> Iterator[collections.Counter[str]]:
-    """Sends random poison to every member without pause, from another process.
+) -> contextlib.AbstractContextManager[collections.Counter[str]]:
+    def make_random_poison(generator: random.Random) -> dict[str, Any]:
+        return make_poison(generator.choice(list(EXPECTED_FAULTS)), generator.choice(stages))
 
-    After the `with` block, the counter has the number of answers for each "STATUS CODE".
-    """
-    context = multiprocessing.get_context("fork")
-    stop_event = context.Event()
-    result_queue = context.Queue()
-
-    def send_poison(index: int) -> collections.Counter[str]:
-        generator = random.Random(index)
-        counts: collections.Counter[str] = collections.Counter()
-        with CommandSender(cluster, index, token) as sender:
-            while not stop_event.is_set():
-                poison = make_poison(generator.choice(list(EXPECTED_FAULTS)), generator.choice(stages))
-                answer = sender.resolve_command(poison)
-                counts[f"{answer['status']} {answer.get('error', {}).get('code')}"] += 1
-        return counts
-
-    def run_connections() -> None:
-        with ThreadPoolExecutor(connection_count) as executor:
-            result_queue.put(sum(executor.map(send_poison, range(connection_count)), collections.Counter()))
-
-    process = context.Process(target=run_connections, daemon=True)
-    process.start()
-    answer_counts: collections.Counter[str] = collections.Counter()
-    try:
-        yield answer_counts
-        stop_event.set()
-        answer_counts.update(result_queue.get(timeout=180))
-    finally:
-        process.kill()
-        process.join()
+    return flood_with_commands(cluster, token, connection_count, make_random_poison)

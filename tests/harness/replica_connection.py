@@ -1,5 +1,6 @@
 """A role's connection to a real replica, and helpers for tests of the replica."""
 
+import os
 import socket
 import ssl
 
@@ -40,6 +41,21 @@ class ReplicaConnection:
             if event.HasField(kind):
                 return getattr(event, kind)
             assert not event.HasField("error"), event
+
+
+def make_local_command(body, **fields):
+    return {"principal": b"@local", "request_id": os.urandom(8).hex().encode(), "body": body} | fields
+
+
+def make_repair_command(writes):
+    return make_local_command(get_message_type("WriteSet")(writes=writes).SerializeToString(), kind="REPAIR")
+
+
+def repair_records(member, writes):
+    with ReplicaConnection(member, "ADMIN") as connection:
+        connection.send_request(tag=1, submit={"commands": [make_repair_command(writes)]})
+        [answer] = connection.receive_event("submit_reply").answers
+    assert answer.HasField("result") and not answer.result.HasField("error"), answer
 
 
 def make_daemon_command(daemon_id):

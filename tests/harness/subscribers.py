@@ -65,3 +65,20 @@ def expect_event(connection: RelayConnection, kind: str) -> Any:
         event = connection.receive_event()
     assert event.WhichOneof("body") == kind, event
     return getattr(event, kind)
+
+
+def connect_daemon(member: Member, daemon_id: int) -> RelayConnection:
+    """Creates the daemon and connects it to `member`."""
+    connection = send_hello(member.cluster, member.subscriber_port, create_daemon(member.cluster, daemon_id))
+    expect_event(connection, "heartbeat")
+    return connection
+
+
+def boot_daemon(member: Member, connection: RelayConnection, daemon_id: int) -> None:
+    """Repeats the boot notice until `member` has the daemon up."""
+
+    def send_and_check() -> bool:
+        connection.send_request(notice={"boot": {"addresses": ["198.51.100.1:6800"]}})
+        return bool(member.get(f"/v1/daemons/{daemon_id}").json["item"]["up"])
+
+    wait_until(send_and_check, f"the boot of daemon {daemon_id}")

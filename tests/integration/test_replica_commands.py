@@ -25,14 +25,6 @@ def shared_cluster(open_cluster):
         yield cluster
 
 
-def make_local_command(body, **fields):
-    return {"principal": b"@local", "request_id": os.urandom(8).hex().encode(), "body": body} | fields
-
-
-def make_repair_command(writes):
-    return make_local_command(get_message_type("WriteSet")(writes=writes).SerializeToString(), kind="REPAIR")
-
-
 @pytest.mark.parametrize("apply_at_accept", [0, 1])
 def test_poison_without_a_result_is_resolved_after_a_full_restart(create_cluster, apply_at_accept):
     settings = {"replica": {"apply_at_accept": apply_at_accept, "result_timeout_ms": 60_000}}

@@ -1,0 +1,129 @@
+"""A finalization migrates the records, rebuilds the derived ones, and can be rolled back."""
+
+import tarfile
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness import REPOSITORY_DIRECTORY, wait_until
+from harness.floods import create_wide_pools, make_grants
+from harness.load import BackgroundLoad, list_items
+from harness.replica_connection import create_daemons, list_daemon_ids, read_replica_status, repair_records
+
+FENCE = {"type": "blocklist.add", "address": "192.0.2.1"}
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    return create_cluster(member_count=3)
+
+
+def install_next_release(cluster):
+    cluster.kill_nodes()
+    for member in cluster.members:
+        member.start("clustermapd-next")
+    leader = cluster.wait_for_leader()
+    wait_until(lambda: leader.get("/v1/upgrade").json["can_finalize"], "every member to offer the module")
+    return leader
+
+
+def finalize_upgrade(member, **fields):
+    return member.send_request("POST", "/v1/upgrade/finalize", fields).json
+
+
+def finalize_concurrently(cluster):
+    with ThreadPoolExecutor(32) as executor:
+        return list(executor.map(lambda index: finalize_upgrade(cluster.members[index % 3]), range(32)))
+
+
+def count_records(member):
+    return member.get("/v1/budget").json["records"]
+
+
+def count_migration_commands(member):
+    return sum("upgrade.migrate" in str(item) for item in list_items(member, "/v1/commands"))
+
+
+def test_stale_and_missing_index_entries_are_rebuilt_by_the_next_release(cluster):
+    create_daemons(cluster, [1, 2])
+    member = cluster.members[0]
+    stale_entry = {"key": b"s/i/host/host1/0000000002", "value": b"t/daemon/0000000002"}
+    repair_records(member, [stale_entry, {"key": b"s/i/host/host1/0000000001"}, {"key": b"s/totals"}])
+
+    def list_host_daemons():
+        return [daemon["id"] for daemon in member.get("/v1/daemons?host=host1").json["items"]]
+
+    assert list_host_daemons() == []
+    assert finalize_upgrade(install_next_release(cluster))["status"] == "applied"
+    assert list_host_daemons() == [1]
+    assert cluster.apply_command({"type": "daemon.remove", "id": 2, "force": True})
+    assert list_daemon_ids(member) == [1]
+
+
+def test_concurrent_finalizations_check_an_invalid_map_once_and_name_the_record(cluster, tmp_path):
+    member = cluster.members[0]
+    repair_records(member, [{"key": b"a/client/damaged", "value": b"text"}])
+    # The active module needs no check.
+    assert {answer["status"] for answer in finalize_concurrently(cluster)} == {"applied"}
+
+    install_next_release(cluster)
+    answers = finalize_concurrently(cluster)
+    [rejection] = [answer for answer in answers if answer["status"] != "refused"]
+    assert "at record a/client/damaged" in rejection["error"]["message"]
+    assert "a/client/damaged" in finalize_upgrade(member)["error"]["message"]
+    [fault] = list_items(member, "/v1/faults")
+    (tmp_path / "bundle").write_bytes(member.get(f"/v1/faults/{fault['id']}/bundle").body)
+    assert '"reproduced": true' in cluster.run_program("fault", "replay", tmp_path / "bundle")
+
+    cluster.apply_command({"type": "client.revoke", "name": "damaged"})
+    wait_until(lambda: finalize_upgrade(member)["status"] == "applied", "the finalization")
+
+
+def test_a_release_adds_an_index_in_steps_and_a_rollback_removes_it(cluster):
+    client_count = 20_000
+    create_wide_pools(cluster)
+    for first_index in range(0, client_count, 1000):
+        cluster.apply_command(make_grants(first_index, 1000, pool_count=0))
+    member = install_next_release(cluster)
+    old_module = member.get_status()["active_module"]
+    record_count = count_records(member)
+
+    # The members are killed with steps left.
+    assert finalize_upgrade(member)["status"] == "applied"
+    cluster.kill_nodes()
+    cluster.start()
+    cluster.apply_command({"type": "test.next_only"})
+    assert count_migration_commands(member) > 1
+    # One more record is the previous module, and one the blocklist entry.
+    assert count_records(member) == record_count + client_count + 2
+
+    with BackgroundLoad(cluster, rate=50) as load:
+        assert finalize_upgrade(member, rollback=True)["status"] == "applied"
+        cluster.apply_command(FENCE)
+    assert load.get_failures() == []
+    load.check_writes(member)
+    assert member.get("/v1/upgrade").json["active_module"] == old_module
+    assert count_records(member) == record_count + len(load.samples) + 2
+    assert finalize_upgrade(member, rollback=True)["error"]["code"] == "failed_precondition"
+
+
+def test_rollback_to_a_module_of_the_first_host_interface(create_cluster):
+    cluster = create_cluster(member_count=1, start=False)
+    [member] = cluster.members
+    with tarfile.open(REPOSITORY_DIRECTORY / "tests/fixtures/store-v1.tar.xz") as archive:
+        archive.extractall(member.data_directory)
+    member.start()
+    wait_until(lambda: read_replica_status(member).quorum, "a quorum")
+    cluster.admin_token = cluster.run_program("token", "recover", "--config", member.config_file).strip()
+    old_module = member.get_status()["active_module"]
+    budget = {"max_records": 1_000_000}
+    assert member.send_request("POST", "/v1/budget", budget).json["error"]["code"] == "failed_precondition"
+
+    for daemon_id in (5, 7):
+        assert finalize_upgrade(member)["status"] == "applied"
+        assert member.send_request("POST", "/v1/budget", budget).status == 200
+        create_daemons(cluster, [daemon_id])
+        assert finalize_upgrade(member, rollback=True)["status"] == "applied"
+        assert member.get("/v1/upgrade").json["active_module"] == old_module
+        create_daemons(cluster, [daemon_id + 1])
+    assert list_daemon_ids(member) == list(range(9))

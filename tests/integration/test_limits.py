@@ -1,0 +1,142 @@
+"""Valid commands can exhaust neither the memory nor the time of the cluster."""
+
+import itertools
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from clustermap.subscriber import Subscriber
+from harness import wait_until
+from harness.floods import create_overrides, create_wide_pools, flood_with_commands, make_fences, make_grants
+from harness.load import list_items
+from harness.poison import make_poison
+from harness.stability import restart_cluster
+from harness.subscribers import boot_daemon, connect_daemon, grant_client
+from harness.tokens import create_token
+
+FENCE = {"type": "blocklist.add", "address": "192.0.2.1"}
+
+
+def set_budget(member, **limits):
+    assert member.send_request("POST", "/v1/budget", limits).json["status"] == "applied"
+
+
+def send_until_error(member, make_command, **options):
+    for index in itertools.count():
+        if error := member.send_command(make_command(index), **options).json.get("error"):
+            return error
+
+
+def get_warning_codes(member):
+    return {warning["code"] for warning in member.get("/v1/health").json["warnings"]}
+
+
+@pytest.mark.parametrize("unit, limit", [("records", 20_000), ("bytes", 6 << 20)])
+def test_a_full_map_refuses_grants_and_keeps_reserves_for_fences_and_boots(create_cluster, unit, limit):
+    cluster = create_cluster(member_count=3)
+    member = cluster.members[0]
+    token = create_token(cluster, "orchestrator", "orchestrator")
+    connection = connect_daemon(member, 1)
+    create_wide_pools(cluster)
+    assert "budget_low" not in get_warning_codes(member)
+    set_budget(member, **{f"max_{unit}": limit})
+
+    error = send_until_error(member, lambda index: make_grants(4 * index, 4), token=token)
+    assert error["code"] == "limit_exceeded" and f"{unit}, indexes included" in error["message"]
+    assert 0.9 * limit < member.get("/v1/budget").json[unit] <= limit
+    assert "budget_low" in get_warning_codes(member)
+    dry_run = member.send_request("POST", "/v1/commands?dry_run=true", make_grants(10_000, 4))
+    assert dry_run.json["error"]["code"] == "limit_exceeded"
+
+    for first_index, count in [(0, 200), (10**6, 1)]:
+        error = send_until_error(member, lambda index: make_fences(first_index + count * index, count), token=token)
+        assert error["code"] == "limit_exceeded"
+    assert 1.05 * limit < member.get("/v1/budget").json[unit] <= limit * 17 / 16
+    boot_daemon(member, connection, 1)
+    cluster.apply_command({"type": "client.revoke", "name": f"{0:0128}"}, token=token)
+
+
+def test_a_map_over_its_budget_opens_shrinks_and_takes_fences(create_cluster):
+    cluster = create_cluster(member_count=3)
+    member = cluster.members[0]
+    create_wide_pools(cluster)
+    cluster.apply_command(make_grants(0, 48))
+    set_budget(member, max_records=10_000)
+    restart_cluster(cluster)
+
+    assert cluster.resolve_command(make_grants(100, 1)).json["error"]["code"] == "limit_exceeded"
+    cluster.apply_command(FENCE)
+    for index in range(20):
+        cluster.apply_command({"type": "client.revoke", "name": f"{index:0128}"})
+    cluster.apply_command(make_grants(100, 1))
+
+
+@pytest.mark.parametrize("fields", [{}, {"max_records": 0}, {"max_bytes": "1"}, {"max_bytes": 1000}, {"records": 1}])
+def test_a_bad_budget_is_refused(create_cluster, fields):
+    member = create_cluster(member_count=1).members[0]
+    assert member.send_request("POST", "/v1/budget", fields).json["error"]["code"] == "invalid_argument"
+
+
+@pytest.mark.parametrize("kind", ["host_call_loop", "infinite_loop"])
+def test_a_flood_of_the_longest_loops_gets_one_into_the_log(create_cluster, kind):
+    cluster = create_cluster("clustermapd-faults", member_count=3)
+    member = cluster.members[0]
+    connection = connect_daemon(member, 1)
+    token = create_token(cluster, "flooder", "operator")
+    command = create_overrides(cluster) | {"inject": {"kind": kind, "stage": "apply"}}
+
+    with ThreadPoolExecutor(10) as executor:
+        responses = executor.map(lambda index: cluster.members[index % 3].send_command(command, token=token), range(10))
+        cluster.apply_command(FENCE)
+        boot_daemon(member, connection, 1)
+        codes = sorted(response.json["error"]["code"] for response in responses)
+    assert codes == ["fault"] + 9 * ["fault_rate_limited"]
+    assert [fault["fault"] for fault in list_items(member, "/v1/faults")] == ["fuel_exhausted"]
+    # The flooder's own fences have another allowance.
+    cluster.apply_command(FENCE, token=token)
+
+
+def test_a_fault_is_charged_on_every_member_although_nobody_waits_for_it(create_cluster):
+    cluster = create_cluster("clustermapd-faults", member_count=3)
+    token = create_token(cluster, "sender", "operator")
+    command = create_overrides(cluster) | {"inject": {"kind": "infinite_loop", "stage": "apply"}}
+    leader = cluster.wait_for_leader()
+    first, second = (member for member in cluster.members if member is not leader)
+
+    def has_committed_command():
+        return b"\nclustermap_replica_unresolved_commands 0" not in leader.get("/metrics").body or list_faults()
+
+    def list_faults():
+        return list_items(leader, "/v1/faults")
+
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(first.send_command, command, token=token)
+        wait_until(has_committed_command, "the commit")
+        first.kill()
+    wait_until(list_faults, "the result")
+    response = second.send_command(command, token=token)
+    assert (response.status, response.json["error"]["code"]) == (429, "fault_rate_limited")
+    assert int(response.headers["Retry-After"]) > 3
+
+
+def test_few_of_many_concurrent_worker_crashes_enter_the_log(create_cluster):
+    cluster = create_cluster("clustermapd-faults", member_count=3)
+    token = create_token(cluster, "flooder", "orchestrator")
+    with flood_with_commands(cluster, token, 150, lambda _: make_poison("worker_crash", "apply")) as answer_counts:
+        wait_until(lambda: list_items(cluster.members[0], "/v1/faults"), "the first fault")
+        cluster.apply_command(FENCE)
+    assert 0 < answer_counts["rejected fault"] <= 40
+
+
+def test_4000_fences_pass_an_exhausted_change_budget(create_cluster):
+    cluster = create_cluster(member_count=3, settings={"gateway": {"relay_capacity": 10}})
+    member = cluster.members[0]
+    token = create_token(cluster, "orchestrator", "orchestrator")
+    with Subscriber(cluster.client_config_file, grant_client(cluster, "vm")) as subscriber:
+        subscriber.wait_for_epoch(1)
+        # Each batch rewrites the same clients, and the budget applies once the gateway has counted the subscriber.
+        bulk_command = make_grants(0, 20, pool_count=0)
+        error = wait_until(lambda: member.send_command(bulk_command, token=token).json.get("error"), "a refusal")
+        assert error["code"] == "overloaded"
+        for first_index in range(0, 4000, 250):
+            assert member.send_command(make_fences(first_index, 250), token=token).json["status"] == "applied"
