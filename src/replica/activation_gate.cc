@@ -64,6 +64,13 @@ std::optional<pb::CommandError> ActivationGate::check_offered_modules(const std:
                     fmt::format("every member must offer module {}: {}", module_hash, fmt::join(reasons, "; ")));
 }
 
+void ActivationGate::drop_redundant_module(pb::Command& command) const {
+  if (command.kind() != pb::Command::ACTIVATE_MODULE || command.is_rollback()) return;
+  if (compute_module_hash(command) != context_.sequencer.get_active_module()) return;
+  command.set_kind(pb::Command::CONTINUE_MIGRATION);
+  command.clear_body();
+}
+
 std::optional<pb::Command> ActivationGate::make_continuation() const {
   if (unresolved_index_ > 0 || context_.now < next_continuation_time_ || !is_migrating()) return std::nullopt;
   pb::Command command;
@@ -77,8 +84,8 @@ void ActivationGate::track_command(const pb::Command& command, CommandIndex inde
   const bool is_continuation = command.kind() == pb::Command::CONTINUE_MIGRATION;
   if (!is_continuation && command.kind() != pb::Command::ACTIVATE_MODULE) return;
   std::string module_hash = is_continuation ? "" : compute_module_hash(command);
-  // The activation of the active module does nothing.
-  if (!is_continuation && module_hash == context_.sequencer.get_active_module()) return;
+  const bool is_active = is_continuation || module_hash == context_.sequencer.get_active_module();
+  if (is_active && !is_migrating()) return;
   unresolved_index_ = index;
   unresolved_module_hash_ = std::move(module_hash);
   start_time_ = context_.now;

@@ -13,6 +13,8 @@ class ActivationGate {
   // True while commands for the module must wait.
   bool is_closed() const { return unresolved_index_ > 0 || is_migrating(); }
   std::optional<pb::CommandError> check_activation(const pb::Command& command) const;
+  // Turns an admitted finalization of the active module into a command that does nothing and is small.
+  void drop_redundant_module(pb::Command& command) const;
   // Returns the command for the next steps of a migration, if one is due.
   std::optional<pb::Command> make_continuation() const;
 

@@ -191,6 +191,7 @@ void Leader::handle_command(pb::Command& command, Waiter waiter, const std::opti
   } else if (is_exempt && overload) {
     *answer.mutable_refused() = *overload;
   } else if (is_exempt) {
+    activations_.drop_redundant_module(command);
     add_waiter(propose_exempt_command(std::move(command), std::move(request_key)), std::move(waiter));
   } else {
     std::unique_ptr<OpenCommand> open = open_command(command, std::move(request_key));

@@ -8,8 +8,9 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from harness.cluster import BINARY_DIRECTORY, Cluster
+from harness.cluster import BINARY_DIRECTORY, Cluster, Member
 from harness.relay_connection import Credentials, RelayConnection
+from harness.waiting import wait_until
 
 
 def encode_public_key(credentials: Credentials) -> str:

@@ -1,7 +1,6 @@
 """Result agreement, membership and the local protocol, on real replicas."""
 
 import json
-import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
@@ -14,9 +13,10 @@ from harness.replica_connection import (
     create_daemons,
     list_daemon_ids,
     make_daemon_command,
+    make_local_command,
+    make_repair_command,
     read_replica_status,
 )
-from harness.scripted_replica import get_message_type
 
 
 @pytest.fixture(scope="module")
