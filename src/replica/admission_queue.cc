@@ -25,12 +25,13 @@ constexpr Duration kMaxFaultDelay = 3s;
 constexpr double kTokensPerSecond = 6;
 constexpr double kTokensPerAppliedCommand = 0.1;
 constexpr double kSandboxFailureTokens = 16;
-constexpr double kDivergenceTokens = 0.25;
+constexpr double kDivergenceTokens = 8;
 constexpr double kMemoryExhaustionTokens = 0.5;
 constexpr double kFuelPerToken = 500'000;
 constexpr double kMaxExhaustionTokens = 500;
 
-// Approximates the time for which the failure delayed the log. A sandbox failure restarts every replica's worker twice.
+// Approximates the time for which the failure delayed the log. A sandbox failure restarts every worker twice, and a
+// divergence once.
 // An ordinary trap takes no longer than a valid command.
 double get_token_cost(const pb::CommandError& error, uint64_t fuel) {
   const std::string& kind = error.fault().kind();
