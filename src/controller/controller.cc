@@ -100,8 +100,8 @@ class Controller {
     submit_due_commands(boots_, tracker_.list_boots(now));
     if (!is_scan_due) return;
     submit_due_commands(mark_outs_, tracker_.list_mark_outs(now));
-    submit_due_commands(expiries_,
-                        list_blocklist_expiries(replica_.get_state().records, replica_.get_status().expiry_time_ms()));
+    submit_due_commands(expiries_, blocklist_expiry_.list_expiries(replica_.get_state().records,
+                                                                   replica_.get_status().expiry_time_ms()));
     send_warnings(now);
   }
 
@@ -153,6 +153,7 @@ class Controller {
   ReplicaClient replica_;
   LivenessTracker tracker_;
   SourceTracker sources_;
+  BlocklistExpiry blocklist_expiry_;
   Pipeline failures_, boots_, mark_outs_, expiries_;
   net::Timer tick_timer_;
   net::Clock::time_point last_tick_time_ = net::Clock::now();

@@ -4,6 +4,7 @@
 #include <openssl/ssl.h>
 
 #include "gateway/responses.h"
+#include "protocol/map_budget.h"
 
 namespace clustermap::gateway {
 namespace {
@@ -11,6 +12,7 @@ namespace {
 constexpr std::chrono::milliseconds kRefreshTimeout{250};
 constexpr std::chrono::minutes kRecentFaultAge{10};
 constexpr std::chrono::seconds kControllerWarningLifetime{5};
+constexpr double kBudgetWarningPercent = 75;
 constexpr int kCertificateWarningDays = 30;
 
 Warning make_warning(std::string code, std::string message, std::string remedy) {
@@ -31,6 +33,7 @@ std::vector<Warning> make_module_failure_warnings(std::string_view cause) {
 
 std::vector<Warning> parse_module_warnings(const pb::InvocationResult* result) {
   if (result == nullptr) return make_module_failure_warnings("no worker answered");
+  if (result->error().code() == ErrorCode::kMigrating) return {};
   if (result->has_error()) return make_module_failure_warnings(result->error().message());
   try {
     std::vector<Warning> warnings;
@@ -53,6 +56,19 @@ void check_recent_fault(const pb::CommandResult& latest, std::vector<Warning>& w
       fmt::format("a request of principal '{}' caused the fault {} at stage {} {} s ago; it changed nothing",
                   latest.principal(), fault.kind(), fault.stage(), age / std::chrono::seconds(1)),
       "see GET /v1/faults, stop the sender from repeating the request, and export its bundle for a bug report"));
+}
+
+void check_budget(const RecordSet& records, std::vector<Warning>& warnings) {
+  const pb::MapBudget budget = decode_map_budget(records.find_record(kMapBudgetKey));
+  const double percent =
+      100 * std::max(static_cast<double>(records.get_record_count()) / static_cast<double>(budget.max_records()),
+                     static_cast<double>(records.get_byte_count()) / static_cast<double>(budget.max_bytes()));
+  if (percent < kBudgetWarningPercent) return;
+  warnings.push_back(make_warning(
+      "budget_low",
+      fmt::format("the map uses {:.0f}% of its budget: {} of {} records and {} of {} bytes", percent,
+                  records.get_record_count(), budget.max_records(), records.get_byte_count(), budget.max_bytes()),
+      "remove unused clients and blocklist entries, or add memory and run `clustermapctl budget set`"));
 }
 
 void check_certificate(SSL_CTX* context, std::vector<Warning>& warnings) {
@@ -123,6 +139,13 @@ std::vector<Warning> HealthMonitor::get_warnings(const std::vector<Warning>& mod
     if (report->result().timestamp_ms() > latest_fault->timestamp_ms()) latest_fault = &report->result();
   }
   check_recent_fault(*latest_fault, warnings);
+  const RecordSet& records = replica_.get_state().records;
+  check_budget(records, warnings);
+  if (records.find_record(kMigrationKey)) {
+    warnings.push_back(
+        make_warning("migrating", "commands and queries wait until a finalization has migrated the records",
+                     "wait; if GET /v1/faults shows that a step fails, finalize a fixed release or roll back"));
+  }
   check_certificate(tls_.get_current(), warnings);
   if (auto warning = relays_.find_divergence_warning()) warnings.push_back(std::move(*warning));
   warnings.insert(warnings.end(), module_warnings.begin(), module_warnings.end());

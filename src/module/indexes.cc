@@ -70,6 +70,9 @@ void append_index_keys(std::vector<std::string>& keys, const fb::Client& client,
   for (const PoolId pool_id : subtract_grants(client, other)) {
     keys.push_back(make_grant_index_prefix(pool_id).append(to_view(client.name())));
   }
+#ifdef CLUSTERMAP_NEXT
+  keys.push_back(concatenate_text(kNextIndexPrefix, to_view(client.name())));
+#endif
 }
 
 void append_index_keys(std::vector<std::string>& keys, const fb::DaemonSource& source, const fb::DaemonSource*) {

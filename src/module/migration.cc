@@ -22,6 +22,9 @@ struct Step {
   int64_t index_entry_count = 0;
 
   bool is_index_kept(std::string_view key) const {
+#ifdef CLUSTERMAP_NEXT
+    if (key.starts_with(kNextIndexPrefix)) return formats.target_format >= 3;
+#endif
     return formats.target_format > abi::kFirstRecordFormat || key.starts_with(kIndexPrefix);
   }
 };

@@ -123,7 +123,11 @@ Outcome Invoker::run_active_module(const SpeculativeRecords& records, const pb::
   host.take_writes(*result.mutable_writes());
   if (interface.version == 1) return result;
   const Status status = check_budget(records, result.writes(), count_reserves(invocation.command(), result));
-  return status ? result : make_error_result(Outcome::CONFLICT, status.error());
+  if (status) return result;
+  Outcome rejection = make_error_result(Outcome::CONFLICT, status.error());
+  rejection.set_fuel_used(result.fuel_used());
+  rejection.set_fuel_limit(result.fuel_limit());
+  return rejection;
 }
 
 Outcome Invoker::set_budget(const SpeculativeRecords& records, const pb::Command& command) {

@@ -244,7 +244,7 @@ TEST(BlocklistExpiry, ListsOnlyExpiredEntries) {
     entry.expires_at_ms = expires_at_ms;
     records.put_record(map::make_address_blocklist_key(entry.address), map::encode_record(entry));
   }
-  EXPECT_THAT(list_blocklist_expiries(records, 100),
+  EXPECT_THAT(BlocklistExpiry().list_expiries(records, 100),
               ElementsAre(R"({"address":"192.0.2.100","if_version":9,"type":"blocklist.expire"})"));
 }
 

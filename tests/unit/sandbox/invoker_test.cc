@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "os/files.h"
+#include "protocol/map_budget.h"
 #include "unit/sandbox/invocations.h"
 
 namespace clustermap::sandbox {
@@ -218,7 +219,7 @@ TEST_F(InvokerTest, ActivationChecksTheMapWithTheNewModuleOnly) {
   const auto admission = make_invocation(pb::Invocation::ADMIT, probe_wasm, 0, pb::Command::ACTIVATE_MODULE);
   EXPECT_EQ(run_invocation(admission).verdict(), Outcome::OK);
   EXPECT_EQ(apply_script("count").verdict(), Outcome::FAULT);
-  EXPECT_EQ(apply_kind(pb::Command::ACTIVATE_MODULE, probe_wasm).writes_size(), 3);
+  EXPECT_EQ(apply_kind(pb::Command::ACTIVATE_MODULE, probe_wasm).writes_size(), 4);
   EXPECT_EQ(query_script("count"), "1;");
 }
 
@@ -232,6 +233,52 @@ TEST_F(InvokerTest, RefusesAnUnsupportedModule) {
     EXPECT_EQ(apply_kind(pb::Command::ACTIVATE_MODULE, body).error().code(), "unsupported_module");
   }
   EXPECT_EQ(query_script("count"), "1;");
+}
+
+TEST_F(InvokerTest, TheBudgetStopsADefectiveModuleAndCountsUninstalledWrites) {
+  const std::string budget = [&] {
+    pb::MapBudget limits;
+    limits.set_max_records(32);
+    return limits.SerializeAsString();
+  }();
+  ASSERT_EQ(apply_kind(pb::Command::SET_BUDGET, budget).verdict(), Outcome::OK);
+  EXPECT_EQ(apply_script("put s/module/budget none").error().fault().kind(), "invalid_host_call");
+  // The map has the three records of the fixture, the module's two and the budget.
+  EXPECT_EQ(apply_script("put_large 27 1").error().code(), "limit_exceeded");
+  const Outcome fill = apply_script("put_large 26 1");
+  ASSERT_EQ(fill.writes_size(), 26);
+  EXPECT_EQ(apply_script("put t/x 1").error().code(), "limit_exceeded");
+  EXPECT_EQ(apply_script("put t/x 1\ndelete t/a").verdict(), Outcome::OK);
+
+  EXPECT_EQ(apply_script("declare_priority\nput_large 29 1").error().code(), "limit_exceeded");
+  EXPECT_EQ(apply_script("declare_priority\nput_large 28 1").verdict(), Outcome::OK);
+  pb::Invocation liveness = make_invocation(pb::Invocation::APPLY, "put_large 30 1", ++command_index);
+  liveness.mutable_command()->set_principal(std::string(kControllerPrincipal));
+  EXPECT_EQ(run_invocation(liveness).verdict(), Outcome::OK);
+  EXPECT_EQ(apply_script("put t/b new").verdict(), Outcome::OK);
+}
+
+// The module calls nothing that host_v1 lacks, so renaming its imports gives a module of that version.
+TEST(HostInterfaceTest, EachVersionKeepsItsPricesAndLimits) {
+  const std::string second_wasm = os::read_file(WASM_DIRECTORY "/seeking/module.wasm");
+  std::string first_wasm = second_wasm;
+  for (size_t offset = 0; (offset = first_wasm.find("host_v2")) != std::string::npos;) first_wasm[offset + 6] = '1';
+  const auto run_module = [](const std::string& wasm) {
+    RecordSet committed = make_module_records(wasm);
+    pb::MapBudget budget;
+    budget.set_max_records(1);
+    committed.put_record(kMapBudgetKey, budget.SerializeAsString());
+    SpeculativeRecords records(committed);
+    return Invoker().run_invocation(records, make_invocation(pb::Invocation::APPLY, ""));
+  };
+  const Outcome first = run_module(first_wasm);
+  EXPECT_EQ(format_writes(first.writes()), "t/a=1;");
+  EXPECT_EQ(first.fuel_limit(), 2'000'000'000);
+  EXPECT_EQ(first.fuel_used(), 1 + 2 + 3 * 40);
+  const Outcome second = run_module(second_wasm);
+  EXPECT_EQ(second.error().code(), "limit_exceeded");
+  EXPECT_EQ(second.fuel_limit(), 100'000'000);
+  EXPECT_EQ(second.fuel_used(), 1 + 8 + 108 + 208 + 408);
 }
 
 TEST_F(InvokerTest, WriteSetKindsCannotReplaceTheModule) {

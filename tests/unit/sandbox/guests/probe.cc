@@ -76,6 +76,7 @@ const std::map<std::string, void (*)(const Arguments&)> kActions = {
     ACTION("put", host_put_record(arguments[1].data(), arguments[1].size(), arguments[2].data(), arguments[2].size())),
     ACTION("delete", host_delete_record(arguments[1].data(), arguments[1].size())),
     ACTION("add_fuel", host_add_fuel(std::strtoull(arguments[1].c_str(), nullptr, 0))),
+    ACTION("declare_priority", host_declare_priority()),
     ACTION("enter_stage", host_enter_stage(parse_number(arguments[1]))),
     ACTION("raise_fault", host_raise_fault(parse_number(arguments[1]))),
     ACTION("write_output",
