@@ -11,15 +11,14 @@ constexpr size_t kMaxBatchBytes = 64 << 10;
 constexpr uint64_t kJobOverheadFuel = 2000;
 constexpr Backoff kCrashBackoff{std::chrono::milliseconds(5), std::chrono::milliseconds(250)};
 
-// Only the module knows, and it has not run yet. A wrong guess selects another flow of the same principal.
+}  // namespace
+
 bool is_likely_priority(std::string_view body) {
   constexpr size_t kMaxBodyBytes = 1024;
   const auto is_in_body = [body](std::string_view text) { return body.find(text) != std::string_view::npos; };
   return body.size() <= kMaxBodyBytes &&
          std::ranges::any_of(std::array{"blocklist.add", ".revoke", "client.assign", "agent.remove"}, is_in_body);
 }
-
-}  // namespace
 
 void FairQueue::push_job(Job job) {
   const pb::Command& command = job.invocation.command();

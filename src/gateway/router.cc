@@ -73,8 +73,28 @@ void check_consistency(const Services& services, const Exchange& exchange) {
   }
 }
 
+// A connection with an open request is never replaced, so one principal's requests must not occupy all of them.
+void count_open_request(Services& services, Exchange& exchange, const Route& route) {
+  const std::string& principal = exchange.caller.principal;
+  if (principal.empty()) return;
+  const size_t max_count = services.settings.max_connections / 4 * 3;
+  const bool is_priority = route.access == Access::kCommand && is_likely_priority(exchange.body);
+  size_t& count = services.open_request_counts[principal];
+  if (count >= (is_priority ? services.settings.max_connections / 8 * 7 : max_count)) {
+    throw Error{ErrorCode::kOverloaded,
+                fmt::format("principal '{}' already has {} open requests on this member", principal, count)};
+  }
+  ++count;
+  exchange.send_response = [&services, principal,
+                            send_response = std::move(exchange.send_response)](Response response) {
+    if (--services.open_request_counts[principal] == 0) services.open_request_counts.erase(principal);
+    send_response(std::move(response));
+  };
+}
+
 void call_handler(Services& services, const ExchangePtr& exchange, const Route& route) {
   try {
+    count_open_request(services, *exchange, route);
     if (!exchange->is_write()) check_consistency(services, *exchange);
     route.handler(services, exchange);
   } catch (const Error& error) {

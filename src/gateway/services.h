@@ -40,6 +40,7 @@ struct Services {
   size_t queued_instance_count = 0;
   BackgroundThread background;
   HistoryReader history;
+  std::unordered_map<std::string, size_t> open_request_counts;  // By principal; never 0.
   HttpServer server;
 };
 

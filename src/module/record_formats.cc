@@ -4,7 +4,11 @@
 #include "module/errors.h"
 
 // The host reads the name of this export.
+#ifdef CLUSTERMAP_NEXT
+extern "C" CLUSTERMAP_EXPORT("record_format_3") void declare_record_format() {}
+#else
 extern "C" CLUSTERMAP_EXPORT("record_format_2") void declare_record_format() {}
+#endif
 
 namespace clustermap::module {
 
@@ -24,6 +28,12 @@ Result<std::optional<std::string>> convert_record(abi::MigrationHeader formats, 
                         map::to_view(token->name()), "; revoke it");
     }
   }
+#ifdef CLUSTERMAP_NEXT
+  // Unpacking drops the field that test.next_only adds.
+  if (formats.target_format < 3 && key.starts_with(map::make_instance_blocklist_key("test.next_only", ""))) {
+    return std::optional(map::encode_record(map::unpack_record(*map::decode_record<fb::BlocklistEntry>(value))));
+  }
+#endif
   return std::optional<std::string>();
 }
 

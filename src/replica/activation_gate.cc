@@ -29,6 +29,10 @@ std::optional<pb::CommandError> ActivationGate::check_activation(const pb::Comma
   const std::string module_hash = compute_module_hash(command);
   if (!command.is_rollback()) {
     if (auto error = check_offered_modules(module_hash)) return error;
+  } else if (command.body().empty()) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "there is no module to roll back to: no finalization has followed the last rollback or bootstrap");
   }
   // Another module may replace one whose migration keeps failing.
   if (unresolved_index_ > 0 || (is_migrating() && module_hash == context_.sequencer.get_active_module())) {

@@ -53,7 +53,7 @@ def test_stale_and_missing_index_entries_are_rebuilt_by_the_next_release(cluster
     def list_host_daemons():
         return [daemon["id"] for daemon in member.get("/v1/daemons?host=host1").json["items"]]
 
-    assert list_host_daemons() == []
+    assert list_host_daemons() == [2]
     assert finalize_upgrade(install_next_release(cluster))["status"] == "applied"
     assert list_host_daemons() == [1]
     assert cluster.apply_command({"type": "daemon.remove", "id": 2, "force": True})
@@ -94,8 +94,8 @@ def test_a_release_adds_an_index_in_steps_and_a_rollback_removes_it(cluster):
     cluster.start()
     cluster.apply_command({"type": "test.next_only"})
     assert count_migration_commands(member) > 1
-    # One more record is the previous module, and one the blocklist entry.
-    assert count_records(member) == record_count + client_count + 2
+    # The others are the budget, the previous module and the blocklist entry.
+    assert count_records(member) == record_count + client_count + 3
 
     with BackgroundLoad(cluster, rate=50) as load:
         assert finalize_upgrade(member, rollback=True)["status"] == "applied"
@@ -103,7 +103,7 @@ def test_a_release_adds_an_index_in_steps_and_a_rollback_removes_it(cluster):
     assert load.get_failures() == []
     load.check_writes(member)
     assert member.get("/v1/upgrade").json["active_module"] == old_module
-    assert count_records(member) == record_count + len(load.samples) + 2
+    assert count_records(member) == record_count + len(load.samples) + 3
     assert finalize_upgrade(member, rollback=True)["error"]["code"] == "failed_precondition"
 
 

@@ -1,13 +1,20 @@
 """Valid commands can exhaust neither the memory nor the time of the cluster."""
 
 import itertools
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, as_completed
 
 import pytest
 
 from clustermap.subscriber import Subscriber
 from harness import wait_until
-from harness.floods import create_overrides, create_wide_pools, flood_with_commands, make_fences, make_grants
+from harness.floods import (
+    create_overrides,
+    create_wide_pools,
+    flood_with_commands,
+    make_batch,
+    make_fences,
+    make_grants,
+)
 from harness.load import list_items
 from harness.poison import make_poison
 from harness.stability import restart_cluster
@@ -140,3 +147,25 @@ def test_4000_fences_pass_an_exhausted_change_budget(create_cluster):
         assert error["code"] == "overloaded"
         for first_index in range(0, 4000, 250):
             assert member.send_command(make_fences(first_index, 250), token=token).json["status"] == "applied"
+
+
+def test_the_long_polls_of_one_principal_leave_connections_for_fences(create_cluster):
+    cluster = create_cluster(member_count=1, settings={"gateway": {"max_connections": 16}})
+    [member] = cluster.members
+    token = create_token(cluster, "poller", "orchestrator")
+    target = f"/v1/epochs?since={member.get_status()['epoch'] + 2}&wait_ms=60000"
+    with ThreadPoolExecutor(13) as executor:
+        polls = [executor.submit(member.get, target, token=token) for _ in range(13)]
+        assert next(as_completed(polls, timeout=30)).result().json["error"]["code"] == "overloaded"
+        assert member.send_command(FENCE, token=token).status == 200
+        assert member.send_command(FENCE | {"address": "192.0.2.2"}).status == 200
+    assert sorted(poll.result().status for poll in polls) == 12 * [200] + [429]
+
+
+def test_relays_have_a_limit(create_cluster):
+    [member] = create_cluster(member_count=1).members
+
+    def make_relays(index):
+        return make_batch([{"type": "relay.add", "name": f"{index}-{n}", "address": "192.0.2.1:1"} for n in range(100)])
+
+    assert "the maximum of 1000 relays" in send_until_error(member, make_relays)["message"]

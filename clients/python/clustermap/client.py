@@ -119,6 +119,9 @@ class Client(Transport):
     def get_status(self) -> responses.Status:
         return cast(responses.Status, self.read_json("/v1/status"))
 
+    def get_budget(self) -> responses.Budget:
+        return cast(responses.Budget, self.read_json("/v1/budget"))
+
     def get_upgrade(self) -> responses.Upgrade:
         return cast(responses.Upgrade, self.read_json("/v1/upgrade"))
 
@@ -188,5 +191,13 @@ class Client(Transport):
         body = {} if member_id is None else {"member_id": member_id}
         return cast(Result, self.send_write("POST", "/v1/leader/transfer", body, request_id))
 
-    def finalize_upgrade(self, request_id: str | None = None) -> Result:
-        return cast(Result, self.send_write("POST", "/v1/upgrade/finalize", request_id=request_id))
+    def finalize_upgrade(self, request_id: str | None = None, *, rollback: bool = False) -> Result:
+        body = {"rollback": True} if rollback else {}
+        return cast(Result, self.send_write("POST", "/v1/upgrade/finalize", body, request_id))
+
+    def set_budget(
+        self, max_records: int | None = None, max_bytes: int | None = None, request_id: str | None = None
+    ) -> Result:
+        limits = {"max_records": max_records, "max_bytes": max_bytes}
+        body = {name: value for name, value in limits.items() if value is not None}
+        return cast(Result, self.send_write("POST", "/v1/budget", body, request_id))

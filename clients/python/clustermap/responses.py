@@ -296,6 +296,13 @@ class Status(State):
     cluster_id: NotRequired[str]
 
 
+class Budget(State):
+    records: int
+    max_records: int
+    bytes: int
+    max_bytes: int
+
+
 class Upgrade(State):
     active_module: str
     offered_module: str

@@ -369,7 +369,14 @@ _SERVICE = [
         "upgrade status", "Show the module that each member offers", "/v1/upgrade", render=views.render_upgrade
     ),
     _define_cluster_operation(
-        "upgrade finalize", "Activate the module that every member offers", "POST /v1/upgrade/finalize"
+        "upgrade finalize", "Activate the module that every member offers", "POST /v1/upgrade/finalize",
+        Argument("--rollback", "activate the previous module instead", action="store_const", const=True),
+    ),
+    _define_read("budget show", "Show the size of the map and its budget", "/v1/budget"),
+    _define_cluster_operation(
+        "budget set", "Change the map's budget; every member needs the memory for it", "POST /v1/budget",
+        make_integer("--max-records", "the most records, indexes included", True),
+        make_integer("--max-bytes", "the most bytes of keys and values", True),
     ),
     _define_list("relay list", "List standalone relays", "/v1/relays", "name address version"),
     _define_command(
@@ -399,6 +406,7 @@ _SERVICE = [
 OPERATIONS = {operation.name: operation for operation in _OVERVIEW + _DAEMONS + _POOLS + _ACCESS + _HISTORY + _SERVICE}
 _LISTED_NOUNS = [name.removesuffix(" list") for name in OPERATIONS if name.endswith(" list")]
 NOUN_ALIASES = {f"{noun}s": noun for noun in _LISTED_NOUNS} | {"audit": "command", "batch": "command submit"}
-DEFAULT_VERBS = dict.fromkeys(_LISTED_NOUNS, "list") | {"placement": "show", "barrier": "wait", "upgrade": "status"}
+DEFAULT_VERBS = dict.fromkeys(_LISTED_NOUNS, "list") | {"budget": "show"}
+DEFAULT_VERBS |= {"placement": "show", "barrier": "wait", "upgrade": "status"}
 # A noun has at most one verb of each group.
 VERB_SYNONYMS = [("list", "ls"), ("show", "get", "status"), ("create", "add"), ("remove", "delete", "rm")]

@@ -5,6 +5,8 @@
 #include "map/keys.h"
 #include "map/record_codec.h"
 #include "map/revocation_record.h"
+#include "protocol/map_budget.h"
+#include "sandbox/engine.h"
 
 namespace clustermap::gateway {
 namespace {
@@ -12,6 +14,8 @@ namespace {
 constexpr size_t kMaxOperationBytes = 4096;
 constexpr size_t kMaxReasonBytes = 256;
 constexpr size_t kMaxDeniedKeyCount = 1024;
+constexpr MapSize kMinBudget{.record_count = 1000, .byte_count = 4 << 20};
+constexpr uint64_t kMaxBudgetLimit = uint64_t{1} << 40;
 constexpr MemberId kMaxMemberId = std::numeric_limits<MemberId>::max();
 
 [[noreturn]] void throw_invalid_field(const std::string& name, std::string_view requirement) {
@@ -100,10 +104,63 @@ void check_revocation_count(const RecordReader& records) {
               fmt::format("the deny list has the maximum of {} keys; delete those of expired certificates", count)};
 }
 
+bool get_switch(const Json& fields, const std::string& name) {
+  const Json value = fields.value(name, Json(false));
+  if (!value.is_boolean()) throw_invalid_field(name, "must be true or false");
+  return value;
+}
+
+// Returns 0 for an absent field.
+int64_t get_budget_limit(const Json& fields, const std::string& name, int64_t minimum) {
+  if (!fields.contains(name)) return 0;
+  const Json& value = fields[name];
+  if (!value.is_number_unsigned() || value < minimum || value.get<uint64_t>() > kMaxBudgetLimit) {
+    throw_invalid_field(name, fmt::format("must be an integer from {} to {}", minimum, kMaxBudgetLimit));
+  }
+  return value;
+}
+
+void roll_back_upgrade(Services& services, const ExchangePtr& exchange) {
+  // The leader refuses an empty body, unless the command is a retry.
+  const auto wasm = services.replica.get_state().records.find_record(kPreviousCodeKey);
+  auto command = make_operation(pb::Command::ACTIVATE_MODULE, {{"type", "upgrade.finalize"}, {"rollback", true}}, 0);
+  command.set_is_rollback(true);
+  command.set_body(std::string(wasm.value_or("")));
+  submit_command(services, exchange, std::move(command));
+}
+
 }  // namespace
 
+void handle_get_budget(Services& services, const ExchangePtr& exchange) {
+  const EpochState& state = services.replica.get_state();
+  const pb::MapBudget budget = decode_map_budget(state.records.find_record(kMapBudgetKey));
+  Json body = describe_state(state, exchange->is_stale);
+  body.update({{"records", state.records.get_record_count()},
+               {"max_records", budget.max_records()},
+               {"bytes", state.records.get_byte_count()},
+               {"max_bytes", budget.max_bytes()}});
+  exchange->send_response(make_json_response(body));
+}
+
+void handle_set_budget(Services& services, const ExchangePtr& exchange) {
+  const Json fields = parse_fields(exchange->body, {"max_records", "max_bytes"});
+  if (fields.empty()) throw_invalid_field("max_records", "or max_bytes is required");
+  pb::MapBudget budget;
+  budget.set_max_records(get_budget_limit(fields, "max_records", kMinBudget.record_count));
+  budget.set_max_bytes(get_budget_limit(fields, "max_bytes", kMinBudget.byte_count));
+  const std::string_view wasm = services.replica.get_state().records.find_record(kModuleCodeKey).value_or("");
+  if (sandbox::read_module_description(wasm).interface->version == 1) {
+    throw Error{ErrorCode::kFailedPrecondition, "the active module has no budget; finalize the upgrade first"};
+  }
+  Json description{{"type", "budget.set"}};
+  description.update(fields);
+  auto command = make_operation(pb::Command::SET_BUDGET, description, 0);
+  command.set_body(budget.SerializeAsString());
+  submit_command(services, exchange, std::move(command));
+}
+
 void handle_finalize_upgrade(Services& services, const ExchangePtr& exchange) {
-  parse_fields(exchange->body, {});
+  if (get_switch(parse_fields(exchange->body, {"rollback"}), "rollback")) return roll_back_upgrade(services, exchange);
   auto command = make_operation(pb::Command::ACTIVATE_MODULE,
                                 {{"type", "upgrade.finalize"}, {"module", services.offered_module}}, 0);
   command.set_body(std::string(services.offered_wasm));
@@ -123,8 +180,7 @@ void handle_update_member(Services& services, const ExchangePtr& exchange) {
 }
 
 void handle_remove_member(Services& services, const ExchangePtr& exchange) {
-  const Json force = parse_fields(exchange->body, {"force"}).value("force", Json(false));
-  if (!force.is_boolean()) throw_invalid_field("force", "must be true or false");
+  const bool force = get_switch(parse_fields(exchange->body, {"force"}), "force");
   const MemberId id = parse_integer("id", exchange->path_argument, 1, kMaxMemberId);
   Json description{{"type", "member.remove"}, {"id", id}};
   if (force) description["force"] = true;

@@ -38,6 +38,8 @@ std::span<const Route> get_routes() {
 
       {"GET /v1/status", kStatus, handle_get_status},
       {"GET /v1/health", kToken, handle_get_health},
+      {"GET /v1/budget", kToken, handle_get_budget},
+      {"POST /v1/budget", kAdmin, handle_set_budget},
       {"GET /v1/upgrade", kToken, handle_get_upgrade},
       {"POST /v1/upgrade/finalize", kAdmin, handle_finalize_upgrade},
       {"POST /v1/members", kAdmin, handle_add_member},

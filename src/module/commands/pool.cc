@@ -224,7 +224,7 @@ const CommandType kPoolUpdate{"pool.update", Role::kOperator, kUpdateFields,
                               update_pool,   validate_update, estimate_pool_fuel};
 const CommandType kPoolDelete{"pool.delete", Role::kAdmin,          kConfirmedFields,
                               delete_pool,   validate_confirmation, estimate_pool_fuel};
-const CommandType kPoolRevokeGrants{"pool.revoke_grants", Role::kAdmin,          kConfirmedFields,
-                                    revoke_pool_grants,   validate_confirmation, estimate_pool_fuel};
+const CommandType kPoolRevokeGrants{"pool.revoke_grants",  Role::kAdmin,       kConfirmedFields,    revoke_pool_grants,
+                                    validate_confirmation, estimate_pool_fuel, /*is_priority=*/true};
 
 }  // namespace clustermap::module

@@ -26,6 +26,9 @@ Status add_relay(Transaction& transaction, const Command& command) {
   relay.address = command.fields.get_text("address");
   const std::string key = map::make_relay_key(relay.name);
   RETURN_IF_ERROR(check_record_version<fb::Relay>(transaction, command, key));
+  if (!transaction.find_record(key) && HostRecords::count_keys(map::kRelayPrefix, kMaxRelayCount) == kMaxRelayCount) {
+    return make_error(kLimitExceeded, "name", "the map already has the maximum of ", kMaxRelayCount, " relays");
+  }
   if (const std::string revocation_key = make_relay_revocation_key(relay.name);
       transaction.find_record(revocation_key)) {
     RETURN_IF_ERROR(transaction.delete_record(revocation_key));
@@ -50,6 +53,7 @@ Status remove_relay(Transaction& transaction, const Command& command) {
 }
 
 void estimate_relay_fuel(const RecordReader&, const JsonValue&, FuelEstimate& estimate) {
+  estimate.add_records(map::kRelayPrefix);
   estimate.add_records(make_relay_revocation_key(""));
 }
 
