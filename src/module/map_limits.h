@@ -42,7 +42,7 @@ inline constexpr size_t kMaxWrittenBytes = abi::kMaxWriteSetBytes - (512 << 10);
 // Bounds the work of a request that reads many records and writes few.
 inline constexpr size_t kMaxReadCount = 250'000;
 // A handler stops at the first, and the checks of its writes at the second.
-inline constexpr uint64_t kMaxUsedFuel = abi::kMaxCommandFuel / 2;
+inline constexpr uint64_t kMaxUsedFuel = abi::kMaxCommandFuel / 5 * 3;
 inline constexpr uint64_t kMaxCheckedFuel = abi::kMaxCommandFuel / 4 * 3;
 
 }  // namespace clustermap::module
