@@ -31,6 +31,7 @@ std::string_view ResultTally::Vote::get_chain_hash() const {
 ResultTally::ResultTally(const Context& context)
     : context_(context),
       decided_index_(context.sequencer.get_installed_index()),
+      inherited_index_(context.sequencer.get_accepted_index()),
       chain_hash_(context.sequencer.get_chain_hash()) {}
 
 void ResultTally::add_report(MemberId member_id, pb::ResultReport report) {
@@ -100,7 +101,9 @@ std::optional<pb::Execution> ResultTally::decide_next_result() {
   if (context_.sequencer.get_installed_index() < decided_index_) return std::nullopt;
   if (!wait_start_time_) wait_start_time_ = context_.now;
   const pb::Command::Kind kind = context_.sequencer.get_command(decided_index_ + 1).command->kind();
-  const bool is_activation = kind == pb::Command::ACTIVATE_MODULE || kind == pb::Command::CONTINUE_MIGRATION;
+  // An activation that an earlier leader proposed gets no more time than other commands, so it cannot delay a restart.
+  const bool is_activation = kind == pb::Command::CONTINUE_MIGRATION ||
+                             (kind == pb::Command::ACTIVATE_MODULE && decided_index_ >= inherited_index_);
   const Duration timeout = context_.settings.result_timeout * (is_activation ? kActivationTimeoutFactor : 1);
   if (context_.now - *wait_start_time_ < timeout) return std::nullopt;
   return impose_rejection(

@@ -75,8 +75,9 @@ def make_fences(first_index: int, entry_count: int) -> Any:
 
 def create_overrides(cluster: Cluster) -> Any:
     """Creates a pool with 400 overrides. Returns a command that deletes them, and so has the largest fuel limit."""
-    daemons = [{"type": "daemon.create", "id": id, "host": f"h{id}", "rack": "r", "weight": 1} for id in (901, 902, 903)]
+    ids = [901, 902, 903]
+    daemons = [{"type": "daemon.create", "id": id, "host": f"h{id}", "rack": "r", "weight": 1} for id in ids]
     pool = {"type": "pool.create", "name": "overridden", "pg_count": 512, "size": 3}
-    override = {"type": "override.set", "pool": "overridden", "daemons": [901, 902, 903]}
+    override = {"type": "override.set", "pool": "overridden", "daemons": ids}
     cluster.apply_command(make_batch([*daemons, pool, *(override | {"pg": pg} for pg in range(400))]) | {"force": True})
     return {"type": "pool.update", "name": "overridden", "size": 4, "force": True}
