@@ -150,6 +150,15 @@ def test_sessions_and_metrics_of_an_agent_are_aggregated(cluster, connect):
     assert not list_sessions(cluster, "?client=attached")
 
 
+def test_agent_may_report_a_limited_number_of_subscribers(cluster, connect):
+    agent = connect(add_agent(cluster, "full-host"), agent_host="full-host")
+    agent.wait_for_event("heartbeat")
+    for first_id in range(0, 5000, 1000):
+        attached = [{"id": first_id + index, "client_name": "many", "instance_id": "boot"} for index in range(1000)]
+        agent.send_request(report={"attached": attached})
+    assert agent.wait_for_event("disconnect").code == "overloaded"
+
+
 def test_only_agents_and_relays_may_report(cluster, connect):
     connection = connect(grant_client(cluster, "reporter").private_key, client_name="reporter")
     connection.wait_for_event("heartbeat")

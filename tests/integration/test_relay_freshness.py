@@ -70,6 +70,16 @@ def route_through_link(cluster, nodes, member, stack):
     return link
 
 
+def start_relay_behind_links(cluster, stack):
+    """Returns the fresh relay, its links, and check_relay() for it."""
+    credentials = grant_client(cluster, "vm")
+    relay = cluster.create_relay("edge")
+    links = [route_through_link(cluster, [relay], member, stack) for member in cluster.members]
+    relay.start()
+    wait_until(lambda: not check_relay(cluster, relay.port, credentials, 0).stale, "a fresh relay")
+    return relay, links, partial(check_relay, cluster, relay.port, credentials)
+
+
 @pytest.fixture
 def stack():
     with contextlib.ExitStack() as exit_stack:
@@ -108,33 +118,23 @@ def test_follower_behind_a_slow_link_is_stale(small_cluster, stack):
 
 
 def test_standalone_relay_behind_a_slow_link_is_stale(small_cluster, stack):
-    cluster = small_cluster
-    credentials = grant_client(cluster, "vm")
-    relay = cluster.create_relay("edge")
-    links = [route_through_link(cluster, [relay], member, stack) for member in cluster.members]
-    relay.start()
-    wait_until(lambda: not check_relay(cluster, relay.port, credentials, 0).stale, "a fresh relay")
+    _, links, check_freshness = start_relay_behind_links(small_cluster, stack)
     for link in links:
         link.bytes_per_second = 20_000
-    EpochLog(cluster.members[0]).check_under_load(partial(check_relay, cluster, relay.port, credentials))
+    EpochLog(small_cluster.members[0]).check_under_load(check_freshness)
 
 
 def test_relay_is_stale_when_it_resumes_from_a_pause(small_cluster, stack):
-    cluster = small_cluster
-    credentials = grant_client(cluster, "vm")
-    relay = cluster.create_relay("edge")
-    links = [route_through_link(cluster, [relay], member, stack) for member in cluster.members]
-    relay.start()
-    wait_until(lambda: not check_relay(cluster, relay.port, credentials, 0).stale, "a fresh relay")
+    relay, links, check_freshness = start_relay_behind_links(small_cluster, stack)
     relay.send_signal(signal.SIGSTOP)
     # The epochs of the pause are still in transit when it ends.
     for link in links:
         link.bytes_per_second = 20_000
-    log = EpochLog(cluster.members[0])
+    log = EpochLog(small_cluster.members[0])
     log.apply_commands(MAX_FRESH_AGE_S + 2)
     required_epoch = log.get_required_epoch()
     relay.send_signal(signal.SIGCONT)
-    check_relay(cluster, relay.port, credentials, required_epoch)
+    check_freshness(required_epoch)
 
 
 def test_client_is_refused_as_soon_as_its_fence_is_acknowledged(create_cluster):

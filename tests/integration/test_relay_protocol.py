@@ -272,6 +272,11 @@ def test_daemon_handshake_passes_waiting_clients(create_replica):
         assert select.select(sockets, [], [], 60)[0] == [sockets[5]]
 
 
+def test_min_protocol_version_refuses_version_1(create_replica):
+    connection = create_replica(min_protocol_version=2).send_hello(CLIENT)
+    assert "min_protocol_version" in expect_disconnect(connection, "unsupported_version").message
+
+
 def test_subscriber_limit(create_replica):
     replica = create_replica(max_subscribers=1)
     session = open_current_session(replica)

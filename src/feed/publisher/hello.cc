@@ -35,6 +35,11 @@ Result<pb::SubscriberHello> authenticate_hello(const PublisherContext& context, 
   const std::string& cluster_id = context.settings.cluster_id;
   downstream.protocol_version = is_signed ? kSignedHelloProtocolVersion : kSubscriberProtocolVersion;
   if (Status status = check_fields(hello, downstream.protocol_version, cluster_id); !status) return status.error();
+  if (downstream.protocol_version < context.settings.min_protocol_version) {
+    return Error{ErrorCode::kUnsupportedVersion,
+                 fmt::format("protocol_version is {}, but this relay's min_protocol_version is {}",
+                             downstream.protocol_version, context.settings.min_protocol_version)};
+  }
   decode_identity(hello, downstream.identity);
   downstream.sections = hello.sections() == 0 ? kPublishedSections : hello.sections();
   downstream.accepts_compression = hello.accepts_compression();

@@ -12,7 +12,7 @@ using Kind = Identity::Kind;
 
 constexpr int kMaxListedSessions = 1000;
 constexpr size_t kMaxAgentSessions = 4096;
-constexpr size_t kMaxRelaySessions = 1 << 20;
+constexpr size_t kMaxSessions = 1 << 20;
 constexpr size_t kMaxAgentMetrics = 32;
 constexpr size_t kMaxRelayMetrics = 256;
 
@@ -97,10 +97,10 @@ Status SessionTable::apply_report(Downstream& forwarder, const pb::DownstreamRep
 
 Status SessionTable::add_attached_session(Downstream& forwarder, const pb::DownstreamReport::Subscriber& attached) {
   const bool is_agent = forwarder.identity.kind == Kind::kAgent;
-  const size_t max_count = is_agent ? kMaxAgentSessions : kMaxRelaySessions;
   remove_session(forwarder, attached.id());
-  if (forwarder.sessions.size() >= max_count) {
-    return Error{ErrorCode::kOverloaded, fmt::format("a connection may report at most {} subscribers", max_count)};
+  if (index_.size() >= kMaxSessions || (is_agent && forwarder.sessions.size() >= kMaxAgentSessions)) {
+    return Error{ErrorCode::kOverloaded, fmt::format("a relay process holds at most {} sessions, and {} of one agent",
+                                                     kMaxSessions, kMaxAgentSessions)};
   }
   if (Status status = check_instance_id(attached.instance_id()); !status) return status;
   const auto address = attached.address().empty() ? map::SocketAddress{forwarder.identity.address.ip}

@@ -38,6 +38,7 @@ class SchedulingTest : public PublisherFixture {
     run_until(now + 1s);
     for (const Connection& connection : connections) EXPECT_EQ(connection.held_epoch, state.epoch);
     std::vector<Duration> latencies;
+    latencies.reserve(arrival_times.size());
     for (const auto& [epoch, time] : arrival_times) latencies.push_back(delivery_times[epoch] - time);
     std::ranges::sort(latencies);
     const Figures figures{Milliseconds(latencies[latencies.size() * 99 / 100]).count(), share};
