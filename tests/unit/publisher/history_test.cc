@@ -3,6 +3,7 @@
 #include "base/encoding.h"
 #include "feed/publisher/delta_compressor.h"
 #include "feed/publisher/snapshot_cache.h"
+#include "unit/protocol/seal_epoch.h"
 
 namespace clustermap::feed {
 namespace {
@@ -16,11 +17,7 @@ class HistoryTest : public testing::Test {
   pb::EpochDelta publish_value(size_t value_bytes) {
     pb::EpochDelta delta;
     add_write(*delta.mutable_writes(), "p/x", std::string(value_bytes, 'v'));
-    apply_writes(state.records, delta.writes());
-    state.digests = get_published_digests(state.records);
-    delta.set_epoch(++state.epoch);
-    delta.set_parent_hash(std::exchange(state.hash, compute_epoch_hash(state.epoch, state.digests)));
-    delta.set_hash(state.hash);
+    test::seal_epoch(state, delta);
     EXPECT_TRUE(history.append_delta(delta, state.digests));
     return delta;
   }

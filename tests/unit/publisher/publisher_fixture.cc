@@ -3,6 +3,7 @@
 #include "map/keys.h"
 #include "map/record_codec.h"
 #include "net/ed25519.h"
+#include "unit/protocol/seal_epoch.h"
 
 namespace clustermap::feed {
 
@@ -45,11 +46,7 @@ void PublisherFixture::connect_clients(int count) {
 void PublisherFixture::publish_epoch(size_t value_bytes) {
   pb::EpochDelta delta;
   add_write(*delta.mutable_writes(), "p/x", std::string(value_bytes, 'v'));
-  apply_writes(state.records, delta.writes());
-  state.digests = get_published_digests(state.records);
-  delta.set_epoch(++state.epoch);
-  delta.set_parent_hash(std::exchange(state.hash, compute_epoch_hash(state.epoch, state.digests)));
-  delta.set_hash(state.hash);
+  test::seal_epoch(state, delta);
   publisher->handle_delta(delta);
 }
 
