@@ -120,7 +120,10 @@ class ScriptedReplica:
 
     def query_relay(self, **fields):
         self.send_event(routed_message={"payload": get_message_type("RelayQuery")(**fields).SerializeToString()})
-        return get_message_type("GatewayMessage").FromString(self.routed_messages.get(timeout=60).payload).relay_answer
+        while True:
+            message = get_message_type("GatewayMessage").FromString(self.routed_messages.get(timeout=60).payload)
+            if message.HasField("relay_answer"):
+                return message.relay_answer
 
     def get_metric(self, name):
         return self.query_relay(metrics=True).metrics[f"relay_{name}"]
