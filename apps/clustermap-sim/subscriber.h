@@ -103,7 +103,7 @@ class LightweightSubscriber final : public Subscriber, client::SessionListener {
  private:
   void handle_epoch(const client::VerifiedEpochPtr& epoch) override;
   void handle_status_change() override;
-  void handle_feed_start() override { recorder_.count_feed_starts(1); }
+  void handle_feed_start(const feed::FeedStart& /*start*/) override { recorder_.count_feed_starts(1); }
   void handle_disconnect(const Error& error) override;
 
   bool is_replaying_ = false;  // The session has not passed the last epoch of its predecessor.

@@ -121,8 +121,9 @@ class Agent final : Environment, client::SessionListener {
 
   void handle_confirmation() override { dispatcher_.handle_confirmation(session_->get_confirmation_time()); }
 
-  void handle_feed_start() override {
-    spdlog::info("feed_started epoch={}", map_.get_epoch());
+  void handle_feed_start(const feed::FeedStart& start) override {
+    spdlog::info("feed_started epoch={} relay={} cause={}", map_.get_epoch(), net::format_endpoint(start.relay),
+                 start.cause);
     last_error_code_.reset();
     disconnect_time_.reset();
     reported_metrics_.clear();

@@ -159,7 +159,7 @@ class Session::Implementation final : public LinkOwner {
     listener_.handle_past_epoch(answer.epoch(), answer.has_delta() ? &answer.delta() : nullptr);
   }
 
-  void perform_effect(const effect::ReportFeedStart& /*effect*/) { listener_.handle_feed_start(); }
+  void perform_effect(const effect::ReportFeedStart& effect) { listener_.handle_feed_start(effect.start); }
 
   void perform_effect(const effect::ReportDisconnect& effect) { listener_.handle_disconnect(effect.error); }
 

@@ -7,7 +7,7 @@
 
 #include "client/session_epochs.h"
 #include "client/session_group.h"
-#include "feed/freshness.h"
+#include "feed/subscriber_effects.h"
 
 namespace clustermap::client {
 
@@ -36,7 +36,7 @@ class SessionListener {
   // get_confirmation_time() has changed.
   virtual void handle_confirmation() {}
   // A new connection feeds the session, after a reconnect or a failover. Its relay knows nothing of earlier requests.
-  virtual void handle_feed_start() {}
+  virtual void handle_feed_start(const feed::FeedStart& /*start*/) {}
   // The session has no connection, because one has ended or an attempt has failed; it retries with backoff whatever the
   // cause. `error.code` is that of RelayEvent.Disconnect (such as `revoked`), `connection_failed`, `connection_closed`,
   // `tls_error`, `timeout`, `malformed`, or a verification error.

@@ -130,7 +130,7 @@ Status Subscriber::handle_event(SubscriberLink& link, pb::RelayEvent& event, std
     effects_.emplace_back(effect::SetLinkExpensive{link.get_id(), false});
     if (!is_feeding) return {};
     update_status(now);
-    start_feed(now);
+    start_feed("connect", now);
     return {};
   }
   if (!link.is_admitted())
@@ -198,11 +198,11 @@ Status Subscriber::install_epochs(EpochBatch epochs) {
   return {};
 }
 
-void Subscriber::start_feed(TimePoint now) {
+void Subscriber::start_feed(std::string_view cause, TimePoint now) {
   verify_chunk_ = nullptr;
   notice_time_ = now;
   schedule_.record_feed_start(now);
-  effects_.emplace_back(effect::ReportFeedStart{});
+  effects_.emplace_back(effect::ReportFeedStart{{feeding_->get_endpoint(), cause}});
   unsent_past_epochs_.merge(requested_past_epochs_);
   send_past_epoch_requests();
 }

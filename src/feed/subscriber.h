@@ -58,7 +58,7 @@ class Subscriber {
   Status handle_feed_event(pb::RelayEvent& event, std::string_view payload, TimePoint now);
   Status handle_chunk(const pb::SnapshotChunk& chunk, std::string_view payload, TimePoint now);
   Status install_epochs(EpochBatch epochs);
-  void start_feed(TimePoint now);
+  void start_feed(std::string_view cause, TimePoint now);
   void send_past_epoch_requests();
   void send_confirmation_requests(TimePoint now);
   // Derives the status, the goal and the deadline from the state. Every public function that changes it ends here.
@@ -77,7 +77,7 @@ class Subscriber {
   void expire_links(TimePoint now);
   void update_rebalance(TimePoint now);
   void start_attempt(TimePoint now);
-  void switch_to_standby(TimePoint now);
+  void switch_to_standby(std::string_view cause, TimePoint now);
   void fail_link(SubscriberLink& link, const Error& cause, TimePoint now);
   void close_link(LinkPtr& link);
   void close_attempts();

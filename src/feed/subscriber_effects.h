@@ -20,6 +20,12 @@ struct SubscriberStatus {
   bool operator==(const SubscriberStatus&) const = default;
 };
 
+struct FeedStart {
+  net::Endpoint relay;
+  // `connect`, or why the standby took over: `connection_lost`, `lag` or `rebalance`.
+  std::string_view cause;
+};
+
 // What a Subscriber asks of its driver, which performs them in order.
 namespace effect {
 
@@ -54,7 +60,9 @@ struct DeliverEpochs {
 struct DeliverEvent {
   pb::RelayEvent event;
 };
-struct ReportFeedStart {};
+struct ReportFeedStart {
+  FeedStart start;
+};
 struct ReportDisconnect {
   Error error;
 };

@@ -73,9 +73,9 @@ void Subscriber::send_hello(SubscriberLink& link, const pb::RelayEvent::Greeting
 void Subscriber::maintain_links(TimePoint now) {
   if (failover_detector_.should_switch(now)) {
     failover_detector_.record_switch(now);
-    switch_to_standby(now);
+    switch_to_standby("lag", now);
   } else if (can_complete_rebalance(now)) {
-    switch_to_standby(now);
+    switch_to_standby("rebalance", now);
   }
   expire_links(now);
   update_rebalance(now);
@@ -126,7 +126,7 @@ void Subscriber::start_attempt(TimePoint now) {
   effects_.emplace_back(effect::OpenLink{attempts_.back()->get_id(), *endpoint});
 }
 
-void Subscriber::switch_to_standby(TimePoint now) {
+void Subscriber::switch_to_standby(std::string_view cause, TimePoint now) {
   schedule_.record_feed_end(feeding_->get_endpoint(), now);
   close_link(feeding_);
   feeding_ = std::move(standby_);
@@ -138,13 +138,14 @@ void Subscriber::switch_to_standby(TimePoint now) {
   send_request(std::move(request));
   feeding_->start_catch_up(now);
   feeding_->expedite_request();
-  start_feed(now);
+  start_feed(cause, now);
 }
 
 void Subscriber::fail_link(SubscriberLink& link, const Error& cause, TimePoint now) {
   const net::Endpoint endpoint = link.get_endpoint();
   if (&link == feeding_.get() && link.is_admitted()) {
-    if (has_standby() && !is_denial(cause) && cause.code != ErrorCode::kHashMismatch) return switch_to_standby(now);
+    if (has_standby() && !is_denial(cause) && cause.code != ErrorCode::kHashMismatch)
+      return switch_to_standby("connection_lost", now);
     schedule_.record_feed_end(endpoint, now);
   } else {
     // A relay that answers, but cannot help, is retried much later than one that is unreachable.

@@ -59,7 +59,8 @@ void RelayUpstream::handle_confirmation() {
   finish_barriers();
 }
 
-void RelayUpstream::handle_feed_start() {
+void RelayUpstream::handle_feed_start(const feed::FeedStart& start) {
+  spdlog::info("feed_started relay={} cause={}", net::format_endpoint(start.relay), start.cause);
   last_disconnect_reason_.clear();
   publisher_.set_revocation(std::nullopt);
   reports_ = {};

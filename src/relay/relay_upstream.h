@@ -43,7 +43,7 @@ class RelayUpstream final : public feed::Upstream, private client::SessionListen
   void handle_epoch(const feed::VerifiedEpochPtr& epoch) override;
   void handle_status_change() override { publisher_.handle_upstream_status(); }
   void handle_confirmation() override;
-  void handle_feed_start() override;
+  void handle_feed_start(const feed::FeedStart& start) override;
   void handle_disconnect(const Error& error) override;
   void handle_past_epoch(EpochNumber epoch, const pb::EpochDelta* delta) override;
   void handle_relay_event(const pb::RelayEvent& event) override;

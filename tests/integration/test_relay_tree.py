@@ -1,7 +1,6 @@
 """Relays that are fed by other relays."""
 
 import contextlib
-import re
 
 import pytest
 
@@ -26,11 +25,6 @@ def wait_for_event(connection, predicate):
 
 def receive_epoch(connection, epoch):
     return wait_for_event(connection, lambda event: max(event.delta.epoch, event.snapshot_chunk.epoch) >= epoch)
-
-
-def sum_metric(cluster, name):
-    bodies = [member.get("/metrics").body.decode() for member in cluster.get_running_members()]
-    return sum(map(float, re.findall(rf"^clustermap_{name} (\S+)", "\n".join(bodies), re.MULTILINE)))
 
 
 @pytest.fixture
@@ -71,7 +65,7 @@ def test_epochs_descend_and_reports_ascend_three_levels(cluster, connect):
     client_connection.send_request(get_past_epoch=2)
     assert expect_event(client_connection, "past_epoch").delta.epoch == 2
     wait_until(lambda: len(member.get("/v1/sessions?client=vm").json["items"]) == 1, "the client's session")
-    wait_until(lambda: sum_metric(cluster, "relay_processes") == 6, "the metrics of all relays")
+    wait_until(lambda: cluster.sum_metric("relay_processes") == 6, "the metrics of all relays")
 
     daemon_connection = connect(leaf, daemon)
 
@@ -111,5 +105,5 @@ def test_relays_that_list_each_other_form_no_cycle(cluster, connect):
     epoch = advance_epoch(cluster)
     for connection in connections:
         receive_epoch(connection, epoch)
-    wait_until(lambda: sum_metric(cluster, "relay_processes") == 5, "the metrics of each relay, once")
+    wait_until(lambda: cluster.sum_metric("relay_processes") == 5, "the metrics of each relay, once")
     wait_until(lambda: any("would form a cycle" in relay.log_file.read_text() for relay in relays), "a refusal")

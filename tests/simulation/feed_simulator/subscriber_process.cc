@@ -95,7 +95,7 @@ void SubscriberProcess::perform_effect(const effect::OpenLink& effect) {
   Socket& peer = world_.sockets.emplace_back(relay, host_);
   socket.set_peer(peer);
   peer.set_peer(socket);
-  links_[effect.link_id] = std::make_shared<Link>(socket, effect.endpoint.host);
+  links_[effect.link_id] = std::make_shared<Link>(socket);
   socket.on_close = [this, id = effect.link_id] { handle_close(id, ErrorCode::kConnectionFailed); };
   socket.on_input = [this, &socket, id = effect.link_id](std::string_view) {
     socket.on_close = [this, id] { handle_close(id, ErrorCode::kConnectionClosed); };
@@ -126,14 +126,9 @@ void SubscriberProcess::perform_effect(const effect::SendHello& effect) {
   signed_hello.set_signature(
       get_signing_key().sign_message(make_signed_hello_message(kChannelBinding, signed_hello.hello())));
   send_request(effect.link_id, request);
-  next_relay_name_ = links_.at(effect.link_id)->relay_name;
 }
 
 void SubscriberProcess::perform_effect(const effect::SendRequest& effect) {
-  if (effect.request.has_start_feed()) {
-    next_relay_name_ = links_.at(effect.link_id)->relay_name;
-    world_.scheduler.record_event("switch", "{} from {} to {}", host_.get_name(), relay_name_, next_relay_name_);
-  }
   send_request(effect.link_id, effect.request);
 }
 
@@ -151,9 +146,11 @@ void SubscriberProcess::perform_effect(const effect::DeliverEpochs& effect) {
   }
 }
 
-void SubscriberProcess::perform_effect(const effect::ReportFeedStart& /*effect*/) {
-  ++feed_start_count_;
-  relay_name_ = next_relay_name_;
+void SubscriberProcess::perform_effect(const effect::ReportFeedStart& effect) {
+  if (effect.start.cause != "connect") {
+    world_.scheduler.record_event("switch", "{} from {}: {}", host_.get_name(), relay_name_, effect.start.cause);
+  }
+  relay_name_ = effect.start.relay.host;
   world_.scheduler.record_event("feed_start", "{} on {}", host_.get_name(), relay_name_);
 }
 

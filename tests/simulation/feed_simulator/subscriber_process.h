@@ -48,14 +48,11 @@ class SubscriberProcess {
   bool is_stale() const { return feed::is_stale(status_.confirmation_time, host_.read_clock()); }
   // The host name of the feeding relay, or empty.
   const std::string& get_relay_name() const { return relay_name_; }
-  size_t get_link_count() const { return links_.size(); }
-  size_t get_feed_start_count() const { return feed_start_count_; }
   void request_confirmation();
 
  private:
   struct Link {
     Socket& socket;
-    std::string relay_name;
     FrameDecoder decoder{kMaxFrameBytes};
   };
 
@@ -85,8 +82,6 @@ class SubscriberProcess {
   feed::SubscriberStatus status_;
   std::map<feed::LinkId, std::shared_ptr<Link>> links_;
   std::string relay_name_;
-  std::string next_relay_name_;
-  size_t feed_start_count_ = 0;
   bool is_performing_effects_ = false;
   feed::TimePoint timer_time_ = feed::TimePoint::max();
   feed::TimePoint last_timer_time_;
