@@ -9,10 +9,11 @@ import psutil
 
 from harness import BINARY_DIRECTORY, Cluster, wait_until
 from harness.agents import Agent, create_key_file
-from reference.clustermap_runs import run_simulator, start_cluster
+from reference.clustermap_runs import SUBSCRIBERS_PER_DAEMON, run_simulator, start_cluster
 from reference.measurement import Result, Run
 
 CLIENT_COUNT = 30
+BATCH_SIZE = 500
 # The measurement ends this long before the load.
 END_MARGIN_S = 2
 
@@ -29,6 +30,11 @@ def run_host(run: Run, cluster: Cluster, uses_agent: bool) -> dict[str, float]:
     grant = {"type": "client.grant", "public_keys": [create_key_file(key_file)], "pools": {}}
     names = [f"host-vm-{index}" for index in range(CLIENT_COUNT)]
     cluster.apply_command({"type": "batch", "commands": [grant | {"name": name} for name in names]})
+    # The simulator runs no daemon, and placement uses only those that are in.
+    daemon_ids = range(run.subscriber_count // SUBSCRIBERS_PER_DAEMON)
+    commands = [{"type": "daemon.mark_in", "id": daemon_id} for daemon_id in daemon_ids]
+    for offset in range(0, len(commands), BATCH_SIZE):
+        cluster.apply_command({"type": "batch", "commands": commands[offset:][:BATCH_SIZE]})
     with Agent(cluster, "host") as agent, contextlib.ExitStack() as stack:
         if uses_agent:
             agent.add_to_map()
@@ -49,6 +55,8 @@ def run_host(run: Run, cluster: Cluster, uses_agent: bool) -> dict[str, float]:
         if end_time - time.monotonic() < 1:
             raise RuntimeError(f"--duration {run.duration_s} ends before the clients have started")
         time.sleep(end_time - time.monotonic())
+        if exit_statuses := [status for client in clients if (status := client.poll()) is not None]:
+            raise RuntimeError(f"clients ended early with the statuses {exit_statuses}")
         elapsed_s, cpu_s, written_bytes = (b - a for a, b in zip(first_counters, read_counters(processes)))
         pss_bytes = sum(process.memory_full_info().pss for process in processes)
     if any(client.returncode for client in clients):
