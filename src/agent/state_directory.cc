@@ -6,6 +6,7 @@
 
 #include <random>
 
+#include "net/agent_credential.h"
 #include "protocol/framing.h"
 
 namespace clustermap::agent {
@@ -13,7 +14,7 @@ namespace {
 
 constexpr auto kWriteInterval = std::chrono::seconds(1);
 // If the disk falls further behind, a snapshot replaces the pending deltas.
-constexpr size_t kMaxPendingEpochCount = 4096;
+constexpr size_t kMaxBatchBytes = 16 << 20;
 constexpr int kWriterNiceness = 10;
 
 // Random, so that the hosts of a fleet, which all receive the same deltas, do not write their snapshots at once.
@@ -47,18 +48,23 @@ std::optional<StateDirectory::Admission> StateDirectory::load_admission() const 
 
 void StateDirectory::store_epoch(feed::VerifiedEpochPtr epoch) {
   const std::lock_guard lock(mutex_);
-  if (pending_epochs_.size() >= kMaxPendingEpochCount) {
-    epoch = std::make_shared<feed::VerifiedEpoch>(feed::VerifiedEpoch{epoch->state});
-  }
-  if (!epoch->delta) {
-    pending_epochs_.clear();
+  const bool has_gap = batch_.last_epoch && batch_.delta_frames.empty();
+  if (!batch_.last_epoch) batch_.first_epoch = epoch->state.epoch;
+  if (has_gap || !epoch->delta || batch_.delta_frames.size() >= kMaxBatchBytes) {
+    batch_.delta_frames.clear();
     is_urgent_ = true;
     condition_.notify_one();
+  } else {
+    append_frame(batch_.delta_frames, *epoch->delta);
   }
-  pending_epochs_.push_back(std::move(epoch));
+  batch_.last_epoch = std::move(epoch);
 }
 
 void StateDirectory::store_admission(const std::optional<Admission>& admission) {
+  const std::string address = admission ? admission->observed_address() : "";
+  const auto now = std::chrono::steady_clock::now();
+  if (std::exchange(stored_address_, address) == address && admission && now < next_admission_time_) return;
+  next_admission_time_ = now + net::kAgentCredentialRenewalInterval;
   const std::lock_guard lock(mutex_);
   pending_admission_ = admission ? add_checksum(admission->SerializeAsString()) : "";
   is_urgent_ = true;
@@ -74,11 +80,11 @@ void StateDirectory::run_writer(const std::stop_token& stop_token) {
     condition_.wait_for(lock, stop_token, kWriteInterval, [this] { return is_urgent_; });
     is_stopping = stop_token.stop_requested();
     is_urgent_ = false;
-    const auto epochs = std::exchange(pending_epochs_, {});
+    const Batch batch = std::exchange(batch_, {});
     if (pending_admission_) admission = std::exchange(pending_admission_, std::nullopt);
     lock.unlock();
 
-    write_epochs(epochs);
+    write_batch(batch);
     std::string error = cache_.get_error();
     try {
       if (admission) os::write_file(admission_file_, *admission);
@@ -92,10 +98,11 @@ void StateDirectory::run_writer(const std::stop_token& stop_token) {
   }
 }
 
-void StateDirectory::write_epochs(const std::vector<feed::VerifiedEpochPtr>& epochs) {
+void StateDirectory::write_batch(const Batch& batch) {
   cache_.poll_snapshot();
-  for (const feed::VerifiedEpochPtr& epoch : epochs) cache_.store_epoch(*epoch);
-  if (!epochs.empty()) cache_.try_raise_mark(epochs.back()->state.epoch, false);
+  if (!batch.last_epoch) return;
+  cache_.store_epochs(batch.first_epoch, batch.delta_frames, batch.last_epoch->state);
+  cache_.try_raise_mark(batch.last_epoch->state.epoch, false);
 }
 
 std::string StateDirectory::add_checksum(std::string_view contents) const {

@@ -25,13 +25,20 @@ class StateDirectory {
   std::optional<Admission> load_admission() const;
 
   void store_epoch(feed::VerifiedEpochPtr epoch);
-  // nullopt deletes it.
+  // nullopt deletes it. One with the same address is written at most once per renewal interval.
   void store_admission(const std::optional<Admission>& admission);
   bool has_write_error() const { return has_write_error_; }
 
  private:
+  // The epochs that have not been written. It holds only the last, because each one pins memory of the store.
+  struct Batch {
+    EpochNumber first_epoch = 0;
+    std::string delta_frames;  // Empty after a gap.
+    feed::VerifiedEpochPtr last_epoch;
+  };
+
   void run_writer(const std::stop_token& stop_token);
-  void write_epochs(const std::vector<feed::VerifiedEpochPtr>& epochs);
+  void write_batch(const Batch& batch);
   std::string add_checksum(std::string_view contents) const;
 
   std::filesystem::path admission_file_;
@@ -39,9 +46,12 @@ class StateDirectory {
   client::MapCache cache_;
   std::atomic<bool> has_write_error_ = false;
 
+  std::string stored_address_;
+  std::chrono::steady_clock::time_point next_admission_time_;
+
   std::mutex mutex_;
   std::condition_variable_any condition_;
-  std::vector<feed::VerifiedEpochPtr> pending_epochs_;
+  Batch batch_;
   std::optional<std::string> pending_admission_;  // The contents of the file.
   bool is_urgent_ = false;
   std::jthread writer_;  // Declared last: it writes what is pending before the other members are destroyed.

@@ -54,15 +54,21 @@ VerifiedEpochPtr MapCache::load_epoch(SectionMask sections) {
 }
 
 void MapCache::store_epoch(const VerifiedEpoch& epoch) {
+  std::string frame;
+  if (epoch.delta) append_frame(frame, *epoch.delta);
+  store_epochs(epoch.state.epoch, frame, epoch.state);
+}
+
+void MapCache::store_epochs(EpochNumber first_epoch, std::string_view delta_frames, const EpochState& last_state) {
   poll_snapshot();
   if (!error_.empty() && std::chrono::steady_clock::now() < retry_time_) return;
   try {
-    if (error_.empty() && epoch.delta) {
-      append_delta(*epoch.delta);
+    if (error_.empty() && !delta_frames.empty()) {
+      append_deltas(first_epoch, delta_frames);
       const auto max_delta_bytes = static_cast<size_t>(static_cast<double>(snapshot_bytes_) * compaction_ratio_);
       if (pending_snapshot_.valid() || delta_bytes_ < std::max(max_delta_bytes, kMinCompactionBytes)) return;
     }
-    start_snapshot(epoch.state);
+    start_snapshot(last_state);
     error_.clear();
   } catch (const std::system_error& error) {
     record_error(error);
@@ -104,15 +110,13 @@ void MapCache::poll_snapshot() {
   }
 }
 
-void MapCache::append_delta(const pb::EpochDelta& delta) {
+void MapCache::append_deltas(EpochNumber first_epoch, std::string_view frames) {
   if (!segment_) {
-    segment_.emplace(directory_ / fmt::format("{}{:020}", kSegmentPrefix, delta.epoch()), O_WRONLY | O_CREAT | O_TRUNC,
+    segment_.emplace(directory_ / fmt::format("{}{:020}", kSegmentPrefix, first_epoch), O_WRONLY | O_CREAT | O_TRUNC,
                      0600);
   }
-  std::string frame;
-  append_frame(frame, delta);
-  segment_->write_all(frame);
-  delta_bytes_ += frame.size();
+  segment_->write_all(frames);
+  delta_bytes_ += frames.size();
 }
 
 void MapCache::start_snapshot(const EpochState& state) {

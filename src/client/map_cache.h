@@ -22,6 +22,8 @@ class MapCache {
   // Appends the delta of `epoch`, which must follow the last loaded or stored epoch. Starts a snapshot on another
   // thread if `epoch` has no delta, or the deltas have outgrown the last snapshot.
   void store_epoch(const VerifiedEpoch& epoch);
+  // The same for consecutive epochs, in one write. Empty `delta_frames` stand for a gap.
+  void store_epochs(EpochNumber first_epoch, std::string_view delta_frames, const EpochState& last_state);
   // Raises the high-water mark to `epoch`, before the application sees it. Returns false if an earlier process saw a
   // higher epoch, or if that is unknown and `epoch` is stale.
   bool try_raise_mark(EpochNumber epoch, bool is_stale);
@@ -37,7 +39,7 @@ class MapCache {
   void poll_snapshot();
 
  private:
-  void append_delta(const pb::EpochDelta& delta);
+  void append_deltas(EpochNumber first_epoch, std::string_view frames);
   void start_snapshot(const EpochState& state);
   void record_error(const std::system_error& error);
 
