@@ -165,7 +165,7 @@ Command Workload::generate_spare_change() {
       return {
           fmt::format(R"({{"type":"daemon.replace","id":{},"public_key":"{}"}})", kSpareDaemonId, kUnusedPublicKey)};
     default:
-      return {fmt::format(R"({{"type":"host.move","host":"{}","rack":"{}"}})", kSpareHostName,
+      return {fmt::format(R"({{"type":"host.move","host":"{}","rack":"{}","force":true}})", kSpareHostName,
                           make_rack_name(draw_uniform(kMinDaemonCount)))};
   }
 }
