@@ -102,7 +102,9 @@ def measure_large_map(cluster: Cluster) -> Iterator[Figures]:
     command = [BINARY_DIRECTORY / "clustermap-sim", "--config", cluster.client_config_file, "--load-only"]
     command += ["--daemons", "4000", "--clients", "60000", "--map-scale", "10", "--duration", "10"]
     while True:
-        subprocess.run(list(map(str, command)), check=True, stdout=subprocess.DEVNULL)
+        simulation = subprocess.run(list(map(str, command)), check=False, stdout=subprocess.PIPE, text=True)
+        if simulation.returncode != 0:
+            raise RuntimeError(f"clustermap-sim failed:\n{simulation.stdout}")
         memory_gib = get_memory_gib(cluster)
         yield {"memory_gib": memory_gib, "first_write_s": time_first_write(cluster, len(cluster.members))}
 
