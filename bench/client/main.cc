@@ -202,9 +202,43 @@ class Benchmark {
   int64_t initial_resident_bytes_ = 0;
 };
 
+// One process of the simulator polls this many subscribers, each with its own mappings.
+void measure_polling() {
+  constexpr size_t kAgentCount = 270;
+  constexpr size_t kReaderCount = 30 * kAgentCount;
+  constexpr int kRoundCount = 200;
+  EpochState state;
+  for (const char* key : {"t/", "p/", "a/"}) state.records.put_record(key, "");
+  std::vector<StoreWriter> writers(kAgentCount);
+  for (StoreWriter& writer : writers) writer.publish_epoch(state);
+  std::vector<std::unique_ptr<MapSource>> sources;
+  sources.reserve(kReaderCount);
+  for (size_t index = 0; index < kReaderCount; ++index) {
+    sources.emplace_back(std::make_unique<MapSource>())->attach_reader(test::open_reader(writers[index / 30]));
+  }
+  for (const bool has_new_epoch : {true, false}) {
+    std::clock_t total_time = 0;
+    for (int round = 0; round < kRoundCount; ++round) {
+      state.epoch = state.epoch + (has_new_epoch ? 1 : 0);
+      state.hash = state.parent_hash = compute_epoch_hash(state.epoch, state.digests);
+      for (StoreWriter& writer : writers) {
+        if (has_new_epoch) writer.publish_epoch(state);
+      }
+      const std::clock_t start_time = std::clock();
+      for (const auto& source : sources) {
+        if (source->get_map().get_epoch() != state.epoch) throw std::runtime_error("a reader has an unexpected epoch");
+      }
+      total_time += std::clock() - start_time;
+    }
+    fmt::print("readers={} operation=get_map has_new_epoch={} mean_ns={:.0f}\n", kReaderCount, has_new_epoch,
+               static_cast<double>(total_time) * 1e9 / CLOCKS_PER_SEC / kRoundCount / kReaderCount);
+  }
+}
+
 }  // namespace
 
 int main() try {
+  measure_polling();
   for (const uint32_t scale : {1, 10}) Benchmark(scale).run();
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s\n", error.what());

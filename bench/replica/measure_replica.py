@@ -1,6 +1,7 @@
 """Measures five replicas on this machine: commit latency, throughput, restart time, memory, and a soak."""
 
 import argparse
+import collections
 import contextlib
 import json
 import os
@@ -87,14 +88,20 @@ def measure_restart(cluster: Cluster) -> Iterator[Figures]:
         yield figures | {"empty_disk_recovery_s": time.monotonic() - start_time}
 
 
-def get_memory_gib(cluster: Cluster) -> float:
-    """Returns the proportional set size of all members, which counts each shared page once."""
-    byte_count = 0
-    for member in cluster.members:
-        for process_id in member.find_process_ids():
-            with contextlib.suppress(psutil.NoSuchProcess):
-                byte_count += psutil.Process(process_id).memory_full_info().pss
-    return byte_count / 2**30
+def measure_memory(cluster: Cluster) -> Figures:
+    """The proportional set size (PSS) omits the pages of the shared store that no process has mapped yet."""
+    kibibytes: collections.Counter[str] = collections.Counter()
+    memory_files = {}
+    for process_id in (process_id for member in cluster.members for process_id in member.find_process_ids()):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            for line in Path(f"/proc/{process_id}/smaps_rollup").read_text().splitlines()[1:]:
+                kibibytes[line.split(":")[0]] += int(line.split()[1])
+            for link in Path(f"/proc/{process_id}/fd").iterdir():
+                with contextlib.suppress(FileNotFoundError):
+                    if str(link.readlink()).startswith("/memfd:"):
+                        memory_files[link.stat().st_ino] = link.stat().st_blocks // 2
+    unmapped_kibibytes = max(0, sum(memory_files.values()) - kibibytes["Pss_Shmem"])
+    return {"pss_gib": kibibytes["Pss"] / 2**20, "memory_gib": (kibibytes["Pss"] + unmapped_kibibytes) / 2**20}
 
 
 def measure_large_map(cluster: Cluster) -> Iterator[Figures]:
@@ -105,8 +112,7 @@ def measure_large_map(cluster: Cluster) -> Iterator[Figures]:
         simulation = subprocess.run(list(map(str, command)), check=False, stdout=subprocess.PIPE, text=True)
         if simulation.returncode != 0:
             raise RuntimeError(f"clustermap-sim failed:\n{simulation.stdout}")
-        memory_gib = get_memory_gib(cluster)
-        yield {"memory_gib": memory_gib, "first_write_s": time_first_write(cluster, len(cluster.members))}
+        yield measure_memory(cluster) | {"first_write_s": time_first_write(cluster, len(cluster.members))}
 
 
 def get_resident_bytes(process_id: int) -> int:

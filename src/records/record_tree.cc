@@ -31,6 +31,10 @@ const Node& load_node(const Segment& segment, SegmentOffset offset) {
 
 uint32_t compute_head(std::string_view key, size_t prefix_size) {
   uint32_t head = 0;
+  if (prefix_size + sizeof head <= key.size()) {
+    std::memcpy(&head, key.data() + prefix_size, sizeof head);
+    return __builtin_bswap32(head);
+  }
   for (size_t position = prefix_size; position < prefix_size + sizeof head; ++position) {
     head = head << 8 | (position < key.size() ? static_cast<uint8_t>(key[position]) : 0);
   }

@@ -13,8 +13,9 @@ constexpr Duration kLoadedInterval = 10ms;
 // Unused time up to this much carries over, so that a few commands that arrive together need not wait.
 constexpr Duration kMaxCredit = 8ms;
 constexpr int kEpochsPerWrite = 4;
-// An epoch costs every process of every member a wakeup and a copy of the changed tree nodes. The interval therefore
-// grows to kLoadedInterval above 1,000 commands per second, and up to kMaxOverloadFactor times further above 5,000.
+// An epoch costs every process of every member a wakeup, and each replica a copy of the changed tree nodes. The
+// interval therefore grows to kLoadedInterval above 1,000 commands per second, and up to kMaxOverloadFactor times
+// further above 5,000.
 constexpr Duration kLoadedIntervalPerCommand = 1ms;
 constexpr Duration kOverloadedIntervalPerCommand = 200us;
 constexpr int kMaxOverloadFactor = 5;

@@ -5,6 +5,8 @@ namespace {
 
 constexpr size_t kMaxQueuedBytes = 1 << 20;
 constexpr uint64_t kMinReplayedEpochs = 1000;
+// The backlog keeps its generations in memory, so a consumer that falls further behind catches up anew.
+constexpr uint64_t kMaxGenerationLag = 2;
 
 }  // namespace
 
@@ -15,7 +17,10 @@ void Feed::add_event(EventPointer event, std::optional<SharedState> shared_state
 }
 
 void Feed::add_update(EventPointer event) {
-  if (is_started_) add_event(std::move(event), share_published_state());
+  if (!is_started_) return;
+  add_event(std::move(event), share_published_state());
+  if (store_.get_generation() && store_.get_generation()->get_number() > oldest_generation_ + kMaxGenerationLag)
+    restart_feed();
 }
 
 void Feed::add_reply(pb::ReplicaEvent event) { add_event(std::make_shared<pb::ReplicaEvent>(std::move(event))); }
@@ -23,6 +28,7 @@ void Feed::add_reply(pb::ReplicaEvent event) { add_event(std::make_shared<pb::Re
 void Feed::restart_feed() {
   if (!std::exchange(is_started_, false)) return;
   catch_up_target_.reset();
+  shared_catch_up_target_.reset();
   encoder_.reset();
   std::erase_if(backlog_, [&](const QueuedEvent& queued) {
     if (queued.event->has_update()) backlog_bytes_ -= queued.size_bytes;
@@ -66,6 +72,7 @@ void Feed::send_shared_state(const SharedState& state, bool is_snapshot) {
   pb::ReplicaEvent event;
   pb::SharedEpoch& message = is_snapshot ? *event.mutable_shared_snapshot() : *event.mutable_shared_update();
   message.set_roots(state.roots);
+  oldest_generation_ = state.generation->get_number();
   epoch_sender_.pass_generation(connection_, *state.generation, get_sections(), message);
   connection_.send_message(event);
 }
@@ -77,6 +84,7 @@ void Feed::start_catch_up() {
   is_started_ = true;
   catch_up_target_ = state;
   shared_catch_up_target_ = share_published_state();
+  if (shared_catch_up_target_) oldest_generation_ = shared_catch_up_target_->generation->get_number();
 }
 
 void Feed::continue_catch_up() {

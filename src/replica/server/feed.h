@@ -57,6 +57,7 @@ class Feed {
   std::deque<QueuedEvent> backlog_;  // Follows catch_up_target_.
   size_t backlog_bytes_ = 0;
   StoreWriter store_;
+  uint64_t oldest_generation_ = 0;  // No unsent state is in an earlier one.
   net::SharedEpochSender epoch_sender_;
 };
 
