@@ -194,6 +194,14 @@ TEST_P(FailoverTest, APausedAgentIsStaleWhenItResumesAndKeepsItsRelay) {
   EXPECT_EQ(fleet->count_events("switch"), switch_count);
 }
 
+TEST_P(FailoverTest, EverySubscriberIsCurrentWithin6SecondsOfARestore) {
+  start_fleet(kAllKinds);
+  for (Host& member : fleet->member_hosts) member.stop();
+  fleet->scheduler.run_for(60s);
+  fleet->restore_service(1'000'000);
+  EXPECT_LT(fleet->wait_until_current(60s), 6s);
+}
+
 TEST_P(FailoverTest, SubscribersAheadOfANewHistoryStayStale) {
   start_fleet(kAllKinds);
   fleet->restore_service(2);
