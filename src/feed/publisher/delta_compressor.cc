@@ -5,7 +5,8 @@
 namespace clustermap::feed {
 namespace {
 
-constexpr size_t kMinBatchBytes = 512;
+// A smaller batch is one packet anyway, and decompressing it would cost each receiver about as much as reading it.
+constexpr size_t kMinBatchBytes = 1400;
 constexpr size_t kFullBatchBytes = 128 << 10;
 constexpr EpochNumber kBacklogAlignment = 32;
 constexpr size_t kMaxCachedBytes = 4 << 20;

@@ -14,7 +14,7 @@ constexpr size_t kStandbyWritesPerSlice = 16;
 constexpr size_t kEarlyWritesPerSlice = 16;
 // Writes that are due within this time share one wakeup.
 constexpr auto kTimerSlack = 1ms;
-// A tier that is too small to need 5,000 writes per second gets a shorter interval.
+// A publisher that is too small to need 5,000 writes per second uses shorter intervals.
 constexpr Duration kMaxIntervalPerDownstream = 200us;
 // Each announcement wakes the standby's process, and a failover waits for one.
 constexpr auto kStandbyInterval = 100ms;
@@ -44,8 +44,7 @@ void Distributor::add_to_tier(Downstream& downstream, Downstream::Tier tier) {
 }
 
 Duration Distributor::estimate_write_interval() const {
-  const size_t count = get_tier_size(Downstream::Tier::kDaemons) + get_tier_size(Downstream::Tier::kClients);
-  return std::min<Duration>(budget_.estimate_round_time(count), context_.settings.client_interval);
+  return std::min<Duration>(budget_.estimate_round_time(get_active_count()), context_.settings.client_interval);
 }
 
 void Distributor::start_round() {
@@ -125,28 +124,27 @@ size_t Distributor::serve_due(Tier& tier, size_t max_count, TimePoint now) {
 
 size_t Distributor::serve_early(size_t max_count, TimePoint now) {
   size_t count = 0;
-  for (Tier* tier = nullptr; count < max_count && (tier = choose_early_tier(now)) != nullptr; ++count) {
+  for (Tier* tier = nullptr; count < max_count && (tier = choose_early_tier()) != nullptr; ++count) {
     serve_downstream(tier->pending.front(), now);
   }
   context_.counters.early_write_count += count;
   return count;
 }
 
-// Chooses the tier that has waited for the larger part of its configured interval, so that a short budget keeps the
-// ratio of the intervals.
-Distributor::Tier* Distributor::choose_early_tier(TimePoint now) {
+// Chooses the longest wait. Daemons have priority only through their interval: a shorter round for them would lengthen
+// that of the others.
+Distributor::Tier* Distributor::choose_early_tier() {
   auto& [daemons, clients, standbys] = tiers_;
   if (daemons.pending.empty()) return clients.pending.empty() ? nullptr : &clients;
-  if (clients.pending.empty()) return &daemons;
-  const auto weigh_wait = [now](const Tier& tier, const Tier& other) {
-    return (now - tier.pending.front().service_time) * std::chrono::duration<double>(other.configured_interval).count();
-  };
-  return weigh_wait(daemons, clients) >= weigh_wait(clients, daemons) ? &daemons : &clients;
+  const bool is_client_older =
+      !clients.pending.empty() && clients.pending.front().service_time < daemons.pending.front().service_time;
+  return is_client_older ? &clients : &daemons;
 }
 
 void Distributor::update_interval(Tier& tier) const {
   Duration interval = tier.configured_interval;
-  if (tier.has_early_writes) interval = std::min(interval, kMaxIntervalPerDownstream * static_cast<int64_t>(tier.size));
+  if (tier.has_early_writes)
+    interval = std::min(interval, kMaxIntervalPerDownstream * static_cast<int64_t>(get_active_count()));
   tier.interval = std::chrono::duration_cast<Duration>(interval * congestion_control_.get_slowdown());
 }
 

@@ -26,6 +26,9 @@ class Distributor {
   void add_to_tier(Downstream& downstream, Downstream::Tier tier);
   void remove_from_tier(const Downstream& downstream) { --get_tier(downstream.tier).size; }
   size_t get_tier_size(Downstream::Tier tier) const { return tiers_[static_cast<size_t>(tier)].size; }
+  size_t get_active_count() const {
+    return get_tier_size(Downstream::Tier::kDaemons) + get_tier_size(Downstream::Tier::kClients);
+  }
   // The time between two writes to one downstream that a continuous stream of epochs would cause.
   Duration estimate_write_interval() const;
 
@@ -65,7 +68,7 @@ class Distributor {
   // These two return the number of downstreams served.
   size_t serve_due(Tier& tier, size_t max_count, TimePoint now);
   size_t serve_early(size_t max_count, TimePoint now);
-  Tier* choose_early_tier(TimePoint now);
+  Tier* choose_early_tier();
   void update_interval(Tier& tier) const;
   void add_backlog(Downstream& downstream);
   void serve_backlogs();

@@ -12,15 +12,18 @@ constexpr Duration kMaxCredit = 30ms;
 // One long preemption must not suspend early writes for longer than this.
 constexpr Duration kMaxDebt = 10ms;
 constexpr double kAveragedWriteCount = 4096;
-// Writes and their receivers take at most the whole machine, so with a gain below 2 the share converges.
-constexpr double kIdleGain = 1.5;
+// The relative change of the share for each unit of idle fraction above and below the minimum. The second is larger,
+// because a saturated machine shows no more than that minimum of its deficit.
+constexpr double kIncreaseGain = 1;
+constexpr double kDecreaseGain = 3;
 // The load may be someone else's, in which case giving up the whole budget would gain nothing.
 constexpr double kMinShareFraction = 0.3;
 
 }  // namespace
 
 void WriteBudget::record_idle_fraction(double idle_fraction) {
-  const double factor = 1 + kIdleGain * (idle_fraction - min_idle_fraction_);
+  const double surplus = idle_fraction - min_idle_fraction_;
+  const double factor = 1 + (surplus > 0 ? kIncreaseGain : kDecreaseGain) * surplus;
   share_ = std::clamp(share_ * factor, kMinShareFraction * max_share_, max_share_);
 }
 

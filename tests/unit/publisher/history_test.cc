@@ -73,7 +73,7 @@ TEST_F(HistoryTest, SnapshotIsReplacedOnceItsDeltasAreLargeOrTrimmed) {
 TEST_F(HistoryTest, BatchIsSharedAndGrowsWithEachEpoch) {
   publish_value(1);
   EXPECT_EQ(compressor.get_batch(1, kPublishedSections).frame, nullptr);
-  publish_value(1000);
+  publish_value(2000);
   const Frame frame = compressor.get_batch(1, kPublishedSections).frame;
   EXPECT_LT(frame->size(), 300);
   EXPECT_EQ(compressor.get_batch(1, kPublishedSections).frame, frame);

@@ -69,10 +69,10 @@ TEST_F(SchedulingTest, IntervalBoundsTheWaitBeyondTheBudget) {
   EXPECT_NEAR(figures.write_time_share, 0.6, 0.02);
 }
 
-TEST_F(SchedulingTest, LeavesAQuarterOfTheMachineIdle) {
-  machine_cost = 70us;
+TEST_F(SchedulingTest, LeavesPartOfTheMachineIdle) {
+  machine_cost = 90us;
   const Figures figures = run_load(110, 25us);
-  EXPECT_NEAR(figures.write_time_share * 70 / 25, 0.75, 0.03);
+  EXPECT_NEAR(figures.write_time_share * 90 / 25, 0.85, 0.03);
   EXPECT_LT(figures.p99_ms, 16);
 }
 
