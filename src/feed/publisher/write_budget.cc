@@ -12,18 +12,19 @@ constexpr Duration kMaxCredit = 30ms;
 // One long preemption must not suspend early writes for longer than this.
 constexpr Duration kMaxDebt = 10ms;
 constexpr double kAveragedWriteCount = 4096;
-// The relative change of the share for each unit of idle fraction above and below the minimum. The second is larger,
-// because a saturated machine shows no more than that minimum of its deficit.
-constexpr double kIncreaseGain = 1;
-constexpr double kDecreaseGain = 3;
+// The relative change of the share for each unit of idle fraction above the minimum. Above 1 it overshoots.
+constexpr double kIdleGain = 0.7;
+// A machine with less than this part of its minimum idle time is saturated, and does not show by how much.
+constexpr double kSaturatedIdlePart = 0.2;
+constexpr double kSaturatedFactor = 0.7;
 // The load may be someone else's, in which case giving up the whole budget would gain nothing.
 constexpr double kMinShareFraction = 0.3;
 
 }  // namespace
 
 void WriteBudget::record_idle_fraction(double idle_fraction) {
-  const double surplus = idle_fraction - min_idle_fraction_;
-  const double factor = 1 + (surplus > 0 ? kIncreaseGain : kDecreaseGain) * surplus;
+  const bool is_saturated = idle_fraction < kSaturatedIdlePart * min_idle_fraction_;
+  const double factor = is_saturated ? kSaturatedFactor : 1 + kIdleGain * (idle_fraction - min_idle_fraction_);
   share_ = std::clamp(share_ * factor, kMinShareFraction * max_share_, max_share_);
 }
 
