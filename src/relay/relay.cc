@@ -34,8 +34,7 @@ class Relay final : public feed::PublisherHost {
         slice_timer_(loop),
         idle_timer_(loop),
         startup_timer_(loop) {
-    idle_timer_.start_periodic(kIdleSampleInterval,
-                               [this] { publisher_.record_idle_fraction(idle_meter_.measure_idle_fraction()); });
+    schedule_idle_sample();
     startup_timer_.start_periodic(kStartupPollInterval, [this, deadline = net::Clock::now() + kStartupTimeout] {
       if (upstream_->get_state().epoch == 0 && net::Clock::now() < deadline) return;
       connections_.start_accepting();
@@ -89,6 +88,14 @@ class Relay final : public feed::PublisherHost {
   }
 
  private:
+  // All relay processes of a machine sample at the same times, so that they measure the same.
+  void schedule_idle_sample() {
+    idle_timer_.start_once(kIdleSampleInterval - net::Clock::now().time_since_epoch() % kIdleSampleInterval, [this] {
+      publisher_.record_idle_fraction(idle_meter_.measure_idle_fraction());
+      schedule_idle_sample();
+    });
+  }
+
   // Empty on a member.
   std::string get_relay_name() {
     const std::string& name = tls_context_.get_own_identity().name;

@@ -100,8 +100,14 @@ void Distributor::run_slice() {
   count += serve_due(clients, kWritesPerSlice - count, now);
   if (budget_.get_ready_time() <= now)
     count += serve_early(std::min(kEarlyWritesPerSlice, kWritesPerSlice - count), now);
+  const size_t round_write_count = count;
   count += serve_due(standbys, kStandbyWritesPerSlice, now);
-  if (count > 0) budget_.charge_writes(count, now, context_.host.get_time(), congestion_control_.get_cost_factor());
+  if (count > 0) {
+    const TimePoint end_time = context_.host.get_time();
+    budget_.charge_slice(
+        {end_time - now, count, round_write_count, get_active_count(), congestion_control_.get_cost_factor()},
+        end_time);
+  }
   if (Downstream* downstream = frames_.start_snapshot_transfer(now)) add_backlog(*downstream);
   serve_backlogs();
   slice_time_ = TimePoint::max();
@@ -142,9 +148,11 @@ Distributor::Tier* Distributor::choose_early_tier() {
 }
 
 void Distributor::update_interval(Tier& tier) const {
-  Duration interval = tier.configured_interval;
-  if (tier.has_early_writes)
-    interval = std::min(interval, kMaxIntervalPerDownstream * static_cast<int64_t>(get_active_count()));
+  const size_t count = get_active_count();
+  const Duration shortened_interval =
+      std::max(kMaxIntervalPerDownstream * static_cast<int64_t>(count), budget_.get_min_round_time(count));
+  const Duration interval =
+      tier.has_early_writes ? std::min(tier.configured_interval, shortened_interval) : tier.configured_interval;
   tier.interval = std::chrono::duration_cast<Duration>(interval * congestion_control_.get_slowdown());
 }
 

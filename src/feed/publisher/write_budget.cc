@@ -1,6 +1,7 @@
 #include "feed/publisher/write_budget.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace clustermap::feed {
 namespace {
@@ -10,31 +11,48 @@ using namespace std::chrono_literals;
 // How much unused budget accumulates, so that a cluster of commands in a light load goes out without waiting.
 constexpr Duration kMaxCredit = 30ms;
 // One long preemption must not suspend early writes for longer than this.
-constexpr Duration kMaxDebt = 10ms;
+constexpr Duration kMaxDebt = 20ms;
 constexpr double kAveragedWriteCount = 4096;
-// The relative change of the share for each unit of idle fraction above the minimum. Above 1 it overshoots.
+// The range of the minimum round time.
+constexpr Duration kShortestLimitedRound = 5ms;
+constexpr Duration kLongestLimitedRound = 100ms;
+// A few downstreams cannot be the cause of the load.
+constexpr Duration kMaxLimitedTimePerWrite = 1ms;
+// The relative change of that time for each unit of idle fraction below the minimum. Above 1 it overshoots.
 constexpr double kIdleGain = 0.7;
-// A machine with less than this part of its minimum idle time is saturated, and does not show by how much.
-constexpr double kSaturatedIdlePart = 0.2;
-constexpr double kSaturatedFactor = 0.7;
-// The load may be someone else's, in which case giving up the whole budget would gain nothing.
-constexpr double kMinShareFraction = 0.3;
+// A machine with less than this part of its minimum idle time does not show its whole deficit, so up to
+// kSaturationStep is added to the change.
+constexpr double kSaturatedIdlePart = 0.3;
+constexpr double kSaturationStep = 0.3;
+
+Duration scale_duration(Duration duration, double factor) {
+  return std::chrono::duration_cast<Duration>(duration * factor);
+}
 
 }  // namespace
 
 void WriteBudget::record_idle_fraction(double idle_fraction) {
-  const bool is_saturated = idle_fraction < kSaturatedIdlePart * min_idle_fraction_;
-  const double factor = is_saturated ? kSaturatedFactor : 1 + kIdleGain * (idle_fraction - min_idle_fraction_);
-  share_ = std::clamp(share_ * factor, kMinShareFraction * max_share_, max_share_);
+  if (share_ == 0 || min_idle_fraction_ == 0) return;
+  const double saturation = std::max(0.0, 1 - idle_fraction / (kSaturatedIdlePart * min_idle_fraction_));
+  const double factor = std::exp(kIdleGain * (min_idle_fraction_ - idle_fraction) + kSaturationStep * saturation);
+  const Duration round_time = scale_duration(std::max(min_round_time_, kShortestLimitedRound), factor);
+  min_round_time_ = round_time < kShortestLimitedRound ? Duration() : std::min(round_time, kLongestLimitedRound);
 }
 
-void WriteBudget::charge_writes(size_t write_count, TimePoint start_time, TimePoint end_time, double cost_factor) {
+Duration WriteBudget::get_min_round_time(size_t write_count) const {
+  return std::min(min_round_time_, kMaxLimitedTimePerWrite * static_cast<int64_t>(write_count));
+}
+
+void WriteBudget::charge_slice(const Slice& slice, TimePoint end_time) {
   if (share_ == 0) return;
-  const auto cost = std::chrono::duration_cast<Duration>((end_time - start_time) * cost_factor / share_);
-  const auto max_debt = std::chrono::duration_cast<Duration>(kMaxDebt * cost_factor);
-  empty_time_ = std::min(std::max(empty_time_, start_time - kMaxCredit) + cost, end_time + max_debt);
-  recent_cost_ += cost;
-  recent_write_count_ += static_cast<double>(write_count);
+  const Duration own_cost = scale_duration(slice.elapsed_time, slice.cost_factor / share_);
+  const double round_fraction =
+      static_cast<double>(slice.round_write_count) / static_cast<double>(std::max<size_t>(slice.round_size, 1));
+  const Duration cost = std::max(own_cost, scale_duration(get_min_round_time(slice.round_size), round_fraction));
+  empty_time_ = std::min(std::max(empty_time_, end_time - slice.elapsed_time - kMaxCredit) + cost,
+                         end_time + scale_duration(kMaxDebt, slice.cost_factor));
+  recent_cost_ += own_cost;
+  recent_write_count_ += static_cast<double>(slice.write_count);
   if (recent_write_count_ < kAveragedWriteCount) return;
   recent_cost_ /= 2;
   recent_write_count_ /= 2;
@@ -42,8 +60,8 @@ void WriteBudget::charge_writes(size_t write_count, TimePoint start_time, TimePo
 
 Duration WriteBudget::estimate_round_time(size_t write_count) const {
   if (share_ == 0) return Duration::max();
-  return std::chrono::duration_cast<Duration>(recent_cost_ *
-                                              (static_cast<double>(write_count) / std::max(recent_write_count_, 1.0)));
+  return std::max(get_min_round_time(write_count),
+                  scale_duration(recent_cost_, static_cast<double>(write_count) / std::max(recent_write_count_, 1.0)));
 }
 
 }  // namespace clustermap::feed

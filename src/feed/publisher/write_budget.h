@@ -4,28 +4,38 @@
 
 namespace clustermap::feed {
 
-// The time that a publisher may spend on writes before their intervals have passed: a token bucket that is charged
-// with elapsed time. It shrinks while the machine is short of CPU, because a write may cost its receiver more than the
-// publisher, and a saturated machine delays commits by more than early writes gain.
+// Limits the writes that a publisher makes before their intervals have passed: a token bucket of time, with two limits.
+// - Writes may take a share of the publisher's own time, waits for a CPU included.
+// - While the machine is short of CPU, a round of writes has a minimum duration. A write may cost its receiver more
+//   than the publisher, and a saturated machine delays commits by more than early writes gain. The publishers of a
+//   machine see the same idle time and so reach the same duration, whatever their sizes: only the slowest counts.
 class WriteBudget {
  public:
-  // Writes may take up to `max_share` of the time; with 0 there is no budget.
-  WriteBudget(double max_share, double min_idle_fraction)
-      : max_share_(max_share), min_idle_fraction_(min_idle_fraction), share_(max_share) {}
+  struct Slice {
+    Duration elapsed_time;
+    size_t write_count;
+    size_t round_write_count;  // The writes to the `round_size` downstreams that take part in rounds.
+    size_t round_size;
+    double cost_factor;  // At least 1.
+  };
+
+  // With a `share` of 0 there is no budget.
+  WriteBudget(double share, double min_idle_fraction) : share_(share), min_idle_fraction_(min_idle_fraction) {}
 
   // Call about every 100 ms with the fraction of the machine's CPU time that was spare.
   void record_idle_fraction(double idle_fraction);
+  Duration get_min_round_time(size_t write_count) const;
   // The time from which an early write is permitted.
   TimePoint get_ready_time() const { return share_ > 0 ? empty_time_ : TimePoint::max(); }
-  // Charges writes, early or not. `cost_factor` is at least 1.
-  void charge_writes(size_t write_count, TimePoint start_time, TimePoint end_time, double cost_factor);
-  // The time in which the budget permits `write_count` writes, by their recent cost.
+  // Charges writes, early or not.
+  void charge_slice(const Slice& slice, TimePoint end_time);
+  // The time in which the budget permits a round of `write_count` writes, by their recent cost.
   Duration estimate_round_time(size_t write_count) const;
 
  private:
-  double max_share_;
-  double min_idle_fraction_;
   double share_;
+  double min_idle_fraction_;
+  Duration min_round_time_{};
   TimePoint empty_time_ = TimePoint::min();
   // Sums over the recent writes, with exponentially decaying weights.
   Duration recent_cost_{};

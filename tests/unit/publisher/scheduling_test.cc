@@ -76,6 +76,27 @@ TEST_F(SchedulingTest, LeavesPartOfTheMachineIdle) {
   EXPECT_LT(figures.p99_ms, 16);
 }
 
+TEST_F(SchedulingTest, ExpensiveReceiversStretchTheRoundBeyondTheShortenedInterval) {
+  machine_cost = 300us;
+  const Figures figures = run_load(110, 25us);
+  EXPECT_NEAR(figures.write_time_share * 300 / 25, 0.85, 0.03);
+  EXPECT_LT(figures.p99_ms, 50);
+}
+
+TEST(WriteBudgetTest, PublishersOfDifferentSizesReachTheSameRoundTime) {
+  WriteBudget small_budget(0.45, 0.15);
+  WriteBudget large_budget(0.45, 0.15);
+  small_budget.charge_slice({90 * 25us, 90, 90, 90, 1}, TimePoint());
+  large_budget.charge_slice({130 * 25us, 130, 130, 130, 1}, TimePoint());
+  EXPECT_LT(small_budget.estimate_round_time(90), large_budget.estimate_round_time(130));
+  for (const double idle_fraction : {0.0, 0.0, 0.05, 0.1}) {
+    small_budget.record_idle_fraction(idle_fraction);
+    large_budget.record_idle_fraction(idle_fraction);
+  }
+  EXPECT_GT(small_budget.estimate_round_time(90), 12ms);
+  EXPECT_EQ(small_budget.estimate_round_time(90), large_budget.estimate_round_time(130));
+}
+
 TEST_F(SchedulingTest, PacketLossEndsEarlyWritesAndThenStretchesTheIntervals) {
   loses_packets = true;
   EXPECT_LT(run_load(500, 13us).write_time_share, 0.02);
