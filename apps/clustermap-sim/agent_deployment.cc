@@ -24,6 +24,7 @@ struct Host {
   size_t subscriber_count = 0;
   // While all of `polled_subscribers` hold one epoch, only the first is polled.
   bool is_uniform = false;
+  bool drops_cache = false;  // When a subscriber first turns stale.
 };
 
 // Has its own identity, connection to the agent and mappings, through the library's core.
@@ -76,6 +77,7 @@ class AttachedSubscriber final : public Subscriber {
   void process_events() {
     subscription_->process_events();
     const bool is_stale = subscription_->is_stale();
+    if (is_stale && state_.is_current && std::exchange(host_.drops_cache, false)) host_.agent->restart_without_cache();
     if (is_stale == state_.is_current) recorder_.record_status(state_, !is_stale, is_stale);
     const client::Subscription::Failure& failure = subscription_->get_failure();
     if (std::exchange(failure_count_, failure.count) != failure.count && failure.error) {
@@ -94,7 +96,8 @@ class AttachedSubscriber final : public Subscriber {
 
   void locate_object(uint64_t object_number) try {
     const ClusterMap map = subscription_->get_map();
-    if (map.get_epoch() == 0) return;
+    // Placement uses a daemon only after its first boot.
+    if (const auto daemon = map.find_daemon(0); !daemon || !daemon->is_in) return;
     const std::string name = fmt::format("object-{}", object_number);
     if (map.locate_object(make_pool_name(object_number % kPoolCount), name).daemons.empty()) {
       recorder_.record_violation("valid_lookup", fmt::format("{} has no daemon in epoch {}", name, map.get_epoch()));
@@ -150,6 +153,7 @@ class AgentDeployment final : public Deployment {
       const std::string name = make_agent_host_name(plan.host_index);
       host.agent.emplace(loop_, recorder_, options_.config_file, access_, name, options_.scratch_directory / name);
     }
+    host.drops_cache |= plan.drops_cache;
     return std::make_unique<AttachedSubscriber>(recorder_, access_.config, plan, host,
                                                 (plan.is_stalled ? stalled_epoll_ : epoll_).get());
   }

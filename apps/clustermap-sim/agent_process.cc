@@ -28,6 +28,7 @@ AgentProcess::AgentProcess(net::EventLoop& loop, Recorder& recorder, const std::
       host_(host),
       socket_path_(directory / "agent.sock"),
       log_file_(directory / "log"),
+      cache_directory_(directory / access.config.cluster_id),
       restart_timer_(loop) {
   const std::filesystem::path key_file = directory / "key.pem";
   if (create_directories(directory)) PrivateKey(access.derive_secret(make_agent_name(host))).save_file(key_file);
@@ -35,6 +36,11 @@ AgentProcess::AgentProcess(net::EventLoop& loop, Recorder& recorder, const std::
   arguments_ = {"agent",  "--config",    config_file, "--host",   host,        "--key",
                 key_file, "--state-dir", directory,   "--socket", socket_path_};
   start_process();
+}
+
+void AgentProcess::restart_without_cache() {
+  drops_cache_ = true;
+  process_->send_signal(SIGKILL);
 }
 
 void AgentProcess::flush_counts() {
@@ -45,6 +51,7 @@ void AgentProcess::flush_counts() {
 }
 
 void AgentProcess::start_process() {
+  if (std::exchange(drops_cache_, false)) remove_all(cache_directory_);
   const os::File log(log_file_, O_WRONLY | O_CREAT | O_APPEND, 0600);
   process_.emplace(
       loop_, arguments_, -1, [this](int wait_status) { handle_exit(wait_status); },

@@ -15,6 +15,7 @@ class AgentProcess {
                const ClusterAccess& access, const std::string& host, const std::filesystem::path& directory);
 
   const std::filesystem::path& get_socket_path() const { return socket_path_; }
+  void restart_without_cache();
   // Counts the feed starts that the log has gained.
   void flush_counts();
 
@@ -27,6 +28,8 @@ class AgentProcess {
   std::string host_;
   std::filesystem::path socket_path_;
   std::filesystem::path log_file_;
+  std::filesystem::path cache_directory_;
+  bool drops_cache_ = false;
   size_t counted_log_bytes_ = 0;
   std::vector<std::string> arguments_;
   std::optional<net::ChildProcess> process_;

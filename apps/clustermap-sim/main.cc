@@ -27,8 +27,7 @@ void add_fleet_options(CLI::App& app, Options& options) {
   app.add_option("--stalled", options.stalled_count, "Additional subscribers that read nothing during the load")
       ->check(CLI::Range(0, 1'000'000));
   app.add_option("--drop-cache", options.cacheless_count, "Clients that download the whole map after a disconnect");
-  app.add_flag("--agents", options.uses_agents, "Run an agent process for each host, and attach the subscribers to it")
-      ->excludes("--drop-cache");
+  app.add_flag("--agents", options.uses_agents, "Run an agent process for each host, and attach the subscribers to it");
   app.add_flag("--load-only", options.is_load_only, "Connect no fleet; --daemons and --clients only size the map")
       ->excludes("--fail-rack-at", "--stalled", "--drop-cache", "--agents");
   app.add_option("--processes", options.process_count, "Processes that hold the subscribers; 0 is automatic")

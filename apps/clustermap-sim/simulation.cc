@@ -180,12 +180,14 @@ class Simulation {
     restart_daemons(run_.single_daemon_ids);
   }
 
-  // Spreads the reports evenly over `report_seconds`, in random order. The reporters of a daemon are in distinct racks.
+  // Spreads the reports evenly over `report_seconds`, in random order. The reporters of a daemon are in distinct other
+  // racks.
   void fail_daemons(const std::vector<DaemonId>& ids, size_t reports_per_daemon, double report_seconds) {
     FailurePlan plan{.daemon_ids = ids};
     for (const DaemonId target_id : ids) {
       for (std::set<uint32_t> racks; racks.size() < reports_per_daemon;) {
         const DaemonId reporter_id = survivor_ids_[random_engine_() % survivor_ids_.size()];
+        if (get_rack_index(reporter_id) == get_rack_index(target_id)) continue;
         if (racks.insert(get_rack_index(reporter_id)).second) plan.reports.push_back({reporter_id, target_id});
       }
     }

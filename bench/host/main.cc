@@ -1,5 +1,5 @@
 // One VM client of `bench/run host`. It prints the milliseconds until its first fresh map, and then locates an object
-// ten times per second until its standard input closes. Usage: host-client CONFIG_FILE KEY_FILE CACHE_DIRECTORY NAME
+// once per second until its standard input closes. Usage: host-client CONFIG_FILE KEY_FILE CACHE_DIRECTORY NAME
 #include <clustermap/client.h>
 #include <poll.h>
 
@@ -14,7 +14,7 @@ int main(int argument_count, char** arguments) try {
   const std::chrono::duration<double, std::milli> elapsed_time = std::chrono::steady_clock::now() - start_time;
   std::cout << elapsed_time.count() << '\n' << std::flush;
   pollfd input{0, POLLIN, 0};
-  for (uint64_t number = 0; poll(&input, 1, 100) == 0; ++number) {
+  for (uint64_t number = 0; poll(&input, 1, 1000) == 0; ++number) {
     if (client.get_map().locate_object("sim-pool-0", std::to_string(number)).daemons.empty()) return 1;
   }
   return client.get_status().is_stale ? 1 : 0;

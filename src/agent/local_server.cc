@@ -8,6 +8,7 @@
 #include <sys/socket.h>
 
 #include "protocol/agent_handshake.h"
+#include "protocol/subscriber_handshake.h"
 
 namespace clustermap::agent {
 namespace {
@@ -17,7 +18,9 @@ using namespace std::chrono_literals;
 constexpr auto kHandshakeTimeout = 5s;
 constexpr auto kAcceptRetryDelay = 100ms;
 constexpr size_t kMaxConnectionCount = 16384;
-constexpr size_t kMaxConnectionsPerKey = 2048;
+// A report lists attachments before detachments, so the relay briefly counts more subscribers than there are.
+constexpr size_t kMaxAuthenticatedCount = kMaxAgentSessions / 2;
+constexpr size_t kMaxConnectionsPerKey = kMaxAuthenticatedCount / 2;
 // For the store, the cache and the relays.
 constexpr size_t kReservedDescriptorCount = 512;
 // With the timeout, this also bounds a user's unauthenticated connections.
@@ -60,9 +63,9 @@ class LocalServer::Connection final : public net::LocalSocket::Owner {
   }
   Connection(const Connection&) = delete;
   ~Connection() override {
-    if (phase_ == Phase::kAuthenticated && --server_.identity_counts_.at(public_key_) == 0) {
-      server_.identity_counts_.erase(public_key_);
-    }
+    if (phase_ != Phase::kAuthenticated) return;
+    --server_.authenticated_count_;
+    if (--server_.identity_counts_.at(public_key_) == 0) server_.identity_counts_.erase(public_key_);
   }
 
   net::LocalSocket& get_socket() { return socket_; }
@@ -123,12 +126,16 @@ class LocalServer::Connection final : public net::LocalSocket::Owner {
   Status handle_hello(const pb::SignedHello& signed_hello) {
     Result<Application> application = parse_hello(signed_hello);
     if (!application) return application.error();
+    if (server_.authenticated_count_ >= kMaxAuthenticatedCount) {
+      return Error{ErrorCode::kOverloaded, fmt::format("the agent has {} subscribers", kMaxAuthenticatedCount)};
+    }
     public_key_ = application->reader.identity.public_key;
     size_t& connection_count = server_.identity_counts_[public_key_];
     if (connection_count >= kMaxConnectionsPerKey) {
       return Error{ErrorCode::kOverloaded, fmt::format("this public_key has {} connections", connection_count)};
     }
     ++connection_count;
+    ++server_.authenticated_count_;
     phase_ = Phase::kAuthenticated;
     handshake_timer_.cancel();
     server_.dispatcher_.add_subscriber(id_, std::move(*application));

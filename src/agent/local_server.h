@@ -51,6 +51,7 @@ class LocalServer {
   size_t max_connection_count_;
   SubscriberId last_id_ = 0;
   std::map<uid_t, TokenBucket> handshake_limits_;
+  size_t authenticated_count_ = 0;
   std::map<std::string, size_t> identity_counts_;  // By public key.
   std::map<SubscriberId, std::unique_ptr<Connection>> connections_;
   TokenBucket log_limit_{10, 100};

@@ -23,9 +23,14 @@ void ReaderSet::add_reader(SubscriberId id, const Reader& reader, SectionMask se
   Entry& entry = entries_[id];
   entry = {reader, entry.sections | sections};
   const feed::Identity& identity = reader.identity;
-  keys_.insert(feed::make_identity_key(identity));
-  if (!identity.is_daemon()) keys_.insert(map::make_instance_blocklist_key(identity.name, identity.instance_id));
+  add_key(feed::make_identity_key(identity));
+  if (!identity.is_daemon()) add_key(map::make_instance_blocklist_key(identity.name, identity.instance_id));
   if (std::ranges::count(addresses_, identity.address.ip) == 0) addresses_.push_back(identity.address.ip);
+}
+
+void ReaderSet::add_key(std::string key) {
+  key_filter_.set(std::hash<std::string_view>()(key) % key_filter_.size());
+  keys_.insert(std::move(key));
 }
 
 void ReaderSet::clear() { *this = {}; }
@@ -37,7 +42,9 @@ bool ReaderSet::is_affected_by(const pb::EpochDelta& delta) const {
 bool ReaderSet::is_affected_by(const pb::Write& write) const {
   static const std::string address_prefix = map::make_address_blocklist_key("");
   const std::string_view key = write.key();
-  if (!key.starts_with(address_prefix)) return keys_.contains(key);
+  if (!key.starts_with(address_prefix)) {
+    return key_filter_[std::hash<std::string_view>()(key) % key_filter_.size()] && keys_.contains(key);
+  }
   const auto range = map::parse_address_range(key.substr(address_prefix.size()));
   return range && std::ranges::any_of(addresses_, [&](const map::IpAddress& address) {
            return map::contains_address(*range, address);

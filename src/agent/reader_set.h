@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <map>
 #include <set>
 
@@ -39,7 +40,10 @@ class ReaderSet {
   };
 
   bool is_affected_by(const pb::Write& write) const;
+  void add_key(std::string key);
 
+  // By hash of `keys_`. It spares most epochs the cache misses of a search.
+  std::bitset<4096> key_filter_;
   std::map<SubscriberId, Entry> entries_;
   std::set<std::string, std::less<>> keys_;  // Of the records that name one of them.
   std::vector<map::IpAddress> addresses_;    // Distinct.

@@ -125,8 +125,9 @@ Status Attachment::handle_greeting(const pb::AttachmentEvent::Greeting& greeting
                  fmt::format("protocol_version is {}, but this library supports only {}", greeting.protocol_version(),
                              kAgentProtocolVersion)};
   }
+  const AttachmentListener::HeldEpoch held = listener_.get_held_epoch();
   const Result<std::string> public_key =
-      net::verify_agent_credential(greeting.credential(), ca_file_, cluster_id_, net::get_unix_time_ms());
+      net::verify_agent_credential(greeting.credential(), ca_file_, cluster_id_, held.records, net::get_unix_time_ms());
   if (!public_key) return public_key.error();
   const std::string message = make_agent_greeting_message(link_.challenge, greeting.challenge(), link_.socket_id);
   if (greeting.challenge().size() != kAgentChallengeBytes ||
@@ -147,7 +148,6 @@ Status Attachment::handle_greeting(const pb::AttachmentEvent::Greeting& greeting
   subscriber.set_instance_id(options_.instance_id);
   subscriber.set_public_key(key_.get_public_key());
   subscriber.set_sections(options_.sections);
-  const AttachmentListener::HeldEpoch held = listener_.get_held_epoch();
   subscriber.set_epoch(held.epoch);
   subscriber.set_hash(held.hash);
   pb::AttachmentRequest request;

@@ -9,6 +9,7 @@
 #include "net/ed25519.h"
 #include "net/local_socket.h"
 #include "protocol/agent.pb.h"
+#include "records/record_set.h"
 
 namespace clustermap::client {
 
@@ -30,7 +31,8 @@ class AttachmentListener {
  public:
   struct HeldEpoch {
     EpochNumber epoch = 0;
-    std::string hash{};  // May be empty.
+    std::string hash{};   // May be empty.
+    RecordSet records{};  // Their revocations apply to the issuer of the agent's credential.
   };
 
   virtual ~AttachmentListener() = default;

@@ -192,8 +192,9 @@ void Subscription::change_notices(const NoticeChange& change) {
 AttachmentListener::HeldEpoch Subscription::get_held_epoch() const {
   const ClusterMap map = get_map();
   const EpochNumber marked_epoch = cache_ ? cache_->get_mark_lower_bound() : EpochNumber{};
-  if (marked_epoch > map.get_epoch()) return {.epoch = marked_epoch};
-  return {map.get_epoch(), map.get_state().contents.hash};
+  const EpochState& contents = map.get_state().contents;
+  if (marked_epoch > contents.epoch) return {.epoch = marked_epoch, .records = contents.records};
+  return {contents.epoch, contents.hash, contents.records};
 }
 
 Status Subscription::handle_generation(std::vector<UniqueDescriptor> descriptors, SectionMask sections) {

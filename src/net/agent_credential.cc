@@ -7,6 +7,8 @@
 
 #include <memory>
 
+#include "net/denied_keys.h"
+#include "net/tls_context.h"
 #include "protocol/agent.pb.h"
 #include "protocol/framing.h"
 
@@ -40,6 +42,14 @@ Status verify_certificate(X509* certificate, const std::filesystem::path& ca_fil
   if (X509_verify_cert(context.get()) == 1) return {};
   return make_credential_error(fmt::format("has a certificate that {} does not verify: {}", ca_file.string(),
                                            X509_verify_cert_error_string(X509_STORE_CTX_get_error(context.get()))));
+}
+
+Status check_issuer(const X509* certificate, const std::filesystem::path& ca_file, const RecordReader& records) try {
+  const Status status =
+      check_revocations(get_identity(certificate), &records, read_denied_keys(get_denied_keys_file(ca_file)));
+  return status ? status : make_credential_error("has a revoked issuer: " + status.error().message);
+} catch (const std::runtime_error& error) {
+  return make_credential_error(fmt::format("cannot be verified: {}", error.what()));
 }
 
 bool is_signed_by(const pb::AgentCredential& credential, X509* certificate) {
@@ -82,7 +92,8 @@ std::string issue_agent_credential(SSL_CTX* context, std::string_view cluster_id
 }
 
 Result<std::string> verify_agent_credential(std::string_view encoded_credential, const std::filesystem::path& ca_file,
-                                            std::string_view cluster_id, int64_t unix_time_ms) {
+                                            std::string_view cluster_id, const RecordReader& records,
+                                            int64_t unix_time_ms) {
   pb::AgentCredential credential;
   pb::AgentCredential::Claims claims;
   if (!parse_message(encoded_credential, credential) || !parse_message(credential.claims(), claims)) {
@@ -92,6 +103,7 @@ Result<std::string> verify_agent_credential(std::string_view encoded_credential,
   const Owned<X509> certificate(d2i_X509(nullptr, &input, std::ssize(credential.certificate())), X509_free);
   if (!certificate) return make_credential_error("has no certificate");
   if (Status status = verify_certificate(certificate.get(), ca_file, unix_time_ms); !status) return status.error();
+  if (Status status = check_issuer(certificate.get(), ca_file, records); !status) return status.error();
   if (!is_signed_by(credential, certificate.get())) return make_credential_error("has a wrong signature");
   if (claims.cluster_id() != cluster_id) {
     return make_credential_error(fmt::format("has cluster_id {:?}, not {:?}", claims.cluster_id(), cluster_id));

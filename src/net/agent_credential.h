@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/record_reader.h"
 #include "base/result.h"
 
 // An encoded pb::AgentCredential: a relay's statement that the map lists an agent's key.
@@ -20,8 +21,9 @@ inline constexpr std::chrono::hours kAgentCredentialRenewalInterval{1};
 std::string issue_agent_credential(SSL_CTX* context, std::string_view cluster_id, std::string_view host,
                                    std::string_view public_key, int64_t unix_time_ms);
 
-// Returns the agent's public key, or `tls_error`.
+// Returns the agent's public key, or `tls_error`. `records` and the deny list beside `ca_file` can revoke the issuer.
 Result<std::string> verify_agent_credential(std::string_view encoded_credential, const std::filesystem::path& ca_file,
-                                            std::string_view cluster_id, int64_t unix_time_ms);
+                                            std::string_view cluster_id, const RecordReader& records,
+                                            int64_t unix_time_ms);
 
 }  // namespace clustermap::net

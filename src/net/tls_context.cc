@@ -21,6 +21,15 @@ bool has_revocation(const RecordReader* records, std::string_view subject) {
   return records != nullptr && records->find_record(make_revocation_key(subject));
 }
 
+Status check_key_revocation(const PeerIdentity& peer, const RecordReader* records,
+                            const std::set<std::string>& denied_keys) {
+  if (peer.key_sha256.empty()) return {};
+  const bool is_denied_locally = denied_keys.contains(peer.key_sha256);
+  if (!is_denied_locally && !has_revocation(records, peer.key_sha256)) return {};
+  return Error{ErrorCode::kRevoked, fmt::format("the key {} of {} is on the {} deny list", peer.key_sha256, peer.name,
+                                                is_denied_locally ? "local" : "cluster's")};
+}
+
 void check_loaded(int result, std::string_view item, const std::filesystem::path& file) {
   if (result == 1) return;
   char reason[256];
@@ -96,17 +105,19 @@ const PeerIdentity& TlsContext::get_own_identity() {
 }
 
 Status TlsContext::check_peer(const PeerIdentity& peer, const RecordReader* records) {
-  if (!peer.name.empty() && has_revocation(records, peer.name)) return make_removal_error(peer);
-  return check_key(peer, records);
+  reload_files();
+  return check_revocations(peer, records, denied_keys_);
 }
 
 Status TlsContext::check_key(const PeerIdentity& peer, const RecordReader* records) {
-  if (peer.key_sha256.empty()) return {};
   reload_files();
-  const bool is_denied_locally = denied_keys_.contains(peer.key_sha256);
-  if (!is_denied_locally && !has_revocation(records, peer.key_sha256)) return {};
-  return Error{ErrorCode::kRevoked, fmt::format("the key {} of {} is on the {} deny list", peer.key_sha256, peer.name,
-                                                is_denied_locally ? "local" : "cluster's")};
+  return check_key_revocation(peer, records, denied_keys_);
+}
+
+Status check_revocations(const PeerIdentity& peer, const RecordReader* records,
+                         const std::set<std::string>& denied_keys) {
+  if (!peer.name.empty() && has_revocation(records, peer.name)) return make_removal_error(peer);
+  return check_key_revocation(peer, records, denied_keys);
 }
 
 Error make_removal_error(const PeerIdentity& peer) {

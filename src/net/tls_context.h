@@ -56,6 +56,9 @@ class TlsContext {
   Clock::time_point next_check_time_;
 };
 
+// TlsContext::check_peer() for a caller without a context.
+Status check_revocations(const PeerIdentity& peer, const RecordReader* records,
+                         const std::set<std::string>& denied_keys);
 Error make_removal_error(const PeerIdentity& peer);
 
 // Makes the handshake of `session` fail unless the peer's certificate is for `host`, a DNS name or an IP address.

@@ -12,6 +12,8 @@ inline constexpr uint32_t kSignedHelloProtocolVersion = 2;
 // The size limits of a SubscriberRequest, and of one from an admitted agent or relay.
 inline constexpr size_t kMaxSubscriberRequestBytes = 4 << 10;
 inline constexpr size_t kMaxDownstreamReportBytes = 64 << 10;
+// The subscribers that an agent may report.
+inline constexpr size_t kMaxAgentSessions = 4096;
 
 // The ALPN list of the TLS ClientHello of a daemon, an agent or a relay. It lets a busy relay serve that handshake
 // first, and grants nothing.

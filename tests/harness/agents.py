@@ -6,6 +6,7 @@ import json
 import os
 import signal
 import subprocess
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
@@ -87,11 +88,12 @@ class Agent:
 class Reader:
     """A subscriber process on the C interface; see tests/agent_reader. Leaving the `with` block kills it."""
 
-    def __init__(self, agent: Agent, socket_path: Path | None = None, **options: Any) -> None:
+    def __init__(
+        self, agent: Agent, socket_path: Path | None = None, command_prefix: Iterable[str] = (), **options: Any
+    ) -> None:
         environment = agent.make_environment() | ({"CLUSTERMAP_AGENT_SOCKET": str(socket_path)} if socket_path else {})
-        self.process = subprocess.Popen(
-            [BINARY_DIRECTORY / "agent-reader"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=environment
-        )
+        command = [*command_prefix, str(BINARY_DIRECTORY / "agent-reader")]
+        self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=environment)
         self._exchange_message({"config_file": agent.cluster.client_config_file} | options)
 
     def __enter__(self) -> "Reader":

@@ -1,15 +1,21 @@
 """What an agent admits, fences and reports, on real processes."""
 
 import contextlib
+import hashlib
 import itertools
 import mmap
 import os
+import shutil
+import signal
 import socket
 import subprocess
 import threading
+import time
 from pathlib import Path
 
 import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 from harness import wait_until
 from harness.agents import Agent, Host
@@ -206,6 +212,34 @@ def test_library_refuses_the_agent_of_another_cluster(host, name, create_cluster
         foreign_host.attach_client(name)
         reader = host.start_reader(client_name=name, socket_path=foreign_host.agent.socket_path)
         reader.wait_for_status(is_stale=False, uses_agent=False)
+
+
+def test_library_refuses_a_credential_from_a_denied_certificate(cluster, host, name, tmp_path):
+    host.attach_client(name)
+    for file in (cluster.client_config_file, cluster.ca_file):
+        shutil.copy(file, tmp_path)
+    identity_files = [member.directory / "identity.pem" for member in cluster.members]
+    certificates = [x509.load_pem_x509_certificate(file.read_bytes()) for file in identity_files]
+    keys = [item.public_key().public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo) for item in certificates]
+    (tmp_path / "denied_keys.txt").write_text("".join(f"{hashlib.sha256(key).hexdigest()}\n" for key in keys))
+    reader = host.start_reader(client_name=name, config_file=tmp_path / "client.toml")
+    wait_until(lambda: reader.call_method("get_status")["error_count"] > 3, "several attempts")
+    assert reader.get_epoch() == 0
+
+
+def test_reader_in_another_time_namespace_judges_staleness_correctly(host, name):
+    host.grant_client(name)
+    if subprocess.run(["unshare", "--time", "true"], check=False).returncode != 0:
+        pytest.skip("this user cannot create a time namespace")
+    readers = [
+        host.start_reader(client_name=name, command_prefix=["unshare", "--time", f"--boottime={offset_s}"])
+        for offset_s in (-10, 1000)
+    ]
+    for reader in readers:
+        reader.wait_until_attached().call_method("set_processing", is_enabled=False)
+    host.agent.send_signal(signal.SIGSTOP)
+    time.sleep(3.1)
+    assert [reader.call_method("get_status")["is_stale"] for reader in readers] == [True, True]
 
 
 def test_malformed_and_idle_connections_do_not_disturb_a_reader(host, name):

@@ -176,6 +176,18 @@ def test_the_version_needs_no_configuration():
     assert output.split()[1] in subprocess.check_output([BINARY_DIRECTORY / "clustermapd", "--version"], text=True)
 
 
+def test_agents_without_caches_recover_from_a_restart_of_all_members(cluster, start_simulator):
+    arguments = ("--agents", "--daemons", 4, "--clients", 60, "--drop-cache", 20, "--rate", 50, "--duration", 5)
+    simulator = start_simulator(cluster, *arguments)
+    simulator.wait_for_output(" 1 s:")
+    cluster.kill_nodes()
+    cluster.start()
+    report = simulator.read_report()
+    assert report["violations"] == []
+    assert report["reconnection"]["outage_ms"]["count"] >= 64
+    assert report["reconnection"]["disconnects"]["connection_closed"] >= 30
+
+
 def test_agents_deployment_survives_a_rack_failure_and_the_loss_of_the_leader(faults_cluster, start_simulator):
     arguments = ("--agents", "--daemons", 20, "--clients", 100, "--stalled", 5, "--rate", 100, "--duration", 6)
     simulator = start_simulator(faults_cluster, *arguments, "--fail-rack-at", 2)

@@ -4,6 +4,7 @@
 
 #include "map/access.h"
 #include "map/keys.h"
+#include "protocol/subscriber_handshake.h"
 
 namespace clustermap::feed {
 namespace {
@@ -11,7 +12,6 @@ namespace {
 using Kind = Identity::Kind;
 
 constexpr int kMaxListedSessions = 1000;
-constexpr size_t kMaxAgentSessions = 4096;
 constexpr size_t kMaxSessions = 1 << 20;
 constexpr size_t kMaxAgentMetrics = 32;
 constexpr size_t kMaxRelayMetrics = 256;
