@@ -29,6 +29,7 @@ Other choices:
   run, so it never applied in that case.
 - **Not built: reading the standby only when the feed is quiet.** An agent wakes 1.00 to 1.07 times for each epoch at 110
   to 125 epochs/s, standby included, and its profile is flat, so there is little to gain.
+- An epoch that changes no confirmation time skips the evaluation of these rules, which was 1.6% of that profile.
 
 ## Measured
 

@@ -17,6 +17,8 @@ class FailoverDetector {
   // Call it after every change of either link, with nullptr unless both are admitted.
   void observe_links(const SubscriberLink* feeding, const SubscriberLink* standby, EpochNumber held_epoch,
                      TimePoint now);
+  // Whether a new epoch can change what observe_links() finds.
+  bool awaits_epoch() const { return missing_epoch_ != 0; }
   // The time for which the standby should pass a barrier at `now`, or kNeverConfirmed.
   TimePoint get_barrier_time(TimePoint now) const;
   bool should_switch(TimePoint now) const { return now >= get_switch_time(); }

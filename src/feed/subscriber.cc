@@ -54,8 +54,8 @@ void Subscriber::handle_partial_frame(LinkId link_id, TimePoint now) { find_link
 void Subscriber::handle_frame(LinkId link_id, std::string_view payload, TimePoint now) {
   SubscriberLink& link = *find_link(link_id);
   link.record_input(now);
-  const TimePoint previous_time = link.get_confirmation_time();
-  const bool is_steady = &link == feeding_.get() && status_.has_caught_up && !standby_;
+  const auto previous_times = get_link_confirmation_times();
+  const bool is_steady = &link == feeding_.get() && status_.has_caught_up && !failover_detector_.awaits_epoch();
   EpochBatch epochs = &link == feeding_.get() && epoch_ && link.is_admitted()
                           ? context_.verifier->find_verified_deltas(*epoch_, payload)
                           : nullptr;
@@ -71,7 +71,7 @@ void Subscriber::handle_frame(LinkId link_id, std::string_view payload, TimePoin
   }
   if (!status) {
     fail_link(link, status.error(), now);
-  } else if (has_deltas && is_steady && link.get_confirmation_time() == previous_time) {
+  } else if (has_deltas && is_steady && get_link_confirmation_times() == previous_times) {
     return;  // Nothing but the epoch has changed.
   }
   update_state(now);
@@ -270,6 +270,11 @@ void Subscriber::update_deadline(TimePoint now) {
   if (!status_.is_stale) time = std::min(time, confirmation_time_ + kMaxFreshAge);
   if (notices_ && status_.has_caught_up) time = std::min(time, notice_time_);
   deadline_ = std::max(time, now);
+}
+
+std::pair<TimePoint, TimePoint> Subscriber::get_link_confirmation_times() const {
+  return {feeding_ ? feeding_->get_confirmation_time() : kNeverConfirmed,
+          standby_ ? standby_->get_confirmation_time() : kNeverConfirmed};
 }
 
 const EpochState& Subscriber::get_held() const {

@@ -65,6 +65,7 @@ class Subscriber {
   void update_state(TimePoint now);
   void update_status(TimePoint now);
   void update_deadline(TimePoint now);
+  std::pair<TimePoint, TimePoint> get_link_confirmation_times() const;
   const EpochState& get_held() const;
   bool is_connected() const { return feeding_ && feeding_->is_admitted(); }
   bool has_standby() const { return standby_ && standby_->is_admitted(); }
