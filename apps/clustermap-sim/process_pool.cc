@@ -15,6 +15,8 @@ namespace clustermap::sim {
 namespace {
 
 constexpr int kClockSampleCount = 20;
+// A process with many more cannot read a frame for each at the rate at which relays serve a small fleet.
+constexpr size_t kMinSubscribersPerProcess = 128;
 
 net::Endpoint parse_address(const std::string& text) {
   const Result<net::Endpoint> endpoint = net::parse_endpoint(text);
@@ -30,7 +32,8 @@ size_t choose_process_count(const Options& options) {
   // A direct subscriber holds two descriptors while it probes another relay, and an attached one always three.
   const size_t descriptor_count = subscriber_count * (options.uses_agents ? 14 : 9) / 4;
   const size_t min_count = 1 + descriptor_count / file_limit.rlim_cur;
-  return std::max(min_count, std::min<size_t>(subscriber_count / 1000, std::thread::hardware_concurrency() / 2));
+  return std::max(min_count, std::min<size_t>(subscriber_count / kMinSubscribersPerProcess,
+                                              std::thread::hardware_concurrency() / 2));
 }
 
 std::vector<std::string> make_process_arguments(const Options& options, const ScratchDirectory& directory) {
