@@ -15,7 +15,7 @@
 extern "C" {
 #endif
 
-/* NOLINTBEGIN(modernize-use-using): this header is C. */
+/* NOLINTBEGIN(modernize-use-using,readability-identifier-naming): this header is C. */
 
 #define CLUSTERMAP_NAME_SIZE 129    /* The longest name, with its terminating NUL. */
 #define CLUSTERMAP_ADDRESS_SIZE 56  /* The same for IP:PORT. */
@@ -236,7 +236,7 @@ clustermap_error clustermap_set_automatic_boot(clustermap_client* client, bool i
 clustermap_error clustermap_report_failure(clustermap_client* client, uint32_t target_id);
 clustermap_error clustermap_withdraw_failure_report(clustermap_client* client, uint32_t target_id);
 
-/* NOLINTEND(modernize-use-using) */
+/* NOLINTEND(modernize-use-using,readability-identifier-naming) */
 
 #ifdef __cplusplus
 }

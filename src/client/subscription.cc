@@ -280,8 +280,9 @@ void Subscription::connect_directly() {
   if (state.epoch > 0) {
     epoch = std::make_shared<VerifiedEpoch>(VerifiedEpoch{state});
     if (cache_) cache_->store_epoch(*epoch);
-  } else if (cache_ && (epoch = cache_->load_epoch(state.sections))) {
-    install_epoch(epoch);
+  } else if (cache_) {
+    epoch = cache_->load_epoch(state.sections);
+    if (epoch) install_epoch(epoch);
   }
   cached_epoch_ = newest_map_.get_epoch();
   direct_ = std::make_unique<DirectConnection>(*this, state.sections, std::move(epoch));

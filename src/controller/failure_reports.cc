@@ -51,7 +51,9 @@ class FailureReports::Judgement {
   Daemon& get_daemon(DaemonId id) {
     const auto [entry, is_new] = daemons_.try_emplace(id);
     Daemon& daemon = entry->second;
-    if (!is_new || (daemon.record = find_daemon(reports_.records_, id)) == nullptr) return daemon;
+    if (!is_new) return daemon;
+    daemon.record = find_daemon(reports_.records_, id);
+    if (daemon.record == nullptr) return daemon;
     const std::string_view rack_name = to_view(daemon.record->rack());
     daemon.host = to_view(daemon.record->host());
     daemon.rack = &racks_[rack_name];

@@ -27,7 +27,7 @@ void PrintTo(const Partition& partition, std::ostream* stream) { *stream << part
 
 class PartitionTest : public testing::TestWithParam<Partition> {
  protected:
-  PartitionTest() : daemons(shape.rack_count * shape.hosts_per_rack * shape.daemons_per_host) {
+  PartitionTest() : daemons(size_t{shape.rack_count} * shape.hosts_per_rack * shape.daemons_per_host) {
     std::mt19937 random_engine(1);
     for (DaemonId id = 0; id < daemons.size(); ++id) {
       fb::DaemonT& daemon = daemons[id];
