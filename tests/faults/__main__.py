@@ -11,9 +11,13 @@ from faults.checker.history import History, load_events
 from faults.checker.report import print_report
 from faults.injection.network import UNSHARE_COMMAND
 from faults.local_run import ALL_FAULTS, record_local_run
+from faults.recorder import Recorder
+from faults.workload.context import Context
+from faults.workload.subscriber_host import SubscriberHost
 from faults.workload.workload import Workload
 
 SIMULATOR_REPORT_LINE_COUNT = 14
+STOP_SIGNALS = {signal.SIGINT, signal.SIGTERM}
 
 
 def check_history(options):
@@ -36,14 +40,32 @@ def run_locally(options):
 
 
 def record_workload(options):
-    stop_signals = {signal.SIGINT, signal.SIGTERM}
-    signal.pthread_sigmask(signal.SIG_BLOCK, stop_signals)
+    signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)
     options.directory.mkdir(parents=True, exist_ok=True)
     with Workload(options.config, options.directory) as workload:
         workload.start_clients()
+        for name, address in options.relay:
+            workload.add_relay(name, address)
         print("Recording. Inject faults, end them all, and then send SIGINT or SIGTERM.", flush=True)
-        signal.sigwait(stop_signals)
+        signal.sigwait(STOP_SIGNALS)
         workload.record_final_state()
+    return 0
+
+
+def record_host(options):
+    """Restarts each process that is killed."""
+    signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)
+    options.directory.mkdir(parents=True, exist_ok=True)
+    with (options.directory / f"host-{options.index}.jsonl").open("a", buffering=1) as history:
+        context = Context(options.config, Recorder(history))
+        with SubscriberHost(context, options.index, options.agent, options.state_dir, options.directory) as host:
+            if not options.state_dir.exists():
+                host.add_to_map()
+                os.sync()
+            host.start_processes()
+            while not signal.sigtimedwait(STOP_SIGNALS, 1):
+                host.restart_ended_processes()
+            host.record_final_state()
     return 0
 
 
@@ -69,9 +91,18 @@ def parse_options():
         default="namespaces",
         help="loopback needs no user namespaces, and omits network faults and the full disk",
     )
+    run.add_argument("--without-agents", action="store_true", help="start no agent, as for a release without them")
     run.add_argument("--unshared", action="store_true", help=argparse.SUPPRESS)
     record = add_command("record", record_workload, "record the workload on a new cluster of clustermapd-faults")
-    record.add_argument("--config", type=Path, required=True, help="the cluster's client.toml")
+    record.add_argument(
+        "--relay", nargs=2, action="append", default=[], metavar=("NAME", "ADDRESS"), help="a standalone relay to add"
+    )
+    host = add_command("host", record_host, "record a daemon and a VM client on this machine, while `record` runs")
+    host.add_argument("--index", type=int, required=True, help="a different number for each machine")
+    host.add_argument("--state-dir", type=Path, required=True, help="for keys and caches; the first start creates it")
+    host.add_argument("--agent", action="store_true", help="also run an agent")
+    for command in (record, host):
+        command.add_argument("--config", type=Path, required=True, help="the cluster's client.toml")
     check = add_command("check", check_history, "check a recorded history")
     for command in (run, check):
         command.add_argument("--skip", nargs="+", default=(), choices=CHECKS, metavar="CHECK", help="checks to omit")

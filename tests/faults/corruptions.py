@@ -1,9 +1,12 @@
 """Changes to a valid history, each of which one named check must detect."""
 
 import base64
+import itertools
 
 from faults.checker.availability_checks import ANSWER_TIMEOUT_S, DETECTION_TIMEOUT_S, select_events
-from faults.checker.records import DAEMON_PREFIX, DAEMON_UP_FIELD, REGISTER_PREFIX, find_field
+from faults.checker.freshness_checks import MAX_AGE_S
+from faults.checker.library_checks import group_samples
+from faults.checker.records import DAEMON_PREFIX, DAEMON_UP_FIELD, FENCED_ADDRESSES, REGISTER_PREFIX, find_field
 
 CORRUPTIONS = []
 
@@ -186,6 +189,118 @@ def send_fence_epoch_to_fenced_subscriber(history):
 def reach_barrier_early(history):
     barrier = find_event(history, "barrier")
     barrier.held_epochs[0][1] = barrier.epoch - 1
+
+
+@register_corruption("fences_last_their_ttl")
+def end_fence_early(history):
+    for fence in history.get_events("address_fence"):
+        fence.start_time += 10
+
+
+@register_corruption("fences_last_their_ttl")
+def shorten_fence_by_repeating_it(history):
+    next(fence for fence in history.get_events("address_fence") if fence.address != FENCED_ADDRESSES[0]).ttl_s = 3600
+
+
+@register_corruption("fences_refuse_admission")
+def admit_fenced_instance(history):
+    admission = find_event(history, "fenced_admission", code="blocklisted")
+    vars(admission).update(code=None, stale=False, epoch=admission.fence_epoch - 1)
+
+
+def make_claim_too_old(history, event_type, **fields):
+    """Removes from a fresh claim only the last epoch that was acknowledged more than 3 s before it."""
+    claim = find_event(history, event_type, stale=False, **fields)
+    acknowledgements = select_events(history.acknowledgements, 0, claim.start_time - MAX_AGE_S)
+    claim.epoch = max(attempt.epoch for attempt in acknowledgements) - 1
+
+
+@register_corruption("ready_members_are_fresh")
+def report_lagging_member_as_ready(history):
+    make_claim_too_old(history, "readiness")
+
+
+@register_corruption("relay_claims_are_fresh")
+def omit_stale_mark_from_greeting(history):
+    make_claim_too_old(history, "relay_claim", kind="greeting")
+
+
+@register_corruption("relay_claims_are_fresh")
+def admit_to_lagging_relay_as_fresh(history):
+    make_claim_too_old(history, "relay_claim", kind="admission")
+
+
+@register_corruption("relay_claims_are_fresh")
+def omit_heartbeat_of_lagging_relay(history):
+    make_claim_too_old(history, "relay_claim", kind="heartbeat")
+
+
+@register_corruption("library_claims_are_fresh")
+def report_lagging_direct_reader_as_fresh(history):
+    make_claim_too_old(history, "sample", uses_agent=False)
+
+
+@register_corruption("library_claims_are_fresh")
+def report_lagging_attached_reader_as_fresh(history):
+    make_claim_too_old(history, "sample", uses_agent=True)
+
+
+@register_corruption("library_claims_are_fresh")
+def stay_fresh_after_pause(history):
+    for samples in group_samples(history, "instance_id").values():
+        for previous, sample in itertools.pairwise(samples):
+            if sample.start_time - previous.time > MAX_AGE_S:
+                vars(sample).update(stale=False, epoch=previous.epoch)
+
+
+@register_corruption("library_maps_match_their_epoch")
+def overwrite_saved_map(history):
+    find_event(history, "sample", uses_agent=True).saved_map["marker_weight"] += 0.001
+
+
+@register_corruption("library_maps_match_their_epoch")
+def omit_fence_from_index(history):
+    next(sample for sample in history.get_events("sample") if sample.fenced_indexes).fenced_indexes.pop()
+
+
+@register_corruption("library_epochs_increase")
+def return_to_agent_with_older_epoch(history):
+    find_event(history, "sample", uses_agent=True).epoch = 1
+
+
+@register_corruption("library_epochs_increase")
+def call_back_twice(history):
+    epochs = next(sample for sample in history.get_events("sample") if sample.callback_epochs).callback_epochs
+    epochs.append(epochs[-1])
+
+
+@register_corruption("library_subscribers_catch_up")
+def never_return_to_agent(history):
+    for sample in history.get_events("sample"):
+        sample.uses_agent = False
+
+
+@register_corruption("library_fences_hold")
+def publish_fence_epoch_in_old_generation(history):
+    fence = find_event(history, "library_fence", precedes_start=False)
+    find_event(history, "sample", instance_id=fence.instance_id).epoch = fence.epoch
+
+
+@register_corruption("library_fences_hold")
+def attach_reader_after_its_fence(history):
+    fence = find_event(history, "library_fence", precedes_start=True)
+    find_event(history, "sample", instance_id=fence.instance_id).stale = False
+
+
+@register_corruption("library_barriers_hold")
+def confirm_barrier_for_lagging_daemon(history):
+    barriers = history.get_events("barrier")
+    barriers[len(barriers) // 2].epoch = barriers[-1].epoch
+
+
+@register_corruption("agents_and_readers_never_crash")
+def report_bus_error(history):
+    find_event(history, "process_exit").status = -7
 
 
 @register_corruption("no_epoch_without_quorum")

@@ -3,17 +3,21 @@
 import contextlib
 import subprocess
 
-from faults.injection import disk_faults, network_faults, process_faults
+from faults.injection import disk_faults, network_faults, process_faults, slow_link_faults
 from faults.injection.injector import Injector
-from faults.injection.local_cluster import LocalCluster
+from faults.injection.local_cluster import RELAY_NAME, LocalCluster
 from faults.injection.network import LoopbackNetwork, NamespaceNetwork
 from faults.injection.overlapping_faults import overlap_random_faults
+from faults.injection.subscriber_faults import AGENT_FAULTS, READER_FAULTS
 from faults.recorder import get_time
+from faults.workload.subscriber_host import SubscriberHost
 from faults.workload.workload import Workload
 from harness import BINARY_DIRECTORY, wait_until
 
-LOOPBACK_FAULTS = process_faults.FAULTS + disk_faults.FAULTS
-ALL_FAULTS = [*LOOPBACK_FAULTS, *network_faults.FAULTS, disk_faults.fill_disk, overlap_random_faults]
+LOOPBACK_FAULTS = process_faults.FAULTS + disk_faults.FAULTS + READER_FAULTS + AGENT_FAULTS
+ALL_FAULTS = LOOPBACK_FAULTS + network_faults.FAULTS + slow_link_faults.FAULTS
+ALL_FAULTS += [disk_faults.fill_disk, overlap_random_faults]
+DIRECT_HOST_COUNT = 2
 
 
 @contextlib.contextmanager
@@ -44,18 +48,40 @@ def inject_faults(injector, faults, duration_s):
         is_first_round = False
 
 
+def start_hosts(workload, network, options):
+    """The first hosts connect directly, and the others have agents."""
+    hosts = []
+    for index, address in enumerate(network.subscriber_addresses):
+        has_agent = index >= DIRECT_HOST_COUNT
+        if not (has_agent and options.without_agents):
+            directories = (options.directory / f"host-{index}", options.directory)
+            host = SubscriberHost(workload.context, index, has_agent, *directories, network.get_command_prefix(address))
+            hosts.append(workload.enter_context(host))
+            host.add_to_map()
+            host.start_processes()
+    return hosts
+
+
 def record_local_run(options):
     """Returns the exit status of the simulator, or 0 without one."""
     has_namespaces = options.network == "namespaces"
     faults = ALL_FAULTS if has_namespaces else LOOPBACK_FAULTS
     faults = [fault for fault in faults if not options.faults or fault.__name__ in options.faults]
+    faults = [fault for fault in faults if not (options.without_agents and fault in AGENT_FAULTS)]
     network = NamespaceNetwork() if has_namespaces else LoopbackNetwork()
     with LocalCluster(options.directory / "cluster", network, has_namespaces) as cluster:
         cluster.start_members(cluster.members)
         config_file = cluster.directory / "client.toml"
         with Workload(config_file, options.directory) as workload:
             workload.start_clients()
+            workload.add_relay(RELAY_NAME, cluster.relay.address)
+            cluster.relay.start()
+            hosts = start_hosts(workload, network, options)
+            injector = Injector(cluster, workload, hosts, options.seed)
+            injector.wait_for_hosts()
             with run_simulator(options, config_file) if options.simulator else contextlib.nullcontext() as simulator:
-                inject_faults(Injector(cluster, workload, options.seed), faults, options.duration)
+                inject_faults(injector, faults, options.duration)
+            for host in hosts:
+                host.record_final_state()
             workload.record_final_state()
     return simulator.returncode if simulator else 0

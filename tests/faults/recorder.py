@@ -4,12 +4,12 @@ import json
 import threading
 import time
 
-_UNIX_TIME_OFFSET_S = time.time() - time.monotonic()
+UNIX_TIME_OFFSET_S = time.time() - time.monotonic()
 
 
 def get_time():
     """Returns monotonic seconds, aligned with Unix time at the start of the process."""
-    return round(time.monotonic() + _UNIX_TIME_OFFSET_S, 6)
+    return round(time.monotonic() + UNIX_TIME_OFFSET_S, 6)
 
 
 class Recorder:

@@ -38,6 +38,15 @@ def test_lost_disk_with_two_lagging_members_loses_no_acknowledged_write(events, 
         assert run_check(check_name, history).violations == []
 
 
+def test_slow_links_make_those_behind_them_stale(events):
+    """Otherwise the links were fast enough for the load, and the freshness checks had nothing to detect."""
+    history = History(events)
+    claims = history.get_events("relay_claim") + history.get_events("sample")
+    for link in history.get_events("slow_link"):
+        stale_sources = {claim.source for claim in claims if claim.stale and link.start_time < claim.time < link.time}
+        assert stale_sources >= set(link.sources)
+
+
 @pytest.mark.parametrize("check_name, corrupt_history", CORRUPTIONS)
 def test_check_detects_corruption(events, check_name, corrupt_history):
     def expect_violation():

@@ -5,11 +5,11 @@ A check is a generator that yields one (holds, subject) pair for each piece of e
 
 from dataclasses import dataclass, field
 
-from faults.checker import availability_checks, command_checks, epoch_checks
+from faults.checker import availability_checks, command_checks, epoch_checks, freshness_checks, library_checks
 
 CHECKS = {
     name.removeprefix("check_"): function
-    for module in (command_checks, epoch_checks, availability_checks)
+    for module in (command_checks, epoch_checks, freshness_checks, library_checks, availability_checks)
     for name, function in vars(module).items()
     if name.startswith("check_")
 }

@@ -1,5 +1,7 @@
 """The promises to subscribers."""
 
+import bisect
+import itertools
 import math
 
 from faults.checker.history import find_value
@@ -100,6 +102,19 @@ def check_fences_hold(history):
         # A new connection with a revoked key is unauthenticated.
         expected_codes = {"revoked", "unauthenticated"} if fence.expected_code == "revoked" else {fence.expected_code}
         yield set(fence.codes) <= expected_codes, (fence, "must be denied with", expected_codes)
+
+
+def check_fences_last_their_ttl(history):
+    """No subscriber receives the removal of a fence before its TTL has passed, whatever a minority's clocks show."""
+    updates = history.get_events("update")
+    newest_epochs = list(itertools.accumulate((update.epoch for update in updates), max))
+    for fence in history.get_events("address_fence"):
+        changes = history.address_fence_changes[fence.address]
+        if not find_value(changes, fence.epoch):
+            yield False, (fence, "is not in its epoch")
+        elif removal_epoch := next((epoch for epoch, is_fenced in changes if epoch > fence.epoch and not is_fenced), 0):
+            duration_s = updates[bisect.bisect_left(newest_epochs, removal_epoch)].time - fence.start_time
+            yield duration_s >= fence.ttl_s, (fence, "ended after", duration_s, "s, in epoch", removal_epoch)
 
 
 def check_barriers_hold(history):

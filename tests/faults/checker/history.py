@@ -8,7 +8,14 @@ import re
 from functools import cached_property
 from types import SimpleNamespace
 
-from faults.checker.records import DAEMON_PREFIX, REGISTER_PREFIX, decode_daemon_up, decode_register
+from faults.checker.records import (
+    ADDRESS_FENCE_PREFIX,
+    DAEMON_PREFIX,
+    REGISTER_PREFIX,
+    decode_daemon_up,
+    decode_daemon_weight,
+    decode_register,
+)
 
 FINAL_STATUSES = ("applied", "rejected")
 
@@ -16,12 +23,12 @@ Result = collections.namedtuple("Result", "request_id status log_index epoch cod
 
 
 def load_events(directory):
-    """Reads every *.jsonl file and every member's log below `directory`."""
+    """Reads every *.jsonl file and every log of a member or a relay below `directory`."""
     events = []
     for file in directory.rglob("*.jsonl"):
         with file.open() as lines:
             events += (SimpleNamespace(**json.loads(line)) for line in lines)
-    for file in directory.rglob("member-*.log"):
+    for file in [*directory.rglob("member-*.log"), *directory.rglob("relay-*.log")]:
         signals = re.findall(r"role_exited role=\w+ signal=(\d+)", file.read_text(errors="replace"))
         events.append(SimpleNamespace(type="member_log", time=0, file=file.name, exit_signals=list(map(int, signals))))
     return events
@@ -115,6 +122,16 @@ class History:
     def daemon_changes(self):
         """For each daemon id, every (epoch, is_up) that subscribers received."""
         return self._collect_changes(DAEMON_PREFIX, int, decode_daemon_up)
+
+    @cached_property
+    def weight_changes(self):
+        """For each daemon id, every (epoch, weight) that subscribers received."""
+        return self._collect_changes(DAEMON_PREFIX, int, decode_daemon_weight)
+
+    @cached_property
+    def address_fence_changes(self):
+        """For each address, every (epoch, is_fenced) that subscribers received."""
+        return self._collect_changes(ADDRESS_FENCE_PREFIX, str, bool)
 
     @cached_property
     def published_request_ids(self):

@@ -6,9 +6,15 @@ import struct
 
 REGISTER_PREFIX = "a/client/register-"
 DAEMON_PREFIX = "t/daemon/"
+ADDRESS_FENCE_PREFIX = "a/block/ip/"
 CLIENT_VERSION_FIELD = 0
 CLIENT_PUBLIC_KEYS_FIELD = 2
+DAEMON_WEIGHT_FIELD = 4
 DAEMON_UP_FIELD = 7
+WEIGHT_UNITS_PER_TIB = 10**6
+# The records that library subscribers look up.
+MARKER_DAEMON_ID = 800_200
+FENCED_ADDRESSES = [f"198.51.100.{index}" for index in range(16)]
 
 Register = collections.namedtuple("Register", "version request_id")
 
@@ -37,6 +43,11 @@ def decode_register(value):
 def decode_daemon_up(value):
     offset = find_field(value, DAEMON_UP_FIELD)
     return offset is not None and value[offset] != 0
+
+
+def decode_daemon_weight(value):
+    offset = find_field(value, DAEMON_WEIGHT_FIELD)
+    return 0 if offset is None else read_integer("Q", value, offset)
 
 
 class MapHasher:

@@ -87,6 +87,27 @@ def revert_host_with_lagging_members(injector):
         lose_disk_with_lagging_members(injector, members, revert_host, is_detectable_alone=False)
 
 
+def lose_majority_of_disks(injector):
+    """Three members acknowledge writes and lose their disks. All five then run, until those disks are back."""
+    members = injector.shuffle_members()
+    damaged_members, lagging_members = members[:3], members[3:]
+    injector.cluster.kill_members(lagging_members)
+    injector.workload.wait_for_applied_commands(40)
+    injector.cluster.kill_members(members)
+    injector.workload.subscribers.wait_for_disconnection()
+    for member in damaged_members:
+        member.data_directory.rename(member.directory / "lost-data")
+    injector.cluster.start_members(members)
+    injector.wait_for_gateways(members)
+    injector.wait_for_subscribers(lagging_members)
+    injector.hold_outage(lagging_members, damaged_members, is_total=True)
+    injector.cluster.kill_members(damaged_members)
+    for member in damaged_members:
+        shutil.rmtree(member.data_directory)
+        (member.directory / "lost-data").rename(member.data_directory)
+    injector.restore_majority(damaged_members)
+
+
 def erase_two_disks(injector):
     members = injector.list_members()[:2]
     injector.cluster.kill_members(members)
@@ -102,19 +123,23 @@ def restore_disk(injector):
         restore_copy()
 
 
-def corrupt_disk(injector):
-    """Inverts one byte of a file of the store, or truncates the file."""
-    member = injector.choose_member()
-    member.kill()
-    store_directory = member.data_directory / "store"
-    files = sorted(file for pattern in ("*.log", "*.sst", "MANIFEST-*") for file in store_directory.glob(pattern))
+def corrupt_file(injector, files):
+    """Inverts one byte of one of `files`, or truncates that file."""
     file = injector.random.choices(files, [file.stat().st_size for file in files])[0]
     contents = bytearray(file.read_bytes())
     offset = injector.random.randrange(len(contents))
     contents[offset] ^= 0xFF
     size = injector.random.choice((offset, len(contents)))
     file.write_bytes(contents[:size])
-    injector.context.record_event("corruption", member_id=member.id, file=file.name, offset=offset, size=size)
+    injector.context.record_event("corruption", file=str(file), offset=offset, size=size)
+
+
+def corrupt_disk(injector):
+    member = injector.choose_member()
+    member.kill()
+    store_directory = member.data_directory / "store"
+    patterns = ("*.log", "*.sst", "MANIFEST-*")
+    corrupt_file(injector, sorted(file for pattern in patterns for file in store_directory.glob(pattern)))
 
 
 def fill_disk(injector):
@@ -154,6 +179,7 @@ FAULTS = [
     erase_disk_with_lagging_members,
     restore_disk_with_lagging_members,
     revert_host_with_lagging_members,
+    lose_majority_of_disks,
     erase_two_disks,
     restore_disk,
     corrupt_disk,

@@ -13,9 +13,10 @@ OUTAGE_DURATION_S = 6
 
 
 class Injector:
-    def __init__(self, cluster, workload, seed):
+    def __init__(self, cluster, workload, hosts, seed):
         self.cluster = cluster
         self.workload = workload
+        self.hosts = hosts
         self.context = workload.context
         self.random = random.Random(seed)
         self._fault_name = None
@@ -27,12 +28,30 @@ class Injector:
         start_time = get_time()
         inject_fault(self)
         self.cluster.drop_packets([])
-        for member in self.cluster.members:
-            member.send_signal(signal.SIGCONT)
-        self.cluster.start_members(self.cluster.members)
+        self.start_processes()
         self.wait_for_members(self.cluster.members)
         self.sleep_between(0.3, 1)
         self.context.record_event("fault", name=self._fault_name, start_time=start_time)
+
+    def start_processes(self):
+        """Starts every stopped process and resumes every paused one."""
+        nodes = [*self.cluster.members, self.cluster.relay]
+        for node in nodes:
+            node.send_signal(signal.SIGCONT)
+        self.cluster.start_members(nodes)
+        for host in self.hosts:
+            host.start_processes()
+
+    def wait_for_hosts(self):
+        """Returns the subscribers' hosts once their readers are fresh and attached."""
+        for host in self.hosts:
+            host.wait_until_fresh()
+        return self.hosts
+
+    def wait_for_agents(self):
+        """As wait_for_hosts, but returns the agents in random order."""
+        agents = [host.agent for host in self.wait_for_hosts() if host.agent]
+        return self.random.sample(agents, len(agents))
 
     def wait_for_members(self, members):
         for member in members:

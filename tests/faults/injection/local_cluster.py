@@ -4,12 +4,14 @@ import shutil
 import signal
 import subprocess
 
-from harness import BINARY_DIRECTORY, Member
+from harness import BINARY_DIRECTORY, REPOSITORY_DIRECTORY, Member, Node
 
 OLD_PROGRAM = "clustermapd-faults"
 NEW_PROGRAM = "clustermapd-next"
 MEMBER_COUNT = 5
 SLOW_FSYNC_LIBRARY = BINARY_DIRECTORY.parent / "bench-bin/libslow_fsync.so"
+SHIFTED_CLOCK_LIBRARY = REPOSITORY_DIRECTORY / "build/release/test-bin/libshifted_clock.so"
+RELAY_NAME = "standalone"
 TMPFS_BYTES = 8 << 30
 
 
@@ -20,6 +22,7 @@ class LocalMember(Member):
         super().__init__(cluster, member_id, int(address.rpartition(":")[2]))
         self.address = address
         self.slow_fsync_file = cluster.directory / f"slow-fsync-{member_id}"
+        self.clock_shift_s = 0
         self.has_tmpfs = cluster.has_namespaces and member_id % 2 == 0
         if self.has_tmpfs:
             files = {file: file.read_bytes() for file in self.directory.iterdir()}
@@ -28,7 +31,9 @@ class LocalMember(Member):
                 file.write_bytes(contents)
 
     def start(self, program=None):
-        environment = ["env", f"LD_PRELOAD={SLOW_FSYNC_LIBRARY}", f"SLOW_FSYNC_FILE={self.slow_fsync_file}"]
+        libraries = f"{SLOW_FSYNC_LIBRARY} {SHIFTED_CLOCK_LIBRARY}" if self.clock_shift_s else SLOW_FSYNC_LIBRARY
+        environment = ["env", f"LD_PRELOAD={libraries}", f"SLOW_FSYNC_FILE={self.slow_fsync_file}"]
+        environment.append(f"CLOCK_SHIFT_SECONDS={self.clock_shift_s}")
         super().start(program, self.cluster.network.get_command_prefix(self.address) + environment)
 
     def resize_tmpfs(self, size_bytes):
@@ -36,8 +41,17 @@ class LocalMember(Member):
         subprocess.run(["mount", "--options-mode=ignore", "-o", options, self.directory], check=True)
 
 
+class LocalRelay(Node):
+    def __init__(self, cluster, address):
+        super().__init__(cluster, f"relay-{RELAY_NAME}", int(address.rpartition(":")[2]))
+        self.address = address
+
+    def start(self, program=None):
+        super().start(program, self.cluster.network.get_command_prefix(self.address))
+
+
 class LocalCluster:
-    """Leaving the `with` block kills the members and deletes their directories. Their logs remain."""
+    """Leaving the `with` block kills the nodes and deletes the members' directories. Their logs remain."""
 
     # With this short log, a member that misses more than a few seconds needs a snapshot.
     settings = {"relay": {"process_count": 2}, "replica": {"retained_log_bytes": 256 << 10}}
@@ -47,14 +61,17 @@ class LocalCluster:
         self.network = network
         self.has_namespaces = has_namespaces
         self.program = OLD_PROGRAM
-        addresses = network.addresses[:MEMBER_COUNT]
+        addresses = network.member_addresses[:MEMBER_COUNT]
         self._run_program("init", "--members", ",".join(addresses))
         self.members = [LocalMember(self, member_id, address) for member_id, address in enumerate(addresses, 1)]
+        self._run_program("init-relay", "--name", RELAY_NAME, "--address", network.relay_address)
+        self.relay = LocalRelay(self, network.relay_address)
 
     def __enter__(self):
         return self
 
     def __exit__(self, *exception_info):
+        self.relay.kill()
         for member in list(self.members):
             self.delete_member(member)
 
@@ -74,7 +91,7 @@ class LocalCluster:
 
     def create_member(self):
         member_id = self.members[-1].id + 1
-        (address,) = set(self.network.addresses) - {member.address for member in self.members}
+        (address,) = set(self.network.member_addresses) - {member.address for member in self.members}
         self._run_program("join", "--id", str(member_id), "--address", address)
         self.members.append(LocalMember(self, member_id, address))
         return self.members[-1]

@@ -4,12 +4,16 @@ import contextlib
 import os
 import signal
 import threading
+import time
 
 from faults.injection.local_cluster import NEW_PROGRAM, OLD_PROGRAM
 from faults.recorder import get_time
 from harness import wait_until
 
 ROLES = ("replica", "worker", "gateway", "relay", "controller")
+CLOCK_SHIFT_S = 7200
+# The time in which a new leader removes a fence that it takes for expired.
+EXPIRY_DELAY_S = 2.5
 
 
 def signal_role(member, role, signal_number):
@@ -72,6 +76,30 @@ def transfer_leadership(injector):
         injector.sleep_between(0.1, 0.4)
 
 
+def restart_with_clock_shifts(injector, members, shifts_s):
+    injector.cluster.kill_members(members)
+    for member, shift_s in zip(members, shifts_s):
+        member.clock_shift_s = shift_s
+        member.start()
+    injector.wait_for_members(members)
+
+
+def shift_clocks(injector):
+    """Two wall clocks are 2 h ahead, and then 2 h behind. Each time one of them leads, and then a correct one."""
+    *shifted_members, correct_member = injector.shuffle_members()[:3]
+
+    def has_become_leader(member):
+        injector.context.resolve_request("POST", "/v1/leader/transfer", {"member_id": member.id})
+        return injector.context.read_current("/v1/status")["leader_id"] == member.id
+
+    for shift_s in (CLOCK_SHIFT_S, -CLOCK_SHIFT_S):
+        restart_with_clock_shifts(injector, shifted_members, [shift_s] * 2)
+        for leader in (shifted_members[0], correct_member):
+            wait_until(lambda: has_become_leader(leader), f"member {leader.id} to lead")
+            time.sleep(EXPIRY_DELAY_S)
+    restart_with_clock_shifts(injector, shifted_members, [0] * 2)
+
+
 def change_membership(injector, *request):
     """Kills the leader at about the time at which it proposes the change."""
     leader = injector.list_members()[0]
@@ -132,6 +160,7 @@ FAULTS = [
     pause_role,
     pause_replica,
     transfer_leadership,
+    shift_clocks,
     replace_member,
     upgrade_members,
 ]

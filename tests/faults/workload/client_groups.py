@@ -1,8 +1,10 @@
 """Groups of clients that each need a process: one Python interpreter cannot keep up with all their frames."""
 
 import contextlib
+import functools
 
 from faults.recorder import Recorder, get_time
+from faults.workload import markers, probes
 from faults.workload.context import Context
 from faults.workload.daemons import Fleet
 from faults.workload.subscribers import EpochLog, RecordingSubscriber, Subscription, grant_client
@@ -30,6 +32,46 @@ class DaemonGroup(ClientGroup):
         fleet.start_reporters(self._background_threads)
         fleet.fail_rack()
         self._background_threads.start_loop(fleet.request_barrier, 0.3)
+
+
+class ProbeGroup(ClientGroup):
+    """The probes of each member and standalone relay, and the writers of the markers."""
+
+    def __init__(self, config_file, history_file):
+        super().__init__(config_file, history_file)
+        self._credentials = grant_client(self.context, "fault-test-probe")
+        self._relay_threads = {}
+
+    def start_clients(self):
+        markers.create_marker_daemon(self.context)
+        self._background_threads.start_loop(functools.partial(markers.reweight_marker_daemon, self.context), 0.1)
+        self._background_threads.start_loop(functools.partial(markers.fence_address, self.context), 0.4)
+        for member_id in self.context.member_ids:
+            self._start_member_probes(member_id)
+
+    def stop_clients(self):
+        for threads in (self._background_threads, *self._relay_threads.values()):
+            threads.stop_threads()
+
+    def add_member(self, member_id, address):
+        super().add_member(member_id, address)
+        self._start_member_probes(member_id)
+
+    def remove_member(self, member_id):
+        super().remove_member(member_id)
+        self._relay_threads.pop(member_id).stop_threads()
+
+    def start_relay_probes(self, relay):
+        threads = self._relay_threads[relay] = self.enter_context(ThreadGroup())
+        arguments = (self.context, relay, self._credentials)
+        threads.start_loop(probes.HeartbeatProbe(*arguments).process_event)
+        threads.start_loop(functools.partial(probes.probe_admission, *arguments), 0.4)
+        threads.start_loop(functools.partial(probes.probe_fenced_admission, *arguments), 1)
+
+    def _start_member_probes(self, member_id):
+        self.start_relay_probes(member_id)
+        probe_readiness = functools.partial(probes.probe_readiness, self.context, member_id)
+        self._relay_threads[member_id].start_loop(probe_readiness, 0.2)
 
 
 class SubscriberGroup(ClientGroup):

@@ -19,9 +19,15 @@ HANDSHAKE_TIMEOUT_S = 12
 FINAL_STATUSES = ("applied", "rejected")
 
 
+def parse_endpoint(address, port_offset=0):
+    host, _, port = address.rpartition(":")
+    return host, int(port) + port_offset
+
+
 class Context:
     def __init__(self, config_file, recorder):
         config = tomllib.loads(config_file.read_text())
+        self.config_file = config_file
         self.record_event = recorder.record_event
         self.token = (config_file.parent / config["token_file"]).read_text().strip()
         self.addresses = dict(enumerate(config["members"], 1))
@@ -33,11 +39,11 @@ class Context:
     def choose_member(self):
         return random.choice(self.member_ids)
 
-    def send_request(self, member_id, method, target, body=None, request_id=None):
+    def send_request(self, member_id, method, target, body=None, request_id=None, parse_payload=json.loads):
         """Returns the HTTP status and the answer. Without one, they are 0 and the status `not_sent` or `no_answer`."""
         connections = vars(self._thread_state).setdefault("connections", {})
         connection = connections.pop(member_id, None) or http.client.HTTPSConnection(
-            *self._get_endpoint(member_id, 1), context=self._tls_context, timeout=CONNECT_TIMEOUT_S
+            *parse_endpoint(self.addresses[member_id], 1), context=self._tls_context, timeout=CONNECT_TIMEOUT_S
         )
         headers = {"Authorization": f"Bearer {self.token}"} | ({"Idempotency-Key": request_id} if request_id else {})
         failure_status = "not_sent"
@@ -53,7 +59,7 @@ class Context:
             connection.close()
             return 0, {"status": failure_status}
         connections[member_id] = connection
-        return response.status, json.loads(payload)
+        return response.status, parse_payload(payload)
 
     def read_current(self, target, member_id=None):
         """Repeats a read until it succeeds and is not stale."""
@@ -87,12 +93,10 @@ class Context:
     def apply_command(self, command):
         return self.apply_request("POST", "/v1/commands", command)
 
-    def open_subscription(self, member_id, credentials, **hello_fields):
-        connection = RelayConnection(self._get_endpoint(member_id, 2), self._tls_context, HANDSHAKE_TIMEOUT_S)
+    def open_subscription(self, relay, credentials, **hello_fields):
+        """`relay` is a member's id, or the address of a standalone relay."""
+        endpoint = parse_endpoint(relay) if isinstance(relay, str) else parse_endpoint(self.addresses[relay], 2)
+        connection = RelayConnection(endpoint, self._tls_context, HANDSHAKE_TIMEOUT_S)
         hello = credentials.make_hello(self._cluster_id, connection.greeting.challenge)
         connection.send_request(hello=hello | hello_fields)
         return connection
-
-    def _get_endpoint(self, member_id, port_offset):
-        host, _, port = self.addresses[member_id].rpartition(":")
-        return host, int(port) + port_offset

@@ -5,7 +5,7 @@ import functools
 import multiprocessing.managers
 import secrets
 
-from faults.workload.client_groups import ClientGroup, DaemonGroup, SubscriberGroup
+from faults.workload.client_groups import ClientGroup, DaemonGroup, ProbeGroup, SubscriberGroup
 from faults.workload.commands import RegisterClients, summarize_register, summarize_result
 from faults.workload.context import PRINCIPAL
 from faults.workload.subscribers import FencedSubscribers
@@ -22,6 +22,7 @@ class GroupProcess(multiprocessing.managers.BaseManager):
 
 
 GroupProcess.register("create_daemons", DaemonGroup)
+GroupProcess.register("create_probes", ProbeGroup)
 GroupProcess.register("create_subscribers", SubscriberGroup)
 
 
@@ -32,6 +33,8 @@ class Workload(ClientGroup):
         super().__init__(config_file, directory / "requests.jsonl")
         self.subscribers = self._start_process().create_subscribers(config_file, directory / "subscribers.jsonl")
         self._daemons = self._start_process().create_daemons(config_file, directory / "daemons.jsonl")
+        self._probes = self._start_process().create_probes(config_file, directory / "probes.jsonl")
+        self.callback(self._probes.close)
         self.callback(self.subscribers.close)
         self.callback(self._daemons.close)
         self._registers = RegisterClients(self.context)
@@ -51,14 +54,19 @@ class Workload(ClientGroup):
             self._background_threads.start_loop(self._registers.resolve_command, 0.05)
         self._daemons.start_clients()
         self._fence_threads.start_loop(FencedSubscribers(self.context).fence_subscriber, 0.3)
+        self._probes.start_clients()
+
+    def add_relay(self, name, address):
+        self.context.apply_command({"type": "relay.add", "name": name, "address": address})
+        self._probes.start_relay_probes(address)
 
     def add_member(self, member_id, address):
-        for group in (super(), self.subscribers, self._daemons):
+        for group in (super(), self.subscribers, self._daemons, self._probes):
             group.add_member(member_id, address)
         self._start_member_clients(member_id)
 
     def remove_member(self, member_id):
-        for group in (super(), self.subscribers, self._daemons):
+        for group in (super(), self.subscribers, self._daemons, self._probes):
             group.remove_member(member_id)
         self._member_threads.pop(member_id).stop_threads()
 
@@ -68,6 +76,7 @@ class Workload(ClientGroup):
 
     def record_final_state(self):
         """Requires that every fault has ended."""
+        self._probes.stop_clients()
         for threads in (self._fence_threads, *self._member_threads.values()):
             threads.stop_threads()
         # The checker reports a command that stays unresolved.
