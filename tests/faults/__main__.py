@@ -2,6 +2,7 @@
 
 import argparse
 import os
+import random
 import signal
 import sys
 from pathlib import Path
@@ -10,6 +11,7 @@ from faults.checker import CHECKS
 from faults.checker.history import History, load_events
 from faults.checker.report import print_report
 from faults.injection.network import UNSHARE_COMMAND
+from faults.injection.subscriber_faults import fence_clients
 from faults.local_run import ALL_FAULTS, record_local_run
 from faults.recorder import Recorder
 from faults.workload.context import Context
@@ -53,7 +55,7 @@ def record_workload(options):
 
 
 def record_host(options):
-    """Restarts each process that is killed."""
+    """Restarts each process that is killed. Fences clients after the faults, which could otherwise hide a denial."""
     signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)
     options.directory.mkdir(parents=True, exist_ok=True)
     with (options.directory / f"host-{options.index}.jsonl").open("a", buffering=1) as history:
@@ -65,6 +67,7 @@ def record_host(options):
             host.start_processes()
             while not signal.sigtimedwait(STOP_SIGNALS, 1):
                 host.restart_ended_processes()
+            fence_clients(random.Random(), host)
             host.record_final_state()
     return 0
 

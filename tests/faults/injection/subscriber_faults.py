@@ -29,7 +29,7 @@ def fence_client(host, reader, is_revocation, delay_s=0):
         reader.start(reader.instance_id)
 
 
-def fence_clients(injector, host):
+def fence_clients(generator, host):
     """Fences running clients within 30 ms, so that some fences meet the generation change of another.
 
     One client is paused meanwhile, and one starts just after its fence.
@@ -41,11 +41,10 @@ def fence_clients(injector, host):
     for reader in (paused_reader, *other_readers):
         reader.wait_for_sample(stale=False, uses_agent=bool(host.agent))
     paused_reader.send_signal(signal.SIGSTOP)
-    generator = injector.random
     fences = [(host, reader, generator.random() < 0.5, generator.uniform(0, MAX_FENCE_DELAY_S)) for reader in readers]
     with concurrent.futures.ThreadPoolExecutor(len(fences)) as executor:
         list(executor.map(fence_client, *zip(*fences)))
-    injector.sleep_between(0.3, 0.6)
+    time.sleep(generator.uniform(0.3, 0.6))
     paused_reader.send_signal(signal.SIGCONT)
     for reader in readers:
         reader.wait_for_sample(is_denied=True)
@@ -55,7 +54,7 @@ def fence_clients(injector, host):
 
 def fence_readers(injector):
     for host in injector.wait_for_hosts():
-        fence_clients(injector, host)
+        fence_clients(injector.random, host)
 
 
 def pause_readers(injector):
@@ -64,7 +63,7 @@ def pause_readers(injector):
     for host in hosts:
         for reader in host.readers:
             reader.send_signal(signal.SIGSTOP)
-    fence_clients(injector, hosts[-1])
+    fence_clients(injector.random, hosts[-1])
     time.sleep(PAUSE_DURATION_S)
 
 

@@ -118,15 +118,16 @@ class SubscriberHost(contextlib.ExitStack):
         self.readers = [self.client, self.daemon]
         self.processes = [self.agent] * has_agent + self.readers
         self._extra_indexes = itertools.count()
-        self._public_key = None
+        self._public_key_file = directory / "subscriber.pub"
         for process in self.processes:
             self.callback(process.stop)
 
     def add_to_map(self):
         self.directory.mkdir(parents=True)
-        self._public_key = create_key_file(self.directory / "subscriber.pem")
+        public_key = create_key_file(self.directory / "subscriber.pem")
+        self._public_key_file.write_text(public_key)
         daemon = {"id": self.daemon.identity["daemon_id"], "host": self.name, "rack": self.name, "weight": 1}
-        self.context.apply_command({"type": "daemon.create", "public_key": self._public_key} | daemon)
+        self.context.apply_command({"type": "daemon.create", "public_key": public_key} | daemon)
         if self.agent:
             public_key = create_key_file(self.directory / "agent.pem")
             self.context.apply_command({"type": "agent.add", "host": self.name, "public_key": public_key})
@@ -169,5 +170,5 @@ class SubscriberHost(contextlib.ExitStack):
         self.close()
 
     def _grant_client(self, name):
-        grant = {"type": "client.grant", "name": name, "public_keys": [self._public_key], "pools": {}}
-        self.context.apply_command(grant)
+        public_keys = [self._public_key_file.read_text()]
+        self.context.apply_command({"type": "client.grant", "name": name, "public_keys": public_keys, "pools": {}})
