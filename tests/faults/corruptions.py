@@ -191,6 +191,11 @@ def reach_barrier_early(history):
     barrier.held_epochs[0][1] = barrier.epoch - 1
 
 
+@register_corruption("barriers_name_down_daemons")
+def omit_down_daemon_from_barrier(history):
+    find_event(history, "barrier").unconfirmed_ids.pop()
+
+
 @register_corruption("fences_last_their_ttl")
 def end_fence_early(history):
     for fence in history.get_events("address_fence"):

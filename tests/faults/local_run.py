@@ -8,7 +8,7 @@ from faults.injection.injector import Injector
 from faults.injection.local_cluster import RELAY_NAME, LocalCluster
 from faults.injection.network import LoopbackNetwork, NamespaceNetwork
 from faults.injection.overlapping_faults import overlap_random_faults
-from faults.injection.subscriber_faults import AGENT_FAULTS, READER_FAULTS
+from faults.injection.subscriber_faults import AGENT_FAULTS, READER_FAULTS, restart_isolated_hosts
 from faults.recorder import get_time
 from faults.workload.subscriber_host import SubscriberHost
 from faults.workload.workload import Workload
@@ -16,7 +16,7 @@ from harness import BINARY_DIRECTORY, wait_until
 
 LOOPBACK_FAULTS = process_faults.FAULTS + disk_faults.FAULTS + READER_FAULTS + AGENT_FAULTS
 ALL_FAULTS = LOOPBACK_FAULTS + network_faults.FAULTS + slow_link_faults.FAULTS
-ALL_FAULTS += [disk_faults.fill_disk, overlap_random_faults]
+ALL_FAULTS += [disk_faults.fill_disk, overlap_random_faults, restart_isolated_hosts]
 DIRECT_HOST_COUNT = 2
 
 

@@ -52,11 +52,13 @@ class RecordingSubscriber {
     return options;
   }
 
-  void boot_daemon() try {
-    client_.boot_daemon({"192.0.2.1:6800"});
-  } catch (const ClientError& error) {
-    // The boot continues after a timeout.
-    if (error.get_code() != "timeout") throw;
+  void boot_daemon() {
+    try {
+      client_.boot_daemon({"192.0.2.1:6800"});
+    } catch (const ClientError& error) {
+      // The boot continues after a timeout.
+      if (error.get_code() != "timeout") throw;
+    }
   }
 
   double get_time() const {

@@ -1,5 +1,6 @@
 """One run of every fault, then each check on its history and on corrupted copies of that history."""
 
+import gc
 import multiprocessing
 import shutil
 import subprocess
@@ -26,7 +27,11 @@ def events(tmp_path_factory):
         warnings.warn("user namespaces or veth are unavailable, so the fault test omits network faults")
         network = "loopback"
     subprocess.run([Path(__file__).with_name("fault-test"), "run", directory, "--network", network], check=True)
-    yield load_events(directory)
+    recorded_events = sorted(load_events(directory), key=lambda event: event.time)
+    # A collection in a forked child would copy every page of the history.
+    gc.freeze()
+    yield recorded_events
+    gc.unfreeze()
     shutil.rmtree(directory)
 
 

@@ -124,3 +124,12 @@ def check_barriers_hold(history):
             changes = history.daemon_changes[daemon_id]
             if find_value(changes, barrier.epoch) and find_value(changes, barrier.answer_epoch):
                 yield held_epoch >= barrier.epoch, ("daemon", daemon_id, "held epoch", held_epoch, "at", barrier)
+
+
+def check_barriers_name_down_daemons(history):
+    """A barrier that is reached names each daemon that has booted, is down and lacks its epoch."""
+    for barrier in history.get_events("barrier"):
+        for daemon_id, held_epoch in barrier.held_epochs:
+            states = [is_up for epoch, is_up in history.daemon_changes[daemon_id] if epoch <= barrier.answer_epoch]
+            if any(states) and not states[-1] and held_epoch < barrier.epoch:
+                yield daemon_id in barrier.unconfirmed_ids, ("daemon", daemon_id, "is not named in", barrier)

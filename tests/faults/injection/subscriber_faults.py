@@ -1,6 +1,7 @@
 """Faults of agents, and of the daemons and VM clients that use the library."""
 
 import concurrent.futures
+import itertools
 import signal
 import time
 
@@ -71,6 +72,22 @@ def kill_readers(injector):
     for host in injector.wait_for_hosts():
         for reader in host.readers:
             reader.stop()
+
+
+def restart_isolated_hosts(injector):
+    """Agents and readers are killed together, and then have only their caches."""
+    hosts = injector.wait_for_hosts()
+    for host in hosts:
+        for process in host.processes:
+            process.stop()
+    network = injector.cluster.network
+    network.drop_packets(itertools.product(network.subscriber_addresses, network.addresses))
+    for host in hosts:
+        if host.agent:
+            host.agent.start()
+    injector.sleep_between(0.3, 0.6)
+    injector.start_processes()
+    injector.sleep_between(1, 2)
 
 
 def kill_agents(injector):

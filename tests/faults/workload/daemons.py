@@ -98,7 +98,13 @@ class Fleet:
         answer = self._context.send_request(self._context.choose_member(), "GET", target)[1]
         held_epochs = [[daemon_id, daemon.subscription.epoch] for daemon_id, daemon in self._daemons.items()]
         if answer.get("reached"):
-            self._context.record_event("barrier", epoch=epoch, answer_epoch=answer["epoch"], held_epochs=held_epochs)
+            self._context.record_event(
+                "barrier",
+                epoch=epoch,
+                answer_epoch=answer["epoch"],
+                held_epochs=held_epochs,
+                unconfirmed_ids=answer.get("unconfirmed_down_daemons", []),
+            )
 
     def _list_daemons(self, rack, is_up):
         return self._context.read_current(f"/v1/daemons?rack={rack}&up={str(is_up).lower()}")["items"]
