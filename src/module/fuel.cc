@@ -8,6 +8,8 @@
 namespace clustermap::module {
 namespace {
 
+// The first command also has the host's base fuel.
+constexpr uint64_t kFirstCommandFuel = 60'000;
 constexpr uint64_t kFuelPerCommand = 150'000;
 constexpr uint64_t kFuelPerRecord = 300'000;
 constexpr uint64_t kFuelPerReference = 30'000;
@@ -32,8 +34,8 @@ bool FuelEstimate::is_saturated() const { return seek_count_ >= kMaxSeekCount; }
 
 uint64_t FuelEstimate::get_fuel() const {
   if (is_saturated()) return abi::kMaxFuel;
-  return std::min(abi::kMaxFuel, command_count_ * kFuelPerCommand + reference_count_ * kFuelPerReference +
-                                     record_count_ * kFuelPerRecord);
+  return std::min(abi::kMaxFuel, kFirstCommandFuel + (command_count_ - 1) * kFuelPerCommand +
+                                     reference_count_ * kFuelPerReference + record_count_ * kFuelPerRecord);
 }
 
 }  // namespace clustermap::module

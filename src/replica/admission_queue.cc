@@ -26,7 +26,7 @@ constexpr double kTokensPerSecond = 6;
 constexpr double kTokensPerAppliedCommand = 0.1;
 constexpr double kSandboxFailureTokens = 16;
 constexpr double kDivergenceTokens = 8;
-constexpr double kMemoryExhaustionTokens = 0.5;
+constexpr double kMemoryExhaustionTokens = 4;  // Page faults use no fuel.
 constexpr double kFuelPerToken = 500'000;
 constexpr double kMaxExhaustionTokens = 500;
 

@@ -24,7 +24,7 @@ struct Settings {
   // Commands wait at the leader while those without a result have reached one of these limits.
   uint64_t max_unresolved_commands = 16'384;
   uint64_t max_unresolved_bytes = 16 << 20;
-  uint64_t max_unresolved_fuel = 133'400'000;  // One principal's share is then the largest limit of a command.
+  uint64_t max_unresolved_fuel = 190'000'000;  // Less than two commands with the largest limit.
   // Tokens of a principal for commands that fault after commit. The table [gateway] sets it.
   int64_t fault_burst = 64;
   // Execute a command when its entry is accepted, so that the command and its result share one fsync. Otherwise it is

@@ -2,6 +2,7 @@
 // must stop it before the host does.
 #include "module/map_limits.h"
 #include "module_support/sandboxed_map.h"
+#include "protocol/map_budget.h"
 #include "unit/module/fixture.h"
 
 namespace clustermap::module_support {
@@ -59,6 +60,10 @@ TEST(FuelTest, MapOfTenTimesTheReferenceSize) {
   SandboxedMap map(make_reference_map(10));
   const auto check_result = map.check_map();
   EXPECT_EQ(check_result.error().message(), "");
+  // The default budget admits this map without a warning.
+  EXPECT_LT(map.records.get_size().record_count, kDefaultMapBudget.record_count / 4 * 3);
+  EXPECT_LT(map.records.get_size().byte_count, kDefaultMapBudget.byte_count / 4 * 3);
+  std::cerr << "SIZE " << map.records.get_size().record_count << " " << map.records.get_size().byte_count << "\n";
 
   const std::pair<CommandFactory, const char*> factories[] = {
       {[](uint32_t index) { return make_daemon_creation(50'000 + index, 0, 0); }, ""},

@@ -77,7 +77,7 @@ TEST_F(AdmissionQueueTest, OneLargestCommandIsUnresolvedAtATimeAndSmallOnesPassT
 
 TEST_F(AdmissionQueueTest, AFenceHasAReserveWhenEveryOtherCommandWaits) {
   push_command("a", kLargestFuel);
-  push_command("b", 33'400'000);
+  push_command("b", 90'000'000);
   EXPECT_EQ(take_commands(), "ba");
   push_command("d");
   push_command("a", kSmallFuel, /*is_priority=*/true);
@@ -87,11 +87,11 @@ TEST_F(AdmissionQueueTest, AFenceHasAReserveWhenEveryOtherCommandWaits) {
 
 TEST_F(AdmissionQueueTest, AFloodOfSmallCommandsDoesNotStarveALargeOne) {
   for (int index = 0; index < 10'000; ++index) push_command("s");
-  for (take_commands(); log.size() < 399; take_commands()) resolve_command();
+  for (take_commands(); log.size() < 560; take_commands()) resolve_command();
   push_command("L", kLargestFuel);
   int resolved_count = 0;
   for (; take_commands().find('L') == std::string::npos; ++resolved_count) resolve_command();
-  EXPECT_LT(resolved_count, 1000);
+  EXPECT_LT(resolved_count, 1200);
 }
 
 TEST_F(AdmissionQueueTest, AFullQueueRefusesOnlyItsOwnFlow) {
