@@ -99,3 +99,5 @@ returned. That is the probable cause of the single 3.7-fold result for crashes a
 
 - Floods of large reads or of handshakes give 1.5 to 2.3 times the normal p99.
 - As many abusive principals as there are workers can occupy all of them. Another principal then waits for one request.
+
+The fault budget has since moved to the leader; see [leader-admission.md](leader-admission.md).

@@ -34,3 +34,10 @@ burst and 7,879 ms without the limit. That is still over twice normal.
 
 - A principal that sends just under 300 commands/s to each of five gateways is never refused, nor are many slow principals.
 - The budget counts records, not bytes.
+
+## Fences
+
+The budget refused 4,000 fences like bulk writes and counted their retries, so the last took 18 s. Priority commands may
+now overdraw it by 4,096 changes. A reserve for each principal on each gateway was rejected: five gateways would admit five
+times as much. Not counting refused commands at all would give a burst 300 commands/s on each gateway, so a refused body is
+counted once. The limiter now runs after the dry run, which tells whether a command has priority.

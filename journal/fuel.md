@@ -41,3 +41,22 @@ between them.
 A limit must be ten times the worst valid need, so a large command's endless loop is expensive: 0.2 ms for one command,
 120 ms for a batch of 1,000, 0.9 s for the deletion of a pool with 1,000 grants. The log waits meanwhile. The gateway therefore
 charges a principal's fault allowance by the fuel limit.
+
+## Prices of `host_v2`
+
+A loop over a host call with the largest limit stopped all writes for 90 s. The 0.45 ns per unit above is an empty loop; handlers took
+4 to 8 ns per unit at the old prices, and 29 ns where they mostly wrote. The new prices aim at the same time per unit for a
+host call as for handler code.
+
+| Busy machine | Time | Units before | Units now |
+| --- | --: | --: | --: |
+| `client.grant` | 5 to 9 us | 1,515 | 3,018 |
+| `pool.revoke_grants` of 5,000 | 30 to 84 ms | 2.9 million | 8.7 million |
+
+The largest limit of a command fell from 2 billion to 100 million, so that a fence behind it waits well under a second. The
+largest valid commands need 50 million, so the tenfold margin cannot hold at that limit. Instead the module reads its fuel and
+stops with `limit_exceeded` at 60%, or at 75% in the checks of its writes. A first threshold of 50% rejected a batch that
+creates all 500 tokens.
+
+A seek still pays nothing for the tombstones of earlier, uninstalled commands, so a loop over one seek could walk thousands
+each time. The write layer now remembers the empty ranges that it has walked.

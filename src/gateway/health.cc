@@ -12,7 +12,6 @@ namespace {
 constexpr std::chrono::milliseconds kRefreshTimeout{250};
 constexpr std::chrono::minutes kRecentFaultAge{10};
 constexpr std::chrono::seconds kControllerWarningLifetime{5};
-constexpr double kBudgetWarningPercent = 75;
 constexpr int kCertificateWarningDays = 30;
 
 Warning make_warning(std::string code, std::string message, std::string remedy) {

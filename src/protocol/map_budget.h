@@ -10,6 +10,8 @@ namespace clustermap {
 inline constexpr MapSize kDefaultMapBudget{.record_count = 3'500'000, .byte_count = 320 << 20};
 // Each reserve is the budget divided by this.
 inline constexpr int64_t kReserveDivisor = 16;
+// Health has a warning from this share of either limit on.
+inline constexpr int64_t kBudgetWarningPercent = 80;
 
 // Returns the default if `value`, the record kMapBudgetKey, is absent.
 pb::MapBudget decode_map_budget(std::optional<std::string_view> value);

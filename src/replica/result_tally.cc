@@ -2,12 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 namespace clustermap::replica {
 namespace {
 
 constexpr size_t kHashBytes = std::tuple_size_v<Digest>;
 // An activation checks the whole map, which takes seconds on a large one.
 constexpr int kActivationTimeoutFactor = 12;
+constexpr Duration kMaxDivergenceWait = std::chrono::milliseconds(250);
 
 // True for a result that may describe the members that report it rather than the command: a crashed worker, or a binary
 // that lacks the module's host interface.
@@ -72,26 +75,32 @@ std::optional<pb::Execution> ResultTally::take_matching_execution() {
   return std::nullopt;
 }
 
-bool ResultTally::have_all_members_voted() const {
+bool ResultTally::is_divergent() const {
   const Votes& votes = votes_.front();
   if (votes.size() < context_.get_majority_size()) return false;
   size_t valid_count = 0;
+  std::set<std::string_view> distinct_hashes;
+  bool is_vote_missing = false;
   for (const pb::PaxosMember& member : context_.core.get_configuration().members()) {
     const auto* vote = std::ranges::find(votes, member.id(), &Vote::member_id);
     if (vote != votes.end() && find_valid_execution(*vote) != nullptr) {
       ++valid_count;
+      distinct_hashes.insert(vote->get_chain_hash());
     } else if (context_.is_reachable(member.id()) && context_.members.get_status(member.id()).executes_commands()) {
-      return false;
+      is_vote_missing = true;
     }
   }
-  return valid_count >= context_.get_majority_size();
+  // One faulty replica cannot cause three different results, so a slow member need not delay the log for long.
+  const bool is_wait_over =
+      distinct_hashes.size() >= 3 && wait_start_time_ && context_.now - *wait_start_time_ >= kMaxDivergenceWait;
+  return valid_count >= context_.get_majority_size() && (!is_vote_missing || is_wait_over);
 }
 
 std::optional<pb::Execution> ResultTally::decide_next_result() {
   if (decided_index_ == context_.sequencer.get_accepted_index()) return std::nullopt;
   if (!votes_.empty()) {
     if (auto execution = take_matching_execution()) return execution;
-    if (have_all_members_voted()) {
+    if (is_divergent()) {
       return impose_rejection(make_fault("divergent", "no two replicas computed the same result for the command",
                                          context_.sequencer.get_active_module()));
     }

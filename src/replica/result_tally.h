@@ -38,7 +38,8 @@ class ResultTally {
   // Null unless `vote` is for the next command and follows the decided results.
   pb::Execution* find_valid_execution(const Vote& vote) const;
   std::optional<pb::Execution> take_matching_execution();
-  bool have_all_members_voted() const;
+  // Call only if no results match.
+  bool is_divergent() const;
   void advance_decided_index(std::string_view chain_hash);
 
   const Context& context_;

@@ -61,9 +61,8 @@ TEST(FuelTest, MapOfTenTimesTheReferenceSize) {
   const auto check_result = map.check_map();
   EXPECT_EQ(check_result.error().message(), "");
   // The default budget admits this map without a warning.
-  EXPECT_LT(map.records.get_size().record_count, kDefaultMapBudget.record_count / 4 * 3);
-  EXPECT_LT(map.records.get_size().byte_count, kDefaultMapBudget.byte_count / 4 * 3);
-  std::cerr << "SIZE " << map.records.get_size().record_count << " " << map.records.get_size().byte_count << "\n";
+  EXPECT_LT(map.records.get_size().record_count, kDefaultMapBudget.record_count / 100 * kBudgetWarningPercent);
+  EXPECT_LT(map.records.get_size().byte_count, kDefaultMapBudget.byte_count / 100 * kBudgetWarningPercent);
 
   const std::pair<CommandFactory, const char*> factories[] = {
       {[](uint32_t index) { return make_daemon_creation(50'000 + index, 0, 0); }, ""},
