@@ -104,7 +104,7 @@ def measure_restart(cluster: Cluster, fill: str, percent: int, finalize: bool) -
         cluster.kill_nodes()
         for upgraded_member in cluster.members:
             upgraded_member.start("clustermapd-next")
-        wait_until(lambda: member.get("/v1/upgrade").json.get("can_finalize"), "every member to offer the module")
+        wait_until(lambda: bool(member.get("/v1/upgrade").json.get("can_finalize")), "every member to offer the module")
         cluster.apply_command(WRITE)
     kill_with_unresolved_work(cluster, work, finalize)
 
@@ -113,6 +113,6 @@ def measure_restart(cluster: Cluster, fill: str, percent: int, finalize: bool) -
         for restarted_member in cluster.members:
             restarted_member.start()
         with CommandSender(cluster, 0, cluster.admin_token) as sender:
-            wait_until(lambda: sender.resolve_command(WRITE)["status"] == "applied", "a write", timeout_s=300)
+            wait_until(lambda: bool(sender.resolve_command(WRITE)["status"] == "applied"), "a write", timeout_s=300)
         print(f"first write applied {time.monotonic() - start_time:.1f} s after the restart", flush=True)
         time.sleep(2)

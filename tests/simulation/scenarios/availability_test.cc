@@ -8,6 +8,14 @@ namespace {
 class Availability : public Scenario {};
 INSTANTIATE_TEST_SUITE_P(Seeds, Availability, testing::Range(0, 4));
 
+TEST_P(Availability, SlowWorkerDoesNotDelayTheRejectionOfADivergentCommand) {
+  followers[0]->stall_worker(10s);
+  const auto& request = client.submit_command(*leader, make_map_command(kNondeterministicCommand));
+  ASSERT_TRUE(scheduler.run_until([&] { return request.is_finished(); }, 500ms));
+  EXPECT_EQ(request.result.value_or(pb::CommandResult()).error().fault().kind(), "divergent");
+  EXPECT_TRUE(wait_for_write(100ms));
+}
+
 TEST_P(Availability, KilledLeaderIsReplacedWithoutElectionTimeout) {
   crash_machines({leader});
   EXPECT_TRUE(wait_for_write(100ms));

@@ -248,5 +248,25 @@ TEST(BlocklistExpiry, ListsOnlyExpiredEntries) {
               ElementsAre(R"({"address":"192.0.2.100","if_version":9,"type":"blocklist.expire"})"));
 }
 
+TEST(BlocklistExpiryTest, ScansALargeBlocklistInBoundedStepsAndMissesNoEntry) {
+  constexpr size_t kExpiredCount = BlocklistExpiry::kMaxExpiredCount + 1;
+  RecordSet records;
+  const auto make_key = [](size_t index) {
+    return map::make_instance_blocklist_key("vm", map::format_key_number(index));
+  };
+  fb::BlocklistEntryT entry;
+  for (size_t index = 0; index < BlocklistExpiry::kMaxScannedCount + kExpiredCount; ++index) {
+    entry.expires_at_ms = index < BlocklistExpiry::kMaxScannedCount ? 0 : 1;
+    records.put_record(make_key(index), map::encode_record(entry));
+  }
+  BlocklistExpiry expiry;
+  EXPECT_EQ(expiry.list_expiries(records, 1).size(), 0);
+  EXPECT_EQ(expiry.list_expiries(records, 1).size(), BlocklistExpiry::kMaxExpiredCount);
+  for (size_t index = 0; index < BlocklistExpiry::kMaxExpiredCount; ++index) {
+    records.delete_record(make_key(BlocklistExpiry::kMaxScannedCount + index));
+  }
+  EXPECT_EQ(expiry.list_expiries(records, 1).size(), 1);
+}
+
 }  // namespace
 }  // namespace clustermap::controller
