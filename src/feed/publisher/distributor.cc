@@ -44,7 +44,9 @@ void Distributor::add_to_tier(Downstream& downstream, Downstream::Tier tier) {
 }
 
 Duration Distributor::estimate_write_interval() const {
-  return std::min<Duration>(budget_.estimate_round_time(get_active_count()), context_.settings.client_interval);
+  return std::min<Duration>(
+      std::max(budget_.estimate_own_round_time(get_active_count()), budget_.get_min_round_time(get_active_count())),
+      context_.settings.client_interval);
 }
 
 void Distributor::start_round() {
@@ -77,11 +79,15 @@ TimePoint Distributor::Tier::get_due_time() const {
   return pending.empty() ? TimePoint::max() : std::max(pending.front().service_time + interval, pacing_time);
 }
 
+TimePoint Distributor::get_early_write_time() const {
+  return is_budget_useful_ ? budget_.get_ready_time() : TimePoint::max();
+}
+
 void Distributor::schedule_slice() {
   TimePoint due_time = check_time_;
   for (const Tier& tier : tiers_) {
     due_time = std::min(due_time, tier.get_due_time());
-    if (tier.has_early_writes && !tier.pending.empty()) due_time = std::min(due_time, budget_.get_ready_time());
+    if (tier.has_early_writes && !tier.pending.empty()) due_time = std::min(due_time, get_early_write_time());
   }
   if (!backlogged_.empty()) due_time = std::min(due_time, backlog_bucket_.get_ready_time(kMaxWriteBytes));
   const TimePoint now = context_.host.get_time();
@@ -98,8 +104,7 @@ void Distributor::run_slice() {
   auto& [daemons, clients, standbys] = tiers_;
   size_t count = serve_due(daemons, kDaemonWritesPerSlice, now);
   count += serve_due(clients, kWritesPerSlice - count, now);
-  if (budget_.get_ready_time() <= now)
-    count += serve_early(std::min(kEarlyWritesPerSlice, kWritesPerSlice - count), now);
+  if (get_early_write_time() <= now) count += serve_early(std::min(kEarlyWritesPerSlice, kWritesPerSlice - count), now);
   const size_t round_write_count = count;
   count += serve_due(standbys, kStandbyWritesPerSlice, now);
   if (count > 0) {
@@ -175,6 +180,8 @@ void Distributor::serve_backlogs() {
 
 void Distributor::check_intervals(TimePoint now) {
   check_time_ = now + kIntervalCheckPeriod;
+  // The little that early writes would gain beyond this is better kept as a reserve.
+  is_budget_useful_ = budget_.estimate_own_round_time(get_active_count()) <= context_.settings.client_interval / 2;
   for (Tier& tier : tiers_) {
     while (!tier.idle.empty() && now - tier.idle.front().service_time >= kHeartbeatInterval) {
       tier.idle.front().idle_round = 0;

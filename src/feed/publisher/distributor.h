@@ -65,6 +65,7 @@ class Distributor {
   };
 
   Tier& get_tier(Downstream::Tier tier) { return tiers_[static_cast<size_t>(tier)]; }
+  TimePoint get_early_write_time() const;
   // These two return the number of downstreams served.
   size_t serve_due(Tier& tier, size_t max_count, TimePoint now);
   size_t serve_early(size_t max_count, TimePoint now);
@@ -81,6 +82,7 @@ class Distributor {
   MismatchHandler on_hash_mismatch_;
   CongestionControl congestion_control_;
   WriteBudget budget_;
+  bool is_budget_useful_ = true;
   std::array<Tier, 3> tiers_;
   // Each round makes every idle downstream pending, so one is idle if its `idle_round` has this value.
   uint64_t round_ = 1;

@@ -58,10 +58,9 @@ void WriteBudget::charge_slice(const Slice& slice, TimePoint end_time) {
   recent_write_count_ /= 2;
 }
 
-Duration WriteBudget::estimate_round_time(size_t write_count) const {
+Duration WriteBudget::estimate_own_round_time(size_t write_count) const {
   if (share_ == 0) return Duration::max();
-  return std::max(get_min_round_time(write_count),
-                  scale_duration(recent_cost_, static_cast<double>(write_count) / std::max(recent_write_count_, 1.0)));
+  return scale_duration(recent_cost_, static_cast<double>(write_count) / std::max(recent_write_count_, 1.0));
 }
 
 }  // namespace clustermap::feed

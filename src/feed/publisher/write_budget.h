@@ -29,8 +29,8 @@ class WriteBudget {
   TimePoint get_ready_time() const { return share_ > 0 ? empty_time_ : TimePoint::max(); }
   // Charges writes, early or not.
   void charge_slice(const Slice& slice, TimePoint end_time);
-  // The time in which the budget permits a round of `write_count` writes, by their recent cost.
-  Duration estimate_round_time(size_t write_count) const;
+  // The time in which the share permits a round of `write_count` writes, by their recent cost.
+  Duration estimate_own_round_time(size_t write_count) const;
 
  private:
   double share_;

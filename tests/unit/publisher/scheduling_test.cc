@@ -65,36 +65,27 @@ TEST_F(SchedulingTest, OverloadCoalescesAtTheShareOfTheTime) {
 
 TEST_F(SchedulingTest, IntervalBoundsTheWaitBeyondTheBudget) {
   const Figures figures = run_load(1000, 60us);
-  EXPECT_LT(figures.p99_ms, 100 + 64 * 0.06);  // One interval and one slice.
+  EXPECT_LT(figures.p99_ms, 105);  // One interval and one slice of 64 writes.
   EXPECT_NEAR(figures.write_time_share, 0.6, 0.02);
 }
 
 TEST_F(SchedulingTest, LeavesPartOfTheMachineIdle) {
   machine_cost = 90us;
   const Figures figures = run_load(110, 25us);
-  EXPECT_NEAR(figures.write_time_share * 90 / 25, 0.85, 0.03);
-  EXPECT_LT(figures.p99_ms, 16);
+  EXPECT_NEAR(figures.write_time_share * 90 / 25, 0.75, 0.03);
+  EXPECT_LT(figures.p99_ms, 20);
 }
 
 TEST_F(SchedulingTest, ExpensiveReceiversStretchTheRoundBeyondTheShortenedInterval) {
   machine_cost = 300us;
   const Figures figures = run_load(110, 25us);
-  EXPECT_NEAR(figures.write_time_share * 300 / 25, 0.85, 0.03);
-  EXPECT_LT(figures.p99_ms, 50);
+  EXPECT_NEAR(figures.write_time_share * 300 / 25, 0.75, 0.03);
+  EXPECT_LT(figures.p99_ms, 55);
 }
 
-TEST(WriteBudgetTest, PublishersOfDifferentSizesReachTheSameRoundTime) {
-  WriteBudget small_budget(0.45, 0.15);
-  WriteBudget large_budget(0.45, 0.15);
-  small_budget.charge_slice({90 * 25us, 90, 90, 90, 1}, TimePoint());
-  large_budget.charge_slice({130 * 25us, 130, 130, 130, 1}, TimePoint());
-  EXPECT_LT(small_budget.estimate_round_time(90), large_budget.estimate_round_time(130));
-  for (const double idle_fraction : {0.0, 0.0, 0.05, 0.1}) {
-    small_budget.record_idle_fraction(idle_fraction);
-    large_budget.record_idle_fraction(idle_fraction);
-  }
-  EXPECT_GT(small_budget.estimate_round_time(90), 12ms);
-  EXPECT_EQ(small_budget.estimate_round_time(90), large_budget.estimate_round_time(130));
+TEST_F(SchedulingTest, LargeFleetKeepsItsReserve) {
+  EXPECT_NEAR(run_load(1000, 35us).write_time_share, 0.35, 0.01);
+  EXPECT_NEAR(Milliseconds(publisher->estimate_write_interval()).count(), 35 / 0.45, 1);
 }
 
 TEST_F(SchedulingTest, PacketLossEndsEarlyWritesAndThenStretchesTheIntervals) {
