@@ -18,6 +18,8 @@ constexpr uint64_t kQueueFactor = 4;
 // A flow may queue one command of this size even if the others have filled the queue.
 constexpr uint64_t kSmallCommandBytes = 16 << 10;
 constexpr uint64_t kDefaultFuelLimit = 250'000;  // Of a command without a dry run.
+// Bounds how far the leader's worker runs ahead of slower ones, in commands.
+constexpr uint64_t kMinExecutedFuel = 50'000;
 constexpr uint64_t kInitialWindowSize = 32;
 constexpr Duration kSweepInterval = 1s;
 
@@ -61,6 +63,7 @@ pb::CommandError make_fault_refusal(const std::string& principal, Duration delay
 
 AdmissionQueue::Ticket::Ticket(const pb::Command& command)
     : fuel_limit_(command.fuel_limit() == 0 ? kDefaultFuelLimit : command.fuel_limit()),
+      counted_fuel_(fuel_limit_),
       size_bytes_(command.body().size() + command.description().size()) {}
 
 AdmissionQueue::Flow& AdmissionQueue::get_flow(const pb::Command& command) {
@@ -76,7 +79,7 @@ AdmissionQueue::Flow& AdmissionQueue::get_flow(const pb::Command& command) {
 
 // A command whose limit exceeds the share of its flow counts as that share.
 AdmissionQueue::Work AdmissionQueue::get_work(const Ticket& ticket) const {
-  return {1, ticket.size_bytes_, std::min(ticket.fuel_limit_, settings_.max_unresolved_fuel / 100 * kFlowPercent)};
+  return {1, ticket.size_bytes_, std::min(ticket.counted_fuel_, settings_.max_unresolved_fuel / 100 * kFlowPercent)};
 }
 
 bool AdmissionQueue::is_within_limits(const Work& work, const Ticket& ticket, uint64_t percent) const {
@@ -143,7 +146,7 @@ AdmissionQueue::Ticket* AdmissionQueue::take_command(Duration now) {
   virtual_fuel_ = std::max(virtual_fuel_, next->virtual_fuel);
   next->virtual_fuel = get_finish_fuel(next);
   Ticket* ticket = pop_ticket(*next);
-  count_unresolved(*ticket);
+  count_unresolved(*ticket, 1);
   return ticket;
 }
 
@@ -202,13 +205,20 @@ std::optional<pb::CommandError> AdmissionQueue::check_exempt_command(const pb::C
 void AdmissionQueue::add_unresolved_command(const pb::Command& command, Ticket& ticket, bool is_exempt) {
   ticket.flow_ = &get_flow(command);
   ticket.is_exempt_ = is_exempt;
-  if (!is_exempt) return count_unresolved(ticket);
+  if (!is_exempt) return count_unresolved(ticket, 1);
   add_work(ticket.flow_->exempt, get_work(ticket), 1);
 }
 
-void AdmissionQueue::count_unresolved(const Ticket& ticket) {
-  add_work(ticket.flow_->unresolved, get_work(ticket), 1);
-  add_work(unresolved_, get_work(ticket), 1);
+void AdmissionQueue::count_unresolved(const Ticket& ticket, int sign) {
+  add_work(ticket.flow_->unresolved, get_work(ticket), sign);
+  add_work(unresolved_, get_work(ticket), sign);
+}
+
+void AdmissionQueue::record_execution(Ticket& ticket, uint64_t fuel_used) {
+  if (ticket.is_exempt_) return;
+  count_unresolved(ticket, -1);
+  ticket.counted_fuel_ = std::max(fuel_used, std::min(ticket.fuel_limit_, kMinExecutedFuel));
+  count_unresolved(ticket, 1);
 }
 
 void AdmissionQueue::charge_result(const Ticket& ticket, const pb::CommandResult& result, uint64_t fuel_used,
@@ -225,8 +235,7 @@ void AdmissionQueue::charge_result(const Ticket& ticket, const pb::CommandResult
   } else if (flow.window_size < std::max(kInitialWindowSize, 2 * (flow.unresolved.command_count + flow.queue.size()))) {
     ++flow.window_size;
   }
-  add_work(flow.unresolved, get_work(ticket), -1);
-  add_work(unresolved_, get_work(ticket), -1);
+  count_unresolved(ticket, -1);
 }
 
 }  // namespace clustermap::replica

@@ -26,6 +26,7 @@ class AdmissionQueue {
     friend AdmissionQueue;
 
     uint64_t fuel_limit_;
+    uint64_t counted_fuel_;  // The limit, until record_execution() lowers it.
     uint64_t size_bytes_;
     Flow* flow_ = nullptr;
     bool is_exempt_ = false;
@@ -45,6 +46,8 @@ class AdmissionQueue {
   std::optional<pb::CommandError> check_exempt_command(const pb::Command& command);
   // Counts a command that is in the log without having been queued.
   void add_unresolved_command(const pb::Command& command, Ticket& ticket, bool is_exempt);
+  // From now on, the unresolved command counts as `fuel_used`, which it uses on every member, instead of its limit.
+  void record_execution(Ticket& ticket, uint64_t fuel_used);
   // Must be called once for each unresolved command. `fuel_used` is 0 if it is unknown.
   void charge_result(const Ticket& ticket, const pb::CommandResult& result, uint64_t fuel_used, paxos::Duration now);
 
@@ -71,7 +74,7 @@ class AdmissionQueue {
   Work get_work(const Ticket& ticket) const;
   bool is_within_limits(const Work& work, const Ticket& ticket, uint64_t percent) const;
   Ticket* pop_ticket(Flow& flow);
-  void count_unresolved(const Ticket& ticket);
+  void count_unresolved(const Ticket& ticket, int sign);
   void remove_idle_flows(paxos::Duration now);
 
   friend void add_work(Work& sum, const Work& summand, int sign) {

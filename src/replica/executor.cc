@@ -68,8 +68,8 @@ void Executor::add_results_without_worker() {
   }
 }
 
-void Executor::handle_worker_result(pb::InvocationResult result) {
-  if (unanswered_indexes_.empty()) return;
+std::optional<CommandIndex> Executor::handle_worker_result(pb::InvocationResult result) {
+  if (unanswered_indexes_.empty()) return std::nullopt;
   const CommandIndex index = unanswered_indexes_.front();
   unanswered_indexes_.pop_front();
   pb::Outcome outcome;
@@ -84,11 +84,14 @@ void Executor::handle_worker_result(pb::InvocationResult result) {
   if (expected_outcomes_.empty()) {
     add_result(std::move(execution));
     add_results_without_worker();
-  } else if (expected_outcomes_.front() == execution.outcome()) {
+    return index;
+  }
+  if (expected_outcomes_.front() == execution.outcome()) {
     expected_outcomes_.pop_front();
   } else {
     handle_divergence(index);
   }
+  return std::nullopt;
 }
 
 void Executor::handle_worker_loss(bool is_fault) {

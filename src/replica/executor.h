@@ -14,7 +14,8 @@ class Executor {
 
   // Invokes the worker for the commands up to `last_index` that it has not received yet.
   void execute_commands(CommandIndex last_index);
-  void handle_worker_result(pb::InvocationResult result);
+  // Returns the index of the command if the result continues the computed ones.
+  std::optional<CommandIndex> handle_worker_result(pb::InvocationResult result);
   // `is_fault`: the process itself faulted during the oldest unanswered invocation.
   void handle_worker_loss(bool is_fault);
   void handle_installation(const Installation& installation);

@@ -206,6 +206,10 @@ void Leader::handle_command(pb::Command& command, Waiter waiter, const std::opti
   }
 }
 
+void Leader::record_execution(CommandIndex index, uint64_t fuel_used) {
+  queue_.record_execution(*admitted_.at(index - installed_index_ - 1), fuel_used);
+}
+
 void Leader::handle_installation(const Installation& installation) {
   activations_.handle_installation(installation);
   auto execution = installation.entry.executions().begin();

@@ -23,6 +23,8 @@ class Leader {
   // Returns the reason if `submit` cannot be handled now but probably can soon.
   std::optional<pb::CommandError> find_reason_to_decline(const pb::ReplicaRequest::Submit& submit) const;
   void handle_forward(MemberId origin_id, pb::Forward forward);
+  // This member's worker has executed the unresolved command `index`.
+  void record_execution(CommandIndex index, uint64_t fuel_used);
   void handle_installation(const Installation& installation);
   // Proposes the commands whose turn it is, and refuses those that have waited too long. Proposes `bootstrap_writes` if
   // the cluster has no epoch and no unresolved command.

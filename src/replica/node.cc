@@ -100,6 +100,14 @@ void Node::handle_write_progress(const store::WriteProgress& progress) {
   if (synced_write) core_->report_synced(*synced_write);
 }
 
+void Node::handle_worker_result(pb::InvocationResult result) {
+  const bool is_fault = result.verdict() == pb::InvocationResult::FAULT;
+  const uint64_t fuel_used = result.fuel_used();
+  const auto index = executor_.handle_worker_result(std::move(result));
+  // Nothing may follow a fault into the log before its flow is charged for it.
+  if (index && leader_ && !is_fault) leader_->record_execution(*index, fuel_used);
+}
+
 void Node::handle_storage_failure(std::string reason) {
   storage_failure_ = std::move(reason);
   leader_.reset();

@@ -38,7 +38,7 @@ class Node {
   void handle_partial_message(MemberId sender_id) { core_->report_partial_message(sender_id); }
   void handle_peer_disconnection(MemberId peer_id);
   void handle_write_progress(const store::WriteProgress& progress);
-  void handle_worker_result(pb::InvocationResult result) { executor_.handle_worker_result(std::move(result)); }
+  void handle_worker_result(pb::InvocationResult result);
   void handle_worker_loss(bool is_fault) { executor_.handle_worker_loss(is_fault); }
   // The database takes no more writes. From now on this Node does not vote and serves only what it has published.
   void handle_storage_failure(std::string reason);

@@ -75,6 +75,19 @@ TEST_F(AdmissionQueueTest, OneLargestCommandIsUnresolvedAtATimeAndSmallOnesPassT
   EXPECT_EQ(take_commands(), "b");
 }
 
+TEST_F(AdmissionQueueTest, AnExecutedCommandCountsAsTheFuelThatItUsed) {
+  for (int index = 0; index < 4; ++index) push_command("a", kLargestFuel);
+  ASSERT_EQ(take_commands(), "a");
+  queue.record_execution(*log.back(), 20'000);
+  ASSERT_EQ(take_commands(), "a");
+  queue.record_execution(*log.back(), 60'000'000);
+  EXPECT_EQ(take_commands(), "");
+  resolve_command();
+  EXPECT_EQ(take_commands(), "");
+  resolve_command();
+  EXPECT_EQ(take_commands(), "a");
+}
+
 TEST_F(AdmissionQueueTest, AFenceHasAReserveWhenEveryOtherCommandWaits) {
   push_command("a", kLargestFuel);
   push_command("b", 90'000'000);
