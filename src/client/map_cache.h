@@ -17,7 +17,7 @@ class MapCache {
   // Throws ClientError `cache_locked`, or std::system_error.
   MapCache(const std::filesystem::path& directory, std::string_view boot_id, double compaction_ratio = 1);
 
-  // Returns the newest intact epoch, or nullptr. Call it once, before store_epoch().
+  // Returns the newest intact epoch, or nullptr. Call it before store_epoch().
   VerifiedEpochPtr load_epoch(SectionMask sections);
   // Appends the delta of `epoch`, which must follow the last loaded or stored epoch. Starts a snapshot on another
   // thread if `epoch` has no delta, or the deltas have outgrown the last snapshot.

@@ -87,14 +87,19 @@ class Subscription::DirectConnection final : private SessionListener {
   void handle_status_change() override { owner_.publish_state(); }
   void handle_confirmation() override { owner_.publish_state(); }
   void handle_disconnect(const Error& error) override {
-    owner_.record_failure(error, std::exchange(relay_epoch_, 0));
+    if (!owner_.is_fallback_pending_) owner_.record_failure(error, std::exchange(relay_epoch_, 0));
     owner_.publish_state();
   }
   void handle_past_epoch(EpochNumber epoch, const pb::EpochDelta* delta) override {
     owner_.handle_past_epoch(epoch, delta);
   }
   void handle_relay_event(const pb::RelayEvent& event) override {
-    if (event.has_disconnect()) relay_epoch_ = event.disconnect().epoch();
+    if (!event.has_disconnect()) return;
+    relay_epoch_ = event.disconnect().epoch();
+    const SectionMask permitted_sections = event.disconnect().permitted_sections() & kPublishedSections;
+    if (permitted_sections != 0 && owner_.options_.sections == kPublishedSections) {
+      owner_.schedule_direct_connection({}, permitted_sections);
+    }
   }
 
   Subscription& owner_;
@@ -129,7 +134,7 @@ Subscription::Subscription(const ClientConfig& config, SubscriptionOptions optio
       update_notifications();
     }
     std::error_code error;
-    if (!std::filesystem::is_socket(*options_.agent_socket, error)) connect_directly();
+    if (!std::filesystem::is_socket(*options_.agent_socket, error)) connect_directly(options_.sections);
   } catch (const std::runtime_error& error) {
     throw ClientError(get_name(ErrorCode::kInvalidArgument), error.what());
   }
@@ -248,10 +253,10 @@ void Subscription::handle_disconnect(const Error& error) {
   if (is_denial(error.code)) {
     is_fallback_pending_ = false;
     fallback_timer_.cancel();
-  } else if (!std::exchange(is_fallback_pending_, true)) {
+  } else if (!is_fallback_pending_) {
     const bool may_restart = was_attached && error.code != ErrorCode::kTimeout;
     const auto delay = kAgentRestartTime + std::random_device()() % kAgentRestartTime.count() * 1ms;
-    fallback_timer_.start_at(net::Clock::now() + (may_restart ? delay : 0ms), [this] { fall_back_to_relays(); });
+    schedule_direct_connection(may_restart ? delay : 0ms, get_map().get_state().contents.sections);
   }
   publish_state();
 }
@@ -261,31 +266,35 @@ void Subscription::handle_past_epoch(EpochNumber epoch, const pb::EpochDelta* de
   past_maps_.handle_delta(epoch, delta);
 }
 
-void Subscription::fall_back_to_relays() {
-  is_fallback_pending_ = false;
-  try {
-    connect_directly();
-  } catch (const std::runtime_error& error) {
-    // The next failure of the attachment repeats this.
-    record_failure({ErrorCode::kIoError, error.what()}, 0);
-    publish_state();
-  }
+void Subscription::schedule_direct_connection(net::Clock::duration delay, SectionMask sections) {
+  is_fallback_pending_ = true;
+  fallback_timer_.start_at(net::Clock::now() + delay, [this, sections] {
+    is_fallback_pending_ = false;
+    try {
+      connect_directly(sections);
+    } catch (const std::runtime_error& error) {
+      record_failure({ErrorCode::kIoError, error.what()}, 0);
+      schedule_direct_connection(kAgentRestartTime, sections);
+      publish_state();
+    }
+  });
 }
 
-void Subscription::connect_directly() {
+void Subscription::connect_directly(SectionMask sections) {
   if (!options_.allows_direct_connection) return;
+  direct_.reset();
   newest_map_ = get_map();
   const EpochState state = newest_map_.get_state().contents;
   VerifiedEpochPtr epoch;
-  if (state.epoch > 0) {
+  if (state.epoch > 0 && state.sections == sections) {
     epoch = std::make_shared<VerifiedEpoch>(VerifiedEpoch{state});
     if (cache_) cache_->store_epoch(*epoch);
-  } else if (cache_) {
-    epoch = cache_->load_epoch(state.sections);
+  } else if (state.epoch == 0 && cache_) {
+    epoch = cache_->load_epoch(sections);
     if (epoch) install_epoch(epoch);
   }
   cached_epoch_ = newest_map_.get_epoch();
-  direct_ = std::make_unique<DirectConnection>(*this, state.sections, std::move(epoch));
+  direct_ = std::make_unique<DirectConnection>(*this, sections, std::move(epoch));
   if (cache_ && !cache_->is_mark_known()) direct_->get_session().request_confirmation();
   for (const EpochNumber unanswered : unanswered_epochs_) direct_->get_session().request_past_epoch(unanswered);
   publish_state();

@@ -76,8 +76,9 @@ class Subscription final : private AttachmentListener {
   void handle_disconnect(const Error& error) override;
   void handle_past_epoch(EpochNumber epoch, const pb::EpochDelta* delta) override;
 
-  void fall_back_to_relays();
-  void connect_directly();
+  void schedule_direct_connection(net::Clock::duration delay, SectionMask sections);
+  // Replaces an earlier direct connection.
+  void connect_directly(SectionMask sections);
   void install_epoch(const VerifiedEpochPtr& epoch);
   void record_failure(const Error& error, EpochNumber relay_epoch);
   bool is_connected() const;

@@ -35,7 +35,7 @@ void LivenessTracker::add_notice(const pb::DaemonNoticeBatch::Entry& entry, Serv
     reports_.add_report(sender->id(), sender->up(), notice.failure_report(), now);
   }
   if (!sender->up() || !is_booted_process) {
-    if (notice.has_boot()) boot_requests_[sender->id()] = {entry, now};
+    if (notice.has_boot() || (notice.has_cancel_boot() && !sender->up())) boot_requests_[sender->id()] = {entry, now};
     return;
   }
   get_timers(*sender, now).last_beacon = now;
@@ -148,13 +148,21 @@ CommandBodies LivenessTracker::list_failures(ServiceTime now) {
 CommandBodies LivenessTracker::list_boots(ServiceTime now) {
   std::erase_if(boot_requests_, [&](const auto& item) {
     const fb::Daemon* daemon = find_daemon(item.first);
-    return daemon == nullptr || daemon->up_from_epoch() != item.second.entry.notice().boot().previous_up_from_epoch() ||
+    const pb::DaemonNotice& notice = item.second.entry.notice();
+    const EpochNumber previous_epoch =
+        notice.has_boot() ? notice.boot().previous_up_from_epoch() : notice.cancel_boot();
+    return daemon == nullptr || daemon->up_from_epoch() != previous_epoch ||
            now - item.second.time >= kBootNoticeLifetime;
   });
   CommandBodies bodies;
   held_boot_count_ = 0;
   for (const auto& [id, request] : boot_requests_) {
     const fb::Daemon& daemon = *find_daemon(id);
+    if (request.entry.notice().has_cancel_boot()) {
+      bodies.push_back(
+          json{{"type", "daemon.cancel_boot"}, {"id", id}, {"up_from_epoch", daemon.up_from_epoch()}}.dump());
+      continue;
+    }
     if (is_flag_set("noup", daemon) || is_boot_delayed(daemon, now)) continue;
     if (to_view(daemon.instance_id()) == request.entry.instance_id() && may_be_isolated(daemon, now)) {
       held_boot_count_ += reports_.is_isolated(id) ? 1 : 0;

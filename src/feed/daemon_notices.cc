@@ -33,8 +33,9 @@ DaemonState DaemonNotices::get_state(const RecordReader& records, TimePoint conf
   const bool is_notice_current =
       last_boot_notice_ && last_boot_notice_->previous_up_from_epoch == daemon->up_from_epoch();
   if (goal_ != Goal::kUp) {
-    return {is_notice_current && confirmation_time < last_boot_notice_->time + kBootNoticeLifetime ? kShuttingDown
-                                                                                                   : kDown};
+    if (!is_notice_current) return {kDown};
+    // While another process is up, the boot cannot be cancelled either.
+    return {daemon->up() || confirmation_time < last_boot_notice_->time + kBootNoticeLifetime ? kShuttingDown : kDown};
   }
   if (!is_own_boot && daemon->up_from_epoch() >= replacement_epoch_limit_) {
     return {.phase = kReplaced, .other_instance_id = std::string(map::to_view(daemon->instance_id()))};
@@ -124,8 +125,11 @@ void DaemonNotices::repeat_own_state(const RecordReader& records, TimePoint now)
   } else if (phase == DaemonState::Phase::kShuttingDown) {
     if (is_running) {
       notice.set_shutdown(true);
-    } else if (blocker == DaemonState::BootBlocker::kNone && now < last_boot_notice_->time + kBootNoticeLifetime) {
+    } else if (blocker == DaemonState::BootBlocker::kNone &&
+               (daemon->up() || now < last_boot_notice_->time + kBootNoticeLifetime)) {
       add_boot(notice, daemon->up_from_epoch(), now);
+    } else {
+      notice.set_cancel_boot(daemon->up_from_epoch());
     }
   }
   if (notice.body_case() != pb::DaemonNotice::BODY_NOT_SET) sender_(notice);

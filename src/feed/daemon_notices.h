@@ -45,7 +45,7 @@ class DaemonNotices {
   static constexpr int kRepeatsPerBeacon = 10;
   // A withdrawal has no effect on the map that could end its repetition.
   static constexpr int kWithdrawalSendCount = 3;
-  // The controller acts on a boot notice for 10 s. The rest allows for its transit and for the command's commit.
+  // A cluster of version 0.1 cannot cancel a boot, but acts on its notice for only 10 s.
   static constexpr Duration kBootNoticeLifetime = std::chrono::seconds(13);
 
   DaemonNotices(DaemonId daemon_id, std::string instance_id, Sender sender);
@@ -58,7 +58,7 @@ class DaemonNotices {
 
   // Boots with `addresses` (IP:PORT), and sends beacons while up.
   void request_boot(std::vector<std::string> addresses);
-  // A boot notice cannot be recalled, so one that is pending is first completed or, if it is blocked, left to expire.
+  // A pending boot is first completed or, if it is blocked, cancelled.
   void request_shutdown();
   // Whether the daemon boots again after it is marked down; on by default. It does not recall a notice.
   void set_automatic_boot(bool is_enabled) { boots_automatically_ = is_enabled; }

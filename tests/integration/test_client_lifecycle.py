@@ -116,3 +116,33 @@ def test_application_can_veto_the_automatic_boot(cluster, open_daemon):
     assert not get_daemon(cluster)["up"]
     driver.call_method("boot_daemon", addresses=ADDRESSES)
     assert get_daemon(cluster)["up"]
+
+
+def test_shutdown_cancels_a_blocked_boot_whose_notice_may_still_arrive(cluster, open_daemon):
+    driver = open_daemon()
+    driver.call_method("wait_until_fresh")
+    (controller_id,) = cluster.wait_for_leader().find_process_ids("controller")
+    os.kill(controller_id, signal.SIGSTOP)
+    with pytest.raises(ClientError, match="^timeout"):
+        driver.call_method("boot_daemon", addresses=ADDRESSES, timeout_ms=500)
+    epoch = cluster.apply_command({"type": "flag.set", "flag": "noup", "scope": "cluster"})["epoch"]
+    os.kill(controller_id, signal.SIGCONT)
+    driver.call_method("wait_for_epoch", epoch=epoch)
+    driver.call_method("shut_down_daemon")
+    # The earlier notice names up_from_epoch 0.
+    assert get_daemon(cluster)["up_from_epoch"] > epoch and not get_daemon(cluster)["up"]
+
+
+@pytest.mark.parametrize("is_restricted_at_first", [True, False])
+def test_client_with_default_sections_follows_a_restricted_grant(
+    cluster, open_client, public_key, is_restricted_at_first
+):
+    grant = {"type": "client.grant", "name": "vm", "public_keys": [public_key], "pools": {}, "sections": ["pools"]}
+    if is_restricted_at_first:
+        cluster.apply_command(grant)
+    driver = open_client()
+    driver.call_method("wait_until_fresh")
+    driver.call_method("wait_for_epoch", epoch=cluster.apply_command(grant)["epoch"])
+    driver.call_method("wait_for_epoch", epoch=advance_epoch(cluster))
+    with pytest.raises(ClientError, match="^missing_section"):
+        driver.call_method("has_flag", flag="noout")

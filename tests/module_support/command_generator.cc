@@ -109,6 +109,7 @@ std::vector<SampleCommand> make_sample_commands() {
       {kControllerPrincipal, make_daemon_boot(24)},
       {kControllerPrincipal, R"({"type": "daemon.set_source", "id": 24, "source_address": "10.1.0.24"})"_json},
       {kControllerPrincipal, R"({"type": "daemon.fail", "id": 24, "up_from_epoch": 1, "reason": "reports"})"_json},
+      {kControllerPrincipal, R"({"type": "daemon.cancel_boot", "id": 24, "up_from_epoch": 1})"_json},
       {kControllerPrincipal, R"({"type": "daemon.auto_out", "id": 24, "up_from_epoch": 1})"_json},
       {"operator", {{"type", "daemon.replace"}, {"id", 24}, {"public_key", key}}},
       {"operator", R"({"type": "daemon.remove", "id": 24})"_json},

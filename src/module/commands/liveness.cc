@@ -39,6 +39,14 @@ Status boot_daemon(Transaction& transaction, const Command& command, fb::DaemonT
   return {};
 }
 
+// A boot command names the `up_from_epoch` that it replaces, so changing that ends every pending one.
+Status cancel_boot(Transaction& transaction, const Command& command, fb::DaemonT& daemon) {
+  RETURN_IF_ERROR(check_boot_epoch(command, "up_from_epoch", daemon));
+  if (daemon.up) return make_error(kFailedPrecondition, "id", "daemon ", daemon.id, " is up");
+  daemon.up_from_epoch = transaction.get_header().epoch;
+  return {};
+}
+
 Status fail_daemon(Transaction& transaction, const Command& command, fb::DaemonT& daemon) {
   RETURN_IF_ERROR(check_boot_epoch(command, "up_from_epoch", daemon));
   if (!daemon.up) return make_error(kFailedPrecondition, "id", "daemon ", daemon.id, " is already down");
@@ -111,14 +119,16 @@ constexpr Field kBootFields[] = {
 constexpr Field kFailFields[] = {
     {"id", validate_daemon_id}, {"up_from_epoch", validate_unsigned}, {"reason", validate_choice<kReasons>}};
 constexpr Field kSourceFields[] = {{"id", validate_daemon_id}, {"source_address", validate_ip_address}};
-constexpr Field kAutoOutFields[] = {{"id", validate_daemon_id}, {"up_from_epoch", validate_unsigned}};
+constexpr Field kBootIdentityFields[] = {{"id", validate_daemon_id}, {"up_from_epoch", validate_unsigned}};
 
 }  // namespace
 
 const CommandType kDaemonBoot{"daemon.boot", Role::kController, kBootFields, update_daemon<boot_daemon>};
+const CommandType kDaemonCancelBoot{"daemon.cancel_boot", Role::kController, kBootIdentityFields,
+                                    update_daemon<cancel_boot>};
 const CommandType kDaemonFail{"daemon.fail", Role::kController, kFailFields,
                               update_within_ratio<fail_daemon, check_up_ratio>};
-const CommandType kDaemonAutoOut{"daemon.auto_out", Role::kController, kAutoOutFields,
+const CommandType kDaemonAutoOut{"daemon.auto_out", Role::kController, kBootIdentityFields,
                                  update_within_ratio<mark_failed_daemon_out, check_in_ratio>};
 const CommandType kDaemonSetSource{"daemon.set_source", Role::kController, kSourceFields, set_daemon_source};
 

@@ -4,12 +4,12 @@ namespace clustermap::module {
 namespace {
 
 constexpr const CommandType* kCommandTypes[] = {
-    &kClientGrant,     &kClientRevoke,   &kBlocklistAdd,  &kBlocklistRemove,  &kBlocklistExpire, &kDaemonCreate,
-    &kDaemonReplace,   &kDaemonReweight, &kDaemonMarkIn,  &kDaemonMarkOut,    &kDaemonMarkDown,  &kDaemonRemove,
-    &kDaemonBoot,      &kDaemonFail,     &kDaemonAutoOut, &kHostMove,         &kOverrideSet,     &kOverrideRemove,
-    &kPoolCreate,      &kPoolUpdate,     &kPoolDelete,    &kPoolRevokeGrants, &kFlagSet,         &kFlagUnset,
-    &kTokenCreate,     &kTokenRevoke,    &kRelayAdd,      &kRelayRemove,      &kAgentAdd,        &kAgentRemove,
-    &kDaemonSetSource,
+    &kClientGrant,    &kClientRevoke,     &kBlocklistAdd, &kBlocklistRemove, &kBlocklistExpire,  &kDaemonCreate,
+    &kDaemonReplace,  &kDaemonReweight,   &kDaemonMarkIn, &kDaemonMarkOut,   &kDaemonMarkDown,   &kDaemonRemove,
+    &kDaemonBoot,     &kDaemonCancelBoot, &kDaemonFail,   &kDaemonAutoOut,   &kHostMove,         &kOverrideSet,
+    &kOverrideRemove, &kPoolCreate,       &kPoolUpdate,   &kPoolDelete,      &kPoolRevokeGrants, &kFlagSet,
+    &kFlagUnset,      &kTokenCreate,      &kTokenRevoke,  &kRelayAdd,        &kRelayRemove,      &kAgentAdd,
+    &kAgentRemove,    &kDaemonSetSource,
 #ifdef CLUSTERMAP_NEXT
     &kTestNextOnly,
 #endif

@@ -7,7 +7,7 @@ namespace clustermap::module {
 
 extern const CommandType kDaemonCreate, kDaemonReplace, kDaemonReweight, kDaemonMarkIn, kDaemonMarkOut, kDaemonMarkDown,
     kDaemonRemove, kHostMove;
-extern const CommandType kDaemonBoot, kDaemonFail, kDaemonAutoOut, kDaemonSetSource;
+extern const CommandType kDaemonBoot, kDaemonCancelBoot, kDaemonFail, kDaemonAutoOut, kDaemonSetSource;
 extern const CommandType kPoolCreate, kPoolUpdate, kPoolDelete, kPoolRevokeGrants;
 extern const CommandType kOverrideSet, kOverrideRemove;
 extern const CommandType kClientGrant, kClientRevoke;

@@ -101,17 +101,19 @@ TEST_F(DaemonNoticesTest, ShutdownCompletesAPendingBootFirst) {
   EXPECT_EQ(get_state().phase, kDown);
 }
 
-TEST_F(DaemonNoticesTest, ShutdownWaitsUntilABlockedBootHasExpired) {
+TEST_F(DaemonNoticesTest, ShutdownCancelsABlockedBootOrWaitsUntilItHasExpired) {
   put_daemon(kOwnId, false, 5, "earlier", 3);
   notices.request_boot({"10.0.0.1:6800"});
   EXPECT_TRUE(advance_seconds(1).at(0).has_boot());
   EXPECT_EQ(get_state(), (DaemonState{kBooting, kFlapDamping}));
   notices.request_shutdown();
-  EXPECT_TRUE(advance_seconds(12).empty());
+  EXPECT_EQ(std::ranges::count(advance_seconds(12), 5, &pb::DaemonNotice::cancel_boot), 12);
   EXPECT_EQ(get_state().phase, kShuttingDown);
   advance_seconds(1);
   EXPECT_EQ(get_state().phase, kDown);
   EXPECT_EQ(notices.get_state(records, kNeverConfirmed).phase, kShuttingDown);
+  put_daemon(kOwnId, false, 6, "earlier", 3);
+  EXPECT_EQ(notices.get_state(records, kNeverConfirmed).phase, kDown);
 }
 
 TEST_F(DaemonNoticesTest, SendsNoBootUnderNoup) {
