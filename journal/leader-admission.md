@@ -32,8 +32,11 @@ machine, against 200 valid commands/s, with one allowance for the cluster:
 
 The cause was `divergent`. It was priced like an ordinary trap, but the leader waits for the slowest replica, commits a
 rejection, and every replica forks a new worker and recomputes what followed. It also passes admission at every stage, so it
-is three times as frequent as any other kind. Machine load moved the p99 without a flood by a factor of two, so these runs
-cannot confirm a ratio below 2.
+is three times as frequent as any other kind. `bench/poison/flood.py` then gave p99 ratios of 1.44, 1.30 and 1.93 (30 s,
+load average 38 to 77), after 3.03, 5.14 and 3.59 with only the move to the leader (12 s, load average 40).
+
+The fault test found that one divergent command stopped all writes for 1.8 s behind a follower on a slow link. Three different
+results cannot come from one faulty replica, so the leader now waits only 250 ms for further ones.
 
 ## Throughput
 
