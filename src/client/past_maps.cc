@@ -62,6 +62,12 @@ std::optional<Result<ClusterMap>> PastMaps::advance_request(Request& request) {
                    fmt::format("epoch {} needs the delta of epoch {}, which the cluster no longer retains",
                                request.epoch, answer.key())};
     }
+    // A relay of protocol version 1 sends all sections, which can be verified only on a map that has them all.
+    const EpochState& base = map.get_state().contents;
+    if (answer.mapped()->omitted_digests().empty() && get_published_digests(base.records) != base.digests) {
+      map = checkpoints_.front();
+      continue;
+    }
     VerifiedEpoch next{map.get_state().contents, std::move(answer.mapped())};
     if (const Status status = apply_delta(next.state, *next.delta); !status) return status.error();
     map = advance_map(map, std::make_shared<VerifiedEpoch>(std::move(next)));

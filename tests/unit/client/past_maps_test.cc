@@ -55,6 +55,20 @@ TEST_F(PastMapsTest, RebuildsConcurrentRequestsFromNearestCheckpoints) {
   }
 }
 
+TEST_F(PastMapsTest, StartsAtEpochZeroIfABaseOmitsASectionThatTheDeltasHave) {
+  EpochState contents;
+  for (EpochNumber epoch = 1; epoch <= 20; ++epoch) ASSERT_TRUE(apply_delta(contents, deltas[epoch]));
+  contents.sections = to_mask(Section::kPools);
+  contents.records = {};
+  deltas[21].clear_writes();
+  deltas[21].set_hash(compute_epoch_hash(21, contents.digests));
+  past_maps.add_request({21, make_map(contents, std::nullopt), std::chrono::steady_clock::time_point::max(),
+                         [this](Result<ClusterMap> result) { results[21] = std::move(result); }});
+  answer_requests();
+  ASSERT_TRUE(results.at(21));
+  EXPECT_EQ(results[21]->get_state().contents.hash, deltas[21].hash());
+}
+
 TEST_F(PastMapsTest, ReportsTrimmedAndCorruptDeltas) {
   deltas.erase(100);
   deltas[770].mutable_writes(0)->set_value("corrupt");
