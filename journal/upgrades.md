@@ -36,3 +36,16 @@ cannot write, so a module that needs a new index will also need a migration step
 A wrong expectation in the first test: directly after a finalization, a gateway whose records lag still admits a command that
 only the old module accepts. The log applies it with the new module and rejects it. That is correct, because admission
 is only a filter.
+
+## Testing against the released binaries
+
+Building release 0.1.0 with its tests took 34 minutes of summed compile time on a busy machine, so CI, with two cores, uses
+fixtures: they contain the released module, which is the part that decides results. The real binaries run on demand.
+
+The first mixed runs seemed to lose failure reports. The workload was at fault: it created daemons that never booted, and the
+released module stops marking daemons down when less than 30% of all are up. A check that no subscriber sees a gap was also
+too strict, for a subscriber that omits a section.
+
+They found one defect. A released relay answers a request for a past epoch with all sections, so `fetch_past_map` in a client
+that omits one failed with `hash_mismatch` whenever it started from a map of its own. The library now starts at epoch 0 in that
+case. The released library has the same defect on any relay. Filtering its answers would break the requests that do start at 0.

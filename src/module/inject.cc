@@ -80,6 +80,16 @@ constexpr PoolId kAbsentPoolId = 0;
   std::ignore = transaction.put_record(map::make_instance_blocklist_key(entry.client, entry.instance_id), entry);
 }
 
+// A bug that only one of the two test releases has.
+template <bool is_in_next_release>
+void throw_in_one_release(Transaction& transaction) {
+#ifdef CLUSTERMAP_NEXT
+  if (is_in_next_release) throw_exception(transaction);
+#else
+  if (!is_in_next_release) throw_exception(transaction);
+#endif
+}
+
 struct Bug {
   std::string_view kind;
   void (*execute_bug)(Transaction&);
@@ -99,6 +109,8 @@ constexpr Bug kBugs[] = {
     {"oversized_output", write_oversized_record},
     {"worker_crash", crash_worker},
     {"divergent_result", write_divergent_record},
+    {"fixed_in_next", throw_in_one_release<false>},
+    {"new_in_next", throw_in_one_release<true>},
 };
 
 constexpr auto kKindNames = [] {

@@ -9,6 +9,7 @@ from harness import REPOSITORY_DIRECTORY, wait_until
 from harness.floods import create_wide_pools, make_grants
 from harness.load import BackgroundLoad, list_items
 from harness.replica_connection import create_daemons, list_daemon_ids, read_replica_status, repair_records
+from harness.upgrades import finalize_upgrade
 
 FENCE = {"type": "blocklist.add", "address": "192.0.2.1"}
 
@@ -25,10 +26,6 @@ def install_next_release(cluster):
     leader = cluster.wait_for_leader()
     wait_until(lambda: leader.get("/v1/upgrade").json["can_finalize"], "every member to offer the module")
     return leader
-
-
-def finalize_upgrade(member, **fields):
-    return member.send_request("POST", "/v1/upgrade/finalize", fields).json
 
 
 def finalize_concurrently(cluster):

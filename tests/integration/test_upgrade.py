@@ -1,12 +1,12 @@
 """Rolling upgrades, in which the log names the module that applies it."""
 
-import shutil
-
 from clustermap.subscriber import Subscriber
 from harness import wait_until
 from harness.load import BackgroundLoad, list_items
+from harness.poison import make_poison
 from harness.stability import expect_stable_cluster, restart_cluster
 from harness.subscribers import grant_client
+from harness.upgrades import check_equal_results, finalize_upgrade, get_warning_codes, replace_program, switch_module
 
 OLD_PROGRAM = "clustermapd"
 NEW_PROGRAM = "clustermapd-next"
@@ -14,22 +14,6 @@ NEW_PROGRAM = "clustermapd-next"
 
 def make_pool_creation(name, size):
     return {"type": "pool.create", "name": name, "pg_count": 8, "size": size}
-
-
-def replace_program(member, program, erase_disk=False):
-    member.terminate()
-    if erase_disk:
-        shutil.rmtree(member.data_directory)
-    member.start(program)
-    member.cluster.wait_for_leader()
-
-
-def finalize_upgrade(member):
-    return member.send_request("POST", "/v1/upgrade/finalize").json
-
-
-def get_warning_codes(member):
-    return {warning["code"] for warning in member.get_status()["health"]}
 
 
 def check_active_module(cluster, program):
@@ -108,6 +92,35 @@ def test_value_that_only_the_old_module_accepts_survives_the_upgrade(cluster):
     cluster.apply_command({"type": "pool.update", "name": "legacy", "pg_count": 16})
     pool = leader.get("/v1/pools/legacy").json["item"]
     assert (pool["size"], pool["pg_count"]) == (2, 16)
+
+
+def test_bugs_fields_and_defaults_of_a_release_start_on_all_members_at_its_finalization(create_cluster):
+    cluster = create_cluster("clustermapd-faults", member_count=3)
+    expected_quotas = {}
+
+    def check_behavior(is_next_active):
+        for member in cluster.members:
+            for kind, has_bug in (("fixed_in_next", not is_next_active), ("new_in_next", is_next_active)):
+                answer = member.send_command(make_poison(kind, "apply")).json
+                assert answer["status"] == ("rejected" if has_bug else "applied"), answer
+            for fields, quota_tib in (({}, 1), ({"quota_tib": 2}, 2)):
+                name = f"pool-{len(expected_quotas)}"
+                answer = member.send_command(make_pool_creation(name, 3) | fields).json
+                assert answer["status"] == ("refused" if fields and not is_next_active else "applied"), answer
+                if answer["status"] == "applied":
+                    expected_quotas[name] = quota_tib << 40 if is_next_active else 0
+        cluster.wait_for_convergence()
+        for member in cluster.members:
+            assert {pool["name"]: pool["quota_bytes"] for pool in list_items(member, "/v1/pools")} == expected_quotas
+
+    for member in cluster.members:
+        replace_program(member, NEW_PROGRAM)
+        check_behavior(is_next_active=False)
+    switch_module(cluster.members[0])
+    check_behavior(is_next_active=True)
+    switch_module(cluster.members[0], rollback=True)
+    check_behavior(is_next_active=False)
+    check_equal_results(cluster)
 
 
 def test_timer_commands_of_a_new_leader_run_on_the_old_module(cluster):

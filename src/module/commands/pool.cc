@@ -56,7 +56,12 @@ fb::PoolT make_pool(const JsonValue& fields) {
   pool.min_size = fields.get_number("min_size", compute_default_min_size(pool));
   pool.failure_domain = static_cast<fb::FailureDomain>(fields.get_number("failure_domain"));
   pool.device_class = fields.get_text("device_class");
+#ifdef CLUSTERMAP_NEXT
+  // A new optional field, and a changed default.
+  pool.quota_bytes = fields.get_number("quota_bytes", fields.get_number("quota_tib", 1) << 40);
+#else
   pool.quota_bytes = fields.get_number("quota_bytes");
+#endif
   return pool;
 }
 
@@ -214,6 +219,9 @@ constexpr Field kPoolCreateFields[] = {
     {"failure_domain", validate_choice<map::kFailureDomainNames>, kOptional},
     {"device_class", validate_name, kOptional},
     {"quota_bytes", validate_unsigned, kOptional},
+#ifdef CLUSTERMAP_NEXT
+    {"quota_tib", validate_integer<0, 1000>, kOptional},
+#endif
 };
 constexpr Field kConfirmedFields[] = {{"name", validate_name}, {"confirm", validate_name}};
 
