@@ -2,6 +2,7 @@
 
 #include "agent/agent.h"
 #include "logging.h"
+#include "node.h"
 #include "supervisor.h"
 
 namespace clustermap::server {
@@ -17,6 +18,7 @@ void add_agent_command(CLI::App& app) {
                       "By default $CLUSTERMAP_AGENT_SOCKET, or else /run/clustermap/CLUSTER_ID.sock");
   command->callback([options] {
     configure_logging("agent", 0);
+    load_quarantine(options->state_directory / "quarantine");
     agent::run_agent(*options, notify_service_manager);
   });
 }

@@ -15,6 +15,7 @@
 #include "initial_records.h"
 #include "logging.h"
 #include "net/connection.h"
+#include "protocol/quarantine.h"
 #include "relay/relay.h"
 #include "replica/replica.h"
 #include "sandbox/embedded_module.h"
@@ -117,7 +118,14 @@ void run_node(const NodeConfig& config) {
   std::filesystem::remove(config.replica_socket);
 }
 
+void load_quarantine(const std::filesystem::path& file) {
+  for (const QuarantinedInput& input : enable_quarantine(file)) {
+    spdlog::error("record_quarantined message={}", describe_input(input));
+  }
+}
+
 int run_role(const NodeConfig& config, const std::string& role) {
+  load_quarantine(config.quarantine_file);
   if (role == "replica") return replica::run_replica(config, get_embedded_module_hash(), make_bootstrap_writes(config));
   if (role == "gateway") return gateway::run_gateway(config, sandbox::get_embedded_module().wasm);
   if (role == "controller") return controller::run_controller(config);

@@ -14,6 +14,7 @@
 #include "clustermap/private_key.h"
 #include "map/keys.h"
 #include "os/system_call.h"
+#include "protocol/quarantine.h"
 #include "records/shared_store.h"
 
 namespace clustermap::agent {
@@ -87,7 +88,13 @@ class Agent final : Environment, client::SessionListener {
   void start_generation() override { store_.revoke_generation(); }
 
   bool publish_epoch(const feed::VerifiedEpochPtr& epoch) override {
-    map_ = client::advance_map(map_, epoch);
+    const auto advance = [&] { map_ = client::advance_map(map_, epoch); };
+    if (!epoch->delta) {
+      advance();
+    } else if (!try_process_writes(NativeStep::kIndex, epoch->delta->writes(), advance)) {
+      // Builds the indexes from all records, as for a snapshot.
+      map_ = client::advance_map({}, epoch);
+    }
     return store_.publish_epoch(map_.get_state().contents);
   }
 

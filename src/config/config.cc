@@ -139,6 +139,7 @@ NodeConfig load_node_config(const std::filesystem::path& file) {
   config.module_directory = config.data_directory / "modules";
   config.run_directory = config.file.parent_path() / "run";
   config.replica_socket = config.run_directory / "replica.sock";
+  config.quarantine_file = config.run_directory / "quarantine";
   config.restart_counts_file = config.run_directory / "restart_counts.json";
   config.replica = source.get_role_settings("replica");
   config.gateway = source.get_role_settings("gateway");

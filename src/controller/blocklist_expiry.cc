@@ -4,6 +4,7 @@
 
 #include "map/keys.h"
 #include "map/record_codec.h"
+#include "protocol/quarantine.h"
 
 namespace clustermap::controller {
 namespace {
@@ -39,7 +40,10 @@ CommandBodies BlocklistExpiry::list_expiries(const RecordReader& records, int64_
                          return next_key_.empty();
                        });
   CommandBodies bodies;
-  for (const std::string& key : expired_keys_) bodies.push_back(format_expiry(*find_entry(key)));
+  for (const std::string& key : expired_keys_) {
+    try_process_record(NativeStep::kTimer, key, records.find_record(key).value_or(""),
+                       [&] { bodies.push_back(format_expiry(*find_entry(key))); });
+  }
   return bodies;
 }
 

@@ -7,6 +7,7 @@
 
 #include "controller/batch_schedule.h"
 #include "controller/blocklist_expiry.h"
+#include "controller/guarded_records.h"
 #include "controller/liveness_tracker.h"
 #include "controller/source_tracker.h"
 #include "replica_client/replica_client.h"
@@ -55,7 +56,8 @@ class Controller {
   Controller(net::EventLoop& loop, const NodeConfig& config)
       : replica_(loop, config, pb::ROLE_CONTROLLER, to_mask(Section::kTopology) | to_mask(Section::kAccess),
                  {.on_routed_message = [this](const pb::RoutedMessage& message) { add_notices(message); }}),
-        tracker_(replica_.get_state().records, read_settings(config)),
+        records_(replica_.get_state().records),
+        tracker_(records_, read_settings(config)),
         tick_timer_(loop) {
     tick_timer_.start_periodic(kTickInterval, [this] { handle_tick(); });
   }
@@ -74,7 +76,7 @@ class Controller {
     if (!batch.ParseFromString(message.payload())) return;
     for (const auto& entry : batch.entries()) {
       tracker_.add_notice(entry, get_service_time());
-      sources_.add_notice(replica_.get_state().records, entry);
+      sources_.add_notice(records_, entry);
     }
   }
 
@@ -100,8 +102,7 @@ class Controller {
     submit_due_commands(boots_, tracker_.list_boots(now));
     if (!is_scan_due) return;
     submit_due_commands(mark_outs_, tracker_.list_mark_outs(now));
-    submit_due_commands(expiries_, blocklist_expiry_.list_expiries(replica_.get_state().records,
-                                                                   replica_.get_status().expiry_time_ms()));
+    submit_due_commands(expiries_, blocklist_expiry_.list_expiries(records_, replica_.get_status().expiry_time_ms()));
     send_warnings(now);
   }
 
@@ -151,6 +152,7 @@ class Controller {
   }
 
   ReplicaClient replica_;
+  GuardedRecords records_;
   LivenessTracker tracker_;
   SourceTracker sources_;
   BlocklistExpiry blocklist_expiry_;

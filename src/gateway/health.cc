@@ -5,6 +5,7 @@
 
 #include "gateway/responses.h"
 #include "protocol/map_budget.h"
+#include "protocol/quarantine.h"
 
 namespace clustermap::gateway {
 namespace {
@@ -140,6 +141,11 @@ std::vector<Warning> HealthMonitor::get_warnings(const std::vector<Warning>& mod
   check_recent_fault(*latest_fault, warnings);
   const RecordSet& records = replica_.get_state().records;
   check_budget(records, warnings);
+  for (const QuarantinedInput& input : list_quarantined_inputs(quarantine_file_, records)) {
+    warnings.push_back(make_warning("record_quarantined", describe_input(input),
+                                    "delete or replace the record, by a command or with `clustermapd repair`, and "
+                                    "report the bug"));
+  }
   if (records.find_record(kMigrationKey)) {
     warnings.push_back(
         make_warning("migrating", "commands and queries wait until a finalization has migrated the records",

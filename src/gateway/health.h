@@ -15,8 +15,14 @@ Warning make_no_quorum_warning();
 class HealthMonitor {
  public:
   HealthMonitor(net::EventLoop& loop, ReplicaClient& replica, WorkerPool& workers, const FaultTracker& faults,
-                const RelayQueries& relays, net::TlsContext& tls)
-      : replica_(replica), workers_(workers), faults_(faults), relays_(relays), tls_(tls), wait_timer_(loop) {}
+                const RelayQueries& relays, net::TlsContext& tls, std::filesystem::path quarantine_file)
+      : replica_(replica),
+        workers_(workers),
+        faults_(faults),
+        relays_(relays),
+        tls_(tls),
+        quarantine_file_(std::move(quarantine_file)),
+        wait_timer_(loop) {}
 
   // Updates the cached warnings of the module and the latest committed fault. Calls `on_done` when that is complete,
   // or after 250 ms.
@@ -41,6 +47,7 @@ class HealthMonitor {
   const FaultTracker& faults_;
   const RelayQueries& relays_;
   net::TlsContext& tls_;
+  std::filesystem::path quarantine_file_;
   std::vector<net::Callback> waiters_;
   net::Timer wait_timer_;
   std::vector<Warning> module_warnings_;

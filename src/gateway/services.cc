@@ -65,7 +65,7 @@ Services::Services(net::EventLoop& event_loop, const NodeConfig& node_config, st
       capacity_timer(loop),
       faults(loop, replica),
       relays(loop, replica),
-      health(loop, replica, workers, faults, relays, tls),
+      health(loop, replica, workers, faults, relays, tls, config.quarantine_file),
       epoch_waiters(loop),
       instances(config.file.parent_path() / "instances.table"),
       background(loop),

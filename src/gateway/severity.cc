@@ -13,6 +13,7 @@ constexpr std::string_view kCriticalCodes[] = {
     "history_diverged",     // This member's log differs from the committed one.
     "module_failing",       // The module may refuse every command.
     "no_quorum",            // Writes fail and reads are stale.
+    "record_quarantined",   // Snapshots may be unavailable.
     "result_diverged",      // This member computes other results than the committed ones.
     "storage_failed",       // This member cannot vote.
     "subscriber_diverged",  // A subscriber holds an epoch of another history.

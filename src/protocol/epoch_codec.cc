@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "protocol/compression.h"
+#include "protocol/quarantine.h"
 
 namespace clustermap {
 namespace {
@@ -102,7 +103,15 @@ pb::SnapshotChunk SnapshotEncoder::encode_next_chunk() {
   chunk.set_chunk_index(chunk_index_++);
   chunk.set_is_last(is_done_);
   add_omitted_digests(state_.digests, sections_, *chunk.mutable_omitted_digests());
-  chunk.set_compressed_records(compress_bytes(write_set.SerializeAsString()));
+  const auto encode = [&] { chunk.set_compressed_records(compress_bytes(write_set.SerializeAsString())); };
+  const auto encode_alone = [](const Writes& writes) {
+    pb::WriteSet part;
+    *part.mutable_writes() = writes;
+    compress_bytes(part.SerializeAsString());
+  };
+  if (!try_process_writes(NativeStep::kSnapshot, write_set.writes(), encode, encode_alone)) {
+    throw QuarantineError(NativeStep::kSnapshot);
+  }
   return chunk;
 }
 

@@ -33,6 +33,7 @@ class SnapshotEncoder {
   SnapshotEncoder(EpochState state, SectionMask sections) : state_(std::move(state)), sections_(sections) {}
 
   bool is_done() const { return is_done_; }
+  // Throws QuarantineError, after which this encoder is unusable.
   pb::SnapshotChunk encode_next_chunk();
 
  private:

@@ -24,9 +24,10 @@ void Publisher::publish_synced_states(uint64_t synced_sequence) {
   for (; !pending_.empty() && pending_.front().sequence <= synced_sequence; pending_.pop_front()) {
     PendingState& pending = pending_.front();
     CHECK_INVARIANT(pending.state.epoch >= state_.epoch);
+    const bool is_new_epoch = pending.state.epoch != state_.epoch;
     state_ = std::move(pending.state);
     seal_count_ = pending.seal_count;
-    if (pending.update) {
+    if (pending.update && (pending.update->has_delta() || !is_new_epoch)) {
       context_.host.publish_update(std::move(*pending.update));
     } else {
       context_.host.publish_snapshot();

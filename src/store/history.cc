@@ -309,6 +309,11 @@ pb::EncodedEpochsEvent::Epochs History::read_epochs(EpochNumber first_epoch, uin
   size_t read_bytes = 0;
   for (uint64_t row_number = first_row; row_number < end_row && read_bytes < kMaxReplyBytes; ++row_number) {
     auto stored = read_message<pb::StoredEpoch>(Series::kEpochs, row_number);
+    // A quarantined epoch has no delta, so a reader treats it as trimmed.
+    if (stored.delta().empty()) {
+      if (row_number == first_row) reply.set_oldest_epoch(first_epoch + 1);
+      break;
+    }
     read_bytes += stored.delta().size();
     reply.add_deltas(encode_sections(stored, sections));
   }

@@ -3,6 +3,8 @@
 #include <absl/container/btree_map.h>
 #include <fmt/format.h>
 
+#include "protocol/quarantine.h"
+
 namespace clustermap::store {
 namespace {
 
@@ -71,10 +73,12 @@ pb::StateUpdate StateStore::seal_writes() {
     set_epoch_fields(state_);
     set_epoch_fields(delta);
     pb::StoredEpoch stored;
-    stored.set_delta(delta.SerializeAsString());
+    auto encoded = try_encode_delta(NativeStep::kEpoch, delta,
+                                    [](const pb::EpochDelta& message) { return message.SerializeAsString(); });
+    if (encoded) stored.set_delta(*std::move(encoded));
     for (const Digest& digest : sealed_.digests) stored.add_digests(digest.data(), digest.size());
     history_.append_epoch(stored);
-    *update.mutable_delta() = std::move(delta);
+    if (!stored.delta().empty()) *update.mutable_delta() = std::move(delta);
   }
   state_.set_system_digest(std::string(to_view(sealed_.records.get_section_digest(Section::kSystem))));
   state_.set_seal_count(state_.seal_count() + 1);

@@ -35,7 +35,7 @@ class StateStore {
   }
 
   void install_writes(const pb::WriteSet& write_set);
-  // Makes a new epoch unless only the system section has changed.
+  // Makes a new epoch unless only the system section has changed. A quarantined epoch has no delta.
   pb::StateUpdate seal_writes();
   // Seals the writes into `epoch`, and trims all earlier epochs because no delta leads from them to it.
   void seal_writes_after_gap(EpochNumber epoch);

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "protocol/quarantine.h"
+
 namespace clustermap::store {
 namespace {
 
@@ -30,7 +32,7 @@ bool add_history_rows(const pb::TransferRequest& request, const History& history
 }  // namespace
 
 Result<pb::TransferChunk> TransferSender::make_chunk(const pb::TransferRequest& request, const StateStore& store,
-                                                     const CheckpointFactory& make_checkpoint) {
+                                                     const CheckpointFactory& make_checkpoint) try {
   if (request.next_rows_size() != kAllSeries.size()) {
     return Error{ErrorCode::kInvalidArgument,
                  fmt::format("next_rows has {} elements, expected {}", request.next_rows_size(), kAllSeries.size())};
@@ -61,6 +63,9 @@ Result<pb::TransferChunk> TransferSender::make_chunk(const pb::TransferRequest& 
   }
   if (encoder_->is_done()) encoder_.reset();
   return chunk;
+} catch (const QuarantineError& error) {
+  encoder_.reset();
+  return Error{ErrorCode::kUnavailable, error.what()};
 }
 
 TransferReceiver::TransferReceiver(const pb::ReplicatedState& own_state, uint64_t first_request_number) {

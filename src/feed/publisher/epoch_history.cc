@@ -1,6 +1,7 @@
 #include "feed/publisher/epoch_history.h"
 
 #include "protocol/epoch_codec.h"
+#include "protocol/quarantine.h"
 
 namespace clustermap::feed {
 namespace {
@@ -28,8 +29,10 @@ void EpochHistory::reset_to_epoch(EpochNumber epoch, const std::string& hash) {
 
 bool EpochHistory::append_delta(const pb::EpochDelta& delta, const std::optional<SectionDigests>& digests) {
   if (delta.epoch() != newest_epoch_ + 1 || delta.parent_hash() != newest_hash_) return false;
+  std::optional<Frame> frame = try_encode_delta(NativeStep::kDelta, delta, encode_delta);
+  if (!frame) return false;
   Entry entry{.parent_hash = delta.parent_hash(), .digests = digests};
-  entry.frames[kPublishedSections] = encode_delta(delta);
+  entry.frames[kPublishedSections] = *std::move(frame);
   append_entry(std::move(entry));
   newest_hash_ = delta.hash();
   return true;

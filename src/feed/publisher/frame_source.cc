@@ -169,7 +169,8 @@ void FrameSource::start_history_loading() {
 }
 
 bool FrameSource::can_start_snapshot_transfer() const {
-  return !awaiting_snapshot_.empty() && !is_history_loading_ && snapshot_transfers_.size() < kMaxSnapshotTransfers;
+  return !awaiting_snapshot_.empty() && !is_history_loading_ && snapshot_transfers_.size() < kMaxSnapshotTransfers &&
+         snapshots_.can_poll_snapshot(context_.host.get_time());
 }
 
 Downstream* FrameSource::start_snapshot_transfer(TimePoint now) {

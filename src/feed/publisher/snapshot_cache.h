@@ -26,6 +26,8 @@ class SnapshotCache {
   // Returns a complete snapshot from which `history` continues. If there is none, encodes one more chunk and returns
   // nullptr, so the caller can interleave other work. `state` is the newest epoch of `history`.
   std::shared_ptr<const Snapshot> poll_snapshot(const EpochState& state, SectionMask sections, TimePoint now);
+  // False for a while after a quarantined record has ended an encoding.
+  bool can_poll_snapshot(TimePoint now) const { return now >= retry_time_; }
   // Required after `state` has skipped epochs.
   void clear_snapshots() { entries_ = {}; }
 
@@ -41,6 +43,7 @@ class SnapshotCache {
   const EpochHistory& history_;
   Counters& counters_;
   std::array<Entry, kPublishedSections + 1> entries_;
+  TimePoint retry_time_{};
 };
 
 }  // namespace clustermap::feed

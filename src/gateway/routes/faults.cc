@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "gateway/routes/routes.h"
+#include "protocol/quarantine.h"
 #include "sandbox/fault_bundle.h"
 
 namespace clustermap::gateway {
@@ -112,9 +113,13 @@ void handle_get_fault_bundle(Services& services, const ExchangePtr& exchange) {
   render_fault(services, exchange,
                [records = services.replica.get_state().records, directory = services.config.module_directory](
                    const std::string&, const pb::CommandResult& result) {
-                 auto bundle = sandbox::export_fault_bundle(result, records, directory);
-                 if (!bundle) return make_error_response({}, bundle.error());
-                 return Response{200, *std::move(bundle), "application/octet-stream"};
+                 try {
+                   auto bundle = sandbox::export_fault_bundle(result, records, directory);
+                   if (!bundle) return make_error_response({}, bundle.error());
+                   return Response{200, *std::move(bundle), "application/octet-stream"};
+                 } catch (const QuarantineError& error) {
+                   return make_error_response({}, {ErrorCode::kUnavailable, error.what()});
+                 }
                });
 }
 

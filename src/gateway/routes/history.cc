@@ -4,6 +4,7 @@
 #include "base/encoding.h"
 #include "gateway/routes/routes.h"
 #include "map/record_json.h"
+#include "protocol/quarantine.h"
 
 namespace clustermap::gateway {
 namespace {
@@ -17,8 +18,11 @@ std::string describe_epoch(const pb::EpochDelta& delta, const RecordSet& records
     map::JsonWriter writer;
     writer.begin_array();
     for (const pb::Write& write : delta.writes()) {
+      const auto format = [&] { map::write_change(writer, records, write.key(), get_written_value(write)); };
+      if (try_process_record(NativeStep::kResponse, write.key(), write.value(), format)) continue;
+      // An empty value is formatted as undecodable.
       map::write_change(writer, records, write.key(),
-                        write.has_value() ? std::optional<std::string_view>(write.value()) : std::nullopt);
+                        write.has_value() ? std::optional<std::string_view>("") : std::nullopt);
     }
     writer.end_array();
     text.append(R"(,"changes":)").append(writer.get_text());

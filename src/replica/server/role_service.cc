@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "protocol/framing.h"
+#include "protocol/quarantine.h"
 #include "replica/key_denial.h"
 
 namespace clustermap::replica {
@@ -266,7 +267,13 @@ void RoleService::send_feed_events() {
     Session& session = position->second;
     if (!session.feed) continue;
     const bool was_blocked = !session.feed->is_writable();
-    if (!session.feed->send_events()) continue;
+    try {
+      if (!session.feed->send_events()) continue;
+    } catch (const QuarantineError& error) {
+      spdlog::warn("role_disconnected role={} error={}", pb::Role_Name(session.role), error.what());
+      sessions_.erase(position);
+      continue;
+    }
     if (!retry_delay || !was_blocked) retry_delay = was_blocked ? kBlockedFeedInterval : kCatchUpStepInterval;
     if (session.feed->get_backlog_bytes() > kMaxBacklogBytes) {
       spdlog::warn("role_disconnected role={} backlog_bytes={}", pb::Role_Name(session.role),

@@ -1,0 +1,39 @@
+// Only the test builds link this file. A record whose key or value contains "inject.STEP.KIND" triggers a bug.
+#include <cstdlib>
+#include <stdexcept>
+
+#include "protocol/quarantine.h"
+
+namespace clustermap {
+namespace {
+
+// NOLINTNEXTLINE(misc-no-recursion): this is the injected bug.
+[[gnu::noinline]] size_t recurse_without_limit(const volatile char* caller_buffer) {
+  volatile char buffer[256] = {caller_buffer[0]};
+  return buffer[0] == 0 ? recurse_without_limit(buffer) + buffer[1] : 0;
+}
+
+void run_requested_bug(NativeStep step, std::string_view key, std::string_view value) {
+  const auto contains_text = [&](std::string_view text) {
+    return key.find(text) != std::string_view::npos || value.find(text) != std::string_view::npos;
+  };
+  if (!contains_text("inject.")) return;
+  const auto is_requested = [&](const char* kind) {
+    return contains_text("inject." + std::string(get_name(step)) + "." + kind);
+  };
+  volatile char zero = 0;
+  char* volatile null_pointer = nullptr;
+  if (is_requested("throw")) throw std::out_of_range("injected exception");
+  if (is_requested("abort")) std::abort();
+  // NOLINTNEXTLINE(clang-analyzer-core.NullDereference): this is the injected bug.
+  if (is_requested("null_dereference")) *null_pointer = 1;
+  if (is_requested("deep_recursion")) zero = static_cast<char>(recurse_without_limit(&zero));
+  if (!is_requested("infinite_loop")) return;
+  while (zero == 0) {
+  }
+}
+
+[[gnu::constructor]] void install_hook() { inject_native_bug = run_requested_bug; }
+
+}  // namespace
+}  // namespace clustermap

@@ -1,0 +1,29 @@
+# Native code that fails on a committed record
+
+The sandbox contains the module. But replicas, relays, agents, gateways and controllers also handle committed records, in
+native code, and all members run the same code on the same bytes. With a bug injected into the encoding of an epoch, every
+replica replays the chosen entry at each start and exits again, so no quorum lasts long enough to commit a repair.
+
+| Option | Result |
+| --- | --- |
+| Run the encoders in the worker before commit | Doubles the encoding on the commit path, and misses records that exist before an upgrade. Not built |
+| Catch the signal and continue with `siglongjmp` | No restart, but a replica would vote after a stray write. Not built |
+| Leave the record out of the delta or the snapshot | The hash no longer matches, or members disagree about an epoch |
+| Record the input in the signal handler, exit, and skip the step after the second failure | Chosen |
+
+The delta and the snapshot are each other's fallback, so a skipped step never changes an answer: it costs a snapshot, or a
+wait. Roles on a member map the replica's records and need neither, which is why health and `repair` keep working.
+
+- The first design set a "current record" in each encoder's loop. That attributes nothing, because protobuf and zstd work on
+  the whole message after the loop. The step is now guarded as a whole, which costs two thread-local stores, and only a process
+  that follows a failure encodes each record alone. So a record among others costs three exits: one for the set, two to name it.
+- One failure is not enough. A bit flip in the snapshot step would otherwise stop that member's snapshots until the record changes.
+- A missing delta is an empty history row. Discarding the earlier rows, as a restore does, would have lost all past epochs on
+  all members. Omitting the row would have shifted row numbers, which transfers rely on.
+- 1,000 such records in the controller's scan would cost 2,000 restarts at up to 2 s each. Suspending the kind of record after 7
+  failures bounds it to 7 in the first minute.
+- An endless loop is found by a timer of the thread's CPU time, so a paused or starved process blames nothing.
+
+On a busy machine, with three members, a test that commits such a record, waits for the warning on each member, restarts all
+and removes the record took 9 to 10 s for a crash, and 48 s for an endless loop at a limit of 3 s, which is now 2 s. The key
+carries the trigger there, so the deletion fails twice more.

@@ -1,0 +1,198 @@
+"""A committed record that makes native code fail is quarantined, and an operator can remove it."""
+
+import shutil
+import subprocess
+
+import pytest
+
+from clustermap.subscriber import Subscriber
+from harness import BINARY_DIRECTORY, wait_until
+from harness.agents import Host
+from harness.load import list_items
+from harness.stability import expect_stable_cluster, restart_cluster
+from harness.subscribers import create_daemon, grant_client
+from harness.upgrades import boot_and_fail_daemon, get_warning_codes
+
+KINDS = ("throw", "abort", "null_dereference", "deep_recursion", "infinite_loop")
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    return create_cluster("clustermapd-faults", member_count=3)
+
+
+def make_fence(instance_id, command_type="blocklist.add", **fields):
+    return {"type": command_type, "client": "vm", "instance_id": instance_id} | fields
+
+
+def make_batch(instance_ids, command_type="blocklist.add"):
+    return {"type": "batch", "commands": [make_fence(instance_id, command_type) for instance_id in instance_ids]}
+
+
+def add_poison(cluster, instance_id):
+    """The record is one of three in its epoch."""
+    return cluster.apply_command(make_batch(["a", instance_id, "z"]))["epoch"]
+
+
+def wait_for_quarantine(members, step, text):
+    def names_record(member):
+        warnings = member.get_status().get("health", [])
+        messages = [warning["message"] for warning in warnings if warning["code"] == "record_quarantined"]
+        return any(f"'{step}'" in message and "the record" in message and text in message for message in messages)
+
+    for member in members:
+        wait_until(lambda: names_record(member), f"member {member.id} to name {text}")
+
+
+def has_quarantine(member):
+    return "record_quarantined" in get_warning_codes(member)
+
+
+def remove_poison(cluster, command):
+    epoch = cluster.apply_command(command)["epoch"]
+    for member in cluster.members:
+        wait_until(lambda: not has_quarantine(member), "the end of the warning")
+    return epoch
+
+
+def check_subscriber(cluster, subscriber):
+    epoch, epoch_hash = cluster.wait_for_convergence()
+    subscriber.wait_for_epoch(epoch)
+    assert (subscriber.state.epoch, subscriber.state.hash.hex()) == (epoch, epoch_hash)
+
+
+def get_restart_count(member, role):
+    return wait_until(lambda: member.get_status().get("restart_counts"), "the gateway")[role]
+
+
+@pytest.mark.parametrize(("step", "kind"), [*(("epoch", kind) for kind in KINDS), ("delta", "null_dereference")])
+def test_epoch_that_cannot_be_encoded_reaches_subscribers_as_a_snapshot(cluster, step, kind):
+    poison = f"inject.{step}.{kind}"
+    with Subscriber(cluster.client_config_file, grant_client(cluster, "vm")) as subscriber:
+        check_subscriber(cluster, subscriber)
+        epoch = add_poison(cluster, poison)
+        wait_for_quarantine(cluster.members, step, poison)
+        cluster.wait_for_leader()
+        restart_cluster(cluster)
+        with expect_stable_cluster(cluster):
+            subscriber.wait_for_epoch(cluster.apply_command(make_fence("later"))["epoch"])
+            for member in cluster.members:
+                wait_until(lambda: len(list_items(member, "/v1/blocklist")) == 4, "all fences")
+                statuses = [member.get(f"/v1/epochs/{epoch + offset}").status for offset in (-1, 0, 1)]
+                assert statuses == [200, 410 if step == "epoch" else 200, 200]
+        # The deletion has the same key, so it triggers the injected bug too.
+        subscriber.wait_for_epoch(remove_poison(cluster, make_fence(poison, "blocklist.remove")))
+        check_subscriber(cluster, subscriber)
+
+
+def test_snapshots_pause_until_the_record_is_removed_and_deltas_continue(cluster, tmp_path):
+    poison = "inject.snapshot.null_dereference"
+    credentials = grant_client(cluster, "vm")
+    relay = cluster.create_relay("edge")
+    member = cluster.members[0]
+    backup = [BINARY_DIRECTORY / "clustermapd", "backup", "save", "--config", member.config_file, tmp_path / "backup"]
+
+    def subscribe_at(port):
+        return Subscriber(cluster.client_config_file, credentials, addresses=[("127.0.0.1", port)])
+
+    with Subscriber(cluster.client_config_file, credentials) as subscriber:
+        check_subscriber(cluster, subscriber)
+        add_poison(cluster, poison)
+        # A restart empties the relays' snapshot caches.
+        restart_cluster(cluster)
+        relay.start()
+        with subscribe_at(relay.port) as waiting:
+            for other in cluster.members:
+                with subscribe_at(other.subscriber_port) as new:
+                    wait_until(lambda: new.receive_update(0.1) or has_quarantine(other), "the failure of a snapshot")
+                    assert new.state.epoch == 0
+            wait_for_quarantine(cluster.members, "snapshot", poison)
+            wait_until(lambda: b"quarantined" in subprocess.run(backup, capture_output=True).stderr, "the refusal")
+
+            cluster.wait_for_leader()
+            subscriber.wait_for_epoch(cluster.apply_command(make_fence("later"))["epoch"])
+            restart_cluster(cluster)
+            with expect_stable_cluster(cluster):
+                assert waiting.receive_update(1) is None
+                key = next(key for key in subscriber.state.records if poison.encode() in key)
+                cluster.run_program("repair", "--config", member.config_file, "--delete", key.decode())
+                remove_poison(cluster, make_fence("last"))
+                check_subscriber(cluster, waiting)
+                subprocess.run(backup, check=True)
+
+
+def test_member_with_an_empty_disk_recovers_once_the_record_is_removed(cluster):
+    poison = "inject.snapshot.abort"
+    add_poison(cluster, poison)
+    erased = cluster.members[0]
+    erased.kill()
+    shutil.rmtree(erased.data_directory)
+    erased.start()
+    cluster.apply_command(make_fence(poison, "blocklist.remove"))
+    cluster.wait_for_leader()
+    cluster.wait_for_convergence()
+
+
+def test_response_shows_a_record_that_cannot_be_formatted_as_undecodable(cluster):
+    poison = "inject.response.abort"
+    epoch = add_poison(cluster, poison)
+    with_changes = f"/v1/epochs/{epoch}?consistency=linearizable"
+    ballot = cluster.wait_for_leader().get_status()["ballot"]
+    for member in cluster.members:
+        changes = wait_until(lambda: member.get(with_changes).json.get("changes"), "the changes of the epoch")
+        assert [change["item"].get("undecodable", False) for change in changes] == [False, True, False]
+        assert (get_restart_count(member, "gateway"), member.get_status()["ballot"]) == (2, ballot)
+    wait_for_quarantine(cluster.members, "response", poison)
+    remove_poison(cluster, make_fence(poison, "blocklist.remove"))
+
+
+def test_controller_skips_the_record_and_serves_the_others(cluster):
+    create_daemon(cluster, 9, host="inject.timer.null_dereference")
+    wait_for_quarantine(cluster.members, "timer", "t/daemon/")
+    leader = cluster.wait_for_leader()
+    cluster.apply_command(make_fence("inject.timer.throw", ttl_seconds=1))
+    wait_for_quarantine([leader], "timer", "inject.timer.throw")
+    cluster.apply_command(make_fence("other", ttl_seconds=1))
+    wait_until(lambda: len(list_items(leader, "/v1/blocklist")) == 1, "the expiry of the other fence")
+    boot_and_fail_daemon(cluster, leader.subscriber_port, 0)
+    assert get_restart_count(leader, "controller") == 4
+    cluster.apply_command(make_fence("inject.timer.throw", "blocklist.remove"))
+    remove_poison(cluster, {"type": "daemon.remove", "id": 9})
+
+
+def test_a_thousand_such_records_cost_a_bounded_number_of_restarts(cluster):
+    leader = cluster.wait_for_leader()
+    cluster.apply_command(make_batch(f"inject.timer.throw.{index}" for index in range(1000)))
+    wait_until(lambda: get_restart_count(leader, "controller") == 7, "the suspension of the blocklist scan")
+    boot_and_fail_daemon(cluster, leader.subscriber_port, 0)
+    assert get_restart_count(leader, "controller") == 7
+
+
+def test_agent_rebuilds_its_indexes_when_their_update_fails(cluster):
+    with Host(cluster, "host0") as host:
+        agent = host.agent
+        agent.stop()
+        agent.start("clustermapd-faults")
+        reader = host.attach_client("vm")
+        agent.stop()
+        epoch = cluster.apply_command(make_fence("inject.index.null_dereference"))["epoch"]
+        for _ in range(2):
+            assert subprocess.run(agent.make_command("clustermapd-faults"), timeout=60).returncode < 0
+        agent.start("clustermapd-faults")
+        reader.wait_until_attached().wait_for_epoch(epoch)
+        reader.wait_for_epoch(cluster.apply_command(make_fence("later"))["epoch"])
+        assert "'index'" in agent.log_file.read_text() and agent.process.poll() is None
+
+
+def test_production_build_has_no_injection_and_another_executable_starts_without_quarantine(cluster):
+    poison = "inject.epoch.abort"
+    add_poison(cluster, poison)
+    wait_for_quarantine(cluster.members, "epoch", poison)
+    cluster.kill_nodes()
+    for member in cluster.members:
+        member.start("clustermapd")
+    with expect_stable_cluster(cluster):
+        epoch = cluster.apply_command(make_fence(poison, ttl_seconds=60))["epoch"]
+        cluster.wait_for_convergence()
+        assert [member.get(f"/v1/epochs/{epoch}").status for member in cluster.members] == [200] * 3
+    assert b"injected exception" not in (BINARY_DIRECTORY / "clustermapd").read_bytes()
