@@ -62,11 +62,10 @@ def check_relay(cluster, port, credentials, required_epoch):
     return heartbeat
 
 
-def route_through_link(cluster, nodes, member, stack):
-    """Makes `nodes` connect to `member` through a new link from their next start."""
+def route_through_link(cluster, relay, member, stack):
+    """Makes `relay` first connect to `member` through a new link."""
     link = stack.enter_context(contextlib.closing(SlowLink(cluster.ports.allocate_ports(3), member.port)))
-    for node in nodes:
-        node.config_file.write_text(node.config_file.read_text().replace(member.address, f"127.0.0.1:{link.port}"))
+    relay.config_file.write_text(relay.config_file.read_text().replace(member.address, f"127.0.0.1:{link.port}"))
     return link
 
 
@@ -74,7 +73,7 @@ def start_relay_behind_links(cluster, stack):
     """Returns the fresh relay, its links, and check_relay() for it."""
     credentials = grant_client(cluster, "vm")
     relay = cluster.create_relay("edge")
-    links = [route_through_link(cluster, [relay], member, stack) for member in cluster.members]
+    links = [route_through_link(cluster, relay, member, stack) for member in cluster.members]
     relay.start()
     wait_until(lambda: not check_relay(cluster, relay.port, credentials, 0).stale, "a fresh relay")
     return relay, links, partial(check_relay, cluster, relay.port, credentials)
@@ -94,13 +93,15 @@ def small_cluster(create_cluster):
 def test_follower_behind_a_slow_link_is_stale(small_cluster, stack):
     cluster = small_cluster
     credentials = grant_client(cluster, "vm")
-    *others, follower = cluster.members
-    cluster.kill_nodes()
-    links = [route_through_link(cluster, others, follower, stack)]
-    links += [route_through_link(cluster, [follower], member, stack) for member in others]
-    for member in others:
-        member.start()
+    follower = cluster.members[-1]
+    follower.kill()
     log = EpochLog(cluster.wait_for_leader())
+    # The link takes over the follower's address, so that no peer can bypass it.
+    port = cluster.ports.allocate_ports(3)
+    link = stack.enter_context(contextlib.closing(SlowLink(follower.port, port)))
+    config = re.sub(r"(?m)^listen = .*", f'listen = "127.0.0.1:{port}"', follower.config_file.read_text())
+    follower.config_file.write_text(config)
+    follower.https_port, follower.subscriber_port = port + 1, port + 2
     cluster.start()
 
     def check_readiness(required_epoch):
@@ -108,12 +109,10 @@ def test_follower_behind_a_slow_link_is_stale(small_cluster, stack):
         epoch = int(re.search(rb"^clustermap_epoch (\d+)", follower.get("/metrics").body, re.MULTILINE)[1])
         assert not is_ready or epoch >= required_epoch
 
-    for link in links:
-        link.bytes_per_second = 30_000
+    link.bytes_per_second = 30_000
     log.check_under_load(check_readiness, partial(check_relay, cluster, follower.subscriber_port, credentials))
     assert follower.get("/readyz").status == 503
-    for link in links:
-        link.bytes_per_second = None
+    link.bytes_per_second = None
     wait_until(lambda: follower.get("/readyz").status == 200, "the follower's readiness")
 
 

@@ -5,6 +5,7 @@ import contextlib
 import pytest
 
 from harness import wait_until
+from harness.signed_hello import SignedConnection
 from harness.subscribers import create_daemon, expect_event, grant_client, send_hello
 
 
@@ -106,4 +107,17 @@ def test_relays_that_list_each_other_form_no_cycle(cluster, connect):
     for connection in connections:
         receive_epoch(connection, epoch)
     wait_until(lambda: cluster.sum_metric("relay_processes") == 5, "the metrics of each relay, once")
-    wait_until(lambda: any("would form a cycle" in relay.log_file.read_text() for relay in relays), "a refusal")
+
+    def send_relay_hello(relay, name):
+        connection = SignedConnection(cluster, relay.port, None, cluster.directory / f"relay-{name}/identity.pem")
+        connection.send_request(signed_hello=connection.sign_hello(bytes(32), relay_name=name))
+        return contextlib.closing(connection)
+
+    cluster.create_relay("third")
+    for relay in relays:
+        with send_relay_hello(relay, "third") as connection:
+            names = connection.wait_for_event("feed_path").relay_names
+        assert f"relay-{names[-1]}" == relay.directory.name
+        for name in names:
+            with send_relay_hello(relay, name) as connection:
+                assert "would form a cycle" in expect_event(connection, "disconnect").message
