@@ -201,14 +201,16 @@ void Node::update_leader() {
 void Node::handle_core_effects() {
   paxos::Effects effects = core_->take_effects();
   update_leader();
+  if (effects.write) write_log(*effects.write);
+  drop_truncated_commands();
+  for (const paxos::EntryPointer& entry : effects.chosen_entries) apply_chosen_entry(*entry);
+  // Connections are written in the order of their first message, so the members that wait for a reply come first.
+  forwarder_.deliver_replies();
   pb::PeerMessage message;
   for (paxos::OutgoingMessage& outgoing : effects.messages) {
     *message.mutable_paxos() = std::move(outgoing.message);
     host_.send_to_peer(outgoing.receiver_id, message);
   }
-  if (effects.write) write_log(*effects.write);
-  drop_truncated_commands();
-  for (const paxos::EntryPointer& entry : effects.chosen_entries) apply_chosen_entry(*entry);
   if (effects.confirmed_read_ticket) publisher_.confirm_barriers(*effects.confirmed_read_ticket);
   if (effects.snapshot_source_id) snapshots_.start_download(*effects.snapshot_source_id);
 

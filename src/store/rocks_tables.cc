@@ -4,6 +4,7 @@
 #include <rocksdb/convenience.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/perf_level.h>
 #include <rocksdb/table.h>
 #include <spdlog/spdlog.h>
 
@@ -171,6 +172,8 @@ void RocksTables::scan_rows(Table table, std::string_view first_key, Direction d
 }
 
 void RocksTables::write_batches(std::span<const std::shared_ptr<const WriteBatch>> batches) {
+  // The default level counts every key comparison in thread-local storage.
+  rocksdb::SetPerfLevel(rocksdb::PerfLevel::kDisable);
   rocksdb::WriteBatch combined;
   for (const auto& batch : batches) {
     for (const auto& [kind, table, key, value] : batch->mutations) {
