@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/asio/local/stream_protocol.hpp>
+#include <boost/asio/post.hpp>
 #include <deque>
 
 #include "os/descriptors.h"
@@ -38,7 +39,7 @@ class DescriptorSocket {
 
   void async_write_some(boost::asio::const_buffer buffer, auto handler) {
     if (unsent_groups_.empty()) return socket_.async_write_some(buffer, std::move(handler));
-    run_when_ready(Socket::wait_write, std::move(handler), [this, buffer] {
+    const auto transfer = [this, buffer] {
       // Each group needs a byte of its own.
       const std::string_view bytes(static_cast<const char*>(buffer.data()),
                                    unsent_groups_.size() > 1 ? 1 : buffer.size());
@@ -49,6 +50,10 @@ class DescriptorSocket {
         shutdown(socket_.native_handle(), SHUT_RDWR);
       }
       return size;
+    };
+    // After one wait for writability, Asio keeps EPOLLOUT registered, and each read by the peer wakes this thread.
+    boost::asio::post(get_executor(), [this, handler = std::move(handler), transfer]() mutable {
+      try_transfer(Socket::wait_write, std::move(handler), transfer);
     });
   }
 
@@ -56,15 +61,20 @@ class DescriptorSocket {
   // `handler` keeps this object alive. `transfer` returns as read(2) does.
   template <typename Handler, typename Transfer>
   void run_when_ready(Socket::wait_type type, Handler handler, Transfer transfer) {
-    socket_.async_wait(type, [this, type, handler = std::move(handler),
-                              transfer](boost::system::error_code error) mutable {
-      if (error) return handler(error, size_t{0});
-      const ssize_t size = transfer();
-      if (size > 0) return handler(error, static_cast<size_t>(size));
-      if (size < 0 && errno == EAGAIN) return run_when_ready(type, std::move(handler), transfer);
-      error = size == 0 ? boost::asio::error::eof : boost::system::error_code(errno, boost::system::system_category());
-      handler(error, size_t{0});
-    });
+    socket_.async_wait(type,
+                       [this, type, handler = std::move(handler), transfer](boost::system::error_code error) mutable {
+                         if (error) return handler(error, size_t{0});
+                         try_transfer(type, std::move(handler), transfer);
+                       });
+  }
+
+  template <typename Handler, typename Transfer>
+  void try_transfer(Socket::wait_type type, Handler handler, Transfer transfer) {
+    const ssize_t size = transfer();
+    if (size > 0) return handler(boost::system::error_code(), static_cast<size_t>(size));
+    if (size < 0 && errno == EAGAIN) return run_when_ready(type, std::move(handler), transfer);
+    handler(size == 0 ? boost::asio::error::eof : boost::system::error_code(errno, boost::system::system_category()),
+            size_t{0});
   }
 
   Socket socket_;

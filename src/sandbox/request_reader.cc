@@ -1,5 +1,6 @@
 #include "sandbox/request_reader.h"
 
+#include <poll.h>
 #include <unistd.h>
 
 #include <stdexcept>
@@ -30,6 +31,9 @@ const pb::WorkerRequest& RequestReader::read_request() {
 
 void RequestReader::fill_buffer() {
   buffer_.resize(kReadBytes);
+  // A blocked recvmsg would also be woken, at the owner's expense, whenever the owner reads a result.
+  pollfd input{.fd = descriptor_, .events = POLLIN};
+  ppoll(&input, 1, nullptr, nullptr);
   const ssize_t size = received_descriptors_.receive_bytes(descriptor_, buffer_);
   if (size <= 0) _exit(0);
   unread_ = {buffer_.data(), static_cast<size_t>(size)};
