@@ -116,6 +116,8 @@ def test_a_fault_is_charged_on_every_member_although_nobody_waits_for_it(create_
     def list_faults():
         return list_items(leader, "/v1/faults")
 
+    # The metric is sampled periodically, so it may still count the command that created the overrides.
+    wait_until(lambda: not has_committed_command(), "a sample without unresolved commands")
     with ThreadPoolExecutor(1) as executor:
         executor.submit(first.send_command, command, token=token)
         wait_until(has_committed_command, "the commit")
