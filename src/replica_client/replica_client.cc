@@ -133,6 +133,13 @@ void ReplicaClient::connect_to_replica() {
             if (const Status status = handle_event(event); !status) handle_disconnect(status.error().message);
           },
       .on_close = [this](const std::string& reason) { handle_disconnect(reason); },
+      // A connection may take any time for its first epoch, or a delta that is slow to arrive would never do so.
+      .on_partial_frame =
+          [this, first_epoch = state_.epoch] {
+            if (state_.epoch != first_epoch) return;
+            stale_tick_count_ = 0;
+            silent_tick_count_ = std::min(silent_tick_count_, kStaleAfterSilentTicks);
+          },
   });
   // A replica counts as silent until its first frame.
   silent_tick_count_ = kStaleAfterSilentTicks;

@@ -47,8 +47,10 @@ class SlowLink:
     def _forward_bytes(self, source: socket.socket, target: socket.socket) -> None:
         with contextlib.suppress(OSError):
             target.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            while data := source.recv(CHUNK_BYTES if self.bytes_per_second else 1 << 16):
+            while data := source.recv(1 << 16):
+                while data and (rate := self.bytes_per_second):
+                    chunk, data = data[:CHUNK_BYTES], data[CHUNK_BYTES:]
+                    target.sendall(chunk)
+                    time.sleep(len(chunk) / rate)
                 target.sendall(data)
-                if rate := self.bytes_per_second:
-                    time.sleep(min(len(data), CHUNK_BYTES) / rate)
         self._close_sockets(source, target)

@@ -69,6 +69,18 @@ def route_through_link(cluster, relay, member, stack):
     return link
 
 
+def restart_behind_link(cluster, member, stack):
+    """A new link takes over the member's peer address, so that no one can bypass it."""
+    member.kill()
+    port = cluster.ports.allocate_ports(3)
+    link = stack.enter_context(contextlib.closing(SlowLink(member.port, port)))
+    config = re.sub(r"(?m)^listen = .*", f'listen = "127.0.0.1:{port}"', member.config_file.read_text())
+    member.config_file.write_text(config)
+    member.https_port, member.subscriber_port = port + 1, port + 2
+    cluster.start()
+    return link
+
+
 def start_relay_behind_links(cluster, stack):
     """Returns the fresh relay, its links, and check_relay() for it."""
     credentials = grant_client(cluster, "vm")
@@ -96,13 +108,7 @@ def test_follower_behind_a_slow_link_is_stale(small_cluster, stack):
     follower = cluster.members[-1]
     follower.kill()
     log = EpochLog(cluster.wait_for_leader())
-    # The link takes over the follower's address, so that no peer can bypass it.
-    port = cluster.ports.allocate_ports(3)
-    link = stack.enter_context(contextlib.closing(SlowLink(follower.port, port)))
-    config = re.sub(r"(?m)^listen = .*", f'listen = "127.0.0.1:{port}"', follower.config_file.read_text())
-    follower.config_file.write_text(config)
-    follower.https_port, follower.subscriber_port = port + 1, port + 2
-    cluster.start()
+    link = restart_behind_link(cluster, follower, stack)
 
     def check_readiness(required_epoch):
         is_ready = follower.get("/readyz").status == 200
@@ -121,6 +127,19 @@ def test_standalone_relay_behind_a_slow_link_is_stale(small_cluster, stack):
     for link in links:
         link.bytes_per_second = 20_000
     EpochLog(small_cluster.members[0]).check_under_load(check_freshness)
+
+
+def test_standalone_relay_receives_a_delta_that_outlasts_its_timeouts(create_cluster, stack):
+    cluster = create_cluster(member_count=1)
+    credentials = grant_client(cluster, "vm")
+    link = restart_behind_link(cluster, cluster.members[0], stack)
+    relay = cluster.create_relay("edge")
+    relay.start()
+    wait_until(lambda: not check_relay(cluster, relay.port, credentials, 0).stale, "a fresh relay")
+    link.bytes_per_second = 20_000
+    fences = [{"type": "blocklist.add", "client": "vm", "instance_id": os.urandom(60).hex()} for _ in range(300)]
+    epoch = cluster.apply_command({"type": "batch", "commands": fences})["epoch"]
+    wait_until(lambda: check_relay(cluster, relay.port, credentials, 0).epoch >= epoch, "the large epoch", 30)
 
 
 def test_relay_is_stale_when_it_resumes_from_a_pause(small_cluster, stack):
