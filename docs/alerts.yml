@@ -15,7 +15,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down or outside the quorum."
       - alert: ClustermapDataAtRisk
-        expr: clustermap_health_warnings{code=~"storage_failed|history_diverged|result_diverged|data_lost"} > 0
+        expr: clustermap_health_warnings{code=~"storage_failed|history_diverged|result_diverged|data_lost|record_quarantined"} > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} reports {{ $labels.code }}; its /v1/status gives the remedy."

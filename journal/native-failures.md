@@ -24,6 +24,5 @@ wait. Roles on a member map the replica's records and need neither, which is why
   failures bounds it to 7 in the first minute.
 - An endless loop is found by a timer of the thread's CPU time, so a paused or starved process blames nothing.
 
-On a busy machine, with three members, a test that commits such a record, waits for the warning on each member, restarts all
-and removes the record took 9 to 10 s for a crash, and 48 s for an endless loop at a limit of 3 s, which is now 2 s. The key
-carries the trigger there, so the deletion fails twice more.
+On a busy machine, five members applied the next write 1.4 s after a command whose epoch aborts the encoder, and 16 s after one
+that makes it loop; all five were current after 2.3 s and 25 s (one run each). Members that apply the entry later fail later.

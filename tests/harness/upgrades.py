@@ -5,19 +5,35 @@ import contextlib
 import itertools
 import os
 import shutil
+import tarfile
 import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-from harness.cluster import Cluster, Member
+from harness.cluster import REPOSITORY_DIRECTORY, Cluster, Member
 from harness.load import CommandSender, list_items
+from harness.replica_connection import read_replica_status
 from harness.subscribers import create_daemon, expect_event, send_hello
 from harness.waiting import wait_until
 
 LIST_PATHS = ("daemons", "pools", "clients", "blocklist", "flags", "relays", "tokens")
 FIRST_CYCLE_DAEMON_ID = 1000
+
+
+def recover_admin_token(member: Member) -> None:
+    """For a fixture, whose tokens are unknown."""
+    wait_until(lambda: read_replica_status(member).quorum, "a quorum")
+    member.cluster.admin_token = member.cluster.run_program("token", "recover", "--config", member.config_file).strip()
+
+
+def start_first_store(member: Member) -> None:
+    """The fixture is the store of a single member of the first release that was killed. Never regenerate it."""
+    with tarfile.open(REPOSITORY_DIRECTORY / "tests/fixtures/store-v1.tar.xz") as archive:
+        archive.extractall(member.data_directory)
+    member.start()
+    recover_admin_token(member)
 
 
 def replace_program(member: Member, program: str, erase_disk: bool = False) -> None:

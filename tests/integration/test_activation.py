@@ -1,15 +1,14 @@
 """A finalization migrates the records, rebuilds the derived ones, and can be rolled back."""
 
-import tarfile
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import REPOSITORY_DIRECTORY, wait_until
+from harness import wait_until
 from harness.floods import create_wide_pools, make_grants
 from harness.load import BackgroundLoad, list_items
-from harness.replica_connection import create_daemons, list_daemon_ids, read_replica_status, repair_records
-from harness.upgrades import finalize_upgrade
+from harness.replica_connection import create_daemons, list_daemon_ids, repair_records
+from harness.upgrades import finalize_upgrade, start_first_store
 
 FENCE = {"type": "blocklist.add", "address": "192.0.2.1"}
 
@@ -107,11 +106,7 @@ def test_a_release_adds_an_index_in_steps_and_a_rollback_removes_it(cluster):
 def test_rollback_to_a_module_of_the_first_host_interface(create_cluster):
     cluster = create_cluster(member_count=1, start=False)
     [member] = cluster.members
-    with tarfile.open(REPOSITORY_DIRECTORY / "tests/fixtures/store-v1.tar.xz") as archive:
-        archive.extractall(member.data_directory)
-    member.start()
-    wait_until(lambda: read_replica_status(member).quorum, "a quorum")
-    cluster.admin_token = cluster.run_program("token", "recover", "--config", member.config_file).strip()
+    start_first_store(member)
     old_module = member.get_status()["active_module"]
     budget = {"max_records": 1_000_000}
     assert member.send_request("POST", "/v1/budget", budget).json["error"]["code"] == "failed_precondition"

@@ -6,9 +6,8 @@ import tarfile
 import pytest
 
 from clustermap.subscriber import Subscriber
-from harness import REPOSITORY_DIRECTORY, wait_until
+from harness import REPOSITORY_DIRECTORY
 from harness.load import BackgroundLoad
-from harness.replica_connection import read_replica_status
 from harness.subscribers import grant_client
 from harness.upgrades import (
     boot_and_fail_daemon,
@@ -16,6 +15,7 @@ from harness.upgrades import (
     check_equal_results,
     contains_fields,
     list_records,
+    recover_admin_token,
     replace_program,
     run_command_cycles,
     switch_module,
@@ -54,8 +54,7 @@ def test_restored_map_runs_on_its_own_module_and_is_upgraded_under_load(cluster,
     cluster.run_program("backup", "restore", "--config", member.config_file, *arguments)
     for other in cluster.members:
         other.start()
-    wait_until(lambda: read_replica_status(member).quorum, "a quorum")
-    cluster.admin_token = cluster.run_program("token", "recover", "--config", member.config_file).strip()
+    recover_admin_token(member)
     cluster.wait_for_leader()
     cluster.apply_command({"type": "flag.unset", "flag": "pause", "scope": "cluster"})
     assert member.get_status()["active_module"] == expected["module"]

@@ -2,11 +2,10 @@
 
 import resource
 import shutil
-import tarfile
 
 import pytest
 
-from harness import BINARY_DIRECTORY, REPOSITORY_DIRECTORY, wait_until
+from harness import BINARY_DIRECTORY, wait_until
 from harness.replica_connection import (
     create_daemons,
     list_daemon_ids,
@@ -15,6 +14,7 @@ from harness.replica_connection import (
     read_replica_status,
     wait_for_warning,
 )
+from harness.upgrades import start_first_store
 
 SHORT_LOG = {"replica": {"retained_log_bytes": 2000}}
 
@@ -198,17 +198,12 @@ def test_history_is_trimmed_and_a_trimmed_request_id_is_free(create_cluster):
 
 
 def test_store_of_format_version_one_opens_and_takes_commands(create_cluster):
-    """The fixture is the store of a single member that was killed. Never regenerate it."""
     cluster = create_cluster(member_count=1, start=False)
     [member] = cluster.members
-    with tarfile.open(REPOSITORY_DIRECTORY / "tests/fixtures/store-v1.tar.xz") as archive:
-        archive.extractall(member.data_directory)
-    member.start()
-    wait_until(lambda: read_replica_status(member).quorum, "a quorum")
+    start_first_store(member)
     status = read_replica_status(member)
     assert (status.epoch, status.hash.hex()) == (6, "b44a1d0e83e552d82c85a69fee32a481003dbddd744884c0482430df309110c2")
 
-    cluster.admin_token = cluster.run_program("token", "recover", "--config", member.config_file).strip()
     assert member.send_request("POST", "/v1/upgrade/finalize").status == 200
     create_daemons(cluster, [5])
     assert list_daemon_ids(member) == list(range(6))
