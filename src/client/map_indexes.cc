@@ -145,6 +145,14 @@ void write_prefix_lengths(RecordSet& records, const map::PrefixLengthIndex& leng
                       [&](Segment& segment) { return append_object(segment, lengths); });
 }
 
+bool changes_pool_indexes(const RecordSet& previous, const RecordSet& records, std::string_view key) {
+  const auto* previous_pool = map::find_decoded<fb::Pool>(previous, key);
+  const auto* pool = map::find_decoded<fb::Pool>(records, key);
+  return previous_pool == nullptr || pool == nullptr ||
+         map::to_view(previous_pool->name()) != map::to_view(pool->name()) ||
+         map::to_view(previous_pool->device_class()) != map::to_view(pool->device_class());
+}
+
 // Returns the object that `shared` will point to. The first call copies it.
 template <typename T>
 T& make_mutable(std::shared_ptr<const T>& shared, std::shared_ptr<T>& copy) {
@@ -178,7 +186,7 @@ IndexSources update_indexes(EpochState& state, const pb::EpochDelta& delta, cons
   for (const pb::Write& write : delta.writes()) {
     const std::string_view key = write.key();
     changed_sections |= to_mask(get_section(key));
-    has_pool_change |= key.starts_with(map::kPoolPrefix);
+    has_pool_change |= key.starts_with(map::kPoolPrefix) && changes_pool_indexes(previous, records, key);
     if (key.starts_with(map::kBlocklistPrefix) && write.has_value() != previous.find_record(key).has_value()) {
       make_mutable(sources.prefix_lengths, prefix_lengths).count_record(key, write.has_value() ? 1 : -1);
     } else if (key.starts_with(map::kDaemonPrefix)) {

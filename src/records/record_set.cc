@@ -87,6 +87,7 @@ class RecordSet::SectionEditor {
   // Deletes `key` if `value` is nullopt.
   void change_record(std::string_view key, std::optional<std::string_view> value) {
     const size_t initial_size = segment_->get_size();
+    segment_->prefetch_end();
     const auto change_tree = [&](Editor editor) {
       return value ? editor.put_record(key, *value) : editor.delete_record(key);
     };

@@ -73,6 +73,9 @@ Position search_node(const Segment& segment, const Node& node, std::string_view 
     low += has_key & static_cast<uint32_t>(node.heads[index] < head);
     high += has_key & static_cast<uint32_t>(node.heads[index] <= head);
   }
+  // The cache misses of a binary search would otherwise follow one another.
+  for (uint32_t index = low; high - low > 1 && index < high; ++index)
+    __builtin_prefetch(segment.get_object<Record>(node.records[index]));
   while (low < high) {
     const uint32_t middle = (low + high) / 2;
     const int order = key.compare(get_key(segment, node.records[middle]));
@@ -243,18 +246,18 @@ void Editor::append_leaf(std::span<const Record* const> records) {
             [&](SegmentOffset&, bool) { return std::optional(Entry{leaf.records[0], offset}); });
 }
 
-bool Editor::remove_key(SegmentOffset& link, std::string_view key) {
+const Record* Editor::remove_key(SegmentOffset& link, std::string_view key) {
   Node& node = make_exclusive(link);
   const uint32_t index = node.is_leaf ? search_node(segment_, node, key).index : find_child_index(segment_, node, key);
-  if (!node.is_leaf && !remove_key(node.children[index], key)) return false;
-  move_entries(node, index + 1, node, index, --node.entry_count - index);
-  return node.entry_count == 0;
+  const Record* record =
+      node.is_leaf ? segment_.get_object<Record>(node.records[index]) : remove_key(node.children[index], key);
+  if (node.is_leaf || node.children[index] == 0) move_entries(node, index + 1, node, index, --node.entry_count - index);
+  if (node.entry_count == 0) link = 0;
+  return record;
 }
 
 const Record* Editor::delete_record(std::string_view key) {
-  const Record* record = find_record(segment_, root_, key);
-  if (record == nullptr) return nullptr;
-  if (remove_key(root_, key)) root_ = 0;
+  const Record* record = remove_key(root_, key);
   while (root_ != 0) {
     const Node& node = *segment_.get_object<Node>(root_);
     if (node.is_leaf || node.entry_count > 1) break;

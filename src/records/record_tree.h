@@ -80,7 +80,7 @@ class Editor {
 
   // Returns the replaced record or nullptr.
   const Record* put_record(std::string_view key, std::string_view value);
-  // Returns the deleted record or nullptr.
+  // `key` must be present. Returns its record.
   const Record* delete_record(std::string_view key);
   // Copies 1 to kMaxEntryCount ascending records, whose keys are greater than any that the tree has held.
   void append_leaf(std::span<const Record* const> records);
@@ -99,8 +99,8 @@ class Editor {
   std::optional<Entry> edit_subtree(SegmentOffset& link, std::string_view key, bool is_rightmost,
                                     const auto& edit_leaf);
   void edit_tree(std::string_view key, const auto& edit_leaf);
-  // Returns true if the node has become empty.
-  bool remove_key(SegmentOffset& link, std::string_view key);
+  // Sets `link` to 0 if the node becomes empty.
+  const Record* remove_key(SegmentOffset& link, std::string_view key);
 
   Segment& segment_;
   SegmentOffset& root_;

@@ -56,6 +56,10 @@ class Segment {
   size_t get_size() const { return size_; }
   SegmentOffset get_end() const { return static_cast<SegmentOffset>(size_ / kAlignment); }
   bool has_room(size_t byte_count) const { return is_writable_ && size_ + byte_count + kAlignment < capacity_; }
+  // Starts to load the memory that a typical change appends to, while that change searches the tree.
+  void prefetch_end() const {
+    for (size_t position = 0; position < 1024; position += 64) __builtin_prefetch(get_base() + size_ + position, 1);
+  }
   // Requires has_room(`byte_count`). The bytes are zero.
   SegmentOffset allocate_bytes(size_t byte_count);
 

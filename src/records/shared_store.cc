@@ -77,9 +77,11 @@ bool StoreWriter::publish_epoch(const EpochState& state) {
     Segment* segment = state.records.get_segment(index);
     const bool is_new_segment = segment != state_.records.get_segment(index);
     is_new_generation |= is_new_segment;
+    const SegmentOffset end = state.records.edit_states_[index].end;
+    if (!is_new_segment && end == state_.records.edit_states_[index].end) continue;
     if (segment == nullptr || !segment->is_writable()) continue;
     const auto lock = segment->acquire_lock();
-    segment->mark_published(state.records.edit_states_[index].end);
+    segment->mark_published(end);
     if (segment->get_extents().empty()) segment->start_extent();
     if (is_new_segment) {
       std::erase_if(published_segments_,

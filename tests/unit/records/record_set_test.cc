@@ -86,8 +86,9 @@ TEST(RecordSet, DivergingCopiesMatchOrderedMapsThroughCompactions) { change_rand
 TEST(RecordSet, ThreadsChangeCopiesOfOneSet) {
   RecordSet base;
   for (const char* key : {"a", "p", "s", "t"}) base.put_record(key, key);
-  std::vector<std::jthread> threads;
-  for (uint32_t seed = 0; seed < 3; ++seed) threads.emplace_back(change_random_versions, std::cref(base), seed, 40'000);
+  std::array<std::jthread, 3> threads;
+  for (uint32_t seed = 0; seed < threads.size(); ++seed)
+    threads[seed] = std::jthread(change_random_versions, std::cref(base), seed, 40'000);
 }
 
 TEST(RecordSet, GrowsBeyondItsSegmentAndAcceptsItsOwnValuesAsArguments) {

@@ -190,7 +190,8 @@ TEST_F(SharedStoreTest, PausedAndKilledReadersAffectNoOne) {
   std::array<pid_t, 2> children{};
   for (pid_t& child : children) {
     const EpochState held = read_epoch(open_reader(writer, kAllSections));
-    if ((child = fork()) == 0) {
+    child = fork();
+    if (child == 0) {
       raise(SIGSTOP);
       _exit(list_records(held.records) == RecordList(model.begin(), model.end()) ? 0 : 1);
     }
@@ -218,10 +219,12 @@ TEST_F(SharedStoreTest, WriterThatIsKilledLeavesACompleteEpoch) {
     const StoreReader reader = open_reader(writer, kAllSections);
     // The child takes over the writer's mappings.
     const pid_t child = fork();
-    if (child == 0) alarm(60);
-    while (child == 0) {
-      put_record("t/epoch", std::to_string(state.epoch + 1));
-      publish_epoch();
+    if (child == 0) {
+      alarm(60);
+      while (true) {
+        put_record("t/epoch", std::to_string(state.epoch + 1));
+        publish_epoch();
+      }
     }
     while (reader.get_epoch() < 2 + random() % 1000) ASSERT_EQ(waitpid(child, nullptr, WNOHANG), 0);
     kill(child, SIGKILL);
