@@ -37,7 +37,7 @@ workload that happens about every 12 s, so the restart time decides the p99.
 | A new process, which receives all records | 200-400 ms | Kept for a lost zygote and for snapshots |
 | A standby worker | Not built | The retry kills the standby too |
 | A zygote holds the records, never runs a module, and forks the executor | 4-9 ms; the fork's page table copy is the largest part | Chosen |
-| The owner builds an immutable image of the records in shared memory | Not built | Would also share memory between the gateway's workers, but needs a background rebuild and a replay log |
+| The owner builds an immutable image of the records in shared memory | Not built at first | Replaced the zygote's records later: see `shared-store.md` |
 
 The zygote at first doubled the memory, because both processes apply every install and so stop sharing pages. An idle
 executor is now replaced by a new fork after 1,000 writes, at most every 10 s. With 85,000 clients and 200 changes/s, the
