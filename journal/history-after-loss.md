@@ -36,6 +36,9 @@ time is the file's ctime, since an archive can set mtime to 1970 and would doubl
 
 Pool ids have 32 bits, so the clock gives only four per second. A random block would collide rarely (4,096 pools in 2^31
 ids) but would not be ordered. The margin of 65,536 above every surviving mark covers a burst between two quick restores.
+Adding it to the source as well was wrong: with every mark erased, two restores of one backup gave the same id, and a later
+restore of an older backup gave a lower one. A source now adds nothing while the clock bounds it, and otherwise the margin
+and the elapsed time. Without any mark, only a history that averaged over four new pools a second can still collide.
 
 The audit trail found a command by the count of earlier results. Jumping that count would have trimmed all request ids at
 once, so the search now reads each probed block's first index.

@@ -183,6 +183,10 @@ class CommandLine {
         ->add_option("--cache", restore_options_.cache_directories,
                      "A subscriber's or an agent's cache, whose map is taken if it is newer; may be repeated")
         ->check(CLI::ExistingDirectory);
+    restore
+        ->add_option("--member-dir", restore_options_.member_directories,
+                     "A directory with another member's counters.bin and revocations.bin; may be repeated")
+        ->check(CLI::ExistingDirectory);
     restore->add_option("--min-epoch", restore_options_.min_epoch, "An epoch that the new one must exceed")
         ->check(CLI::Range(uint64_t{0}, kMaxMinEpoch));
   }

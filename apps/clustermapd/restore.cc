@@ -93,18 +93,23 @@ PoolId find_last_pool_id(const RecordSet& records) {
 class RestorePlan {
  public:
   RestorePlan(const NodeConfig& config, const replica::MemberRestore& restore, EpochNumber min_epoch)
-      : config_(config),
-        source_(restore.get_source()),
-        records_(source_.get_installed_records()),
-        observations_(restore.list_observations()) {
+      : config_(config), source_(restore.get_source()), records_(source_.get_installed_records()) {
     history_.time_ms = net::get_unix_time_ms();
-    apply_writes(revocations_, replica::read_recorded_revocations(config).writes());
-    add_observation(records_, {.epoch = min_epoch}, history_.time_ms);
+    observations_.push_back({{.epoch = min_epoch}, history_.time_ms});
+    add_member_directory(config.file.parent_path());
+    add_observation(records_, source_.get_counters(), restore.get_source_time_ms());
+    observations_.back().is_source = true;
     restore.visit_surviving_stores([&](const store::StateStore& store, int64_t time_ms) {
       add_observation(store.get_installed_records(), store.get_counters(), time_ms);
       const auto& removed_ids = store.get_state().removed_member_ids();
       history_.former_member_ids.insert(removed_ids.begin(), removed_ids.end());
     });
+  }
+
+  void add_member_directory(const fs::path& directory) {
+    if (const auto observation = replica::read_counter_observation(directory)) observations_.push_back(*observation);
+    const pb::WriteSet write_set = replica::read_recorded_revocations(directory);
+    for (const pb::Write& write : write_set.writes()) add_revocation(write.key(), write.value());
   }
 
   // Takes the published records of the newest cache, if it is newer than the source.
@@ -163,9 +168,18 @@ class RestorePlan {
     observations_.push_back({counters, time_ms});
     for (const auto& [id, address] : read_member_addresses(records)) history_.former_member_ids.insert(id);
     records.scan_records(kRevocationPrefix, {}, [&](std::string_view key, std::string_view value) {
-      revocations_.put_record(key, value);
+      add_revocation(key, value);
       return true;
     });
+  }
+
+  // Keeps the later of two revocations of a subject, since a relay may have been added again between them.
+  void add_revocation(std::string_view key, std::string_view value) {
+    const auto* known = map::find_decoded<fb::Revocation>(revocations_, key);
+    const auto* revocation = map::decode_record<fb::Revocation>(value);
+    if (known == nullptr || (revocation != nullptr && revocation->version() > known->version())) {
+      revocations_.put_record(key, value);
+    }
   }
 
   void add_writes(const Writes& writes) {
@@ -211,6 +225,13 @@ class RestorePlan {
   // Keeps the revocations of every earlier history, except those of current members and of relays that were added
   // again.
   void restore_revocations() {
+    for (const auto& [id, endpoint] : config_.members) {
+      if (!revocations_.find_record(make_revocation_key(make_member_name(id)))) continue;
+      print_warning(fmt::format(
+          "member {0} was removed, and its certificate is valid again because this member's files list it; run "
+          "`clustermapctl member remove {0}` unless that is intended",
+          id));
+    }
     for (const MemberId id : history_.former_member_ids) {
       const std::string key = make_revocation_key(make_member_name(id));
       if (revocations_.find_record(key)) continue;
@@ -262,6 +283,7 @@ void restore_cluster(NodeConfig config, const RestoreOptions& options) {
   config.members = find_last_voters(config);
   replica::MemberRestore restore(config, options.backup_file);
   RestorePlan plan(config, restore, options.min_epoch);
+  for (const fs::path& directory : options.member_directories) plan.add_member_directory(directory);
   plan.add_caches(caches);
   restore.finish_restore(plan.make_history());
   fmt::print("{}\n", plan.describe_restore(Json::object()).dump(2));

@@ -7,6 +7,7 @@ namespace clustermap::server {
 struct RestoreOptions {
   std::filesystem::path backup_file;  // Empty: the member's own store.
   std::vector<std::filesystem::path> cache_directories;
+  std::vector<std::filesystem::path> member_directories;  // Copies of other members' files.
   uint64_t min_epoch = 0;
 };
 

@@ -21,6 +21,10 @@ constexpr int64_t kMsPerPoolId = 250;
 constexpr int64_t kMaxClockPoolId = 0xE000'0000;
 constexpr int64_t kPoolIdMargin = 1 << 16;
 
+int64_t compute_clock_pool_id(int64_t time_ms) {
+  return std::min((time_ms - kPoolIdOriginMs) / kMsPerPoolId, kMaxClockPoolId);
+}
+
 }  // namespace
 
 int64_t read_change_time_ms(const fs::path& path) {
@@ -33,16 +37,27 @@ int64_t read_change_time_ms(const fs::path& path) {
   return time_ms;
 }
 
+std::optional<CounterObservation> read_counter_observation(const fs::path& member_directory) {
+  const fs::path file = member_directory / store::kCountersFileName;
+  const auto counters = store::read_counters(file);
+  if (!counters) return std::nullopt;
+  return CounterObservation{*counters, read_change_time_ms(file)};
+}
+
 store::HistoryCounters compute_first_counters(std::span<const CounterObservation> observations, int64_t now_ms) {
   uint64_t epoch = now_ms * kMaxEpochsPerMs;
   uint64_t command_index = now_ms * kMaxCommandsPerMs;
-  int64_t pool_id = std::min((now_ms - kPoolIdOriginMs) / kMsPerPoolId, kMaxClockPoolId);
-  for (const auto& [counters, time_ms] : observations) {
+  int64_t pool_id = compute_clock_pool_id(now_ms);
+  for (const auto& [counters, time_ms, is_source] : observations) {
     // This exceeds the clock only for counters that were ahead of it, and by no more than they were.
     const uint64_t elapsed_ms = std::max<int64_t>(now_ms - time_ms, 1);
     epoch = std::max<uint64_t>(epoch, counters.epoch + elapsed_ms * kMaxEpochsPerMs);
     command_index = std::max<uint64_t>(command_index, counters.command_index + elapsed_ms * kMaxCommandsPerMs);
-    pool_id = std::max(pool_id, counters.pool_id + kPoolIdMargin);
+    // A source may be restored repeatedly, so its result must grow with the time. While the clock bounds its pool ids,
+    // a margin would put them ahead of a later restore from an older source.
+    if (is_source && counters.pool_id <= compute_clock_pool_id(time_ms)) continue;
+    const auto elapsed_id_count = static_cast<int64_t>(elapsed_ms) / kMsPerPoolId;
+    pool_id = std::max(pool_id, counters.pool_id + kPoolIdMargin + elapsed_id_count);
   }
   return {epoch, command_index, static_cast<PoolId>(std::min<int64_t>(pool_id, UINT32_MAX))};
 }
@@ -87,13 +102,6 @@ void MemberRestore::import_backup(const fs::path& backup_file) {
   store.install_snapshot(std::move(contents.transfer.snapshot));
   store.write_state();
   buffer.submit_batch();
-}
-
-std::vector<CounterObservation> MemberRestore::list_observations() const {
-  std::vector<CounterObservation> observations{{get_source().get_counters(), source_time_ms_}};
-  const fs::path file = directory_.get_counters_file();
-  if (const auto counters = store::read_counters(file)) observations.push_back({*counters, read_change_time_ms(file)});
-  return observations;
 }
 
 void MemberRestore::visit_surviving_stores(const StoreVisitor& visitor) const {

@@ -11,10 +11,14 @@ namespace clustermap::replica {
 struct CounterObservation {
   store::HistoryCounters counters;
   int64_t time_ms = 0;
+  bool is_source = false;
 };
 
 // The time of the last change to `path` or, if it is a directory, to a file in it. Copying cannot set it to the past.
 int64_t read_change_time_ms(const std::filesystem::path& path);
+
+// Returns nullopt if the member's directory has no intact counters file.
+std::optional<CounterObservation> read_counter_observation(const std::filesystem::path& member_directory);
 
 // Returns the counters with which a history starts at `now_ms`: above all that the histories of `observations`, and
 // any other history that started at the clock's time, can have used since.
@@ -30,8 +34,7 @@ class MemberRestore {
   MemberRestore(const NodeConfig& config, const std::filesystem::path& backup_file);
 
   const store::StateStore& get_source() const { return rewriter_->get_store(); }
-  // Those of the source, and of the member's counters file.
-  std::vector<CounterObservation> list_observations() const;
+  int64_t get_source_time_ms() const { return source_time_ms_; }
   // Visits the member's own store and its archived stores, except those that cannot be read.
   void visit_surviving_stores(const StoreVisitor& visitor) const;
 

@@ -6,6 +6,8 @@
 
 namespace clustermap::store {
 
+inline constexpr std::string_view kCountersFileName = "counters.bin";
+
 // Copies a closed store. Its table files are immutable, so they become hard links.
 void copy_store(const std::filesystem::path& source, const std::filesystem::path& destination);
 
@@ -36,7 +38,7 @@ class DataDirectory {
   // The first call is durable on return. Later calls survive a process crash, and leave syncing to the kernel.
   void record_progress(std::string_view mark);
 
-  std::filesystem::path get_counters_file() const { return progress_file_.parent_path() / "counters.bin"; }
+  std::filesystem::path get_counters_file() const { return progress_file_.parent_path() / kCountersFileName; }
 
   // True if the disk takes a write of the size that opening the store needs.
   bool accepts_writes() const;

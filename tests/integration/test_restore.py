@@ -11,6 +11,8 @@ from pathlib import Path
 import pytest
 
 from harness import BINARY_DIRECTORY, wait_until
+from harness.agents import Host
+from harness.clustermapctl import Clustermapctl
 from harness.replica_connection import create_daemons, list_daemon_ids, read_replica_status, wait_for_warning
 from harness.subscribers import fill_cache
 
@@ -116,18 +118,21 @@ def test_cluster_recovers_when_an_unmounted_disk_comes_back(create_cluster):
     assert list_daemon_ids(cluster.start()) == [1]
 
 
-def test_repeated_restores_follow_the_clock_and_reuse_no_number(create_cluster, tmp_path):
+@pytest.mark.parametrize("erased_names", [["data"], ["data", "counters.bin", "progress.bin", "members.bin"]])
+def test_repeated_restores_follow_the_clock_and_reuse_no_number(create_cluster, tmp_path, erased_names):
     cluster = create_cluster(member_count=3)
     save_backup(cluster, tmp_path / "a")
     last_pool = create_pool(cluster, "first")
     for step, name in enumerate("abba"):
         last_epoch, _ = cluster.wait_for_convergence()
         start_ms = get_time_ms()
-        epoch = restore_epoch(cluster, "--file", tmp_path / name)
+        epoch = restore_epoch(cluster, "--file", tmp_path / name, erased_names=erased_names)
         assert max(last_epoch, start_ms) < epoch <= get_time_ms()
         pool = create_pool(cluster, f"pool{step}")
         assert pool["id"] > last_pool["id"] and pool["version"] > last_pool["version"]
         last_pool = pool
+        # Without a surviving file, only the clock separates the pool ids of two histories: four ids per second.
+        time.sleep(0.5)
         if step == 0:
             save_backup(cluster, tmp_path / "b")
 
@@ -148,6 +153,76 @@ def test_epoch_exceeds_the_minimum_and_each_surviving_mark(create_cluster, tmp_p
         last_epoch = write_cache(cluster, tmp_path / f"cache{len(list(tmp_path.glob('cache*.pem')))}")
         epoch = restore_epoch(cluster, *arguments, erased_names=erased_names)
         assert last_epoch < epoch <= get_time_ms() + 10**9 + 1000
+
+
+def test_source_that_is_ahead_of_the_clock_gives_other_pool_ids_each_time(create_cluster, tmp_path):
+    cluster = create_cluster(member_count=1)
+    for _ in range(2):
+        restore_cluster(cluster, "--file", save_backup(cluster, tmp_path / f"backup-{get_time_ms()}"))
+    source = ["--file", save_backup(cluster, tmp_path / "ahead")]
+    pool_ids = []
+    for _ in range(2):
+        pool_ids.append(create_pool(cluster, "volumes")["id"])
+        time.sleep(0.5)
+        restore_cluster(cluster, *source, erased_names=["data", "counters.bin"])
+    assert pool_ids[0] < pool_ids[1] < create_pool(cluster, "volumes")["id"]
+
+
+def test_files_of_other_members_supply_the_epoch_and_the_revocations(create_cluster, tmp_path):
+    cluster = create_cluster(member_count=3)
+    member, *other_members = cluster.members
+    source = ["--file", save_backup(cluster, tmp_path / "backup")]
+    restore_cluster(cluster, *source, "--min-epoch", get_time_ms() + 10**9)
+    cluster.apply_command({"type": "relay.add", "name": "edge", "address": "127.0.0.1:1"})
+    cluster.apply_command({"type": "relay.remove", "name": "edge"})
+    last_epoch, _ = cluster.wait_for_convergence()
+    wait_until(lambda: b"relay-edge" in (other_members[0].directory / "revocations.bin").read_bytes(), "the record")
+    cluster.kill_nodes()
+    subprocess.run(["rm", "-f", "counters.bin", "revocations.bin"], cwd=member.directory, check=True)
+
+    assert restore_epoch(cluster, *source, "--member-dir", *(other.directory for other in other_members)) > last_epoch
+    assert [item["subject"] for item in list_items(cluster, "revocations")] == ["relay-edge"]
+
+
+def test_relay_that_was_removed_a_second_time_after_the_backup_stays_revoked(create_cluster, tmp_path):
+    cluster = create_cluster(member_count=1)
+    addition = {"type": "relay.add", "name": "edge", "address": "127.0.0.1:1"}
+    removal = {"type": "relay.remove", "name": "edge"}
+    cluster.apply_command(addition)
+    cluster.apply_command(removal)
+    revocations_file = cluster.members[0].directory / "revocations.bin"
+    wait_until(revocations_file.read_bytes, "the first recorded revocation")
+    backup_file = save_backup(cluster, tmp_path / "backup")
+    cluster.apply_command(addition)
+    write_cache(cluster, tmp_path / "cache")
+    wait_until(lambda: not revocations_file.read_bytes(), "no recorded revocation")
+    cluster.apply_command(removal)
+    wait_until(revocations_file.read_bytes, "the recorded revocation")
+
+    restore_cluster(cluster, "--file", backup_file, "--cache", tmp_path / "cache")
+    assert [item["subject"] for item in list_items(cluster, "revocations")] == ["relay-edge"]
+    assert list_items(cluster, "relays") == []
+
+
+def test_daemon_of_an_agent_is_uncounted_while_ahead_and_returns_with_its_cache(create_cluster, tmp_path):
+    cluster = create_cluster(member_count=1)
+    tool = Clustermapctl(cluster)
+    with Host(cluster, "host1") as host:
+        daemon = host.boot_daemon(1)
+        host.attach_client("vm", instance_id="a1")
+        source = ["--file", save_backup(cluster, tmp_path / "backup")]
+        restore_cluster(cluster, *source, "--min-epoch", get_time_ms() + 10**9)
+        tool.run_command("blocklist add --client vm --instance-id a1 --wait --wait-timeout 60")
+
+        restore_cluster(cluster, *source, erased_names=["data", "counters.bin"])
+        assert "pending daemons: 1" in tool.run_command("barrier wait --wait-timeout 2", 8).stderr
+        daemon.wait_for_status(is_stale=True)
+        wait_until(lambda: cluster.members[0].get("/v1/health").json["severity"] == "critical", "critical health")
+
+        restore_cluster(cluster, *source, "--cache", host.agent.state_directory)
+        assert [item["instance_id"] for item in list_items(cluster, "blocklist")] == ["a1"]
+        tool.run_command("barrier wait --wait-timeout 60")
+        daemon.wait_for_status(is_stale=False, is_up=True)
 
 
 def test_lost_pool_keeps_its_id_and_the_audit_trail_shows_the_restore(create_cluster, tmp_path):

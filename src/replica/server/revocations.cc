@@ -10,7 +10,7 @@
 namespace clustermap::replica {
 namespace {
 
-std::filesystem::path get_file(const NodeConfig& config) { return config.file.parent_path() / "revocations.bin"; }
+constexpr std::string_view kFileName = "revocations.bin";
 
 std::string read_contents(const std::filesystem::path& file) {
   return std::filesystem::exists(file) ? os::read_file(file) : "";
@@ -41,18 +41,19 @@ void Revocations::record_revocations() try {
                                                            return true;
                                                          });
   const std::string contents = write_set.SerializeAsString();
-  if (contents != read_contents(get_file(config_))) os::write_file(get_file(config_), contents);
+  const std::filesystem::path file = config_.file.parent_path() / kFileName;
+  if (contents != read_contents(file)) os::write_file(file, contents);
   recorded_index_ = installed_index;
 } catch (const std::system_error& error) {
   spdlog::error("revocations_not_recorded error={}", error.what());
 }
 
-pb::WriteSet read_recorded_revocations(const NodeConfig& config) {
+pb::WriteSet read_recorded_revocations(const std::filesystem::path& member_directory) {
+  const std::filesystem::path file = member_directory / kFileName;
   pb::WriteSet write_set;
   const auto is_revocation = [](const pb::Write& write) { return write.key().starts_with(kRevocationPrefix); };
-  if (!write_set.ParseFromString(read_contents(get_file(config))) ||
-      !std::ranges::all_of(write_set.writes(), is_revocation)) {
-    throw std::runtime_error(get_file(config).string() + " is damaged; replace it with another member's, or delete it");
+  if (!write_set.ParseFromString(read_contents(file)) || !std::ranges::all_of(write_set.writes(), is_revocation)) {
+    throw std::runtime_error(file.string() + " is damaged; replace it with another member's, or delete it");
   }
   return write_set;
 }

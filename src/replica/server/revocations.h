@@ -24,7 +24,7 @@ class Revocations {
   std::optional<CommandIndex> recorded_index_;
 };
 
-// Returns no writes if this member has recorded none.
-pb::WriteSet read_recorded_revocations(const NodeConfig& config);
+// Returns no writes if that member has recorded none.
+pb::WriteSet read_recorded_revocations(const std::filesystem::path& member_directory);
 
 }  // namespace clustermap::replica
