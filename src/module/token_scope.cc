@@ -46,8 +46,7 @@ Status check_token_scope(const RecordReader& records, const Caller& caller, std:
   if (caller.role != Role::kOrchestrator) return {};
   const fb::Token& token = *caller.token;
   const std::string_view prefix = to_view(token.client_prefix());
-  const bool changes_client = type_name.starts_with("client.");
-  const std::string_view field = changes_client ? "name" : "client";
+  const std::string_view field = type_name.starts_with("client.") ? "name" : "client";
   const std::string_view name = fields.get_text(field);
   if (name.empty()) {
     if (prefix.empty() && token.pool_ids() == nullptr) return {};
@@ -58,7 +57,7 @@ Status check_token_scope(const RecordReader& records, const Caller& caller, std:
     return make_error(kForbidden, field, "token ", to_view(token.name()), " is limited to the client_prefix ", prefix);
   }
   const auto* client = map::find_decoded<fb::Client>(records, map::make_client_key(name));
-  if (changes_client && client != nullptr && !token.has_client_prefix() &&
+  if (type_name != "blocklist.add" && client != nullptr && !token.has_client_prefix() &&
       to_view(client->owner()) != to_view(token.name()) && has_live_owner(records, *client)) {
     return make_error(kForbidden, field, "client ", name, " belongs to the token ", to_view(client->owner()),
                       "; use that token, or one with a client_prefix");

@@ -6,7 +6,7 @@
 namespace clustermap::module {
 
 // Returns `forbidden` if the command `type_name` with the validated `fields` is outside the scope of the caller's
-// token, or changes a client of another orchestrator.
+// token, or does anything but add a fence to a client of another orchestrator.
 Status check_token_scope(const RecordReader& records, const Caller& caller, std::string_view type_name,
                          const JsonValue& fields);
 

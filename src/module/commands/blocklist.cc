@@ -1,4 +1,5 @@
 #include "module/commands/table.h"
+#include "module/token_scope.h"
 
 namespace clustermap::module {
 namespace {
@@ -72,8 +73,12 @@ Status add_entry(Transaction& transaction, const Command& command) {
   if (const auto ttl_seconds = static_cast<int64_t>(command.fields.get_number("ttl_seconds")); ttl_seconds > 0) {
     entry.expires_at_ms = transaction.get_header().timestamp_ms + ttl_seconds * 1000;
   }
-  if (const auto* previous = map::find_decoded<fb::BlocklistEntry>(transaction, key); previous && !command.is_forced) {
-    entry.expires_at_ms = select_later_expiry(entry.expires_at_ms, previous->expires_at_ms());
+  if (const auto* previous = map::find_decoded<fb::BlocklistEntry>(transaction, key); previous != nullptr) {
+    const int64_t later_expiry_ms = select_later_expiry(entry.expires_at_ms, previous->expires_at_ms());
+    if (!command.is_forced) entry.expires_at_ms = later_expiry_ms;
+    if (entry.expires_at_ms != later_expiry_ms) {
+      RETURN_IF_ERROR(check_token_scope(transaction, command.caller, kBlocklistRemove.name, command.fields));
+    }
   }
   if (!entry.address.empty()) RETURN_IF_ERROR(check_range_safety(transaction, command, entry.address));
   return transaction.put_record(key, entry);

@@ -40,6 +40,19 @@ TEST_F(TokenScopeTest, AnOrchestratorCannotChangeTheClientOfAnother) {
   EXPECT_EQ(grant_client("orchestrator", "vm-a"), "applied");
 }
 
+TEST_F(TokenScopeTest, AnOrchestratorCannotRemoveOrShortenAFenceOfTheClientOfAnother) {
+  ASSERT_EQ(create_token("other"), "applied");
+  ASSERT_EQ(grant_client("orchestrator", "vm-a"), "applied");
+  const json short_fence{
+      {"type", "blocklist.add"}, {"client", "vm-a"}, {"instance_id", "1"}, {"ttl_seconds", 1}, {"force", true}};
+  EXPECT_EQ(apply_json(short_fence, "other"), "applied");
+  EXPECT_EQ(fence_client("other", "vm-a"), "applied");
+  EXPECT_EQ(apply_json(short_fence, "other"), "forbidden client");
+  EXPECT_EQ(fence_client("other", "vm-a", "blocklist.remove"), "forbidden client");
+  EXPECT_EQ(apply_json(short_fence, "orchestrator"), "applied");
+  EXPECT_EQ(fence_client("orchestrator", "vm-a", "blocklist.remove"), "applied");
+}
+
 TEST_F(TokenScopeTest, OwnershipEndsWithTheTokenAndAClientWithoutOwnerStaysShared) {
   ASSERT_EQ(create_token("other"), "applied");
   ASSERT_EQ(create_token("third"), "applied");
