@@ -11,6 +11,7 @@ import pytest
 
 import clustermap
 from harness import BINARY_DIRECTORY, wait_until
+from harness.agents import Host
 from harness.clustermapctl import Clustermapctl
 from harness.relay_connection import FrameStream
 from harness.replica_connection import ReplicaConnection, create_daemons, wait_for_warning
@@ -229,6 +230,40 @@ def test_subscriber_answers_the_certificate_of_a_member_only_until_its_removal(c
             with pytest.raises(CONNECTION_ERRORS) if is_removed else contextlib.nullcontext():
                 stream.send_frame(greeting.SerializeToString())
                 assert b"vm" in stream.receive_frame(60)
+
+
+def list_agent_connections(agent):
+    """Returns the local and the remote address of each TCP connection."""
+    lines = subprocess.check_output(["ss", "-Htnp", "state", "established"], text=True).splitlines()
+    return {tuple(line.split()[2:4]) for line in lines if f"pid={agent.process.pid}," in line}
+
+
+def test_agent_closes_the_connections_that_a_denied_key_authenticated(create_cluster):
+    """The relay has a new certificate and keeps serving, so only the agent can close them."""
+    cluster = create_cluster(member_count=1)
+    relay = cluster.create_relay("edge")
+    relay.start()
+    cluster.apply_command({"type": "relay.add", "name": "edge", "address": relay.address})
+    with Host(cluster, "host1") as host:
+
+        def list_relay_connections():
+            return {addresses for addresses in list_agent_connections(host.agent) if addresses[1] == relay.address}
+
+        reader = host.attach_client("vm-1")
+        old_connections = wait_until(list_relay_connections, "the agent's connection to the relay")
+        leaked_file = copy_identity(relay)
+        cluster.run_program("certificate", "issue", "--dir", cluster.directory, "--node", "relay-edge")
+        identity = (relay.directory / "identity.pem").read_text()
+        wait_until(lambda: ssl.get_server_certificate(("127.0.0.1", relay.port)) in identity, "the new certificate")
+        assert deny_key(cluster.members[0], leaked_file).status == 200
+        wait_until(lambda: not old_connections & list_relay_connections(), "the end of the old connections", 20)
+        host.attach_client("vm-2")
+
+        wait_until(list_relay_connections, "a connection with the new certificate")
+        epoch = cluster.apply_command({"type": "relay.remove", "name": "edge"})["epoch"]
+        reader.wait_for_epoch(epoch)
+        wait_until(lambda: not list_relay_connections(), "the end of the connections to the removed relay", 20)
+        host.attach_client("vm-3")
 
 
 def test_denial_of_the_leaders_key_moves_the_leadership(cluster):
