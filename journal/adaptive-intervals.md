@@ -27,8 +27,11 @@ of 200 epochs at once. The relay's own load does not tell these two apart; the m
   and a round.
 - **The machine.** While less than 25% of its CPU time is spare, a minimum round time grows. All relay processes sample
   `/proc/stat` at the same moments and so reach the same value.
-- **Seals.** Relays report their round time with their read barriers, and members pass it on in their status. The leader
-  seals four times per round, between 2 and 10 ms apart, with 8 ms of credit.
+- **Seals.** Relays ask for an interval with their read barriers, and members pass it on in their status. It is a quarter
+  of the round, between 2 and 10 ms, with 8 ms of credit. While the machine stretches the round it is half of it, up to
+  25 ms: a profile splits an agent's cost into 52 us per wakeup and 41 per epoch, so for the same CPU time four epochs
+  per round are about a quarter slower than two. That is a calculation, not a measurement. Standby announcements then
+  also slow down, from 100 to at most 200 ms.
 
 ## What each part gains
 
@@ -72,9 +75,11 @@ coincides with 2,200 confirmation requests per second.
   epoch, by the fit above 2.6 cores more, and the last subscriber gained nothing.
 - **A gain of 3** on the idle time made the round oscillate: p99 18.3 ms in virtual time, against 15.7 with 0.7.
 - **A target of 15% idle.** A full-size run degraded with about 27 of the 32 virtual cores in use, so it was set back
-  to 25% without a measurement of its own.
+  to 25% without a measurement of its own. With 15%, one run each on an idle machine gave p50 and p99 of 145 and 437 ms
+  with agents, at about 25 busy cores, and 11 and 19 ms with 2,200 direct connections (commit p99 9.5 ms).
 - **Early writes at 64,000 connections** could shorten the round from 100 to about 85 ms, and
-  [80 ms has no reserve](fan-out.md). A process now makes none unless they halve the interval.
+  [80 ms has no reserve](fan-out.md). With them, one run on an idle machine gave 127 and 176 ms.
+  A process now makes none unless they halve the interval.
 - **Polling requests after each slice** instead of waking for them. Wakeups fell only from 709 to 610 per second, and
   `epoll_ctl` rose to 2.5% of the profile, because the watcher was removed and added again between slices. Dropped.
 - **Keeping the AES key schedule** between two records of one connection took libcrypto from 10.4 to 9.3% of an agent's

@@ -24,6 +24,7 @@ std::string_view get_metric_description(std::string_view name) {
       {"relay_notices_refused_total", "Notices that an agent sent for a daemon of another host."},
       {"relay_process_subscribers_max", "Connected subscribers of the busiest relay process."},
       {"relay_processes", "Relay processes included in the relay metrics."},
+      {"relay_seal_interval_seconds_max", "Longest time between epochs that a relay process asks for."},
       {"relay_sent_bytes_total", "Bytes sent to subscribers."},
       {"relay_slowed_writes_total", "Writes to subscribers at an interval that packet loss had increased."},
       {"relay_snapshots_encoded_total", "Snapshots encoded for subscribers."},

@@ -31,7 +31,7 @@ void ReplicaUpstream::report_instance(const feed::Identity& identity) {
 void ReplicaUpstream::handle_status() {
   publisher_.set_revocation(replica_.get_revocation());
   publisher_.handle_upstream_status();
-  replica_.set_write_interval(publisher_.estimate_write_interval());
+  replica_.set_requested_seal_interval(publisher_.choose_seal_interval());
 }
 
 void ReplicaUpstream::wait_for_read_barrier(std::function<void()> on_done) {

@@ -29,21 +29,21 @@ class MemberTable {
   }
 
   // A relay that this member feeds has reported `interval`. The maximum is kept for up to a second.
-  void record_write_interval(Duration interval, Duration now) {
-    if (interval < get_own_write_interval(now)) return;
-    own_write_interval_ = interval;
-    write_interval_expiry_time_ = now + 10 * kStatusInterval;
+  void record_requested_seal_interval(Duration interval, Duration now) {
+    if (interval < get_own_seal_interval(now)) return;
+    own_seal_interval_ = interval;
+    seal_interval_expiry_time_ = now + 10 * kStatusInterval;
   }
 
-  Duration get_own_write_interval(Duration now) const {
-    return now < write_interval_expiry_time_ ? own_write_interval_ : Duration();
+  Duration get_own_seal_interval(Duration now) const {
+    return now < seal_interval_expiry_time_ ? own_seal_interval_ : Duration();
   }
 
   // Over the relays of all reachable members.
-  Duration get_max_write_interval(Duration now) const {
+  Duration get_max_seal_interval(Duration now) const {
     uint32_t interval_us = 0;
     for (const auto& [id, member] : members_) {
-      if (now < member.expiry_time) interval_us = std::max(interval_us, member.status.write_interval_us());
+      if (now < member.expiry_time) interval_us = std::max(interval_us, member.status.requested_seal_interval_us());
     }
     return std::chrono::microseconds(interval_us);
   }
@@ -55,8 +55,8 @@ class MemberTable {
   };
 
   std::map<MemberId, Member> members_;
-  Duration own_write_interval_{};
-  Duration write_interval_expiry_time_{};
+  Duration own_seal_interval_{};
+  Duration seal_interval_expiry_time_{};
 };
 
 }  // namespace clustermap::replica

@@ -48,8 +48,10 @@ class Node {
     forwarder_.add_submission(std::move(submit), std::move(on_reply));
   }
   void wait_for_read_barrier(BarrierHandler handler) { publisher_.add_barrier(std::move(handler)); }
-  // See ReplicaRequest.write_interval_us.
-  void record_write_interval(Duration interval) { members_.record_write_interval(interval, context_.now); }
+  // See ReplicaRequest.requested_seal_interval_us.
+  void record_requested_seal_interval(Duration interval) {
+    members_.record_requested_seal_interval(interval, context_.now);
+  }
   Status transfer_leadership() { return core_->transfer_leadership(); }
 
   void flush_effects();

@@ -128,7 +128,7 @@ bool Proposer::propose_results() {
       const CommandIndex decided_index = tally_.get_decided_index();
       const auto command_count =
           static_cast<int64_t>(decided_index - std::exchange(sealed_command_index_, decided_index));
-      seal_schedule_.record_seal(context_.now, command_count, context_.members.get_max_write_interval(context_.now));
+      seal_schedule_.record_seal(context_.now, command_count, context_.members.get_max_seal_interval(context_.now));
     }
     has_unsealed_published_writes_ = false;
     unsealed_bytes_ = 0;

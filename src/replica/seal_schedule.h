@@ -12,8 +12,8 @@ class SealSchedule {
   explicit SealSchedule(paxos::Duration fixed_interval) : fixed_interval_(fixed_interval) {}
 
   paxos::Duration get_next_seal_time() const { return next_seal_time_; }
-  // `write_interval` is the time that the slowest relay needs to write to each of its subscribers.
-  void record_seal(paxos::Duration now, int64_t command_count, paxos::Duration write_interval);
+  // `requested_interval` is the longest that a relay has asked for.
+  void record_seal(paxos::Duration now, int64_t command_count, paxos::Duration requested_interval);
 
  private:
   paxos::Duration fixed_interval_;

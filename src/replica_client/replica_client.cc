@@ -81,7 +81,7 @@ void ReplicaClient::wait_for_read_barrier(BarrierHandler handler) {
 void ReplicaClient::send_read_barrier() {
   pb::ReplicaRequest request;
   request.set_read_barrier(true);
-  request.set_write_interval_us(static_cast<uint32_t>(write_interval_ / 1us));
+  request.set_requested_seal_interval_us(static_cast<uint32_t>(requested_seal_interval_ / 1us));
   const feed::TimePoint now = os::BootClock::now();
   next_barrier_time_ = now + kConfirmationInterval;
   ++pending_barrier_count_;

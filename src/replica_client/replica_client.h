@@ -54,8 +54,8 @@ class ReplicaClient {
   bool has_diverged() const { return has_diverged_; }
   // Why a replica has refused this node's certificate. It lasts until a replica confirms an epoch again.
   const std::optional<std::string>& get_revocation() const { return revocation_; }
-  // Tells the replica how fast this relay can deliver epochs, so that the leader does not seal many more.
-  void set_write_interval(feed::Duration interval) { write_interval_ = interval; }
+  // Asks the leader to leave `interval` between epochs.
+  void set_requested_seal_interval(feed::Duration interval) { requested_seal_interval_ = interval; }
 
   void send_request(pb::ReplicaRequest request, ReplyHandler on_reply);
   // Passes true once get_state() includes every command acknowledged before this call, or false without quorum.
@@ -112,7 +112,7 @@ class ReplicaClient {
   bool is_state_verified_ = false;
   bool has_diverged_ = false;
   std::optional<std::string> revocation_;
-  feed::Duration write_interval_{};
+  feed::Duration requested_seal_interval_{};
   feed::Freshness freshness_;
   feed::TimePoint next_barrier_time_;
   int pending_barrier_count_ = 0;

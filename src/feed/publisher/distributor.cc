@@ -17,7 +17,12 @@ constexpr auto kTimerSlack = 1ms;
 // A publisher that is too small to need 5,000 writes per second uses shorter intervals.
 constexpr Duration kMaxIntervalPerDownstream = 200us;
 // Each announcement wakes the standby's process, and a failover waits for one.
-constexpr auto kStandbyInterval = 100ms;
+constexpr auto kMinStandbyInterval = 100ms;
+constexpr auto kMaxStandbyInterval = 200ms;
+constexpr int kLimitedRoundsPerAnnouncement = 8;
+constexpr int kEpochsPerRound = 4;
+constexpr int kEpochsPerLimitedRound = 2;
+constexpr auto kMaxSealInterval = 10ms;
 constexpr size_t kDownstreamsPerLossSampler = 16;
 constexpr size_t kBacklogBytesPerSlice = 8 * kMaxWriteBytes;
 constexpr auto kHeartbeatInterval = 2s;
@@ -35,7 +40,7 @@ Distributor::Distributor(PublisherContext& context, FrameSource& frames, Mismatc
       budget_(static_cast<double>(context.settings.write_time_percent) / 100,
               static_cast<double>(context.settings.min_idle_percent) / 100),
       tiers_{Tier{context.settings.daemon_interval, true}, Tier{context.settings.client_interval, true},
-             Tier{kStandbyInterval, false}},
+             Tier{kMaxStandbyInterval, false}},
       backlog_bucket_(static_cast<double>(context.settings.catch_up_mib_per_second << 20), kBacklogBytesPerSlice) {}
 
 void Distributor::add_to_tier(Downstream& downstream, Downstream::Tier tier) {
@@ -47,6 +52,13 @@ Duration Distributor::estimate_write_interval() const {
   return std::min<Duration>(
       std::max(budget_.estimate_own_round_time(get_active_count()), budget_.get_min_round_time(get_active_count())),
       context_.settings.client_interval);
+}
+
+// An agent pays about as much for an epoch as for a wakeup, so a machine that is short of CPU asks for fewer per round.
+Duration Distributor::choose_seal_interval() const {
+  const Duration interval = std::min<Duration>(estimate_write_interval() / kEpochsPerRound, kMaxSealInterval);
+  if (!is_budget_useful_) return interval;
+  return std::max(interval, budget_.get_min_round_time(get_active_count()) / kEpochsPerLimitedRound);
 }
 
 void Distributor::start_round() {
@@ -154,10 +166,11 @@ Distributor::Tier* Distributor::choose_early_tier() {
 
 void Distributor::update_interval(Tier& tier) const {
   const size_t count = get_active_count();
+  const Duration min_round_time = budget_.get_min_round_time(count);
   const Duration shortened_interval =
-      std::max(kMaxIntervalPerDownstream * static_cast<int64_t>(count), budget_.get_min_round_time(count));
-  const Duration interval =
-      tier.has_early_writes ? std::min(tier.configured_interval, shortened_interval) : tier.configured_interval;
+      tier.has_early_writes ? std::max(kMaxIntervalPerDownstream * static_cast<int64_t>(count), min_round_time)
+                            : std::max<Duration>(kMinStandbyInterval, kLimitedRoundsPerAnnouncement * min_round_time);
+  const Duration interval = std::min(tier.configured_interval, shortened_interval);
   tier.interval = std::chrono::duration_cast<Duration>(interval * congestion_control_.get_slowdown());
 }
 

@@ -31,6 +31,8 @@ class Distributor {
   }
   // The time between two writes to one downstream that a continuous stream of epochs would cause.
   Duration estimate_write_interval() const;
+  // The time between epochs that suits this load.
+  Duration choose_seal_interval() const;
 
   // Call when every downstream may lack something. Writes nothing before the next slice.
   void start_round();

@@ -52,8 +52,8 @@ class Publisher {
   Metrics collect_metrics() const;
   // Describes each downstream that holds an epoch of another history, or was recently refused for that.
   std::vector<std::string> list_diverged_downstreams() const;
-  // See Distributor::estimate_write_interval(). The maximum of the subtree.
-  Duration estimate_write_interval() const;
+  // See Distributor::choose_seal_interval(). The maximum of the subtree.
+  Duration choose_seal_interval() const;
 
  private:
   struct PendingAdmission {

@@ -7,7 +7,7 @@
 namespace clustermap::feed {
 namespace {
 
-constexpr const char* kWriteIntervalMetric = "relay_write_interval_seconds_max";
+constexpr const char* kSealIntervalMetric = "relay_seal_interval_seconds_max";
 
 }  // namespace
 
@@ -26,10 +26,10 @@ std::vector<std::string> Publisher::list_diverged_downstreams() const {
   return descriptions;
 }
 
-Duration Publisher::estimate_write_interval() const {
-  Duration interval = distributor_.estimate_write_interval();
+Duration Publisher::choose_seal_interval() const {
+  Duration interval = distributor_.choose_seal_interval();
   for (const Downstream* relay : index_.find_by_key_prefix(map::kRelayPrefix)) {
-    const auto entry = relay->metrics.find(kWriteIntervalMetric);
+    const auto entry = relay->metrics.find(kSealIntervalMetric);
     if (entry == relay->metrics.end()) continue;
     const std::chrono::duration<double> reported(std::clamp(entry->second, 0.0, 1.0));
     interval = std::max(interval, std::chrono::duration_cast<Duration>(reported));
@@ -65,7 +65,9 @@ Metrics Publisher::collect_metrics() const {
       {"relay_notices_refused_total", counters.refused_notice_count},
   };
   Metrics metrics(own_values.begin(), own_values.end());
-  metrics[kWriteIntervalMetric] = std::chrono::duration<double>(distributor_.estimate_write_interval()).count();
+  metrics[kSealIntervalMetric] = std::chrono::duration<double>(distributor_.choose_seal_interval()).count();
+  metrics["relay_write_interval_seconds_max"] =
+      std::chrono::duration<double>(distributor_.estimate_write_interval()).count();
   for (const Downstream* agent : index_.find_by_key_prefix(map::kAgentPrefix)) {
     if (agent->is_standby()) continue;
     ++metrics["relay_agents"];

@@ -112,7 +112,7 @@ void RoleService::handle_request(SessionId id, Session& session, Request& reques
       });
       return on_node_input_();
     case Request::kReadBarrier:
-      node_.record_write_interval(std::chrono::microseconds(request.write_interval_us()));
+      node_.record_requested_seal_interval(std::chrono::microseconds(request.requested_seal_interval_us()));
       node_.wait_for_read_barrier(std::bind_front(&RoleService::finish_barrier, this, id, tag));
       return on_node_input_();
     default:

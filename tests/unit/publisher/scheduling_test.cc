@@ -60,7 +60,7 @@ TEST_F(SchedulingTest, OverloadCoalescesAtTheShareOfTheTime) {
   const Figures figures = run_load(1000, 13us, {}, 1000);
   EXPECT_NEAR(figures.write_time_share, 0.45, 0.01);
   EXPECT_NEAR(figures.p99_ms, 13 / 0.45, 1.5);
-  EXPECT_NEAR(Milliseconds(publisher->estimate_write_interval()).count(), 13 / 0.45, 1.5);
+  EXPECT_NEAR(Milliseconds(publisher->choose_seal_interval()).count(), 13 / 0.45 / 4, 0.4);
 }
 
 TEST_F(SchedulingTest, IntervalBoundsTheWaitBeyondTheBudget) {
@@ -81,11 +81,14 @@ TEST_F(SchedulingTest, ExpensiveReceiversStretchTheRoundBeyondTheShortenedInterv
   const Figures figures = run_load(110, 25us);
   EXPECT_NEAR(figures.write_time_share * 300 / 25, 0.75, 0.03);
   EXPECT_LT(figures.p99_ms, 55);
+  for (int index = 0; index < 20; ++index) publisher->record_idle_fraction(0);
+  EXPECT_EQ(publisher->choose_seal_interval(), 50ms);
 }
 
 TEST_F(SchedulingTest, LargeFleetKeepsItsReserve) {
   EXPECT_NEAR(run_load(1000, 35us).write_time_share, 0.35, 0.01);
-  EXPECT_NEAR(Milliseconds(publisher->estimate_write_interval()).count(), 35 / 0.45, 1);
+  for (int index = 0; index < 20; ++index) publisher->record_idle_fraction(0);
+  EXPECT_EQ(publisher->choose_seal_interval(), 10ms);
 }
 
 TEST_F(SchedulingTest, PacketLossEndsEarlyWritesAndThenStretchesTheIntervals) {

@@ -9,13 +9,13 @@ using namespace std::chrono_literals;
 using paxos::Duration;
 
 // Returns the number of epochs that one second of evenly spaced commands makes.
-int count_seals(SealSchedule schedule, int commands_per_second, Duration write_interval = {}) {
+int count_seals(SealSchedule schedule, int commands_per_second, Duration requested_interval = {}) {
   int seal_count = 0;
   int64_t sealed_count = 0;
   for (Duration now = 1s; now < 2s; now += 10us) {
     const int64_t arrived_count = (now - 1s) * commands_per_second / 1s + 1;
     if (arrived_count == sealed_count || now < schedule.get_next_seal_time()) continue;
-    schedule.record_seal(now, arrived_count - std::exchange(sealed_count, arrived_count), write_interval);
+    schedule.record_seal(now, arrived_count - std::exchange(sealed_count, arrived_count), requested_interval);
     ++seal_count;
   }
   return seal_count;
@@ -36,8 +36,8 @@ TEST(SealScheduleTest, CoalescesFrequentCommands) {
 }
 
 TEST(SealScheduleTest, FollowsTheSlowestRelayUpToALimit) {
-  EXPECT_NEAR(count_seals(SealSchedule({}), 400, 20ms), 200, 5);
-  EXPECT_NEAR(count_seals(SealSchedule({}), 400, 1s), 100, 5);
+  EXPECT_NEAR(count_seals(SealSchedule({}), 400, 5ms), 200, 5);
+  EXPECT_NEAR(count_seals(SealSchedule({}), 400, 1s), 40, 5);
 }
 
 TEST(SealScheduleTest, FixedIntervalIgnoresTheRelays) {
