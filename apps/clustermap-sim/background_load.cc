@@ -1,6 +1,7 @@
 #include "clustermap-sim/background_load.h"
 
 #include <algorithm>
+#include <thread>
 
 namespace clustermap::sim {
 namespace {
@@ -22,6 +23,14 @@ BackgroundLoad::BackgroundLoad(const Options& options, const ClusterAccess& acce
   };
   if (options.rate > 0 && options.writer_count == 0) add_open_loop(access, options.rate, false);
   if (options.burst_rate > 0) add_open_loop(burst_access, options.burst_rate, true);
+  const auto add_mass_change = [&](MassChange kind, double seconds) {
+    LoadGenerator& generator = generators_.emplace_back(burst_access, timeout, kWritersPerThread, counters_);
+    tasks.emplace_back([this, &generator, kind, seconds, timeout] {
+      return send_mass_change(generator, kind, start_time_ + to_nanoseconds(seconds), timeout);
+    });
+  };
+  if (options.mass_fence_seconds) add_mass_change(MassChange::kFence, *options.mass_fence_seconds);
+  if (options.mass_reweight_seconds) add_mass_change(MassChange::kReweight, *options.mass_reweight_seconds);
 
   const CommandSource unpaced_source = [this] {
     return get_time_ns() < end_time_ ? std::optional(generate_command(false)) : std::nullopt;
@@ -67,6 +76,25 @@ Command BackgroundLoad::generate_command(bool is_burst) {
   Command command = is_burst ? workload_.generate_update() : workload_.generate_command();
   command.is_burst = is_burst;
   return command;
+}
+
+Commands BackgroundLoad::send_mass_change(LoadGenerator& generator, MassChange kind, TimeNs scheduled_time,
+                                          TimeNs timeout) {
+  std::unique_lock lock(workload_mutex_);
+  std::vector<Command> commands = workload_.generate_mass_change(kind);
+  lock.unlock();
+  while (get_time_ns() < scheduled_time) {
+    if (end_time_ == 0) return {};
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+  Commands answered_commands =
+      generator.run_with_retries(std::move(commands), kWritersPerThread, scheduled_time + timeout);
+  for (Command& command : answered_commands) {
+    command.is_burst = true;
+    command.mass_change = kind;
+    command.scheduled_time = scheduled_time;
+  }
+  return answered_commands;
 }
 
 }  // namespace clustermap::sim

@@ -12,7 +12,7 @@ namespace clustermap::sim {
 // The measured load, and the second principal's burst, on threads of their own.
 class BackgroundLoad {
  public:
-  // Opens the connections and starts the load. `burst_access` is used only with `options.burst_rate`.
+  // Opens the connections and starts the load. `burst_access` is that of the second principal.
   BackgroundLoad(const Options& options, const ClusterAccess& access, const ClusterAccess& burst_access,
                  Workload workload);
   ~BackgroundLoad();
@@ -26,6 +26,7 @@ class BackgroundLoad {
  private:
   CommandSource make_poisson_source(double rate, uint64_t seed, bool is_burst);
   Command generate_command(bool is_burst);
+  Commands send_mass_change(LoadGenerator& generator, MassChange kind, TimeNs scheduled_time, TimeNs timeout);
 
   std::mutex workload_mutex_;
   Workload workload_;

@@ -48,12 +48,16 @@ struct Outcome {
   EpochNumber epoch = 0;
 };
 
+// A set of commands that the second principal sends at one time.
+enum class MassChange { kNone, kFence, kReweight };
+
 struct Command {
   std::string body;
   Expectation expectation = Expectation::kValid;
   std::vector<Effect> effects{};
   bool is_fence = false;
   bool is_burst = false;  // Sent by the second principal, and excluded from the latencies.
+  MassChange mass_change = MassChange::kNone;
   std::string request_id{};
   TimeNs scheduled_time = 0;
   TimeNs answer_time = 0;

@@ -93,31 +93,37 @@ Commands LoadGenerator::run_closed_loop(const CommandSource& source, size_t writ
   return state_->run_tasks();
 }
 
-Commands submit_commands(const ClusterAccess& access, std::vector<std::string> bodies, TimeNs timeout) {
-  StatusCounters counters{};
-  LoadGenerator generator(access, timeout, 0, counters);
-  const CommandSource take_body = [&]() -> std::optional<Command> {
-    if (bodies.empty()) return std::nullopt;
-    Command command{std::move(bodies.back())};
-    bodies.pop_back();
+Commands LoadGenerator::run_with_retries(std::vector<Command> commands, size_t writer_count, TimeNs deadline) {
+  const CommandSource take_command = [&]() -> std::optional<Command> {
+    if (commands.empty()) return std::nullopt;
+    Command command = std::move(commands.back());
+    commands.pop_back();
     return command;
   };
-  const TimeNs deadline = get_time_ns() + timeout;
   Commands final_commands;
   while (true) {
     std::string retry_cause;
-    for (Command& command : generator.run_closed_loop(take_body, kSetupWriterCount)) {
+    for (Command& command : run_closed_loop(take_command, writer_count)) {
       if (command.outcome.is_unavailable && get_time_ns() < deadline) {
         retry_cause = command.outcome.error_message;
-        bodies.push_back(std::move(command.body));
+        commands.push_back(std::move(command));
       } else {
         final_commands.push_back(std::move(command));
       }
     }
-    if (bodies.empty()) return final_commands;
+    if (commands.empty()) return final_commands;
     fmt::print(stderr, "Waiting for the cluster: {}\n", retry_cause);
     std::this_thread::sleep_for(std::chrono::milliseconds(200));
   }
+}
+
+Commands submit_commands(const ClusterAccess& access, std::vector<std::string> bodies, TimeNs timeout) {
+  StatusCounters counters{};
+  std::vector<Command> commands;
+  commands.reserve(bodies.size());
+  for (std::string& body : bodies) commands.push_back({std::move(body)});
+  return LoadGenerator(access, timeout, 0, counters)
+      .run_with_retries(std::move(commands), kSetupWriterCount, get_time_ns() + timeout);
 }
 
 EpochNumber apply_commands(const ClusterAccess& access, std::vector<std::string> bodies, TimeNs timeout) {

@@ -29,6 +29,8 @@ class LoadGenerator {
   Commands run_open_loop(const CommandSource& source);
   // Keeps `writer_count` commands outstanding.
   Commands run_closed_loop(const CommandSource& source, size_t writer_count);
+  // Sends `commands` in any order, and resubmits those that meet an unavailable service until `deadline`.
+  Commands run_with_retries(std::vector<Command> commands, size_t writer_count, TimeNs deadline);
 
  private:
   struct State;

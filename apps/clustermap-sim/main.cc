@@ -46,6 +46,11 @@ void add_load_options(CLI::App& app, Options& options) {
   app.add_option("--writers", options.writer_count, "Closed-loop writers, instead of --rate")
       ->check(CLI::Range(0, 10'000));
   app.add_option("--burst-rate", options.burst_rate, "Commands per second of a second principal")->check(rate_range);
+  app.add_option("--mass-fence-at", options.mass_fence_seconds, "Send 5,000 fences this many seconds into the load")
+      ->check(CLI::NonNegativeNumber);
+  app.add_option("--mass-reweight-at", options.mass_reweight_seconds,
+                 "Reweight every daemon this many seconds into the load")
+      ->check(CLI::NonNegativeNumber);
   app.add_option("--duration", options.duration_seconds, "Seconds of load")->check(CLI::Range(0.01, 1e6));
   app.add_option("--malformed-percent", options.mix.malformed_percent, "Share of malformed commands")
       ->check(percent_range);
@@ -62,13 +67,15 @@ void validate_options(const Options& options, bool is_joining) {
   if ((is_joining || !options.listen_address.empty()) && options.process_count == 0) {
     throw std::invalid_argument("--listen and --join need --processes");
   }
-  if (!options.rack_failure_seconds) return;
-  if (options.daemon_count < kMinDaemonCount) {
+  if (options.rack_failure_seconds && options.daemon_count < kMinDaemonCount) {
     throw std::invalid_argument(fmt::format("--fail-rack-at needs at least {} --daemons", kMinDaemonCount));
   }
-  if (*options.rack_failure_seconds > options.duration_seconds) {
-    throw std::invalid_argument(fmt::format("--fail-rack-at {} exceeds --duration {}", *options.rack_failure_seconds,
-                                            options.duration_seconds));
+  for (const auto& [name, seconds] : {std::pair{"--fail-rack-at", options.rack_failure_seconds},
+                                      std::pair{"--mass-fence-at", options.mass_fence_seconds},
+                                      std::pair{"--mass-reweight-at", options.mass_reweight_seconds}}) {
+    if (seconds > options.duration_seconds) {
+      throw std::invalid_argument(fmt::format("{} {} exceeds --duration {}", name, *seconds, options.duration_seconds));
+    }
   }
 }
 

@@ -42,6 +42,8 @@ struct Options {
   bool is_load_only = false;
   double rate = 200;
   double burst_rate = 0;
+  std::optional<double> mass_fence_seconds;
+  std::optional<double> mass_reweight_seconds;
   uint32_t writer_count = 0;
   CommandMix mix;
   double duration_seconds = 60;

@@ -149,6 +149,17 @@ Json summarize_single_failures(const RunRecord& run, const LivenessChanges& chan
   return summarize_durations(std::move(durations));
 }
 
+// Has one duration for each applied command of `kind`.
+Json summarize_mass_change(const RunRecord& run, MassChange kind) {
+  std::vector<TimeNs> durations;
+  for (const Command& command : run.commands) {
+    if (command.mass_change != kind || !command.is_applied()) continue;
+    durations.push_back(measure_arrival(run, command.outcome.epoch, &EpochArrival::live, command.scheduled_time)
+                            .value_or(command.answer_time - command.scheduled_time));
+  }
+  return summarize_durations(std::move(durations));
+}
+
 Json describe_reconnection(const RunRecord& run) {
   std::vector<TimeNs> durations;
   TimeNs last_end_time = run.start_time;
@@ -232,6 +243,8 @@ Json build_report(const Options& options, const RunRecord& run) {
       {"propagation_ms", summarize_samples(samples, &Sample::propagation)},
       {"undisturbed_propagation_ms", summarize_samples(samples, &Sample::undisturbed)},
       {"fence_ms", summarize_samples(samples, &Sample::fence)},
+      {"mass_fence_ms", summarize_mass_change(run, MassChange::kFence)},
+      {"mass_reweight_ms", summarize_mass_change(run, MassChange::kReweight)},
       {"rack_failure", describe_rack_failure(run, changes)},
       {"rack_return", describe_rack_changes(run, changes.boots, "up_count", run.rack_return_time)},
       {"single_failure_ms", summarize_single_failures(run, changes)},
@@ -252,6 +265,8 @@ std::string format_summary(const Json& report) {
   text += format_latency_row("Commit", report["commit_ms"]);
   text += format_latency_row("In every subscriber's map", report["propagation_ms"]);
   text += format_latency_row("Fence at every daemon", report["fence_ms"]);
+  text += format_latency_row("Mass fence", report["mass_fence_ms"]);
+  text += format_latency_row("Mass reweight", report["mass_reweight_ms"]);
   text += format_count_row("Rack failure", report["rack_failure"]);
   text += format_count_row("Rack return", report["rack_return"]);
   text += format_latency_row("Single daemon failure", report["single_failure_ms"]);

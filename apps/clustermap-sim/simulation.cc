@@ -117,7 +117,7 @@ class Simulation {
 
   void start_load() {
     const ClusterAccess burst_access{access_.config, encode_hex(access_.derive_secret("burst token"))};
-    if (options_.burst_rate > 0) {
+    if (options_.burst_rate > 0 || options_.mass_fence_seconds || options_.mass_reweight_seconds) {
       apply_setup_commands(
           {fmt::format(R"({{"type":"token.create","name":"sim-burst","role":"operator","token_sha256":"{}"}})",
                        encode_hex(to_view(compute_sha256({burst_access.token}))))});

@@ -13,6 +13,7 @@ namespace {
 using enum Effect::Operation;
 
 constexpr double kZipfExponent = 1.1;
+constexpr uint32_t kMassFenceCount = 5000;
 // For identities that never connect. Nobody holds its private key.
 constexpr std::string_view kUnusedPublicKey = "Y2x1c3Rlcm1hcC1zaW06IG5vIHByaXZhdGUga2V5ISE=";
 constexpr const char* kPoolDeleteBody = R"({"type":"pool.delete","name":"sim-scratch","confirm":"sim-scratch"})";
@@ -52,6 +53,20 @@ Command Workload::generate_update() {
   constexpr std::array kGenerators{&Workload::generate_grant, &Workload::generate_override,
                                    &Workload::generate_reweight};
   return (this->*kGenerators[draw_uniform(kGenerators.size())])();
+}
+
+std::vector<Command> Workload::generate_mass_change(MassChange kind) {
+  std::vector<Command> commands;
+  if (kind == MassChange::kReweight) {
+    for (DaemonId id = 0; id < size_.daemon_count; ++id) commands.push_back(generate_daemon_reweight(id));
+    return commands;
+  }
+  for (uint32_t index = 0; index < kMassFenceCount; ++index) {
+    const BlocklistTarget target = make_blocklist_target(2 * size_.blocklist_count + index);
+    commands.push_back(
+        {.body = fmt::format(R"({{"type":"blocklist.add",{}}})", target.fields), .effects = {{kPut, target.key}}});
+  }
+  return commands;
 }
 
 uint32_t Workload::draw_uniform(size_t count) { return random_engine_() % count; }
@@ -127,8 +142,9 @@ Command Workload::generate_override() {
           .effects = {{kPut, make_indexed_override_key(pool_ids_, index), first_daemon_id}}};
 }
 
-Command Workload::generate_reweight() {
-  const DaemonId id = draw_zipf(size_.daemon_count);
+Command Workload::generate_reweight() { return generate_daemon_reweight(draw_zipf(size_.daemon_count)); }
+
+Command Workload::generate_daemon_reweight(DaemonId id) {
   const uint64_t hundredths = 600 + draw_uniform(165);
   return {.body = fmt::format(R"({{"type":"daemon.reweight","id":{},"weight":{}.{:02}}})", id, hundredths / 100,
                               hundredths % 100),

@@ -22,6 +22,8 @@ class Workload {
   Command generate_command();
   // Returns a command that overwrites one record, so that it is applied whatever precedes it.
   Command generate_update();
+  // Returns 5,000 fences of targets that no other command names, or one reweight for each daemon.
+  std::vector<Command> generate_mass_change(MassChange kind);
 
   // A command that a test build refuses with a fault, and a production build without one.
   static std::string format_injection_probe();
@@ -40,6 +42,7 @@ class Workload {
   Command generate_grant();
   Command generate_override();
   Command generate_reweight();
+  Command generate_daemon_reweight(DaemonId id);
   Command generate_quota();
   Command generate_batch();
   Command generate_spare_change();

@@ -13,13 +13,9 @@ from functools import partial
 from pathlib import Path
 
 from harness import REPOSITORY_DIRECTORY
-from reference.clustermap_runs import (
-    kill_leader_and_follower,
-    measure_load,
-    measure_recovery,
-    measure_reference,
-    restart_all_members,
-)
+from reference.clustermap_runs import measure_load, measure_reference
+from reference.fault_runs import measure_faults
+from reference.faults import list_faults
 from reference.host_runs import measure_host
 from reference.measurement import Result, Run
 from reference.output import Results, format_number, format_table, plot_latency
@@ -32,10 +28,11 @@ SEARCH_DURATION_S = 10
 # A member's relay writes to one subscriber in 16 every 25 ms, and to the others every 100 ms.
 MEAN_WRITE_INTERVAL_MS = 84
 VALID_LOAD_ONLY = ("--load-only", "--malformed-percent", 0, "--poison-percent", 0)
-DEFAULT_DURATIONS_S = {"propagation": 60, "recovery": 40, "isolation": 20, "commit": 20, "throughput": 10, "host": 60}
+DEFAULT_DURATIONS_S = {"propagation": 60, "recovery": 20, "isolation": 20, "commit": 20, "throughput": 10, "host": 60}
 
 
 def list_cases(options: argparse.Namespace) -> dict[str, Case]:
+    faults = list_faults(options.outage)
     scenarios: dict[str, dict[str, Case]] = {
         "propagation": {
             "clustermap": measure_reference,
@@ -44,13 +41,7 @@ def list_cases(options: argparse.Namespace) -> dict[str, Case]:
             "floor": partial(measure_floor, batch_ms=options.floor_batch_ms),
             "floor-same-rate": partial(measure_floor, batch_ms=MEAN_WRITE_INTERVAL_MS),
         },
-        "recovery": {
-            "two-killed": lambda run: measure_recovery(run, kill_leader_and_follower),
-            "restart": lambda run: measure_recovery(run, restart_all_members),
-            "restart-uncached": lambda run: measure_recovery(
-                run, restart_all_members, "--drop-cache", run.subscriber_count * 5 // 16
-            ),
-        },
+        "recovery": {name: partial(measure_faults, faults={name: fault}) for name, fault in faults.items()},
         "isolation": {
             "normal": measure_load,
             "burst": lambda run: measure_load(run, "--burst-rate", 3000),
@@ -70,6 +61,9 @@ def list_cases(options: argparse.Namespace) -> dict[str, Case]:
     cases = scenarios[options.scenario]
     if unknown_names := set(options.cases or ()) - set(cases):
         sys.exit(f"--cases: {', '.join(unknown_names)} is not among {', '.join(cases)}")
+    if options.one_fleet:
+        selected_faults = {name: fault for name, fault in faults.items() if name in (options.cases or faults)}
+        return {"one-fleet": partial(measure_faults, faults=selected_faults)}
     return {name: cases[name] for name in options.cases or cases}
 
 
@@ -123,13 +117,18 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--subscribers", type=int, default=64000, help="default: %(default)s")
     parser.add_argument("--agents", action="store_true", help="attach the fleet to agents in every case")
     parser.add_argument("--duration", type=int, help="seconds of load in each run; the default depends on the scenario")
+    parser.add_argument("--one-fleet", action="store_true", help="recovery: cause all faults in one run, in turn")
+    parser.add_argument("--outage", type=int, default=300, help="seconds of the case long-outage; default: %(default)s")
     parser.add_argument("--rounds", type=int, default=3, help="default: %(default)s")
     parser.add_argument("--seed", type=int, default=1, help="of the first round; default: %(default)s")
     parser.add_argument("--etcd-batch-ms", type=int, help="by default the best, which is searched first")
     parser.add_argument("--floor-batch-ms", type=int, default=50, help="default: %(default)s")
     parser.add_argument("--setting", type=parse_setting, action="append", default=[], metavar="ROLE.NAME=INTEGER")
     parser.add_argument("--output-directory", type=Path, default=REPOSITORY_DIRECTORY / "build/bench")
-    return parser.parse_args()
+    options = parser.parse_args()
+    if options.one_fleet and options.scenario != "recovery":
+        parser.error("--one-fleet needs the scenario recovery")
+    return options
 
 
 def main() -> int:

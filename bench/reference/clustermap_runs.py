@@ -2,12 +2,11 @@
 
 import contextlib
 import json
-import time
 from collections.abc import Callable, Iterator
 from typing import Any
 
 from harness import BINARY_DIRECTORY, Cluster
-from reference.measurement import Result, Run, add_latency_figures, compute_percentile, read_latencies, run_load
+from reference.measurement import Result, Run, add_latency_figures, run_load
 
 SUBSCRIBERS_PER_DAEMON = 16
 
@@ -48,9 +47,11 @@ def measure_load(run: Run, *arguments: object) -> Result:
         result.violations.append(f"{unavailable_count} commands met no quorum or an overload, although nothing failed")
     if report and report["subscriber_count"]:
         result.figures["fence_p99_ms"] = report["fence_ms"]["p99"]
+        result.figures["feed_starts"] = report["reconnection"]["feed_start_count"]
         result.figures["commit_p99_ms"] = report["commit_ms"]["p99"]
     if report and report["burst_commands"]["applied"]:
         result.figures["burst_commands_per_s"] = report["burst_commands"]["applied"] / run.duration_s
+        result.figures["burst_refused_commands"] = report["burst_commands"]["refused"]
     if report and report["rack_failure"]["report_count"]:
         result.figures["rack_down_epochs"] = report["rack_failure"]["epoch_count"]
         result.figures["rack_down_ms"] = report["rack_failure"]["latency_ms"]
@@ -61,45 +62,3 @@ def measure_load(run: Run, *arguments: object) -> Result:
 
 def measure_reference(run: Run) -> Result:
     return measure_load(run, "--fail-rack-at", run.duration_s / 2)
-
-
-def kill_leader_and_follower(cluster: Cluster) -> float:
-    leader = cluster.wait_for_leader()
-    fault_time = time.time()
-    cluster.kill_nodes([leader, next(member for member in cluster.members if member is not leader)])
-    return fault_time
-
-
-def restart_all_members(cluster: Cluster) -> float:
-    cluster.kill_nodes()
-    restart_time = time.time()
-    for member in cluster.members:
-        member.start()
-    return restart_time
-
-
-def measure_recovery(run: Run, cause_fault: Callable[[Cluster], float], *arguments: object) -> Result:
-    """Calls `cause_fault` a quarter into the load. It returns the Unix time from which recovery is timed."""
-    fault_times = []
-    normal_s = run.duration_s / 4
-
-    def inject_faults() -> None:
-        time.sleep(normal_s)
-        fault_times.append(cause_fault(cluster))
-
-    with start_cluster(run) as cluster:
-        result, report = run_simulator(run, cluster, list(arguments), inject_faults)
-    if report is None:
-        return result
-    fault_s = fault_times[0] - report["start_unix_ms"] / 1000
-    all_current_s = report["reconnection"]["all_current_at_ms"] / 1000
-    result.figures["recovery_s"] = all_current_s - fault_s
-    result.figures["write_gap_ms"] = report["max_write_gap_ms"]
-    result.figures["reconnections"] = report["reconnection"]["outage_ms"]["count"]
-    result.figures["snapshots"] = report["reconnection"]["snapshot_count"]
-    if result.figures["reconnections"] < run.subscriber_count:
-        latencies = read_latencies(run, "undisturbed_propagation_ms")
-        resume_s = fault_s + report["max_write_gap_ms"] / 1000
-        result.figures["normal_p99_ms"] = compute_percentile(latencies, 99, 0, normal_s - 1)
-        result.figures["others_p99_ms"] = compute_percentile(latencies, 99, resume_s, all_current_s)
-    return result

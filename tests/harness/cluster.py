@@ -195,9 +195,9 @@ class Cluster:
     def get_running_members(self) -> list[Member]:
         return [member for member in self.members if member.process is not None]
 
-    def sum_metric(self, name: str) -> float:
-        """Over the running members. `name` lacks the prefix `clustermap_`."""
-        bodies = [member.get("/metrics").body.decode() for member in self.get_running_members()]
+    def sum_metric(self, name: str, members: Iterable[Member] | None = None) -> float:
+        """Over `members`, by default the running ones. `name` lacks the prefix `clustermap_`."""
+        bodies = [member.get("/metrics").body.decode() for member in members or self.get_running_members()]
         return sum(map(float, re.findall(rf"^clustermap_{name} (\S+)", "\n".join(bodies), re.MULTILINE)))
 
     def wait_for_leader(self, members: Iterable[Member] | None = None, timeout_s: float = 60) -> Member:
