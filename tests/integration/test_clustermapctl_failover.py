@@ -6,12 +6,14 @@ import json
 import signal
 import ssl
 import threading
+import time
 
 import pytest
 
 from clustermap import Client, UnavailableError, UnknownOutcomeError
 from harness import wait_until
 from harness.clustermapctl import Clustermapctl
+from harness.subscribers import connect_daemon
 
 COMMAND = {"type": "pool.create", "name": "volumes", "pg_count": 8, "size": 3}
 NO_QUORUM = (503, {"status": "refused", "error": {"code": "no_quorum", "message": "no majority"}})
@@ -160,6 +162,19 @@ def test_watch_continues_through_a_full_restart(ctl):
     finally:
         process.terminate()
         process.communicate()
+
+
+def test_member_wait_continues_while_subscribers_connect(ctl):
+    connections = [connect_daemon(ctl.cluster.members[0], 0)]
+    with ctl.start_process("member wait") as process:
+        for daemon_id in range(1, 20):
+            connections.append(connect_daemon(ctl.cluster.members[daemon_id % 3], daemon_id))
+            time.sleep(0.3)
+        assert process.poll() is None
+        output, diagnostics = process.communicate()
+    assert "members 1,2,3 vote" in output and "subscriber connections" in diagnostics
+    for connection in connections:
+        connection.close()
 
 
 def test_member_wait_spans_a_first_start_and_names_a_stopped_member(stopped_cluster):

@@ -1,5 +1,6 @@
 """Waits until the cluster can tolerate the loss of a member again."""
 
+import re
 import time
 from typing import Any
 
@@ -11,6 +12,35 @@ from clustermapctl.output import print_diagnostic
 _POLL_INTERVAL_S = 0.25
 _REQUEST_TIMEOUT_S = 3
 _VOTING_STATES = {"leader", "follower"}
+# A client reconnects within 3 s, and a member's metrics are up to 1 s old.
+_SETTLING_WINDOW_S = 4
+# Subscribers also start for other reasons, so growth below this fraction per window does not count.
+_GROWTH_TOLERANCE = 0.005
+_CONNECTION_METRIC = re.compile(
+    rb"^clustermap_relay_(?:subscribers|standby_connections|attached_subscribers) (\S+)", re.MULTILINE
+)
+
+
+class _ConnectionHistory:
+    """The counts of the cluster's subscriber connections since all members became ready."""
+
+    def __init__(self, window_s: float) -> None:
+        self._window_s = window_s
+        self._samples: list[tuple[float, float]] = []  # Time and count. Only the first may precede the window.
+
+    def clear_samples(self) -> None:
+        self._samples.clear()
+
+    def add_sample(self, connection_count: float) -> None:
+        now = time.monotonic()
+        self._samples.append((now, connection_count))
+        while len(self._samples) > 1 and self._samples[1][0] <= now - self._window_s:
+            del self._samples[0]
+
+    def is_settled(self) -> bool:
+        last_time, last_count = self._samples[-1]
+        growth = last_count - min(count for _, count in self._samples)
+        return last_time - self._samples[0][0] >= self._window_s and growth <= _GROWTH_TOLERANCE * last_count
 
 
 def wait_for_members(invocation: Invocation) -> Any:
@@ -19,6 +49,7 @@ def wait_for_members(invocation: Invocation) -> Any:
     deadline = time.monotonic() + timeout_s
     invocation.options.timeout = min(timeout_s, _REQUEST_TIMEOUT_S)
     previous_causes = None
+    history = _ConnectionHistory(min(_SETTLING_WINDOW_S, timeout_s / 2))
     while True:
         try:
             status = invocation.client.get_status()
@@ -30,9 +61,15 @@ def wait_for_members(invocation: Invocation) -> Any:
             member_ids = _list_member_ids(status)
             # The membership may have changed during the checks.
             if not causes and not status["stale"] and member_ids == _list_member_ids(invocation.client.get_status()):
-                return {"epoch": status["epoch"], "member_ids": member_ids}
+                history.add_sample(sum(_count_connections(invocation, member) for member in status["members"]))
+                if history.is_settled():
+                    return {"epoch": status["epoch"], "member_ids": member_ids}
+                causes = ["the count of subscriber connections is not yet stable"]
+            else:
+                history.clear_samples()
         except UnavailableError as error:
             causes = [error.message]
+            history.clear_samples()
         description = "; ".join(causes) or "the member list is stale"
         if time.monotonic() >= deadline:
             message = f"after {timeout_s:g} s: {description}"
@@ -45,6 +82,12 @@ def wait_for_members(invocation: Invocation) -> Any:
 
 def _list_member_ids(status: Status) -> list[int]:
     return [member["id"] for member in status["members"]]
+
+
+def _count_connections(invocation: Invocation, member: MemberStatus) -> float:
+    """Covers every relay that `member` feeds, and the subscribers of their agents."""
+    with invocation.create_client([member["address"]]) as client:
+        return sum(map(float, _CONNECTION_METRIC.findall(client.read_bytes("/metrics"))))
 
 
 def _find_unready_cause(invocation: Invocation, member: MemberStatus) -> str | None:

@@ -327,7 +327,7 @@ _HISTORY = [
 _SERVICE = [
     _define_list("member list", "List members", "/v1/members", "id address version"),
     _define_read(
-        "member wait", "Wait until every member votes, has quorum and is current", "/v1/status",
+        "member wait", "Wait until every member is ready and the subscribers have reconnected", "/v1/status",
         Argument(
             "--wait-timeout", "how long to wait (default: 10m)",
             is_field=False, type=values.parse_duration, default=600, metavar="DURATION",
