@@ -33,7 +33,6 @@ burst and 7,879 ms without the limit. That is still over twice normal.
 ## Open
 
 - A principal that sends just under 300 commands/s to each of five gateways is never refused, nor are many slow principals.
-- The budget counts records, not bytes.
 
 ## Fences
 
@@ -41,3 +40,12 @@ The budget refused 4,000 fences like bulk writes and counted their retries, so t
 now overdraw it by 4,096 changes. A reserve for each principal on each gateway was rejected: five gateways would admit five
 times as much. Not counting refused commands at all would give a burst 300 commands/s on each gateway, so a refused body is
 counted once. The limiter now runs after the dry run, which tells whether a command has priority.
+
+## Bytes
+
+The budget was charged with each epoch's records, but a principal's guaranteed rate with the size of its request bodies. A
+`host.move` has a body of 60 bytes and publishes every daemon of the host, so its sender stayed below the guaranteed rate
+and was never refused. Charging only the budget by bytes would therefore have changed nothing. Now the dry run reports the
+bytes that it wrote to published sections, and both are charged in those. The unit is 128 bytes, because the updates with
+which the default capacity was measured publish 129 bytes each (the whole reference mix: 106), so `relay_capacity` keeps
+its meaning. The dry run also counts writes that change nothing; excluding them would cost a lookup per write.

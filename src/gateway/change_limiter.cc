@@ -11,11 +11,11 @@ constexpr double kChangeBurstSeconds = 0.25;
 constexpr double kMaxChangeDebt = 2 * ChangeLimiter::kPriorityReserve;
 constexpr double kCommandBurst = 0.25 * ChangeLimiter::kGuaranteedRate;
 constexpr double kMaxCommandDebt = 3 * ChangeLimiter::kGuaranteedRate;
-// A batch counts as one command for each multiple of this size.
-constexpr size_t kBytesPerCommand = 128;
 constexpr size_t kMaxRefusedHashCount = 1 << 16;
 // Commands that change nothing produce no epoch.
 constexpr std::chrono::milliseconds kEstimateTimeout{100};
+
+double to_change_count(size_t byte_count) { return static_cast<double>(byte_count) / ChangeLimiter::kBytesPerChange; }
 
 void take_up_to_debt(TokenBucket& bucket, double token_count, double max_debt, net::Clock::time_point now) {
   bucket.take_tokens(std::min(token_count, bucket.get_token_count(now) + max_debt), now);
@@ -34,14 +34,15 @@ void ChangeLimiter::update_capacity(double subscriber_count, size_t gateway_coun
   }
 }
 
-void ChangeLimiter::record_epoch(size_t change_count, net::Clock::time_point now) {
-  if (changes_) take_up_to_debt(*changes_, static_cast<double>(change_count), kMaxChangeDebt, now);
+void ChangeLimiter::record_epoch(size_t published_bytes, net::Clock::time_point now) {
+  if (changes_) take_up_to_debt(*changes_, to_change_count(published_bytes), kMaxChangeDebt, now);
   unsealed_change_count_ = 0;
 }
 
-bool ChangeLimiter::try_admit_command(const pb::Command& command, net::Clock::time_point now) {
+bool ChangeLimiter::try_admit_command(const pb::Command& command, size_t published_bytes, net::Clock::time_point now) {
   if (!changes_) return true;
-  const auto command_count = static_cast<double>(std::max<size_t>(1, command.body().size() / kBytesPerCommand));
+  // A dry run that ends in a conflict omits writes that the command may make in the log, so the body is a lower bound.
+  const double change_count = to_change_count(std::max({kBytesPerChange, published_bytes, command.body().size()}));
   TokenBucket& commands = principal_commands_[command.is_priority()]
                               .try_emplace(command.principal(), kGuaranteedRate, kCommandBurst)
                               .first->second;
@@ -51,11 +52,11 @@ bool ChangeLimiter::try_admit_command(const pb::Command& command, net::Clock::ti
       commands.get_token_count(now) >= 0 || changes_->get_token_count(now) + reserve >= unsealed_change_count_;
   if (refused_hashes_.size() >= kMaxRefusedHashCount) refused_hashes_.clear();
   if (is_admitted || refused_hashes_.insert(std::hash<std::string>()(command.body())).second) {
-    take_up_to_debt(commands, command_count, kMaxCommandDebt, now);
+    take_up_to_debt(commands, change_count, kMaxCommandDebt, now);
   }
   if (!is_admitted) return false;
   if (unsealed_change_count_ == 0) estimate_deadline_ = now + kEstimateTimeout;
-  unsealed_change_count_ += command_count * gateway_count_;
+  unsealed_change_count_ += change_count * gateway_count_;
   return true;
 }
 

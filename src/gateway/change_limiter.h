@@ -12,12 +12,14 @@
 
 namespace clustermap::gateway {
 
-// Keeps the rate of map changes within what the relays can deliver. Every gateway sees the changes of all, so they
-// share one budget without communication. While it is exhausted, only a principal that sends more than kGuaranteedRate
-// commands per second to this gateway is refused. Priority commands have a rate of their own, and may overdraw the
-// budget by kPriorityReserve changes. Does no I/O. See journal/change-rate-limit.md.
+// Keeps the rate of map changes within what the relays can deliver. A change is kBytesPerChange of published keys and
+// values. Every gateway sees the changes of all, so they share one budget without communication. While it is exhausted,
+// only a principal that sends more than kGuaranteedRate changes per second to this gateway is refused. Priority
+// commands have a rate of their own, and may overdraw the budget by kPriorityReserve changes. Does no I/O. See
+// journal/change-rate-limit.md.
 class ChangeLimiter {
  public:
+  static constexpr size_t kBytesPerChange = 128;  // The mean of the reference workload's updates.
   static constexpr double kGuaranteedRate = 300;
   static constexpr double kPriorityReserve = 4096;
 
@@ -26,9 +28,10 @@ class ChangeLimiter {
 
   // `subscriber_count` is that of the busiest relay process. Must be called periodically.
   void update_capacity(double subscriber_count, size_t gateway_count, net::Clock::time_point now);
-  void record_epoch(size_t change_count, net::Clock::time_point now);
-  // A refused command counts towards the principal's rate too, but only once, however often it is retried.
-  bool try_admit_command(const pb::Command& command, net::Clock::time_point now);
+  void record_epoch(size_t published_bytes, net::Clock::time_point now);
+  // `published_bytes` is that of the dry run. A refused command counts towards the principal's rate too, but only once,
+  // however often it is retried.
+  bool try_admit_command(const pb::Command& command, size_t published_bytes, net::Clock::time_point now);
   // Map changes per second for the whole cluster; 0 if unlimited.
   double get_change_rate() const { return change_rate_; }
 

@@ -29,7 +29,9 @@ ReplicaClient::Handlers make_replica_handlers(Services& services) {
     services.epoch_waiters.notify_waiters(services.replica.get_state().epoch);
   };
   handlers.on_update = [&services](const pb::StateUpdate& update) {
-    services.change_limiter.record_epoch(update.delta().writes_size(), net::Clock::now());
+    size_t published_bytes = 0;
+    for (const pb::Write& write : update.delta().writes()) published_bytes += write.key().size() + write.value().size();
+    services.change_limiter.record_epoch(published_bytes, net::Clock::now());
     services.workers.refresh_records();
     services.epoch_waiters.notify_waiters(services.replica.get_state().epoch);
   };

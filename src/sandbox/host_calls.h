@@ -34,6 +34,7 @@ class HostCalls final : public HostCallHandler {
   std::optional<abi::FaultKind> get_fault_kind() const { return fault_kind_; }
   std::string take_output(abi::Channel channel) { return std::move(outputs_[static_cast<size_t>(channel)]); }
   // Omits the writes that change nothing.
+  size_t count_published_bytes() const { return writes_.count_published_bytes(); }
   void take_writes(Writes& writes) { writes_.take_changes(records_, writes); }
   pb::Reproducer make_reproducer() const;
 

@@ -117,6 +117,7 @@ Outcome Invoker::run_active_module(const SpeculativeRecords& records, const pb::
   Outcome result = (*module)->run_instance(host);
   const bool is_oversized = operation == abi::Operation::kApply && result.response().size() > kMaxResultResponseBytes;
   if (operation == abi::Operation::kAdmit || is_oversized) result.clear_response();
+  if (operation == abi::Operation::kAdmit) result.set_published_bytes(host.count_published_bytes());
   if (operation == abi::Operation::kQuery || operation == abi::Operation::kAdmit || result.verdict() != Outcome::OK) {
     return result;
   }

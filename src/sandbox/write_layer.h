@@ -21,6 +21,15 @@ struct WriteLayer {
     entries[write.key()] = {write.has_value() ? std::optional(write.value()) : std::nullopt, command_index};
   }
 
+  // Includes the entries that change nothing, which would take a lookup each to exclude.
+  size_t count_published_bytes() const {
+    size_t byte_count = 0;
+    for (const auto& [key, entry] : entries) {
+      if (contains_key(kPublishedSections, key)) byte_count += key.size() + (entry.value ? entry.value->size() : 0);
+    }
+    return byte_count;
+  }
+
   // Moves the entries that differ from `base` to `changes`, in key order.
   template <typename Base>
   void take_changes(const Base& base, Writes& changes) {

@@ -5,6 +5,7 @@ import itertools
 import os
 import signal
 import socket
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
@@ -118,6 +119,25 @@ def test_changes_above_the_relay_capacity_refuse_only_the_busy_principal(create_
         assert "only 10 map changes per second" in error["message"]
         assert member.send_command(COMMAND).status == 200
     wait_until(lambda: send_batch().status == 200, "admission without subscribers")
+
+
+def test_a_host_move_is_charged_for_every_daemon_that_it_publishes(create_cluster):
+    cluster = create_cluster(member_count=1, settings={"gateway": {"relay_capacity": 10}})
+    [member] = cluster.members
+    token = create_token(cluster, "mover", "operator")
+    daemons = [{"type": "daemon.create", "id": id, "host": "moved", "rack": "r", "weight": 1} for id in range(400)]
+    cluster.apply_command({"type": "batch", "commands": daemons})
+    with Subscriber(cluster.client_config_file, grant_client(cluster, "vm")) as subscriber:
+        subscriber.wait_for_epoch(1)
+        errors = []
+        # At most 5 commands per second, which is far below the guaranteed rate if each counts as one change.
+        for index in range(100):
+            command = {"type": "host.move", "host": "moved", "rack": f"r{index}", "force": True}
+            if error := member.send_command(command, token=token).json.get("error"):
+                errors.append(error["code"])
+                break
+            time.sleep(0.2)
+        assert errors == ["overloaded"]
 
 
 def test_a_member_without_records_serves_only_its_status(create_cluster):

@@ -79,18 +79,20 @@ void refuse_unless_recorded(Services& services, const ExchangePtr& exchange, std
   services.quorum_gate.wait_for_read_barrier(std::move(request_result));
 }
 
-void submit_unless_limited(Services& services, const ExchangePtr& exchange, pb::Command command) {
+void submit_unless_limited(Services& services, const ExchangePtr& exchange, pb::Command command,
+                           size_t published_bytes) {
   if (services.quorum_gate.is_quorum_lost()) {
     return refuse_unless_recorded(services, exchange, command.body(),
                                   make_error_response(*exchange, make_no_quorum_error()));
   }
-  if (services.change_limiter.try_admit_command(command, net::Clock::now())) {
+  if (services.change_limiter.try_admit_command(command, published_bytes, net::Clock::now())) {
     return submit_command(services, exchange, std::move(command));
   }
   const std::string message = fmt::format(
       "the relays can deliver only {:.0f} map changes per second, and principal '{}' sends this member more than {} "
-      "commands per second",
-      services.change_limiter.get_change_rate(), command.principal(), ChangeLimiter::kGuaranteedRate);
+      "changes of {} bytes per second",
+      services.change_limiter.get_change_rate(), command.principal(), ChangeLimiter::kGuaranteedRate,
+      ChangeLimiter::kBytesPerChange);
   refuse_unless_recorded(services, exchange, command.body(),
                          make_error_response(*exchange, {ErrorCode::kOverloaded, message}));
 }
@@ -105,7 +107,8 @@ void admit_command(Services& services, const ExchangePtr& exchange, pb::Invocati
         if (status == 200 || status == 409) {
           invocation.mutable_command()->set_is_priority(result->is_priority());
           invocation.mutable_command()->set_fuel_limit(result->fuel_limit());
-          return submit_unless_limited(services, exchange, std::move(*invocation.mutable_command()));
+          return submit_unless_limited(services, exchange, std::move(*invocation.mutable_command()),
+                                       result->published_bytes());
         }
         // A newer epoch may have another role for the caller, another module, or records on which nothing traps.
         if (exchange->is_stale) {

@@ -10,6 +10,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr size_t kChangeBytes = ChangeLimiter::kBytesPerChange;
+
 pb::Command make_command(const std::string& principal, int number, bool is_priority = false) {
   pb::Command command;
   command.set_principal(principal);
@@ -27,7 +29,7 @@ std::map<std::string, int> simulate_load(double subscriber_count) {
   size_t change_count = 0;
   int command_count = 0;
   const auto send_command = [&](const std::string& principal, size_t gateway_index) {
-    if (!limiters[gateway_index].try_admit_command(make_command(principal, ++command_count), now)) return;
+    if (!limiters[gateway_index].try_admit_command(make_command(principal, ++command_count), kChangeBytes, now)) return;
     ++admitted_counts[principal];
     ++change_count;
   };
@@ -35,7 +37,7 @@ std::map<std::string, int> simulate_load(double subscriber_count) {
     for (size_t index = 0; index < 3; ++index) send_command("burst", (3 * time_ms + index) % limiters.size());
     if (time_ms % 5 == 0) send_command("steady", 0);
     if (time_ms % 50 != 0) continue;
-    for (ChangeLimiter& limiter : limiters) limiter.record_epoch(change_count, now);
+    for (ChangeLimiter& limiter : limiters) limiter.record_epoch(change_count * kChangeBytes, now);
     change_count = 0;
   }
   return admitted_counts;
@@ -54,13 +56,28 @@ TEST(ChangeLimiterTest, DoesNotLimitASmallFleet) {
   EXPECT_EQ(simulate_load(400)["burst"], 30'000);
 }
 
+TEST(ChangeLimiterTest, ChargesASmallCommandForTheBytesThatItPublishes) {
+  constexpr size_t kPublishedBytes = 20 * kChangeBytes;
+  ChangeLimiter limiter(2'240'000);
+  auto now = net::Clock::now();
+  limiter.update_capacity(3200, 1, now);
+  int admitted_count = 0;
+  for (int number = 0; number < 2000; ++number, now += 5ms) {
+    if (!limiter.try_admit_command(make_command("mover", number), kPublishedBytes, now)) continue;
+    ++admitted_count;
+    limiter.record_epoch(kPublishedBytes, now);
+  }
+  EXPECT_NEAR(admitted_count, 10 * 700 / 20, 20);
+}
+
 class ExhaustedLimiterTest : public testing::Test {
  protected:
   void SetUp() override {
     limiter.update_capacity(4000, 5, now);
-    limiter.record_epoch(1000, now);
-    for (int number = 0; number < 200; ++number) limiter.try_admit_command(make_command("sender", number), now);
-    ASSERT_FALSE(limiter.try_admit_command(make_command("sender", 200), now));
+    limiter.record_epoch(1000 * kChangeBytes, now);
+    for (int number = 0; number < 200; ++number)
+      limiter.try_admit_command(make_command("sender", number), kChangeBytes, now);
+    ASSERT_FALSE(limiter.try_admit_command(make_command("sender", 200), kChangeBytes, now));
   }
 
   ChangeLimiter limiter{2'240'000};
@@ -69,24 +86,27 @@ class ExhaustedLimiterTest : public testing::Test {
 
 TEST_F(ExhaustedLimiterTest, AdmitsFourThousandFencesInThreeSeconds) {
   for (int number = 1; number <= 4000; ++number, now += 750us) {
-    ASSERT_TRUE(limiter.try_admit_command(make_command("sender", number, /*is_priority=*/true), now)) << number;
-    if (number % 100 == 0) limiter.record_epoch(100, now);
+    ASSERT_TRUE(limiter.try_admit_command(make_command("sender", number, /*is_priority=*/true), kChangeBytes, now))
+        << number;
+    if (number % 100 == 0) limiter.record_epoch(100 * kChangeBytes, now);
   }
 }
 
 TEST_F(ExhaustedLimiterTest, DoesNotCountRetries) {
-  for (int attempt = 0; attempt < 10'000; ++attempt) limiter.try_admit_command(make_command("sender", 200), now);
-  EXPECT_TRUE(limiter.try_admit_command(make_command("sender", 200), now + 500ms));
+  for (int attempt = 0; attempt < 10'000; ++attempt)
+    limiter.try_admit_command(make_command("sender", 200), kChangeBytes, now);
+  EXPECT_TRUE(limiter.try_admit_command(make_command("sender", 200), kChangeBytes, now + 500ms));
 }
 
 TEST_F(ExhaustedLimiterTest, LimitsAFloodOfFencesToo) {
-  limiter.record_epoch(ChangeLimiter::kPriorityReserve, now);
+  limiter.record_epoch(ChangeLimiter::kPriorityReserve * kChangeBytes, now);
   int admitted_count = 0;
   for (int number = 0; number < 1000; ++number) {
-    admitted_count += limiter.try_admit_command(make_command("sender", number, /*is_priority=*/true), now);
+    admitted_count +=
+        limiter.try_admit_command(make_command("sender", number, /*is_priority=*/true), kChangeBytes, now);
   }
   EXPECT_LT(admitted_count, 100);
-  EXPECT_TRUE(limiter.try_admit_command(make_command("other", 0, /*is_priority=*/true), now));
+  EXPECT_TRUE(limiter.try_admit_command(make_command("other", 0, /*is_priority=*/true), kChangeBytes, now));
 }
 
 }  // namespace
