@@ -100,6 +100,30 @@ def test_majority_that_lost_its_disks_takes_no_write_until_a_restore(cluster, tm
     assert cluster.apply_command(FENCE)["epoch"] > lost_epoch
 
 
+def test_health_names_the_cause_when_no_member_has_records(create_cluster, tmp_path):
+    def wait_for_critical_warning(code):
+        for member in cluster.members:
+            member.start()
+        for member in cluster.members:
+            wait_for_warning(member, code)
+        wait_until(lambda: code in {item["code"] for item in tool.get_json("health", 9)["warnings"]}, code)
+        assert tool.run_command("health", 9).stdout.startswith("critical\n")
+        cluster.kill_nodes()
+
+    cluster = create_cluster(member_count=3)
+    tool = Clustermapctl(cluster)
+    backup_file = save_backup(cluster, tmp_path / "backup")
+    cluster.kill_nodes()
+    for member in cluster.members:
+        shutil.rmtree(member.data_directory)
+    wait_for_critical_warning("data_lost")
+
+    # A restore on every member, instead of on one, starts three histories.
+    for member in cluster.members:
+        run_backup_command(member, "restore", "--file", backup_file)
+    wait_for_critical_warning("history_conflict")
+
+
 def test_cluster_recovers_when_an_unmounted_disk_comes_back(create_cluster):
     cluster = create_cluster(member_count=3)
     cluster.kill_nodes(cluster.members[:1])

@@ -37,7 +37,7 @@ std::span<const Route> get_routes() {
       {"GET /v1/barrier", kToken, handle_barrier, {"epoch", "timeout_ms"}},
 
       {"GET /v1/status", kStatus, handle_get_status},
-      {"GET /v1/health", kToken, handle_get_health},
+      {"GET /v1/health", kStatus, handle_get_health},
       {"GET /v1/budget", kToken, handle_get_budget},
       {"POST /v1/budget", kAdmin, handle_set_budget},
       {"GET /v1/upgrade", kToken, handle_get_upgrade},

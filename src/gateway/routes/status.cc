@@ -98,11 +98,14 @@ void handle_get_status(Services& services, const ExchangePtr& exchange) {
 }
 
 void handle_get_health(Services& services, const ExchangePtr& exchange) {
-  services.health.read_warnings([exchange](std::vector<Warning> warnings, const EpochState& state) {
+  const auto send_health = [exchange](std::vector<Warning> warnings, const EpochState& state) {
     Json body = describe_state(state, exchange->is_stale);
     body.update(describe_warnings("warnings", std::move(warnings), *exchange));
     exchange->send_response(make_json_response(body));
-  });
+  };
+  if (services.has_records()) return services.health.read_warnings(send_health);
+  exchange->is_stale = true;
+  send_health(services.health.get_replica_warnings(), EpochState());
 }
 
 void handle_get_upgrade(Services& services, const ExchangePtr& exchange) {
