@@ -26,7 +26,8 @@ of 200 epochs at once. The relay's own load does not tell these two apart; the m
   process's time. When it is empty, the subscribers are served in turn, so the last one waits one round, not an interval
   and a round.
 - **The machine.** While less than 25% of its CPU time is spare, a minimum round time grows. All relay processes sample
-  `/proc/stat` at the same moments and so reach the same value.
+  `/proc/stat` at the same moments and so reach the same value. It is at most 1 ms for each subscriber on the same
+  machine: without that bound, unrelated load would delay remote subscribers by up to 100 ms and gain nothing.
 - **Seals.** Relays ask for an interval with their read barriers, and members pass it on in their status. It is a quarter
   of the round, between 2 and 10 ms, with 8 ms of credit. While the machine stretches the round it is half of it, up to
   25 ms: a profile splits an agent's cost into 52 us per wakeup and 41 per epoch, so for the same CPU time four epochs

@@ -62,6 +62,15 @@ map::SocketAddress to_socket_address(const sockaddr_storage& storage) {
   return address;
 }
 
+// A connection within one machine has a loopback source, or by default the same address at both ends.
+bool is_local_peer(int descriptor, const map::IpAddress& peer) {
+  constexpr uint8_t kLoopbackNetwork = 127;
+  sockaddr_storage address{};
+  socklen_t address_size = sizeof(address);
+  ::getsockname(descriptor, reinterpret_cast<sockaddr*>(&address), &address_size);
+  return peer == to_socket_address(address).ip || (!peer.is_ipv6 && peer.bytes[0] == kLoopbackNetwork);
+}
+
 bool has_daemon_hint(int descriptor) {
   std::array<char, 4096> buffer;
   const ssize_t size = ::recv(descriptor, buffer.data(), buffer.size(), MSG_PEEK);
@@ -149,6 +158,7 @@ bool ConnectionTable::accept_connection() {
   if (descriptor >= 0) {
     auto connection = std::make_unique<Connection>(tls_context_.get_current(), descriptor);
     connection->identity.address = to_socket_address(address);
+    connection->is_local = is_local_peer(descriptor, connection->identity.address.ip);
     watch_descriptor(EPOLL_CTL_ADD, descriptor, EPOLLIN, connection.get());
     start_timeout(handshaking_, *connection);
     ++unstarted_count_;

@@ -46,19 +46,24 @@ Distributor::Distributor(PublisherContext& context, FrameSource& frames, Mismatc
 void Distributor::add_to_tier(Downstream& downstream, Downstream::Tier tier) {
   downstream.tier = tier;
   ++get_tier(tier).size;
+  if (downstream.is_local && !downstream.is_standby()) budget_.count_local_receivers(1);
+}
+
+void Distributor::remove_from_tier(const Downstream& downstream) {
+  --get_tier(downstream.tier).size;
+  if (downstream.is_local && !downstream.is_standby()) budget_.count_local_receivers(-1);
 }
 
 Duration Distributor::estimate_write_interval() const {
-  return std::min<Duration>(
-      std::max(budget_.estimate_own_round_time(get_active_count()), budget_.get_min_round_time(get_active_count())),
-      context_.settings.client_interval);
+  return std::min<Duration>(std::max(budget_.estimate_own_round_time(get_active_count()), budget_.get_min_round_time()),
+                            context_.settings.client_interval);
 }
 
 // An agent pays about as much for an epoch as for a wakeup, so a machine that is short of CPU asks for fewer per round.
 Duration Distributor::choose_seal_interval() const {
   const Duration interval = std::min<Duration>(estimate_write_interval() / kEpochsPerRound, kMaxSealInterval);
   if (!is_budget_useful_) return interval;
-  return std::max(interval, budget_.get_min_round_time(get_active_count()) / kEpochsPerLimitedRound);
+  return std::max(interval, budget_.get_min_round_time() / kEpochsPerLimitedRound);
 }
 
 void Distributor::start_round() {
@@ -166,7 +171,7 @@ Distributor::Tier* Distributor::choose_early_tier() {
 
 void Distributor::update_interval(Tier& tier) const {
   const size_t count = get_active_count();
-  const Duration min_round_time = budget_.get_min_round_time(count);
+  const Duration min_round_time = budget_.get_min_round_time();
   const Duration shortened_interval =
       tier.has_early_writes ? std::max(kMaxIntervalPerDownstream * static_cast<int64_t>(count), min_round_time)
                             : std::max<Duration>(kMinStandbyInterval, kLimitedRoundsPerAnnouncement * min_round_time);

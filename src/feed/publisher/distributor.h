@@ -24,7 +24,7 @@ class Distributor {
 
   // An admitted downstream is counted in its `tier` between these two calls.
   void add_to_tier(Downstream& downstream, Downstream::Tier tier);
-  void remove_from_tier(const Downstream& downstream) { --get_tier(downstream.tier).size; }
+  void remove_from_tier(const Downstream& downstream);
   size_t get_tier_size(Downstream::Tier tier) const { return tiers_[static_cast<size_t>(tier)].size; }
   size_t get_active_count() const {
     return get_tier_size(Downstream::Tier::kDaemons) + get_tier_size(Downstream::Tier::kClients);

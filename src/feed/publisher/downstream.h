@@ -36,7 +36,8 @@ struct Downstream {
   enum class Tier : uint8_t { kDaemons, kClients, kStandbys };
 
   DownstreamId id = 0;
-  Identity identity;  // The host sets `address`.
+  Identity identity;      // The host sets `address`.
+  bool is_local = false;  // Set by the host if the peer runs on this machine.
   uint32_t protocol_version = 0;
   int64_t connected_at_ms = 0;
   std::string challenge;

@@ -16,7 +16,7 @@ constexpr double kAveragedWriteCount = 4096;
 // The range of the minimum round time.
 constexpr Duration kShortestLimitedRound = 5ms;
 constexpr Duration kLongestLimitedRound = 100ms;
-// A few downstreams cannot be the cause of the load.
+// A few local receivers cannot be the cause of the load, and remote ones never are.
 constexpr Duration kMaxLimitedTimePerWrite = 1ms;
 // The relative change of that time for each unit of idle fraction below the minimum. Above 1 it overshoots.
 constexpr double kIdleGain = 0.7;
@@ -39,8 +39,8 @@ void WriteBudget::record_idle_fraction(double idle_fraction) {
   min_round_time_ = round_time < kShortestLimitedRound ? Duration() : std::min(round_time, kLongestLimitedRound);
 }
 
-Duration WriteBudget::get_min_round_time(size_t write_count) const {
-  return std::min(min_round_time_, kMaxLimitedTimePerWrite * static_cast<int64_t>(write_count));
+Duration WriteBudget::get_min_round_time() const {
+  return std::min(min_round_time_, kMaxLimitedTimePerWrite * local_receiver_count_);
 }
 
 void WriteBudget::charge_slice(const Slice& slice, TimePoint end_time) {
@@ -48,7 +48,7 @@ void WriteBudget::charge_slice(const Slice& slice, TimePoint end_time) {
   const Duration own_cost = scale_duration(slice.elapsed_time, slice.cost_factor / share_);
   const double round_fraction =
       static_cast<double>(slice.round_write_count) / static_cast<double>(std::max<size_t>(slice.round_size, 1));
-  const Duration cost = std::max(own_cost, scale_duration(get_min_round_time(slice.round_size), round_fraction));
+  const Duration cost = std::max(own_cost, scale_duration(get_min_round_time(), round_fraction));
   empty_time_ = std::min(std::max(empty_time_, end_time - slice.elapsed_time - kMaxCredit) + cost,
                          end_time + scale_duration(kMaxDebt, slice.cost_factor));
   recent_cost_ += own_cost;

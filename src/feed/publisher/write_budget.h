@@ -6,7 +6,7 @@ namespace clustermap::feed {
 
 // Limits the writes that a publisher makes before their intervals have passed: a token bucket of time, with two limits.
 // - Writes may take a share of the publisher's own time, waits for a CPU included.
-// - While the machine is short of CPU, a round of writes has a minimum duration. A write may cost its receiver more
+// - While the machine is short of CPU, a round of writes has a minimum duration. A write may cost a local receiver more
 //   than the publisher, and a saturated machine delays commits by more than early writes gain. The publishers of a
 //   machine see the same idle time and so reach the same duration, whatever their sizes: only the slowest counts.
 class WriteBudget {
@@ -24,7 +24,9 @@ class WriteBudget {
 
   // Call about every 100 ms with the fraction of the machine's CPU time that was spare.
   void record_idle_fraction(double idle_fraction);
-  Duration get_min_round_time(size_t write_count) const;
+  // `change` is 1 or -1, for a receiver on this machine that joins or leaves the rounds.
+  void count_local_receivers(int change) { local_receiver_count_ += change; }
+  Duration get_min_round_time() const;
   // The time from which an early write is permitted.
   TimePoint get_ready_time() const { return share_ > 0 ? empty_time_ : TimePoint::max(); }
   // Charges writes, early or not.
@@ -35,6 +37,7 @@ class WriteBudget {
  private:
   double share_;
   double min_idle_fraction_;
+  int64_t local_receiver_count_ = 0;
   Duration min_round_time_{};
   TimePoint empty_time_ = TimePoint::min();
   // Sums over the recent writes, with exponentially decaying weights.

@@ -31,6 +31,7 @@ void PublisherFixture::start_publisher(PublisherSettings settings) {
 PublisherFixture::Connection& PublisherFixture::send_hello() {
   Connection& connection = connections.emplace_back();
   connection.held_epoch = state.epoch;
+  connection.is_local = has_local_clients;
   hello_.mutable_hello()->set_epoch(state.epoch);
   hello_.mutable_hello()->set_hash(state.hash);
   publisher->add_downstream(connection);

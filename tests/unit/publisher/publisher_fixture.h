@@ -58,6 +58,7 @@ class PublisherFixture : public testing::Test, public PublisherHost, public Upst
   Duration write_cost{};
   // The CPU time that a write causes on the whole machine, divided by its cores.
   Duration machine_cost{};
+  bool has_local_clients = true;
   bool loses_packets = false;
   bool records_events = true;
   uint64_t write_count = 0;

@@ -85,6 +85,12 @@ TEST_F(SchedulingTest, ExpensiveReceiversStretchTheRoundBeyondTheShortenedInterv
   EXPECT_EQ(publisher->choose_seal_interval(), 50ms);
 }
 
+TEST_F(SchedulingTest, BusyMachineDoesNotDelayRemoteReceivers) {
+  has_local_clients = false;
+  machine_cost = 1s;
+  EXPECT_LT(run_load(110, 13us).p99_ms, 2 * 110 * 0.013);
+}
+
 TEST_F(SchedulingTest, LargeFleetKeepsItsReserve) {
   EXPECT_NEAR(run_load(1000, 35us).write_time_share, 0.35, 0.01);
   for (int index = 0; index < 20; ++index) publisher->record_idle_fraction(0);
