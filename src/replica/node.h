@@ -55,6 +55,8 @@ class Node {
   Status transfer_leadership() { return core_->transfer_leadership(); }
 
   void flush_effects();
+  // Calls the handlers of the submissions that the leader has answered, which flush_effects() does too.
+  void deliver_replies() { forwarder_.deliver_replies(); }
 
   // The time until a seal or a paced entry is due on this leader.
   std::optional<Duration> get_proposal_delay() const;

@@ -84,6 +84,8 @@ PeerNetwork::Handlers Server::make_peer_handlers() {
                   return roles_.deliver_routed_message(std::move(*message.mutable_routed_message()));
                 }
                 node_.handle_peer_message(sender_id, std::move(message));
+                // The reply leaves before the flush, which installs and seals the results that arrived with it.
+                node_.deliver_replies();
                 schedule_flush();
               },
           .on_partial_message = [this](MemberId sender_id) { node_.handle_partial_message(sender_id); },
