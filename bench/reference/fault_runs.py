@@ -53,7 +53,7 @@ def measure_faults(run: Run, faults: dict[str, Fault]) -> Result:
         if fault.mass_change:
             arguments += [f"--mass-{fault.mass_change}-at", intervals_s[name][0] + MASS_CHANGE_DELAY_S]
     injections: dict[str, Injection] = {}
-    overruns = []
+    overruns: list[str] = []
 
     def inject_faults() -> None:
         start_time = time.monotonic()
