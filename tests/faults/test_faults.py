@@ -17,6 +17,9 @@ from faults.injection.network import UNSHARE_COMMAND
 
 pytestmark = pytest.mark.timeout(1200)
 
+CHECKER_PROCESS_COUNT = 4
+INHERITED_EVENTS = []
+
 
 @pytest.fixture(scope="module")
 def events(tmp_path_factory):
@@ -52,18 +55,23 @@ def test_slow_links_make_those_behind_them_stale(events):
         assert stale_sources >= set(link.sources)
 
 
-@pytest.mark.parametrize("check_name, corrupt_history", CORRUPTIONS)
-def test_check_detects_corruption(events, check_name, corrupt_history):
-    def expect_violation():
-        corrupt_history(History(events))
-        violations = run_check(check_name, History(events)).violations
-        assert violations and NO_EVIDENCE not in violations
+def run_check_on_corrupted_history(check_name, corrupt_history):
+    """Runs in a child process, which corrupts its own copy of the events."""
+    corrupt_history(History(INHERITED_EVENTS))
+    return run_check(check_name, History(INHERITED_EVENTS)).violations[:1]
 
-    # The child process corrupts its own copy of `events`.
-    process = multiprocessing.get_context("fork").Process(target=expect_violation)
-    process.start()
-    process.join()
-    assert process.exitcode == 0
+
+@pytest.fixture(scope="module")
+def corruption_results(events):
+    INHERITED_EVENTS.extend(events)
+    with multiprocessing.get_context("fork").Pool(CHECKER_PROCESS_COUNT, maxtasksperchild=1) as pool:
+        yield {corruption: pool.apply_async(run_check_on_corrupted_history, corruption) for corruption in CORRUPTIONS}
+    INHERITED_EVENTS.clear()
+
+
+@pytest.mark.parametrize("check_name, corrupt_history", CORRUPTIONS)
+def test_check_detects_corruption(corruption_results, check_name, corrupt_history):
+    assert corruption_results[check_name, corrupt_history].get() not in ([], [NO_EVIDENCE])
 
 
 def test_every_check_has_a_corruption():
