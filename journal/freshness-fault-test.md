@@ -41,3 +41,10 @@ recorders on different machines need clocks that agree within tens of millisecon
 
 With a follower behind the slow link, one command with a divergent result stopped all writes for 1.8 s: the leader waited
 for the vote of every reachable member before it rejected the command.
+
+## A false alarm
+
+One run failed `writes_fail_without_quorum` with a `no_answer` after 0.5 ms. The member had been killed and restarted 10 s
+earlier, and exactly its two writers and the six resolvers had each lost one request since: this was the last resolver's
+first use of its connection to the dead process. The client now discards a connection that was closed while idle. The check
+is unchanged.

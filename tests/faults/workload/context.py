@@ -4,6 +4,7 @@ import http.client
 import json
 import random
 import secrets
+import select
 import ssl
 import threading
 import tomllib
@@ -41,10 +42,10 @@ class Context:
 
     def send_request(self, member_id, method, target, body=None, request_id=None, parse_payload=json.loads):
         """Returns the HTTP status and the answer. Without one, they are 0 and the status `not_sent` or `no_answer`."""
-        connections = vars(self._thread_state).setdefault("connections", {})
-        connection = connections.pop(member_id, None) or http.client.HTTPSConnection(
-            *parse_endpoint(self.addresses[member_id], 1), context=self._tls_context, timeout=CONNECT_TIMEOUT_S
-        )
+        connection = self._get_connection(member_id)
+        # An idle connection is readable once its process has ended. A request on it would not reach the member.
+        if connection.sock and select.select([connection.sock], [], [], 0)[0]:
+            connection.close()
         headers = {"Authorization": f"Bearer {self.token}"} | ({"Idempotency-Key": request_id} if request_id else {})
         failure_status = "not_sent"
         try:
@@ -58,8 +59,11 @@ class Context:
         except (OSError, http.client.HTTPException):
             connection.close()
             return 0, {"status": failure_status}
-        connections[member_id] = connection
         return response.status, parse_payload(payload)
+
+    def get_socket(self, member_id):
+        """Returns the socket of this thread's last request to the member."""
+        return self._get_connection(member_id).sock
 
     def read_current(self, target, member_id=None):
         """Repeats a read until it succeeds and is not stale."""
@@ -100,3 +104,11 @@ class Context:
         hello = credentials.make_hello(self._cluster_id, connection.greeting.challenge)
         connection.send_request(hello=hello | hello_fields)
         return connection
+
+    def _get_connection(self, member_id):
+        connections = vars(self._thread_state).setdefault("connections", {})
+        if member_id not in connections:
+            connections[member_id] = http.client.HTTPSConnection(
+                *parse_endpoint(self.addresses[member_id], 1), context=self._tls_context, timeout=CONNECT_TIMEOUT_S
+            )
+        return connections[member_id]

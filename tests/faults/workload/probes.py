@@ -19,8 +19,9 @@ def probe_readiness(context, member_id):
     http_status = context.send_request(member_id, "GET", "/readyz")[0]
     epoch = None
     if http_status == 200:
+        readiness_socket = context.get_socket(member_id)
         metrics_status, metrics = context.send_request(member_id, "GET", "/metrics", parse_payload=bytes.decode)
-        if metrics_status != 200:
+        if metrics_status != 200 or context.get_socket(member_id) is not readiness_socket:
             return
         epoch = int(re.search(r"^clustermap_epoch (\d+)$", metrics, re.MULTILINE)[1])
     if http_status:
