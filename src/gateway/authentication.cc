@@ -5,7 +5,6 @@
 #include "map/access.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
-#include "net/event_loop.h"
 #include "records/sha256.h"
 
 namespace clustermap::gateway {
@@ -18,12 +17,13 @@ std::string_view get_bearer_token(std::string_view authorization) {
   return authorization.substr(start);
 }
 
-std::optional<Caller> find_caller(const RecordReader& records, std::string_view authorization) {
+std::optional<Caller> find_caller(const ReplicaClient& replica, std::string_view authorization) {
   const std::string_view token = get_bearer_token(authorization);
   if (token.empty()) return std::nullopt;
   std::string credential(to_view(compute_sha256({token})));
-  const auto* record = map::find_decoded<fb::Token>(records, map::make_token_key(credential));
-  if (record == nullptr || map::has_expired(record->expires_at_ms(), net::get_unix_time_ms())) return std::nullopt;
+  const auto* record = map::find_decoded<fb::Token>(replica.get_state().records, map::make_token_key(credential));
+  if (record == nullptr || map::has_expired(record->expires_at_ms(), replica.get_cluster_time_ms()))
+    return std::nullopt;
   return Caller{record->name()->str(), std::move(credential), record->role() == fb::Role::Admin,
                 record->role() == fb::Role::Reader};
 }

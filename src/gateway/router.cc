@@ -104,7 +104,7 @@ void call_handler(Services& services, const ExchangePtr& exchange, const Route& 
 
 bool authenticate_caller(const Services& services, Exchange& exchange) {
   if (!services.has_records()) return false;
-  auto caller = find_caller(services.replica.get_state().records, exchange.authorization);
+  auto caller = find_caller(services.replica, exchange.authorization);
   if (caller) exchange.caller = std::move(*caller);
   return caller.has_value();
 }

@@ -44,7 +44,7 @@ HttpServer::Handlers make_http_handlers(Services& services) {
   HttpServer::Handlers handlers;
   handlers.on_request = std::bind_front(route_request, std::ref(services));
   handlers.get_principal = [&services](const Exchange& exchange) {
-    return find_caller(services.replica.get_state().records, exchange.authorization).value_or(Caller()).principal;
+    return find_caller(services.replica, exchange.authorization).value_or(Caller()).principal;
   };
   handlers.on_response = std::bind_front(&Metrics::record_response, &services.metrics);
   return handlers;
@@ -60,7 +60,7 @@ Services::Services(net::EventLoop& event_loop, const NodeConfig& node_config, st
       settings(load_settings(config.gateway)),
       tls(config.tls, net::TlsContext::Mode::kServer),
       replica(loop, config, pb::ROLE_GATEWAY, kAllSections, make_replica_handlers(*this)),
-      workers(loop, config.module_directory, settings.worker_count, replica.get_state()),
+      workers(loop, config.module_directory, settings.worker_count, replica),
       quorum_gate(loop, replica),
       submitter(loop, replica, quorum_gate),
       change_limiter(settings.relay_capacity),

@@ -31,8 +31,8 @@ std::string get_active_module(const EpochState& state) {
 }
 
 WorkerPool::WorkerPool(net::EventLoop& loop, const std::filesystem::path& module_directory, size_t worker_count,
-                       const EpochState& state)
-    : loop_(loop), state_(state), workers_(worker_count), expiry_timer_(loop), backoff_timer_(loop) {
+                       const ReplicaClient& replica)
+    : loop_(loop), replica_(replica), workers_(worker_count), expiry_timer_(loop), backoff_timer_(loop) {
   for (Worker& worker : workers_) {
     worker.client = std::make_unique<WorkerClient>(
         loop, module_directory,
@@ -82,7 +82,7 @@ void WorkerPool::dispatch_batches() {
     worker.state.hash = state_.hash;
     worker.active_module = get_active_module(state_);
     worker.start_time = net::Clock::now();
-    const int64_t timestamp_ms = net::get_unix_time_ms();
+    const int64_t timestamp_ms = replica_.get_cluster_time_ms();
     for (Job& job : worker.batch->jobs) {
       job.invocation.set_epoch(state_.epoch + 1);
       job.invocation.set_timestamp_ms(timestamp_ms);

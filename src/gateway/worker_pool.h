@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "gateway/fair_queue.h"
+#include "replica_client/replica_client.h"
 #include "worker_client/worker_client.h"
 
 namespace clustermap::gateway {
@@ -16,7 +17,7 @@ class WorkerPool {
  public:
   // `state` must outlive the pool, and each change to it must be reported by refresh_records() or reload_records().
   WorkerPool(net::EventLoop& loop, const std::filesystem::path& module_directory, size_t worker_count,
-             const EpochState& state);
+             const ReplicaClient& replica);
 
   // `on_result` runs from the event loop, exactly once.
   void invoke(pb::Invocation invocation, ResultHandler on_result);
@@ -45,7 +46,8 @@ class WorkerPool {
   void release_worker(Worker& worker);
 
   net::EventLoop& loop_;
-  const EpochState& state_;
+  const ReplicaClient& replica_;
+  const EpochState& state_ = replica_.get_state();
   FairQueue queue_;
   std::vector<Worker> workers_;
   net::Timer expiry_timer_;

@@ -66,6 +66,9 @@ pb::ReplicaStatus Node::get_status() const {
   status.set_suspect(is_suspect());
   status.set_ballot(core_->get_ballot());
   status.set_expiry_time_ms(clock_.get_expiry_time_ms(core_->get_configuration()).value_or(0));
+  if (const auto timestamp_ms = clock_.get_timestamp_ms(core_->get_configuration())) {
+    status.set_clock_offset_ms(*timestamp_ms - host_.get_unix_time_ms());
+  }
   if (!is_suspect()) {
     const EpochState& state = get_published_state();
     status.set_epoch(state.epoch);

@@ -61,6 +61,10 @@ bool ReplicaClient::is_stale() const {
           (!is_state_verified_ || get_confirmation_time() <= os::BootClock::now() - kMaxConfirmationAge));
 }
 
+int64_t ReplicaClient::get_cluster_time_ms() const {
+  return net::get_unix_time_ms() + (is_stale() ? 0 : status_.clock_offset_ms());
+}
+
 void ReplicaClient::send_request(pb::ReplicaRequest request, ReplyHandler on_reply) {
   if (!connection_ || silent_tick_count_ >= kStaleAfterSilentTicks) {
     return loop_.post([on_reply = std::move(on_reply)] {

@@ -46,6 +46,8 @@ class ReplicaClient {
   // True without quorum, and unless get_state() has every command that was acknowledged 2 s ago. Periodic read barriers
   // establish that, so a slow link or a pause of this process cannot hide it.
   bool is_stale() const;
+  // Unix time by the clocks of a majority, as in the timestamps of commands. While stale, by this machine's clock.
+  int64_t get_cluster_time_ms() const;
   // When the latest read barrier that has passed was sent.
   feed::TimePoint get_confirmation_time() const { return freshness_.get_confirmation_time(); }
   // The connected replica has shown that get_state() belongs to its history.

@@ -1,13 +1,20 @@
 """A member whose wall clock is wrong."""
 
+import hashlib
 import time
 
 import pytest
 
 from harness import wait_until
 from harness.cluster import REPOSITORY_DIRECTORY
+from harness.replica_connection import wait_for_warning
 
 SHIFT_LIBRARY = REPOSITORY_DIRECTORY / "build/release/test-bin/libshifted_clock.so"
+
+
+def shift_clock(member, shift_seconds):
+    member.terminate()
+    member.start(command_prefix=["env", f"LD_PRELOAD={SHIFT_LIBRARY}", f"CLOCK_SHIFT_SECONDS={shift_seconds}"])
 
 
 def transfer_leadership(cluster, member):
@@ -22,8 +29,7 @@ def transfer_leadership(cluster, member):
 def test_wrong_clock_neither_shortens_nor_keeps_a_fence(create_cluster, shift_seconds):
     cluster = create_cluster(member_count=3)
     skewed, correct = cluster.members[:2]
-    skewed.terminate()
-    skewed.start(command_prefix=["env", f"LD_PRELOAD={SHIFT_LIBRARY}", f"CLOCK_SHIFT_SECONDS={shift_seconds}"])
+    shift_clock(skewed, shift_seconds)
 
     def list_entries():
         return correct.get("/v1/blocklist").json["items"]
@@ -41,3 +47,19 @@ def test_wrong_clock_neither_shortens_nor_keeps_a_fence(create_cluster, shift_se
     for member in cluster.members:
         warnings = [item for item in member.get("/v1/health").json["warnings"] if item["code"] == "clock_skew"]
         assert [f"member {skewed.id} " in item["message"] for item in warnings] == [True]
+
+
+@pytest.mark.parametrize("shift_seconds", [7200, -7200])
+def test_wrong_clock_neither_shortens_nor_keeps_a_token(create_cluster, shift_seconds):
+    cluster = create_cluster(member_count=3)
+    skewed = cluster.members[0]
+    shift_clock(skewed, shift_seconds)
+    wait_for_warning(skewed, "clock_skew")
+    cluster.wait_for_leader()
+    for name, ttl_seconds in [("long-lived", 3600), ("short-lived", 2)]:
+        fields = {"name": name, "role": "orchestrator", "token_sha256": hashlib.sha256(name.encode()).hexdigest()}
+        cluster.apply_command({"type": "token.create", "ttl_seconds": ttl_seconds} | fields)
+
+    wait_until(lambda: skewed.get("/v1/pools", token="short-lived").status == 401, "the short expiry", 20)
+    fence = {"type": "blocklist.add", "address": "192.0.2.1"}
+    wait_until(lambda: skewed.send_command(fence, token="long-lived").status == 200, "the applied fence", 20)

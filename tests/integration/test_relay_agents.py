@@ -224,7 +224,7 @@ def test_relay_identity_needs_its_certificate(cluster, connect):
 
 @pytest.mark.parametrize("epoch_offset", [10**9, 0])
 def test_daemon_of_another_history_is_stale_uncounted_and_critical(create_cluster, epoch_offset):
-    cluster = create_cluster(member_count=1)
+    cluster = create_cluster(member_count=3)
     member = cluster.members[0]
     daemon = create_daemon(cluster, 1)
     with contextlib.closing(send_hello(cluster, member.subscriber_port, daemon)) as connection:
@@ -239,7 +239,7 @@ def test_daemon_of_another_history_is_stale_uncounted_and_critical(create_cluste
         assert member.get(f"/v1/barrier?epoch={epoch}&timeout_ms=500").json["pending_daemons"] == [1]
 
         def find_warning():
-            warnings = member.get("/v1/health").json["warnings"]
+            warnings = cluster.members[1].get("/v1/health").json["warnings"]
             return next((warning for warning in warnings if warning["code"] == "subscriber_diverged"), None)
 
         warning = wait_until(find_warning, "the warning subscriber_diverged")
