@@ -13,20 +13,26 @@ The leader admits commands by their fuel limit. A command with dependent records
 `host.move`, the token commands: 2.5% of the reference mix) has the largest limit, because the records may grow between its
 dry run and its turn. Only one fitted, until its result was installed, so the log moved about 40 commands per commit.
 
-| Run | Version 1 | With the bound | Bound raised to 10 billion |
-| --- | --: | --: | --: |
-| Limit counted until installation, commands/s | 6,374 | 2,765 | 7,500 |
-| Limit counted until the leader's worker has executed the command | 5,116 | 5,825 | 5,485 |
+| Build | Commands/s in two concurrent runs | CPU time per command, µs |
+| --- | --- | --- |
+| Version 1, without the bound | 6,588; 5,240 | Not comparable: the script missed its replaced executors |
+| The largest limit counts until the result is installed | 2,985; 2,556 | 1,370; 1,319 |
+| The largest limit counts until the leader's worker has executed the command | 7,738; 5,668 | 696; 770 |
+| The same, but with the dry run's estimate and a floor of 4 million | 9,473; 6,371 | 632; 680 |
 
-Between the rows the default bound also rose from 133 to 190 million, which still admits only one such command.
+The last two rows also have the changes of the next section, a default bound of 190 million instead of 133, and a smaller
+limit for small commands. The first build reached 7,500 with only its bound raised to 10 billion, and 2,765 beside it.
 
-The second row is what we do. The limit stands for work that is unknown; after one execution it is known, and the same on
+The third row is what we do. The limit stands for work that is unknown; after one execution it is known, and the same on
 every member. A fault keeps its limit, so nothing more follows it before its flow is charged. An executed command counts as
 at least 50,000 units, so that the leader is at most 3,800 commands ahead of slower workers.
 
+The fourth row (commit e91ef5c) is 12 to 22% faster, but bounds nothing when a gateway lags. Of ten endless loops sent just
+after the creation of their dependent records, several entered the log in at least 6 of 62 runs, each with the largest
+limit at apply. With the third row, one entered in each of 76 runs. The later sections were measured with the fourth.
+
 | Rejected by argument | Why |
 | --- | --- |
-| Admit by the dry run's estimate | A sender can make the records grow after the dry run, and then nothing bounds the log |
 | Enforce the dry run's limit at apply | A valid command would fail whenever its gateway lags |
 | Let small commands pass the large ones of their flow | In a closed loop the large ones accumulate, and one per commit remains the limit |
 
@@ -43,7 +49,8 @@ At 200 commands/s a command caused 138 wakeups, the kernel had 52% of the sample
 | The leader writes to the members that wait for a reply first | On average 1.5 TLS writes fewer before the reply. Not measured |
 | RocksDB's per-thread counters are off in the store thread | Their thread-local accesses had about 1% of all samples. Not measured afterwards |
 
-None of these was visible in wall time here: the p50 of one build varied from 3.8 to 8.4 ms.
+None of these was visible in wall time here: the p50 of one build varied from 3.8 to 8.4 ms. Three concurrent runs against version 1 gave a
+p50 of 8.7, 7.9, 7.7 ms against 9.3, 7.9, 8.5, and a p99 of 27, 28, 21 against 26, 28, 24.
 
 ## What failed
 
@@ -60,10 +67,10 @@ With 1,000 writers, in one concurrent run:
 | `entry_interval_ms=4`, for larger batches | 7,563 | 561 |
 | One relay process per member, not four | 7,219 | 472; the relays account for 18 of the difference, and the rest is unexplained |
 
-**Wrong guess:** that the waste which can be seen in the code matters. In the leader's loop, all copying together is 7% of
+**Wrong guess:** that the waste which can be seen in the code matters. In the leader's loop, all copying together is 6% of
 the samples, which bounds the gain from serializing an `Accept` or a feed event once and from reporting hashes instead of
-outcomes (a report's outcomes are parsed only when one is used). The Protocol Buffers library is 6%, and RocksDB's lookups 4
-to 6%. The loop is 8% of the cluster's CPU time, so none of these was built.
+outcomes (a report's outcomes are parsed only when one is used). The Protocol Buffers library is 7.5%, and RocksDB's lookups
+4%. The loop is 8% of the cluster's CPU time, so none of these was built.
 
 ## What bounds it
 
@@ -77,4 +84,4 @@ to etcd's. Connecting gateways to the leader would remove two, and was not built
 
 From installing a seal to publishing it takes a median of 1.0 ms, mostly a second `fsync`. It stays, because without it a
 member could serve an older epoch after a power loss. Overwriting a preallocated log would shorten each `fsync` (253
-against 316 µs for 800 bytes), but RocksDB reuses log files only in a recovery mode that drops records after a damaged one.
+against 316 µs for 800 bytes), but RocksDB reuses log files only in a recovery mode that skips damaged records.

@@ -52,6 +52,9 @@ workload's commands are of those types, and each emptied its flow. The floor of 
 log instead of one. Afterwards, three alternating pairs with and without any bound on fuel gave 13,103 and 7,992, 5,934 and
 6,545, and 7,359 and 7,055: noise.
 
+The floor let several of the longest loops into the log whenever a gateway lagged, so the largest limit is back, and is counted
+only until the leader has executed the command; see [commit-path.md](commit-path.md).
+
 ## Floods
 
 `python3 -m limits floods`, busy machine (load average 40 to 90). The slowest of another principal's fences, and of the boots:

@@ -14,8 +14,6 @@
 namespace clustermap::module {
 namespace {
 
-constexpr uint64_t kMinDependentFuel = abi::kMaxCommandFuel / 25;
-
 Status validate_command_list(JsonValue& value) {
   if (value.kind == JsonValue::Kind::kArray && !value.children.empty()) return {};
   return make_value_error("a list of 1 to ", kMaxBatchSize, " commands");
@@ -70,7 +68,7 @@ class Execution {
     }
     // The leader bounds the sum of the limits of admission, and the map may have more dependent records at apply.
     const bool is_admission = transaction_.get_header().operation == abi::Operation::kAdmit;
-    return std::max(estimate.get_fuel(), is_admission && estimate.has_dependent_records() ? kMinDependentFuel : 0);
+    return is_admission && estimate.has_dependent_records() ? abi::kMaxFuel : estimate.get_fuel();
   }
 
   bool is_priority() const {
