@@ -34,6 +34,7 @@ std::string generate_instance_id() { return encode_hex(net::generate_challenge()
 
 std::vector<uint32_t> list_hosts(uint32_t daemon_count, uint32_t client_count) {
   std::vector<uint32_t> hosts;
+  hosts.reserve(kDaemonHostCount + client_count / kClientsPerHost + 1);
   for (DaemonId id = 0; id < std::min(daemon_count, kDaemonHostCount); ++id) hosts.push_back(get_daemon_host(id));
   for (uint32_t index = 0; index < client_count; index += kClientsPerHost) hosts.push_back(get_client_host(index));
   return hosts;

@@ -128,6 +128,16 @@ def test_a_fault_is_charged_on_every_member_although_nobody_waits_for_it(create_
     assert int(response.headers["Retry-After"]) > 3
 
 
+def test_retries_of_a_faulted_command_are_not_charged(create_cluster):
+    cluster = create_cluster("clustermapd-faults", member_count=3)
+    token = create_token(cluster, "sender", "operator")
+    options = {"token": token, "request_id": "first"}
+    responses = [cluster.members[0].send_command(make_poison("worker_crash", "apply"), **options) for _ in range(100)]
+    assert {response.json["status"] for response in responses} == {"rejected"}
+    response = cluster.members[0].send_command({"type": "flag.set", "flag": "noout", "scope": "cluster"}, token=token)
+    assert response.json["status"] == "applied"
+
+
 def test_few_of_many_concurrent_worker_crashes_enter_the_log(create_cluster):
     cluster = create_cluster("clustermapd-faults", member_count=3)
     token = create_token(cluster, "flooder", "orchestrator")

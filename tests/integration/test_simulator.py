@@ -85,7 +85,8 @@ def test_subscribers_leave_a_paused_member(cluster, start_simulator):
     simulator.wait_for_output("Running the load")
     connections, paused_connections = list_connections(cluster.members), list_connections(cluster.members[:1])
     cluster.members[0].send_signal(signal.SIGSTOP)
-    wait_until(lambda: not paused_connections & list_connections(cluster.members[:1]), "the last failover")
+    # The limit is less than the load's duration.
+    wait_until(lambda: not paused_connections & list_connections(cluster.members[:1]), "the last failover", 11)
     assert 0 < len(connections - list_connections(cluster.members)) < 60
     simulator.read_report()
 
