@@ -8,6 +8,7 @@ import pytest
 from harness import wait_until
 from harness.cluster import REPOSITORY_DIRECTORY
 from harness.replica_connection import wait_for_warning
+from harness.upgrades import transfer_leadership
 
 SHIFT_LIBRARY = REPOSITORY_DIRECTORY / "build/release/test-bin/libshifted_clock.so"
 
@@ -15,14 +16,6 @@ SHIFT_LIBRARY = REPOSITORY_DIRECTORY / "build/release/test-bin/libshifted_clock.
 def shift_clock(member, shift_seconds):
     member.terminate()
     member.start(command_prefix=["env", f"LD_PRELOAD={SHIFT_LIBRARY}", f"CLOCK_SHIFT_SECONDS={shift_seconds}"])
-
-
-def transfer_leadership(cluster, member):
-    def is_leader():
-        member.send_request("POST", "/v1/leader/transfer", {"member_id": member.id})
-        return cluster.wait_for_leader() is member
-
-    wait_until(is_leader, f"member {member.id} to lead")
 
 
 @pytest.mark.parametrize("shift_seconds", [7200, -7200])
@@ -35,10 +28,10 @@ def test_wrong_clock_neither_shortens_nor_keeps_a_fence(create_cluster, shift_se
         return correct.get("/v1/blocklist").json["items"]
 
     for index, (first_leader, second_leader) in enumerate([(skewed, correct), (correct, skewed)]):
-        transfer_leadership(cluster, first_leader)
+        transfer_leadership(first_leader)
         cluster.apply_command({"type": "blocklist.add", "address": f"192.0.2.{index}", "ttl_seconds": 3600})
         cluster.apply_command({"type": "blocklist.add", "address": "198.51.100.1", "ttl_seconds": 2})
-        transfer_leadership(cluster, second_leader)
+        transfer_leadership(second_leader)
         wait_until(lambda: all(entry["address"] != "198.51.100.1" for entry in list_entries()), "the short expiry")
         assert len(list_entries()) == index + 1
 
