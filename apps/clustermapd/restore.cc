@@ -202,7 +202,12 @@ class RestorePlan {
       if (records_.find_record(key) != value) write_record(key, value);
       return true;
     });
-    const auto derived = sandbox::rebuild_derived_records(records_, sandbox::get_embedded_module());
+    auto derived = sandbox::rebuild_derived_records(records_, sandbox::get_embedded_module());
+    if (!derived && derived.error().code == ErrorCode::kFailedPrecondition) {
+      print_warning(
+          "the cache has records that the source's module would misread, so the restore finalizes the upgrade");
+      derived = sandbox::activate_embedded_module(records_, sandbox::get_embedded_module());
+    }
     if (!derived) throw std::runtime_error("cannot rebuild the indexes of the cache's map: " + derived.error().message);
     add_writes(derived->writes());
   }

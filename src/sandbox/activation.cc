@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "protocol/epoch_codec.h"
 #include "protocol/framing.h"
 #include "protocol/map_budget.h"
 #include "sandbox/budget_check.h"
@@ -259,6 +260,22 @@ Result<pb::WriteSet> rebuild_derived_records(const RecordSet& records, const Emb
   pb::WriteSet write_set;
   runner.get_records().copy_changes(*write_set.mutable_writes());
   return write_set;
+}
+
+Result<pb::WriteSet> activate_embedded_module(RecordSet records, const EmbeddedModule& module) {
+  ModuleCache modules;
+  if (const Status status = modules.add_native_module(module); !status) return status.error();
+  pb::Invocation invocation;
+  invocation.mutable_command()->set_body(std::string(module.wasm));
+  pb::WriteSet write_set;
+  for (auto* run_steps = activate_module;; run_steps = continue_migration) {
+    const Outcome result = run_steps(modules, SpeculativeRecords(records), invocation);
+    if (result.verdict() != Outcome::OK)
+      return Error{parse_error_code(result.error().code()), result.error().message()};
+    apply_writes(records, result.writes());
+    write_set.mutable_writes()->MergeFrom(result.writes());
+    if (!records.find_record(kMigrationKey)) return write_set;
+  }
 }
 
 }  // namespace clustermap::sandbox

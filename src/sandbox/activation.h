@@ -16,5 +16,7 @@ pb::InvocationResult continue_migration(ModuleCache& modules, const RecordView& 
 // Returns the writes that make the derived records in `records` those of its active module. Runs `module`, which must
 // be at least as new as that one, in this process.
 Result<pb::WriteSet> rebuild_derived_records(const RecordSet& records, const EmbeddedModule& module);
+// Returns the writes of all steps that make `module` the active module of `records`. Runs it in this process.
+Result<pb::WriteSet> activate_embedded_module(RecordSet records, const EmbeddedModule& module);
 
 }  // namespace clustermap::sandbox

@@ -11,10 +11,11 @@ from pathlib import Path
 import pytest
 
 from harness import BINARY_DIRECTORY, wait_until
-from harness.agents import Host
+from harness.agents import Host, create_key_file
 from harness.clustermapctl import Clustermapctl
 from harness.replica_connection import create_daemons, list_daemon_ids, read_replica_status, wait_for_warning
 from harness.subscribers import fill_cache
+from harness.upgrades import start_first_store, switch_module
 
 FENCE = {"type": "blocklist.add", "address": "10.0.0.1"}
 
@@ -290,6 +291,26 @@ def test_cache_brings_back_every_published_change(create_cluster, tmp_path):
     assert duplicate.json["error"]["code"] == "already_exists"
     create_pool(cluster, "deleted")
     cluster.apply_command({"type": "flag.set", "flag": "noout", "scope": "host:host5"})
+
+
+def test_cache_from_after_a_finalization_restores_with_a_backup_from_before(create_cluster, tmp_path):
+    cluster = create_cluster(member_count=1, start=False)
+    member = cluster.members[0]
+    start_first_store(member)
+    backup_file = save_backup(cluster, tmp_path / "backup")
+    switch_module(member)
+    create_pool(cluster, "later")
+    grant = {"type": "client.grant", "name": "restricted", "pools": {"later": "rw"}, "sections": ["topology"]}
+    cluster.apply_command(grant | {"public_keys": [create_key_file(tmp_path / "key.pem")]})
+    write_cache(cluster, tmp_path / "cache")
+    expected_clients = list_items(cluster, "clients")
+
+    process = restore_cluster(cluster, "--file", backup_file, "--cache", tmp_path / "cache")
+    assert "finalizes the upgrade" in process.stderr
+    assert list_items(cluster, "clients") == expected_clients
+    assert [item["name"] for item in list_items(cluster, "clients?pool=later")] == ["restricted"]
+    assert not member.get("/v1/upgrade").json["pending"]
+    cluster.apply_command(FENCE)
 
 
 def test_unusable_cache_is_refused_and_nothing_changes(create_cluster, tmp_path):
