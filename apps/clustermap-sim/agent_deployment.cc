@@ -151,7 +151,8 @@ class AgentDeployment final : public Deployment {
     Host& host = hosts_[plan.host_index];
     if (!host.agent) {
       const std::string name = make_agent_host_name(plan.host_index);
-      host.agent.emplace(loop_, recorder_, options_.config_file, access_, name, options_.scratch_directory / name);
+      host.agent.emplace(loop_, recorder_, options_.config_file, access_, plan.host_index,
+                         options_.scratch_directory / name);
     }
     host.drops_cache |= plan.drops_cache;
     return std::make_unique<AttachedSubscriber>(recorder_, access_.config, plan, host,

@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sched.h>
 #include <sys/wait.h>
 
 #include "clustermap/private_key.h"
@@ -19,21 +20,37 @@ std::filesystem::path find_server_program() {
   return program;
 }
 
+// The kernel queues a burst of woken agents on the few cores of their relays while others idle, and lets them preempt
+// those relays. Neither happens between real hosts. See journal/host-agent.md.
+void assign_core(pid_t process_id, uint32_t host_index) {
+  cpu_set_t cores;
+  sched_getaffinity(0, sizeof cores, &cores);
+  uint32_t skip_count = host_index % CPU_COUNT(&cores);
+  int core = 0;
+  while (!CPU_ISSET(core, &cores) || skip_count-- > 0) ++core;
+  CPU_ZERO(&cores);
+  CPU_SET(core, &cores);
+  sched_setaffinity(process_id, sizeof cores, &cores);
+  const sched_param parameters{};
+  sched_setscheduler(process_id, SCHED_BATCH, &parameters);
+}
+
 }  // namespace
 
 AgentProcess::AgentProcess(net::EventLoop& loop, Recorder& recorder, const std::filesystem::path& config_file,
-                           const ClusterAccess& access, const std::string& host, const std::filesystem::path& directory)
+                           const ClusterAccess& access, uint32_t host_index, const std::filesystem::path& directory)
     : loop_(loop),
       recorder_(recorder),
-      host_(host),
+      host_index_(host_index),
+      host_(make_agent_host_name(host_index)),
       socket_path_(directory / "agent.sock"),
       log_file_(directory / "log"),
       cache_directory_(directory / access.config.cluster_id),
       restart_timer_(loop) {
   const std::filesystem::path key_file = directory / "key.pem";
-  if (create_directories(directory)) PrivateKey(access.derive_secret(make_agent_name(host))).save_file(key_file);
+  if (create_directories(directory)) PrivateKey(access.derive_secret(make_agent_name(host_))).save_file(key_file);
   if (exists(log_file_)) counted_log_bytes_ = file_size(log_file_);
-  arguments_ = {"agent",  "--config",    config_file, "--host",   host,        "--key",
+  arguments_ = {"agent",  "--config",    config_file, "--host",   host_,       "--key",
                 key_file, "--state-dir", directory,   "--socket", socket_path_};
   start_process();
 }
@@ -56,6 +73,7 @@ void AgentProcess::start_process() {
   process_.emplace(
       loop_, arguments_, -1, [this](int wait_status) { handle_exit(wait_status); },
       net::ChildProcess::Options{find_server_program(), log.get_descriptor()});
+  assign_core(process_->get_process_id(), host_index_);
 }
 
 void AgentProcess::handle_exit(int wait_status) {

@@ -12,7 +12,7 @@ class AgentProcess {
  public:
   // `directory` receives the key, the socket, the log and the state. Throws std::runtime_error.
   AgentProcess(net::EventLoop& loop, Recorder& recorder, const std::filesystem::path& config_file,
-               const ClusterAccess& access, const std::string& host, const std::filesystem::path& directory);
+               const ClusterAccess& access, uint32_t host_index, const std::filesystem::path& directory);
 
   const std::filesystem::path& get_socket_path() const { return socket_path_; }
   void restart_without_cache();
@@ -25,6 +25,7 @@ class AgentProcess {
 
   net::EventLoop& loop_;
   Recorder& recorder_;
+  uint32_t host_index_;
   std::string host_;
   std::filesystem::path socket_path_;
   std::filesystem::path log_file_;
