@@ -21,7 +21,7 @@ END_MARGIN_S = 2
 def read_counters(processes: list[psutil.Process]) -> tuple[float, float, int]:
     """Returns the time, the CPU seconds and the bytes written to files."""
     cpu_s = sum(sum(process.cpu_times()[:2]) for process in processes)
-    written_bytes = sum(process.io_counters().write_bytes for process in processes)  # type: ignore[attr-defined]
+    written_bytes = sum(process.io_counters().write_bytes for process in processes)  # type: ignore[no-untyped-call]
     return time.monotonic(), cpu_s, written_bytes
 
 
