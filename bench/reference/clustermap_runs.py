@@ -29,8 +29,8 @@ def run_simulator(
         *(BINARY_DIRECTORY / "clustermap-sim", "--config", cluster.client_config_file, "--report", report_file),
         *("--daemons", daemon_count, "--clients", run.subscriber_count - daemon_count, *arguments),
     ]
-    if run.uses_agents and "--load-only" not in arguments:
-        command.append("--agents")
+    if "--load-only" not in arguments:
+        command += ["--agents"] if run.uses_agents else ["--processes", run.load_process_count]
     result = run_load(run, command, inject_faults)
     if result.violations:
         return result, None

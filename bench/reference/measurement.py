@@ -2,6 +2,7 @@
 
 import csv
 import math
+import os
 import subprocess
 import time
 from collections.abc import Callable
@@ -27,6 +28,11 @@ class Run:
     @property
     def samples_file(self) -> Path:
         return self.directory / "samples.csv"
+
+    @property
+    def load_process_count(self) -> int:
+        """Processes that hold direct subscribers. It is the same for every system, because it bounds their latency."""
+        return max(1, len(os.sched_getaffinity(0)) // 2, math.ceil(self.subscriber_count / 7000))
 
 
 @dataclass

@@ -3,7 +3,6 @@
 import contextlib
 import dataclasses
 import http.client
-import os
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -55,8 +54,7 @@ def start_etcd(run: Run) -> Iterator[list[object]]:
 
 
 def get_fan_out_arguments(run: Run, batch_ms: int) -> list[object]:
-    receiver_count = max(1, len(os.sched_getaffinity(0)) // 2, run.subscriber_count // 8000)
-    return ["--subscribers", run.subscriber_count, "--receivers", receiver_count, "--batch-ms", batch_ms]
+    return ["--subscribers", run.subscriber_count, "--receivers", run.load_process_count, "--batch-ms", batch_ms]
 
 
 def measure_etcd_propagation(run: Run, batch_ms: int) -> Result:
