@@ -69,3 +69,7 @@ only until the leader has executed the command; see [commit-path.md](commit-path
 | The same, with the code dropped by the leader, at three times the rate | 0.20 s | 0.37 s |
 | Fences on 50 connections | 0.05 s | 0.09 s |
 | Worker crashes on 200 connections | 0.03 s | 0.07 s |
+
+**Counting only the fuel used was too little.** A batch of wide grants spends most of its time after its execution, in
+replication and sealing, so such batches queued ahead of another principal's fence: the slowest fence took 4.1 s (up to
+16 s in other runs on a busy machine). Counting 16 times the fuel used, up to the limit, gave 0.35 and 0.34 s.

@@ -20,6 +20,8 @@ constexpr uint64_t kSmallCommandBytes = 16 << 10;
 constexpr uint64_t kDefaultFuelLimit = 250'000;  // Of a command without a dry run.
 // Bounds how far the leader's worker runs ahead of slower ones, in commands.
 constexpr uint64_t kMinExecutedFuel = 50'000;
+// Replicating, installing and sealing large writes takes many times as long as computing them.
+constexpr uint64_t kExecutedFuelFactor = 16;
 constexpr uint64_t kInitialWindowSize = 32;
 constexpr Duration kSweepInterval = 1s;
 
@@ -217,7 +219,7 @@ void AdmissionQueue::count_unresolved(const Ticket& ticket, int sign) {
 void AdmissionQueue::record_execution(Ticket& ticket, uint64_t fuel_used) {
   if (ticket.is_exempt_) return;
   count_unresolved(ticket, -1);
-  ticket.counted_fuel_ = std::max(fuel_used, std::min(ticket.fuel_limit_, kMinExecutedFuel));
+  ticket.counted_fuel_ = std::min(ticket.fuel_limit_, std::max(fuel_used * kExecutedFuelFactor, kMinExecutedFuel));
   count_unresolved(ticket, 1);
 }
 

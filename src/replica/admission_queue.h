@@ -46,7 +46,7 @@ class AdmissionQueue {
   std::optional<pb::CommandError> check_exempt_command(const pb::Command& command);
   // Counts a command that is in the log without having been queued.
   void add_unresolved_command(const pb::Command& command, Ticket& ticket, bool is_exempt);
-  // From now on, the unresolved command counts as `fuel_used`, which it uses on every member, instead of its limit.
+  // From now on, the unresolved command counts by `fuel_used`, which it uses on every member, up to its limit.
   void record_execution(Ticket& ticket, uint64_t fuel_used);
   // Must be called once for each unresolved command. `fuel_used` is 0 if it is unknown.
   void charge_result(const Ticket& ticket, const pb::CommandResult& result, uint64_t fuel_used, paxos::Duration now);

@@ -22,7 +22,7 @@ struct PublisherSettings {
   // fixed intervals, which save CPU at a small fleet and add up to an interval to its latency; see
   // journal/adaptive-intervals.md.
   int64_t write_time_percent = 45;
-  int64_t min_idle_percent = 25;  // Its rounds grow while less of the machine's CPU time is spare.
+  int64_t min_idle_percent = 35;  // Its rounds grow while less of the machine's CPU time is spare.
   int64_t pacing_percent = 75;
   int64_t catch_up_mib_per_second = 256;
 };
