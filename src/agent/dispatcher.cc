@@ -80,10 +80,14 @@ void Dispatcher::remove_subscriber(SubscriberId id) {
 }
 
 void Dispatcher::set_source_address(const map::IpAddress& address) {
-  if (std::exchange(source_address_, address) == address || readers_.get_reader_count() == 0) return;
-  for (auto& [id, subscriber] : subscribers_) {
-    if (!subscriber.reader.has_own_address) subscriber.reader.identity.address.ip = address;
-  }
+  // A host with several interfaces reaches each relay from another address.
+  constexpr size_t kMaxSourceAddressCount = 16;
+  if (!source_addresses_.empty() && source_addresses_.back() == address) return;
+  std::erase(source_addresses_, address);
+  if (source_addresses_.size() == kMaxSourceAddressCount) source_addresses_.erase(source_addresses_.begin());
+  source_addresses_.push_back(address);
+  if (readers_.get_reader_count() == 0) return;
+  for (auto& [id, subscriber] : subscribers_) subscriber.reader.set_agent_addresses(source_addresses_);
   start_generation();
   reauthorize_subscribers(epoch_->state.records);
   send_all_pending_events();
@@ -159,7 +163,7 @@ void Dispatcher::decide_applications() {
     const auto node = applicants_.extract(entry++);
     const SubscriberId id = node.key();
     Application& application = node.mapped().application;
-    if (!application.reader.has_own_address) application.reader.identity.address.ip = source_address_;
+    application.reader.set_agent_addresses(source_addresses_);
     const Result<SectionMask> sections = judge_application(application, is_confirmed);
     if (!sections) {
       environment_.close_connection(id, sections.error());

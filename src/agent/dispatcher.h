@@ -85,7 +85,7 @@ class Dispatcher {
 
   Environment& environment_;
   std::string host_;
-  map::IpAddress source_address_;
+  std::vector<map::IpAddress> source_addresses_;  // The current one is last.
   feed::VerifiedEpochPtr epoch_;
   std::deque<Digest> recent_hashes_;  // Of consecutive epochs; the last is that of `epoch_`.
   feed::TimePoint confirmation_time_ = feed::kNeverConfirmed;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "map/access.h"
 #include "map/keys.h"
 
 namespace clustermap::agent {
@@ -14,6 +15,11 @@ Result<SectionMask> authorize_reader(const RecordReader& records, const Reader& 
   const SectionMask sections =
       requests_all ? feed::get_permitted_sections(records, identity) : reader.requested_sections;
   if (const Status status = feed::authorize_identity(records, identity, sections); !status) return status.error();
+  for (const map::IpAddress& address : reader.agent_addresses) {
+    if (!map::is_address_blocklisted(records, address)) continue;
+    return Error{ErrorCode::kBlocklisted,
+                 fmt::format("address {} of host {:?} is blocklisted", map::format_ip_address(address), host)};
+  }
   if (!identity.is_daemon() || feed::is_daemon_of_host(records, identity, host)) return sections;
   return Error{ErrorCode::kForbidden,
                fmt::format("the map does not place daemon {} on host {:?}", identity.daemon_id, host)};
@@ -25,7 +31,11 @@ void ReaderSet::add_reader(SubscriberId id, const Reader& reader, SectionMask se
   const feed::Identity& identity = reader.identity;
   add_key(feed::make_identity_key(identity));
   if (!identity.is_daemon()) add_key(map::make_instance_blocklist_key(identity.name, identity.instance_id));
-  if (std::ranges::count(addresses_, identity.address.ip) == 0) addresses_.push_back(identity.address.ip);
+  const auto add_address = [this](const map::IpAddress& address) {
+    if (std::ranges::count(addresses_, address) == 0) addresses_.push_back(address);
+  };
+  add_address(identity.address.ip);
+  std::ranges::for_each(reader.agent_addresses, add_address);
 }
 
 void ReaderSet::add_key(std::string key) {

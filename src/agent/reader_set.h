@@ -14,6 +14,15 @@ struct Reader {
   feed::Identity identity;
   bool has_own_address = false;  // Otherwise `identity.address` follows the agent's source address.
   SectionMask requested_sections = kPublishedSections;
+  // Without an own address: every recent source address of the agent. A fence of any of them applies.
+  std::vector<map::IpAddress> agent_addresses{};
+
+  // `addresses` ends with the current one.
+  void set_agent_addresses(const std::vector<map::IpAddress>& addresses) {
+    if (has_own_address) return;
+    identity.address.ip = addresses.back();
+    agent_addresses = addresses;
+  }
 };
 
 // Returns the sections that `reader` may receive from the agent of `host`. Errors are those of

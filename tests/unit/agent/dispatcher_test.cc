@@ -255,6 +255,18 @@ TEST(Dispatcher, AppliesFencesToItsNewSourceAddress) {
   EXPECT_EQ(scenario.get_disconnect_code(declared_id), std::nullopt);
 }
 
+TEST(Dispatcher, AppliesFencesToAnEarlierSourceAddress) {
+  Scenario scenario;
+  scenario.commit_epoch();
+  const SubscriberId id = scenario.attach_and_map(make_application(false, 0));
+  scenario.host.dispatcher->set_source_address(*map::parse_ip_address("10.0.9.9"));
+  EXPECT_EQ(scenario.get_disconnect_code(id), std::nullopt);
+  scenario.builder.write_record(map::make_address_blocklist_key("10.0.0.1"), "x");
+  scenario.commit_epoch();
+  scenario.deliver_epoch();
+  EXPECT_EQ(scenario.get_disconnect_code(id), ErrorCode::kBlocklisted);
+}
+
 TEST(Dispatcher, ServesPastEpochsBesideASubscriberThatDoesNotRead) {
   Scenario scenario;
   SimulatedHost& host = scenario.host;

@@ -17,6 +17,8 @@ class SchedulingTest : public PublisherFixture {
 
   // Publishes epochs with Poisson arrivals, and measures after a warm-up of 3 s.
   Figures run_load(int client_count, Duration cost, PublisherSettings settings = {}, double epochs_per_second = 200) {
+    // The expected shares follow from this target.
+    if (settings.min_idle_percent != 0) settings.min_idle_percent = 25;
     start_publisher(std::move(settings));
     records_events = false;
     connect_clients(client_count);

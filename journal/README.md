@@ -1,0 +1,74 @@
+# Journal
+
+One file per design decision: the problem, the options with their numbers, and what failed. Entries describe the code of
+their time; [docs/](../docs) describes the product.
+
+## Consensus and storage
+
+- [Elections](elections.md)
+- [Membership change](membership.md)
+- [Recovery of a member that may have lost its disk](recovery.md)
+- [The loss of a majority, and the numbers after a restore](history-after-loss.md)
+- [The store](store.md)
+- [Time for fences](cluster-time.md)
+- [Applying at accept time, and the cost of a commit](accept-time-apply.md)
+- [Result agreement](result-agreement.md)
+- [The commit path: admission, wakeups, and what is left](commit-path.md)
+- [Command throughput through HTTPS](command-throughput.md)
+
+## Containing commands
+
+- [Containing a bug in the map code](containment.md)
+- [Fuel and call depth](fuel.md)
+- [Native code that fails on a committed record](native-failures.md)
+- [A budget for the map](map-budget.md)
+- [Admission and fairness in the gateway](admission-and-fairness.md)
+- [Admission at the leader](leader-admission.md)
+- [Limiting the rate of map changes](change-rate-limit.md)
+- [Upgrading the map code](upgrades.md)
+- [Activations that write](migration.md)
+
+## The map
+
+- [The record set, the epoch hash and the message format](records-and-messages.md)
+- [Indexes and fuel in the module](module-indexes.md)
+- [Placement](placement.md)
+- [The two slowest reads](slow-reads.md)
+- [Guards against ordinary mistakes](guards.md)
+- [Restartable import](restartable-import.md)
+- [Batching failure reports, and the controller's clock](controller.md)
+- [Deciding which side of a data-network partition goes down](partitioned-daemons.md)
+
+## Distribution
+
+- [Fan-out: how many writes, and when](fan-out.md)
+- [Pacing and packet loss](fan-out-pacing.md)
+- [Fixed or adaptive intervals](adaptive-intervals.md)
+- [Freshness and aggregation in a tree of relays](relay-tree.md)
+- [How a subscriber knows that it is fresh](subscriber-freshness.md)
+- [When a subscriber changes its relay](failover.md)
+- [The cost of a reconnection](reconnection.md)
+- [Fan-out across separate machines](separate-machines.md)
+- [Below the TCP floor: shared memory](shared-memory-transport.md)
+- [One copy of the map per machine](shared-store.md)
+- [What an agent costs, and 2,200 of them on one machine](host-agent.md)
+- [The agent's local protocol](agent-protocol.md)
+- [One core under the C++, C and Python clients](library-core.md)
+- [The client's map and cache](client-map-and-cache.md)
+
+## Network and operations
+
+- [TLS state per connection](tls-records.md)
+- [Name resolution](name-resolution.md)
+- [Revocation, CA rotation and token scopes](revocation.md)
+- [Packaging and the member list outside the log](packaging.md)
+
+## Tests and measurement
+
+- [Making the simulation find bugs](simulation.md)
+- [The fault test](fault-test.md)
+- [Checking freshness, clocks and agents in the fault test](freshness-fault-test.md)
+- [Measuring propagation with 64,000 subscribers on the servers' machine](measurement.md)
+- [Baseline](baseline.md)
+- [The reference workload after the fan-out work](reference-benchmark.md)
+- [Measuring faults, and waiting for subscribers](fault-benchmark.md)
