@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "base/backoff.h"
 #include "base/encoding.h"
 #include "map/flags.h"
 
@@ -22,7 +23,7 @@ constexpr int kMaxBootHoldTimeouts = 2;
 constexpr std::chrono::seconds kBootNoticeLifetime{10};
 // A transition that has been due for this long is reported as blocked.
 constexpr std::chrono::seconds kBlockedWarningDelay{5};
-constexpr uint32_t kMaxFlapDoublings = 5;
+constexpr int kMaxFlapDelayFactor = 32;
 
 }  // namespace
 
@@ -192,8 +193,9 @@ bool LivenessTracker::may_be_isolated(const fb::Daemon& daemon, ServiceTime now)
 
 bool LivenessTracker::is_boot_delayed(const fb::Daemon& daemon, ServiceTime now) {
   if (daemon.up() || daemon.recent_down_count() < map::kFlapCountThreshold) return false;
-  const uint32_t doubling_count = std::min(daemon.recent_down_count() - map::kFlapCountThreshold, kMaxFlapDoublings);
-  return now - get_timers(daemon, now).state_start < settings_.flap_delay * (1 << doubling_count);
+  const Backoff backoff{settings_.flap_delay, kMaxFlapDelayFactor * settings_.flap_delay};
+  const auto doubling_count = static_cast<int>(daemon.recent_down_count() - map::kFlapCountThreshold);
+  return now - get_timers(daemon, now).state_start < backoff.get_delay(doubling_count);
 }
 
 CommandBodies LivenessTracker::list_mark_outs(ServiceTime now) const {

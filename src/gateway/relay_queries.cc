@@ -2,11 +2,14 @@
 
 #include <fmt/format.h>
 
+#include "base/backoff.h"
 #include "feed/metrics.h"
 
 namespace clustermap::gateway {
 
 using namespace std::chrono_literals;
+
+constexpr Backoff kRepeatBackoff{5ms, 160ms};
 
 RelayQueries::RelayQueries(net::EventLoop& loop, ReplicaClient& replica)
     : loop_(loop), replica_(replica), poll_timer_(loop) {
@@ -18,7 +21,7 @@ void RelayQueries::start_query(pb::RelayQuery query, std::unique_ptr<Collector> 
   Query& entry = queries_.try_emplace(query.query_id(), loop_).first->second;
   entry.message = std::move(query);
   entry.collector = std::move(collector);
-  repeat_query(entry, 5ms);
+  repeat_query(entry, kRepeatBackoff.initial);
 }
 
 void RelayQueries::handle_answer(const pb::RoutedMessage::Address& source, const pb::RelayAnswer& answer) {
@@ -75,13 +78,14 @@ std::optional<double> RelayQueries::Process::find_metric(const std::string& name
   return entry == metrics_answer.metrics().end() ? std::nullopt : std::optional(entry->second);
 }
 
-void RelayQueries::repeat_query(Query& query, std::chrono::milliseconds interval) {
+void RelayQueries::repeat_query(Query& query, net::Clock::duration interval) {
   if (query.collector->check_completion(net::Clock::now() - query.start_time)) {
     queries_.erase(query.message.query_id());
     return;
   }
   send_query(query.message);
-  query.timer.start_once(interval, [this, &query, interval] { repeat_query(query, std::min(2 * interval, 160ms)); });
+  query.timer.start_once(interval,
+                         [this, &query, interval] { repeat_query(query, kRepeatBackoff.get_next_delay(interval)); });
 }
 
 void RelayQueries::send_query(const pb::RelayQuery& query) {

@@ -54,7 +54,7 @@ class RelayQueries {
     std::optional<double> find_metric(const std::string& name) const;
   };
 
-  void repeat_query(Query& query, std::chrono::milliseconds interval);
+  void repeat_query(Query& query, net::Clock::duration interval);
   void send_query(const pb::RelayQuery& query);
   void poll_metrics();
 

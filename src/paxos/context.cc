@@ -41,7 +41,7 @@ bool Context::poll_heartbeat(Duration& last_time) const {
 
 void Context::record_contact(MemberId sender_id, const pb::PaxosMessage& message) {
   PeerState& peer = peers[sender_id];
-  peer.contact_time = now;
+  failure_detector.record_contact(sender_id, now);
   if (message.has_recover_reply() || message.has_pre_vote_reply() || message.has_promise()) peer.reply_time = now;
   peer.is_recovering = message.recovering();
   peer.has_lost_data = message.lost_data();
@@ -50,8 +50,7 @@ void Context::record_contact(MemberId sender_id, const pb::PaxosMessage& message
 }
 
 bool Context::is_reachable(MemberId peer_id) const {
-  const auto peer = peers.find(peer_id);
-  return peer_id == member_id || (peer != peers.end() && is_recent(peer->second.contact_time));
+  return peer_id == member_id || failure_detector.is_reachable(peer_id, now);
 }
 
 LogIndex Context::find_common_index(const pb::PaxosMessage& message) const {

@@ -6,6 +6,7 @@
 
 #include "paxos/acceptor.h"
 #include "paxos/configuration.h"
+#include "paxos/failure_detector.h"
 
 namespace clustermap::paxos {
 
@@ -14,7 +15,6 @@ inline constexpr Duration kDistantPast = -std::chrono::hours(24);
 
 // What the last message from a peer said about it.
 struct PeerState {
-  Duration contact_time = kDistantPast;
   Duration reply_time = kDistantPast;  // Of the last answer to a leaderless request, which proves a two-way link.
   bool is_recovering = false;
   bool has_lost_data = false;
@@ -53,6 +53,7 @@ struct Context {
   bool is_recovering = true;
   Acceptor acceptor;
   std::map<MemberId, PeerState> peers;
+  FailureDetector failure_detector{settings.election_timeout};
   Effects effects;
 };
 

@@ -28,6 +28,7 @@ void Core::handle_message(MemberId sender_id, pb::PaxosMessage message) {
 bool Core::check_history(MemberId sender_id, const pb::PaxosMessage& message) {
   if (!message.has_conflict() && !context_.acceptor.contradicts_chosen_entry(message.commit_position())) return true;
   context_.peers[sender_id] = {.has_conflicting_history = true};
+  context_.failure_detector.record_disconnection(sender_id);
   // The side that has a leader keeps serving; the other halts with its data untouched.
   if (!message.has_conflict()) context_.queue_message(sender_id).mutable_conflict()->set_has_leader(has_quorum());
   if (!has_quorum() && (message.has_accept() || message.conflict().has_leader())) halt(sender_id);
@@ -150,13 +151,13 @@ void Core::advance_time(Duration elapsed_time) {
 }
 
 void Core::report_disconnected(MemberId peer_id) {
-  context_.peers[peer_id].contact_time = kDistantPast;
+  context_.failure_detector.record_disconnection(peer_id);
   if (auto* follower = std::get_if<Follower>(&role_)) follower->handle_peer_loss(peer_id);
 }
 
 void Core::report_partial_message(MemberId peer_id) {
   if (!context_.is_reachable(peer_id)) return;
-  context_.peers[peer_id].contact_time = context_.now;
+  context_.failure_detector.record_contact(peer_id, context_.now);
   log_fetcher_.handle_partial_message(peer_id);
   if (auto* follower = std::get_if<Follower>(&role_)) follower->handle_partial_message(peer_id);
   if (auto* leader = std::get_if<Leader>(&role_)) leader->handle_partial_message(peer_id);
