@@ -67,7 +67,7 @@ TEST(ChangeLimiterTest, ChargesASmallCommandForTheBytesThatItPublishes) {
     ++admitted_count;
     limiter.record_epoch(kPublishedBytes, now);
   }
-  EXPECT_NEAR(admitted_count, 10 * 700 / 20, 20);
+  EXPECT_NEAR(admitted_count, 10 * 700 / 20.0, 20);
 }
 
 class ExhaustedLimiterTest : public testing::Test {
