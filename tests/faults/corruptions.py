@@ -216,8 +216,9 @@ def admit_fenced_instance(history):
 def make_claim_too_old(history, event_type, **fields):
     """Removes from a fresh claim only the last epoch that was acknowledged more than 3 s before it."""
     claim = find_event(history, event_type, stale=False, **fields)
-    acknowledgements = select_events(history.acknowledgements, 0, claim.start_time - MAX_AGE_S)
-    claim.epoch = max(attempt.epoch for attempt in acknowledgements) - 1
+    # An acknowledgement exactly 3 s before the claim is not required, so it must not choose the epoch.
+    limit_time = claim.start_time - MAX_AGE_S
+    claim.epoch = max(attempt.epoch for attempt in history.acknowledgements if attempt.time < limit_time) - 1
 
 
 @register_corruption("ready_members_are_fresh")

@@ -38,7 +38,7 @@ def test_the_page_follows_the_cluster_and_shows_user_text_as_text(create_cluster
 
     browser.get(f"https://127.0.0.1:{member.https_port}/")
     browser.find_element(By.ID, "token").send_keys("wrong\n")
-    wait_for_text(browser, "error", "unknown or revoked")
+    wait_for_text(browser, "error", "unknown, revoked or expired")
     browser.find_element(By.ID, "token").send_keys(f" {token} \n")
     wait_for_text(browser, "members", "leader")
     wait_for_text(browser, "racks", "north: 0/1 up")
