@@ -88,7 +88,7 @@ def test_subscribers_leave_a_paused_member(cluster, start_simulator):
     # The limit is less than the load's duration.
     wait_until(lambda: not paused_connections & list_connections(cluster.members[:1]), "the last failover", 11)
     assert 0 < len(connections - list_connections(cluster.members)) < 60
-    simulator.read_report()
+    assert 0 < simulator.read_report()["reconnection"]["feed_start_count"] < 60
 
 
 def test_loss_of_quorum_makes_subscribers_stale_without_reconnecting(cluster, start_simulator):

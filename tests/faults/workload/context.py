@@ -25,6 +25,13 @@ def parse_endpoint(address, port_offset=0):
     return host, int(port) + port_offset
 
 
+def is_closed_by_peer(connected_socket):
+    """Unread bytes alone do not count, so that an unsolicited response is not discarded."""
+    poller = select.poll()
+    poller.register(connected_socket, select.POLLRDHUP)
+    return bool(poller.poll(0))
+
+
 class Context:
     def __init__(self, config_file, recorder):
         config = tomllib.loads(config_file.read_text())
@@ -43,8 +50,8 @@ class Context:
     def send_request(self, member_id, method, target, body=None, request_id=None, parse_payload=json.loads):
         """Returns the HTTP status and the answer. Without one, they are 0 and the status `not_sent` or `no_answer`."""
         connection = self._get_connection(member_id)
-        # An idle connection is readable once its process has ended. A request on it would not reach the member.
-        if connection.sock and select.select([connection.sock], [], [], 0)[0]:
+        # A request on an idle connection whose process has ended would not reach the member.
+        if connection.sock and is_closed_by_peer(connection.sock):
             connection.close()
         headers = {"Authorization": f"Bearer {self.token}"} | ({"Idempotency-Key": request_id} if request_id else {})
         failure_status = "not_sent"

@@ -107,7 +107,9 @@ TEST_F(DaemonNoticesTest, ShutdownCancelsABlockedBootOrWaitsUntilItHasExpired) {
   EXPECT_TRUE(advance_seconds(1).at(0).has_boot());
   EXPECT_EQ(get_state(), (DaemonState{kBooting, kFlapDamping}));
   notices.request_shutdown();
-  EXPECT_EQ(std::ranges::count(advance_seconds(12), 5, &pb::DaemonNotice::cancel_boot), 12);
+  const auto cancellations = advance_seconds(12);
+  EXPECT_EQ(cancellations.size(), 12);
+  for (const pb::DaemonNotice& notice : cancellations) EXPECT_EQ(notice.cancel_boot(), 5);
   EXPECT_EQ(get_state().phase, kShuttingDown);
   advance_seconds(1);
   EXPECT_EQ(get_state().phase, kDown);

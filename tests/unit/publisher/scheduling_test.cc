@@ -17,8 +17,6 @@ class SchedulingTest : public PublisherFixture {
 
   // Publishes epochs with Poisson arrivals, and measures after a warm-up of 3 s.
   Figures run_load(int client_count, Duration cost, PublisherSettings settings = {}, double epochs_per_second = 200) {
-    // The expected shares follow from this target.
-    if (settings.min_idle_percent != 0) settings.min_idle_percent = 25;
     start_publisher(std::move(settings));
     records_events = false;
     connect_clients(client_count);
@@ -71,16 +69,23 @@ TEST_F(SchedulingTest, IntervalBoundsTheWaitBeyondTheBudget) {
   EXPECT_NEAR(figures.write_time_share, 0.6, 0.02);
 }
 
-TEST_F(SchedulingTest, LeavesPartOfTheMachineIdle) {
+TEST_F(SchedulingTest, Leaves35PercentOfTheMachineIdleByDefault) {
   machine_cost = 90us;
   const Figures figures = run_load(110, 25us);
+  EXPECT_NEAR(figures.write_time_share * 90 / 25, 0.65, 0.03);
+  EXPECT_LT(figures.p99_ms, 20 * 0.75 / 0.65);  // The limit at min_idle_percent = 25, scaled to the longer round.
+}
+
+TEST_F(SchedulingTest, LeavesTheConfiguredPartOfTheMachineIdle) {
+  machine_cost = 90us;
+  const Figures figures = run_load(110, 25us, {.cluster_id = "", .relay_name = "", .min_idle_percent = 25});
   EXPECT_NEAR(figures.write_time_share * 90 / 25, 0.75, 0.03);
   EXPECT_LT(figures.p99_ms, 20);
 }
 
 TEST_F(SchedulingTest, ExpensiveReceiversStretchTheRoundBeyondTheShortenedInterval) {
   machine_cost = 300us;
-  const Figures figures = run_load(110, 25us);
+  const Figures figures = run_load(110, 25us, {.cluster_id = "", .relay_name = "", .min_idle_percent = 25});
   EXPECT_NEAR(figures.write_time_share * 300 / 25, 0.75, 0.03);
   EXPECT_LT(figures.p99_ms, 55);
   for (int index = 0; index < 20; ++index) publisher->record_idle_fraction(0);

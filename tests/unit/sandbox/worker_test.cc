@@ -19,6 +19,7 @@ namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 using testing::ElementsAre;
 using testing::HasSubstr;
+using testing::Key;
 
 fs::path get_process_directory(pid_t process_id) { return "/proc/" + std::to_string(process_id); }
 
@@ -32,6 +33,19 @@ pid_t find_newest_child(pid_t parent_id) {
 
 pid_t find_zygote() { return find_newest_child(getpid()); }
 pid_t find_executor() { return find_newest_child(find_zygote()); }
+
+// The permissions and the inode of each store mapping of the executor.
+std::vector<std::pair<std::string, ino_t>> list_store_mappings() {
+  std::istringstream lines(os::read_file(get_process_directory(find_executor()) / "maps"));
+  std::vector<std::pair<std::string, ino_t>> mappings;
+  for (std::string line; std::getline(lines, line);) {
+    if (line.find("memfd:clustermap ") == std::string::npos) continue;
+    auto& [permissions, inode] = mappings.emplace_back();
+    std::string ignored_field;
+    std::istringstream(line) >> ignored_field >> permissions >> ignored_field >> ignored_field >> inode;
+  }
+  return mappings;
+}
 
 class WorkerTest : public testing::Test {
  protected:
@@ -176,6 +190,8 @@ TEST_F(WorkerTest, RestartedExecutorHoldsOnlyTheInstalledWrites) {
 }
 
 TEST_F(WorkerTest, KeepsSpeculativeWritesAcrossGenerationsAndReleasesOldOnes) {
+  ASSERT_EQ(run_query("count"), "1;");
+  const auto first_mappings = list_store_mappings();
   worker.invoke(make_invocation(pb::Invocation::APPLY, "put t/b speculative", 1001));
   std::vector<std::string> expected = {""};
   // The executor is several generations behind, because nothing is sent before the loop runs.
@@ -188,13 +204,13 @@ TEST_F(WorkerTest, KeepsSpeculativeWritesAcrossGenerationsAndReleasesOldOnes) {
   EXPECT_EQ(wait_for_events(expected.size()), expected);
   EXPECT_EQ(worker.get_restart_count(), 0);
 
-  std::istringstream mappings(os::read_file(get_process_directory(find_executor()) / "maps"));
-  std::vector<std::string> permissions;
-  for (std::string line; std::getline(mappings, line);) {
-    if (line.find("memfd:clustermap ") != std::string::npos) permissions.push_back(line.substr(line.find(' ') + 1, 4));
-  }
   // The header, `topology` and `system`.
-  EXPECT_THAT(permissions, ElementsAre("r--s", "r--s", "r--s"));
+  const auto mappings = list_store_mappings();
+  EXPECT_THAT(mappings, ElementsAre(Key("r--s"), Key("r--s"), Key("r--s")));
+  EXPECT_THAT(mappings, testing::Not(testing::IsSupersetOf(first_mappings))) << "the generation did not change";
+
+  install_record(1001, "t/b", "installed");
+  EXPECT_EQ(run_query("get t/a\nget t/b"), "100;installed;");
 }
 
 TEST_F(WorkerTest, ReloadReplacesTheRecords) {
