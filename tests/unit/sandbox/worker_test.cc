@@ -130,9 +130,11 @@ TEST_F(WorkerTest, SignalFromAnotherProcessIsNeverAFault) {
 
 TEST_F(WorkerTest, ReplacesAKilledZygoteWithCurrentRecords) {
   ASSERT_EQ(run_query("count"), "1;");
-  kill(find_zygote(), SIGKILL);
+  const pid_t zygote_id = find_zygote();
+  kill(zygote_id, SIGKILL);
   install_record(1, "t/a", "value");
-  while (worker.get_restart_count() == 0) run_query("count");
+  // The client may notice the executor's exit first. It reaps the zygote when it replaces it.
+  while (fs::exists(get_process_directory(zygote_id))) run_query("count");
   EXPECT_EQ(run_query("get t/a"), "value;");
 }
 
