@@ -64,6 +64,22 @@ With 3,200 subscribers on one process, as at 64,000, old and new ran side by sid
 against 110, 109, 110 ms, and p99 135, 123, 133 against 123, 129, 147. The new relay takes 6 to 10% more CPU, which
 coincides with 2,200 confirmation requests per second.
 
+## On an idle machine
+
+`bench/run propagation --cases clustermap --subscribers 2200 --duration 8`, three alternating rounds, 16 load processes,
+steal at most 0.01:
+
+| Intervals | p50, ms | p99, ms | Commit p99, ms | Relay cores |
+| --- | --- | --- | --- | --- |
+| Fixed | 33.1, 34.3, 34.5 | 40.3, 41.6, 41.4 | 5.1, 4.9, 5.6 | 1.4, 1.4, 1.5 |
+| **Adaptive** | **10.0, 10.5, 10.7** | **17.8, 19.6, 18.9** | 7.8, 8.6, 8.8 | 4.3, 4.3, 4.5 |
+
+The price is three times the relay CPU and 3 ms of commit p99. Direct subscribers pay too: 30 client processes use 0.55
+cores, against 0.25 with version 0.1.
+
+With 2,200 agents, steal spoiled the comparison. Fixed intervals gave a p50 and p99 of 195 and 1,522 ms at a steal of 5.8
+(one run), and adaptive ones 68 and 385 ms at 4.9, and 129 and 353 ms at 8.4.
+
 ## What failed
 
 - **Only the relay's own time.** The guess was that preemption would stretch its writes when the machine is full. But on
