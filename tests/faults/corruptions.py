@@ -5,7 +5,7 @@ import itertools
 
 from faults.checker.availability_checks import ANSWER_TIMEOUT_S, DETECTION_TIMEOUT_S, select_events
 from faults.checker.freshness_checks import MAX_AGE_S
-from faults.checker.library_checks import group_samples
+from faults.checker.library_checks import check_library_barriers_hold, group_samples
 from faults.checker.records import DAEMON_PREFIX, DAEMON_UP_FIELD, FENCED_ADDRESSES, REGISTER_PREFIX, find_field
 
 CORRUPTIONS = []
@@ -300,8 +300,10 @@ def attach_reader_after_its_fence(history):
 
 @register_corruption("library_barriers_hold")
 def confirm_barrier_for_lagging_daemon(history):
-    barriers = history.get_events("barrier")
-    barriers[len(barriers) // 2].epoch = barriers[-1].epoch
+    """The promise covers only a daemon that is up and runs throughout, so the sample is one that the check examines."""
+    subjects = [subject for _, subject in check_library_barriers_hold(history)]
+    sample, _, barrier = subjects[len(subjects) // 2]
+    sample.epoch = barrier.epoch - 1
 
 
 @register_corruption("agents_and_readers_never_crash")

@@ -22,8 +22,8 @@ INHERITED_EVENTS = []
 
 
 @pytest.fixture(scope="module")
-def events(tmp_path_factory):
-    """The history of a run that passes every check. After a violation its directory remains, for `fault-test check`."""
+def events(tmp_path_factory, request):
+    """The history of a run that passes every check. After a failure its directory remains, for `fault-test check`."""
     directory = tmp_path_factory.mktemp("faults")
     network = "namespaces"
     if subprocess.run([*UNSHARE_COMMAND, "/bin/ip", "link", "add", "type", "veth"]).returncode != 0:
@@ -35,7 +35,8 @@ def events(tmp_path_factory):
     gc.freeze()
     yield recorded_events
     gc.unfreeze()
-    shutil.rmtree(directory)
+    if not request.session.testsfailed:
+        shutil.rmtree(directory)
 
 
 @pytest.mark.parametrize("disk_loss", ["erase_disk", "restore_disk", "revert_host"])
