@@ -5,7 +5,8 @@ import itertools
 
 from faults.checker.availability_checks import ANSWER_TIMEOUT_S, DETECTION_TIMEOUT_S, select_events
 from faults.checker.freshness_checks import MAX_AGE_S
-from faults.checker.library_checks import check_library_barriers_hold, group_samples
+from faults.checker.history import find_value
+from faults.checker.library_checks import group_samples
 from faults.checker.records import DAEMON_PREFIX, DAEMON_UP_FIELD, FENCED_ADDRESSES, REGISTER_PREFIX, find_field
 
 CORRUPTIONS = []
@@ -300,10 +301,16 @@ def attach_reader_after_its_fence(history):
 
 @register_corruption("library_barriers_hold")
 def confirm_barrier_for_lagging_daemon(history):
-    """The promise covers only a daemon that is up and runs throughout, so the sample is one that the check examines."""
-    subjects = [subject for _, subject in check_library_barriers_hold(history)]
-    sample, _, barrier = subjects[len(subjects) // 2]
-    sample.epoch = barrier.epoch - 1
+    """Changes the first sample after a middle barrier, of a daemon that is up and does not restart across it."""
+    barriers = history.get_events("barrier")
+    samples_by_daemon = group_samples(history, "daemon_id")
+    for barrier, (daemon_id, samples) in itertools.product(barriers[len(barriers) // 2:], samples_by_daemon.items()):
+        if all(find_value(history.daemon_changes[daemon_id], epoch) for epoch in (barrier.epoch, barrier.answer_epoch)):
+            for previous, sample in itertools.pairwise(samples):
+                is_first = previous.start_time <= barrier.time < sample.start_time
+                if is_first and previous.instance_id == sample.instance_id:
+                    sample.epoch = barrier.epoch - 1
+                    return
 
 
 @register_corruption("agents_and_readers_never_crash")
