@@ -49,6 +49,7 @@ struct Options {
   double duration_seconds = 60;
   double timeout_seconds = 60;
   std::optional<double> rack_failure_seconds;
+  std::optional<double> daemon_restart_seconds;
   uint64_t seed = 1;
   uint32_t process_count = 0;  // 0 derives it from the subscriber count and the core count.
   std::string listen_address;

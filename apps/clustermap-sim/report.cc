@@ -149,6 +149,18 @@ Json summarize_single_failures(const RunRecord& run, const LivenessChanges& chan
   return summarize_durations(std::move(durations));
 }
 
+Json summarize_boots(const RunRecord& run, const LivenessChanges& changes) {
+  std::vector<TimeNs> durations;
+  for (const auto& [id, restart_time] : run.restart_times) {
+    const auto boot = changes.boots.find(id);
+    if (boot == changes.boots.end()) continue;
+    if (const Latency latency = measure_arrival(run, boot->second, &EpochArrival::live, restart_time)) {
+      durations.push_back(*latency);
+    }
+  }
+  return summarize_durations(std::move(durations));
+}
+
 // Has one duration for each applied command of `kind`.
 Json summarize_mass_change(const RunRecord& run, MassChange kind) {
   std::vector<TimeNs> durations;
@@ -191,6 +203,7 @@ Violations find_violations(const RunRecord& run, const LivenessChanges& changes)
   check_effects(run.commands, run.history, violations);
   std::set<DaemonId> failed_ids(run.rack_daemon_ids.begin(), run.rack_daemon_ids.end());
   failed_ids.insert(run.single_daemon_ids.begin(), run.single_daemon_ids.end());
+  for (const auto& [id, restart_time] : run.restart_times) failed_ids.insert(id);
   check_down_daemons(changes, failed_ids, violations);
   violations.insert(violations.end(), observed.violations.begin(), observed.violations.end());
   return violations;
@@ -248,6 +261,7 @@ Json build_report(const Options& options, const RunRecord& run) {
       {"rack_failure", describe_rack_failure(run, changes)},
       {"rack_return", describe_rack_changes(run, changes.boots, "up_count", run.rack_return_time)},
       {"single_failure_ms", summarize_single_failures(run, changes)},
+      {"boot_ms", summarize_boots(run, changes)},
       {"reconnection", describe_reconnection(run)},
       {"epochs", describe_epochs(run.history)},
       {"violations", find_violations(run, changes)},
@@ -270,6 +284,7 @@ std::string format_summary(const Json& report) {
   text += format_count_row("Rack failure", report["rack_failure"]);
   text += format_count_row("Rack return", report["rack_return"]);
   text += format_latency_row("Single daemon failure", report["single_failure_ms"]);
+  text += format_latency_row("Daemon restart", report["boot_ms"]);
   text += format_latency_row("Disconnected until current", report["reconnection"]["outage_ms"]);
   text += fmt::format("  {:<28}{:.1f} ms\n", "Longest write gap", report["max_write_gap_ms"].get<double>());
   for (const Json& violation : report["violations"]) text += "VIOLATION " + violation.get<std::string>() + "\n";

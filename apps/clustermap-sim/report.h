@@ -20,7 +20,8 @@ struct RunRecord {
   std::vector<DaemonId> rack_daemon_ids;    // The failed rack.
   std::vector<DaemonId> single_daemon_ids;  // Daemons that failed one at a time.
   TimeNs rack_return_time = 0;
-  Violations violations;  // Conditions that the run waited for in vain.
+  std::map<DaemonId, TimeNs> restart_times;  // Of the daemons that restarted without being reported as failed.
+  Violations violations;                     // Conditions that the run waited for in vain.
 };
 
 // Runs the checks and computes the figures.

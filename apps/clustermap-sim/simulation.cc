@@ -18,6 +18,7 @@ constexpr double kRackReportSeconds = 2;
 constexpr double kRackOutageSeconds = 10;
 constexpr size_t kSingleFailureCount = 3;
 constexpr double kSingleFailureGapSeconds = 1.5;
+constexpr double kDaemonRestartGapSeconds = 0.25;
 constexpr const char* kBurstTokenRevokeBody = R"({"type":"token.revoke","name":"sim-burst"})";
 
 class Simulation {
@@ -34,6 +35,7 @@ class Simulation {
     start_fleet();
     start_load();
     if (options_.rack_failure_seconds) fail_and_restart_rack(*options_.rack_failure_seconds);
+    if (options_.daemon_restart_seconds) restart_single_daemons(*options_.daemon_restart_seconds);
     wait_until([&] { return load_->is_finished(); }, INT64_MAX);
     run_.commands = load_->take_commands();
     load_.reset();
@@ -164,6 +166,23 @@ class Simulation {
     fmt::print("Rack {} restarts\n", rack_name);
     run_.rack_return_time = get_time_ns();
     restart_daemons(run_.rack_daemon_ids);
+  }
+
+  // Each restart is a new instance with a new connection, as after a crash that no peer has reported yet.
+  void restart_single_daemons(double start_seconds) {
+    const EpochNumber start_epoch = observer_->get_state().epoch;
+    for (DaemonId id = 0; id < kMinDaemonCount; ++id) {
+      wait_for_load_time(start_seconds + id * kDaemonRestartGapSeconds);
+      processes_.call_processes(ControlOperation::kFailDaemons, FailurePlan{.daemon_ids = {id}});
+      run_.restart_times[id] = get_time_ns();
+      processes_.call_processes(ControlOperation::kRestartDaemons);
+    }
+    expect_progress("the restarted daemons have booted", [&] {
+      const RecordSet records = observer_->get_state().records;
+      return std::ranges::all_of(run_.restart_times, [&](const auto& entry) {
+        return map::find_decoded<fb::Daemon>(records, map::make_daemon_key(entry.first))->up_from_epoch() > start_epoch;
+      });
+    });
   }
 
   void fail_single_daemons() {

@@ -52,6 +52,8 @@ def measure_faults(run: Run, faults: dict[str, Fault]) -> Result:
             arguments += ["--drop-cache", run.subscriber_count * 5 // 16]
         if fault.mass_change:
             arguments += [f"--mass-{fault.mass_change}-at", intervals_s[name][0] + MASS_CHANGE_DELAY_S]
+        if fault.mass_change == "fence":
+            arguments += ["--restart-daemons-at", intervals_s[name][0] + MASS_CHANGE_DELAY_S]
     injections: dict[str, Injection] = {}
     overruns: list[str] = []
 
@@ -81,6 +83,8 @@ def measure_faults(run: Run, faults: dict[str, Fault]) -> Result:
             start_ms = (start_s + MASS_CHANGE_DELAY_S) * 1000
             figures["mass_change_ms"] = report[f"mass_{kind}_ms"]["max"]
             figures["mass_change_commands"] = report[f"mass_{kind}_ms"]["count"]
+        if kind == "fence":
+            figures["boot_ms"] = report["boot_ms"]["max"]
         if restart_time := injections[name].restart_time:
             figures["recovery_s"] = compute_recovery_s(samples, restart_time * 1000 - report["start_unix_ms"])
         else:

@@ -127,6 +127,12 @@ def test_runs_of_different_sizes_share_a_production_cluster(cluster, start_simul
     assert report["subscriber_count"] == 0 and report["commit_ms"]["count"] > 0
 
 
+def test_daemons_boot_during_a_mass_change(cluster, start_simulator):
+    arguments = ("--duration", 1, "--mass-reweight-at", 0, "--restart-daemons-at", 0)
+    report = start_simulator(cluster, *SMALL_FLEET, *arguments).read_report()
+    assert (report["mass_reweight_ms"]["count"], report["boot_ms"]["count"]) == (40, 4)
+
+
 def test_subscriber_processes_join_over_tcp(cluster, start_simulator):
     address = f"127.0.0.1:{cluster.ports.allocate_ports()}"
     processes = [start_simulator(cluster, "--join", address, "--processes", count) for count in (1, 2)]
