@@ -66,6 +66,9 @@ class AttachedSubscriber final : public Subscriber {
     subscription_->change_notices(
         [&](auto& notices, const auto& records) { notices.report_failure(records, target_id); });
   }
+  void withdraw_report(DaemonId target_id) override {
+    subscription_->change_notices([&](auto& notices, const auto&) { notices.withdraw_report(target_id); });
+  }
   void shut_down_daemon() override {
     subscription_->change_notices([](auto& notices, const auto&) { notices.request_shutdown(); });
   }

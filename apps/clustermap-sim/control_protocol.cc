@@ -34,13 +34,17 @@ void record_hash(Measurements& measurements, EpochNumber epoch, const std::strin
                 fmt::format("epoch {} has the hashes {} and {}", epoch, encode_hex(known_hash), encode_hex(hash)));
 }
 
-void merge_measurements(Measurements& total, const Measurements& part, TimeNs clock_offset) {
-  for (const auto& [epoch, arrival] : part.arrivals) {
-    EpochArrival& merged = total.arrivals[epoch];
+void merge_arrivals(Arrivals& total, const Arrivals& part, TimeNs clock_offset) {
+  for (const auto& [epoch, arrival] : part) {
+    EpochArrival& merged = total[epoch];
     for (const auto field : {&EpochArrival::live, &EpochArrival::daemons, &EpochArrival::undisturbed}) {
       if (arrival.*field != 0) merged.*field = std::max(merged.*field, arrival.*field - clock_offset);
     }
   }
+}
+
+void merge_measurements(Measurements& total, const Measurements& part, TimeNs clock_offset) {
+  merge_arrivals(total.arrivals, part.arrivals, clock_offset);
   for (const auto& [epoch, hash] : part.hashes) record_hash(total, epoch, hash);
   for (const FailureReport& report : part.reports) {
     total.reports.push_back({report.reporter_id, report.target_id, report.time - clock_offset});

@@ -22,6 +22,7 @@ enum class ControlOperation {
   kResumeStalled,
   kFailDaemons,  // Takes FailurePlan.
   kRestartDaemons,
+  kWithdrawReports,
   kGetMeasurements,  // Returns Measurements.
   kStopSubscribers,  // Closes the clients and shuts the daemons down.
 };
@@ -34,12 +35,13 @@ struct Assignment {
   uint32_t process_count = 0;
   uint32_t daemon_count = 0;
   uint32_t client_count = 0;
+  uint32_t max_identity_count = 0;
   uint32_t stalled_count = 0;
   uint32_t cacheless_count = 0;
   bool uses_agents = false;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Assignment, cluster_id, process_index, process_count, daemon_count, client_count,
-                                   stalled_count, cacheless_count, uses_agents)
+                                   max_identity_count, stalled_count, cacheless_count, uses_agents)
 
 // Excludes failed daemons and suspended subscribers.
 struct FleetProgress {
@@ -72,6 +74,8 @@ struct EpochArrival {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochArrival, live, daemons, undisturbed)
 
+using Arrivals = std::unordered_map<EpochNumber, EpochArrival>;
+
 // From the loss of a live subscriber's connection until it is current again.
 struct Outage {
   TimeNs start_time = 0;
@@ -80,7 +84,8 @@ struct Outage {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outage, start_time, end_time)
 
 struct Measurements {
-  std::unordered_map<EpochNumber, EpochArrival> arrivals;
+  std::string host_name;  // Of the process that has recorded them.
+  Arrivals arrivals;
   std::unordered_map<EpochNumber, std::string> hashes;
   std::vector<FailureReport> reports;
   std::vector<Outage> outages;
@@ -91,12 +96,13 @@ struct Measurements {
   uint64_t feed_start_count = 0;
   std::vector<std::string> violations;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Measurements, arrivals, hashes, reports, outages, disconnect_counts, snapshot_count,
-                                   library_subscriber_count, lookup_count, feed_start_count, violations)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Measurements, host_name, arrivals, hashes, reports, outages, disconnect_counts,
+                                   snapshot_count, library_subscriber_count, lookup_count, feed_start_count, violations)
 
 // Records `hash`, and a violation if `epoch` is known with another hash.
 void record_hash(Measurements& measurements, EpochNumber epoch, const std::string& hash);
-// Adds `part`, whose clock is `clock_offset` ahead of that of `total`.
+// These two add `part`, whose clock is `clock_offset` ahead of that of `total`.
+void merge_arrivals(Arrivals& total, const Arrivals& part, TimeNs clock_offset);
 void merge_measurements(Measurements& total, const Measurements& part, TimeNs clock_offset);
 // Keeps the first 100 violations, which bounds the report.
 void add_violation(std::vector<std::string>& violations, std::string_view check, std::string_view detail);

@@ -20,6 +20,9 @@ void add_fleet_options(CLI::App& app, Options& options) {
   app.option_defaults()->group("Fleet");
   app.add_option("--daemons", options.daemon_count, "Storage daemons")->check(CLI::Range(0, 80'000));
   app.add_option("--clients", options.client_count, "VM clients")->check(CLI::Range(0, 2'000'000));
+  app.add_option("--identities", options.max_identity_count, "Client identities, which further clients share")
+      ->default_str("one for each client")
+      ->check(CLI::Range(1, 2'000'000));
   app.add_option("--map-scale", options.map_scale, "Multiplies the map's records, but not the subscribers")
       ->check(CLI::Range(1, 10));
   app.add_option("--fail-rack-at", options.rack_failure_seconds, "Fail one rack this many seconds into the load")
@@ -28,12 +31,17 @@ void add_fleet_options(CLI::App& app, Options& options) {
                  "Restart four daemons, 250 ms apart, from this many seconds into the load")
       ->check(CLI::NonNegativeNumber)
       ->excludes("--fail-rack-at");
+  app.add_option("--partition-rack-at", options.rack_partition_seconds,
+                 "Cut one rack's data network this many seconds into the load")
+      ->check(CLI::NonNegativeNumber)
+      ->excludes("--fail-rack-at", "--restart-daemons-at");
   app.add_option("--stalled", options.stalled_count, "Additional subscribers that read nothing during the load")
       ->check(CLI::Range(0, 1'000'000));
   app.add_option("--drop-cache", options.cacheless_count, "Clients that download the whole map after a disconnect");
   app.add_flag("--agents", options.uses_agents, "Run an agent process for each host, and attach the subscribers to it");
   app.add_flag("--load-only", options.is_load_only, "Connect no fleet; --daemons and --clients only size the map")
-      ->excludes("--fail-rack-at", "--restart-daemons-at", "--stalled", "--drop-cache", "--agents");
+      ->excludes("--fail-rack-at", "--restart-daemons-at", "--partition-rack-at", "--stalled", "--drop-cache",
+                 "--agents");
   app.add_option("--processes", options.process_count, "Processes that hold the subscribers; 0 is automatic")
       ->check(CLI::Range(0, 4000));
   app.add_option("--listen", options.listen_address,
@@ -75,8 +83,12 @@ void validate_options(const Options& options, bool is_joining) {
     throw std::invalid_argument(
         fmt::format("--fail-rack-at and --restart-daemons-at need at least {} --daemons", kMinDaemonCount));
   }
+  if (options.rack_partition_seconds && options.daemon_count < 2 * kRackCount) {
+    throw std::invalid_argument(fmt::format("--partition-rack-at needs at least {} --daemons", 2 * kRackCount));
+  }
   for (const auto& [name, seconds] : {std::pair{"--fail-rack-at", options.rack_failure_seconds},
                                       std::pair{"--restart-daemons-at", options.daemon_restart_seconds},
+                                      std::pair{"--partition-rack-at", options.rack_partition_seconds},
                                       std::pair{"--mass-fence-at", options.mass_fence_seconds},
                                       std::pair{"--mass-reweight-at", options.mass_reweight_seconds}}) {
     if (seconds > options.duration_seconds) {

@@ -35,6 +35,7 @@ struct Options {
   std::filesystem::path samples_file;
   uint32_t daemon_count = 400;
   uint32_t client_count = 2000;
+  uint32_t max_identity_count = UINT32_MAX;  // Further clients are instances of the same identities.
   uint32_t map_scale = 1;
   uint32_t stalled_count = 0;
   uint32_t cacheless_count = 0;
@@ -50,6 +51,7 @@ struct Options {
   double timeout_seconds = 60;
   std::optional<double> rack_failure_seconds;
   std::optional<double> daemon_restart_seconds;
+  std::optional<double> rack_partition_seconds;
   uint64_t seed = 1;
   uint32_t process_count = 0;  // 0 derives it from the subscriber count and the core count.
   std::string listen_address;

@@ -149,7 +149,10 @@ Measurements ProcessPool::collect_measurements() {
     const TimeNs drift = final_offset.value - initial_offset.value;
     clock_error_ = std::max(clock_error_, std::max(initial_offset.error, final_offset.error) + std::abs(drift) / 2);
     send_request(process.channel, ControlOperation::kGetMeasurements, nullptr);
-    merge_measurements(total, receive_answer(process), initial_offset.value + drift / 2);
+    const Measurements part = receive_answer(process);
+    const TimeNs offset = initial_offset.value + drift / 2;
+    merge_measurements(total, part, offset);
+    if (is_remote_) merge_arrivals(machine_arrivals_[part.host_name], part.arrivals, offset);
   }
   return total;
 }

@@ -25,6 +25,8 @@ class ProcessPool {
   Measurements collect_measurements();
   // An upper bound on the error of that conversion: half a round trip, plus the drift during the measurement.
   TimeNs get_clock_error() const { return clock_error_; }
+  // The parts of the collected arrivals, by host name. Empty without remote processes.
+  const std::map<std::string, Arrivals>& get_machine_arrivals() const { return machine_arrivals_; }
 
  private:
   struct ClockOffset {
@@ -46,6 +48,7 @@ class ProcessPool {
   bool is_remote_;
   TimeNs timeout_;
   TimeNs clock_error_ = 0;
+  std::map<std::string, Arrivals> machine_arrivals_;
   ScratchDirectory scratch_directory_;
   net::EventLoop loop_;
   std::list<Process> processes_;

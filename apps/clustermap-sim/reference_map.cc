@@ -54,7 +54,7 @@ void remove_surplus_daemons(BatchPlan& plan, const MapSize& size, const RecordRe
 MapSize compute_map_size(const Options& options) {
   const uint32_t daemon_count = std::max(options.daemon_count, kMinDaemonCount) * options.map_scale;
   return {.daemon_count = daemon_count,
-          .client_count = std::max(options.client_count, 1U) * options.map_scale,
+          .client_count = std::clamp(options.client_count, 1U, options.max_identity_count) * options.map_scale,
           .pgs_per_pool = std::bit_ceil(2 * daemon_count),
           .override_count = daemon_count * 5 / 2,
           .blocklist_count = daemon_count * 5 / 2};

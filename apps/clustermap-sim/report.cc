@@ -22,19 +22,19 @@ struct Sample {
 };
 
 // Returns nullopt if no subscriber of `kind` received `epoch` during the measurement.
-Latency measure_arrival(const RunRecord& run, EpochNumber epoch, TimeNs EpochArrival::* kind, TimeNs start_time) {
-  const auto entry = run.measurements.arrivals.find(epoch);
-  if (entry == run.measurements.arrivals.end() || entry->second.*kind == 0) return std::nullopt;
+Latency measure_arrival(const Arrivals& arrivals, EpochNumber epoch, TimeNs EpochArrival::* kind, TimeNs start_time) {
+  const auto entry = arrivals.find(epoch);
+  if (entry == arrivals.end() || entry->second.*kind == 0) return std::nullopt;
   // A command that changes nothing names an epoch that may have arrived before it.
   return std::max<TimeNs>(entry->second.*kind - start_time, 0);
 }
 
-std::vector<Sample> collect_samples(const RunRecord& run) {
+std::vector<Sample> collect_samples(const RunRecord& run, const Arrivals& arrivals) {
   std::vector<Sample> samples;
   for (const Command& command : run.commands) {
     if (!command.is_applied() || command.is_burst) continue;
     const auto measure_kind = [&](TimeNs EpochArrival::* kind) {
-      return measure_arrival(run, command.outcome.epoch, kind, command.scheduled_time);
+      return measure_arrival(arrivals, command.outcome.epoch, kind, command.scheduled_time);
     };
     samples.push_back({command.scheduled_time - run.start_time, command.answer_time - command.scheduled_time,
                        measure_kind(&EpochArrival::live), measure_kind(&EpochArrival::undisturbed),
@@ -74,6 +74,14 @@ Json build_timeline(const std::vector<Sample>& samples) {
                         {"propagation_ms", summarize_samples(group, &Sample::propagation)}});
   }
   return timeline;
+}
+
+Json summarize_machines(const RunRecord& run) {
+  Json machines = Json::object();
+  for (const auto& [name, arrivals] : run.machine_arrivals) {
+    machines[name] = summarize_samples(collect_samples(run, arrivals), &Sample::propagation);
+  }
+  return machines;
 }
 
 Json count_statuses(const Commands& commands, const std::function<bool(const Command&)>& is_selected) {
@@ -122,8 +130,8 @@ Json describe_rack_changes(const RunRecord& run, const std::multimap<DaemonId, E
     epochs.insert(epoch);
     ++change_count;
   }
-  const Latency latency =
-      measure_arrival(run, epochs.empty() ? EpochNumber{} : *epochs.rbegin(), &EpochArrival::live, start_time);
+  const Latency latency = measure_arrival(run.measurements.arrivals, epochs.empty() ? EpochNumber{} : *epochs.rbegin(),
+                                          &EpochArrival::live, start_time);
   return {{count_name, change_count},
           {"epoch_count", epochs.size()},
           {"latency_ms", latency ? Json(to_milliseconds(*latency)) : Json()}};
@@ -142,7 +150,8 @@ Json summarize_single_failures(const RunRecord& run, const LivenessChanges& chan
     const std::vector<TimeNs> times = list_report_times(run, {id});
     const auto down = changes.downs.find(id);
     if (times.empty() || down == changes.downs.end()) continue;
-    if (const Latency latency = measure_arrival(run, down->second, &EpochArrival::live, times.back())) {
+    if (const Latency latency =
+            measure_arrival(run.measurements.arrivals, down->second, &EpochArrival::live, times.back())) {
       durations.push_back(*latency);
     }
   }
@@ -154,7 +163,8 @@ Json summarize_boots(const RunRecord& run, const LivenessChanges& changes) {
   for (const auto& [id, restart_time] : run.restart_times) {
     const auto boot = changes.boots.find(id);
     if (boot == changes.boots.end()) continue;
-    if (const Latency latency = measure_arrival(run, boot->second, &EpochArrival::live, restart_time)) {
+    if (const Latency latency =
+            measure_arrival(run.measurements.arrivals, boot->second, &EpochArrival::live, restart_time)) {
       durations.push_back(*latency);
     }
   }
@@ -166,8 +176,9 @@ Json summarize_mass_change(const RunRecord& run, MassChange kind) {
   std::vector<TimeNs> durations;
   for (const Command& command : run.commands) {
     if (command.mass_change != kind || !command.is_applied()) continue;
-    durations.push_back(measure_arrival(run, command.outcome.epoch, &EpochArrival::live, command.scheduled_time)
-                            .value_or(command.answer_time - command.scheduled_time));
+    durations.push_back(
+        measure_arrival(run.measurements.arrivals, command.outcome.epoch, &EpochArrival::live, command.scheduled_time)
+            .value_or(command.answer_time - command.scheduled_time));
   }
   return summarize_durations(std::move(durations));
 }
@@ -228,7 +239,7 @@ std::string format_count_row(std::string_view label, const Json& object) {
 }  // namespace
 
 Json build_report(const Options& options, const RunRecord& run) {
-  const std::vector<Sample> samples = collect_samples(run);
+  const std::vector<Sample> samples = collect_samples(run, run.measurements.arrivals);
   const LivenessChanges changes = find_liveness_changes(run.history, options.is_load_only ? 0 : options.daemon_count);
   TimeNs elapsed_time = to_nanoseconds(options.duration_seconds);
   for (const Sample& sample : samples) elapsed_time = std::max(elapsed_time, sample.offset + *sample.commit);
@@ -265,6 +276,7 @@ Json build_report(const Options& options, const RunRecord& run) {
       {"reconnection", describe_reconnection(run)},
       {"epochs", describe_epochs(run.history)},
       {"violations", find_violations(run, changes)},
+      {"machines", summarize_machines(run)},
       {"timeline", build_timeline(samples)},
   };
 }
@@ -295,7 +307,7 @@ std::string format_summary(const Json& report) {
 
 std::string format_samples(const RunRecord& run) {
   std::string text = "scheduled_ms,commit_ms,propagation_ms,undisturbed_propagation_ms,fence_ms\n";
-  for (const Sample& sample : collect_samples(run)) {
+  for (const Sample& sample : collect_samples(run, run.measurements.arrivals)) {
     text += fmt::to_string(to_milliseconds(sample.offset));
     for (const Latency& latency : {sample.commit, sample.propagation, sample.undisturbed, sample.fence}) {
       text += latency ? fmt::format(",{}", to_milliseconds(*latency)) : ",";

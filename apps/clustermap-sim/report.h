@@ -17,8 +17,9 @@ struct RunRecord {
   Commands commands;
   History history;
   Measurements measurements;
-  std::vector<DaemonId> rack_daemon_ids;    // The failed rack.
-  std::vector<DaemonId> single_daemon_ids;  // Daemons that failed one at a time.
+  std::map<std::string, Arrivals> machine_arrivals;  // By the host name of each machine that has joined.
+  std::vector<DaemonId> rack_daemon_ids;             // The failed rack.
+  std::vector<DaemonId> single_daemon_ids;           // Daemons that failed one at a time.
   TimeNs rack_return_time = 0;
   std::map<DaemonId, TimeNs> restart_times;  // Of the daemons that restarted without being reported as failed.
   Violations violations;                     // Conditions that the run waited for in vain.

@@ -16,6 +16,9 @@ namespace {
 constexpr size_t kReportsPerDaemon = 3;
 constexpr double kRackReportSeconds = 2;
 constexpr double kRackOutageSeconds = 10;
+constexpr size_t kPeersPerPartitionedDaemon = 10;
+// Longer than the 10 s after which a daemon of a down rack may boot again.
+constexpr double kRackPartitionSeconds = 25;
 constexpr size_t kSingleFailureCount = 3;
 constexpr double kSingleFailureGapSeconds = 1.5;
 constexpr double kDaemonRestartGapSeconds = 0.25;
@@ -36,6 +39,7 @@ class Simulation {
     start_load();
     if (options_.rack_failure_seconds) fail_and_restart_rack(*options_.rack_failure_seconds);
     if (options_.daemon_restart_seconds) restart_single_daemons(*options_.daemon_restart_seconds);
+    if (options_.rack_partition_seconds) partition_rack(*options_.rack_partition_seconds);
     wait_until([&] { return load_->is_finished(); }, INT64_MAX);
     run_.commands = load_->take_commands();
     load_.reset();
@@ -93,6 +97,7 @@ class Simulation {
     processes_.start_daemons({.cluster_id = access_.config.cluster_id,
                               .daemon_count = options_.daemon_count,
                               .client_count = options_.client_count,
+                              .max_identity_count = options_.max_identity_count,
                               .stalled_count = options_.stalled_count,
                               .cacheless_count = options_.cacheless_count,
                               .uses_agents = options_.uses_agents});
@@ -140,7 +145,8 @@ class Simulation {
     next_progress_time_ = run_.start_time + to_nanoseconds(1);
   }
 
-  void fail_and_restart_rack(double failure_seconds) {
+  // Divides the daemons into `rack_daemon_ids` and `survivor_ids_`, and returns the rack's name.
+  std::string choose_rack() {
     // Prefers daemons that have not failed recently, whose boot flap damping would delay.
     const RecordSet records = observer_->get_state().records;
     survivor_ids_.resize(options_.daemon_count);
@@ -153,9 +159,12 @@ class Simulation {
     const uint32_t rack_index = get_rack_index(survivor_ids_.back());
     for (DaemonId id = rack_index; id < options_.daemon_count; id += kRackCount) run_.rack_daemon_ids.push_back(id);
     std::erase_if(survivor_ids_, [&](DaemonId id) { return get_rack_index(id) == rack_index; });
+    return make_rack_name(rack_index);
+  }
 
+  void fail_and_restart_rack(double failure_seconds) {
+    const std::string rack_name = choose_rack();
     wait_for_load_time(failure_seconds);
-    const std::string rack_name = make_rack_name(rack_index);
     fmt::print("Rack {} fails: {} daemons, {} failure reports in {} s\n", rack_name, run_.rack_daemon_ids.size(),
                run_.rack_daemon_ids.size() * kReportsPerDaemon, kRackReportSeconds);
     fail_daemons(run_.rack_daemon_ids, kReportsPerDaemon, kRackReportSeconds);
@@ -185,6 +194,23 @@ class Simulation {
     });
   }
 
+  // The rack's daemons still reach the service, and each reports the peers that report it.
+  void partition_rack(double partition_seconds) {
+    const std::string rack_name = choose_rack();
+    const std::vector<DaemonId>& ids = run_.rack_daemon_ids;
+    std::vector<FailureReport> reports = choose_reporters(ids, kPeersPerPartitionedDaemon);
+    for (const FailureReport& report : std::vector(reports)) reports.push_back({report.target_id, report.reporter_id});
+    wait_for_load_time(partition_seconds);
+    fmt::print("Rack {} loses its data network: {} daemons, {} failure reports in {} s\n", rack_name, ids.size(),
+               reports.size(), kRackReportSeconds);
+    execute_failure_plan({.reports = std::move(reports)}, ids, kRackReportSeconds);
+    wait_for_load_time(std::min(partition_seconds + kRackPartitionSeconds, options_.duration_seconds));
+    fmt::print("Rack {} regains its data network with {} daemons up\n", rack_name, count_up_daemons(ids));
+    run_.rack_return_time = get_time_ns();
+    processes_.call_processes(ControlOperation::kWithdrawReports);
+    expect_progress("the reconnected daemons are up", [&] { return count_up_daemons(ids) == ids.size(); });
+  }
+
   void fail_single_daemons() {
     if (options_.daemon_count < kRackCount) return;
     wait_for_convergence("live", observer_->get_state().epoch);
@@ -199,17 +225,25 @@ class Simulation {
     restart_daemons(run_.single_daemon_ids);
   }
 
-  // Spreads the reports evenly over `report_seconds`, in random order. The reporters of a daemon are in distinct other
-  // racks.
   void fail_daemons(const std::vector<DaemonId>& ids, size_t reports_per_daemon, double report_seconds) {
-    FailurePlan plan{.daemon_ids = ids};
-    for (const DaemonId target_id : ids) {
+    execute_failure_plan({ids, choose_reporters(ids, reports_per_daemon)}, ids, report_seconds);
+  }
+
+  // The reporters of a daemon are in distinct other racks.
+  std::vector<FailureReport> choose_reporters(const std::vector<DaemonId>& target_ids, size_t reports_per_daemon) {
+    std::vector<FailureReport> reports;
+    for (const DaemonId target_id : target_ids) {
       for (std::set<uint32_t> racks; racks.size() < reports_per_daemon;) {
         const DaemonId reporter_id = survivor_ids_[random_engine_() % survivor_ids_.size()];
         if (get_rack_index(reporter_id) == get_rack_index(target_id)) continue;
-        if (racks.insert(get_rack_index(reporter_id)).second) plan.reports.push_back({reporter_id, target_id});
+        if (racks.insert(get_rack_index(reporter_id)).second) reports.push_back({reporter_id, target_id});
       }
     }
+    return reports;
+  }
+
+  // Spreads the reports evenly over `report_seconds`, in random order, and waits until the daemons `ids` are down.
+  void execute_failure_plan(FailurePlan plan, const std::vector<DaemonId>& ids, double report_seconds) {
     std::ranges::shuffle(plan.reports, random_engine_);
     const TimeNs interval = to_nanoseconds(report_seconds) / std::ssize(plan.reports);
     for (TimeNs index = 0; FailureReport & report : plan.reports) report.time = interval * index++;
@@ -245,6 +279,7 @@ class Simulation {
     processes_.call_processes(ControlOperation::kResumeStalled);
     if (options_.stalled_count > 0) wait_for_convergence("stalled", last_epoch);
     run_.measurements = processes_.collect_measurements();
+    run_.machine_arrivals = processes_.get_machine_arrivals();
     run_.clock_error = processes_.get_clock_error();
   }
 

@@ -38,6 +38,7 @@ class LibrarySubscriber final : public Subscriber {
     return daemon && daemon->is_up && daemon->up_from_epoch > start_epoch_;
   }
   void report_failure(DaemonId target_id) override { client_.report_failure(target_id); }
+  void withdraw_report(DaemonId target_id) override { client_.withdraw_failure_report(target_id); }
   void shut_down_daemon() override {
     call_without_waiting([this] { client_.shut_down_daemon({}); });
   }

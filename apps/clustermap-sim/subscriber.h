@@ -77,6 +77,7 @@ class Subscriber {
   SubscriberState get_state() const { return recorder_.copy_state(state_); }
   virtual bool is_daemon_up() const = 0;
   virtual void report_failure(DaemonId target_id) = 0;
+  virtual void withdraw_report(DaemonId target_id) = 0;
   virtual void shut_down_daemon() = 0;
 
  protected:
@@ -98,6 +99,7 @@ class LightweightSubscriber final : public Subscriber, client::SessionListener {
   const client::VerifiedEpochPtr& get_epoch() const { return session_->get_epoch(); }
   bool is_daemon_up() const override { return session_->is_daemon_up(); }
   void report_failure(DaemonId target_id) override { session_->report_failure(target_id); }
+  void withdraw_report(DaemonId target_id) override { session_->withdraw_failure_report(target_id); }
   void shut_down_daemon() override { session_->shut_down_daemon(); }
 
  private:

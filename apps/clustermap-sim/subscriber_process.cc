@@ -1,6 +1,7 @@
 #include "clustermap-sim/subscriber_process.h"
 
 #include <fmt/format.h>
+#include <sys/utsname.h>
 
 #include <deque>
 
@@ -33,8 +34,7 @@ class SubscriberProcess {
       case ControlOperation::kGetProgress:
         return get_progress();
       case ControlOperation::kGetMeasurements:
-        if (deployment_) deployment_->flush_counts();
-        return recorder_.get_measurements();
+        return collect_measurements();
       case ControlOperation::kStartDaemons:
         accept_assignment(argument);
         break;
@@ -54,6 +54,9 @@ class SubscriberProcess {
         break;
       case ControlOperation::kRestartDaemons:
         for (const DaemonId id : std::exchange(failed_daemon_ids_, {})) start_subscriber(id, false);
+        break;
+      case ControlOperation::kWithdrawReports:
+        withdraw_reports();
         break;
       case ControlOperation::kStopSubscribers:
         stop_subscribers();
@@ -102,7 +105,8 @@ class SubscriberProcess {
     const bool is_daemon = index < assignment_.daemon_count;
     const uint32_t number = is_daemon ? index : index - assignment_.daemon_count;
     const bool is_stalled = !is_daemon && number >= assignment_.client_count;
-    const std::string name = is_daemon ? make_daemon_name(index) : make_client_name(is_stalled ? 0 : number);
+    const uint32_t identity_index = is_stalled ? 0 : number % assignment_.max_identity_count;
+    const std::string name = is_daemon ? make_daemon_name(index) : make_client_name(identity_index);
     const bool is_live = is_first_start && !is_stalled;
     const uint32_t preceding_callback_count = (number + kSubscribersPerCallbackUser - 2) / kSubscribersPerCallbackUser;
     subscribers_[index] = deployment_->create_subscriber(
@@ -131,6 +135,15 @@ class SubscriberProcess {
     return progress;
   }
 
+  Measurements collect_measurements() {
+    if (deployment_) deployment_->flush_counts();
+    Measurements measurements = recorder_.get_measurements();
+    utsname names{};
+    uname(&names);
+    measurements.host_name = names.nodename;
+    return measurements;
+  }
+
   void fail_daemons(const FailurePlan& plan) {
     for (const DaemonId id : plan.daemon_ids) {
       if (subscribers_.erase(id) > 0) failed_daemon_ids_.push_back(id);
@@ -148,6 +161,13 @@ class SubscriberProcess {
         recorder_.record_report(report.reporter_id, report.target_id);
         reporter->second->report_failure(report.target_id);
       }
+    }
+  }
+
+  void withdraw_reports() {
+    pending_reports_.clear();
+    for (const FailureReport& report : recorder_.get_measurements().reports) {
+      subscribers_.at(report.reporter_id)->withdraw_report(report.target_id);
     }
   }
 

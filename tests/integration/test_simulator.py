@@ -139,9 +139,18 @@ def test_subscriber_processes_join_over_tcp(cluster, start_simulator):
     coordinator = start_simulator(cluster, *SMALL_FLEET, "--duration", 1, "--listen", address, "--processes", 3)
     report = coordinator.read_report()
     assert report["process_count"] == 3 and report["clock_error_ms"] > 0
+    assert report["machines"] == {os.uname().nodename: report["propagation_ms"]}
     assert report["propagation_ms"]["count"] == report["commands"]["applied"] > 0
     for process in processes:
         process.wait_for_exit()
+
+
+def test_only_a_partitioned_rack_goes_down_in_a_fleet_with_shared_identities(cluster, start_simulator):
+    arguments = ("--agents", "--identities", 7, "--duration", 4, "--partition-rack-at", 0)
+    report = start_simulator(cluster, *SMALL_FLEET, *arguments).read_report()
+    assert report["rack_failure"]["down_count"] == report["rack_return"]["up_count"] == 2
+    assert report["subscriber_count"] == 100
+    assert [cluster.members[0].get(f"/v1/clients/sim-vm-{index}").status for index in (6, 7)] == [200, 404]
 
 
 def test_subscribers_prefer_a_standalone_relay_and_fall_back_to_members(cluster, start_simulator):
