@@ -37,12 +37,20 @@ def count_open_segments(process_id):
     return len(inodes)
 
 
+def make_key_replacement(name):
+    public_keys = [base64.b64encode(os.urandom(32)).decode() for _ in range(8)]
+    return {"type": "client.grant", "name": name, "public_keys": public_keys, "pools": {}}
+
+
 def wait_until_roles_map_the_replica(member):
     def has_expected_mappings():
         replica, gateway, relay, controller = (
             {inode: permissions for found in list_role_mappings(member, role) for inode, permissions in found.items()}
             for role in ("replica", "gateway", "relay", "controller")
         )
+        if len(replica) > 4:
+            # Only changes advance a compaction, whose target is a fifth segment. A retained generation would stay.
+            member.send_command(make_key_replacement("compactor"))
         executors = [mappings for mappings in list_role_mappings(member, "worker") if mappings]
         # The controller reads `topology` and `access`, and a relay every section but `system`.
         return (
@@ -57,15 +65,7 @@ def wait_until_roles_map_the_replica(member):
 
 def replace_client_keys(cluster):
     """Makes about 200 kB of garbage. Returns the epoch and the keys of the last client."""
-    commands = [
-        {
-            "type": "client.grant",
-            "name": f"vm-{index}",
-            "public_keys": [base64.b64encode(os.urandom(32)).decode() for _ in range(8)],
-            "pools": {},
-        }
-        for index in range(CLIENT_COUNT)
-    ]
+    commands = [make_key_replacement(f"vm-{index}") for index in range(CLIENT_COUNT)]
     return cluster.apply_command({"type": "batch", "commands": commands})["epoch"], commands[-1]["public_keys"]
 
 
