@@ -36,6 +36,12 @@ All 4,000 subscribers stayed fresh at 200 commands/s on an old cluster, whose re
 (one run). What remains on trust is a follower that claims quorum while it lags. An old relay whose replica hangs answers
 the request with `unavailable`, so the subscriber leaves it at once.
 
+**That remainder was the original wrong answer, and the probe is removed** (it is in 8a4e9e2). With the real 0.1 binaries
+and a follower behind 30 kB/s, a new library was fresh at epoch 5 when epoch 8 was over 3 s old. Asking a majority of
+old relays would triple the connections, and proves nothing, since each may lag. The barrier of a refused hello is a
+proof, but 64,000 subscribers would need 40,000 handshakes per second. A new library is therefore stale on an old relay,
+says why, and prefers any new one. The price is an order of upgrade: libraries last.
+
 ## What the simulation found
 
 - **Wrong guess: a later epoch inherits the confirmation of an earlier one.** That holds only along a chain of parent

@@ -55,6 +55,7 @@ struct ClientStatus {
   // The cluster refused this identity, and has not accepted it since. The client keeps retrying.
   bool is_denied = false;
   // Why the client is disconnected. With `is_denied`, the code is `revoked`, `blocklisted` or `unauthenticated`.
+  // While it is connected to a relay of release 0.1, and therefore stale, the code is `unsupported_version`.
   std::string error_code{};
   std::string error_message{};
   // Why the cache is not being written; empty if it is. Epochs still arrive.

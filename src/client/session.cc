@@ -198,6 +198,8 @@ const VerifiedEpochPtr& Session::get_epoch() const { return implementation_->epo
 
 bool Session::is_connected() const { return implementation_->status_.is_connected; }
 
+bool Session::has_version_1_relay() const { return implementation_->status_.has_version_1_relay; }
+
 bool Session::has_caught_up() const { return implementation_->status_.has_caught_up; }
 
 feed::TimePoint Session::get_confirmation_time() const { return implementation_->status_.confirmation_time; }

@@ -16,6 +16,7 @@ constexpr auto kFirstAttachmentTimeout = 250ms;
 
 std::string describe_status(const SubscriptionStatus& status) {
   if (!status.daemon.message.empty()) return status.daemon.message;
+  if (status.has_version_1_relay()) return status.error_message;
   if (status.is_connected) return status.is_stale ? "its map is stale" : "it is connected";
   if (status.error_code.empty()) return "it is connecting";
   return fmt::format("it is disconnected ({}: {})", status.error_code, status.error_message);

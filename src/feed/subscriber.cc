@@ -8,7 +8,7 @@
 namespace clustermap::feed {
 namespace {
 
-// A relay permits 64, and version 1 counts its other unsent answers and the request that stands for a confirmation.
+// A relay permits 64, and version 1 counts its other unsent answers.
 constexpr size_t kMaxPastEpochRequests = 60;
 // A request that is due this soon goes with one that is due now, which saves a wakeup.
 constexpr std::chrono::milliseconds kRequestSlack{20};
@@ -153,7 +153,6 @@ Status Subscriber::handle_feed_event(pb::RelayEvent& event, std::string_view pay
     return {};
   }
   if (event.has_past_epoch()) {
-    if (feeding_->handle_past_epoch(event.past_epoch(), get_held())) return {};
     if (requested_past_epochs_.erase(event.past_epoch().epoch()) == 0) return {};
     send_past_epoch_requests();
   }
@@ -220,7 +219,7 @@ void Subscriber::send_confirmation_requests(TimePoint now) {
   for (SubscriberLink* link : {feeding_.get(), standby_.get()}) {
     const bool is_feeding = link == feeding_.get();
     const TimePoint barrier_time = is_feeding ? barrier_time_ : failover_detector_.get_barrier_time(now);
-    if (link == nullptr || link->get_next_request_time(is_feeding, barrier_time, get_held()) > now + kRequestSlack) {
+    if (link == nullptr || link->get_next_request_time(is_feeding, barrier_time) > now + kRequestSlack) {
       continue;
     }
     effects_.emplace_back(effect::SendRequest{link->get_id(), link->start_request(barrier_time, get_held(), now)});
@@ -246,6 +245,7 @@ void Subscriber::update_status(TimePoint now) {
   const SubscriberStatus status{
       .is_connected = is_connected(),
       .has_caught_up = is_connected() && epoch_ && epoch_->state.epoch >= feeding_->get_announced_epoch(),
+      .has_version_1_relay = is_connected() && feeding_->is_version_1(),
       .is_stale = is_stale(confirmation_time_, now),
       .confirmation_time = confirmation_time_};
   if (status == status_) return;
@@ -261,7 +261,7 @@ void Subscriber::update_deadline(TimePoint now) {
     if (link == nullptr) continue;
     const bool is_feeding = link == feeding_.get();
     const TimePoint barrier_time = is_feeding ? barrier_time_ : failover_detector_.get_barrier_time(now);
-    time = std::min({time, get_timeout_time(*link), link->get_next_request_time(is_feeding, barrier_time, get_held())});
+    time = std::min({time, get_timeout_time(*link), link->get_next_request_time(is_feeding, barrier_time)});
     if (link->is_admitted()) add_if_future(link->get_suspect_time(is_feeding));
   }
   if (is_connected()) time = std::min(time, rebalance_ ? rebalance_->end_time : schedule_.get_rebalance_time());

@@ -109,6 +109,7 @@ class Subscriber {
   std::optional<Rebalance> rebalance_;
   LinkId next_link_id_ = 1;
   int same_member_rejection_count_ = 0;
+  int version_1_rejection_count_ = 0;
   TimePoint confirmation_time_ = kNeverConfirmed;  // By any link since the last disconnect or snapshot.
   TimePoint barrier_time_ = kNeverConfirmed;       // Of the latest request_confirmation().
   EpochVerifier::ChunkVerifier verify_chunk_;      // During a snapshot.

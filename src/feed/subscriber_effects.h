@@ -14,6 +14,7 @@ using LinkId = uint64_t;
 struct SubscriberStatus {
   bool is_connected = false;
   bool has_caught_up = false;
+  bool has_version_1_relay = false;
   bool is_stale = true;  // When the status was made.
   TimePoint confirmation_time = kNeverConfirmed;
 

@@ -21,6 +21,8 @@ constexpr Duration kSilenceTimeout = 15s;
 constexpr Duration kRebalanceTimeout = 6s;
 // After this many rejections, a standby that shares the feeding relay's member is better than none.
 constexpr int kMaxSameMemberRejections = 4;
+// Likewise, epochs that are never confirmed are better than none.
+constexpr int kMaxVersion1Rejections = 4;
 
 // Every relay would answer the same.
 bool is_denial(const Error& error) {
@@ -43,10 +45,13 @@ Status Subscriber::handle_greeting(SubscriberLink& link, const pb::RelayEvent::G
   if (is_version_1 && timing_.keeps_standby) {
     return Error{ErrorCode::kUnsupportedVersion, "an agent or a relay needs a relay of protocol version 2"};
   }
+  const Error version_error{ErrorCode::kUnsupportedVersion, "the relay has version 1"};
+  if (is_version_1 && !feeding_ && version_1_rejection_count_++ < kMaxVersion1Rejections) return version_error;
+  version_1_rejection_count_ = 0;
   if (feeding_) {
     if (greeting.stale()) return Error{ErrorCode::kUnavailable, "the relay is stale"};
     // Version 1 has no standby mode in which to compare the relays.
-    if (is_version_1 && !status_.is_stale) return Error{ErrorCode::kUnsupportedVersion, "the relay has version 1"};
+    if (is_version_1 && (!status_.is_stale || feeding_->is_live_version_1(now))) return version_error;
     if (schedule_.get_goal() == Goal::kStandby && greeting.member_id() != 0 &&
         greeting.member_id() == feeding_->get_member_id() &&
         same_member_rejection_count_++ < kMaxSameMemberRejections) {
@@ -162,7 +167,8 @@ void Subscriber::fail_link(SubscriberLink& link, const Error& cause, TimePoint n
   } else {
     close_link(*std::ranges::find(attempts_, &link, &LinkPtr::get));
     std::erase(attempts_, nullptr);
-    if (feeding_) return;
+    // A search for a later version is no failure that the application could act on.
+    if (feeding_ || (version_1_rejection_count_ > 0 && cause.code == ErrorCode::kUnsupportedVersion)) return;
   }
   effects_.emplace_back(effect::ReportDisconnect{
       {cause.code, fmt::format("relay {}: {}", net::format_endpoint(endpoint), cause.message)}});

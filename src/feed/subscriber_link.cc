@@ -14,20 +14,22 @@ constexpr Duration kMaxCatchUpDuration = 30s;
 // Bounds the load of a fleet that has lost quorum. A heartbeat announces its return.
 constexpr Duration kStaleRequestInterval = 1s;
 constexpr Duration kBarrierTimeout = 1s;
-// A replica of version 1 claims quorum for about this long after it has lost it.
-constexpr Duration kVersion1Age = 500ms;
-constexpr Duration kVersion1RefreshAge = 1250ms;
-constexpr Duration kVersion1RequestInterval = 400ms;
+// A relay of version 1 sends a frame at least every 2 s.
+constexpr Duration kVersion1Silence = 5s;
 
 }  // namespace
 
 TimePoint SubscriberLink::get_suspect_time(bool is_feeding) const {
-  const Duration age = is_version_1_ || !is_feeding ? kMaxFreshAge : timing_.suspect_age;
+  // A relay of version 1 confirms nothing, so any later one is better.
+  if (is_version_1_) return catch_up_start_time_;
+  const Duration age = is_feeding ? timing_.suspect_age : kMaxFreshAge;
   if (is_feeding && !is_catching_up()) return get_confirmation_time() + age;
-  // A relay of version 1 answers nothing before the subscriber has caught up.
-  const bool awaits_backlog = is_version_1_ && !is_relay_stale_;
-  const TimePoint time = std::max(awaits_backlog ? last_input_time_ : relay_confirmation_time_, catch_up_start_time_);
+  const TimePoint time = std::max(relay_confirmation_time_, catch_up_start_time_);
   return is_feeding ? std::min(time + age, catch_up_start_time_ + kMaxCatchUpDuration) : time + age;
+}
+
+bool SubscriberLink::is_live_version_1(TimePoint now) const {
+  return is_version_1_ && !is_relay_stale_ && now < last_input_time_ + kVersion1Silence;
 }
 
 void SubscriberLink::mark_connected(TimePoint now) {
@@ -40,8 +42,8 @@ void SubscriberLink::start_hello(pb::SubscriberHello& hello, const pb::RelayEven
   phase_ = Phase::kAwaitingAdmission;
   member_id_ = greeting.member_id();
   is_version_1_ = greeting.protocol_version() < kSignedHelloProtocolVersion;
-  is_request_urgent_ = is_version_1_;
-  hello_epoch_ = request_epoch_ = held.epoch;
+  is_request_urgent_ = false;
+  request_epoch_ = held.epoch;
   hello.set_protocol_version(is_version_1_ ? kSubscriberProtocolVersion : kSignedHelloProtocolVersion);
   hello.set_epoch(held.epoch);
   hello.set_hash(held.hash);
@@ -73,35 +75,13 @@ Status SubscriberLink::handle_confirmation(const pb::Confirmation& confirmation,
   return matches ? Status() : make_mismatch_error(held);
 }
 
-// Version 1 has no confirmations, but its relay asks its replica for a past epoch. If the replica lacks epoch N after
-// the request was sent, epoch N - 1 has all that the replica then had, however slow the links in between are. Only the
-// replica's own claim of quorum is taken on trust.
-bool SubscriberLink::handle_past_epoch(const pb::RelayEvent::PastEpoch& answer, const EpochState& held) {
-  if (!epoch_probe_ || epoch_probe_->epoch != answer.epoch()) return false;
-  if (!answer.has_delta() && !is_relay_stale_ && held.epoch >= announced_epoch_) {
-    freshness_.handle_confirmation({epoch_probe_->nonce, answer.epoch() - 1, "", kVersion1Age}, held.epoch, held.hash);
-  }
-  epoch_probe_.reset();
-  return true;
-}
-
-TimePoint SubscriberLink::get_next_request_time(bool is_feeding, TimePoint barrier_time, const EpochState& held) const {
-  if (!is_admitted()) return TimePoint::max();
-  if (is_version_1_) {
-    // The relay checks the hash of the hello only when it has reached that epoch.
-    const bool is_verified = announced_epoch_ >= hello_epoch_ || held.epoch > hello_epoch_;
-    if (epoch_probe_ || is_relay_stale_ || !is_verified || held.epoch < std::max<EpochNumber>(announced_epoch_, 1)) {
-      return TimePoint::max();
-    }
-  }
+TimePoint SubscriberLink::get_next_request_time(bool is_feeding, TimePoint barrier_time) const {
+  if (!is_admitted() || is_version_1_) return TimePoint::max();
   if (is_request_urgent_) return request_time_;
-  const Duration interval = is_version_1_     ? kVersion1RequestInterval
-                            : is_relay_stale_ ? kStaleRequestInterval
-                                              : timing_.request_interval;
+  const Duration interval = is_relay_stale_ ? kStaleRequestInterval : timing_.request_interval;
   const TimePoint confirmation_time =
-      is_version_1_ || (is_feeding && !is_catching_up()) ? get_confirmation_time() : relay_confirmation_time_;
-  const TimePoint time = std::max(request_time_ + interval,
-                                  confirmation_time + (is_version_1_ ? kVersion1RefreshAge : timing_.refresh_age));
+      is_feeding && !is_catching_up() ? get_confirmation_time() : relay_confirmation_time_;
+  const TimePoint time = std::max(request_time_ + interval, confirmation_time + timing_.refresh_age);
   if (!needs_barrier(barrier_time)) return time;
   return barrier_nonce_ == 0 ? request_time_ : std::min(time, barrier_request_time_ + kBarrierTimeout);
 }
@@ -109,18 +89,11 @@ TimePoint SubscriberLink::get_next_request_time(bool is_feeding, TimePoint barri
 pb::SubscriberRequest SubscriberLink::start_request(TimePoint barrier_time, const EpochState& held, TimePoint now) {
   pb::SubscriberRequest request;
   const uint64_t nonce = record_request(held, now);
-  if (is_version_1_) {
-    // Under load the next epoch always exists, so the request looks as far ahead as half of the last interval reached.
-    const uint64_t epoch_count = is_request_urgent_ ? 0 : request_epoch_ - previous_request_epoch_;
-    epoch_probe_ = {held.epoch + 1 + epoch_count / 2, nonce};
-    request.set_get_past_epoch(epoch_probe_->epoch);
-  } else {
-    request.mutable_confirmation_request()->set_nonce(nonce);
-    if (needs_barrier(barrier_time) && (barrier_nonce_ == 0 || now >= barrier_request_time_ + kBarrierTimeout)) {
-      request.mutable_confirmation_request()->set_barrier(true);
-      barrier_nonce_ = nonce;
-      barrier_request_time_ = now;
-    }
+  request.mutable_confirmation_request()->set_nonce(nonce);
+  if (needs_barrier(barrier_time) && (barrier_nonce_ == 0 || now >= barrier_request_time_ + kBarrierTimeout)) {
+    request.mutable_confirmation_request()->set_barrier(true);
+    barrier_nonce_ = nonce;
+    barrier_request_time_ = now;
   }
   is_request_urgent_ = false;
   return request;
@@ -132,7 +105,7 @@ Error SubscriberLink::make_mismatch_error(const EpochState& held) {
 
 // One barrier is requested for each `barrier_time`. If it fails, a later confirmation passes that time.
 bool SubscriberLink::needs_barrier(TimePoint barrier_time) const {
-  return !is_version_1_ && barrier_request_time_ < barrier_time && relay_confirmation_time_ < barrier_time;
+  return barrier_request_time_ < barrier_time && relay_confirmation_time_ < barrier_time;
 }
 
 uint64_t SubscriberLink::record_request(const EpochState& held, TimePoint now) {

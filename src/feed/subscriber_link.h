@@ -1,7 +1,5 @@
 #pragma once
 
-#include <optional>
-
 #include "feed/subscriber_effects.h"
 #include "feed/subscriber_timing.h"
 
@@ -20,6 +18,9 @@ class SubscriberLink {
   const net::Endpoint& get_endpoint() const { return endpoint_; }
   Phase get_phase() const { return phase_; }
   bool is_admitted() const { return phase_ == Phase::kAdmitted; }
+  bool is_version_1() const { return is_version_1_; }
+  // A relay of version 1 that still answers and claims quorum. Another of its version would be no better.
+  bool is_live_version_1(TimePoint now) const;
   MemberId get_member_id() const { return member_id_; }
   TimePoint get_last_input_time() const { return last_input_time_; }
   // That of the latest heartbeat.
@@ -50,22 +51,14 @@ class SubscriberLink {
   Status handle_epoch(const EpochState& held) {
     return freshness_.handle_epoch(held.epoch, held.hash) ? Status() : make_mismatch_error(held);
   }
-  // Returns false unless `answer` is for the request that stands for a confirmation in version 1.
-  bool handle_past_epoch(const pb::RelayEvent::PastEpoch& answer, const EpochState& held);
 
   // `barrier_time` is the time by which the subscriber needs a confirmation at once, or kNeverConfirmed.
-  TimePoint get_next_request_time(bool is_feeding, TimePoint barrier_time, const EpochState& held) const;
+  TimePoint get_next_request_time(bool is_feeding, TimePoint barrier_time) const;
   pb::SubscriberRequest start_request(TimePoint barrier_time, const EpochState& held, TimePoint now);
   // Makes the next request due at once.
   void expedite_request() { is_request_urgent_ = true; }
 
  private:
-  // A request of version 1 for an epoch that should not exist yet.
-  struct EpochProbe {
-    EpochNumber epoch;
-    uint64_t nonce;
-  };
-
   static Error make_mismatch_error(const EpochState& held);
   bool needs_barrier(TimePoint barrier_time) const;
   uint64_t record_request(const EpochState& held, TimePoint now);
@@ -80,7 +73,6 @@ class SubscriberLink {
   bool is_request_urgent_ = false;
   MemberId member_id_ = 0;
   const SubscriberTiming& timing_;
-  EpochNumber hello_epoch_ = 0;
   EpochNumber announced_epoch_ = 0;
   TimePoint relay_confirmation_time_ = kNeverConfirmed;
   TimePoint catch_up_start_time_;
@@ -91,7 +83,6 @@ class SubscriberLink {
   EpochNumber previous_request_epoch_ = 0;
   TimePoint barrier_request_time_ = kNeverConfirmed;
   uint64_t barrier_nonce_ = 0;  // Of the unanswered barrier request, or 0.
-  std::optional<EpochProbe> epoch_probe_;
   net::Endpoint endpoint_;
 };
 

@@ -1,5 +1,6 @@
 """This build beside the binaries and libraries of the latest release, which scripts/build-release makes."""
 
+import contextlib
 import os
 import socket
 import subprocess
@@ -12,6 +13,7 @@ from clustermap.subscriber import Subscriber
 from harness import wait_until
 from harness.agents import Host
 from harness.cluster import LIBRARY_FILE
+from harness.freshness import EpochLog, restart_behind_link
 from harness.library import LineProcess, wait_for_updates
 from harness.load import BackgroundLoad
 from harness.poison import EXPECTED_FAULTS, make_poison
@@ -116,7 +118,9 @@ class Deployment:
                 subscriber.wait_for_epoch(epoch)
         for driver in self.drivers:
             self.check_hash(**driver.call_method("wait_for_epoch", epoch=epoch))
-            driver.call_method("wait_until_fresh")
+            # A relay of the release confirms nothing to a new library.
+            if driver.args[0] == OLD_DRIVER or all(member.program == NEW_PROGRAM for member in cluster.members):
+                driver.call_method("wait_until_fresh")
             # The library of the release cannot verify a past epoch if it omits a section.
             if driver.is_daemon or driver.args[0] != OLD_DRIVER:
                 self.check_hash(**driver.call_method("fetch_past_map", epoch=epoch // 2))
@@ -277,6 +281,27 @@ def test_both_releases_compute_the_same_faults(create_cluster):
             assert (answer["status"], answer["error"]["fault"]) == ("rejected", EXPECTED_FAULTS[kind])
     cluster.apply_command({"type": "blocklist.add", "address": "192.0.2.1"})
     check_equal_results(cluster)
+
+
+def test_new_library_does_not_trust_an_old_member_behind_a_slow_link(create_cluster):
+    cluster = create_cluster(OLD_PROGRAM, member_count=3)
+    credentials = grant_client(cluster, "vm")
+    follower = cluster.members[-1]
+    follower.kill()
+    log = EpochLog(cluster.wait_for_leader())
+    with contextlib.ExitStack() as stack:
+        link = restart_behind_link(cluster, follower, stack)
+        addresses = [("127.0.0.1", follower.subscriber_port)]
+        subscriber = stack.enter_context(Subscriber(cluster.client_config_file, credentials, addresses=addresses))
+        subscriber.wait_for_epoch(1)
+
+        def check_subscriber(required_epoch):
+            while subscriber.receive_update(0.01):
+                pass
+            assert subscriber.is_stale() or subscriber.state.epoch >= required_epoch
+
+        link.bytes_per_second = 30_000
+        log.check_under_load(check_subscriber)
 
 
 def test_old_program_runs_on_the_new_library_and_uses_an_agent(cluster, start_program, monkeypatch):

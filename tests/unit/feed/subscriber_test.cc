@@ -17,19 +17,19 @@ class SubscriberTest : public testing::Test {
     hello.set_client_name("vm");
     hello.set_sections(kPublishedSections);
     builder.seal_delta();
-    subscriber.emplace(context, hello, builder.seal_snapshot(), now);
+    cached_epoch = builder.seal_snapshot();
+    subscriber.emplace(context, hello, cached_epoch, now);
     advance_time(0s);
-    subscriber->handle_connect(link_id, now);
+    subscriber->handle_connect(link_id = newest_link_id, now);
   }
 
   void take_effects() {
     for (const SubscriberEffect& effect : subscriber->take_effects()) {
-      if (const auto* value = std::get_if<effect::OpenLink>(&effect)) link_id = link_id == 0 ? value->link_id : link_id;
+      if (const auto* value = std::get_if<effect::OpenLink>(&effect)) newest_link_id = value->link_id;
       if (const auto* value = std::get_if<effect::SendHello>(&effect)) sent_hello = value->hello;
       if (const auto* value = std::get_if<effect::SendRequest>(&effect)) requests.push_back(value->request);
       if (const auto* value = std::get_if<effect::ReportDisconnect>(&effect)) error = value->error;
       if (const auto* value = std::get_if<SubscriberStatus>(&effect)) status = *value;
-      event_count += std::holds_alternative<effect::DeliverEvent>(effect) ? 1 : 0;
     }
   }
 
@@ -64,90 +64,83 @@ class SubscriberTest : public testing::Test {
       receive_event([&](auto& event) { *event.mutable_delta() = *builder.seal_delta()->delta; });
   }
 
-  void answer_past_epoch(bool exists) {
-    receive_event([&, epoch = requests.back().get_past_epoch()](auto& event) {
-      event.mutable_past_epoch()->set_epoch(epoch);
-      if (exists) event.mutable_past_epoch()->mutable_delta()->set_epoch(epoch);
+  void confirm_epoch(const std::string& hash) {
+    receive_event([&](auto& event) {
+      event.mutable_confirmation()->set_nonce(sent_hello.nonce());
+      event.mutable_confirmation()->set_epoch(cached_epoch->state.epoch);
+      event.mutable_confirmation()->set_hash(hash);
+      event.mutable_confirmation()->set_age_us(0);
     });
+  }
+
+  // Returns the number of connections up to the one on which the subscriber sends its hello.
+  int connect_to_version_1() {
+    for (int count = 1;; ++count) {
+      receive_greeting(0);
+      if (sent_hello.protocol_version() != 0) return count;
+      while (newest_link_id == link_id) advance_time(10ms);
+      subscriber->handle_connect(link_id = newest_link_id, now);
+    }
   }
 
   TimePoint now{100s};
   test::EpochBuilder builder;
   SubscriberContext context{RelayDirectory({{"member", 1}}), std::make_unique<EpochVerifier>(), std::mt19937_64()};
   std::optional<Subscriber> subscriber;
-  LinkId link_id = 0;
+  VerifiedEpochPtr cached_epoch;
+  LinkId link_id = 0;  // The link on which events are received.
+  LinkId newest_link_id = 0;
   pb::SubscriberHello sent_hello;
   std::vector<pb::SubscriberRequest> requests;
   SubscriberStatus status;
   Error error;
-  int event_count = 0;
 };
 
-TEST_F(SubscriberTest, Version1IsFreshOnlyAfterItsReplicaHasLackedTheNextEpoch) {
-  receive_greeting(0);
+TEST_F(SubscriberTest, Version1IsALastResortThatFeedsButConfirmsNothing) {
+  EXPECT_EQ(connect_to_version_1(), 5);
   EXPECT_EQ(sent_hello.protocol_version(), 1);
   receive_heartbeat(2);
-  EXPECT_TRUE(status.has_caught_up && status.is_stale);
-  EXPECT_EQ(requests.at(0).get_past_epoch(), 3);
-  const TimePoint request_time = now;
-  advance_time(1s);
-  answer_past_epoch(false);
-  EXPECT_EQ(status.confirmation_time, request_time - 500ms);
-  EXPECT_EQ(event_count, 0);
-
-  // Heartbeats and deltas may have been in transit for any time.
-  advance_time(1s);
-  receive_heartbeat(2);
-  receive_deltas(1);
-  answer_past_epoch(true);
-  advance_time(500ms);
-  EXPECT_TRUE(status.is_stale);
-}
-
-TEST_F(SubscriberTest, Version1LooksAheadUnderLoad) {
-  receive_greeting(0);
-  receive_heartbeat(2);
-  answer_past_epoch(true);
-  receive_deltas(40);
-  advance_time(400ms);
-  EXPECT_EQ(requests.back().get_past_epoch(), 63);
-  answer_past_epoch(false);
-  receive_deltas(19);
-  EXPECT_TRUE(status.is_stale);
-  receive_deltas(1);
-  EXPECT_FALSE(status.is_stale);
-}
-
-TEST_F(SubscriberTest, Version1ConfirmsNothingWhileItIsStaleOrBehind) {
-  receive_greeting(0);
-  receive_heartbeat(1);
-  advance_time(1s);
-  receive_heartbeat(2, true);
-  advance_time(1s);
+  for (EpochNumber epoch = 3; epoch < 10; ++epoch) {
+    receive_deltas(1);
+    receive_heartbeat(epoch);
+    advance_time(1s);
+    EXPECT_TRUE(status.has_caught_up && status.has_version_1_relay && status.is_stale);
+  }
   EXPECT_TRUE(requests.empty());
+}
+
+TEST_F(SubscriberTest, LeavesALiveRelayOfVersion1OnlyForALaterVersion) {
+  context.relays = RelayDirectory({{"member", 1}, {"other", 1}});
+  connect_to_version_1();
+  const LinkId feeding_link_id = link_id;
+  for (const uint32_t version : {0, 0, 2}) {
+    for (const LinkId previous_id = newest_link_id; newest_link_id == previous_id; advance_time(500ms)) {
+      link_id = feeding_link_id;
+      receive_heartbeat(2);
+    }
+    subscriber->handle_connect(link_id = newest_link_id, now);
+    sent_hello.Clear();
+    receive_greeting(version);
+    EXPECT_EQ(sent_hello.protocol_version(), version);
+  }
   receive_heartbeat(2);
-  receive_heartbeat(2, true);
-  answer_past_epoch(false);
-  EXPECT_TRUE(status.is_stale);
+  confirm_epoch(cached_epoch->state.hash);
+  advance_time(2s);
+  EXPECT_FALSE(status.is_stale || status.has_version_1_relay);
 }
 
 TEST_F(SubscriberTest, LeavesARelayThatConfirmsAnotherHash) {
   receive_greeting(2);
   receive_heartbeat(2);
-  receive_event([&](auto& event) {
-    event.mutable_confirmation()->set_nonce(sent_hello.nonce());
-    event.mutable_confirmation()->set_epoch(2);
-    event.mutable_confirmation()->set_hash("other");
-    event.mutable_confirmation()->set_age_us(0);
-  });
+  confirm_epoch("other");
   EXPECT_EQ(error.code, ErrorCode::kHashMismatch);
   EXPECT_EQ(status, SubscriberStatus());
 }
 
 TEST_F(SubscriberTest, ASnapshotVoidsTheConfirmation) {
-  receive_greeting(0);
+  receive_greeting(2);
   receive_heartbeat(2);
-  answer_past_epoch(false);
+  confirm_epoch(cached_epoch->state.hash);
   EXPECT_FALSE(status.is_stale);
   SnapshotEncoder encoder(builder.seal_snapshot()->state, kPublishedSections);
   receive_event([&](auto& event) { *event.mutable_snapshot_chunk() = encoder.encode_next_chunk(); });
