@@ -27,6 +27,16 @@ struct DaemonInfo {
   Epoch up_from_epoch = 0;             // Identifies the latest boot.
 };
 
+// Apart from DaemonInfo, whose layout compiled programs depend on.
+struct DaemonDetails : DaemonInfo {
+  // The highest epoch that the daemon has passed to Client::confirm_alive(), or 0.
+  Epoch alive_through_epoch = 0;
+  // An operator has declared that the data which the daemon had before this epoch is lost. 0 if that never happened.
+  Epoch lost_epoch = 0;
+  std::string public_key;   // Base64. Empty if it has none.
+  std::string instance_id;  // The process of the latest boot.
+};
+
 struct PoolInfo {
   PoolId id = 0;  // Survives a rename and is never reused.
   std::string name;
@@ -47,7 +57,15 @@ struct Location {
   // In an erasure pool, element N holds shard N and is nullopt if that shard has no daemon.
   std::vector<std::optional<DaemonId>> daemons;
   std::vector<std::optional<DaemonId>> up;  // `daemons`, with nullopt for each daemon that is down.
-  std::optional<DaemonId> primary;          // The first daemon in `up`.
+  std::optional<DaemonId> primary;          // The first daemon in PgMapping::acting. Send requests to it.
+};
+
+// Apart from Location, whose layout compiled programs depend on.
+struct PgMapping : Location {
+  // The daemons that serve the PG, with nullopt for each that is down. It equals `up`, except while the PG has a
+  // temporary acting set of which a daemon is up.
+  std::vector<std::optional<DaemonId>> acting;
+  bool has_temporary_acting_set = false;
 };
 
 // A client process, as a daemon has identified it on a connection.
@@ -82,6 +100,7 @@ class ClusterMap {
   std::string get_hash() const;
 
   std::optional<DaemonInfo> find_daemon(DaemonId daemon_id) const;
+  std::optional<DaemonDetails> find_daemon_details(DaemonId daemon_id) const;
   std::vector<DaemonInfo> list_daemons() const;
   std::optional<PoolInfo> find_pool(PoolId pool_id) const;
   std::optional<PoolInfo> find_pool(std::string_view pool_name) const;
@@ -94,6 +113,10 @@ class ClusterMap {
   Location locate_object(std::string_view pool_name, std::string_view object_name) const;
   Location locate_object(PoolId pool_id, std::string_view object_name) const;
   Location locate_pg(PoolId pool_id, uint32_t pg) const;
+  PgMapping get_object_mapping(PoolId pool_id, std::string_view object_name) const;
+  PgMapping get_pg_mapping(PoolId pool_id, uint32_t pg) const;
+  // Less than the pool's `pg_count` during a split. The PGs from this number on are placed like their parent.
+  uint32_t get_placement_pg_count(PoolId pool_id) const;
 
   // Throws `invalid_argument` if `client.address` is malformed.
   [[nodiscard]] AccessDecision authorize_client(const ClientCredentials& client, PoolId pool_id, Access access) const;

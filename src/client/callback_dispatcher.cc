@@ -26,6 +26,7 @@ EpochUpdate make_update(const ClusterMap& previous_map, const ClusterMap& curren
     collect_id(daemon_ids, write.key(), map::kDaemonPrefix);
     collect_id(pool_ids, write.key(), map::kPoolPrefix);
     collect_id(pool_ids, write.key(), map::kOverridePrefix);
+    collect_id(pool_ids, write.key(), map::kActingGroupPrefix);
     update.has_access_changes |= get_section(write.key()) == Section::kAccess;
   }
   update.changed_daemon_ids.assign(daemon_ids.begin(), daemon_ids.end());

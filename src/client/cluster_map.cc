@@ -5,6 +5,7 @@
 #include "base/encoding.h"
 #include "client/map_state.h"
 #include "map/access.h"
+#include "map/alive_epochs.h"
 #include "map/keys.h"
 #include "map/placement.h"
 #include "map/record_codec.h"
@@ -78,11 +79,23 @@ const fb::Pool& require_pool(const ClusterMap::State& state, PoolId pool_id) {
   throw ClientError("not_found", fmt::format("epoch {} has no pool with id {}", state.contents.epoch, pool_id));
 }
 
-Location locate_pool_pg(const ClusterMap::State& state, const fb::Pool& pool, uint32_t pg) {
+map::Placement compute_placement(const ClusterMap::State& state, const fb::Pool& pool, uint32_t pg) {
   const RecordSet& records = require_section(state, Section::kTopology);
   const map::TopologyView& topology = client::get_topology(records, map::to_view(pool.device_class()));
-  map::Placement placement = client::get_value_or_throw(map::locate_pg(records, topology, pool, pg));
+  return client::get_value_or_throw(map::locate_pg(records, topology, pool, pg));
+}
+
+Location locate_pool_pg(const ClusterMap::State& state, const fb::Pool& pool, uint32_t pg) {
+  map::Placement placement = compute_placement(state, pool, pg);
   return {pool.id(), pg, std::move(placement.daemons), std::move(placement.up), placement.primary};
+}
+
+PgMapping compute_mapping(const ClusterMap::State& state, const fb::Pool& pool, uint32_t pg) {
+  map::Placement placement = compute_placement(state, pool, pg);
+  map::DaemonList acting = placement.get_acting();
+  return {{pool.id(), pg, std::move(placement.daemons), std::move(placement.up), placement.primary},
+          std::move(acting),
+          !placement.temporary_acting.empty()};
 }
 
 map::IpAddress parse_peer_address(std::string_view text) {
@@ -103,6 +116,15 @@ std::string ClusterMap::get_hash() const { return encode_hex(state_->contents.ha
 std::optional<DaemonInfo> ClusterMap::find_daemon(DaemonId daemon_id) const {
   const auto* daemon = find_table<fb::Daemon>(*state_, map::make_daemon_key(daemon_id));
   return daemon == nullptr ? std::nullopt : std::optional(convert_daemon(*daemon));
+}
+
+std::optional<DaemonDetails> ClusterMap::find_daemon_details(DaemonId daemon_id) const {
+  const auto* daemon = find_table<fb::Daemon>(*state_, map::make_daemon_key(daemon_id));
+  if (daemon == nullptr) return std::nullopt;
+  const auto* group = find_table<fb::AliveGroup>(*state_, map::make_alive_group_key(daemon_id));
+  return DaemonDetails{convert_daemon(*daemon), map::get_alive_through_epoch(group, daemon_id), daemon->lost_epoch(),
+                       encode_base64(map::to_view(daemon->public_key())),
+                       std::string(map::to_view(daemon->instance_id()))};
 }
 
 std::vector<DaemonInfo> ClusterMap::list_daemons() const {
@@ -139,6 +161,19 @@ Location ClusterMap::locate_object(PoolId pool_id, std::string_view object_name)
 
 Location ClusterMap::locate_pg(PoolId pool_id, uint32_t pg) const {
   return locate_pool_pg(*state_, require_pool(*state_, pool_id), pg);
+}
+
+PgMapping ClusterMap::get_object_mapping(PoolId pool_id, std::string_view object_name) const {
+  const fb::Pool& pool = require_pool(*state_, pool_id);
+  return compute_mapping(*state_, pool, map::compute_pg(object_name, pool.pg_count()));
+}
+
+PgMapping ClusterMap::get_pg_mapping(PoolId pool_id, uint32_t pg) const {
+  return compute_mapping(*state_, require_pool(*state_, pool_id), pg);
+}
+
+uint32_t ClusterMap::get_placement_pg_count(PoolId pool_id) const {
+  return map::get_placement_pg_count(require_pool(*state_, pool_id));
 }
 
 AccessDecision ClusterMap::authorize_client(const ClientCredentials& client, PoolId pool_id, Access access) const {

@@ -8,6 +8,13 @@
 namespace clustermap::map {
 namespace {
 
+constexpr size_t kKeyNumberSize = 10;
+
+// Writes backwards from `end`, without the leading zeros.
+void write_digits(char* end, uint32_t number) {
+  for (; number > 0; number /= 10) *--end = static_cast<char>('0' + number % 10);
+}
+
 bool is_word_character(char character) {
   const int lowercase = character | 0x20;
   return (lowercase >= 'a' && lowercase <= 'z') || (character >= '0' && character <= '9') || character == '_';
@@ -16,6 +23,17 @@ bool is_word_character(char character) {
 bool is_name_character(char character) {
   return is_word_character(character) || character == '-' || character == '.' || character == ':' || character == '@' ||
          character == '+';
+}
+
+// Every placement makes two such keys, so this allocates only once.
+std::string make_pg_key(std::string_view prefix, PoolId pool_id, uint32_t pg) {
+  std::string key(prefix.size() + 2 * kKeyNumberSize + 1, '0');
+  prefix.copy(key.data(), prefix.size());
+  char* separator = key.data() + prefix.size() + kKeyNumberSize;
+  write_digits(separator, pool_id);
+  *separator = '/';
+  write_digits(key.data() + key.size(), pg);
+  return key;
 }
 
 }  // namespace
@@ -35,8 +53,8 @@ std::string join_parts(std::initializer_list<std::string_view> parts) {
 }
 
 std::string format_key_number(uint32_t number) {
-  std::string digits(10, '0');
-  for (auto digit = digits.rbegin(); number > 0; number /= 10) *digit++ = static_cast<char>('0' + number % 10);
+  std::string digits(kKeyNumberSize, '0');
+  write_digits(digits.data() + digits.size(), number);
   return digits;
 }
 
@@ -67,8 +85,18 @@ std::string make_override_prefix(PoolId pool_id) {
   return join_parts({kOverridePrefix, format_key_number(pool_id), "/"});
 }
 
-std::string make_override_key(PoolId pool_id, uint32_t pg) {
-  return make_override_prefix(pool_id) + format_key_number(pg);
+std::string make_override_key(PoolId pool_id, uint32_t pg) { return make_pg_key(kOverridePrefix, pool_id, pg); }
+
+std::string make_acting_group_prefix(PoolId pool_id) {
+  return join_parts({kActingGroupPrefix, format_key_number(pool_id), "/"});
+}
+
+std::string make_acting_group_key(PoolId pool_id, uint32_t pg) {
+  return make_pg_key(kActingGroupPrefix, pool_id, pg - pg % kActingGroupSize);
+}
+
+std::string make_alive_group_key(DaemonId id) {
+  return join_parts({kAliveGroupPrefix, format_key_number(id - id % kAliveGroupSize)});
 }
 
 std::string make_client_key(std::string_view name) { return join_parts({kClientPrefix, name}); }

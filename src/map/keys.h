@@ -10,11 +10,13 @@
 namespace clustermap::map {
 
 inline constexpr std::string_view kAgentPrefix = "t/agent/";
+inline constexpr std::string_view kAliveGroupPrefix = "t/alive/";
 inline constexpr std::string_view kDaemonPrefix = "t/daemon/";
 inline constexpr std::string_view kFlagPrefix = "t/flag/";
 inline constexpr std::string_view kMemberPrefix = "t/member/";
 inline constexpr std::string_view kRelayPrefix = "t/relay/";
 inline constexpr std::string_view kPoolPrefix = "p/pool/";
+inline constexpr std::string_view kActingGroupPrefix = "p/acting/";
 inline constexpr std::string_view kOverridePrefix = "p/override/";
 inline constexpr std::string_view kClientPrefix = "a/client/";
 inline constexpr std::string_view kBlocklistPrefix = "a/block/";
@@ -24,6 +26,10 @@ inline constexpr std::string_view kDaemonSourcePrefix = "s/source/";
 inline constexpr std::string_view kTokenPrefix = "s/token/";
 // The pool ids that one restore skipped: the key ends in the last, and the value is the first, as key numbers.
 inline constexpr std::string_view kLostPoolIdsPrefix = "s/lost_pool_ids/";
+
+// The PGs of an ActingGroup and the daemon ids of an AliveGroup. A key ends in the first, a multiple of this size.
+inline constexpr uint32_t kActingGroupSize = 256;
+inline constexpr uint32_t kAliveGroupSize = 64;
 
 inline constexpr size_t kMaxNameBytes = 128;
 // The rule for every name and instance id: [A-Za-z0-9_][A-Za-z0-9_.:@+-]*, at most kMaxNameBytes.
@@ -42,6 +48,10 @@ std::string make_relay_key(std::string_view name);
 std::string make_pool_key(PoolId id);
 std::string make_override_prefix(PoolId pool_id);
 std::string make_override_key(PoolId pool_id, uint32_t pg);
+std::string make_acting_group_prefix(PoolId pool_id);
+// These two return the key of the group that contains `pg` or `id`.
+std::string make_acting_group_key(PoolId pool_id, uint32_t pg);
+std::string make_alive_group_key(DaemonId id);
 std::string make_client_key(std::string_view name);
 std::string make_address_blocklist_key(std::string_view canonical_address);
 std::string make_instance_blocklist_key(std::string_view client, std::string_view instance_id);

@@ -12,6 +12,11 @@
 namespace clustermap::map {
 namespace {
 
+std::optional<DaemonId> find_first_daemon(const DaemonList& daemons) {
+  const auto first = std::ranges::find_if(daemons, [](const auto& id) { return id.has_value(); });
+  return first == daemons.end() ? std::nullopt : *first;
+}
+
 // Selects the daemons of one PG, each in another failure domain.
 class Selector {
  public:
@@ -20,7 +25,7 @@ class Selector {
         domain_type_(pool.failure_domain()),
         is_erasure_(pool.erasure_k() > 0),
         size_(pool.size()),
-        pg_seed_(compute_pg_seed(pool.id(), pg)),
+        pg_seed_(compute_pg_seed(pool.id(), get_placement_pg(pool, pg))),
         placement_{pg, DaemonList(size_), DaemonList(size_), std::nullopt} {}
 
   // Fixes the daemon at `index` and excludes its failure domain from selection.
@@ -38,8 +43,7 @@ class Selector {
     } else {
       select_replicas();
     }
-    const auto primary = std::ranges::find_if(placement_.up, [](const auto& id) { return id.has_value(); });
-    if (primary != placement_.up.end()) placement_.primary = *primary;
+    placement_.primary = find_first_daemon(placement_.up);
     return std::move(placement_);
   }
 
@@ -150,7 +154,11 @@ Status check_arguments(const TopologyView& topology, const fb::Pool& pool, uint3
 }
 
 Status pin_override(Selector& selector, const RecordReader& records, const fb::Pool& pool, uint32_t pg) {
-  const auto value = records.find_record(make_override_key(pool.id(), pg));
+  auto value = records.find_record(make_override_key(pool.id(), pg));
+  while (!value && pg >= get_placement_pg_count(pool)) {
+    pg = compute_ancestor_pg(pg, pg);
+    value = records.find_record(make_override_key(pool.id(), pg));
+  }
   if (!value) return {};
   const auto* record = decode_record<fb::Override>(*value);
   if (record == nullptr) {
@@ -159,6 +167,27 @@ Status pin_override(Selector& selector, const RecordReader& records, const fb::P
   for (uint32_t index = 0; index < std::min(record->daemons()->size(), pool.size()); ++index) {
     const auto* daemon = find_decoded<fb::Daemon>(records, make_daemon_key(record->daemons()->Get(index)));
     if (daemon != nullptr && daemon->is_in() && daemon->weight() > 0) selector.pin_daemon(index, *daemon);
+  }
+  return {};
+}
+
+Status add_temporary_acting_set(Placement& placement, const RecordReader& records, const fb::Pool& pool) {
+  const auto value = records.find_record(make_acting_group_key(pool.id(), placement.pg));
+  if (!value) return {};
+  const auto* group = decode_record<fb::ActingGroup>(*value);
+  if (group == nullptr) {
+    return make_pool_error(ErrorCode::kMalformedRecord, pool,
+                           "a malformed acting set for pg " + std::to_string(placement.pg));
+  }
+  DaemonList daemons = get_acting_set(group, placement.pg).daemons;
+  for (auto& id : daemons) {
+    if (!id || std::ranges::count(placement.up, id) > 0) continue;
+    const auto* daemon = find_decoded<fb::Daemon>(records, make_daemon_key(*id));
+    if (daemon == nullptr || !daemon->up()) id.reset();
+  }
+  if (const auto primary = find_first_daemon(daemons)) {
+    placement.primary = primary;
+    placement.temporary_acting = std::move(daemons);
   }
   return {};
 }
@@ -172,6 +201,15 @@ uint32_t compute_pg(std::string_view object_name, uint32_t pg_count) {
   return static_cast<uint32_t>(pg < pg_count ? pg : pg & (mask >> 1));
 }
 
+uint32_t compute_ancestor_pg(uint32_t pg, uint32_t pg_count) {
+  while (pg > 0 && pg >= pg_count) pg -= std::bit_floor(pg);
+  return pg;
+}
+
+uint32_t get_placement_pg_count(const fb::Pool& pool) {
+  return pool.placement_pg_count() == 0 ? pool.pg_count() : pool.placement_pg_count();
+}
+
 Result<DaemonList> select_daemons(const TopologyView& topology, const fb::Pool& pool, uint32_t pg) {
   if (const Status status = check_arguments(topology, pool, pg); !status) return status.error();
   return Selector(topology, pool, pg).select_remaining().daemons;
@@ -182,7 +220,9 @@ Result<Placement> locate_pg(const RecordReader& records, const TopologyView& top
   if (const Status status = check_arguments(topology, pool, pg); !status) return status.error();
   Selector selector(topology, pool, pg);
   if (const Status status = pin_override(selector, records, pool, pg); !status) return status.error();
-  return std::move(selector).select_remaining();
+  Placement placement = std::move(selector).select_remaining();
+  if (const Status status = add_temporary_acting_set(placement, records, pool); !status) return status.error();
+  return placement;
 }
 
 }  // namespace clustermap::map

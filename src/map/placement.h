@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "map/acting_sets.h"
 #include "map/placement_topology.h"
 
 // Object -> placement group (PG) -> daemons, as a pure integer function of the map. docs/placement.md specifies it.
@@ -15,26 +16,39 @@ inline constexpr uint32_t kPlacementVersion = 1;
 // Bounds the cost of one placement.
 inline constexpr uint32_t kMaxPlacementSize = 64;
 
-// With too few failure domains, a replicated pool's list is shorter than the pool's size. An erasure pool's list always
-// has one element per shard, which is nullopt for a shard without a daemon.
-using DaemonList = std::vector<std::optional<DaemonId>>;
-
+// With too few failure domains, a replicated pool's lists are shorter than the pool's size. An erasure pool's lists
+// always have one element per shard.
 struct Placement {
   uint32_t pg = 0;
   DaemonList daemons;               // Where the data belongs.
   DaemonList up;                    // `daemons`, with nullopt for each daemon that is down.
-  std::optional<DaemonId> primary;  // The first daemon in `up`.
+  std::optional<DaemonId> primary;  // The first daemon in get_acting().
+  // The temporary acting set, with nullopt for each daemon that is down. Empty if there is none, or none of it is up.
+  DaemonList temporary_acting{};
+
+  // The daemons that serve the PG.
+  const DaemonList& get_acting() const { return temporary_acting.empty() ? up : temporary_acting; }
 };
 
 // Raising `pg_count` by one splits one PG and changes no other. Returns 0 if `pg_count` is 0.
 uint32_t compute_pg(std::string_view object_name, uint32_t pg_count);
 
+// Returns the PG that held the objects of `pg` while the pool had `pg_count` PGs. That is `pg` itself if it existed.
+uint32_t compute_ancestor_pg(uint32_t pg, uint32_t pg_count);
+// Less than the pool's pg_count during a split.
+uint32_t get_placement_pg_count(const fb::Pool& pool);
+// Returns the PG whose seed places `pg`.
+inline uint32_t get_placement_pg(const fb::Pool& pool, uint32_t pg) {
+  return compute_ancestor_pg(pg, get_placement_pg_count(pool));
+}
+
 // Returns the daemons of `pg` without an override. `topology` must be that of the pool's device class.
 // Errors: `unsupported_version`, `malformed_record`, `invalid_argument`.
 Result<DaemonList> select_daemons(const TopologyView& topology, const fb::Pool& pool, uint32_t pg);
 
-// As select_daemons, with the override and the daemons' states in `records`. A daemon of an override that is out or
-// has weight 0 is replaced by a selected one.
+// As select_daemons, with the override, the temporary acting set and the daemons' states in `records`. A daemon of an
+// override that is out or has weight 0 is replaced by a selected one. A PG that is placed like its parent also has its
+// parent's override, unless it has one itself.
 Result<Placement> locate_pg(const RecordReader& records, const TopologyView& topology, const fb::Pool& pool,
                             uint32_t pg);
 

@@ -40,7 +40,7 @@ PlacementFilter::PlacementFilter(const TopologyView& previous, const TopologyVie
 bool PlacementFilter::may_move_pg(const fb::Pool& pool, uint32_t pg) const {
   const uint32_t pool_size = pool.size();
   if (pool_size == 0 || pool_size > kMaxPlacementSize) return true;
-  const uint64_t seed = compute_pg_seed(pool.id(), pg);
+  const uint64_t seed = compute_pg_seed(pool.id(), get_placement_pg(pool, pg));
   if (pool.erasure_k() == 0) return may_select_changed_host(seed, pool_size, pool.failure_domain());
   for (uint32_t shard = 0; shard < pool_size; ++shard) {
     if (may_select_changed_host(derive_hash(seed, shard), pool_size, pool.failure_domain())) return true;
