@@ -19,6 +19,8 @@ using PoolId = uint32_t;
 
 // Principals without a token. A token name cannot contain '@'.
 inline constexpr std::string_view kControllerPrincipal = "@controller";
+// The controller, for its commands that get no reserve of the map's budget.
+inline constexpr std::string_view kPeeringPrincipal = "@peering";
 // A caller on a member's local socket; has the admin role.
 inline constexpr std::string_view kLocalPrincipal = "@local";
 
