@@ -138,7 +138,7 @@ Client::~Client() {
   implementation_->callback_thread = {};
 }
 
-ClusterMap Client::get_map() const { return implementation_->subscription.get_map(); }
+ClusterMap Client::get_map() const { return implementation_->subscription.request_map(); }
 
 ClientStatus Client::get_status() const { return implementation_->runner.get_status(); }
 

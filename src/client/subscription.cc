@@ -2,10 +2,11 @@
 
 #include <fmt/core.h>
 #include <pthread.h>
-#include <sys/epoll.h>
 
 #include <mutex>
 #include <random>
+
+#include "client/read_scheduler.h"
 
 namespace clustermap::client {
 namespace {
@@ -15,6 +16,8 @@ using Phase = feed::DaemonState::Phase;
 
 // An agent that restarts within this time, plus a random part of it, costs its subscribers no connection.
 constexpr std::chrono::milliseconds kAgentRestartTime = 1s;
+// An application that has not asked for the map for this long is idle.
+constexpr auto kIdleTimeout = 100ms;
 
 std::atomic<uint64_t> process_fork_count = 0;
 
@@ -71,12 +74,13 @@ class Subscription::DirectConnection final : private SessionListener {
                   .private_key = owner.options_.private_key,
                   .cached_epoch = std::move(cached_epoch),
                   .source_address = owner.options_.source_address},
-                 *this) {
-    owner.poller_.watch_descriptor(group_.get_descriptor(), EPOLLIN, [this] { group_.process_events({}); });
-  }
-  ~DirectConnection() override { owner_.poller_.unwatch_descriptor(group_.get_descriptor()); }
+                 *this),
+        reads_(
+            owner.poller_, group_.get_descriptor(), [this] { return group_.process_events({}) > 0; },
+            std::bind_front(&Subscription::check_idleness, &owner)) {}
 
   Session& get_session() { return session_; }
+  void resume_reads() { reads_.start_watching(); }
 
  private:
   void handle_epoch(const VerifiedEpochPtr& epoch) override {
@@ -106,6 +110,7 @@ class Subscription::DirectConnection final : private SessionListener {
   EpochNumber relay_epoch_ = 0;
   SessionGroup group_;
   Session session_;
+  ReadScheduler reads_;
 };
 
 Subscription::Subscription(const ClientConfig& config, SubscriptionOptions options)
@@ -174,7 +179,19 @@ SubscriptionStatus Subscription::get_status() const {
 
 void Subscription::set_waiting(bool is_waiting) {
   is_waiting_ = is_waiting;
+  if (direct_ && is_waiting) direct_->resume_reads();
   update_notifications();
+}
+
+bool Subscription::check_idleness() {
+  if (options_.daemon_id || options_.on_map) return false;
+  const net::Clock::time_point now = net::Clock::now();
+  if (was_map_requested_.load(std::memory_order_relaxed)) {
+    was_map_requested_.store(false, std::memory_order_relaxed);
+    map_request_time_ = now;
+  }
+  return now >= map_request_time_ + kIdleTimeout && !is_waiting_ && unanswered_epochs_.empty() && has_caught_up() &&
+         !is_stale();
 }
 
 void Subscription::request_past_map(PastMaps::Request request) {

@@ -35,8 +35,13 @@ class Subscription final : private AttachmentListener {
   int get_descriptor() const { return poller_.get_descriptor(); }
   void process_events() { poller_.process_events(); }
 
-  // These five are thread-safe, and also work in a child of fork(), where the map is stale.
+  // These six are thread-safe, and also work in a child of fork(), where the map is stale.
   ClusterMap get_map() const { return source_.get_map(); }
+  // get_map() on behalf of the application, which then is not idle. See ReadScheduler.
+  ClusterMap request_map() const {
+    if (!was_map_requested_.load(std::memory_order_relaxed)) was_map_requested_.store(true, std::memory_order_relaxed);
+    return get_map();
+  }
   bool is_stale() const { return feed::is_stale(get_confirmation_time(), os::BootClock::now()); }
   // A later get_map() has every command that was acknowledged before this time.
   feed::TimePoint get_confirmation_time() const {
@@ -83,6 +88,8 @@ class Subscription final : private AttachmentListener {
   void record_failure(const Error& error, EpochNumber relay_epoch);
   bool is_connected() const;
   bool has_caught_up() const;
+  // Returns true if nothing would notice that an epoch is read late.
+  bool check_idleness();
   // Returns whether the application may see newest_map_, and if so raises the cache's high-water mark.
   bool try_release_map(EpochNumber published_epoch);
   void publish_state();
@@ -97,6 +104,7 @@ class Subscription final : private AttachmentListener {
   const ClientConfig config_;
   const SubscriptionOptions options_;
   const uint64_t fork_count_;
+  mutable std::atomic<bool> was_map_requested_ = true;  // Since the last check_idleness().
   const feed::TimePoint start_time_ = os::BootClock::now();
   std::function<void()> on_change_ = [] {};
   net::Poller poller_;
@@ -110,6 +118,7 @@ class Subscription final : private AttachmentListener {
   Failure failure_;
   bool has_tried_agent_ = false;
   bool is_waiting_ = false;
+  net::Clock::time_point map_request_time_;
   bool are_notices_started_ = false;
   bool had_caught_up_ = false;
   feed::DaemonState daemon_state_;

@@ -92,7 +92,7 @@ clustermap_error clustermap_process_events(clustermap_client* client) {
 }
 
 void clustermap_get_map(const clustermap_client* client, clustermap_map* map) {
-  store_map(client->subscription->get_map(), map);
+  store_map(client->subscription->request_map(), map);
 }
 
 bool clustermap_is_stale(const clustermap_client* client) { return client->subscription->is_stale(); }
