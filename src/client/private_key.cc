@@ -6,6 +6,7 @@
 #include <openssl/pem.h>
 #include <openssl/rand.h>
 
+#include <algorithm>
 #include <array>
 
 #include "base/encoding.h"
@@ -35,14 +36,21 @@ std::optional<Seed> decode_pem(std::string_view pem) {
   const BioPtr input(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())), BIO_free);
   // OpenSSL's default callback would prompt on the terminal.
   const auto refuse_passphrase = [](char*, int, int, void*) { return -1; };
-  const KeyPtr key(PEM_read_bio_PrivateKey(input.get(), nullptr, refuse_passphrase, nullptr), EVP_PKEY_free);
+  // PEM_read_bio_PrivateKey() would take over 1 ms to try the decoders of every algorithm.
+  const std::unique_ptr<PKCS8_PRIV_KEY_INFO, decltype(&PKCS8_PRIV_KEY_INFO_free)> key(
+      PEM_read_bio_PKCS8_PRIV_KEY_INFO(input.get(), nullptr, refuse_passphrase, nullptr), PKCS8_PRIV_KEY_INFO_free);
   ERR_clear_error();
+  const ASN1_OBJECT* algorithm = nullptr;
+  const unsigned char* bytes = nullptr;
+  int size = 0;
   Seed seed{};
-  size_t size = seed.size();
-  if (!key || EVP_PKEY_get_id(key.get()) != EVP_PKEY_ED25519 ||
-      EVP_PKEY_get_raw_private_key(key.get(), seed.data(), &size) != 1) {
+  // The seed is an OCTET STRING, with a tag and a length of one byte each.
+  if (!key || PKCS8_pkey_get0(&algorithm, &bytes, &size, nullptr, key.get()) != 1 ||
+      OBJ_obj2nid(algorithm) != NID_ED25519 || size != 2 + seed.size() || bytes[0] != V_ASN1_OCTET_STRING ||
+      bytes[1] != seed.size()) {
     return std::nullopt;
   }
+  std::copy_n(bytes + 2, seed.size(), seed.begin());
   return seed;
 }
 

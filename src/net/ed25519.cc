@@ -2,9 +2,11 @@
 
 #include <openssl/err.h>
 #include <openssl/evp.h>
-#include <openssl/rand.h>
+#include <unistd.h>
 
 #include <stdexcept>
+
+#include "os/system_call.h"
 
 namespace clustermap::net {
 namespace {
@@ -57,8 +59,8 @@ bool verify_signature(std::string_view public_key, std::string_view message, std
 
 std::string generate_challenge() {
   std::string challenge(kChallengeBytes, '\0');
-  if (RAND_bytes(to_output(challenge), kChallengeBytes) != 1)
-    throw std::runtime_error("the random number generator failed");
+  // OpenSSL's generator takes 0.8 ms to initialize, and an attached subscriber has no other use for it.
+  check_system_call(getentropy(challenge.data(), challenge.size()), "getentropy");
   return challenge;
 }
 
