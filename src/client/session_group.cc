@@ -20,6 +20,7 @@ constexpr milliseconds kTimeSlice{1};
 constexpr milliseconds kMaxWait{60'000};
 
 int compute_wait_ms(const SessionGroup::State& state, milliseconds max_wait) {
+  if (max_wait == milliseconds::max()) return -1;
   if (!state.timers.empty() && max_wait > milliseconds(0)) {
     max_wait = std::min(max_wait, std::chrono::ceil<milliseconds>(state.timers.begin()->first - Clock::now()));
   }
@@ -108,6 +109,8 @@ SessionGroup::~SessionGroup() = default;
 
 size_t SessionGroup::process_events(milliseconds max_wait) {
   State& state = *state_;
+  // The kernel would otherwise start and cancel a timer for each wait.
+  if (max_wait == milliseconds::max()) get_descriptor();
   state.events.resize(state.links.size() + state.descriptor_handlers.size());
   const int event_count = epoll_wait(state.epoll_descriptor.get(), state.events.data(),
                                      static_cast<int>(state.events.size()), compute_wait_ms(state, max_wait));

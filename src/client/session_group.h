@@ -33,6 +33,7 @@ class SessionGroup {
 
   // Waits until a socket is ready, a timer is due or `max_wait` has passed, and handles what is ready. Every
   // SessionListener call comes from here. Returns the number of descriptors that were ready.
+  // milliseconds::max() is the cheapest `max_wait`, and creates a descriptor.
   size_t process_events(std::chrono::milliseconds max_wait);
   // Ends the current or the next wait of process_events().
   void interrupt_wait();
