@@ -1,6 +1,8 @@
 #include <fmt/format.h>
 #include <sys/epoll.h>
 
+#include <ranges>
+
 #include "client/subscription.h"
 #include "clustermap-sim/agent_process.h"
 #include "clustermap-sim/deployment.h"
@@ -15,6 +17,7 @@ constexpr TimeNs kLookupInterval = 2'000'000'000;
 constexpr TimeNs kAgentCheckInterval = 50'000'000;
 // Bounds the delay that a burst of socket events adds to the observation of an epoch.
 constexpr int kMaxEventsPerPoll = 64;
+constexpr size_t kCacheLineBytes = 64;
 
 class AttachedSubscriber;
 
@@ -88,11 +91,24 @@ class AttachedSubscriber final : public Subscriber {
     }
   }
 
+  // Real subscribers wait for their cache misses in parallel. These two let one process do the same.
+  void prefetch_epoch() const { subscription_->prefetch_map(); }
+  void prefetch_state() const {
+    for (size_t offset = 0; offset < sizeof(ClusterMap::State); offset += kCacheLineBytes) {
+      __builtin_prefetch(last_state_address_ + offset, 1);
+    }
+    __builtin_prefetch(last_hash_address_, 1);
+    __builtin_prefetch(last_parent_hash_address_, 1);
+  }
+
   // Returns whether get_map() has another epoch.
   bool poll_map(Recorder::Batch& batch) {
     const ClusterMap map = subscription_->get_map();
     const EpochState& contents = map.get_state().contents;
     if (contents.epoch == state_.epoch) return false;
+    last_state_address_ = reinterpret_cast<const char*>(&map.get_state());
+    last_hash_address_ = contents.hash.data();
+    last_parent_hash_address_ = contents.parent_hash.data();
     batch.record_epoch(state_, contents.epoch, contents.hash);
     return true;
   }
@@ -118,6 +134,10 @@ class AttachedSubscriber final : public Subscriber {
 
   Host& host_;
   bool is_stalled_;
+  // The library reuses this memory for the next map. Only prefetched.
+  const char* last_state_address_ = nullptr;
+  const char* last_hash_address_ = nullptr;
+  const char* last_parent_hash_address_ = nullptr;
   uint64_t failure_count_ = 0;
   std::optional<client::Subscription> subscription_;
 };
@@ -133,7 +153,7 @@ class AgentDeployment final : public Deployment {
     if (std::exchange(skips_stalled_subscribers_, skips_stalled_subscribers) != skips_stalled_subscribers) {
       for (auto& [index, host] : hosts_) host.is_uniform = false;
     }
-    for (auto& [index, host] : hosts_) poll_host(host);
+    poll_hosts();
     const TimeNs now = get_time_ns();
     run_due_lookups(now);
     if (now < next_agent_check_time_) return;
@@ -151,7 +171,9 @@ class AgentDeployment final : public Deployment {
   size_t get_start_limit() const override { return kMaxStartingSubscribers; }
 
   std::unique_ptr<Subscriber> create_subscriber(SubscriberPlan plan) override {
-    Host& host = hosts_[plan.host_index];
+    const auto [entry, is_new_host] = hosts_.try_emplace(plan.host_index);
+    Host& host = entry->second;
+    if (is_new_host) polled_hosts_.push_back(&host);
     if (!host.agent) {
       const std::string name = make_agent_host_name(plan.host_index);
       host.agent.emplace(loop_, recorder_, options_.config_file, access_, plan.host_index,
@@ -178,6 +200,17 @@ class AgentDeployment final : public Deployment {
     return !skips_stalled_subscribers_ || !subscriber.is_stalled();
   }
 
+  void poll_hosts() {
+    constexpr size_t kPrefetchedHostCount = 16;
+    for (size_t start = 0; start < polled_hosts_.size(); start += kPrefetchedHostCount) {
+      const auto hosts = std::span(polled_hosts_).subspan(start) | std::views::take(kPrefetchedHostCount);
+      for (const Host* host : hosts) {
+        if (!host->polled_subscribers.empty()) host->polled_subscribers.front()->prefetch_epoch();
+      }
+      for (Host* host : hosts) poll_host(*host);
+    }
+  }
+
   // Skipping a subscriber can only make its epoch count later than it arrived.
   void poll_host(Host& host) {
     Recorder::Batch batch(recorder_);
@@ -187,6 +220,8 @@ class AgentDeployment final : public Deployment {
       const bool has_changed = subscriber->poll_map(batch);
       if (!first_epoch) {
         if (!has_changed && host.is_uniform) return;
+        std::ranges::for_each(host.polled_subscribers, &AttachedSubscriber::prefetch_epoch);
+        std::ranges::for_each(host.polled_subscribers, &AttachedSubscriber::prefetch_state);
         first_epoch = subscriber->get_observed_epoch();
         host.is_uniform = true;
       }
@@ -213,6 +248,7 @@ class AgentDeployment final : public Deployment {
   UniqueDescriptor epoll_ = create_epoll();
   UniqueDescriptor stalled_epoll_ = create_epoll();
   std::map<uint32_t, Host> hosts_;
+  std::vector<Host*> polled_hosts_;  // The same, for an iteration without dependent loads.
   bool skips_stalled_subscribers_ = false;
   TimeNs next_agent_check_time_ = 0;
   TimeNs next_lookup_time_ = 0;

@@ -95,6 +95,13 @@ ClusterMap MapSource::get_map() const {
   return read_slot([](const Slot& slot) { return ClusterMap(slot.state); });
 }
 
+void MapSource::prefetch_map() const {
+  __builtin_prefetch(&slots_[get_thread_index() % kSlotCount], 1);
+  const Origin& origin = *origin_.load(std::memory_order_relaxed);
+  __builtin_prefetch(&origin.minimum_map, 1);
+  if (origin.reader) origin.reader->prefetch_header();
+}
+
 TimePoint MapSource::get_confirmation_time() const {
   const TimePoint reader_time = read_slot([](const Slot& slot) {
     const Origin& origin = *slot.origin;

@@ -25,6 +25,10 @@ class MapSource {
   // least the epoch that it confirms.
   os::BootClock::time_point get_confirmation_time() const;
 
+  // Starts to load what the next get_map() reads first, so that a thread with many sources overlaps their cache misses.
+  // Unlike the functions above, it must not run concurrently with a non-const function.
+  void prefetch_map() const;
+
   // Publish a map before its confirmation.
   void set_confirmation_time(os::BootClock::time_point time) { confirmation_time_ = time; }
   // Detaches the reader, and makes `map` the newest map unless that has a later epoch.

@@ -48,6 +48,7 @@ class Subscription final : private AttachmentListener {
     return is_forked() ? feed::kNeverConfirmed : source_.get_confirmation_time();
   }
   const std::string& get_instance_id() const { return options_.instance_id; }
+  void prefetch_map() const { source_.prefetch_map(); }
   // True in a child of fork(). It must call nothing else but release_after_fork(), and must not destroy this object.
   bool is_forked() const;
   void release_after_fork();

@@ -87,6 +87,7 @@ class StoreReader {
   os::BootClock::time_point get_confirmation_time() const;
   // True once the writer has moved to another generation.
   bool is_retired() const;
+  void prefetch_header() const { __builtin_prefetch(header_.get()); }
 
   // Replaces `state` with the newest epoch, reusing its allocations, and returns that epoch's sequence.
   uint64_t read_newest_epoch(EpochState& state) const;
