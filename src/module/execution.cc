@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "map/record_json.h"
 #include "module/commands/change_guard.h"
 #include "module/commands/deleted_overrides.h"
 #include "module/commands/table.h"
@@ -19,17 +18,8 @@ Status validate_command_list(JsonValue& value) {
   return make_value_error("a list of 1 to ", kMaxBatchSize, " commands");
 }
 
-constexpr Field kBatchFields[] = {{"commands", validate_command_list}};
-
-// A batch takes all but the first.
-constexpr Field kCommonFields[] = {
-    {"if_version", validate_unsigned, kOptional},
-    {"type", validate_string},
-    {"force", validate_boolean, kOptional},
-#ifdef CLUSTERMAP_INJECT
-    {"inject", validate_injection, kOptional},
-#endif
-};
+constexpr ValueType kCommandList{.kind = ValueType::Kind::kList, .validate_value = validate_command_list};
+constexpr Field kBatchFields[] = {{"commands", kCommandList}};
 
 Status authorize_command(Role role, const CommandType& type) {
   if (role == type.role || (role != Role::kController && role > type.role)) return {};
@@ -114,7 +104,8 @@ class Execution {
     for (const ValidCommand& command : commands_) {
       if (is_exempt_from_guard(command)) {
         is_counted = false;
-      } else if (ChangeGuard::may_read_pools(*command.type, *command.fields) && !std::exchange(is_counted, true)) {
+      } else if (command.type->may_empty_domain != nullptr && command.type->may_empty_domain(*command.fields) &&
+                 !std::exchange(is_counted, true)) {
         ++scan_count;
       }
     }
@@ -128,8 +119,7 @@ class Execution {
     const auto type = get_command_type(command.get_text("type"));
     RETURN_IF_ERROR(type);
     RETURN_IF_ERROR(authorize_command(caller_.role, **type));
-    RETURN_IF_ERROR(validate_fields(command, (*type)->fields, kCommonFields));
-    if ((*type)->validate_command != nullptr) RETURN_IF_ERROR((*type)->validate_command(command));
+    RETURN_IF_ERROR(validate_command_fields(**type, command));
     commands_.push_back({*type, &command});
     return inject_bug(transaction_, command, InjectionPoint::kValidation);
   }

@@ -4,14 +4,11 @@
 
 #include "base/encoding.h"
 #include "map/keys.h"
-#include "module/capacity.h"
 #include "module/errors.h"
-#include "module/spelling.h"
+#include "module/kinds/record_kind.h"
 
 namespace clustermap::module {
 namespace {
-
-using map::to_view;
 
 constexpr uint32_t fb::TotalsT::* kCounters[] = {&fb::TotalsT::daemon_count, &fb::TotalsT::up_count,
                                                  &fb::TotalsT::active_count, &fb::TotalsT::active_down_count,
@@ -19,98 +16,6 @@ constexpr uint32_t fb::TotalsT::* kCounters[] = {&fb::TotalsT::daemon_count, &fb
 
 constexpr uint64_t fb::TotalsT::* kWeightSums[] = {&fb::TotalsT::in_weight, &fb::TotalsT::booted_weight,
                                                    &fb::TotalsT::up_weight, &fb::TotalsT::withdrawn_weight};
-
-std::string make_pool_index_key(std::string_view name) { return concatenate_text("s/i/pool/", name); }
-
-bool has_same_addresses(const fb::Daemon& left, const fb::Daemon& right) {
-  const size_t count = flatbuffers::VectorLength(left.addresses());
-  if (count != flatbuffers::VectorLength(right.addresses())) return false;
-  for (size_t index = 0; index < count; ++index) {
-    if (to_view(left.addresses()->Get(index)) != to_view(right.addresses()->Get(index))) return false;
-  }
-  return true;
-}
-
-// Each overload appends the index keys of a record, and may omit those that `other`, if it is not null, has too.
-
-void append_index_keys(std::vector<std::string>& keys, const fb::Daemon& daemon, const fb::Daemon* other) {
-  const std::string id = map::format_key_number(daemon.id());
-  const std::string_view host = to_view(daemon.host());
-  const std::string_view rack = to_view(daemon.rack());
-  const bool needs_all = other == nullptr || !has_same_location(daemon, *other);
-  if (needs_all) {
-    keys.push_back(make_host_index_prefix(host) + id);
-    keys.push_back(make_rack_index_prefix(rack) + id);
-  }
-  if (daemon.up() && (needs_all || !other->up())) keys.push_back(make_rack_up_index_prefix(rack) + id);
-  if (is_active(daemon) && (needs_all || !is_active(*other))) {
-    keys.push_back(concatenate_text(kActiveIndexPrefix, to_view(daemon.device_class()), "/", rack, "/", host, "/", id));
-  }
-  if (other == nullptr || get_nominal_weight(daemon) != get_nominal_weight(*other)) {
-    keys.push_back(make_weight_index_key(daemon));
-  }
-  if (needs_all) append_spelling_keys(keys, daemon, other);
-  if (!needs_all && has_same_addresses(daemon, *other)) return;
-  for (const map::IpAddress& address : get_ip_addresses(daemon)) {
-    keys.push_back(make_address_index_prefix(address) + id);
-  }
-}
-
-void append_index_keys(std::vector<std::string>& keys, const fb::Pool& pool, const fb::Pool* other) {
-  const std::string_view name = to_view(pool.name());
-  if (other == nullptr || to_view(other->name()) != name) keys.push_back(make_pool_index_key(name));
-}
-
-void append_index_keys(std::vector<std::string>& keys, const fb::Override& entry, const fb::Override*) {
-  const std::string pg = concatenate_text(map::format_key_number(entry.pool_id()), map::format_key_number(entry.pg()));
-  for (const DaemonId id : *entry.daemons()) keys.push_back(make_override_index_prefix(id) + pg);
-}
-
-void append_index_keys(std::vector<std::string>& keys, const fb::Client& client, const fb::Client* other) {
-  for (const PoolId pool_id : subtract_grants(client, other)) {
-    keys.push_back(make_grant_index_prefix(pool_id).append(to_view(client.name())));
-  }
-#ifdef CLUSTERMAP_NEXT
-  keys.push_back(concatenate_text(kNextIndexPrefix, to_view(client.name())));
-#endif
-}
-
-void append_index_keys(std::vector<std::string>& keys, const fb::DaemonSource& source, const fb::DaemonSource*) {
-  const auto address = map::parse_ip_address(to_view(source.address()));
-  if (address) keys.push_back(make_address_index_prefix(*address, kSourceIndexPrefix) + to_text(source.id()));
-}
-
-void add_to_totals(fb::TotalsT& totals, const fb::Daemon& daemon, int sign) {
-  add_weights(totals, daemon, sign);
-  totals.daemon_count += sign;
-  if (daemon.up()) totals.up_count += sign;
-  if (is_active(daemon)) totals.active_count += sign;
-  if (is_active(daemon) && !daemon.up()) totals.active_down_count += sign;
-}
-
-void add_to_totals(fb::TotalsT& totals, const fb::Pool& pool, int sign) {
-  totals.pool_count += sign;
-  totals.last_pool_id = pool.id();
-}
-
-// No other record is counted.
-void add_to_totals(fb::TotalsT&, const auto&, int) {}
-
-template <typename Table>
-DerivedChange derive_table_change(OptionalValue previous_value, OptionalValue value) {
-  const Table* previous = previous_value ? map::decode_record<Table>(*previous_value) : nullptr;
-  const Table* current = value ? map::decode_record<Table>(*value) : nullptr;
-  DerivedChange change;
-  if (previous != nullptr) {
-    append_index_keys(change.removed_keys, *previous, current);
-    add_to_totals(change.totals, *previous, -1);
-  }
-  if (current != nullptr) {
-    append_index_keys(change.added_keys, *current, previous);
-    add_to_totals(change.totals, *current, 1);
-  }
-  return change;
-}
 
 }  // namespace
 
@@ -144,6 +49,8 @@ std::vector<map::IpAddress> get_ip_addresses(const fb::Daemon& daemon) {
   return addresses;
 }
 
+std::string make_pool_index_key(std::string_view name) { return concatenate_text("s/i/pool/", name); }
+
 std::string make_host_index_prefix(std::string_view host) { return concatenate_text("s/i/host/", host, "/"); }
 
 std::string make_rack_index_prefix(std::string_view rack) { return concatenate_text("s/i/rack/", rack, "/"); }
@@ -160,12 +67,8 @@ std::string make_override_index_prefix(DaemonId daemon_id) { return concatenate_
 std::string make_grant_index_prefix(PoolId pool_id) { return concatenate_text("s/i/grant/", pool_id, "/"); }
 
 DerivedChange derive_change(std::string_view key, OptionalValue previous_value, OptionalValue value) {
-  if (key.starts_with(map::kDaemonPrefix)) return derive_table_change<fb::Daemon>(previous_value, value);
-  if (key.starts_with(map::kClientPrefix)) return derive_table_change<fb::Client>(previous_value, value);
-  if (key.starts_with(map::kOverridePrefix)) return derive_table_change<fb::Override>(previous_value, value);
-  if (key.starts_with(map::kPoolPrefix)) return derive_table_change<fb::Pool>(previous_value, value);
-  if (key.starts_with(map::kDaemonSourcePrefix)) return derive_table_change<fb::DaemonSource>(previous_value, value);
-  return {};
+  const RecordKind* kind = find_record_kind(key);
+  return kind == nullptr ? DerivedChange() : kind->derive_change(previous_value, value);
 }
 
 bool DerivedChange::changes_totals() const {
@@ -205,7 +108,7 @@ const fb::Daemon* find_host_daemon(const RecordReader& records, std::string_view
 }
 
 Status visit_records(const RecordReader& records, std::string_view prefix, const RecordHandler& handler) {
-  const bool is_index = prefix.starts_with(kIndexPrefix) || prefix.starts_with(kAddedIndexPrefix);
+  const bool is_index = is_index_key(prefix);
   Status status;
   records.scan_records(prefix, {}, [&](std::string_view key, std::string_view value) {
     status = is_index ? handler(value, records.find_record(value).value_or("")) : handler(key, value);

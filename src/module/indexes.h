@@ -24,6 +24,10 @@ inline constexpr std::string_view kNextIndexPrefix = "s/x/next/";
 // Active daemons, as CLASS/RACK/HOST/ID.
 inline constexpr std::string_view kActiveIndexPrefix = "s/i/active/";
 
+inline bool is_index_key(std::string_view key) {
+  return key.starts_with(kIndexPrefix) || key.starts_with(kAddedIndexPrefix);
+}
+
 // True if the daemon is in with nonzero weight.
 bool is_active(const fb::Daemon& daemon);
 // Compares host, rack and device class.
@@ -33,6 +37,7 @@ std::vector<map::IpAddress> get_ip_addresses(const fb::Daemon& daemon);
 // Returns the pools for which `client` has a grant and `other`, which may be null, has none.
 std::vector<PoolId> subtract_grants(const fb::Client& client, const fb::Client* other);
 
+std::string make_pool_index_key(std::string_view name);
 // The daemons of a host, of a rack, and of a rack that are up.
 std::string make_host_index_prefix(std::string_view host);
 std::string make_rack_index_prefix(std::string_view rack);

@@ -120,11 +120,11 @@ constexpr auto kKindNames = [] {
 }();
 constexpr std::array<std::string_view, 3> kStageNames = {"validate", "dry_run", "apply"};
 
+constexpr ValueType kKindChoice = map::make_choice_type({}, kKindNames);
+constexpr ValueType kStageChoice = map::make_choice_type({}, kStageNames);
+
 constexpr Field kInjectionFields[] = {
-    {"kind", validate_choice<kKindNames>},
-    {"stage", validate_choice<kStageNames>},
-    {"if_pool_exists", validate_name, kOptional},
-};
+    {"kind", kKindChoice}, {"stage", kStageChoice}, {"if_pool_exists", kName, {}, kOptional}};
 
 bool is_triggered(const Transaction& transaction, const JsonValue& injection, InjectionPoint point) {
   const std::string_view stage = injection.get_text("stage");
@@ -136,7 +136,7 @@ bool is_triggered(const Transaction& transaction, const JsonValue& injection, In
 
 }  // namespace
 
-Status validate_injection(JsonValue& value) { return validate_fields(value, kInjectionFields); }
+const ValueType kInjection{.kind = ValueType::Kind::kObject, .fields = kInjectionFields};
 
 Status inject_bug(Transaction& transaction, const JsonValue& command, InjectionPoint point) {
   const JsonValue* injection = command.find_member("inject");

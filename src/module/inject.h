@@ -1,6 +1,6 @@
 #pragma once
 
-#include "module/json.h"
+#include "module/schema.h"
 #include "module/transaction.h"
 
 // The `inject` field of test builds, which executes a real bug.
@@ -10,7 +10,7 @@ namespace clustermap::module {
 enum class InjectionPoint : uint8_t { kValidation, kHandlerSuccess, kHandlerFailure, kBatchEnd };
 
 #ifdef CLUSTERMAP_INJECT
-Status validate_injection(JsonValue& value);
+extern const ValueType kInjection;
 // Executes the bug that the validated `command` requests at `point`, if any.
 Status inject_bug(Transaction& transaction, const JsonValue& command, InjectionPoint point);
 #else

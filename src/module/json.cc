@@ -130,23 +130,6 @@ class DocumentBuilder {
 
 }  // namespace
 
-const JsonValue* JsonValue::find_member(std::string_view name) const {
-  for (const JsonValue& member : children) {
-    if (member.key == name) return &member;
-  }
-  return nullptr;
-}
-
-std::string_view JsonValue::get_text(std::string_view name, std::string_view fallback) const {
-  const JsonValue* member = find_member(name);
-  return member == nullptr ? fallback : member->text;
-}
-
-uint64_t JsonValue::get_number(std::string_view name, uint64_t fallback) const {
-  const JsonValue* member = find_member(name);
-  return member == nullptr ? fallback : member->number;
-}
-
 Result<JsonValue> parse_json(std::string_view body) {
   // The library would treat a NUL byte as the end of the input.
   if (const size_t offset = body.find('\0'); offset != std::string_view::npos) {

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "map/schema.h"
 #include "module/abi.h"
 
 // The limits that docs/commands.md lists. Together they keep every valid command within the host's limits.
@@ -20,9 +21,7 @@ inline constexpr uint64_t kMinInPercent = 75;
 
 inline constexpr uint32_t kMaxPoolCount = 1000;
 inline constexpr uint32_t kMaxPgCount = 1 << 20;
-inline constexpr uint32_t kMaxErasureK = 24;
-inline constexpr uint32_t kMaxErasureM = 8;
-inline constexpr uint32_t kMaxShardCount = kMaxErasureK + kMaxErasureM;
+inline constexpr uint32_t kMaxShardCount = map::kMaxErasureK + map::kMaxErasureM;
 #ifdef CLUSTERMAP_NEXT
 inline constexpr uint32_t kMaxReplicaCount = 12;
 #else

@@ -21,32 +21,6 @@ Error make_unknown_field_error(std::string_view name, std::span<const Field> fie
   return make_error(kInvalidArgument, name, name, " is an unknown field", names);
 }
 
-}  // namespace
-
-Status validate_fields(JsonValue& object, std::span<const Field> fields, std::span<const Field> common_fields) {
-  if (object.kind != JsonValue::Kind::kObject) return make_value_error("an object");
-  const size_t field_count = fields.size() + common_fields.size();
-  const auto get_field = [&](size_t index) -> const Field& {
-    return index < fields.size() ? fields[index] : common_fields[index - fields.size()];
-  };
-  uint64_t present_mask = 0;
-  for (JsonValue& member : object.children) {
-    size_t index = 0;
-    while (index < field_count && get_field(index).name != member.key) ++index;
-    if (index == field_count) return make_unknown_field_error(truncate_input(member.key), fields);
-    if ((present_mask >> index & 1) != 0) return make_error(kInvalidArgument, member.key, member.key, " is duplicated");
-    present_mask |= uint64_t{1} << index;
-    const Status status = get_field(index).validate_value(member);
-    if (!status) return qualify_error(member.key, status.error());
-  }
-  for (size_t index = 0; index < fields.size(); ++index) {
-    if (fields[index].presence == kRequired && (present_mask >> index & 1) == 0) {
-      return make_error(kInvalidArgument, fields[index].name, fields[index].name, " is required");
-    }
-  }
-  return {};
-}
-
 Status validate_range(JsonValue& value, uint64_t minimum, uint64_t maximum) {
   // Accepts 4096.0 and 1e12, where the conversion to double was exact.
   if (value.kind == JsonValue::Kind::kReal && value.real >= 0 && value.real < 0x1p53 &&
@@ -66,14 +40,14 @@ Status match_choice(JsonValue& value, std::span<const std::string_view> choices)
   return make_value_error("one of ", names);
 }
 
-Status validate_elements(JsonValue& value, Validator validate_element, size_t max_count) {
+Status validate_elements(JsonValue& value, const ValueType& type) {
   auto& elements = value.children;
-  if (value.kind != JsonValue::Kind::kArray || elements.empty() || elements.size() > max_count) {
-    return make_value_error("a list of 1 to ", max_count, " elements");
+  if (value.kind != JsonValue::Kind::kArray || elements.size() < type.minimum || elements.size() > type.maximum) {
+    return make_value_error("a list of ", type.minimum, " to ", type.maximum, " elements");
   }
   for (size_t index = 0; index < elements.size(); ++index) {
     JsonValue& element = elements[index];
-    if (const Status status = validate_element(element); !status) {
+    if (const Status status = validate_value(element, *type.element); !status) {
       return make_error(kInvalidArgument, "", "element ", index, " ", status.error().message);
     }
     for (const JsonValue& earlier : std::span(elements).first(index)) {
@@ -85,14 +59,56 @@ Status validate_elements(JsonValue& value, Validator validate_element, size_t ma
   return {};
 }
 
-Status validate_boolean(JsonValue& value) {
-  if (value.kind == JsonValue::Kind::kBoolean) return {};
-  return make_value_error("true or false");
+Status validate_string(const JsonValue& value, const ValueType& type) {
+  if (value.kind != JsonValue::Kind::kString) return make_value_error("a string");
+  if (type.maximum == 0 || (value.text.size() >= type.minimum && value.text.size() <= type.maximum)) return {};
+  return make_value_error("a string of ", type.minimum, " to ", type.maximum, " bytes, but has ", value.text.size());
 }
 
-Status validate_string(JsonValue& value) {
-  if (value.kind == JsonValue::Kind::kString) return {};
-  return make_value_error("a string");
+}  // namespace
+
+Status validate_fields(JsonValue& object, std::span<const Field> fields, std::span<const Field> common_fields) {
+  if (object.kind != JsonValue::Kind::kObject) return make_value_error("an object");
+  const size_t field_count = fields.size() + common_fields.size();
+  const auto get_field = [&](size_t index) -> const Field& {
+    return index < fields.size() ? fields[index] : common_fields[index - fields.size()];
+  };
+  uint64_t present_mask = 0;
+  for (JsonValue& member : object.children) {
+    size_t index = 0;
+    while (index < field_count && get_field(index).name != member.key) ++index;
+    if (index == field_count) return make_unknown_field_error(truncate_input(member.key), fields);
+    if ((present_mask >> index & 1) != 0) return make_error(kInvalidArgument, member.key, member.key, " is duplicated");
+    present_mask |= uint64_t{1} << index;
+    const Status status = validate_value(member, get_field(index).type);
+    if (!status) return qualify_error(member.key, status.error());
+  }
+  for (size_t index = 0; index < fields.size(); ++index) {
+    if (fields[index].presence == kRequired && (present_mask >> index & 1) == 0) {
+      return make_error(kInvalidArgument, fields[index].name, fields[index].name, " is required");
+    }
+  }
+  return {};
+}
+
+Status validate_value(JsonValue& value, const ValueType& type) {
+  if (type.validate_value != nullptr) return type.validate_value(value);
+  switch (type.kind) {
+    case ValueType::Kind::kBoolean:
+      return value.kind == JsonValue::Kind::kBoolean ? Status() : make_value_error("true or false");
+    case ValueType::Kind::kInteger:
+      return validate_range(value, type.minimum, type.maximum);
+    case ValueType::Kind::kString:
+      return validate_string(value, type);
+    case ValueType::Kind::kChoice:
+      return match_choice(value, type.choices);
+    case ValueType::Kind::kList:
+      return validate_elements(value, type);
+    case ValueType::Kind::kObject:
+      return validate_fields(value, type.fields);
+    default:
+      return make_error(kInvalidArgument, "", "has a type without a validator");
+  }
 }
 
 Status validate_name(JsonValue& value) {

@@ -3,59 +3,60 @@
 #include <span>
 #include <string_view>
 
+#include "map/schema.h"
 #include "module/errors.h"
 #include "module/json.h"
 #include "module/map_limits.h"
 
-// Validation that needs no map. A validator also normalizes its value, so a handler reads only checked data.
-// Its error message is a predicate, such as "must be a string", to which validate_fields prepends the field name.
+// Validation that needs no map. It also normalizes each value, so a handler reads only checked data: the `number` of a
+// choice is its index.
 namespace clustermap::module {
 
-using Validator = Status (*)(JsonValue& value);
-
-enum Presence : uint8_t { kRequired, kOptional };
-
-struct Field {
-  std::string_view name;
-  Validator validate_value;
-  Presence presence = kRequired;
-};
+using map::Documentation, map::Field, map::ValueType, map::kRequired, map::kOptional;
+using map::kBoolean, map::kInteger, map::kList, map::kString, map::kUnsigned;
 
 // Refuses unknown, duplicate, missing and invalid members. The two lists have at most 64 fields in all.
 Status validate_fields(JsonValue& object, std::span<const Field> fields, std::span<const Field> common_fields = {});
+// The message of an error is a predicate, such as "must be a string".
+Status validate_value(JsonValue& value, const ValueType& type);
 
 Error make_value_error(const auto&... expectation) {
   return make_error(kInvalidArgument, "", "must be ", expectation...);
 }
 
-Status validate_range(JsonValue& value, uint64_t minimum, uint64_t maximum);
-template <uint64_t kMinimum, uint64_t kMaximum>
-Status validate_integer(JsonValue& value) {
-  return validate_range(value, kMinimum, kMaximum);
-}
-inline constexpr Validator validate_unsigned = validate_integer<0, INT64_MAX>;
-inline constexpr Validator validate_daemon_id = validate_integer<0, kMaxDaemonId>;
-
-// Sets `number` to the index of the text in `choices`.
-Status match_choice(JsonValue& value, std::span<const std::string_view> choices);
-template <const auto& kChoices>
-Status validate_choice(JsonValue& value) {
-  return match_choice(value, kChoices);
+// A string with a syntax of its own.
+consteval ValueType make_string_type(Documentation syntax, Status (*validate_string)(JsonValue&)) {
+  return {.kind = ValueType::Kind::kString, .syntax = syntax, .validate_value = validate_string};
 }
 
-// Requires from 1 to `max_count` distinct elements.
-Status validate_elements(JsonValue& value, Validator validate_element, size_t max_count);
-template <Validator kValidateElement, size_t kMaxCount>
-Status validate_list(JsonValue& value) {
-  return validate_elements(value, kValidateElement, kMaxCount);
-}
-
-Status validate_boolean(JsonValue& value);
-Status validate_string(JsonValue& value);
 Status validate_name(JsonValue& value);
 // Sets `text`, also for an integer.
 Status validate_instance_id(JsonValue& value);
 // Sets `text` to the decoded key.
 Status validate_public_key(JsonValue& value);
+
+inline constexpr ValueType kName{
+    .kind = ValueType::Kind::kString,
+    .name = "Name",
+    .syntax = "1 to 128 characters from `A-Z a-z 0-9 _ . - : @ +`; the first is a letter, a digit or `_`. Case matters",
+    .pattern = "^[A-Za-z0-9_][A-Za-z0-9_.:@+-]*$",
+    .minimum = 1,
+    .maximum = map::kMaxNameBytes,
+    .validate_value = validate_name};
+inline constexpr ValueType kInstanceId{.kind = ValueType::Kind::kString,
+                                       .name = "InstanceId",
+                                       .syntax = "A name, or an unsigned integer that stands for its decimal text",
+                                       .validate_value = validate_instance_id,
+                                       .accepts_integer = true};
+inline constexpr ValueType kPublicKey{.kind = ValueType::Kind::kString,
+                                      .name = "PublicKey",
+                                      .syntax =
+                                          "The 32 bytes of an Ed25519 key in base64. A point of small order, such as "
+                                          "all zeros, is refused, and one that is already stored authenticates no one",
+                                      .validate_value = validate_public_key};
+inline constexpr ValueType kDaemonId{.kind = ValueType::Kind::kInteger, .name = "DaemonId", .maximum = kMaxDaemonId};
+inline constexpr ValueType kSeconds{
+    .kind = ValueType::Kind::kInteger, .name = "Seconds", .minimum = 1, .maximum = kMaxTtlSeconds};
+inline constexpr const ValueType& kPgNumber = kInteger<0, kMaxPgCount - 1>;
 
 }  // namespace clustermap::module

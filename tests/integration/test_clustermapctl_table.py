@@ -69,11 +69,12 @@ def test_record_classes_have_the_fields_of_the_schema_in_order(record_type):
 
 def test_every_operation_has_help_and_documentation(capsys):
     manual = (REPOSITORY_DIRECTORY / "docs/clustermapctl.md").read_text()
+    reference = (REPOSITORY_DIRECTORY / "docs/command-reference.md").read_text()
     for name, operation in OPERATIONS.items():
         with pytest.raises(SystemExit, match="0"):
             parse_command_line([*name.split(), "--help"])
         assert operation.summary in capsys.readouterr().out
-        assert f"`{name}" in manual
+        assert f"`{name}" in manual or f"| `{operation.command_type}` |" in reference
 
 
 @pytest.mark.parametrize(

@@ -7,6 +7,7 @@ from jsonschema import Draft202012Validator
 
 from harness import REPOSITORY_DIRECTORY, wait_until
 from harness.subscribers import create_daemon, grant_client, send_hello
+from harness.tokens import create_token
 
 TARGETS = {
     "/v1/commands/{request_id}": "/v1/commands/setup",
@@ -98,7 +99,8 @@ def list_variants(schema):
 
 
 def test_the_document_has_every_route(document):
-    source = (REPOSITORY_DIRECTORY / "src/gateway/routes/route_table.cc").read_text()
+    directory = REPOSITORY_DIRECTORY / "src/gateway/routes"
+    source = (directory / "route_table.cc").read_text() + (directory / "module_routes.inc").read_text()
     routes = set(re.findall(r'"([A-Z]+ /\S*)"', source)) - {"GET /", "GET /status.js", "GET /status.css"}
     assert routes == {f"{method.upper()} {path}" for path, methods in document["paths"].items() for method in methods}
 
@@ -144,8 +146,26 @@ def test_the_server_accepts_exactly_the_commands_that_match_their_schema(member,
         for command in list_variants(schema):
             response = member.send_request("POST", "/v1/commands?dry_run=true", command)
             check_response(document["paths"]["/v1/commands"]["post"], response)
-            expected_status = "dry_run" if Draft202012Validator(schema).is_valid(command) else "refused"
+            is_valid = Draft202012Validator(schema).is_valid(command)
+            # JSON Schema cannot bound one field by another.
+            if is_valid and command["type"] == "pool.create":
+                is_valid = command.get("min_size", 1) <= command["size"]
+            expected_status = "dry_run" if is_valid else "refused"
             assert response.json["status"] == expected_status, (command, response.json)
+
+
+def test_only_an_admin_sees_a_secret_field_in_the_audit_trail(member, document):
+    reader_token = create_token(member.cluster, "auditor", "reader")
+    secrets = []
+    for schema in document["components"]["schemas"]["Command"]["oneOf"]:
+        example = schema["examples"][0]
+        if values := [example[name] for name, field in schema["properties"].items() if field.get("writeOnly")]:
+            member.cluster.resolve_command(example)
+            secrets += [value.encode() for value in values]
+    target = "/v1/commands?order=desc&consistency=linearizable"
+    assert secrets and all(secret in member.get(target).body for secret in secrets)
+    response = member.get(target, token=reader_token)
+    assert response.status == 200 and not any(secret in response.body for secret in secrets)
 
 
 def test_every_documented_metric_exists(member):

@@ -1,12 +1,21 @@
 """Arguments that several operations share."""
 
-from typing import Any, get_args
+import argparse
+from typing import Any
 
-from clustermap import __version__, commands
+from clustermap import __version__
 from clustermap.config import DEFAULT_CONFIG_FILE
 from clustermap.transport import DEFAULT_TIMEOUT_S, validate_request_id
-from clustermapctl import keys, values
+from clustermapctl import values
 from clustermapctl.operation import Argument
+
+
+class ExtendAction(argparse.Action):
+    """Collects the elements of a list argument, whose parser returns a list for each word."""
+
+    def __call__(self, parser: Any, namespace: Any, parsed: Any, option_string: str | None = None) -> None:
+        elements = [element for group in (parsed if self.nargs else [parsed]) for element in group]
+        setattr(namespace, self.dest, [*(getattr(namespace, self.dest) or []), *elements])
 
 
 def make_switch(names: str, description: str) -> Argument:
@@ -22,11 +31,6 @@ def make_integer(names: str, description: str, is_positive: bool = False, **sett
 
 def make_limit(default: int | None = None) -> Argument:
     return make_integer("--limit", f"the maximum number of items (default: {default or 'all'})", True, default=default)
-
-
-def make_public_key(names: str = "--public-key", note: str = "", **settings: Any) -> Argument:
-    description = f"an Ed25519 public key in base64, or a PEM file{note}"
-    return Argument(names, description, type=keys.parse_public_key, metavar="KEY_OR_FILE", **settings)
 
 
 def make_state_filter(state: str, field: str, value: bool) -> Argument:
@@ -73,33 +77,15 @@ WAIT_OPTIONS = [make_switch("--wait", "then wait until every up daemon holds the
 COMMAND_FILE = Argument("file", "JSON lines, a JSON array, or daemons as CSV; - for standard input", metavar="FILE")
 RECORDED_REQUEST_ID = Argument("request_id", "a request id of this token's principal", type=validate_request_id)
 OPTIONAL_EPOCH = make_integer("epoch", "the epoch (default: the latest)", True, nargs="?")
-DAEMON_ID = make_integer("id", "the daemon id")
-DAEMON_IDS = Argument("id", "ids or ranges, such as 7 or 10-19; all or nothing", type=values.parse_ids, nargs="+")
-WEIGHT_DESCRIPTION = "the capacity in TiB, or with a unit, such as 6.82 or 7.5TB"
+DAEMON_IDS = Argument(
+    "id", "ids or ranges, such as 7 or 10-19; all or nothing",
+    type=values.parse_ids, nargs="+", action=ExtendAction,
+)
 LOCATION_FILTERS = [Argument("--rack", "only this rack"), Argument("--host", "only this host")]
-POOL_NAME = Argument("name", "the pool name")
 POOL_CONFIRMATION = Argument("--confirm", "the pool name again, instead of --yes", metavar="NAME")
-POOL = Argument("pool", "the pool name")
-PG = make_integer("pg", "the PG number")
-POOL_SETTINGS = [
-    make_integer("--size", "the number of replicas"),
-    make_integer("--min-size", "the number of replicas or shards that I/O requires"),
-    Argument("--quota-bytes --quota", "the quota, such as 500GiB; 0 for none", type=values.parse_size, metavar="SIZE"),
-]
-CLIENT_NAME = Argument("name", "the client name")
 CLIENT = Argument("client", "the client name")
 CLIENT_FILTER = Argument("--client", "only this client")
-BLOCKLIST_TARGET = [
-    Argument("address", "an IP address or a CIDR range", nargs="?"),
-    Argument("--client", "the client name, instead of ADDRESS"),
-    Argument("--instance-id", "the client's instance, from `session list`"),
-]
-FLAG_TARGET = [
-    Argument("flag", "the flag", choices=get_args(commands.FlagName)),
-    Argument("scope", "cluster (default), rack:NAME or host:NAME", nargs="?", default="cluster"),
-]
-TOKEN_NAME = Argument("name", "the token name, which is the principal in the audit trail")
-HOST_NAME = Argument("host", "the host name")
-RELAY_NAME = Argument("name", "the relay name")
+BLOCKLIST_ADDRESS = Argument("address", "an IP address or a CIDR range", nargs="?")
+FLAG_SCOPE = Argument("scope", "cluster (default), rack:NAME or host:NAME", nargs="?", default="cluster")
 MEMBER_ID = make_integer("id", "the member id")
 FAULT_ID = Argument("id", "the fault id, from `fault list`")

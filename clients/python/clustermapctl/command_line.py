@@ -10,6 +10,7 @@ from clustermapctl.operation import Argument, Invocation, Operation, UsageError
 from clustermapctl.table import DEFAULT_VERBS, NOUN_ALIASES, OPERATIONS, VERB_SYNONYMS
 
 _LEADING_OPTIONS = [*GLOBAL_OPTIONS, IF_VERSION, REQUEST_ID, WAIT_TIMEOUT]
+_POSITIONAL_FORMATS = {None: "{}", "?": "[{}]", "+": "{}...", "*": "[{}...]"}
 _EPILOG = """exit codes:
   0 success, 1 local failure, 2 usage, 3 refused, 4 rejected, 5 unavailable,
   6 unknown outcome, 7 not found, 8 barrier not reached"""
@@ -75,8 +76,8 @@ def _select_argument_form(argument: Argument, words: list[str]) -> Argument:
     option_name = _normalize_option(f"--{argument.destination}")
     if argument.is_option or all(word.partition("=")[0] != option_name for word in words):
         return argument
-    is_list = argument.settings.get("nargs") == "+"
-    settings = dict(argument.settings, action="extend" if is_list else "store", nargs="+" if is_list else None)
+    is_list = argument.settings.get("nargs") in ("+", "*")
+    settings = dict(argument.settings, nargs="+" if is_list else None)
     return Argument(option_name, argument.description, **settings)
 
 
@@ -145,7 +146,7 @@ def _format_usage(operation: Operation) -> str:
     for argument in operation.arguments:
         metavar = argument.settings.get("metavar", argument.destination.upper())
         if not argument.is_option:
-            words.append({"?": f"[{metavar}]", "+": f"{metavar}..."}.get(argument.settings.get("nargs", ""), metavar))
+            words.append(_POSITIONAL_FORMATS[argument.settings.get("nargs")].format(metavar))
         elif argument.settings.get("required"):
             words += [argument.names[0], metavar]
     return " ".join([*words, "[OPTION ...]"])

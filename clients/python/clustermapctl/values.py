@@ -1,9 +1,7 @@
 """Parsers for values in arguments and CSV cells. Each raises ValueError with the expected syntax."""
 
 import re
-from typing import get_args
-
-from clustermap.commands import SectionName
+from collections.abc import Callable, Sequence
 
 _NUMBER = r"(\d+(?:\.\d*)?|\.\d+)"
 _SECONDS_BY_UNIT = {"ms": 0.001, "s": 1, "m": 60, "h": 3600, "d": 86400, "w": 604800}
@@ -94,12 +92,21 @@ def parse_names(text: str) -> list[str]:
     return [name.strip() for name in text.split(",")]
 
 
-def parse_sections(text: str) -> list[str]:
-    """Parses "topology,pools"."""
-    names = parse_names(text)
-    if not set(names) <= set(get_args(SectionName)):
-        raise ValueError(f"expected any of {', '.join(get_args(SectionName))}, got {text!r}")
-    return names
+def make_choice_list_parser(choices: Sequence[str]) -> Callable[[str], list[str]]:
+    """Returns a parser for text such as "topology,pools"."""
+
+    def parse_choices(text: str) -> list[str]:
+        if not set(names := parse_names(text)) <= set(choices):
+            raise ValueError(f"expected any of {', '.join(choices)}, got {text!r}")
+        return names
+
+    return parse_choices
+
+
+def parse_boolean(text: str) -> bool:
+    if text.lower() not in ("true", "false"):
+        raise ValueError(f"expected true or false, got {text!r}")
+    return text.lower() == "true"
 
 
 def parse_grants(text: str) -> list[tuple[str, str]]:

@@ -82,8 +82,7 @@ def run_command(invocation: Invocation) -> Any:
 
 def run_daemon_command(invocation: Invocation) -> Any:
     """Several ids become one batch."""
-    ids = dict.fromkeys(daemon_id for group in invocation.options.id for daemon_id in group)
-    commands = [build_command(invocation, id=daemon_id) for daemon_id in ids]
+    commands = [build_command(invocation, id=daemon_id) for daemon_id in dict.fromkeys(invocation.options.id)]
     return submit_and_wait(invocation, _combine_commands(commands))
 
 
@@ -100,11 +99,6 @@ def run_blocklist_command(invocation: Invocation) -> Any:
     if command.keys() & {"address", "client", "instance_id"} not in ({"address"}, {"client", "instance_id"}):
         raise UsageError("expected either ADDRESS, or --client and --instance-id (see `clustermapctl session list`)")
     return submit_and_wait(invocation, command)
-
-
-def set_override(invocation: Invocation) -> Any:
-    daemons = [daemon_id for group in invocation.options.daemons for daemon_id in group]
-    return submit_and_wait(invocation, build_command(invocation, daemons=daemons))
 
 
 def grant_client(invocation: Invocation) -> Any:

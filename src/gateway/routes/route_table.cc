@@ -1,31 +1,19 @@
 #include "gateway/routes/routes.h"
 
 namespace clustermap::gateway {
+namespace {
 
-std::span<const Route> get_routes() {
+constexpr std::string_view kModuleRouteNames[] = {
+#include "gateway/routes/module_routes.inc"
+};
+
+std::vector<Route> make_routes() {
   using enum Access;
-  static const std::vector<Route> routes{
+  std::vector<Route> routes{
       {"POST /v1/commands", kCommand, handle_command, {"dry_run"}},
       {"GET /v1/commands", kToken, handle_list_results, {"since", "cursor", "principal", "order", "limit"}},
       {"GET /v1/commands/{request_id}", kToken, handle_get_result},
       {"POST /v1/commands/{request_id}/cancel", kWriter, handle_cancel},
-
-      {"GET /v1/daemons", kQuery, handle_query},
-      {"GET /v1/daemons/{id}", kQuery, handle_query},
-      {"GET /v1/pools", kQuery, handle_query},
-      {"GET /v1/pools/{name}", kQuery, handle_query},
-      {"GET /v1/clients", kQuery, handle_query},
-      {"GET /v1/clients/{name}", kQuery, handle_query},
-      {"GET /v1/blocklist", kQuery, handle_query},
-      {"GET /v1/overrides", kQuery, handle_query},
-      {"GET /v1/flags", kQuery, handle_query},
-      {"GET /v1/placement", kQuery, handle_query},
-      {"GET /v1/tokens", kQuery, handle_query},
-      {"GET /v1/relays", kQuery, handle_query},
-      {"GET /v1/agents", kQuery, handle_query},
-      {"GET /v1/members", kQuery, handle_query},
-      {"GET /v1/revocations", kQuery, handle_query},
-      {"GET /v1/topology", kQuery, handle_query},
 
       {"GET /v1/epochs", kToken, handle_list_epochs, {"since", "cursor", "limit", "changes", "wait_ms"}},
       {"GET /v1/epochs/{epoch}", kToken, handle_get_epoch},
@@ -57,6 +45,14 @@ std::span<const Route> get_routes() {
       {"GET /status.js", kPublic, handle_get_script},
       {"GET /status.css", kPublic, handle_get_stylesheet},
   };
+  for (const std::string_view name : kModuleRouteNames) routes.push_back({name, kQuery, handle_query});
+  return routes;
+}
+
+}  // namespace
+
+std::span<const Route> get_routes() {
+  static const std::vector<Route> routes = make_routes();
   return routes;
 }
 

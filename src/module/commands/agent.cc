@@ -20,15 +20,29 @@ Status remove_agent(Transaction& transaction, const Command& command) {
                                            "the agent of host ", host);
 }
 
-constexpr Field kAgentFields[] = {{"host", validate_name}, {"public_key", validate_public_key}};
+constexpr Field kAgentFields[] = {{"host", kName, "The host name"},
+                                  {"public_key", kPublicKey, "The agent's public key"}};
+
+constexpr CommandType kAgentTypes[] = {
+    {.name = "agent.add",
+     .role = Role::kAdmin,
+     .summary = "Authorize a host's agent, or replace its key",
+     .details = "The host need not have a daemon",
+     .fields = kAgentFields,
+     .example = R"({"host": "host-1", "public_key": "11qYAYKxCrfVS/7TyWQHOg7hcvPapiMlrwIaaPcHURo="})",
+     .apply_command = add_agent},
+    {.name = "agent.remove",
+     .role = Role::kAdmin,
+     .summary = "Withdraw the authorization of a host's agent",
+     .consequence = "disconnects the host's agent",
+     .fields = std::span(kAgentFields).first(1),
+     .example = R"({"host": "host-1"})",
+     .apply_command = remove_agent,
+     .is_priority = true},
+};
 
 }  // namespace
 
-const CommandType kAgentAdd{"agent.add", Role::kAdmin, kAgentFields, add_agent};
-const CommandType kAgentRemove{.name = "agent.remove",
-                               .role = Role::kAdmin,
-                               .fields = std::span(kAgentFields).first(1),
-                               .apply_command = remove_agent,
-                               .is_priority = true};
+const CommandFamily kAgentCommands{"Agents", kAgentTypes};
 
 }  // namespace clustermap::module

@@ -77,7 +77,7 @@ Status add_entry(Transaction& transaction, const Command& command) {
     const int64_t later_expiry_ms = select_later_expiry(entry.expires_at_ms, previous->expires_at_ms());
     if (!command.is_forced) entry.expires_at_ms = later_expiry_ms;
     if (entry.expires_at_ms != later_expiry_ms) {
-      RETURN_IF_ERROR(check_token_scope(transaction, command.caller, kBlocklistRemove.name, command.fields));
+      RETURN_IF_ERROR(check_token_scope(transaction, command.caller, "blocklist.remove", command.fields));
     }
   }
   if (!entry.address.empty()) RETURN_IF_ERROR(check_range_safety(transaction, command, entry.address));
@@ -103,24 +103,46 @@ Status expire_entry(Transaction& transaction, const Command& command) {
   return remove_entry(transaction, command);
 }
 
+constexpr ValueType kAddressRange = make_string_type("An IP address or a CIDR range", validate_address_range);
 constexpr Field kAddFields[] = {
-    {"address", validate_address_range, kOptional},
-    {"client", validate_name, kOptional},
-    {"instance_id", validate_instance_id, kOptional},
-    {"ttl_seconds", validate_integer<1, kMaxTtlSeconds>, kOptional},
+    {"address", kAddressRange, "The address or range", kOptional},
+    {"client", kName, "The client name, instead of `address`", kOptional},
+    {"instance_id", kInstanceId, "The client's instance, as its session shows it", kOptional},
+    {"ttl_seconds", kSeconds, "Expire after this time (default: never)", kOptional},
 };
 constexpr auto kTargetFields = std::span(kAddFields).first(3);
 
+constexpr CommandType kBlocklistTypes[] = {
+    {.name = "blocklist.add",
+     .role = Role::kOrchestrator,
+     .summary = "Fence an address or a client instance",
+     .details = "An existing entry keeps the later expiry, unless the command is forced. The client need not exist",
+     .fields = kAddFields,
+     .alternatives = "address | client instance_id",
+     .example = R"({"address": "192.0.2.0/24", "ttl_seconds": 3600})",
+     .apply_command = add_entry,
+     .validate_command = validate_target,
+     .is_priority = true},
+    {.name = "blocklist.remove",
+     .role = Role::kOrchestrator,
+     .summary = "Delete an entry",
+     .details = "A range that contains the address stays in force",
+     .fields = kTargetFields,
+     .alternatives = "address | client instance_id",
+     .example = R"({"client": "vm-1", "instance_id": "a1"})",
+     .apply_command = remove_entry,
+     .validate_command = validate_target},
+    {.name = "blocklist.expire",
+     .role = Role::kController,
+     .summary = "Delete an entry if it has expired at the log entry's timestamp",
+     .fields = kTargetFields,
+     .alternatives = "address | client instance_id",
+     .apply_command = expire_entry,
+     .validate_command = validate_target},
+};
+
 }  // namespace
 
-const CommandType kBlocklistAdd{.name = "blocklist.add",
-                                .role = Role::kOrchestrator,
-                                .fields = kAddFields,
-                                .apply_command = add_entry,
-                                .validate_command = validate_target,
-                                .is_priority = true};
-const CommandType kBlocklistRemove{"blocklist.remove", Role::kOrchestrator, kTargetFields, remove_entry,
-                                   validate_target};
-const CommandType kBlocklistExpire{"blocklist.expire", Role::kController, kTargetFields, expire_entry, validate_target};
+const CommandFamily kBlocklistCommands{"The blocklist", kBlocklistTypes};
 
 }  // namespace clustermap::module

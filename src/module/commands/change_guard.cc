@@ -6,7 +6,6 @@
 
 #include "module/capacity.h"
 #include "module/commands/daemon_state.h"
-#include "module/commands/table.h"
 #include "module/failure_domains.h"
 
 namespace clustermap::module {
@@ -197,11 +196,6 @@ class NetEffect {
 };
 
 }  // namespace
-
-bool ChangeGuard::may_read_pools(const CommandType& type, const JsonValue& fields) {
-  return &type == &kDaemonMarkOut || &type == &kHostMove ||
-         (&type == &kDaemonReweight && fields.get_number("weight") == 0);
-}
 
 void ChangeGuard::record_command(bool is_exempt) {
   change_counts_.push_back(transaction_.get_changes().size());

@@ -10,9 +10,6 @@ class ChangeGuard {
  public:
   ChangeGuard(const Transaction& transaction, bool is_batch) : transaction_(transaction), is_batch_(is_batch) {}
 
-  // True if the command can make check_changes read every pool.
-  static bool may_read_pools(const CommandType& type, const JsonValue& fields);
-
   // Call after each command of the request, in order. The writes of an exempt command are not judged.
   void record_command(bool is_exempt);
   // Call before each exempt command, and after the last command. Returns `unsafe_change`, and sets the batch index to

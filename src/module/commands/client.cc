@@ -1,6 +1,5 @@
 #include <algorithm>
 
-#include "map/record_json.h"
 #include "module/commands/table.h"
 #include "module/token_scope.h"
 
@@ -17,7 +16,7 @@ Status validate_grants(JsonValue& value) {
   for (JsonValue& grant : value.children) {
     if (!map::is_valid_name(grant.key))
       return make_error(kInvalidArgument, "", "has a key that is not a valid pool name");
-    if (!match_choice(grant, map::kAccessNames)) {
+    if (!validate_value(grant, map::kAccessChoice)) {
       return make_error(kInvalidArgument, "", "must map pool ", grant.key, " to r, w or rw");
     }
     ++grant.number;
@@ -64,26 +63,44 @@ void estimate_client_fuel(const RecordReader& records, const JsonValue& fields, 
   }
 }
 
+constexpr ValueType kGrants{.kind = ValueType::Kind::kDictionary,
+                            .name = "Grants",
+                            .maximum = kMaxGrantCount,
+                            .element = &map::kAccessChoice,
+                            .validate_value = validate_grants};
+constexpr Field kClientName{"name", kName, "The client name"};
 constexpr Field kGrantFields[] = {
-    {"name", validate_name},
-    {"public_keys", validate_list<validate_public_key, kMaxClientKeyCount>},
-    {"pools", validate_grants},
-    {"sections", validate_list<validate_choice<map::kSectionNames>, map::kSectionNames.size()>, kOptional},
+    kClientName,
+    {"public_keys", kList<kPublicKey, kMaxClientKeyCount>, "The client's public keys"},
+    {"pools", kGrants, "The access to each pool, by the pool's name"},
+    {"sections", kList<map::kSectionChoice, map::kSectionNames.size()>,
+     "The sections that the client may receive (default: all)", kOptional},
 };
-constexpr Field kRevokeFields[] = {{"name", validate_name}};
+constexpr Field kRevokeFields[] = {kClientName};
+
+constexpr CommandType kClientTypes[] = {
+    {.name = "client.grant",
+     .role = Role::kOrchestrator,
+     .summary = "Set a client's keys and pools, replacing any earlier grant",
+     .fields = kGrantFields,
+     .example = R"({"name": "vm-1", "public_keys": ["11qYAYKxCrfVS/7TyWQHOg7hcvPapiMlrwIaaPcHURo="], )"
+                R"("pools": {"volumes": "rw"}})",
+     .apply_command = grant_client,
+     .estimate_fuel = estimate_client_fuel},
+    {.name = "client.revoke",
+     .role = Role::kOrchestrator,
+     .summary = "Delete a client",
+     .details = "Its blocklist entries remain",
+     .consequence = "ends the client's access to every pool",
+     .fields = kRevokeFields,
+     .example = R"({"name": "vm-1"})",
+     .apply_command = revoke_client,
+     .estimate_fuel = estimate_client_fuel,
+     .is_priority = true},
+};
 
 }  // namespace
 
-const CommandType kClientGrant{.name = "client.grant",
-                               .role = Role::kOrchestrator,
-                               .fields = kGrantFields,
-                               .apply_command = grant_client,
-                               .estimate_fuel = estimate_client_fuel};
-const CommandType kClientRevoke{.name = "client.revoke",
-                                .role = Role::kOrchestrator,
-                                .fields = kRevokeFields,
-                                .apply_command = revoke_client,
-                                .estimate_fuel = estimate_client_fuel,
-                                .is_priority = true};
+const CommandFamily kClientCommands{"Clients", kClientTypes};
 
 }  // namespace clustermap::module

@@ -3,6 +3,29 @@
 #include "module/spelling.h"
 
 namespace clustermap::module {
+namespace {
+
+Status require_optional_field(std::span<const Field> declarations, const JsonValue& fields) {
+  std::vector<std::string_view> names;
+  for (const Field& field : declarations) {
+    if (field.presence != kOptional) continue;
+    if (fields.has_member(field.name)) return {};
+    names.push_back(field.name);
+  }
+  std::string list(names.front());
+  for (size_t index = 1; index < names.size(); ++index) {
+    list.append(index + 1 == names.size() ? " and " : ", ").append(names[index]);
+  }
+  return make_error(kInvalidArgument, names.front(), "one of ", list, " is required");
+}
+
+}  // namespace
+
+Status validate_command_fields(const CommandType& type, JsonValue& fields) {
+  RETURN_IF_ERROR(validate_fields(fields, type.fields, kCommonFields));
+  if (type.needs_optional_field) RETURN_IF_ERROR(require_optional_field(type.fields, fields));
+  return type.validate_command == nullptr ? Status() : type.validate_command(fields);
+}
 
 Status check_version(const Command& command, uint64_t version) {
   const uint64_t expected_version = command.fields.get_number("if_version", version);

@@ -5,6 +5,7 @@
 
 #include "module/fuel.h"
 #include "module/indexes.h"
+#include "module/inject.h"
 #include "module/request.h"
 #include "module/schema.h"
 #include "module/transaction.h"
@@ -21,7 +22,14 @@ struct Command {
 struct CommandType {
   std::string_view name;
   Role role;
+  Documentation summary;  // One line, which is also the help of clustermapctl.
+  Documentation details;
+  Documentation consequence;  // Of a destructive command, which clustermapctl asks to confirm.
   std::span<const Field> fields;
+  // Groups of optional fields, such as "address | client instance_id". `validate_command` requires exactly one.
+  Documentation alternatives;
+  bool needs_optional_field = false;  // For a command that changes only the given fields.
+  Documentation example;              // The fields as a JSON object.
   Status (*apply_command)(Transaction&, const Command&);
   // Checks constraints between fields.
   Status (*validate_command)(const JsonValue& fields) = nullptr;
@@ -29,7 +37,28 @@ struct CommandType {
   void (*estimate_fuel)(const RecordReader&, const JsonValue& fields, FuelEstimate&) = nullptr;
   // A fence or a revocation. A request that has only such commands may use the reserves of docs/limits.md.
   bool is_priority = false;
+  // True if the command can leave a failure domain without an active daemon, so that the guard reads every pool.
+  bool (*may_empty_domain)(const JsonValue& fields) = nullptr;
 };
+
+struct CommandFamily {
+  Documentation title;
+  std::span<const CommandType> types;
+};
+
+// A batch takes all but the first.
+inline constexpr Field kCommonFields[] = {
+    {"if_version", kUnsigned, "Apply the command only if the record has this `version`; 0: only if it does not exist",
+     kOptional},
+    {"type", kString},
+    {"force", kBoolean, "Permit a change that is otherwise rejected as `unsafe_change`", kOptional},
+#ifdef CLUSTERMAP_INJECT
+    {"inject", kInjection, {}, kOptional},
+#endif
+};
+
+// Validates `fields`, which include the common ones, and the constraints between them.
+Status validate_command_fields(const CommandType& type, JsonValue& fields);
 
 // Compares `if_version`, if given, with `version`, which is 0 for an absent record.
 Status check_version(const Command& command, uint64_t version);

@@ -164,44 +164,95 @@ void estimate_move_fuel(const RecordReader& records, const JsonValue& fields, Fu
   });
 }
 
-constexpr Field kIdFields[] = {{"id", validate_daemon_id}};
+bool is_zero_weight(const JsonValue& fields) { return fields.get_number("weight") == 0; }
+
+constexpr ValueType kWeight{.kind = ValueType::Kind::kNumber,
+                            .name = "Weight",
+                            .syntax = "TiB: 0, or 0.000001 to 100,000, rounded to six decimals",
+                            .maximum = kMaxWeightTib,
+                            .validate_value = validate_weight};
+constexpr Field kWeightField{"weight", kWeight, "The capacity"};
+constexpr Field kHostField{"host", kName, "The host name"};
+constexpr Field kIdFields[] = {kDaemonIdField};
 constexpr Field kCreateFields[] = {
-    {"id", validate_daemon_id},
-    {"host", validate_name},
-    {"rack", validate_name},
-    {"weight", validate_weight},
-    {"device_class", validate_name, kOptional},
-    {"public_key", validate_public_key, kOptional},
+    kDaemonIdField,
+    kHostField,
+    {"rack", kName, "The rack name"},
+    kWeightField,
+    {"device_class", kName, "The device class, such as ssd", kOptional},
+    {"public_key", kPublicKey, "The public key, which the daemon needs to boot", kOptional},
 };
-constexpr Field kReplaceFields[] = {{"id", validate_daemon_id}, {"public_key", validate_public_key}};
-constexpr Field kReweightFields[] = {{"id", validate_daemon_id}, {"weight", validate_weight}};
-constexpr Field kMoveFields[] = {{"host", validate_name}, {"rack", validate_name}};
+constexpr Field kReplaceFields[] = {kDaemonIdField, {"public_key", kPublicKey, "The new public key"}};
+constexpr Field kReweightFields[] = {kDaemonIdField, kWeightField};
+constexpr Field kMoveFields[] = {kHostField, {"rack", kName, "The new rack"}};
+
+constexpr CommandType kDaemonTypes[] = {
+    {.name = "daemon.create",
+     .role = Role::kOperator,
+     .summary = "Add a daemon, which is down and out until its first boot",
+     .fields = kCreateFields,
+     .example = R"({"id": 7, "host": "host7", "rack": "rack0", "weight": 6.82, "device_class": "ssd", )"
+                R"("public_key": "11qYAYKxCrfVS/7TyWQHOg7hcvPapiMlrwIaaPcHURo="})",
+     .apply_command = create_daemon},
+    {.name = "daemon.replace",
+     .role = Role::kOperator,
+     .summary = "Install a new disk with the same placement",
+     .details = "Marks the daemon down and clears its addresses. Its next boot marks it in",
+     .consequence = "marks the daemon down and invalidates its key",
+     .fields = kReplaceFields,
+     .example = R"({"id": 7, "public_key": "11qYAYKxCrfVS/7TyWQHOg7hcvPapiMlrwIaaPcHURo="})",
+     .apply_command = update_daemon<replace_daemon>},
+    {.name = "daemon.reweight",
+     .role = Role::kOperator,
+     .summary = "Change a daemon's share of the data",
+     .fields = kReweightFields,
+     .example = R"({"id": 7, "weight": 3.5})",
+     .apply_command = update_daemon<reweight_daemon>,
+     .may_empty_domain = is_zero_weight},
+    {.name = "daemon.mark_in",
+     .role = Role::kOperator,
+     .summary = "Include a daemon in placement",
+     .fields = kIdFields,
+     .example = R"({"id": 7})",
+     .apply_command = update_daemon<mark_daemon_in>},
+    {.name = "daemon.mark_out",
+     .role = Role::kOperator,
+     .summary = "Exclude a daemon from placement",
+     .details = "A boot does not undo this",
+     .fields = kIdFields,
+     .example = R"({"id": 7})",
+     .apply_command = update_daemon<mark_daemon_out>,
+     .is_priority = true,
+     .may_empty_domain = [](const JsonValue&) { return true; }},
+    {.name = "daemon.mark_down",
+     .role = Role::kOperator,
+     .summary = "Mark a daemon down until its next boot",
+     .fields = kIdFields,
+     .example = R"({"id": 7})",
+     .apply_command = update_daemon<mark_daemon_down>,
+     .is_priority = true},
+    {.name = "daemon.remove",
+     .role = Role::kOperator,
+     .summary = "Delete a daemon and every override that names it",
+     .consequence = "deletes each daemon and the overrides that name it",
+     .fields = kIdFields,
+     .example = R"({"id": 7})",
+     .apply_command = remove_daemon,
+     .estimate_fuel = estimate_removal_fuel},
+    {.name = "host.move",
+     .role = Role::kOperator,
+     .summary = "Move a host to another rack",
+     .details = "Deletes each override that then has two daemons in one failure domain. `/v1/topology` gives the "
+                "host's `version`",
+     .fields = kMoveFields,
+     .example = R"({"host": "host7", "rack": "rack1"})",
+     .apply_command = move_host,
+     .estimate_fuel = estimate_move_fuel,
+     .may_empty_domain = [](const JsonValue&) { return true; }},
+};
 
 }  // namespace
 
-const CommandType kDaemonCreate{"daemon.create", Role::kOperator, kCreateFields, create_daemon};
-const CommandType kDaemonReplace{"daemon.replace", Role::kOperator, kReplaceFields, update_daemon<replace_daemon>};
-const CommandType kDaemonReweight{"daemon.reweight", Role::kOperator, kReweightFields, update_daemon<reweight_daemon>};
-const CommandType kDaemonMarkIn{"daemon.mark_in", Role::kOperator, kIdFields, update_daemon<mark_daemon_in>};
-const CommandType kDaemonMarkOut{.name = "daemon.mark_out",
-                                 .role = Role::kOperator,
-                                 .fields = kIdFields,
-                                 .apply_command = update_daemon<mark_daemon_out>,
-                                 .is_priority = true};
-const CommandType kDaemonMarkDown{.name = "daemon.mark_down",
-                                  .role = Role::kOperator,
-                                  .fields = kIdFields,
-                                  .apply_command = update_daemon<mark_daemon_down>,
-                                  .is_priority = true};
-const CommandType kDaemonRemove{.name = "daemon.remove",
-                                .role = Role::kOperator,
-                                .fields = kIdFields,
-                                .apply_command = remove_daemon,
-                                .estimate_fuel = estimate_removal_fuel};
-const CommandType kHostMove{.name = "host.move",
-                            .role = Role::kOperator,
-                            .fields = kMoveFields,
-                            .apply_command = move_host,
-                            .estimate_fuel = estimate_move_fuel};
+const CommandFamily kDaemonCommands{"Daemons", kDaemonTypes};
 
 }  // namespace clustermap::module

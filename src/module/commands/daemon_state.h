@@ -5,6 +5,8 @@
 // Daemon state transitions that the operator's commands and the controller's share.
 namespace clustermap::module {
 
+inline constexpr Field kDaemonIdField{"id", kDaemonId, "The daemon id"};
+
 // Returns the daemon that `id` names, after checking `if_version`.
 Result<fb::DaemonT> load_daemon(const RecordReader& records, const Command& command);
 Status store_daemon(Transaction& transaction, fb::DaemonT& daemon);

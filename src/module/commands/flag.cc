@@ -1,11 +1,8 @@
-#include <array>
-
 #include "module/commands/table.h"
 
 namespace clustermap::module {
 namespace {
 
-constexpr std::array<std::string_view, 5> kFlagNames = {"noout", "nodown", "noup", "noin", "pause"};
 constexpr std::string_view kClusterScope = "cluster";
 
 std::string_view get_scope_name(std::string_view scope) { return scope.substr(scope.find(':') + 1); }
@@ -37,12 +34,30 @@ Status unset_flag(Transaction& transaction, const Command& command) {
                                           " on ", scope);
 }
 
-constexpr Field kFlagFields[] = {{"flag", validate_choice<kFlagNames>}, {"scope", validate_scope}};
+constexpr ValueType kFlagScope{
+    .kind = ValueType::Kind::kString, .pattern = "^(cluster|rack:.+|host:.+)$", .validate_value = validate_scope};
+constexpr Field kFlagFields[] = {{"flag", map::kFlagChoice, "The flag"},
+                                 {"scope", kFlagScope, "`cluster`, `rack:NAME` or `host:NAME`"}};
+
+constexpr CommandType kFlagTypes[] = {
+    {.name = "flag.set",
+     .role = Role::kOperator,
+     .summary = "Set a flag",
+     .details = "The rack or host must exist",
+     .fields = kFlagFields,
+     .example = R"({"flag": "noout", "scope": "cluster"})",
+     .apply_command = set_flag,
+     .is_priority = true},
+    {.name = "flag.unset",
+     .role = Role::kOperator,
+     .summary = "Clear a flag",
+     .fields = kFlagFields,
+     .example = R"({"flag": "noout", "scope": "cluster"})",
+     .apply_command = unset_flag},
+};
 
 }  // namespace
 
-const CommandType kFlagSet{
-    .name = "flag.set", .role = Role::kOperator, .fields = kFlagFields, .apply_command = set_flag, .is_priority = true};
-const CommandType kFlagUnset{"flag.unset", Role::kOperator, kFlagFields, unset_flag};
+const CommandFamily kFlagCommands{"Flags", kFlagTypes};
 
 }  // namespace clustermap::module

@@ -109,27 +109,58 @@ Status validate_socket_address(JsonValue& value) {
 
 constexpr std::array<std::string_view, 3> kReasons = {"reports", "beacon_timeout", "shutdown"};
 
+constexpr ValueType kReasonChoice = map::make_choice_type({}, kReasons);
+constexpr ValueType kIpAddress = make_string_type("An IP address", validate_ip_address);
+constexpr ValueType kSocketAddress = make_string_type("IP:PORT", validate_socket_address);
+
+constexpr Field kBootEpochField{"up_from_epoch", kUnsigned, "Identifies the boot"};
 constexpr Field kBootFields[] = {
-    {"id", validate_daemon_id},
-    {"instance_id", validate_instance_id},
-    {"public_key", validate_public_key},
-    {"addresses", validate_list<validate_socket_address, kMaxDaemonAddressCount>},
-    {"previous_up_from_epoch", validate_unsigned},
+    kDaemonIdField,
+    {"instance_id", kInstanceId, "The process that boots"},
+    {"public_key", kPublicKey, "The key that it has proved"},
+    {"addresses", kList<kSocketAddress, kMaxDaemonAddressCount>, "The addresses that it publishes"},
+    {"previous_up_from_epoch", kUnsigned, "Identifies the boot that this one replaces"},
 };
-constexpr Field kFailFields[] = {
-    {"id", validate_daemon_id}, {"up_from_epoch", validate_unsigned}, {"reason", validate_choice<kReasons>}};
-constexpr Field kSourceFields[] = {{"id", validate_daemon_id}, {"source_address", validate_ip_address}};
-constexpr Field kBootIdentityFields[] = {{"id", validate_daemon_id}, {"up_from_epoch", validate_unsigned}};
+constexpr Field kFailFields[] = {kDaemonIdField, kBootEpochField, {"reason", kReasonChoice, "The evidence"}};
+constexpr Field kSourceFields[] = {kDaemonIdField,
+                                   {"source_address", kIpAddress, "The address from which it connects"}};
+constexpr Field kBootIdentityFields[] = {kDaemonIdField, kBootEpochField};
+
+constexpr CommandType kLivenessTypes[] = {
+    {.name = "daemon.boot",
+     .role = Role::kController,
+     .summary = "Mark a daemon up, and in if it is new, replaced or was marked out automatically",
+     .fields = kBootFields,
+     .apply_command = update_daemon<boot_daemon>},
+    {.name = "daemon.cancel_boot",
+     .role = Role::kController,
+     .summary = "Renew the `up_from_epoch` of a down daemon that has shut down",
+     .details = "No delayed boot notice can then mark it up",
+     .fields = kBootIdentityFields,
+     .apply_command = update_daemon<cancel_boot>},
+    {.name = "daemon.fail",
+     .role = Role::kController,
+     .summary = "Mark a daemon down",
+     .details = "Except for `shutdown`, respects the 30% minimum and counts failures less than 10 minutes apart in "
+                "`recent_down_count`",
+     .fields = kFailFields,
+     .apply_command = update_within_ratio<fail_daemon, check_up_ratio>},
+    {.name = "daemon.auto_out",
+     .role = Role::kController,
+     .summary = "Mark a down daemon out",
+     .details = "Respects the 75% minimum, and is rejected while its whole rack is down",
+     .fields = kBootIdentityFields,
+     .apply_command = update_within_ratio<mark_failed_daemon_out, check_in_ratio>},
+    {.name = "daemon.set_source",
+     .role = Role::kController,
+     .summary = "Record a daemon's source address, for the guard of `blocklist.add`",
+     .details = "It makes no epoch",
+     .fields = kSourceFields,
+     .apply_command = set_daemon_source},
+};
 
 }  // namespace
 
-const CommandType kDaemonBoot{"daemon.boot", Role::kController, kBootFields, update_daemon<boot_daemon>};
-const CommandType kDaemonCancelBoot{"daemon.cancel_boot", Role::kController, kBootIdentityFields,
-                                    update_daemon<cancel_boot>};
-const CommandType kDaemonFail{"daemon.fail", Role::kController, kFailFields,
-                              update_within_ratio<fail_daemon, check_up_ratio>};
-const CommandType kDaemonAutoOut{"daemon.auto_out", Role::kController, kBootIdentityFields,
-                                 update_within_ratio<mark_failed_daemon_out, check_in_ratio>};
-const CommandType kDaemonSetSource{"daemon.set_source", Role::kController, kSourceFields, set_daemon_source};
+const CommandFamily kLivenessCommands{"Liveness", kLivenessTypes};
 
 }  // namespace clustermap::module

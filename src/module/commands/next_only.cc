@@ -23,9 +23,12 @@ Status write_extended_record(Transaction& transaction, const Command&) {
                                   map::finish_record(builder, entry.Finish()));
 }
 
+constexpr CommandType kNextOnlyTypes[] = {
+    {.name = "test.next_only", .role = Role::kOperator, .apply_command = write_extended_record}};
+
 }  // namespace
 
-const CommandType kTestNextOnly{"test.next_only", Role::kOperator, {}, write_extended_record};
+const CommandFamily kNextOnlyCommands{"Tests", kNextOnlyTypes};
 
 }  // namespace clustermap::module
 

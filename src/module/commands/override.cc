@@ -31,18 +31,30 @@ void estimate_set_fuel(const RecordReader&, const JsonValue& fields, FuelEstimat
 }
 
 constexpr Field kSetFields[] = {
-    {"pool", validate_name},
-    {"pg", validate_integer<0, kMaxPgCount - 1>},
-    {"daemons", validate_list<validate_daemon_id, kMaxShardCount>},
+    {"pool", kName, "The pool name"},
+    {"pg", kPgNumber, "The PG number"},
+    {"daemons", kList<kDaemonId, kMaxShardCount>, "Daemon ids, primary first"},
+};
+
+constexpr CommandType kOverrideTypes[] = {
+    {.name = "override.set",
+     .role = Role::kOperator,
+     .summary = "Assign a PG to explicit daemons",
+     .details = "`daemons` lists `size` daemons of the pool's device class, each in another failure domain",
+     .fields = kSetFields,
+     .example = R"({"pool": "volumes", "pg": 5, "daemons": [1, 2, 3]})",
+     .apply_command = set_override,
+     .estimate_fuel = estimate_set_fuel},
+    {.name = "override.remove",
+     .role = Role::kOperator,
+     .summary = "Return a PG to computed placement",
+     .fields = std::span(kSetFields).first(2),
+     .example = R"({"pool": "volumes", "pg": 5})",
+     .apply_command = remove_override},
 };
 
 }  // namespace
 
-const CommandType kOverrideSet{.name = "override.set",
-                               .role = Role::kOperator,
-                               .fields = kSetFields,
-                               .apply_command = set_override,
-                               .estimate_fuel = estimate_set_fuel};
-const CommandType kOverrideRemove{"override.remove", Role::kOperator, std::span(kSetFields).first(2), remove_override};
+const CommandFamily kOverrideCommands{"Overrides", kOverrideTypes};
 
 }  // namespace clustermap::module

@@ -1,23 +1,11 @@
 #include <algorithm>
 
-#include "map/record_json.h"
 #include "module/commands/table.h"
 
 namespace clustermap::module {
 namespace {
 
 constexpr size_t kMaxRevokedGrantCount = 5000;
-
-Status validate_size(JsonValue& value) {
-#ifdef CLUSTERMAP_NEXT
-  if (value.number == 2) return make_value_error("1, or an integer from 3 to ", kMaxReplicaCount);
-#endif
-  return validate_range(value, 1, kMaxReplicaCount);
-}
-
-constexpr Field kErasureFields[] = {{"k", validate_integer<2, kMaxErasureK>}, {"m", validate_integer<1, kMaxErasureM>}};
-
-Status validate_erasure(JsonValue& value) { return validate_fields(value, kErasureFields); }
 
 // Half the replicas, rounded up, or one shard more than decoding needs if that leaves room for a failure.
 uint32_t compute_default_min_size(const fb::PoolT& pool) {
@@ -99,22 +87,6 @@ Status create_pool(Transaction& transaction, const Command& command) {
   if (pool.id == 0) return make_error(kLimitExceeded, "name", "every pool id has been used");
   if (command.fields.has_member("id")) RETURN_IF_ERROR(check_reused_id(transaction, command, totals.last_pool_id));
   return transaction.put_record(map::make_pool_key(pool.id), pool);
-}
-
-constexpr Field kUpdateFields[] = {
-    {"name", validate_name},
-    {"size", validate_size, kOptional},
-    {"min_size", validate_integer<1, kMaxShardCount>, kOptional},
-    {"pg_count", validate_integer<1, kMaxPgCount>, kOptional},
-    {"quota_bytes", validate_unsigned, kOptional},
-    {"new_name", validate_name, kOptional},
-};
-
-Status validate_update(const JsonValue& fields) {
-  for (const Field& field : std::span(kUpdateFields).subspan(1)) {
-    if (fields.has_member(field.name)) return {};
-  }
-  return make_error(kInvalidArgument, "size", "one of size, min_size, pg_count, quota_bytes and new_name is required");
 }
 
 Status delete_overrides(Transaction& transaction, PoolId pool_id, uint32_t first_pg) {
@@ -209,30 +181,92 @@ void estimate_pool_fuel(const RecordReader& records, const JsonValue& fields, Fu
   if (!is_update) estimate.add_records(make_grant_index_prefix(pool_id));
 }
 
-constexpr Field kPoolCreateFields[] = {
-    {"name", validate_name},
-    {"pg_count", validate_integer<1, kMaxPgCount>},
-    {"size", validate_size, kOptional},
-    {"erasure", validate_erasure, kOptional},
-    {"id", validate_integer<1, UINT32_MAX>, kOptional},
-    {"min_size", validate_integer<1, kMaxShardCount>, kOptional},
-    {"failure_domain", validate_choice<map::kFailureDomainNames>, kOptional},
-    {"device_class", validate_name, kOptional},
-    {"quota_bytes", validate_unsigned, kOptional},
 #ifdef CLUSTERMAP_NEXT
-    {"quota_tib", validate_integer<0, 1000>, kOptional},
+Status validate_size(JsonValue& value) {
+  if (value.number == 2) return make_value_error("1, or an integer from 3 to ", kMaxReplicaCount);
+  return validate_value(value, kInteger<1, kMaxReplicaCount>);
+}
+constexpr ValueType kReplicaCount{.kind = ValueType::Kind::kInteger, .validate_value = validate_size};
+#else
+constexpr const ValueType& kReplicaCount = kInteger<1, kMaxReplicaCount>;
+#endif
+constexpr ValueType kByteCount{.kind = ValueType::Kind::kInteger, .name = "ByteCount", .maximum = INT64_MAX};
+
+constexpr Field kPoolName{"name", kName, "The pool name"};
+constexpr Field kSizeField{"size", kReplicaCount, "The number of replicas", kOptional};
+constexpr Field kMinSizeField{"min_size", kInteger<1, kMaxShardCount>,
+                              "The number of replicas or shards that I/O requires, from 1 (erasure: `k`) to `size`",
+                              kOptional};
+constexpr Field kQuotaField{"quota_bytes", kByteCount, "The quota; 0, the default, means none", kOptional};
+constexpr Field kPoolCreateFields[] = {
+    kPoolName,
+    {"pg_count", kInteger<1, kMaxPgCount>, "The number of PGs"},
+    kSizeField,
+    {"erasure", map::kErasure, "Data and parity shards, instead of `size`", kOptional},
+    {"id", kInteger<1, UINT32_MAX>, "The id of a pool that a restore lost (default: one that was never used)",
+     kOptional},
+    kMinSizeField,
+    {"failure_domain", map::kFailureDomainChoice, "Separates the replicas (default: host)", kOptional},
+    {"device_class", kName, "Use only daemons of this class (default: every class)", kOptional},
+    kQuotaField,
+#ifdef CLUSTERMAP_NEXT
+    {"quota_tib", kInteger<0, 1000>, {}, kOptional},
 #endif
 };
-constexpr Field kConfirmedFields[] = {{"name", validate_name}, {"confirm", validate_name}};
+constexpr Field kUpdateFields[] = {
+    kPoolName,     kSizeField,
+    kMinSizeField, {"pg_count", kInteger<1, kMaxPgCount>, "The number of PGs", kOptional},
+    kQuotaField,   {"new_name", kName, "The new pool name", kOptional},
+};
+constexpr Field kConfirmedFields[] = {kPoolName, {"confirm", kName, "The pool name again"}};
+
+constexpr CommandType kPoolTypes[] = {
+    {.name = "pool.create",
+     .role = Role::kOperator,
+     .summary = "Create a pool, either replicated or erasure-coded",
+     .details = "`min_size` is by default half of `size`, rounded up; erasure: `k + 1`, or `k` if `m` is 1. Too few "
+                "failure domains give short placements and a health warning",
+     .fields = kPoolCreateFields,
+     .alternatives = "size | erasure",
+     .example = R"({"name": "volumes", "pg_count": 4096, "size": 3, "failure_domain": "rack"})",
+     .apply_command = create_pool,
+     .validate_command = validate_creation},
+    {.name = "pool.update",
+     .role = Role::kOperator,
+     .summary = "Change or rename a pool",
+     .details = "A new `size` deletes the pool's overrides, and a lower `pg_count` those of the removed PGs. A default "
+                "`min_size` follows `size`, and any other is capped at it. An erasure pool has the fixed size `k + m`. "
+                "A rename keeps grants and overrides",
+     .fields = kUpdateFields,
+     .needs_optional_field = true,
+     .example = R"({"name": "volumes", "pg_count": 8192, "new_name": "images"})",
+     .apply_command = update_pool,
+     .estimate_fuel = estimate_pool_fuel},
+    {.name = "pool.delete",
+     .role = Role::kAdmin,
+     .summary = "Delete a pool, its overrides and its grants",
+     .details = "The clients remain",
+     .consequence = "permanently deletes the pool, its overrides and its grants",
+     .fields = kConfirmedFields,
+     .example = R"({"name": "volumes", "confirm": "volumes"})",
+     .apply_command = delete_pool,
+     .validate_command = validate_confirmation,
+     .estimate_fuel = estimate_pool_fuel},
+    {.name = "pool.revoke_grants",
+     .role = Role::kAdmin,
+     .summary = "Remove up to 5,000 of a pool's grants",
+     .details = "`pool.delete` takes at most that many, so repeat this first for a pool with more",
+     .consequence = "ends the access of up to 5,000 clients to the pool",
+     .fields = kConfirmedFields,
+     .example = R"({"name": "volumes", "confirm": "volumes"})",
+     .apply_command = revoke_pool_grants,
+     .validate_command = validate_confirmation,
+     .estimate_fuel = estimate_pool_fuel,
+     .is_priority = true},
+};
 
 }  // namespace
 
-const CommandType kPoolCreate{"pool.create", Role::kOperator, kPoolCreateFields, create_pool, validate_creation};
-const CommandType kPoolUpdate{"pool.update", Role::kOperator, kUpdateFields,
-                              update_pool,   validate_update, estimate_pool_fuel};
-const CommandType kPoolDelete{"pool.delete", Role::kAdmin,          kConfirmedFields,
-                              delete_pool,   validate_confirmation, estimate_pool_fuel};
-const CommandType kPoolRevokeGrants{"pool.revoke_grants",  Role::kAdmin,       kConfirmedFields,    revoke_pool_grants,
-                                    validate_confirmation, estimate_pool_fuel, /*is_priority=*/true};
+const CommandFamily kPoolCommands{"Pools", kPoolTypes};
 
 }  // namespace clustermap::module

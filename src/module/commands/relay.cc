@@ -57,16 +57,30 @@ void estimate_relay_fuel(const RecordReader&, const JsonValue&, FuelEstimate& es
   estimate.add_records(make_relay_revocation_key(""));
 }
 
-constexpr Field kRelayAddFields[] = {{"name", validate_name}, {"address", validate_endpoint}};
-constexpr Field kRelayRemoveFields[] = {{"name", validate_name}};
+constexpr ValueType kEndpoint{
+    .kind = ValueType::Kind::kString, .name = "Endpoint", .syntax = "HOST:PORT", .validate_value = validate_endpoint};
+constexpr Field kRelayFields[] = {{"name", kName, "The relay name"},
+                                  {"address", kEndpoint, "Its address for subscribers"}};
+
+constexpr CommandType kRelayTypes[] = {
+    {.name = "relay.add",
+     .role = Role::kOperator,
+     .summary = "Publish a standalone relay, or change its address",
+     .fields = kRelayFields,
+     .example = R"({"name": "edge-1", "address": "127.0.0.1:7502"})",
+     .apply_command = add_relay,
+     .estimate_fuel = estimate_relay_fuel},
+    {.name = "relay.remove",
+     .role = Role::kOperator,
+     .summary = "Withdraw a standalone relay and revoke its certificates",
+     .fields = std::span(kRelayFields).first(1),
+     .example = R"({"name": "edge-1"})",
+     .apply_command = remove_relay,
+     .is_priority = true},
+};
 
 }  // namespace
 
-const CommandType kRelayAdd{"relay.add", Role::kOperator, kRelayAddFields, add_relay, nullptr, estimate_relay_fuel};
-const CommandType kRelayRemove{.name = "relay.remove",
-                               .role = Role::kOperator,
-                               .fields = kRelayRemoveFields,
-                               .apply_command = remove_relay,
-                               .is_priority = true};
+const CommandFamily kRelayCommands{"Relays", kRelayTypes};
 
 }  // namespace clustermap::module

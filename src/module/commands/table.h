@@ -2,21 +2,19 @@
 
 #include "module/commands/command.h"
 
-// Each command type is defined next to its handler.
+// Each family is defined next to its handlers.
 namespace clustermap::module {
 
-extern const CommandType kDaemonCreate, kDaemonReplace, kDaemonReweight, kDaemonMarkIn, kDaemonMarkOut, kDaemonMarkDown,
-    kDaemonRemove, kHostMove;
-extern const CommandType kDaemonBoot, kDaemonCancelBoot, kDaemonFail, kDaemonAutoOut, kDaemonSetSource;
-extern const CommandType kPoolCreate, kPoolUpdate, kPoolDelete, kPoolRevokeGrants;
-extern const CommandType kOverrideSet, kOverrideRemove;
-extern const CommandType kClientGrant, kClientRevoke;
-extern const CommandType kBlocklistAdd, kBlocklistRemove, kBlocklistExpire;
-extern const CommandType kFlagSet, kFlagUnset;
-extern const CommandType kTokenCreate, kTokenRevoke;
-extern const CommandType kRelayAdd, kRelayRemove;
-extern const CommandType kAgentAdd, kAgentRemove;
-extern const CommandType kTestNextOnly;
+extern const CommandFamily kDaemonCommands, kLivenessCommands, kPoolCommands, kOverrideCommands, kClientCommands,
+    kBlocklistCommands, kFlagCommands, kTokenCommands, kRelayCommands, kAgentCommands, kNextOnlyCommands;
+
+inline constexpr const CommandFamily* kCommandFamilies[] = {
+    &kClientCommands,   &kBlocklistCommands, &kDaemonCommands, &kLivenessCommands, &kOverrideCommands,
+    &kPoolCommands,     &kFlagCommands,      &kTokenCommands,  &kRelayCommands,    &kAgentCommands,
+#ifdef CLUSTERMAP_NEXT
+    &kNextOnlyCommands,
+#endif
+};
 
 // Returns `invalid_argument` for an unknown name, and for "batch", which has no handler.
 Result<const CommandType*> get_command_type(std::string_view name);

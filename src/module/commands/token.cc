@@ -1,7 +1,6 @@
 #include <algorithm>
 
 #include "base/encoding.h"
-#include "map/record_json.h"
 #include "module/commands/table.h"
 #include "module/token_scope.h"
 
@@ -21,7 +20,7 @@ Status validate_client_prefix(JsonValue& value) {
   return make_value_error(R"(the start of a client name, without a wildcard, or "" for all clients)");
 }
 
-Status validate_scope(const JsonValue& fields) {
+Status validate_token_scope(const JsonValue& fields) {
   for (const std::string_view field : {"client_prefix", "pools"}) {
     if (!fields.has_member(field) || static_cast<Role>(fields.get_number("role")) == Role::kOrchestrator) continue;
     return make_error(kInvalidArgument, field, field, " requires the role orchestrator");
@@ -104,29 +103,45 @@ void estimate_token_fuel(const RecordReader&, const JsonValue& fields, FuelEstim
   estimate.add_records(map::kTokenPrefix);
 }
 
-constexpr Field kTokenCreateFields[] = {
-    {"name", validate_name},
-    {"role", validate_choice<map::kRoleNames>},
-    {"token_sha256", validate_token_hash},
-    {"ttl_seconds", validate_integer<1, kMaxTtlSeconds>, kOptional},
-    {"client_prefix", validate_client_prefix, kOptional},
-    {"pools", validate_list<validate_name, kMaxGrantCount>, kOptional},
+constexpr ValueType kTokenHash{.kind = ValueType::Kind::kString,
+                               .syntax = "64 hexadecimal digits",
+                               .pattern = "^[0-9a-fA-F]{64}$",
+                               .validate_value = validate_token_hash,
+                               .is_secret = true};
+constexpr ValueType kClientPrefix = make_string_type("The start of a name", validate_client_prefix);
+constexpr Field kTokenFields[] = {
+    {"name", kName, "The token name, which is the principal in the audit trail"},
+    {"role", map::kRoleChoice, "The token's role"},
+    {"token_sha256", kTokenHash, "The SHA-256 of the secret"},
+    {"ttl_seconds", kSeconds, "Expire after this time (default: never)", kOptional},
+    {"client_prefix", kClientPrefix, "For an orchestrator: only these clients, whoever created them; empty means all",
+     kOptional},
+    {"pools", kList<kName, kMaxGrantCount>, "For an orchestrator: only clients of these pools", kOptional},
 };
-constexpr Field kTokenRevokeFields[] = {{"name", validate_name}};
+
+constexpr CommandType kTokenTypes[] = {
+    {.name = "token.create",
+     .role = Role::kAdmin,
+     .summary = "Create an API token",
+     .fields = kTokenFields,
+     .example = R"({"name": "dashboard", "role": "reader", )"
+                R"("token_sha256": "0123456789abcdef0123456789abcdef0123456789abcdef0123456789abcdef"})",
+     .apply_command = create_token,
+     .validate_command = validate_token_scope,
+     .estimate_fuel = estimate_token_fuel},
+    {.name = "token.revoke",
+     .role = Role::kAdmin,
+     .summary = "Delete an API token",
+     .consequence = "invalidates the token",
+     .fields = std::span(kTokenFields).first(1),
+     .example = R"({"name": "dashboard"})",
+     .apply_command = revoke_token,
+     .estimate_fuel = estimate_token_fuel,
+     .is_priority = true},
+};
 
 }  // namespace
 
-const CommandType kTokenCreate{.name = "token.create",
-                               .role = Role::kAdmin,
-                               .fields = kTokenCreateFields,
-                               .apply_command = create_token,
-                               .validate_command = validate_scope,
-                               .estimate_fuel = estimate_token_fuel};
-const CommandType kTokenRevoke{.name = "token.revoke",
-                               .role = Role::kAdmin,
-                               .fields = kTokenRevokeFields,
-                               .apply_command = revoke_token,
-                               .estimate_fuel = estimate_token_fuel,
-                               .is_priority = true};
+const CommandFamily kTokenCommands{"Tokens", kTokenTypes};
 
 }  // namespace clustermap::module

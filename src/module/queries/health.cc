@@ -67,6 +67,6 @@ Status read_health(const Query& query) {
 
 }  // namespace
 
-const Route kHealthRoute{"/v1/health", {}, read_health};
+const Route kHealthRoute{"/v1/health", {}, {}, read_health};
 
 }  // namespace clustermap::module

@@ -119,14 +119,15 @@ Status validate_object_name(JsonValue& value) {
   return {};
 }
 
+constexpr ValueType kObjectName = make_string_type({}, validate_object_name);
 constexpr Field kParameters[] = {
-    {"pool", validate_name},
-    {"pg", validate_decimal<0, kMaxPgCount - 1>, kOptional},
-    {"object", validate_object_name, kOptional},
+    {"pool", kName, "The pool name"},
+    {"pg", kPgNumber, "The PG number", kOptional},
+    {"object", kObjectName, "The object name, instead of `pg`", kOptional},
 };
 
 }  // namespace
 
-const Route kPlacementRoute{"/v1/placement", kParameters, read_placement};
+const Route kPlacementRoute{"/v1/placement", "Locate a PG or an object", kParameters, read_placement, "Placement"};
 
 }  // namespace clustermap::module

@@ -19,20 +19,17 @@ struct Query {
 struct Route {
   // If this ends with '/', the rest of a request's path is the value of the first parameter.
   std::string_view path;
+  Documentation summary;
   std::span<const Field> parameters;
   Status (*answer_query)(const Query&);
+  // For a route of no RecordKind: the schema of its response in tools/api/gateway.json. Empty if only the gateway
+  // calls the route.
+  Documentation response_schema = {};
 };
 
-extern const Route kDaemonList, kDaemonItem, kPoolList, kPoolItem, kClientList, kClientItem, kBlocklistList,
-    kOverrideList, kFlagList, kTokenList, kRelayList, kMemberList, kAgentList, kRevocationList;
 extern const Route kPlacementRoute, kTopologyRoute, kHealthRoute;
 
-// Parameters are text. These validators convert them first.
-void convert_to_integer(JsonValue& value);
-template <uint64_t kMinimum, uint64_t kMaximum>
-Status validate_decimal(JsonValue& value) {
-  convert_to_integer(value);
-  return validate_range(value, kMinimum, kMaximum);
-}
+// The routes of no RecordKind.
+inline constexpr const Route* kComputedRoutes[] = {&kPlacementRoute, &kTopologyRoute, &kHealthRoute};
 
 }  // namespace clustermap::module

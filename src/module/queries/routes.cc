@@ -3,18 +3,12 @@
 #include <charconv>
 
 #include "base/encoding.h"
-#include "module/queries/query.h"
+#include "module/kinds/record_kind.h"
 
 namespace clustermap::module {
 namespace {
 
 constexpr size_t kMaxParameterCount = 16;
-
-constexpr const Route* kRoutes[] = {
-    &kDaemonList,    &kDaemonItem,     &kPoolList,       &kPoolItem,      &kClientList,  &kClientItem,
-    &kBlocklistList, &kOverrideList,   &kFlagList,       &kTokenList,     &kRelayList,   &kMemberList,
-    &kAgentList,     &kRevocationList, &kPlacementRoute, &kTopologyRoute, &kHealthRoute,
-};
 
 // Removes and returns the text before the first `separator`, which it also removes.
 std::string_view take_until(std::string_view& text, char separator) {
@@ -44,6 +38,18 @@ Status add_parameter(JsonValue& parameters, std::string_view name, std::string_v
   return {};
 }
 
+// Converts the text of `parameter` to an integer or a boolean if `type` is one and the text has its syntax.
+void convert_parameter(JsonValue& parameter, const ValueType& type) {
+  if (type.kind == ValueType::Kind::kBoolean && (parameter.text == "true" || parameter.text == "false")) {
+    parameter.kind = JsonValue::Kind::kBoolean;
+    parameter.number = parameter.text == "true" ? 1 : 0;
+  } else if (type.kind == ValueType::Kind::kInteger) {
+    const char* end = parameter.text.data() + parameter.text.size();
+    const auto result = std::from_chars(parameter.text.data(), end, parameter.number);
+    if (result.ec == std::errc() && result.ptr == end) parameter.kind = JsonValue::Kind::kUnsigned;
+  }
+}
+
 Result<JsonValue> parse_parameters(const Route& route, std::string_view path, std::string_view query_string) {
   JsonValue parameters;
   parameters.kind = JsonValue::Kind::kObject;
@@ -56,6 +62,10 @@ Result<JsonValue> parse_parameters(const Route& route, std::string_view path, st
     const std::string_view name = truncate_input(take_until(assignment, '='));
     RETURN_IF_ERROR(add_parameter(parameters, name, assignment, ' '));
   }
+  for (JsonValue& parameter : parameters.children) {
+    const auto field = std::ranges::find(route.parameters, parameter.key, &Field::name);
+    if (field != route.parameters.end()) convert_parameter(parameter, field->type);
+  }
   if (const Status status = validate_fields(parameters, route.parameters); !status) {
     return make_error(kInvalidParameter, status.error().field, status.error().message);
   }
@@ -63,19 +73,20 @@ Result<JsonValue> parse_parameters(const Route& route, std::string_view path, st
 }
 
 const Route* find_route(std::string_view path) {
-  for (const Route* route : kRoutes) {
-    if (route->path.ends_with('/') ? path.starts_with(route->path) : path == route->path) return route;
+  const auto matches_path = [path](const Route& route) {
+    return route.path.ends_with('/') ? path.starts_with(route.path) : path == route.path;
+  };
+  for (const RecordKind* kind : kRecordKinds) {
+    if (const auto route = std::ranges::find_if(kind->routes, matches_path); route != kind->routes.end())
+      return &*route;
+  }
+  for (const Route* route : kComputedRoutes) {
+    if (matches_path(*route)) return route;
   }
   return nullptr;
 }
 
 }  // namespace
-
-void convert_to_integer(JsonValue& value) {
-  const char* end = value.text.data() + value.text.size();
-  const auto result = std::from_chars(value.text.data(), end, value.number);
-  if (result.ec == std::errc() && result.ptr == end) value.kind = JsonValue::Kind::kUnsigned;
-}
 
 Status run_query(const Request& request) {
   const HostRecords records;

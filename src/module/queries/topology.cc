@@ -61,6 +61,7 @@ Status read_topology(const Query& query) {
 
 }  // namespace
 
-const Route kTopologyRoute{"/v1/topology", {}, read_topology};
+const Route kTopologyRoute{
+    "/v1/topology", "Show racks and hosts with their daemon counts", {}, read_topology, "Topology"};
 
 }  // namespace clustermap::module

@@ -1,0 +1,143 @@
+#include "map/access.h"
+#include "map/placement.h"
+#include "module/capacity.h"
+#include "module/invariants.h"
+#include "module/kinds/record_kind.h"
+#include "module/queries/daemons.h"
+#include "module/queries/lists.h"
+#include "module/spelling.h"
+
+namespace clustermap::module {
+namespace {
+
+// A pool of one replica in any device class. The host runs this initializer once, not per invocation.
+const std::string kSamplePool = [] {
+  fb::PoolT pool;
+  pool.pg_count = 1;
+  pool.size = 1;
+  return map::encode_record(pool);
+}();
+
+Status sample_daemon_placement(const fb::Daemon& daemon) {
+  map::Topology topology;
+  topology.add_daemon(daemon);
+  const auto daemons = map::select_daemons(topology, *flatbuffers::GetRoot<fb::Pool>(kSamplePool.data()), 0);
+  RETURN_IF_ERROR(daemons);
+  REQUIRE(daemons->empty() != is_active(daemon));
+  return {};
+}
+
+Status check_overrides(const HostRecords& records, std::string_view prefix) {
+  return visit_decoded<fb::Override>(records, prefix, [&](std::string_view, const fb::Override& entry) -> Status {
+    return host_get_used_fuel() > kMaxCheckedFuel ? make_work_limit_error() : check_override(records, entry);
+  });
+}
+
+Status check_record(const HostRecords& records, std::string_view key, const fb::Daemon& daemon,
+                    const fb::Daemon* previous) {
+  const std::string_view host = to_view(daemon.host());
+  const std::string_view rack = to_view(daemon.rack());
+  const std::string_view device_class = to_view(daemon.device_class());
+  const size_t public_key_size = to_view(daemon.public_key()).size();
+  REQUIRE(key == map::make_daemon_key(daemon.id()));
+  REQUIRE(daemon.weight() <= kMaxWeightTib * kWeightUnitsPerTib);
+  REQUIRE(public_key_size == map::kPublicKeySize || (public_key_size == 0 && !daemon.up()));
+  REQUIRE(!daemon.up() || flatbuffers::VectorLength(daemon.addresses()) > 0);
+  RETURN_IF_ERROR(sample_daemon_placement(daemon));
+  if (previous != nullptr && has_same_location(daemon, *previous)) return {};
+  REQUIRE(map::is_valid_name(host) && map::is_valid_name(rack) &&
+          (device_class.empty() || map::is_valid_name(device_class)));
+  const fb::Daemon* host_daemon = find_host_daemon(records, host);
+  REQUIRE(host_daemon != nullptr && to_view(host_daemon->rack()) == rack);
+  return previous == nullptr ? Status() : check_overrides(records, make_override_index_prefix(daemon.id()));
+}
+
+Status check_deletion(const HostRecords& records, const fb::Daemon& daemon) {
+  REQUIRE(!records.seek_key(make_override_index_prefix(daemon.id())));
+  return {};
+}
+
+bool has_same_addresses(const fb::Daemon& left, const fb::Daemon& right) {
+  const size_t count = flatbuffers::VectorLength(left.addresses());
+  if (count != flatbuffers::VectorLength(right.addresses())) return false;
+  for (size_t index = 0; index < count; ++index) {
+    if (to_view(left.addresses()->Get(index)) != to_view(right.addresses()->Get(index))) return false;
+  }
+  return true;
+}
+
+void append_index_keys(std::vector<std::string>& keys, const fb::Daemon& daemon, const fb::Daemon* other) {
+  const std::string id = map::format_key_number(daemon.id());
+  const std::string_view host = to_view(daemon.host());
+  const std::string_view rack = to_view(daemon.rack());
+  const bool needs_all = other == nullptr || !has_same_location(daemon, *other);
+  if (needs_all) {
+    keys.push_back(make_host_index_prefix(host) + id);
+    keys.push_back(make_rack_index_prefix(rack) + id);
+  }
+  if (daemon.up() && (needs_all || !other->up())) keys.push_back(make_rack_up_index_prefix(rack) + id);
+  if (is_active(daemon) && (needs_all || !is_active(*other))) {
+    keys.push_back(concatenate_text(kActiveIndexPrefix, to_view(daemon.device_class()), "/", rack, "/", host, "/", id));
+  }
+  if (other == nullptr || get_nominal_weight(daemon) != get_nominal_weight(*other)) {
+    keys.push_back(make_weight_index_key(daemon));
+  }
+  if (needs_all) append_spelling_keys(keys, daemon, other);
+  if (!needs_all && has_same_addresses(daemon, *other)) return;
+  for (const map::IpAddress& address : get_ip_addresses(daemon)) {
+    keys.push_back(make_address_index_prefix(address) + id);
+  }
+}
+
+void add_to_totals(fb::TotalsT& totals, const fb::Daemon& daemon, int sign) {
+  add_weights(totals, daemon, sign);
+  totals.daemon_count += sign;
+  if (daemon.up()) totals.up_count += sign;
+  if (is_active(daemon)) totals.active_count += sign;
+  if (is_active(daemon) && !daemon.up()) totals.active_down_count += sign;
+}
+
+Status read_daemon(const Query& query) {
+  return read_record(query, map::make_daemon_key(query.parameters.get_number("id")), "daemon", "id");
+}
+
+constexpr Field kDaemonParameters[] = {
+    kLimit,
+    kCursor,
+    {"host", kName, "Only this host", kOptional},
+    {"rack", kName, "Only this rack", kOptional},
+    {"device_class", kName, "Only this device class", kOptional},
+    {"up", kBoolean, "Only daemons that are up, or down", kOptional},
+    {"in", kBoolean, "Only daemons that are in, or out", kOptional},
+};
+constexpr Field kIdParameters[] = {{"id", kDaemonId, "The daemon id"}};
+constexpr Route kDaemonRoutes[] = {
+    {"/v1/daemons", "List daemons", kDaemonParameters, list_daemons},
+    {"/v1/daemons/", "Show a daemon", kIdParameters, read_daemon},
+};
+constexpr RecordRules<fb::Daemon> kDaemonRules{.prefix = map::kDaemonPrefix,
+                                               .check_record = check_record,
+                                               .check_deletion = check_deletion,
+                                               .append_index_keys = append_index_keys,
+                                               .add_to_totals = add_to_totals,
+                                               .routes = kDaemonRoutes};
+
+Status check_record(const HostRecords&, std::string_view key, const fb::DaemonSource& source, const fb::DaemonSource*) {
+  REQUIRE(key == map::make_daemon_source_key(source.id()) && map::parse_ip_address(to_view(source.address())));
+  return {};
+}
+
+void append_index_keys(std::vector<std::string>& keys, const fb::DaemonSource& source, const fb::DaemonSource*) {
+  const auto address = map::parse_ip_address(to_view(source.address()));
+  if (address) keys.push_back(make_address_index_prefix(*address, kSourceIndexPrefix) + to_text(source.id()));
+}
+
+constexpr RecordRules<fb::DaemonSource> kDaemonSourceRules{
+    .prefix = map::kDaemonSourcePrefix, .check_record = check_record, .append_index_keys = append_index_keys};
+
+}  // namespace
+
+const RecordKind kDaemonKind = make_record_kind<fb::Daemon, kDaemonRules>();
+const RecordKind kDaemonSourceKind = make_record_kind<fb::DaemonSource, kDaemonSourceRules>();
+
+}  // namespace clustermap::module

@@ -1,0 +1,32 @@
+"""The list of generated files."""
+
+import json
+import subprocess
+from pathlib import Path
+
+from api import cli, openapi, python_types, reference
+from api.declarations import Json, format_path
+from api.formatting import NOTICE, format_json
+
+REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
+
+
+def _generate_route_list(module: Json) -> str:
+    return f"// {NOTICE}\n" + "".join(f'"GET {format_path(route)}",\n' for route in module["routes"])
+
+
+def generate_files(describe_module: str | Path) -> dict[Path, str]:
+    """Returns the text of each generated file. `describe_module` is the path of that program."""
+    module = json.loads(subprocess.check_output([describe_module]))
+    gateway = json.loads((REPOSITORY_DIRECTORY / "tools/api/gateway.json").read_text())
+    document = openapi.generate_document(module, gateway)
+    commands, responses = python_types.generate_modules(document["components"]["schemas"])
+    texts = {
+        "src/gateway/assets/openapi.json": format_json(document) + "\n",
+        "src/gateway/routes/module_routes.inc": _generate_route_list(module),
+        "clients/python/clustermap/commands.py": commands,
+        "clients/python/clustermap/responses.py": responses,
+        "clients/python/clustermapctl/declarations.json": format_json(cli.generate_table(module)) + "\n",
+        "docs/command-reference.md": reference.generate_page(module),
+    }
+    return {REPOSITORY_DIRECTORY / name: text for name, text in texts.items()}
