@@ -52,6 +52,7 @@ bool ReaderSet::is_affected_by(const pb::EpochDelta& delta) const {
 bool ReaderSet::is_affected_by(const pb::Write& write) const {
   static const std::string address_prefix = map::make_address_blocklist_key("");
   const std::string_view key = write.key();
+  if (key.starts_with(kFeaturePrefix)) return true;
   if (!key.starts_with(address_prefix)) {
     return key_filter_[std::hash<std::string_view>()(key) % key_filter_.size()] && keys_.contains(key);
   }

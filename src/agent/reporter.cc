@@ -18,6 +18,7 @@ void Reporter::report_attached(SubscriberId id, const Reader& reader, int64_t co
     entry.set_client_name(identity.name);
   }
   entry.set_instance_id(identity.instance_id);
+  entry.set_features(identity.features);
   if (reader.has_own_address) entry.set_address(map::format_ip_address(identity.address.ip));
   entry.set_connected_at_ms(connected_at_ms);
   batch_.add_attachment(std::move(entry));

@@ -10,6 +10,7 @@
 #include "controller/guarded_records.h"
 #include "controller/liveness_tracker.h"
 #include "controller/source_tracker.h"
+#include "controller/status_monitor.h"
 #include "replica_client/replica_client.h"
 
 namespace clustermap::controller {
@@ -54,10 +55,11 @@ void log_unapplied_commands(const pb::ReplicaEvent& reply) {
 class Controller {
  public:
   Controller(net::EventLoop& loop, const NodeConfig& config)
-      : replica_(loop, config, pb::ROLE_CONTROLLER, to_mask(Section::kTopology) | to_mask(Section::kAccess),
+      : replica_(loop, config, pb::ROLE_CONTROLLER, kPublishedSections,
                  {.on_routed_message = [this](const pb::RoutedMessage& message) { add_notices(message); }}),
         records_(replica_.get_state().records),
         tracker_(records_, read_settings(config)),
+        status_(loop, replica_.get_state(), records_),
         tick_timer_(loop) {
     tick_timer_.start_periodic(kTickInterval, [this] { handle_tick(); });
   }
@@ -71,13 +73,24 @@ class Controller {
 
   ServiceTime get_service_time() const { return std::chrono::duration_cast<ServiceTime>(service_time_); }
 
+  bool is_leading() const {
+    return !replica_.is_stale() && replica_.get_status().leader_id() == replica_.get_status().member_id();
+  }
+
   void add_notices(const pb::RoutedMessage& message) {
     pb::DaemonNoticeBatch batch;
     if (!batch.ParseFromString(message.payload())) return;
     for (const auto& entry : batch.entries()) {
       tracker_.add_notice(entry, get_service_time());
       sources_.add_notice(records_, entry);
+      status_.add_notice(entry, get_service_time());
     }
+    if (!batch.has_query() || !is_leading()) return;
+    status_.answer_query(batch.query(), [this, source = message.source()](pb::ControllerAnswer answer) {
+      pb::GatewayMessage payload;
+      *payload.mutable_controller_answer() = std::move(answer);
+      replica_.answer_gateway(source, payload);
+    });
   }
 
   void handle_tick() {
@@ -85,11 +98,11 @@ class Controller {
     const auto tick_duration = tick_time - std::exchange(last_tick_time_, tick_time);
     if (!replica_.is_stale()) service_time_ += std::min<net::Clock::duration>(tick_duration, kMaxTickDuration);
     const ServiceTime now = get_service_time();
-    const bool is_leader =
-        !replica_.is_stale() && replica_.get_status().leader_id() == replica_.get_status().member_id();
+    const bool is_leader = is_leading();
     if (!is_leader) {
       tracker_.clear_notices(now);
       sources_.clear_notices();
+      status_.clear_notices();
     }
     const bool is_scan_due = now >= next_scan_time_;
     if (is_scan_due) {
@@ -103,18 +116,19 @@ class Controller {
     if (!is_scan_due) return;
     submit_due_commands(mark_outs_, tracker_.list_mark_outs(now));
     submit_due_commands(expiries_, blocklist_expiry_.list_expiries(records_, replica_.get_status().expiry_time_ms()));
+    status_.scan_reports(now);
+    submit_due_commands(fullness_changes_, status_.list_fullness_changes());
     send_warnings(now);
   }
 
   void send_warnings(ServiceTime now) {
     pb::GatewayMessage payload;
-    const auto warnings = tracker_.list_warnings(now);
-    payload.mutable_controller_warnings()->mutable_warnings()->Assign(warnings.begin(), warnings.end());
-    pb::RoutedMessage message;
-    message.set_scope(pb::RoutedMessage::ALL_MEMBERS);
-    message.set_role(pb::ROLE_GATEWAY);
-    message.set_payload(payload.SerializeAsString());
-    replica_.send_routed_message(std::move(message));
+    pb::ControllerWarnings& message = *payload.mutable_controller_warnings();
+    for (const auto& warnings : {tracker_.list_warnings(now), status_.list_warnings()}) {
+      message.mutable_warnings()->Add(warnings.begin(), warnings.end());
+    }
+    if (const auto epoch = status_.get_oldest_needed_epoch()) message.set_oldest_needed_epoch(*epoch);
+    replica_.send_routed_message(pb::RoutedMessage::ALL_MEMBERS, pb::ROLE_GATEWAY, payload);
   }
 
   void add_command(pb::ReplicaRequest& request, std::string body) {
@@ -155,8 +169,9 @@ class Controller {
   GuardedRecords records_;
   LivenessTracker tracker_;
   SourceTracker sources_;
+  StatusMonitor status_;
   BlocklistExpiry blocklist_expiry_;
-  Pipeline failures_, boots_, mark_outs_, expiries_;
+  Pipeline failures_, boots_, mark_outs_, expiries_, fullness_changes_;
   net::Timer tick_timer_;
   net::Clock::time_point last_tick_time_ = net::Clock::now();
   net::Clock::duration service_time_{};

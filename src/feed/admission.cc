@@ -57,6 +57,7 @@ void decode_identity(const pb::SubscriberHello& hello, Identity& identity) {
   if (hello.has_relay_name()) identity.kind = Kind::kRelay;
   identity.instance_id = hello.instance_id();
   identity.public_key = hello.public_key();
+  identity.features = hello.features();
 }
 
 SectionMask get_permitted_sections(const RecordReader& records, const Identity& identity) {
@@ -64,13 +65,17 @@ SectionMask get_permitted_sections(const RecordReader& records, const Identity& 
 }
 
 Status authorize_identity(const RecordReader& records, const Identity& identity, SectionMask sections) {
-  if (identity.kind == Kind::kRelay) return {};
-  if (!is_listed_key(records, identity)) {
+  if (identity.kind != Kind::kRelay && !is_listed_key(records, identity)) {
     return Error{ErrorCode::kUnauthenticated,
                  fmt::format("the map does not list this public_key for {}", describe_identity(identity))};
   }
+  if (const std::string name = find_missing_feature(records, identity.features); !name.empty()) {
+    return Error{
+        ErrorCode::kUnsupportedVersion,
+        fmt::format("the map requires the feature {}, which {} lacks; upgrade it", name, describe_identity(identity))};
+  }
   // An agent applies address fences to its subscribers, for which it must receive them.
-  if (identity.kind == Kind::kAgent) return {};
+  if (identity.is_forwarder()) return {};
   if (!identity.is_daemon() && map::is_instance_blocklisted(records, identity.name, identity.instance_id)) {
     return Error{ErrorCode::kBlocklisted,
                  fmt::format("instance {} of {} is blocklisted", identity.instance_id, describe_identity(identity))};

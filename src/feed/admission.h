@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "base/features.h"
 #include "base/ids.h"
 #include "base/record_reader.h"
 #include "base/result.h"
@@ -21,6 +22,7 @@ struct Identity {
   std::string instance_id{};
   std::string public_key{};
   map::SocketAddress address{};
+  FeatureMask features = 0;
 
   bool is_daemon() const { return kind == Kind::kDaemon; }
   // An agent or a relay, which speaks for the subscribers below it.
@@ -40,7 +42,8 @@ Status check_hello(const pb::SubscriberHello& hello, std::string_view cluster_id
 void decode_identity(const pb::SubscriberHello& hello, Identity& identity);
 SectionMask get_permitted_sections(const RecordReader& records, const Identity& identity);
 // Returns `unauthenticated` unless `records` list the identity's key, `blocklisted`, or `forbidden` if the grant
-// excludes one of `sections`. A relay has a certificate instead of a record, and always passes.
+// excludes one of `sections`. A relay has a certificate instead of a record. Any identity gets `unsupported_version`
+// if it lacks a required feature.
 Status authorize_identity(const RecordReader& records, const Identity& identity, SectionMask sections);
 // Whether `records` place `daemon` on `host` and list its key, so that the agent of `host` may speak for it.
 bool is_daemon_of_host(const RecordReader& records, const Identity& daemon, std::string_view host);

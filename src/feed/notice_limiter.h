@@ -13,6 +13,7 @@ class NoticeLimiter {
  public:
   bool try_admit_notice(DaemonId daemon_id, const pb::DaemonNotice& notice, TimePoint now) {
     Buckets& buckets = buckets_[daemon_id];
+    if (notice.has_status_report()) return buckets.status_reports.try_take_tokens(1, now);
     if (notice.has_peering()) return buckets.peering_requests.try_take_tokens(1, now);
     return (notice.has_failure_report() ? buckets.failure_reports : buckets.other_notices).try_take_tokens(1, now);
   }
@@ -22,6 +23,7 @@ class NoticeLimiter {
   struct Buckets {
     BasicTokenBucket<os::BootClock> failure_reports{500, 1000};
     BasicTokenBucket<os::BootClock> peering_requests{200, 400};
+    BasicTokenBucket<os::BootClock> status_reports{200, 600};
     BasicTokenBucket<os::BootClock> other_notices{20, 40};
   };
 

@@ -2,8 +2,8 @@
 
 #include <deque>
 
-#include "gateway/background_thread.h"
 #include "gateway/exchange.h"
+#include "net/background_thread.h"
 #include "replica_client/replica_client.h"
 
 namespace clustermap::gateway {
@@ -15,7 +15,8 @@ class HistoryReader {
   // Runs on the background thread, so it must use only what it owns.
   using Renderer = std::function<Response(const pb::ReplicaEvent& reply)>;
 
-  HistoryReader(ReplicaClient& replica, BackgroundThread& background) : replica_(replica), background_(background) {}
+  HistoryReader(ReplicaClient& replica, net::BackgroundThread& background)
+      : replica_(replica), background_(background) {}
 
   // Sends `request` to the replica and responds with what `render` makes of the reply. Without a request, the reply is
   // empty.
@@ -33,7 +34,7 @@ class HistoryReader {
   void finish_read(Queues::iterator queue, Response response);
 
   ReplicaClient& replica_;
-  BackgroundThread& background_;
+  net::BackgroundThread& background_;
   Queues queues_;  // By principal. The first read of each queue is in progress.
 };
 

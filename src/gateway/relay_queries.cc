@@ -10,18 +10,25 @@ namespace clustermap::gateway {
 using namespace std::chrono_literals;
 
 constexpr Backoff kRepeatBackoff{5ms, 160ms};
+// Each query makes every relay send its sessions through the replicas.
+constexpr size_t kMaxQueryCount = 64;
 
 RelayQueries::RelayQueries(net::EventLoop& loop, ReplicaClient& replica)
     : loop_(loop), replica_(replica), poll_timer_(loop) {
   poll_timer_.start_periodic(1s, [this] { poll_metrics(); });
 }
 
-void RelayQueries::start_query(pb::RelayQuery query, std::unique_ptr<Collector> collector) {
+Status RelayQueries::start_query(pb::RelayQuery query, std::unique_ptr<Collector> collector) {
+  if (queries_.size() >= kMaxQueryCount) {
+    return Error{ErrorCode::kOverloaded,
+                 fmt::format("{} barrier and session requests are already in progress", kMaxQueryCount)};
+  }
   query.set_query_id(next_query_id_++);
   Query& entry = queries_.try_emplace(query.query_id(), loop_).first->second;
   entry.message = std::move(query);
   entry.collector = std::move(collector);
   repeat_query(entry, kRepeatBackoff.initial);
+  return {};
 }
 
 void RelayQueries::handle_answer(const pb::RoutedMessage::Address& source, const pb::RelayAnswer& answer) {
@@ -89,11 +96,7 @@ void RelayQueries::repeat_query(Query& query, net::Clock::duration interval) {
 }
 
 void RelayQueries::send_query(const pb::RelayQuery& query) {
-  pb::RoutedMessage message;
-  message.set_scope(pb::RoutedMessage::ALL_MEMBERS);
-  message.set_role(pb::ROLE_RELAY);
-  message.set_payload(query.SerializeAsString());
-  replica_.send_routed_message(std::move(message));
+  replica_.send_routed_message(pb::RoutedMessage::ALL_MEMBERS, pb::ROLE_RELAY, query);
 }
 
 void RelayQueries::poll_metrics() {

@@ -25,9 +25,9 @@ class RelayQueries {
 
   RelayQueries(net::EventLoop& loop, ReplicaClient& replica);
 
-  void start_query(pb::RelayQuery query, std::unique_ptr<Collector> collector);
+  // Returns `overloaded` if too many queries are in progress.
+  Status start_query(pb::RelayQuery query, std::unique_ptr<Collector> collector);
   void handle_answer(const pb::RoutedMessage::Address& source, const pb::RelayAnswer& answer);
-  size_t get_query_count() const { return queries_.size(); }
 
   // The processes that answered a recent poll.
   std::set<ProcessId> get_processes() const;

@@ -95,12 +95,16 @@ Response make_error_response(const Exchange& exchange, int status, const pb::Com
   return response;
 }
 
+pb::CommandError encode_error(const Error& error) {
+  pb::CommandError encoded;
+  encoded.set_code(get_name(error.code));
+  encoded.set_message(error.message);
+  encoded.set_field(error.field);
+  return encoded;
+}
+
 Response make_error_response(const Exchange& exchange, const Error& error) {
-  pb::CommandError converted;
-  converted.set_code(get_name(error.code));
-  converted.set_message(error.message);
-  converted.set_field(error.field);
-  return make_error_response(exchange, get_http_status(error.code), converted);
+  return make_error_response(exchange, get_http_status(error.code), encode_error(error));
 }
 
 void send_error(const Exchange& exchange, const Error& error) {

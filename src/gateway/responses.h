@@ -31,6 +31,7 @@ void add_command_body(Json& item, const std::string& body, const Caller& caller)
 // The response to a write also has its `request_id` and the status `refused`, or `unknown` with HTTP status 504.
 Response make_error_response(const Exchange& exchange, int status, const pb::CommandError& error);
 Response make_error_response(const Exchange& exchange, const Error& error);
+pb::CommandError encode_error(const Error& error);
 void send_error(const Exchange& exchange, const Error& error);
 
 Error make_no_quorum_error();

@@ -15,6 +15,8 @@ void handle_routed_message(Services& services, const pb::RoutedMessage& routed) 
     services.relays.handle_answer(routed.source(), message.relay_answer());
   } else if (message.has_controller_warnings()) {
     services.health.set_controller_warnings(message.controller_warnings());
+  } else if (message.has_controller_answer()) {
+    services.controller.handle_answer(std::move(*message.mutable_controller_answer()));
   } else if (message.has_admitted_instances()) {
     record_instances(services, std::move(*message.mutable_admitted_instances()));
   } else if (message.has_from_gateway() && routed.source().member_id() != services.config.member_id) {
@@ -67,6 +69,7 @@ Services::Services(net::EventLoop& event_loop, const NodeConfig& node_config, st
       capacity_timer(loop),
       faults(loop, replica),
       relays(loop, replica),
+      controller(loop, replica),
       health(loop, replica, workers, faults, relays, tls, config.quarantine_file),
       epoch_waiters(loop),
       instances(config.file.parent_path() / "instances.table"),

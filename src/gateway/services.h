@@ -1,6 +1,7 @@
 #pragma once
 
 #include "gateway/change_limiter.h"
+#include "gateway/controller_queries.h"
 #include "gateway/epoch_waiters.h"
 #include "gateway/health.h"
 #include "gateway/history_reader.h"
@@ -34,11 +35,12 @@ struct Services {
   net::Timer capacity_timer;
   FaultTracker faults;
   RelayQueries relays;
+  ControllerQueries controller;
   HealthMonitor health;
   EpochWaiters epoch_waiters;
   InstanceTable instances;
   size_t queued_instance_count = 0;
-  BackgroundThread background;
+  net::BackgroundThread background;
   HistoryReader history;
   std::unordered_map<std::string, size_t> open_request_counts;  // By principal; never 0.
   HttpServer server;

@@ -8,11 +8,14 @@ namespace {
 
 // Writes fail, data is lost, or an answer may be wrong. Every other code is a warning.
 constexpr std::string_view kCriticalCodes[] = {
+    "daemons_full",         // Writes to their PGs fail.
     "data_lost",            // No write is accepted until a restore.
     "history_conflict",     // Members hold different histories.
     "history_diverged",     // This member's log differs from the committed one.
     "module_failing",       // The module may refuse every command.
     "no_quorum",            // Writes fail and reads are stale.
+    "pgs_below_min_size",   // They serve no writes.
+    "pgs_inactive",         // They serve no requests.
     "record_quarantined",   // Snapshots may be unavailable.
     "result_diverged",      // This member computes other results than the committed ones.
     "storage_failed",       // This member cannot vote.

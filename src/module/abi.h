@@ -56,6 +56,16 @@ enum class Channel : uint32_t {
   kErrorCommandIndex,  // Decimal index of the running command of a batch, or empty. A write replaces it.
   kFaultDetail,        // Exception or assertion text, written before a trap.
   kRecordKey,          // The record that a step is visiting, which a fault then names. A write replaces it.
+  // Under kAdmit and kPreview: lines of a Precondition and a decimal number, which the gateway checks before it
+  // submits.
+  kPreconditions,
+};
+
+// Each concerns state that is in no log.
+enum class Precondition : char {
+  kFeatureSupported = 'f',  // Every connected subscriber and relay has this Feature.
+  kSafeToStop = 's',        // By the status reports, for this daemon together with the others that are named.
+  kSafeToErase = 'e',
 };
 
 // Why an invocation trapped.
@@ -92,6 +102,7 @@ inline constexpr uint32_t kMaxWriteSetBytes = 4 << 20;  // Keys and values of on
 inline constexpr uint32_t kMaxResponseBytes = 8 << 20;
 inline constexpr uint32_t kMaxMemoryBytes = 64 << 20;
 inline constexpr uint32_t kMaxCallDepth = 1000;
+inline constexpr uint32_t kMaxPreconditionBytes = 1 << 20;
 inline constexpr uint32_t kMaxErrorBytes = 1024;  // For each other channel. The host drops the excess without a trap.
 
 // One unit of fuel is one function call, one loop iteration, or kBytesPerFuel bytes that are copied or filled.

@@ -19,12 +19,8 @@ void InstanceReporter::record_instance(std::string_view client_name, std::string
 
 void InstanceReporter::flush_batch() {
   flush_timer_.cancel();
-  pb::RoutedMessage routed;
-  routed.set_scope(pb::RoutedMessage::ALL_MEMBERS);
-  routed.set_role(pb::ROLE_GATEWAY);
-  routed.set_payload(message_.SerializeAsString());
+  replica_.send_routed_message(pb::RoutedMessage::ALL_MEMBERS, pb::ROLE_GATEWAY, message_);
   message_.Clear();
-  replica_.send_routed_message(std::move(routed));
 }
 
 }  // namespace clustermap

@@ -31,6 +31,15 @@ pb::ReplicaEvent make_error_event(ErrorCode code, const std::string& message) {
   return event;
 }
 
+pb::RoutedMessage make_routed_message(pb::RoutedMessage::Scope scope, pb::Role role,
+                                      const google::protobuf::MessageLite& payload) {
+  pb::RoutedMessage message;
+  message.set_scope(scope);
+  message.set_role(role);
+  message.set_payload(payload.SerializeAsString());
+  return message;
+}
+
 }  // namespace
 
 ReplicaClient::ReplicaClient(net::EventLoop& loop, const NodeConfig& config, pb::Role role, SectionMask sections,
@@ -121,6 +130,18 @@ void ReplicaClient::send_routed_message(pb::RoutedMessage message) {
   pb::ReplicaRequest request;
   *request.mutable_routed_message() = std::move(message);
   connection_->send_message(request);
+}
+
+void ReplicaClient::send_routed_message(pb::RoutedMessage::Scope scope, pb::Role role,
+                                        const google::protobuf::MessageLite& payload) {
+  send_routed_message(make_routed_message(scope, role, payload));
+}
+
+void ReplicaClient::answer_gateway(const pb::RoutedMessage::Address& source,
+                                   const google::protobuf::MessageLite& payload) {
+  pb::RoutedMessage message = make_routed_message(pb::RoutedMessage::CONNECTION, pb::ROLE_GATEWAY, payload);
+  *message.mutable_destination() = source;
+  send_routed_message(std::move(message));
 }
 
 void ReplicaClient::connect_to_replica() {

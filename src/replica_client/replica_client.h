@@ -65,6 +65,9 @@ class ReplicaClient {
   void wait_for_read_barrier(BarrierHandler handler);
   // Dropped while disconnected.
   void send_routed_message(pb::RoutedMessage message);
+  void send_routed_message(pb::RoutedMessage::Scope scope, pb::Role role, const google::protobuf::MessageLite& payload);
+  // Sends `payload` to the gateway at `source`.
+  void answer_gateway(const pb::RoutedMessage::Address& source, const google::protobuf::MessageLite& payload);
 
  private:
   void connect_to_replica();

@@ -203,7 +203,8 @@ void HostCalls::write_record(std::string_view key, std::optional<std::string_vie
 void HostCalls::write_output(abi::Channel channel, std::string_view data) {
   std::string& output = outputs_[static_cast<size_t>(channel)];
   if (channel == abi::Channel::kErrorCommandIndex || channel == abi::Channel::kRecordKey) output.clear();
-  if (channel != abi::Channel::kResponse) data = data.substr(0, abi::kMaxErrorBytes - output.size());
+  const size_t max_bytes = channel == abi::Channel::kPreconditions ? abi::kMaxPreconditionBytes : abi::kMaxErrorBytes;
+  if (channel != abi::Channel::kResponse) data = data.substr(0, max_bytes - output.size());
   if (output.size() + data.size() > abi::kMaxResponseBytes) throw HostTrap{FaultKind::kOutputLimit};
   output += data;
 }

@@ -91,6 +91,8 @@ pb::InvocationResult LoadedModule::run_instance(HostCalls& host) {
       engine_->invoke_module(host, static_cast<int64_t>(host.get_fuel_limit()), host.get_input_size());
   result.set_fuel_limit(host.get_fuel_limit());
   result.set_is_priority(host.is_priority());
+  if (std::string text = host.take_output(Channel::kPreconditions); !text.empty())
+    result.set_preconditions(std::move(text));
   result.set_fuel_used(host.get_fuel_limit() - std::max<int64_t>(execution.fuel, 0));
   if (const auto kind = classify_execution(execution, host)) {
     set_fault(result, describe_fault(*kind, execution, host), host);

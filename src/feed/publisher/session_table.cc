@@ -66,6 +66,7 @@ pb::DownstreamReport::Subscriber encode_attachment(const SessionRecord& session)
   pb::DownstreamReport::Subscriber attached;
   attached.set_id(session.id);
   attached.set_public_key(session.identity.public_key);
+  attached.set_features(session.identity.features);
   encode_identity(session, attached);
   return attached;
 }
@@ -114,7 +115,8 @@ Status SessionTable::add_attached_session(Downstream& forwarder, const pb::Downs
                     .name = attached.client_name(),
                     .instance_id = attached.instance_id(),
                     .public_key = attached.public_key().substr(0, map::kPublicKeySize),
-                    .address = *address};
+                    .address = *address,
+                    .features = attached.features()};
   add_session(forwarder, attached.id(),
               {.identity = std::move(identity),
                .agent_host = is_agent ? forwarder.identity.name : attached.agent_host().substr(0, map::kMaxNameBytes),

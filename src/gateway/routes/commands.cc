@@ -1,6 +1,7 @@
 // The routes that run the module: commands, dry runs and queries.
 #include <fmt/format.h>
 
+#include "gateway/preconditions.h"
 #include "gateway/routes/routes.h"
 
 namespace clustermap::gateway {
@@ -97,6 +98,23 @@ void submit_unless_limited(Services& services, const ExchangePtr& exchange, pb::
                          make_error_response(*exchange, {ErrorCode::kOverloaded, message}));
 }
 
+void submit_if_safe(Services& services, const ExchangePtr& exchange, pb::Command command,
+                    const pb::InvocationResult& result) {
+  const size_t published_bytes = result.published_bytes();
+  if (result.preconditions().empty())
+    return submit_unless_limited(services, exchange, std::move(command), published_bytes);
+  check_preconditions(
+      services, result.preconditions(),
+      [&services, exchange, command = std::move(command), published_bytes](const Status& status) {
+        if (status) return submit_unless_limited(services, exchange, command, published_bytes);
+        // 409 is for a command that was committed.
+        const int http_status =
+            status.error().code == ErrorCode::kUnsafeChange ? 422 : get_http_status(status.error().code);
+        refuse_unless_recorded(services, exchange, command.body(),
+                               make_error_response(*exchange, http_status, encode_error(status.error())));
+      });
+}
+
 void admit_command(Services& services, const ExchangePtr& exchange, pb::Invocation admission) {
   services.workers.invoke(
       std::move(admission),
@@ -107,8 +125,7 @@ void admit_command(Services& services, const ExchangePtr& exchange, pb::Invocati
         if (status == 200 || status == 409) {
           invocation.mutable_command()->set_is_priority(result->is_priority());
           invocation.mutable_command()->set_fuel_limit(result->fuel_limit());
-          return submit_unless_limited(services, exchange, std::move(*invocation.mutable_command()),
-                                       result->published_bytes());
+          return submit_if_safe(services, exchange, std::move(*invocation.mutable_command()), *result);
         }
         // A newer epoch may have another role for the caller, another module, or records on which nothing traps.
         if (exchange->is_stale) {
@@ -120,6 +137,22 @@ void admit_command(Services& services, const ExchangePtr& exchange, pb::Invocati
         record_if_fault(services, invocation, *result);
         refuse_unless_recorded(services, exchange, invocation.command().body(),
                                make_error_response(*exchange, status, result->error()));
+      });
+}
+
+void send_preview(Services& services, const ExchangePtr& exchange, Json fields, const pb::InvocationResult& result) {
+  const auto send_conflict = [exchange, fields](const pb::CommandError& error) {
+    Json body = fields;
+    body["error"] = describe_error(error);
+    exchange->send_response(make_json_response(body, 409));
+  };
+  if (result.verdict() != Verdict::OK) return send_conflict(result.error());
+  check_preconditions(
+      services, result.preconditions(),
+      [exchange, send_conflict, response = merge_json_response(fields, result.response())](const Status& status) {
+        if (status) return exchange->send_response(response);
+        if (status.error().code != ErrorCode::kUnsafeChange) return send_error(*exchange, status.error());
+        send_conflict(encode_error(status.error()));
       });
 }
 
@@ -135,10 +168,7 @@ void preview_command(Services& services, const ExchangePtr& exchange) {
                             }
                             Json fields{{"status", "dry_run"}, {"request_id", exchange->request_id}};
                             fields.update(describe_state(state, false));
-                            if (status == 200)
-                              return exchange->send_response(merge_json_response(fields, result->response()));
-                            fields["error"] = describe_error(result->error());
-                            exchange->send_response(make_json_response(fields, status));
+                            send_preview(services, exchange, std::move(fields), *result);
                           });
 }
 

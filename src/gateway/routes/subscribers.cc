@@ -10,9 +10,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Each query makes every relay send its sessions through the replicas.
-constexpr size_t kMaxRelayQueries = 64;
-
 class SessionCollector final : public RelayQueries::Collector {
  public:
   SessionCollector(Services& services, ExchangePtr exchange)
@@ -156,10 +153,9 @@ class BarrierCollector final : public RelayQueries::Collector {
 
 void start_query(Services& services, const Exchange& exchange, const pb::RelayQuery& query,
                  std::unique_ptr<RelayQueries::Collector> collector) {
-  if (services.relays.get_query_count() < kMaxRelayQueries)
-    return services.relays.start_query(query, std::move(collector));
-  const std::string message = fmt::format("{} barrier and session requests are already in progress", kMaxRelayQueries);
-  send_error(exchange, {ErrorCode::kOverloaded, message});
+  if (const Status status = services.relays.start_query(query, std::move(collector)); !status) {
+    send_error(exchange, status.error());
+  }
 }
 
 void start_barrier(Services& services, const ExchangePtr& exchange, EpochNumber epoch,

@@ -4,12 +4,12 @@
 
 #include "net/event_loop.h"
 
-namespace clustermap::gateway {
+namespace clustermap::net {
 
-// Runs work that would delay commands if it ran on the main event loop.
+// Runs work that would delay the main event loop.
 class BackgroundThread {
  public:
-  explicit BackgroundThread(net::EventLoop& main_loop) : main_loop_(main_loop), thread_([this] { loop_.run(); }) {}
+  explicit BackgroundThread(EventLoop& main_loop) : main_loop_(main_loop), thread_([this] { loop_.run(); }) {}
   ~BackgroundThread() { loop_.stop(); }
 
   // `compute` must use only what it owns. `on_done` receives its result on the main loop.
@@ -21,9 +21,9 @@ class BackgroundThread {
   }
 
  private:
-  net::EventLoop& main_loop_;
-  net::EventLoop loop_;
+  EventLoop& main_loop_;
+  EventLoop loop_;
   std::jthread thread_;
 };
 
-}  // namespace clustermap::gateway
+}  // namespace clustermap::net

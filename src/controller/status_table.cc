@@ -1,0 +1,58 @@
+#include "controller/status_table.h"
+
+#include <algorithm>
+
+#include "map/keys.h"
+#include "map/placement.h"
+#include "map/record_codec.h"
+
+namespace clustermap::controller {
+
+void StatusTable::add_notice(const RecordReader& records, const pb::DaemonNoticeBatch::Entry& entry, ServiceTime now) {
+  if (!entry.notice().has_status_report()) return;
+  const pb::DaemonNotice::StatusReport& message = entry.notice().status_report();
+  const auto* sender = map::find_decoded<fb::Daemon>(records, map::make_daemon_key(entry.daemon_id()));
+  if (sender == nullptr || !sender->up() || map::to_view(sender->public_key()) != entry.public_key() ||
+      map::to_view(sender->instance_id()) != entry.instance_id() || message.epoch() < sender->up_from_epoch()) {
+    return;
+  }
+  DaemonReport& report = edit_report(sender->id());
+  pg_report_count_ -= report.pgs.size();
+  if (std::exchange(report.up_from_epoch, sender->up_from_epoch()) != sender->up_from_epoch()) report.pgs.clear();
+  report.used_bytes = message.used_bytes();
+  report.capacity_bytes = message.capacity_bytes();
+  report.time = now;
+  const size_t max_count = std::min(kMaxPgReportsPerDaemon, kMaxPgReportCount - pg_report_count_);
+  for (const pb::DaemonNotice::PgStatus& pg : message.pgs()) {
+    const auto previous = report.pgs.find({pg.pool_id(), pg.pg()});
+    // Notices can overtake each other when the daemon changes its relay.
+    if (previous == report.pgs.end() ? report.pgs.size() >= max_count : previous->second.epoch > message.epoch())
+      continue;
+    const auto& ids = pg.complete_daemon_ids();
+    report.pgs[{pg.pool_id(), pg.pg()}] = {
+        pg.state(),      {ids.begin(), ids.begin() + std::min<int>(ids.size(), map::kMaxPlacementSize)},
+        pg.byte_count(), pg.last_clean_epoch(),
+        message.epoch(), now};
+  }
+  pg_report_count_ += report.pgs.size();
+}
+
+void StatusTable::remove_expired_reports(ServiceTime now) {
+  const auto is_expired = [now](const auto& entry) { return now - entry.second.time >= kReportLifetime; };
+  for (const auto& [id, report] : reports_) {
+    if (std::ranges::any_of(report->pgs, is_expired))
+      pg_report_count_ -= absl::erase_if(edit_report(id).pgs, is_expired);
+  }
+  std::erase_if(reports_, [now](const auto& entry) { return now - entry.second->time >= kReportLifetime; });
+}
+
+DaemonReport& StatusTable::edit_report(DaemonId id) {
+  std::shared_ptr<const DaemonReport>& report = reports_[id];
+  if (report.use_count() != 1)
+    report = report ? std::make_shared<DaemonReport>(*report) : std::make_shared<DaemonReport>();
+  // Orders the coming writes after the reads of a thread that has just released its copy.
+  std::atomic_thread_fence(std::memory_order_acquire);
+  return const_cast<DaemonReport&>(*report);
+}
+
+}  // namespace clustermap::controller
