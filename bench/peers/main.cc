@@ -35,6 +35,7 @@ int main(int argument_count, char** arguments) try {
   app.add_option("--samples", samples_file, "CSV file for the latencies of each command")->required();
   CLI::Option* ports = app.add_option("--etcd-ports", options.ports, "Client ports on 127.0.0.1")->delimiter(',');
   app.add_option("--subscribers", options.subscriber_count, "0 measures only etcd's commits");
+  app.add_option("--agents", options.agent_count, "Agent processes of the floor")->excludes(ports);
   app.add_option("--receivers", options.receiver_count, "Subscriber processes")->check(CLI::PositiveNumber);
   app.add_option("--senders", options.sender_count, "Server processes of the TCP floor")->check(CLI::PositiveNumber);
   app.add_option("--writers", options.writer_count, "Closed-loop writers, without subscribers")->needs(ports);
@@ -46,6 +47,7 @@ int main(int argument_count, char** arguments) try {
   if (options.subscriber_count == 0 && options.ports.empty()) {
     throw std::invalid_argument("--subscribers or --etcd-ports is required");
   }
+  if (options.agent_count > options.subscriber_count) throw std::invalid_argument("--agents exceeds --subscribers");
 
   std::string text = "scheduled_ms,commit_ms,propagation_ms\n";
   for (const bench::Sample& sample :

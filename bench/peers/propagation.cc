@@ -12,7 +12,9 @@
 #include <span>
 
 #include "etcd_connection.h"
+#include "floor_store.h"
 #include "net/connection.h"
+#include "net/tls_record_layer.h"
 #include "peer_bench.h"
 
 namespace clustermap::bench {
@@ -24,6 +26,7 @@ constexpr TimeNs kPollInterval = 1'000'000;
 constexpr uint32_t kMaxStartingSubscribers = 64;
 constexpr double kConnectTimeoutSeconds = 120;
 constexpr double kDrainTimeoutSeconds = 15;
+constexpr net::TlsRecordLayer::Secret kFloorSecret{};
 
 struct Batch {
   TimeNs due_offset;
@@ -158,9 +161,48 @@ class Receiver {
   uint32_t starting_count_ = 0;
 };
 
-// The number of subscriber indexes that equal `part_index` modulo `part_count`.
-uint32_t count_share(const Options& options, uint32_t part_index, uint32_t part_count) {
-  return (options.subscriber_count + part_count - 1 - part_index) / part_count;
+// Decrypts, applies and verifies each batch, and publishes the number of batches as the epoch.
+[[noreturn]] void run_floor_agent(const Plan& plan, std::span<const FloorStore::Digest> digests, FloorStore& store,
+                                  int socket) {
+  net::TlsRecordLayer records(kFloorSecret, kFloorSecret);
+  std::string plaintext;
+  for (uint32_t index = 0;;) {
+    std::array<char, 4096> buffer;
+    const ssize_t size = check_result(recv(socket, buffer.data(), buffer.size(), 0), "recv");
+    if (size == 0 || !records.decrypt_bytes({buffer.data(), static_cast<size_t>(size)}, plaintext)) {
+      throw std::runtime_error("an agent lost its connection");
+    }
+    while (index < digests.size() && plaintext.size() >= plan.get_bytes(index, index + 1).size()) {
+      const size_t batch_size = plan.get_bytes(index, index + 1).size();
+      store.apply_commands({plaintext.data(), batch_size});
+      plaintext.erase(0, batch_size);
+      if (store.get_digest() != digests[index]) throw std::runtime_error("an agent computed a wrong digest");
+      store.publish_epoch(++index);
+    }
+  }
+}
+
+// Each of `stores` is the mapping of one subscriber.
+[[noreturn]] void poll_floor_stores(const std::vector<FloorStore>& stores, ReceiverTimes times) {
+  std::vector<uint32_t> root_offsets(stores.size());
+  std::vector<uint32_t> epochs(stores.size());
+  for (uint32_t arrived_count = 0;;) {
+    const TimeNs next_poll_time = get_time_ns() + kPollInterval;
+    for (size_t index = 0; index < stores.size(); ++index) {
+      const uint32_t offset = stores[index].get_root_offset();
+      if (std::exchange(root_offsets[index], offset) != offset) epochs[index] = stores[index].get_epoch(offset);
+    }
+    for (const uint32_t epoch = std::ranges::min(epochs); arrived_count < epoch; ++arrived_count) {
+      times.arrival_times[arrived_count] = get_time_ns();
+    }
+    if (times.ready_time == 0) times.ready_time = get_time_ns();
+    sleep_until(next_poll_time);
+  }
+}
+
+// The number of indexes below `count` that equal `part_index` modulo `part_count`.
+uint32_t count_share(uint32_t count, uint32_t part_index, uint32_t part_count) {
+  return (count + part_count - 1 - part_index) / part_count;
 }
 
 class PropagationRun {
@@ -181,7 +223,11 @@ class PropagationRun {
       for (uint32_t index = 0; index < options_.sender_count; ++index) start_sender(index);
     }
     const uint32_t receiver_count = std::min(options_.receiver_count, options_.subscriber_count);
-    for (uint32_t index = 0; index < receiver_count; ++index) start_receiver(index, receiver_count);
+    if (has_agents()) {
+      start_agents_and_readers(std::min(receiver_count, options_.agent_count));
+    } else {
+      for (uint32_t index = 0; index < receiver_count; ++index) start_receiver(index, receiver_count);
+    }
     for (const ReceiverTimes& times : receivers_) wait_until_set(times.ready_time, kConnectTimeoutSeconds, "connect");
 
     std::deque<EtcdConnection> writers;
@@ -203,6 +249,7 @@ class PropagationRun {
 
  private:
   bool is_etcd() const { return !options_.ports.empty(); }
+  bool has_agents() const { return options_.agent_count > 0; }
 
   // The driver tells servers from subscribers by `name`. `body` does not return.
   void fork_process(const char* name, const std::function<void()>& body) {
@@ -229,7 +276,8 @@ class PropagationRun {
     check_result(getsockname(listener, reinterpret_cast<sockaddr*>(&address), &address_size), "getsockname");
     ports_.push_back(ntohs(address.sin_port));
     fork_process("floor-sender", [&] {
-      std::vector<int> sockets(count_share(options_, sender_index, options_.sender_count));
+      const uint32_t connection_count = has_agents() ? options_.agent_count : options_.subscriber_count;
+      std::vector<int> sockets(count_share(connection_count, sender_index, options_.sender_count));
       for (int& descriptor : sockets) check_result(descriptor = accept(listener, nullptr, nullptr), "accept");
       send_batches(sockets);
       pause();
@@ -239,6 +287,10 @@ class PropagationRun {
 
   // A sender that has fallen behind puts all due batches into one write.
   void send_batches(const std::vector<int>& sockets) const {
+    std::deque<net::TlsRecordLayer> record_layers;
+    while (has_agents() && record_layers.size() < sockets.size())
+      record_layers.emplace_back(kFloorSecret, kFloorSecret);
+    std::string ciphertext;
     while (start_time_ == 0) sleep_until(get_time_ns() + kPollInterval);
     for (size_t first_index = 0; first_index < plan_.batches.size();) {
       sleep_until(start_time_ + plan_.batches[first_index].due_offset);
@@ -246,13 +298,53 @@ class PropagationRun {
           std::ranges::upper_bound(plan_.batches, get_time_ns() - start_time_, {}, &Batch::due_offset) -
           plan_.batches.begin();
       const std::string_view bytes = plan_.get_bytes(std::exchange(first_index, end_index), end_index);
-      for (const int descriptor : sockets) send_all(descriptor, bytes);
+      for (size_t index = 0; index < sockets.size(); ++index) {
+        ciphertext.clear();
+        if (has_agents()) record_layers[index].encrypt_bytes(bytes, ciphertext);
+        send_all(sockets[index], has_agents() ? ciphertext : bytes);
+      }
+    }
+  }
+
+  void add_receiver_times() {
+    receivers_.push_back({allocate_shared_times(1).front(), allocate_shared_times(plan_.batches.size())});
+  }
+
+  void start_agents_and_readers(uint32_t process_count) {
+    FloorStore expected_store(FloorStore::create_file(), true);
+    std::vector<FloorStore::Digest> digests;
+    for (size_t index = 0; index < plan_.batches.size(); ++index) {
+      expected_store.apply_commands(plan_.get_bytes(index, index + 1));
+      digests.push_back(expected_store.get_digest());
+    }
+    const SharedTimes ready_times = allocate_shared_times(options_.agent_count);
+    std::vector<UniqueDescriptor> files;
+    for (uint32_t index = 0; index < options_.agent_count; ++index) {
+      files.push_back(FloorStore::create_file());
+      fork_process("floor-agent", [&] {
+        FloorStore store(files.back(), true);
+        const int socket = connect_to_port(ports_[index % ports_.size()], 1);
+        ready_times[index] = get_time_ns();
+        run_floor_agent(plan_, digests, store, socket);
+      });
+    }
+    for (const auto& time : ready_times) wait_until_set(time, kConnectTimeoutSeconds, "get their agents");
+    for (uint32_t process_index = 0; process_index < process_count; ++process_index) {
+      add_receiver_times();
+      fork_process("floor-readers", [&] {
+        std::vector<FloorStore> stores;
+        for (uint32_t index = process_index; index < files.size(); index += process_count) {
+          std::generate_n(std::back_inserter(stores), count_share(options_.subscriber_count, index, files.size()),
+                          [&] { return FloorStore(files[index], false); });
+        }
+        poll_floor_stores(stores, receivers_.back());
+      });
     }
   }
 
   void start_receiver(uint32_t receiver_index, uint32_t receiver_count) {
-    receivers_.push_back({allocate_shared_times(1).front(), allocate_shared_times(plan_.batches.size())});
-    const uint32_t count = count_share(options_, receiver_index, receiver_count);
+    add_receiver_times();
+    const uint32_t count = count_share(options_.subscriber_count, receiver_index, receiver_count);
     const uint32_t first_index = std::exchange(assigned_count_, assigned_count_ + count);
     fork_process("receiver", [&] {
       Receiver receiver(plan_, receivers_.back(), count);
