@@ -56,7 +56,7 @@ class Benchmark {
     MapCache cache(directory_.get_path(), "boot");
     run_agent(cache.load_epoch(kPublishedSections));
     ClusterMap map;
-    PastMaps past_maps([](Epoch) {});
+    PastMaps past_maps([](const pb::HistoryQuery&) {});
     past_maps.record_map(map);
     initial_resident_bytes_ = get_resident_bytes();
     measure_operation("load_snapshot", 1,

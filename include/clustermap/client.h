@@ -118,8 +118,8 @@ class Client {
   ClusterMap wait_for_epoch(Epoch epoch, Timeout timeout = kDefaultTimeout);
   // Returns the newest map once it is not stale.
   ClusterMap wait_until_fresh(Timeout timeout = kDefaultTimeout);
-  // Returns the map of exactly `epoch`, by applying the cluster's retained deltas to the newest earlier map among
-  // `base_map` and a few that the client keeps. Throws `not_found` if one of those deltas is no longer retained.
+  // Returns the verified map of exactly `epoch`. It takes less time if `base_map` is shortly before or after it.
+  // Throws `not_found` if the cluster no longer retains that epoch.
   ClusterMap fetch_past_map(Epoch epoch, const ClusterMap& base_map = {}, Timeout timeout = kDefaultTimeout);
   DaemonStatus get_daemon_status() const;
 

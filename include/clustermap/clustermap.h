@@ -224,7 +224,7 @@ const char* clustermap_get_instance_id(const clustermap_client* client);
 /* With `queues_updates`: the next epoch, or CLUSTERMAP_PENDING. A queue of over 1,024 epochs skips to the newest. */
 clustermap_error clustermap_take_update(clustermap_client* client, clustermap_map* map);
 /* The map of exactly `epoch`, which must not exceed the newest, or CLUSTERMAP_PENDING. `base_map`, which may be NULL,
- * is an earlier map to start from. A call for another epoch abandons a pending one. */
+ * is a nearby map to start from. A call for another epoch abandons a pending one. */
 clustermap_error clustermap_fetch_past_map(clustermap_client* client, uint64_t epoch, const clustermap_map* base_map,
                                            clustermap_map* map);
 

@@ -101,7 +101,7 @@ class Agent final : Environment, client::SessionListener {
   std::string encode_roots() const override { return store_.encode_roots(); }
   void publish_confirmation(feed::TimePoint time) override { store_.set_confirmation_time(time); }
   void request_confirmation() override { session_->request_confirmation(); }
-  void request_past_epoch(EpochNumber epoch) override { session_->request_past_epoch(epoch); }
+  void request_history(const pb::HistoryQuery& query) override { session_->request_history(query); }
 
   void send_request(pb::SubscriberRequest request) override { session_->send_request(std::move(request)); }
 
@@ -154,11 +154,8 @@ class Agent final : Environment, client::SessionListener {
                               fmt::format("no relay admits the agent ({}: {})", get_name(error.code), error.message)});
   }
 
-  void handle_past_epoch(EpochNumber epoch, const pb::EpochDelta* delta) override {
-    const auto answer = std::make_shared<pb::RelayEvent::PastEpoch>();
-    answer->set_epoch(epoch);
-    if (delta != nullptr) *answer->mutable_delta() = *delta;
-    dispatcher_.handle_past_epoch(answer);
+  void handle_history_page(const pb::HistoryPage& page) override {
+    dispatcher_.handle_history_page(std::make_shared<pb::HistoryPage>(page));
   }
 
   void handle_relay_event(const pb::RelayEvent& event) override {

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
-#include "protocol/past_epoch.h"
 
 namespace clustermap::agent {
 namespace {
@@ -57,8 +56,8 @@ Status Dispatcher::handle_request(SubscriberId id, const pb::AttachmentRequest& 
         reporter_.report_notice(id, request.notice());
       }
       break;
-    case pb::AttachmentRequest::kGetPastEpoch:
-      return past_epochs_.add_request(id, request.get_past_epoch());
+    case pb::AttachmentRequest::kGetHistory:
+      return past_epochs_.add_request(id, request.get_history(), subscriber.sections);
     default:
       return Error{ErrorCode::kMalformed, "the request is unknown, or belongs to the handshake"};
   }
@@ -137,7 +136,7 @@ void Dispatcher::handle_barrier(EpochNumber epoch) {
   for (auto& [id, subscriber] : subscribers_) report_held_epoch(id, subscriber);
 }
 
-void Dispatcher::handle_past_epoch(const PastEpochQueue::Answer& answer) {
+void Dispatcher::handle_history_page(const PastEpochQueue::Answer& answer) {
   for (const SubscriberId id : past_epochs_.handle_answer(answer)) handle_writable(id);
 }
 
@@ -265,7 +264,7 @@ void Dispatcher::send_pending_events(SubscriberId id, Subscriber& subscriber) {
     event.set_clock_ns(environment_.get_time().time_since_epoch().count());
     subscriber.needs_clock_event = !environment_.try_send_event(id, event);
   }
-  while (try_send_past_epoch(id, subscriber)) past_epochs_.pop_answer(id);
+  while (try_send_past_epoch(id)) past_epochs_.pop_answer(id);
 }
 
 void Dispatcher::send_all_pending_events() {
@@ -291,14 +290,12 @@ pb::AttachmentEvent Dispatcher::make_epoch_event(const pb::EpochDelta* delta, Se
   return event;
 }
 
-bool Dispatcher::try_send_past_epoch(SubscriberId id, const Subscriber& subscriber) {
-  const pb::RelayEvent::PastEpoch* answer = past_epochs_.peek_answer(id);
-  if (answer == nullptr) return false;
+bool Dispatcher::try_send_past_epoch(SubscriberId id) {
+  const PastEpochQueue::Delivery* delivery = past_epochs_.peek_answer(id);
+  if (delivery == nullptr) return false;
   pb::AttachmentEvent event;
-  event.mutable_past_epoch()->set_epoch(answer->epoch());
-  if (auto delta = answer->has_delta() ? filter_past_delta(answer->delta(), subscriber.sections) : std::nullopt) {
-    *event.mutable_past_epoch()->mutable_delta() = std::move(*delta);
-  }
+  *event.mutable_history_page() = *delivery->answer;
+  *event.mutable_history_page()->mutable_query() = delivery->query;
   return environment_.try_send_event(id, event);
 }
 

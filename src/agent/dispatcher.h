@@ -42,7 +42,7 @@ class Dispatcher {
   void handle_confirmation(feed::TimePoint time);
   void handle_feed_start();
   void handle_barrier(EpochNumber epoch);
-  void handle_past_epoch(const PastEpochQueue::Answer& answer);
+  void handle_history_page(const PastEpochQueue::Answer& answer);
 
   void handle_timer();
 
@@ -80,7 +80,7 @@ class Dispatcher {
   void send_all_pending_events();
   void send_epoch_events();
   pb::AttachmentEvent make_epoch_event(const pb::EpochDelta* delta, SectionMask sections) const;
-  bool try_send_past_epoch(SubscriberId id, const Subscriber& subscriber);
+  bool try_send_past_epoch(SubscriberId id);
   void report_held_epoch(SubscriberId id, Subscriber& subscriber);
 
   Environment& environment_;

@@ -30,7 +30,7 @@ class Environment {
 
   // These are the functions of client::Session.
   virtual void request_confirmation() = 0;
-  virtual void request_past_epoch(EpochNumber epoch) = 0;
+  virtual void request_history(const pb::HistoryQuery& query) = 0;
   virtual void send_request(pb::SubscriberRequest request) = 0;
 
   // After a result of false, Dispatcher::handle_writable() follows.

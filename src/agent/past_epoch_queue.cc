@@ -16,39 +16,41 @@ constexpr feed::Duration kThrottleDelay = std::chrono::milliseconds(10);
 
 }  // namespace
 
-Status PastEpochQueue::add_request(SubscriberId id, EpochNumber epoch) {
+Status PastEpochQueue::add_request(SubscriberId id, const pb::HistoryQuery& query, SectionMask permitted_sections) {
   Requester& requester = requesters_[id];
-  if (requester.queued_epochs.size() + requester.forwarded_count + requester.answers.size() >=
+  requester.permitted_sections = permitted_sections;
+  if (requester.queued_queries.size() + requester.forwarded_count + requester.answers.size() >=
       kMaxUnansweredPastEpochs) {
-    return Error{
-        ErrorCode::kOverloaded,
-        fmt::format("a subscriber may have at most {} unanswered get_past_epoch requests", kMaxUnansweredPastEpochs)};
+    return Error{ErrorCode::kOverloaded, fmt::format("a subscriber may have at most {} unanswered get_history requests",
+                                                     kMaxUnansweredPastEpochs)};
   }
-  requester.queued_epochs.push_back(epoch);
+  requester.queued_queries.push_back(query);
   forward_requests();
   return {};
 }
 
 void PastEpochQueue::remove_subscriber(SubscriberId id) {
   requesters_.erase(id);
-  for (auto& [epoch, ids] : forwarded_epochs_) ids.erase(id);
+  for (auto& [query, ids] : forwarded_queries_) ids.erase(id);
 }
 
 std::set<SubscriberId> PastEpochQueue::handle_answer(const Answer& answer) {
-  auto entry = forwarded_epochs_.extract(answer->epoch());
+  auto entry = forwarded_queries_.extract(answer->query());
   if (!entry) return {};
-  for (const SubscriberId id : entry.mapped()) {
+  std::set<SubscriberId> ids;
+  for (const auto& [id, query] : entry.mapped()) {
+    ids.insert(id);
     Requester& requester = requesters_.at(id);
     --requester.forwarded_count;
-    requester.answers.push_back(answer);
+    requester.answers.push_back({query, answer});
   }
   forward_requests();
-  return std::move(entry.mapped());
+  return ids;
 }
 
-const pb::RelayEvent::PastEpoch* PastEpochQueue::peek_answer(SubscriberId id) const {
+const PastEpochQueue::Delivery* PastEpochQueue::peek_answer(SubscriberId id) const {
   const auto entry = requesters_.find(id);
-  return entry == requesters_.end() || entry->second.answers.empty() ? nullptr : entry->second.answers.front().get();
+  return entry == requesters_.end() || entry->second.answers.empty() ? nullptr : &entry->second.answers.front();
 }
 
 void PastEpochQueue::pop_answer(SubscriberId id) {
@@ -57,7 +59,7 @@ void PastEpochQueue::pop_answer(SubscriberId id) {
 }
 
 void PastEpochQueue::forward_requests() {
-  while (forwarded_epochs_.size() < kMaxForwardedCount) {
+  while (forwarded_queries_.size() < kMaxForwardedCount) {
     const auto entry = find_next_requester();
     if (entry == requesters_.end()) return;
     const feed::TimePoint now = environment_.get_time();
@@ -65,19 +67,21 @@ void PastEpochQueue::forward_requests() {
       return environment_.schedule_timer(now + kThrottleDelay);
     }
     auto& [id, requester] = *entry;
-    const EpochNumber epoch = requester.queued_epochs.front();
-    requester.queued_epochs.pop_front();
+    const pb::HistoryQuery query = requester.queued_queries.front();
+    requester.queued_queries.pop_front();
     last_served_id_ = id;
-    const auto [forwarded, is_new] = forwarded_epochs_.try_emplace(epoch);
-    if (forwarded->second.insert(id).second) ++requester.forwarded_count;
-    if (is_new) environment_.request_past_epoch(epoch);
+    const auto [forwarded, is_new] =
+        forwarded_queries_.try_emplace(restrict_query(query, requester.permitted_sections));
+    forwarded->second.emplace(id, query);
+    ++requester.forwarded_count;
+    if (is_new) environment_.request_history(forwarded->first);
   }
 }
 
 std::map<SubscriberId, PastEpochQueue::Requester>::iterator PastEpochQueue::find_next_requester() {
   const auto is_ready = [](const auto& entry) {
     const Requester& requester = entry.second;
-    return !requester.queued_epochs.empty() && requester.forwarded_count + requester.answers.size() < kMaxActiveCount;
+    return !requester.queued_queries.empty() && requester.forwarded_count + requester.answers.size() < kMaxActiveCount;
   };
   const auto entry = std::find_if(requesters_.upper_bound(last_served_id_), requesters_.end(), is_ready);
   return entry != requesters_.end() ? entry : std::ranges::find_if(requesters_, is_ready);

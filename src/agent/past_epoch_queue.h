@@ -6,6 +6,7 @@
 
 #include "agent/environment.h"
 #include "base/token_bucket.h"
+#include "protocol/past_epoch.h"
 
 namespace clustermap::agent {
 
@@ -13,25 +14,30 @@ namespace clustermap::agent {
 // for a subscriber that does not read them.
 class PastEpochQueue {
  public:
-  using Answer = std::shared_ptr<const pb::RelayEvent::PastEpoch>;
+  using Answer = std::shared_ptr<const pb::HistoryPage>;
+  struct Delivery {
+    pb::HistoryQuery query;  // As the subscriber sent it.
+    Answer answer;
+  };
 
   explicit PastEpochQueue(Environment& environment) : environment_(environment) {}
 
   // Returns `overloaded` if the subscriber has too many unanswered requests.
-  Status add_request(SubscriberId id, EpochNumber epoch);
+  Status add_request(SubscriberId id, const pb::HistoryQuery& query, SectionMask permitted_sections);
   void remove_subscriber(SubscriberId id);
   // Returns the subscribers that now have an answer.
   std::set<SubscriberId> handle_answer(const Answer& answer);
   // Returns nullptr if the subscriber has no answer.
-  const pb::RelayEvent::PastEpoch* peek_answer(SubscriberId id) const;
+  const Delivery* peek_answer(SubscriberId id) const;
   void pop_answer(SubscriberId id);
   void forward_requests();
 
  private:
   struct Requester {
-    std::deque<EpochNumber> queued_epochs;
+    SectionMask permitted_sections = 0;
+    std::deque<pb::HistoryQuery> queued_queries;
     size_t forwarded_count = 0;
-    std::deque<Answer> answers;
+    std::deque<Delivery> answers;
   };
 
   static constexpr double kRequestsPerSecond = 4000;
@@ -40,7 +46,8 @@ class PastEpochQueue {
 
   Environment& environment_;
   std::map<SubscriberId, Requester> requesters_;
-  std::map<EpochNumber, std::set<SubscriberId>> forwarded_epochs_;
+  // For each query at the relay, the subscribers' own queries that it answers.
+  std::map<pb::HistoryQuery, std::multimap<SubscriberId, pb::HistoryQuery>, HistoryQueryOrder> forwarded_queries_;
   SubscriberId last_served_id_ = 0;
   BasicTokenBucket<os::BootClock> rate_limit_{kRequestsPerSecond, kRequestsPerSecond / 10};
 };

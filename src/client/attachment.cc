@@ -50,8 +50,8 @@ void Attachment::set_epoch_notifications(bool is_enabled) {
   send_pending_requests();
 }
 
-void Attachment::request_past_epoch(EpochNumber epoch) {
-  if (!link_.requested_epochs.contains(epoch)) unsent_epochs_.insert(epoch);
+void Attachment::request_history(const pb::HistoryQuery& query) {
+  if (!link_.requested_queries.contains(query)) unsent_queries_.insert(query);
   send_pending_requests();
 }
 
@@ -97,7 +97,7 @@ Status Attachment::handle_frame(std::string_view payload) {
   if (event.has_epoch()) {
     return listener_.handle_epoch(event.epoch().roots(), event.epoch().has_delta() ? &event.epoch().delta() : nullptr);
   }
-  if (event.has_past_epoch()) handle_past_epoch(event.past_epoch());
+  if (event.has_history_page()) handle_history_page(event.history_page());
   if (event.has_clock_ns()) handle_clock(event.clock_ns());
   if (event.has_clock_ns() || event.has_staleness_changed()) listener_.handle_store_change();
   return {};
@@ -108,7 +108,7 @@ void Attachment::handle_close(const Error& error) {
   const Error reason{error.code, fmt::format("agent {}: {}", options_.socket_path.string(), error.message)};
   if (socket_) socket_->shut_down();
   socket_.reset();
-  unsent_epochs_.merge(link_.requested_epochs);
+  unsent_queries_.merge(link_.requested_queries);
   link_ = {};
   const feed::Duration max_delay = kRetryDelay.get_delay(failure_count_);
   if (max_delay < kRetryDelay.maximum) ++failure_count_;
@@ -185,10 +185,10 @@ void Attachment::handle_clock(int64_t agent_clock_ns) {
   link_.clock_error = std::min(link_.clock_error, os::BootClock::now() - request_time);
 }
 
-void Attachment::handle_past_epoch(const pb::RelayEvent::PastEpoch& answer) {
-  if (link_.requested_epochs.erase(answer.epoch()) == 0) return;
+void Attachment::handle_history_page(const pb::HistoryPage& page) {
+  if (link_.requested_queries.erase(page.query()) == 0) return;
   send_pending_requests();
-  listener_.handle_past_epoch(answer.epoch(), answer.has_delta() ? &answer.delta() : nullptr);
+  listener_.handle_history_page(page);
 }
 
 // Runs when the store would turn stale. An agent that answers pings is kept, so a loss of quorum moves no subscriber.
@@ -228,10 +228,10 @@ void Attachment::send_pending_requests() {
     request.set_epoch_notifications(wants_notifications_);
     if (socket_->try_send_message(request)) link_.has_notifications = wants_notifications_;
   }
-  while (!unsent_epochs_.empty() && link_.requested_epochs.size() < kMaxUnansweredPastEpochs) {
-    request.set_get_past_epoch(*unsent_epochs_.begin());
+  while (!unsent_queries_.empty() && link_.requested_queries.size() < kMaxUnansweredPastEpochs) {
+    *request.mutable_get_history() = *unsent_queries_.begin();
     if (!socket_->try_send_message(request)) return;
-    link_.requested_epochs.insert(unsent_epochs_.extract(unsent_epochs_.begin()));
+    link_.requested_queries.insert(unsent_queries_.extract(unsent_queries_.begin()));
   }
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <optional>
-#include <set>
 
 #include "base/section.h"
 #include "config/config.h"
@@ -9,6 +8,7 @@
 #include "net/ed25519.h"
 #include "net/local_socket.h"
 #include "protocol/agent.pb.h"
+#include "protocol/past_epoch.h"
 #include "records/record_set.h"
 
 namespace clustermap::client {
@@ -56,8 +56,8 @@ class AttachmentListener {
   // `revoked`, `blocklisted` and `unauthenticated` are the cluster's denials. Any other code, such as
   // `connection_failed` (there is no agent) or `timeout` (it hangs), leaves a direct connection possible.
   virtual void handle_disconnect(const Error& error) = 0;
-  // Answers request_past_epoch(). `delta` is unverified, and nullptr if the cluster does not retain the epoch.
-  virtual void handle_past_epoch(EpochNumber epoch, const pb::EpochDelta* delta) = 0;
+  // Answers request_history(). `page` is unverified.
+  virtual void handle_history_page(const pb::HistoryPage& page) = 0;
 };
 
 // A subscriber's connection to the agent of its host. It authenticates the agent, proves the subscriber's key, receives
@@ -79,7 +79,7 @@ class Attachment final : net::LocalSocket::Owner {
   // Whether each epoch causes a call of handle_epoch(); off by default.
   void set_epoch_notifications(bool is_enabled);
   // The request is repeated on each new connection until it is answered.
-  void request_past_epoch(EpochNumber epoch);
+  void request_history(const pb::HistoryQuery& query);
   // Drops `notice` while disconnected, and while the agent does not read. The sender of a feed::DaemonNotices.
   void send_notice(const pb::DaemonNotice& notice);
 
@@ -93,7 +93,7 @@ class Attachment final : net::LocalSocket::Owner {
   Status handle_greeting(const pb::AttachmentEvent::Greeting& greeting);
   Status handle_generation(const pb::AttachmentEvent::Generation& generation);
   void handle_clock(int64_t agent_clock_ns);
-  void handle_past_epoch(const pb::RelayEvent::PastEpoch& answer);
+  void handle_history_page(const pb::HistoryPage& page);
   void check_agent();
   void send_pending_requests();
   void start_timer(feed::Duration delay, net::Callback callback);
@@ -107,7 +107,7 @@ class Attachment final : net::LocalSocket::Owner {
   net::Poller::Timer timer_;
   int failure_count_ = 0;
   bool wants_notifications_ = false;
-  std::set<EpochNumber> unsent_epochs_;
+  HistoryQuerySet unsent_queries_;
 
   // The state of one connection.
   struct Link {
@@ -121,7 +121,7 @@ class Attachment final : net::LocalSocket::Owner {
     bool needs_ping = false;
     bool needs_generation_answer = false;
     bool has_notifications = false;
-    std::set<EpochNumber> requested_epochs{};
+    HistoryQuerySet requested_queries{};
   };
   Link link_;
   std::optional<net::LocalSocket> socket_;

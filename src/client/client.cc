@@ -167,7 +167,7 @@ ClusterMap Client::wait_until_fresh(Timeout timeout) {
 ClusterMap Client::fetch_past_map(Epoch epoch, const ClusterMap& base_map, Timeout timeout) {
   const auto deadline = make_deadline(timeout);
   wait_for_epoch(epoch, timeout);
-  return implementation_->runner.fetch_past_map(epoch, base_map, deadline);
+  return implementation_->runner.fetch_past_map({.epoch = epoch, .base_map = base_map, .deadline = deadline});
 }
 
 ClusterMap Client::boot_daemon(const std::vector<std::string>& addresses, Timeout timeout) {

@@ -2,14 +2,34 @@
 
 #include <fmt/core.h>
 
+#include "protocol/past_epoch.h"
+
 namespace clustermap::client {
 namespace {
 
 // A checkpoint costs the memory of the records that have changed since.
 constexpr EpochNumber kCheckpointInterval = 256;
 constexpr size_t kMaxCheckpointCount = 8;
-// A relay disconnects a subscriber with 64 unanswered requests.
-constexpr size_t kMaxUnansweredCount = 16;
+// Up to this distance, deltas cost less than a rewind, which may read the whole map.
+constexpr EpochNumber kMaxReplayedEpochs = 2048;
+
+ClusterMap select_sections(const ClusterMap& map, SectionMask sections) {
+  if (map.get_state().contents.sections == sections) return map;
+  const auto state = std::make_shared<ClusterMap::State>(map.get_state());
+  state->contents.sections = sections;
+  return ClusterMap(state);
+}
+
+Error make_missing_epoch_error(const pb::HistoryPage& page) {
+  const uint64_t epoch = page.query().first_epoch();
+  if (page.newest_epoch() != 0 && page.newest_epoch() < epoch) {
+    return {ErrorCode::kUnavailable,
+            fmt::format("epoch {} is needed, but the relay's member is at epoch {}", epoch, page.newest_epoch())};
+  }
+  const std::string oldest = page.oldest_epoch() == 0 ? "" : fmt::format("; its oldest is {}", page.oldest_epoch());
+  return {ErrorCode::kNotFound,
+          fmt::format("epoch {} is needed, but the cluster no longer retains it{}", epoch, oldest)};
+}
 
 }  // namespace
 
@@ -26,60 +46,101 @@ void PastMaps::record_map(const ClusterMap& map) {
 }
 
 void PastMaps::add_request(Request request) {
-  if (request.base_map.get_epoch() > request.epoch) request.base_map = checkpoints_.front();
-  for (const ClusterMap& checkpoint : checkpoints_) {
-    const EpochNumber epoch = checkpoint.get_epoch();
-    if (request.base_map.get_epoch() <= epoch && epoch <= request.epoch) request.base_map = checkpoint;
-  }
-  requests_.push_back(std::move(request));
-  serve_requests();
+  Reconstruction reconstruction(std::move(request), checkpoints_);
+  if (!continue_request(reconstruction, {})) reconstructions_.push_back(std::move(reconstruction));
 }
 
-void PastMaps::handle_delta(EpochNumber epoch, const pb::EpochDelta* delta) {
-  if (unanswered_epochs_.erase(epoch) == 0) return;
-  deltas_[epoch] = delta == nullptr ? std::nullopt : std::optional(*delta);
-  serve_requests();
-}
-
-void PastMaps::serve_requests() {
+void PastMaps::handle_page(const pb::HistoryPage& page) {
   const auto now = std::chrono::steady_clock::now();
-  std::erase_if(requests_, [now](const Request& request) { return request.deadline < now; });
-  while (!requests_.empty()) {
-    auto result = advance_request(requests_.front());
-    if (!result) return;
-    requests_.front().on_result(std::move(*result));
-    requests_.pop_front();
-  }
-  deltas_.clear();
+  reconstructions_.remove_if([&](Reconstruction& reconstruction) {
+    if (reconstruction.get_request().deadline < now) return true;
+    const pb::HistoryQuery query = reconstruction.make_query();
+    if (HistoryQueryOrder::get_key(query) != HistoryQueryOrder::get_key(page.query())) return false;
+    return continue_request(reconstruction, reconstruction.handle_page(page));
+  });
 }
 
-std::optional<Result<ClusterMap>> PastMaps::advance_request(Request& request) {
-  ClusterMap& map = request.base_map;
-  while (map.get_epoch() < request.epoch && deltas_.contains(map.get_epoch() + 1)) {
-    auto answer = deltas_.extract(map.get_epoch() + 1);
-    if (!answer.mapped()) {
-      return Error{ErrorCode::kNotFound,
-                   fmt::format("epoch {} needs the delta of epoch {}, which the cluster no longer retains",
-                               request.epoch, answer.key())};
-    }
-    // A relay of protocol version 1 sends all sections, which can be verified only on a map that has them all.
-    const EpochState& base = map.get_state().contents;
-    if (answer.mapped()->omitted_digests().empty() && get_published_digests(base.records) != base.digests) {
-      map = checkpoints_.front();
-      continue;
-    }
-    VerifiedEpoch next{map.get_state().contents, std::move(answer.mapped())};
-    if (const Status status = apply_delta(next.state, *next.delta); !status) return status.error();
-    map = advance_map(map, std::make_shared<VerifiedEpoch>(std::move(next)));
+bool PastMaps::continue_request(const Reconstruction& reconstruction, const Status& status) const {
+  if (status && !reconstruction.is_done()) {
+    send_query_(reconstruction.make_query());
+    return false;
   }
-  if (map.get_epoch() == request.epoch) return map;
+  reconstruction.get_request().on_result(status ? Result(reconstruction.get_map()) : status.error());
+  return true;
+}
 
-  const EpochNumber last_epoch = std::min<EpochNumber>(request.epoch, map.get_epoch() + kMaxUnansweredCount);
-  for (EpochNumber epoch = map.get_epoch() + 1; epoch <= last_epoch && unanswered_epochs_.size() < kMaxUnansweredCount;
-       ++epoch) {
-    if (!deltas_.contains(epoch) && unanswered_epochs_.insert(epoch).second) request_delta_(epoch);
+PastMaps::Reconstruction::Reconstruction(Request request, const std::deque<ClusterMap>& checkpoints)
+    : request_(std::move(request)),
+      next_epoch_(request_.visit_map ? request_.first_visited_epoch : request_.epoch),
+      later_map_(checkpoints.back()) {
+  request_.sections &= later_map_.get_state().contents.sections;
+  ClusterMap earlier_map = checkpoints.front();
+  const auto consider_map = [&](const ClusterMap& map) {
+    if ((request_.sections & ~map.get_state().contents.sections) != 0) return;
+    if (earlier_map.get_epoch() <= map.get_epoch() && map.get_epoch() <= next_epoch_) earlier_map = map;
+    if (next_epoch_ < map.get_epoch() && map.get_epoch() < later_map_.get_epoch()) later_map_ = map;
+  };
+  consider_map(request_.base_map);
+  std::ranges::for_each(checkpoints, consider_map);
+  const uint64_t distance = next_epoch_ - earlier_map.get_epoch();
+  is_rewinding_ = distance > std::min<uint64_t>(kMaxReplayedEpochs, later_map_.get_epoch() - next_epoch_);
+  set_map(select_sections(earlier_map, request_.sections));
+}
+
+pb::HistoryQuery PastMaps::Reconstruction::make_query() const {
+  if (is_rewinding_) return rewinder_ ? rewinder_->make_query() : make_history_query(next_epoch_, 1, request_.sections);
+  const EpochNumber last_epoch = std::min<EpochNumber>(request_.epoch, next_epoch_ + request_.max_visits_per_page - 1);
+  return make_history_query(map_.get_epoch() + 1, last_epoch - map_.get_epoch(), request_.sections);
+}
+
+Status PastMaps::Reconstruction::handle_page(const pb::HistoryPage& page) {
+  if (is_rewinding_) return handle_rewind_page(page);
+  if (!page.deltas().empty()) return apply_deltas(page);
+  // The base is older than the retained epochs.
+  is_rewinding_ = !has_tried_rewind_ && map_.get_epoch() + 1 < next_epoch_;
+  return is_rewinding_ ? Status() : make_missing_epoch_error(page);
+}
+
+Status PastMaps::Reconstruction::handle_rewind_page(const pb::HistoryPage& page) {
+  has_tried_rewind_ = true;
+  if (!rewinder_) {
+    if (page.deltas().empty()) return make_missing_epoch_error(page);
+    rewinder_.emplace(page.deltas(0), request_.sections, later_map_);
+    return {};
   }
-  return std::nullopt;
+  // Release 0.1 has no previous records, so its epochs are reached by deltas alone.
+  if (page.rewound_count() > 0) {
+    Result<std::optional<ClusterMap>> map = rewinder_->add_page(page);
+    if (!map) return map.error();
+    if (!*map) return {};
+    set_map(**std::move(map));
+  }
+  is_rewinding_ = false;
+  rewinder_.reset();
+  return {};
+}
+
+Status PastMaps::Reconstruction::apply_deltas(const pb::HistoryPage& page) {
+  for (const pb::EpochDelta& delta : page.deltas()) {
+    // A relay of protocol version 1 sends all sections, which can be verified only on a map that has them all.
+    const EpochState& base = map_.get_state().contents;
+    if (delta.omitted_digests().empty() && get_published_digests(base.records) != base.digests) {
+      map_ = select_sections({}, request_.sections);
+      return {};
+    }
+    VerifiedEpoch next{base, delta};
+    if (Status status = apply_delta(next.state, delta); !status) return status;
+    set_map(advance_map(map_, std::make_shared<VerifiedEpoch>(std::move(next))));
+    if (is_done()) break;
+  }
+  return {};
+}
+
+void PastMaps::Reconstruction::set_map(ClusterMap map) {
+  map_ = std::move(map);
+  if (!request_.visit_map || map_.get_epoch() != next_epoch_) return;
+  request_.visit_map(map_);
+  ++next_epoch_;
 }
 
 }  // namespace clustermap::client

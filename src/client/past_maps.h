@@ -3,42 +3,68 @@
 #include <chrono>
 #include <deque>
 #include <functional>
-#include <map>
-#include <set>
+#include <list>
 
-#include "client/map_state.h"
+#include "client/map_rewinder.h"
 
 namespace clustermap::client {
 
-// Rebuilds past maps from checkpoints and the cluster's retained deltas, one request at a time. Not thread-safe.
+// Rebuilds past maps from the cluster's history: by deltas from a checkpoint shortly before the epoch, and otherwise
+// by a MapRewinder. Requests proceed concurrently. Not thread-safe.
 class PastMaps {
  public:
   struct Request {
     EpochNumber epoch = 0;  // Must not exceed the last recorded epoch.
-    ClusterMap base_map;
-    std::chrono::steady_clock::time_point deadline;  // After it, the request may be dropped without a result.
-    std::function<void(Result<ClusterMap>)> on_result;
+    ClusterMap base_map{};
+    std::chrono::steady_clock::time_point deadline;       // After it, the request may be dropped without a result.
+    std::function<void(Result<ClusterMap>)> on_result{};  // Takes the map of `epoch`.
+    // If set, it first takes the maps from `first_visited_epoch` through `epoch`, in order.
+    std::function<void(const ClusterMap&)> visit_map{};
+    EpochNumber first_visited_epoch = 0;
+    uint32_t max_visits_per_page = UINT32_MAX;  // Bounds the time for which a page occupies the event loop.
+    SectionMask sections = kPublishedSections;  // The maps may be incomplete or outdated in the others.
   };
+  using QuerySender = std::function<void(const pb::HistoryQuery&)>;
 
-  // Each call of `request_delta` must lead to one later call of handle_delta().
-  explicit PastMaps(std::function<void(EpochNumber)> request_delta) : request_delta_(std::move(request_delta)) {}
+  // A call of `send_query` must lead to a later call of handle_page(). One page may answer several equal queries.
+  explicit PastMaps(QuerySender send_query) : send_query_(std::move(send_query)) {}
 
   // Takes every map in ascending order, starting with that of epoch 0.
   void record_map(const ClusterMap& map);
   void add_request(Request request);
-  // `delta` is nullptr if the cluster does not retain `epoch`.
-  void handle_delta(EpochNumber epoch, const pb::EpochDelta* delta);
+  void handle_page(const pb::HistoryPage& page);
 
  private:
-  void serve_requests();
-  // Returns nullopt while a delta is missing.
-  std::optional<Result<ClusterMap>> advance_request(Request& request);
+  class Reconstruction {
+   public:
+    Reconstruction(Request request, const std::deque<ClusterMap>& checkpoints);
 
-  std::function<void(EpochNumber)> request_delta_;
+    const Request& get_request() const { return request_; }
+    bool is_done() const { return !is_rewinding_ && map_.get_epoch() == request_.epoch; }
+    const ClusterMap& get_map() const { return map_; }
+    pb::HistoryQuery make_query() const;
+    Status handle_page(const pb::HistoryPage& page);
+
+   private:
+    Status handle_rewind_page(const pb::HistoryPage& page);
+    Status apply_deltas(const pb::HistoryPage& page);
+    void set_map(ClusterMap map);
+
+    Request request_;
+    EpochNumber next_epoch_;  // The first that the request still needs.
+    ClusterMap map_;          // The newest that is known and does not exceed `next_epoch_`.
+    ClusterMap later_map_;
+    bool is_rewinding_ = false;
+    bool has_tried_rewind_ = false;
+    std::optional<MapRewinder> rewinder_;  // Once the delta of `next_epoch_` has arrived.
+  };
+
+  // Returns true if the request has ended; otherwise sends its next query.
+  bool continue_request(const Reconstruction& reconstruction, const Status& status) const;
+
+  QuerySender send_query_;
   std::deque<ClusterMap> checkpoints_;  // The first is epoch 0 and the last is the newest map.
-  std::deque<Request> requests_;
-  std::set<EpochNumber> unanswered_epochs_;
-  std::map<EpochNumber, std::optional<pb::EpochDelta>> deltas_;
+  std::list<Reconstruction> reconstructions_;
 };
 
 }  // namespace clustermap::client

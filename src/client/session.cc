@@ -154,9 +154,8 @@ class Session::Implementation final : public LinkOwner {
   }
 
   void perform_effect(const effect::DeliverEvent& effect) {
-    if (!effect.event.has_past_epoch()) return listener_.handle_relay_event(effect.event);
-    const pb::RelayEvent::PastEpoch& answer = effect.event.past_epoch();
-    listener_.handle_past_epoch(answer.epoch(), answer.has_delta() ? &answer.delta() : nullptr);
+    if (!effect.event.has_history_page()) return listener_.handle_relay_event(effect.event);
+    listener_.handle_history_page(effect.event.history_page());
   }
 
   void perform_effect(const effect::ReportFeedStart& effect) { listener_.handle_feed_start(effect.start); }
@@ -211,8 +210,8 @@ void Session::request_confirmation() {
   implementation_->finish_call();
 }
 
-void Session::request_past_epoch(EpochNumber epoch) {
-  implementation_->subscriber_.request_past_epoch(epoch);
+void Session::request_history(const pb::HistoryQuery& query) {
+  implementation_->subscriber_.request_history(query);
   implementation_->finish_call();
 }
 

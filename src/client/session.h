@@ -41,8 +41,8 @@ class SessionListener {
   // cause. `error.code` is that of RelayEvent.Disconnect (such as `revoked`), `connection_failed`, `connection_closed`,
   // `tls_error`, `timeout`, `malformed`, or a verification error.
   virtual void handle_disconnect(const Error& /*error*/) {}
-  // Answers request_past_epoch(). `delta` is unverified, and nullptr if the relay does not retain the epoch.
-  virtual void handle_past_epoch(EpochNumber /*epoch*/, const pb::EpochDelta* /*delta*/) {}
+  // Answers request_history(). `page` is unverified.
+  virtual void handle_history_page(const pb::HistoryPage& /*page*/) {}
   // `agent_admission`, `barrier_epoch`, `disconnect` (before handle_disconnect()), and any other event of the feeding
   // connection that the session does not consume.
   virtual void handle_relay_event(const pb::RelayEvent& /*event*/) {}
@@ -74,7 +74,7 @@ class Session {
   // Asks for a read barrier, so that get_confirmation_time() soon reaches the time of this call. Calls are coalesced.
   void request_confirmation();
   // The request is repeated on each new connection until it is answered.
-  void request_past_epoch(EpochNumber epoch);
+  void request_history(const pb::HistoryQuery& query);
   // Sends `request`, such as a DownstreamReport, on the feeding connection. Drops it unless is_connected().
   void send_request(pb::SubscriberRequest request);
 

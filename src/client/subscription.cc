@@ -94,9 +94,7 @@ class Subscription::DirectConnection final : private SessionListener {
     if (!owner_.is_fallback_pending_) owner_.record_failure(error, std::exchange(relay_epoch_, 0));
     owner_.publish_state();
   }
-  void handle_past_epoch(EpochNumber epoch, const pb::EpochDelta* delta) override {
-    owner_.handle_past_epoch(epoch, delta);
-  }
+  void handle_history_page(const pb::HistoryPage& page) override { owner_.handle_history_page(page); }
   void handle_relay_event(const pb::RelayEvent& event) override {
     if (!event.has_disconnect()) return;
     relay_epoch_ = event.disconnect().epoch();
@@ -120,7 +118,7 @@ Subscription::Subscription(const ClientConfig& config, SubscriptionOptions optio
       cache_(open_cache(options_.cache_directory, config.cluster_id)),
       source_(options_.sections),
       newest_map_(source_.get_map()),
-      past_maps_([this](EpochNumber epoch) { request_past_epoch(epoch); }) {
+      past_maps_(std::bind_front(&Subscription::request_history, this)) {
   past_maps_.record_map(newest_map_);
   if (options_.daemon_id) {
     notices_.emplace(*options_.daemon_id, options_.instance_id, std::bind_front(&Subscription::send_notice, this));
@@ -190,7 +188,7 @@ bool Subscription::check_idleness() {
     was_map_requested_.store(false, std::memory_order_relaxed);
     map_request_time_ = now;
   }
-  return now >= map_request_time_ + kIdleTimeout && !is_waiting_ && unanswered_epochs_.empty() && has_caught_up() &&
+  return now >= map_request_time_ + kIdleTimeout && !is_waiting_ && unanswered_queries_.empty() && has_caught_up() &&
          !is_stale();
 }
 
@@ -240,7 +238,7 @@ Status Subscription::handle_generation(std::vector<UniqueDescriptor> descriptors
     fallback_timer_.cancel();
     direct_.reset();
     newest_map_ = {};
-    for (const EpochNumber epoch : unanswered_epochs_) attachment_->request_past_epoch(epoch);
+    for (const pb::HistoryQuery& query : unanswered_queries_) attachment_->request_history(query);
   }
   reader_ = *std::move(reader);
   attach_reader();
@@ -281,9 +279,9 @@ void Subscription::handle_disconnect(const Error& error) {
   publish_state();
 }
 
-void Subscription::handle_past_epoch(EpochNumber epoch, const pb::EpochDelta* delta) {
-  unanswered_epochs_.erase(epoch);
-  past_maps_.handle_delta(epoch, delta);
+void Subscription::handle_history_page(const pb::HistoryPage& page) {
+  unanswered_queries_.erase(page.query());
+  past_maps_.handle_page(page);
 }
 
 void Subscription::schedule_direct_connection(net::Clock::duration delay, SectionMask sections) {
@@ -316,7 +314,7 @@ void Subscription::connect_directly(SectionMask sections) {
   cached_epoch_ = newest_map_.get_epoch();
   direct_ = std::make_unique<DirectConnection>(*this, sections, std::move(epoch));
   if (cache_ && !cache_->is_mark_known()) direct_->get_session().request_confirmation();
-  for (const EpochNumber unanswered : unanswered_epochs_) direct_->get_session().request_past_epoch(unanswered);
+  for (const pb::HistoryQuery& query : unanswered_queries_) direct_->get_session().request_history(query);
   publish_state();
 }
 
@@ -387,12 +385,12 @@ void Subscription::update_notifications() {
   if (attachment_) attachment_->set_epoch_notifications(options_.on_map || is_waiting_ || is_daemon_changing);
 }
 
-void Subscription::request_past_epoch(EpochNumber epoch) {
-  unanswered_epochs_.insert(epoch);
+void Subscription::request_history(const pb::HistoryQuery& query) {
+  unanswered_queries_.insert(query);
   if (direct_) {
-    direct_->get_session().request_past_epoch(epoch);
+    direct_->get_session().request_history(query);
   } else if (attachment_) {
-    attachment_->request_past_epoch(epoch);
+    attachment_->request_history(query);
   }
 }
 

@@ -63,7 +63,7 @@ class Subscription final : private AttachmentListener {
   void set_change_handler(std::function<void()> handler) { on_change_ = std::move(handler); }
   // While set, each epoch from an agent causes a call of that handler.
   void set_waiting(bool is_waiting);
-  // `request.epoch` must not exceed the epoch of get_map().
+  // The epochs of `request` must not exceed that of get_map().
   void request_past_map(PastMaps::Request request);
 
   // Thread-safe. Throws ClientError `forbidden` for a client.
@@ -80,7 +80,7 @@ class Subscription final : private AttachmentListener {
   void handle_store_change() override { publish_state(); }
   Status handle_epoch(std::string_view roots, const pb::EpochDelta* delta) override;
   void handle_disconnect(const Error& error) override;
-  void handle_past_epoch(EpochNumber epoch, const pb::EpochDelta* delta) override;
+  void handle_history_page(const pb::HistoryPage& page) override;
 
   void schedule_direct_connection(net::Clock::duration delay, SectionMask sections);
   // Replaces an earlier direct connection.
@@ -97,7 +97,7 @@ class Subscription final : private AttachmentListener {
   void attach_reader();
   void announce_map(const ClusterMap& map);
   void update_notifications();
-  void request_past_epoch(EpochNumber epoch);
+  void request_history(const pb::HistoryQuery& query);
   void send_notice(const pb::DaemonNotice& notice);
   void repeat_notices();
   feed::DaemonState get_daemon_state() const;
@@ -115,7 +115,7 @@ class Subscription final : private AttachmentListener {
   EpochNumber cached_epoch_ = 0;
   EpochNumber announced_epoch_ = 0;
   PastMaps past_maps_;
-  std::set<EpochNumber> unanswered_epochs_;
+  HistoryQuerySet unanswered_queries_;
   Failure failure_;
   bool has_tried_agent_ = false;
   bool is_waiting_ = false;

@@ -121,17 +121,16 @@ ClusterMap SubscriptionThread::wait_until(
                                                                description, map.get_epoch(), describe_status(status)));
 }
 
-ClusterMap SubscriptionThread::fetch_past_map(EpochNumber epoch, const ClusterMap& base_map, Deadline deadline) {
+ClusterMap SubscriptionThread::fetch_past_map(PastMaps::Request request) {
   const auto result = std::make_shared<std::optional<Result<ClusterMap>>>();
-  const auto store_result = [this, result](Result<ClusterMap> value) {
+  request.on_result = [this, result](Result<ClusterMap> value) {
     const std::lock_guard lock(mutex_);
     *result = std::move(value);
     condition_.notify_all();
   };
-  post_task(
-      [=](Subscription& subscription) { subscription.request_past_map({epoch, base_map, deadline, store_result}); });
-  wait_until([&](const auto&, const auto&) { return result->has_value(); }, deadline,
-             fmt::format("past epoch {}", epoch));
+  post_task([request](Subscription& subscription) { subscription.request_past_map(request); });
+  wait_until([&](const auto&, const auto&) { return result->has_value(); }, request.deadline,
+             fmt::format("past epoch {}", request.epoch));
   return get_value_or_throw(std::move(**result));
 }
 

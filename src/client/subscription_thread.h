@@ -31,8 +31,8 @@ class SubscriptionThread {
   // arrives meanwhile.
   ClusterMap wait_until(const std::function<bool(const SubscriptionStatus&, const ClusterMap&)>& is_satisfied,
                         Deadline deadline, std::string_view description);
-  // `epoch` must not exceed the newest epoch.
-  ClusterMap fetch_past_map(EpochNumber epoch, const ClusterMap& base_map, Deadline deadline);
+  // Sets `request.on_result`, and waits for the result. `request.epoch` must not exceed the newest epoch.
+  ClusterMap fetch_past_map(PastMaps::Request request);
 
  private:
   void publish_status();

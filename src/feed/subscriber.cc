@@ -88,9 +88,9 @@ void Subscriber::request_confirmation(TimePoint now) {
   deadline_ = std::min(deadline_, now + timing_.request_interval);
 }
 
-void Subscriber::request_past_epoch(EpochNumber epoch) {
-  if (!requested_past_epochs_.contains(epoch)) unsent_past_epochs_.insert(epoch);
-  send_past_epoch_requests();
+void Subscriber::request_history(const pb::HistoryQuery& query) {
+  if (!requested_queries_.contains(query)) unsent_queries_.insert(query);
+  send_history_queries();
 }
 
 void Subscriber::send_request(pb::SubscriberRequest request) {
@@ -153,8 +153,12 @@ Status Subscriber::handle_feed_event(pb::RelayEvent& event, std::string_view pay
     return {};
   }
   if (event.has_past_epoch()) {
-    if (requested_past_epochs_.erase(event.past_epoch().epoch()) == 0) return {};
-    send_past_epoch_requests();
+    convert_past_epoch(event.past_epoch());
+    return {};
+  }
+  if (event.has_history_page()) {
+    deliver_history_page(std::move(event));
+    return {};
   }
   effects_.emplace_back(effect::DeliverEvent{std::move(event)});
   return {};
@@ -202,15 +206,35 @@ void Subscriber::start_feed(std::string_view cause, TimePoint now) {
   notice_time_ = now;
   schedule_.record_feed_start(now);
   effects_.emplace_back(effect::ReportFeedStart{{feeding_->get_endpoint(), cause}});
-  unsent_past_epochs_.merge(requested_past_epochs_);
-  send_past_epoch_requests();
+  unsent_queries_.merge(requested_queries_);
+  send_history_queries();
 }
 
-void Subscriber::send_past_epoch_requests() {
-  while (is_connected() && !unsent_past_epochs_.empty() && requested_past_epochs_.size() < kMaxPastEpochRequests) {
+void Subscriber::deliver_history_page(pb::RelayEvent event) {
+  if (requested_queries_.erase(event.history_page().query()) == 0) return;
+  send_history_queries();
+  effects_.emplace_back(effect::DeliverEvent{std::move(event)});
+}
+
+// A relay of version 1 answers each query with one delta.
+void Subscriber::convert_past_epoch(const pb::RelayEvent::PastEpoch& answer) {
+  const auto query = requested_queries_.lower_bound(make_history_query(answer.epoch(), 0));
+  if (query == requested_queries_.end() || query->first_epoch() != answer.epoch()) return;
+  pb::RelayEvent event;
+  *event.mutable_history_page()->mutable_query() = *query;
+  if (answer.has_delta()) *event.mutable_history_page()->add_deltas() = answer.delta();
+  deliver_history_page(std::move(event));
+}
+
+void Subscriber::send_history_queries() {
+  while (is_connected() && !unsent_queries_.empty() && requested_queries_.size() < kMaxPastEpochRequests) {
     pb::SubscriberRequest request;
-    request.set_get_past_epoch(*unsent_past_epochs_.begin());
-    requested_past_epochs_.insert(unsent_past_epochs_.extract(unsent_past_epochs_.begin()));
+    if (feeding_->is_version_1()) {
+      request.set_get_past_epoch(unsent_queries_.begin()->first_epoch());
+    } else {
+      *request.mutable_get_history() = *unsent_queries_.begin();
+    }
+    requested_queries_.insert(unsent_queries_.extract(unsent_queries_.begin()));
     send_request(std::move(request));
   }
 }

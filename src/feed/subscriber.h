@@ -1,11 +1,11 @@
 #pragma once
 
 #include <memory>
-#include <set>
 
 #include "feed/attempt_schedule.h"
 #include "feed/daemon_notices.h"
 #include "feed/failover_detector.h"
+#include "protocol/past_epoch.h"
 
 namespace clustermap::feed {
 
@@ -42,7 +42,7 @@ class Subscriber {
 
   // These have no effects but SendRequest; see client::Session.
   void request_confirmation(TimePoint now);
-  void request_past_epoch(EpochNumber epoch);
+  void request_history(const pb::HistoryQuery& query);
   void send_request(pb::SubscriberRequest request);
   // Throws std::logic_error unless the identity is a daemon's.
   DaemonNotices& get_notices() const;
@@ -59,7 +59,9 @@ class Subscriber {
   Status handle_chunk(const pb::SnapshotChunk& chunk, std::string_view payload, TimePoint now);
   Status install_epochs(EpochBatch epochs);
   void start_feed(std::string_view cause, TimePoint now);
-  void send_past_epoch_requests();
+  void send_history_queries();
+  void deliver_history_page(pb::RelayEvent event);
+  void convert_past_epoch(const pb::RelayEvent::PastEpoch& answer);
   void send_confirmation_requests(TimePoint now);
   // Derives the status, the goal and the deadline from the state. Every public function that changes it ends here.
   void update_state(TimePoint now);
@@ -113,8 +115,8 @@ class Subscriber {
   TimePoint confirmation_time_ = kNeverConfirmed;  // By any link since the last disconnect or snapshot.
   TimePoint barrier_time_ = kNeverConfirmed;       // Of the latest request_confirmation().
   EpochVerifier::ChunkVerifier verify_chunk_;      // During a snapshot.
-  std::set<EpochNumber> unsent_past_epochs_;
-  std::set<EpochNumber> requested_past_epochs_;
+  HistoryQuerySet unsent_queries_;
+  HistoryQuerySet requested_queries_;
   std::unique_ptr<DaemonNotices> notices_;
   TimePoint notice_time_;
   pb::SubscriberHello hello_;

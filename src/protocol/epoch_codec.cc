@@ -62,10 +62,16 @@ Status apply_delta(EpochState& state, const pb::EpochDelta& delta) {
   }
   RecordSet records = state.records;
   apply_writes(records, delta.writes());
-  EpochState next_state = make_state(delta, state.sections, std::move(records));
-  Status status = verify_hash(next_state);
-  if (status) state = std::move(next_state);
-  return status;
+  Result<EpochState> next_state = verify_records(std::move(records), state.sections, delta);
+  if (!next_state) return next_state.error();
+  state = *std::move(next_state);
+  return {};
+}
+
+Result<EpochState> verify_records(RecordSet records, SectionMask sections, const pb::EpochDelta& delta) {
+  EpochState state = make_state(delta, sections, std::move(records));
+  if (const Status status = verify_hash(state); !status) return status.error();
+  return state;
 }
 
 pb::EpochDelta filter_delta(const pb::EpochDelta& delta, const SectionDigests& digests, SectionMask sections) {

@@ -24,6 +24,9 @@ inline std::optional<std::string_view> get_written_value(const pb::Write& write)
 // `hash_mismatch` unless its parent hash and its hash match the contents.
 Status apply_delta(EpochState& state, const pb::EpochDelta& delta);
 
+// Returns the epoch that `delta` produces for a receiver of `sections`, or `hash_mismatch` unless it has `records`.
+Result<EpochState> verify_records(RecordSet records, SectionMask sections, const pb::EpochDelta& delta);
+
 // Returns the part of `delta` for a receiver of `sections`. `digests` are those of the epoch that `delta` produces.
 pb::EpochDelta filter_delta(const pb::EpochDelta& delta, const SectionDigests& digests, SectionMask sections);
 

@@ -18,4 +18,18 @@ std::optional<pb::EpochDelta> filter_past_delta(const pb::EpochDelta& delta, Sec
   return filter_delta(delta, *digests, sections);
 }
 
+pb::HistoryQuery make_history_query(EpochNumber first_epoch, uint64_t limit, SectionMask sections) {
+  pb::HistoryQuery query;
+  query.set_first_epoch(first_epoch);
+  query.set_limit(std::min<uint64_t>(limit, UINT32_MAX));
+  query.set_sections(sections);
+  return query;
+}
+
+pb::HistoryQuery restrict_query(pb::HistoryQuery query, SectionMask permitted_sections) {
+  const SectionMask sections = query.sections() & permitted_sections;
+  query.set_sections(sections == 0 ? permitted_sections : sections);
+  return query;
+}
+
 }  // namespace clustermap

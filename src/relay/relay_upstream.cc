@@ -5,6 +5,7 @@
 
 #include <ranges>
 
+#include "protocol/past_epoch.h"
 #include "replica_client/replica_client.h"
 
 namespace clustermap::relay {
@@ -17,7 +18,6 @@ constexpr auto kEpochReadTimeout = 5s;
 constexpr auto kTimeoutCheckInterval = 100ms;
 constexpr auto kMetricsInterval = 1s;
 constexpr auto kReportDelay = 1ms;
-constexpr uint32_t kMaxEpochsPerRead = 32;
 
 ClientConfig make_client_config(const NodeConfig& config) {
   const auto members = std::views::values(config.members);
@@ -100,22 +100,21 @@ void RelayUpstream::finish_barriers() {
   }
 }
 
-void RelayUpstream::read_epochs(EpochNumber first_epoch, uint32_t limit, PastEpochsHandler on_done) {
-  limit = std::min(limit, kMaxEpochsPerRead);
-  epoch_reads_.push_back({first_epoch, limit, os::BootClock::now() + kEpochReadTimeout, std::move(on_done)});
-  for (uint32_t index = 0; index < limit; ++index) session_.request_past_epoch(first_epoch + index);
+void RelayUpstream::read_history(const pb::HistoryQuery& query, HistoryHandler on_done) {
+  epoch_reads_.push_back({query, os::BootClock::now() + kEpochReadTimeout, std::move(on_done)});
+  session_.request_history(query);
 }
 
-void RelayUpstream::handle_past_epoch(EpochNumber epoch, const pb::EpochDelta* delta) {
+void RelayUpstream::handle_history_page(const pb::HistoryPage& page) {
   for (EpochRead& read : epoch_reads_) {
-    if (epoch - read.first_epoch < read.limit) read.answers[epoch] = delta ? std::optional(*delta) : std::nullopt;
+    if (HistoryQueryOrder::get_key(read.query) == HistoryQueryOrder::get_key(page.query())) read.page = page;
   }
   finish_epoch_reads();
 }
 
 void RelayUpstream::finish_epoch_reads() {
   const auto is_finished = [now = os::BootClock::now()](const EpochRead& read) {
-    return read.answers.size() == read.limit || now >= read.deadline;
+    return read.page || now >= read.deadline;
   };
   for (auto entry = epoch_reads_.begin(); entry != epoch_reads_.end();) {
     if (!is_finished(*entry)) {
@@ -124,16 +123,11 @@ void RelayUpstream::finish_epoch_reads() {
     }
     EpochRead read = std::move(*entry);
     entry = epoch_reads_.erase(entry);
-    if (read.answers.size() < read.limit) {
+    if (read.page) {
+      read.on_done(*std::move(read.page));
+    } else {
       read.on_done(Error{ErrorCode::kTimeout, "no upstream relay answered"});
-      continue;
     }
-    PastEpochs epochs;
-    for (auto& [epoch, delta] : read.answers) {
-      if (!delta) break;
-      epochs.deltas.push_back(*std::move(delta));
-    }
-    read.on_done(std::move(epochs));
   }
 }
 

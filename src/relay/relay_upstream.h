@@ -20,7 +20,7 @@ class RelayUpstream final : public feed::Upstream, private client::SessionListen
   bool is_stale() const override;
   MemberId get_member_id() const override { return member_id_; }
   void wait_for_read_barrier(std::function<void()> on_done) override;
-  void read_epochs(EpochNumber first_epoch, uint32_t limit, PastEpochsHandler on_done) override;
+  void read_history(const pb::HistoryQuery& query, HistoryHandler on_done) override;
 
   void report_attachment(const feed::SessionRecord& session) override;
   void report_held_epoch(const feed::SessionRecord& daemon) override;
@@ -33,11 +33,10 @@ class RelayUpstream final : public feed::Upstream, private client::SessionListen
     std::function<void()> on_done;
   };
   struct EpochRead {
-    EpochNumber first_epoch;
-    uint32_t limit;
+    pb::HistoryQuery query;
     feed::TimePoint deadline;
-    PastEpochsHandler on_done;
-    std::map<EpochNumber, std::optional<pb::EpochDelta>> answers{};
+    HistoryHandler on_done;
+    std::optional<pb::HistoryPage> page{};
   };
 
   void handle_epoch(const feed::VerifiedEpochPtr& epoch) override;
@@ -45,7 +44,7 @@ class RelayUpstream final : public feed::Upstream, private client::SessionListen
   void handle_confirmation() override;
   void handle_feed_start(const feed::FeedStart& start) override;
   void handle_disconnect(const Error& error) override;
-  void handle_past_epoch(EpochNumber epoch, const pb::EpochDelta* delta) override;
+  void handle_history_page(const pb::HistoryPage& page) override;
   void handle_relay_event(const pb::RelayEvent& event) override;
 
   void finish_barriers();

@@ -48,15 +48,12 @@ void ReplicaUpstream::send_read_barrier() {
   });
 }
 
-void ReplicaUpstream::read_epochs(EpochNumber first_epoch, uint32_t limit, PastEpochsHandler on_done) {
+void ReplicaUpstream::read_history(const pb::HistoryQuery& query, HistoryHandler on_done) {
   pb::ReplicaRequest request;
-  request.mutable_get_epochs()->set_first_epoch(first_epoch);
-  request.mutable_get_epochs()->set_limit(limit);
+  *request.mutable_get_epochs() = query;
   replica_.send_request(std::move(request), [on_done = std::move(on_done)](pb::ReplicaEvent& reply) {
     if (!reply.has_epochs()) return on_done(Error{parse_error_code(reply.error().code()), reply.error().message()});
-    PastEpochs epochs{.deltas = {}, .oldest_epoch = reply.epochs().oldest_epoch()};
-    std::ranges::move(*reply.mutable_epochs()->mutable_deltas(), std::back_inserter(epochs.deltas));
-    on_done(std::move(epochs));
+    on_done(std::move(*reply.mutable_epochs()));
   });
 }
 

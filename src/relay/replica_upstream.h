@@ -16,7 +16,7 @@ class ReplicaUpstream final : public feed::Upstream {
   bool is_stale() const override { return replica_.is_stale(); }
   MemberId get_member_id() const override { return replica_.get_status().member_id(); }
   void wait_for_read_barrier(std::function<void()> on_done) override;
-  void read_epochs(EpochNumber first_epoch, uint32_t limit, PastEpochsHandler on_done) override;
+  void read_history(const pb::HistoryQuery& query, HistoryHandler on_done) override;
 
   void report_attachment(const feed::SessionRecord& session) override { report_instance(session.identity); }
   void report_held_epoch(const feed::SessionRecord& /*daemon*/) override {}

@@ -2,12 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/past_epoch.h"
+
 namespace clustermap::replica {
 namespace {
 
 // This row exists while the stored state is at least as new as every epoch that this member has served.
 constexpr const char* kCaughtUpKey = "caught_up";
 constexpr Duration kTrimInterval = std::chrono::seconds(1);
+constexpr Duration kNeededEpochLifetime = std::chrono::minutes(10);
 // A member whose disk delays a seal for longer reports that its data is stale.
 constexpr Duration kMaxPublicationDelay = std::chrono::seconds(2);
 // The time for which the process was stopped must not count against a command or a peer.
@@ -324,7 +327,10 @@ void Node::submit_writes() {
   if (std::exchange(is_state_changed_, false)) {
     if (context_.now >= next_trim_time_) {
       next_trim_time_ = context_.now + kTrimInterval;
-      store_.get_history().trim_rows(options_.settings.retention);
+      store::Retention retention = options_.settings.retention;
+      if (context_.now < needed_epoch_time_ + kNeededEpochLifetime)
+        retention.oldest_needed_epoch = oldest_needed_epoch_;
+      store_.get_history().trim_rows(retention);
     }
     store_.write_state();
   }
@@ -340,10 +346,21 @@ std::optional<Duration> Node::get_proposal_delay() const {
   return due_time ? std::optional(*due_time - context_.now) : std::nullopt;
 }
 
-pb::EncodedEpochsEvent::Epochs Node::read_epochs(EpochNumber first_epoch, uint64_t limit, SectionMask sections) const {
+pb::EncodedEpochsEvent::Epochs Node::read_epochs(const pb::HistoryQuery& query) const {
   const EpochNumber end_epoch = get_published_state().epoch + 1;
-  return store_.get_history().read_epochs(first_epoch, std::min(limit, end_epoch - std::min(end_epoch, first_epoch)),
-                                          sections);
+  const EpochNumber first_epoch = query.first_epoch();
+  const uint64_t limit = std::min<uint64_t>(query.limit(), end_epoch - std::min(end_epoch, first_epoch));
+  const SectionMask sections = restrict_query(query, kPublishedSections).sections();
+  const store::History& history = store_.get_history();
+  auto page = query.rewinds() ? history.read_previous_records(first_epoch, limit, sections)
+                              : history.read_epochs(first_epoch, limit, sections);
+  page.set_newest_epoch(get_published_state().epoch);
+  return page;
+}
+
+void Node::set_oldest_needed_epoch(EpochNumber epoch) {
+  oldest_needed_epoch_ = epoch;
+  needed_epoch_time_ = context_.now;
 }
 
 }  // namespace clustermap::replica

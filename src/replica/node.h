@@ -70,8 +70,10 @@ class Node {
   pb::ReplicaStatus get_status() const;
   // The newest sealed state that is durable on this member.
   const EpochState& get_published_state() const { return publisher_.get_state(); }
-  // As store::History::read_epochs, up to the published epoch.
-  pb::EncodedEpochsEvent::Epochs read_epochs(EpochNumber first_epoch, uint64_t limit, SectionMask sections) const;
+  // Answers up to the published epoch.
+  pb::EncodedEpochsEvent::Epochs read_epochs(const pb::HistoryQuery& query) const;
+  // See store::Retention. It expires unless it is repeated.
+  void set_oldest_needed_epoch(EpochNumber epoch);
   const store::StateStore& get_store() const { return store_; }
   const paxos::Core& get_core() const { return *core_; }
   const SnapshotExchange& get_snapshot_exchange() const { return snapshots_; }
@@ -132,6 +134,8 @@ class Node {
   bool announced_quorum_ = false;
   Duration next_status_time_{};
   Duration next_trim_time_{};
+  EpochNumber oldest_needed_epoch_ = 0;  // Until the first request after a start, any epoch may be needed.
+  Duration needed_epoch_time_ = context_.now;
 
   struct Counters {
     uint64_t applied_commands = 0;

@@ -19,6 +19,7 @@ constexpr size_t kMaxReplyBytes = 512 << 10;
 constexpr size_t kMaxScannedResults = 5000;
 constexpr uint32_t kMaxListedResults = 1000;
 constexpr uint64_t kMaxListedEpochs = 250;
+constexpr uint64_t kMaxRewoundEpochs = 500;
 constexpr uint64_t kMaxTrimmedBlockCount = 2000;
 constexpr int64_t kResultProtectionMs = 3'600'000;
 
@@ -104,7 +105,11 @@ void History::append_results(pb::ResultBlock& block) {
   index_results(append_row(Series::kResults, block, block.results_size()), block);
 }
 
-void History::append_epoch(const pb::StoredEpoch& epoch) { append_row(Series::kEpochs, epoch, std::nullopt); }
+void History::append_epoch(pb::StoredEpoch epoch, const pb::StoredEpoch& rewind) {
+  const uint64_t weight = kNumberBytes + epoch.ByteSizeLong();
+  epoch.MergeFrom(rewind);
+  append_row(Series::kEpochs, epoch, weight);
+}
 
 void History::import_row(Series series, uint64_t row_number, std::string row) {
   if (series == Series::kResults) {
@@ -194,6 +199,19 @@ uint64_t History::find_first_retained_block(const Retention& retention) const {
   return block_number;
 }
 
+uint64_t History::find_first_retained_epoch_row(const Retention& retention) const {
+  const pb::SeriesRange& range = get_range(Series::kEpochs);
+  const auto find_first_row = [&](uint64_t factor) {
+    const auto multiply = [factor](uint64_t limit) { return std::min(limit, UINT64_MAX / factor) * factor; };
+    return std::max(find_first_retained_row(Series::kEpochs, multiply(retention.epoch_bytes)),
+                    range.end() - std::min(range.end(), multiply(retention.epoch_count)));
+  };
+  const uint64_t first_row = find_first_row(1);
+  if (retention.oldest_needed_epoch > state_.epoch()) return first_row;
+  const uint64_t needed_row = range.end() - std::min(range.end(), state_.epoch() + 1 - retention.oldest_needed_epoch);
+  return std::min(first_row, std::max(needed_row, find_first_row(2)));
+}
+
 void History::trim_rows(const Retention& retention) {
   const uint64_t first_block = find_first_retained_block(retention);
   uint64_t first_batch = find_first_retained_row(Series::kCommands, retention.command_bytes);
@@ -205,9 +223,7 @@ void History::trim_rows(const Retention& retention) {
   discard_rows_before(Series::kCommands, std::min(first_batch, state_.first_unresolved_batch()));
 
   discard_rows_before(Series::kReproducers, find_first_retained_row(Series::kReproducers, retention.command_bytes / 8));
-  const uint64_t epoch_end = get_range(Series::kEpochs).end();
-  discard_rows_before(Series::kEpochs, std::max(find_first_retained_row(Series::kEpochs, retention.epoch_bytes),
-                                                epoch_end - std::min(epoch_end, retention.epoch_count)));
+  discard_rows_before(Series::kEpochs, find_first_retained_epoch_row(retention));
 }
 
 void History::discard_rows_before(Series series, uint64_t row_number) {
@@ -297,27 +313,69 @@ pb::ReplicaEvent::Results History::list_results(const ListRequest& request) cons
   return reply;
 }
 
+EpochNumber History::get_oldest_epoch() const {
+  const pb::SeriesRange& range = get_range(Series::kEpochs);
+  return state_.epoch() + 1 - (range.end() - range.first());
+}
+
+void History::visit_epochs(EpochNumber first_epoch, uint64_t limit,
+                           const std::function<bool(const pb::StoredEpoch&)>& visitor) const {
+  if (first_epoch < get_oldest_epoch() || first_epoch > state_.epoch()) return;
+  const pb::SeriesRange& range = get_range(Series::kEpochs);
+  const uint64_t first_row = range.first() + (first_epoch - get_oldest_epoch());
+  pb::StoredEpoch stored;
+  for (uint64_t row_number = first_row; row_number < std::min(range.end(), first_row + limit); ++row_number) {
+    parse_row(std::string_view(read_row(Series::kEpochs, row_number)).substr(kNumberBytes), stored);
+    if (!visitor(stored)) return;
+  }
+}
+
 pb::EncodedEpochsEvent::Epochs History::read_epochs(EpochNumber first_epoch, uint64_t limit,
                                                     SectionMask sections) const {
-  const pb::SeriesRange& range = get_range(Series::kEpochs);
   pb::EncodedEpochsEvent::Epochs reply;
-  reply.set_oldest_epoch(state_.epoch() + 1 - (range.end() - range.first()));
-  if (first_epoch < reply.oldest_epoch() || first_epoch > state_.epoch()) return reply;
-
-  const uint64_t first_row = range.first() + (first_epoch - reply.oldest_epoch());
-  const uint64_t end_row = std::min(range.end(), first_row + std::min(limit, kMaxListedEpochs));
+  reply.set_oldest_epoch(get_oldest_epoch());
   size_t read_bytes = 0;
-  for (uint64_t row_number = first_row; row_number < end_row && read_bytes < kMaxReplyBytes; ++row_number) {
-    auto stored = read_message<pb::StoredEpoch>(Series::kEpochs, row_number);
+  visit_epochs(first_epoch, std::min(limit, kMaxListedEpochs), [&](const pb::StoredEpoch& stored) {
     // A quarantined epoch has no delta, so a reader treats it as trimmed.
     if (stored.delta().empty()) {
-      if (row_number == first_row) reply.set_oldest_epoch(first_epoch + 1);
-      break;
+      if (reply.deltas().empty()) reply.set_oldest_epoch(first_epoch + 1);
+      return false;
     }
     read_bytes += stored.delta().size();
     reply.add_deltas(encode_sections(stored, sections));
-  }
+    return read_bytes < kMaxReplyBytes;
+  });
   return reply;
+}
+
+pb::EncodedEpochsEvent::Epochs History::read_previous_records(EpochNumber first_epoch, uint64_t limit,
+                                                              SectionMask sections) const {
+  pb::EncodedEpochsEvent::Epochs reply;
+  reply.set_oldest_epoch(get_oldest_epoch());
+  while (std::cmp_less(reply.previous_records_size(), kPublishedSectionCount)) reply.add_previous_records();
+  size_t read_bytes = 0;
+  visit_epochs(first_epoch, std::min(limit, kMaxRewoundEpochs), [&](const pb::StoredEpoch& stored) {
+    if (stored.previous_records_size() != reply.previous_records_size()) return false;
+    for (int index = 0; index < reply.previous_records_size(); ++index) {
+      read_bytes += stored.previous_records(index).size();
+      // Concatenated write sets merge.
+      if ((sections & to_mask(static_cast<Section>(index))) != 0) {
+        reply.mutable_previous_records(index)->append(stored.previous_records(index));
+      }
+    }
+    reply.set_rewound_count(reply.rewound_count() + 1);
+    return read_bytes < kMaxReplyBytes;
+  });
+  return reply;
+}
+
+std::string History::read_next_sampled_key() const {
+  std::string key;
+  visit_epochs(state_.epoch(), 1, [&key](const pb::StoredEpoch& stored) {
+    key = stored.next_sampled_key();
+    return false;
+  });
+  return key;
 }
 
 bool History::matches_chain_hash(uint64_t block_count, std::string_view chain_hash) const {

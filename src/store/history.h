@@ -23,6 +23,8 @@ struct Retention {
   // The most results that are kept beyond `result_count`, so that one principal's flood displaces no recent result of
   // another.
   uint64_t protected_result_count = 20'000'000;
+  // This epoch and the later ones are kept up to twice `epoch_count` and `epoch_bytes`.
+  EpochNumber oldest_needed_epoch = UINT64_MAX;
 };
 
 std::string make_request_key(std::string_view principal, std::string_view request_id);
@@ -39,7 +41,8 @@ class History {
   uint64_t append_commands(const pb::PaxosEntry& entry);
   // Moves the reproducers of faults out of `block`.
   void append_results(pb::ResultBlock& block);
-  void append_epoch(const pb::StoredEpoch& epoch);
+  // The weight of the row excludes `rewind`, so that it equals the weight which release 0.1 computes.
+  void append_epoch(pb::StoredEpoch epoch, const pb::StoredEpoch& rewind);
   // Never trims a command that has no result.
   void trim_rows(const Retention& retention);
   void discard_rows_before(Series series, uint64_t row_number);
@@ -50,6 +53,10 @@ class History {
   // A result whose command is trimmed has no body.
   pb::ReplicaEvent::Results list_results(const pb::ReplicaRequest::ListResults& request) const;
   pb::EncodedEpochsEvent::Epochs read_epochs(EpochNumber first_epoch, uint64_t limit, SectionMask sections) const;
+  pb::EncodedEpochsEvent::Epochs read_previous_records(EpochNumber first_epoch, uint64_t limit,
+                                                       SectionMask sections) const;
+  // That of the newest epoch.
+  std::string read_next_sampled_key() const;
   // False only if the first `block_count` result blocks are known to end in another chain hash.
   bool matches_chain_hash(uint64_t block_count, std::string_view chain_hash) const;
 
@@ -67,6 +74,11 @@ class History {
   // Returns the last retained block that starts at or before `command_index`, or the first block if there is none.
   uint64_t find_block(CommandIndex command_index) const;
   uint64_t find_first_retained_row(Series series, uint64_t retained_weight) const;
+  uint64_t find_first_retained_epoch_row(const Retention& retention) const;
+  EpochNumber get_oldest_epoch() const;
+  // Visits the rows of up to `limit` epochs, while `visitor` returns true.
+  void visit_epochs(EpochNumber first_epoch, uint64_t limit,
+                    const std::function<bool(const pb::StoredEpoch&)>& visitor) const;
   std::set<std::string> find_dominant_principals(uint64_t result_count) const;
   uint64_t find_first_retained_block(const Retention& retention) const;
   void add_reproducer(const pb::ResultBlock& block, pb::CommandResult& result) const;

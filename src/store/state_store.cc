@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "protocol/quarantine.h"
+#include "store/rewind.h"
 
 namespace clustermap::store {
 namespace {
@@ -60,8 +61,9 @@ pb::StateUpdate StateStore::seal_writes() {
     write_record(write->key(), write->has_value() ? std::optional<std::string_view>(write->value()) : std::nullopt);
     (is_published(*write) ? delta.add_writes() : update.add_system_writes())->Swap(write);
   }
-  sealed_.records = installed_records_;
+  const RecordSet previous_records = std::exchange(sealed_.records, installed_records_);
   if (has_unsealed_published_writes_) {
+    if (!next_sampled_key_) next_sampled_key_ = history_.read_next_sampled_key();
     sealed_.epoch = state_.epoch() + 1;
     sealed_.digests = get_published_digests(sealed_.records);
     sealed_.parent_hash = std::exchange(sealed_.hash, compute_epoch_hash(sealed_.epoch, sealed_.digests));
@@ -77,8 +79,13 @@ pb::StateUpdate StateStore::seal_writes() {
                                     [](const pb::EpochDelta& message) { return message.SerializeAsString(); });
     if (encoded) stored.set_delta(*std::move(encoded));
     for (const Digest& digest : sealed_.digests) stored.add_digests(digest.data(), digest.size());
-    history_.append_epoch(stored);
-    if (!stored.delta().empty()) *update.mutable_delta() = std::move(delta);
+    pb::StoredEpoch rewind;
+    if (encoded) {
+      add_previous_records(rewind, delta.writes(), previous_records, sealed_.records, *next_sampled_key_);
+      *update.mutable_delta() = std::move(delta);
+    }
+    next_sampled_key_ = rewind.next_sampled_key();
+    history_.append_epoch(std::move(stored), rewind);
   }
   state_.set_system_digest(std::string(to_view(sealed_.records.get_section_digest(Section::kSystem))));
   state_.set_seal_count(state_.seal_count() + 1);
@@ -137,6 +144,7 @@ void StateStore::install_snapshot(StateSnapshot snapshot) {
   clear_unsealed_writes();
   state_ = std::move(snapshot.state);
   sealed_ = std::move(snapshot.sealed);
+  next_sampled_key_.reset();
   installed_records_ = sealed_.records;
   install_writes(snapshot.unsealed_writes);
 }

@@ -58,6 +58,7 @@ class StateStore {
   size_t stored_unsealed_bytes_ = 0;
   bool has_unsealed_published_writes_ = false;
   uint64_t unsealed_row_count_ = 0;
+  std::optional<std::string> next_sampled_key_;  // That of the newest stored epoch, once it has been read.
 };
 
 }  // namespace clustermap::store

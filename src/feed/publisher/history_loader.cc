@@ -20,8 +20,8 @@ void HistoryLoader::start_loading() {
 }
 
 void HistoryLoader::request_deltas(EpochNumber first_epoch) {
-  const auto limit = static_cast<uint32_t>(last_epoch_ - first_epoch + 1);
-  context_.upstream.read_epochs(first_epoch, limit, [this, first_epoch, load_number = load_number_](const auto& reply) {
+  const pb::HistoryQuery query = make_history_query(first_epoch, last_epoch_ - first_epoch + 1);
+  context_.upstream.read_history(query, [this, first_epoch, load_number = load_number_](const auto& reply) {
     if (load_number != load_number_) return;
     const std::optional<EpochNumber> next_epoch = reply ? add_deltas(first_epoch, *reply) : std::nullopt;
     if (next_epoch && *next_epoch <= last_epoch_) return request_deltas(*next_epoch);
@@ -31,16 +31,15 @@ void HistoryLoader::request_deltas(EpochNumber first_epoch) {
   });
 }
 
-std::optional<EpochNumber> HistoryLoader::add_deltas(EpochNumber first_epoch, const Upstream::PastEpochs& epochs) {
-  if (epochs.deltas.empty()) {
+std::optional<EpochNumber> HistoryLoader::add_deltas(EpochNumber first_epoch, const pb::HistoryPage& epochs) {
+  if (epochs.deltas().empty()) {
     loaded_.reset();
-    return epochs.oldest_epoch > first_epoch ? std::optional(epochs.oldest_epoch) : std::nullopt;
+    return epochs.oldest_epoch() > first_epoch ? std::optional<EpochNumber>(epochs.oldest_epoch()) : std::nullopt;
   }
   if (!loaded_) {
-    loaded_.emplace(context_.settings.history_bytes)
-        .reset_to_epoch(first_epoch - 1, epochs.deltas.front().parent_hash());
+    loaded_.emplace(context_.settings.history_bytes).reset_to_epoch(first_epoch - 1, epochs.deltas(0).parent_hash());
   }
-  for (const pb::EpochDelta& delta : epochs.deltas) {
+  for (const pb::EpochDelta& delta : epochs.deltas()) {
     if (!loaded_->append_delta(delta, get_section_digests(delta))) return std::nullopt;
   }
   return loaded_->get_newest_epoch() + 1;

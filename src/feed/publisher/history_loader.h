@@ -20,7 +20,7 @@ class HistoryLoader {
  private:
   void request_deltas(EpochNumber first_epoch);
   // Returns the first epoch of the next request, or nullopt if there is none.
-  std::optional<EpochNumber> add_deltas(EpochNumber first_epoch, const Upstream::PastEpochs& epochs);
+  std::optional<EpochNumber> add_deltas(EpochNumber first_epoch, const pb::HistoryPage& epochs);
 
   const PublisherContext& context_;
   EpochHistory& history_;

@@ -11,48 +11,72 @@ namespace {
 constexpr size_t kMaxRequestsPerDownstream = 64;
 constexpr size_t kMaxRequests = 1 << 16;
 constexpr size_t kMaxUnsentBytes = 64 << 20;
+constexpr size_t kMaxCachedPageBytes = 512 << 10;
 
-SectionMask get_answered_sections(const RecordReader& records, const Downstream& downstream) {
+pb::HistoryQuery restrict_request(const pb::HistoryQuery& query, const RecordReader& records,
+                                  const Downstream& downstream) {
   const bool gets_all_sections = downstream.protocol_version == kSubscriberProtocolVersion &&
                                  get_permitted_sections(records, downstream.identity) == kPublishedSections;
-  return gets_all_sections ? kPublishedSections : downstream.sections;
+  return restrict_query(query, gets_all_sections ? kPublishedSections : downstream.sections);
+}
+
+pb::HistoryPage read_cached_page(const EpochHistory& history, const pb::HistoryQuery& query) {
+  pb::HistoryPage page;
+  for (size_t byte_count = 0; std::cmp_less(page.deltas_size(), query.limit()) && byte_count < kMaxCachedPageBytes;) {
+    auto delta = history.find_past_delta(query.first_epoch() + page.deltas_size());
+    if (!delta) break;
+    byte_count += delta->ByteSizeLong();
+    *page.add_deltas() = *std::move(delta);
+  }
+  return page;
 }
 
 }  // namespace
 
 Status PastEpochService::request_epoch(Downstream& downstream, EpochNumber epoch) {
+  return add_request(downstream, {downstream.id, make_history_query(epoch, 1), true});
+}
+
+Status PastEpochService::request_history(Downstream& downstream, const pb::HistoryQuery& query) {
+  return add_request(downstream, {downstream.id, query, false});
+}
+
+Status PastEpochService::add_request(Downstream& downstream, const Request& request) {
   if (downstream.pending_past_epoch_count + downstream.control_frames.size() >= kMaxRequestsPerDownstream) {
     return Error{
         ErrorCode::kOverloaded,
-        fmt::format("a connection may have at most {} unanswered get_past_epoch requests", kMaxRequestsPerDownstream)};
+        fmt::format("a connection may have at most {} unanswered requests for past epochs", kMaxRequestsPerDownstream)};
   }
   // A relay asks for thousands of recent epochs when it starts.
-  if (downstream.identity.kind == Identity::Kind::kRelay) {
-    if (auto delta = history_.find_past_delta(epoch)) {
-      return send_answer(downstream, epoch, Upstream::PastEpochs{{*std::move(delta)}});
-    }
+  if (downstream.identity.kind == Identity::Kind::kRelay && !request.query.rewinds()) {
+    pb::HistoryPage page = read_cached_page(history_, request.query);
+    if (!page.deltas().empty()) return send_answer(downstream, request, std::move(page));
   }
   if (requests_.size() >= kMaxRequests) {
     return Error{ErrorCode::kOverloaded,
-                 fmt::format("the relay has {} unanswered get_past_epoch requests", kMaxRequests)};
+                 fmt::format("the relay has {} unanswered requests for past epochs", kMaxRequests)};
   }
   ++downstream.pending_past_epoch_count;
-  requests_.push_back({downstream.id, epoch});
-  if (requests_.size() == 1) fetch_next_epoch();
+  requests_.push_back(request);
+  if (requests_.size() == 1) fetch_next_page();
   return {};
 }
 
-void PastEpochService::fetch_next_epoch() {
+void PastEpochService::fetch_next_page() {
   while (!requests_.empty() && find_requester(requests_.front()) == nullptr) requests_.pop_front();
   if (requests_.empty()) return;
-  context_.upstream.read_epochs(requests_.front().epoch, 1, [this](const Result<Upstream::PastEpochs>& reply) {
+  const Downstream& requester = *find_requester(requests_.front());
+  pb::HistoryQuery query = restrict_request(requests_.front().query, context_.get_records(), requester);
+  // Subscribers that do not read their pages must not exhaust the memory that all share.
+  if (requester.is_blocked || *unsent_bytes_ >= kMaxUnsentBytes / 2) query.set_limit(std::min(query.limit(), 1U));
+  context_.upstream.read_history(query, [this](Result<pb::HistoryPage> page) {
     if (Downstream* downstream = find_requester(requests_.front())) {
       --downstream->pending_past_epoch_count;
-      const Status status = send_answer(*downstream, requests_.front().epoch, reply);
+      const Status status = send_answer(*downstream, requests_.front(), std::move(page));
       if (!status) disconnect_(*downstream, status.error());
     }
     requests_.pop_front();
-    fetch_next_epoch();
+    fetch_next_page();
   });
 }
 
@@ -60,23 +84,32 @@ Downstream* PastEpochService::find_requester(const Request& request) const {
   return context_.find_downstream(request.downstream_id, Downstream::Phase::kAdmitted);
 }
 
-Status PastEpochService::send_answer(Downstream& downstream, EpochNumber epoch,
-                                     const Result<Upstream::PastEpochs>& reply) {
-  if (!reply) {
-    return Error{ErrorCode::kUnavailable, fmt::format("cannot read epoch {}: {}", epoch, reply.error().message)};
+Status PastEpochService::send_answer(Downstream& downstream, const Request& request, Result<pb::HistoryPage> page) {
+  const EpochNumber epoch = request.query.first_epoch();
+  if (!page) {
+    return Error{ErrorCode::kUnavailable, fmt::format("cannot read epoch {}: {}", epoch, page.error().message)};
   }
   if (*unsent_bytes_ >= kMaxUnsentBytes) {
     return Error{ErrorCode::kOverloaded, fmt::format("the relay holds {} bytes of unsent past epochs", *unsent_bytes_)};
   }
-  pb::RelayEvent event;
-  event.mutable_past_epoch()->set_epoch(epoch);
-  if (!reply->deltas.empty() && reply->deltas.front().epoch() == epoch) {
-    auto delta = filter_past_delta(reply->deltas.front(), get_answered_sections(context_.get_records(), downstream));
-    if (!delta) {
+  const SectionMask sections = restrict_request(request.query, context_.get_records(), downstream).sections();
+  for (pb::EpochDelta& delta : *page->mutable_deltas()) {
+    // The member has filtered a delta that has omitted digests.
+    if (sections == kPublishedSections || !delta.omitted_digests().empty()) continue;
+    auto filtered = filter_past_delta(delta, sections);
+    if (!filtered) {
       return Error{ErrorCode::kUnavailable,
                    fmt::format("the member that feeds this relay is too old to filter epoch {} by section", epoch)};
     }
-    *event.mutable_past_epoch()->mutable_delta() = *std::move(delta);
+    delta = *std::move(filtered);
+  }
+  pb::RelayEvent event;
+  if (request.is_single_epoch) {
+    event.mutable_past_epoch()->set_epoch(epoch);
+    if (!page->deltas().empty()) event.mutable_past_epoch()->mutable_delta()->Swap(page->mutable_deltas(0));
+  } else {
+    *page->mutable_query() = request.query;
+    event.mutable_history_page()->Swap(&*page);
   }
   const Frame frame = encode_event(event);
   *unsent_bytes_ += frame->size();

@@ -6,7 +6,8 @@
 
 namespace clustermap::feed {
 
-// Answers get_past_epoch from the upstream. One request at a time reaches it, whatever the number of downstreams.
+// Answers get_past_epoch and get_history. One request at a time reaches the upstream, whatever the number of
+// downstreams.
 class PastEpochService {
  public:
   using Disconnector = std::function<void(Downstream&, const Error&)>;
@@ -15,18 +16,21 @@ class PastEpochService {
                    Disconnector disconnect)
       : context_(context), history_(history), distributor_(distributor), disconnect_(std::move(disconnect)) {}
 
-  // Returns `overloaded` if too many requests are unanswered.
+  // These return `overloaded` if too many requests are unanswered.
   Status request_epoch(Downstream& downstream, EpochNumber epoch);
+  Status request_history(Downstream& downstream, const pb::HistoryQuery& query);
 
  private:
   struct Request {
     DownstreamId downstream_id;
-    EpochNumber epoch;
+    pb::HistoryQuery query;
+    bool is_single_epoch;  // A get_past_epoch.
   };
 
-  void fetch_next_epoch();
+  Status add_request(Downstream& downstream, const Request& request);
+  void fetch_next_page();
   Downstream* find_requester(const Request& request) const;
-  Status send_answer(Downstream& downstream, EpochNumber epoch, const Result<Upstream::PastEpochs>& reply);
+  Status send_answer(Downstream& downstream, const Request& request, Result<pb::HistoryPage> page);
 
   PublisherContext& context_;
   const EpochHistory& history_;

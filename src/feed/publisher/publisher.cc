@@ -81,6 +81,7 @@ Status Publisher::dispatch_request(Downstream& downstream, const pb::SubscriberR
   }
   if (request.has_confirmation_request()) return request_confirmation(downstream, request.confirmation_request());
   if (request.has_get_past_epoch()) return past_epochs_.request_epoch(downstream, request.get_past_epoch());
+  if (request.has_get_history()) return past_epochs_.request_history(downstream, request.get_history());
   if (request.has_start_feed()) return start_feed(downstream, request.start_feed());
   if (request.has_report()) return handle_report(downstream, request.report());
   if (request.has_notice() && !downstream.identity.is_daemon()) {

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <functional>
-#include <vector>
 
 #include "feed/publisher/downstream.h"
+#include "protocol/epoch.pb.h"
 #include "records/epoch_state.h"
 
 namespace clustermap::feed {
@@ -12,11 +12,7 @@ namespace clustermap::feed {
 // handle_upstream_status() as its state changes. No function calls back before it returns.
 class Upstream {
  public:
-  struct PastEpochs {
-    std::vector<pb::EpochDelta> deltas;  // Consecutive. Empty if the first epoch is not retained.
-    EpochNumber oldest_epoch = 0;        // The oldest that is retained, or 0 if it is unknown.
-  };
-  using PastEpochsHandler = std::function<void(Result<PastEpochs>)>;
+  using HistoryHandler = std::function<void(Result<pb::HistoryPage>)>;
 
   virtual ~Upstream() = default;
 
@@ -29,8 +25,8 @@ class Upstream {
   virtual MemberId get_member_id() const = 0;
   // Calls `on_done` once get_confirmation_time() has reached the time of this call, or that has failed.
   virtual void wait_for_read_barrier(std::function<void()> on_done) = 0;
-  // Reads at most `limit` epochs, and calls `on_done` exactly once.
-  virtual void read_epochs(EpochNumber first_epoch, uint32_t limit, PastEpochsHandler on_done) = 0;
+  // Calls `on_done` exactly once. A member of release 0.1 answers every query with deltas of all sections.
+  virtual void read_history(const pb::HistoryQuery& query, HistoryHandler on_done) = 0;
 
   virtual void report_attachment(const SessionRecord& session) = 0;
   virtual void report_held_epoch(const SessionRecord& daemon) = 0;

@@ -25,8 +25,9 @@ Status check_permission(pb::Role role, const Request& request) {
   if (role != pb::ROLE_ADMIN && (request.has_backup() || std::ranges::any_of(request.submit().commands(), is_repair))) {
     return Error{ErrorCode::kForbidden, "repair and backup need the role ADMIN on the local socket"};
   }
-  if (role == pb::ROLE_RELAY && (request.has_submit() || request.has_get_result() || request.has_list_results() ||
-                                 (request.subscribe().sections() & ~kPublishedSections) != 0)) {
+  if (role == pb::ROLE_RELAY &&
+      (request.has_submit() || request.has_get_result() || request.has_list_results() ||
+       request.has_oldest_needed_epoch() || (request.subscribe().sections() & ~kPublishedSections) != 0)) {
     return Error{ErrorCode::kForbidden, "a relay may only read the published sections and route messages"};
   }
   return {};
@@ -115,6 +116,8 @@ void RoleService::handle_request(SessionId id, Session& session, Request& reques
       node_.record_requested_seal_interval(std::chrono::microseconds(request.requested_seal_interval_us()));
       node_.wait_for_read_barrier(std::bind_front(&RoleService::finish_barrier, this, id, tag));
       return on_node_input_();
+    case Request::kOldestNeededEpoch:
+      return node_.set_oldest_needed_epoch(request.oldest_needed_epoch());
     default:
       if (request.has_get_epochs() && !node_.is_suspect()) return send_epochs(session, request);
       return send_reply(id, tag, read_history(session, request));
@@ -124,8 +127,7 @@ void RoleService::handle_request(SessionId id, Session& session, Request& reques
 void RoleService::send_epochs(const Session& session, const Request& request) const {
   pb::EncodedEpochsEvent event;
   event.set_tag(request.tag());
-  *event.mutable_epochs() =
-      node_.read_epochs(request.get_epochs().first_epoch(), request.get_epochs().limit(), kPublishedSections);
+  *event.mutable_epochs() = node_.read_epochs(request.get_epochs());
   session.channel->connection->send_message(event);
 }
 

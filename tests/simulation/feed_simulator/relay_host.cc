@@ -81,8 +81,8 @@ void RelayHost::wait_for_read_barrier(Task on_done) {
   request_barrier();
 }
 
-void RelayHost::read_epochs(EpochNumber first_epoch, uint32_t limit, PastEpochsHandler on_done) {
-  schedule_timer(read_clock() + 1ms, [=, this] { on_done(find_past_epochs(first_epoch, limit)); });
+void RelayHost::read_history(const pb::HistoryQuery& query, HistoryHandler on_done) {
+  schedule_timer(read_clock() + 1ms, [=, this] { on_done(find_past_epochs(query.first_epoch(), query.limit())); });
 }
 
 void RelayHost::end_barriers(feed::TimePoint time) {
@@ -123,12 +123,13 @@ void MemberHost::request_barrier() {
   to_service_->send_bytes(20, [this, send_answer] { world_.service.wait_for_leader(send_answer); });
 }
 
-feed::Upstream::PastEpochs MemberHost::find_past_epochs(EpochNumber first_epoch, uint32_t limit) const {
-  PastEpochs epochs{.oldest_epoch = world_.service.get_first_epoch() + 1};
-  for (EpochNumber number = first_epoch; number <= epoch_->state.epoch && epochs.deltas.size() < limit; ++number) {
+pb::HistoryPage MemberHost::find_past_epochs(EpochNumber first_epoch, uint32_t limit) const {
+  pb::HistoryPage epochs;
+  epochs.set_oldest_epoch(world_.service.get_first_epoch() + 1);
+  for (EpochNumber number = first_epoch; number <= epoch_->state.epoch && number - first_epoch < limit; ++number) {
     const feed::VerifiedEpochPtr epoch = world_.service.find_epoch(number);
     if (!epoch || !epoch->delta) break;
-    epochs.deltas.push_back(*epoch->delta);
+    *epochs.add_deltas() = *epoch->delta;
   }
   return epochs;
 }

@@ -23,7 +23,7 @@ class RelayHost : public ListeningHost, public feed::Upstream, feed::PublisherHo
   void install_epoch(const feed::VerifiedEpochPtr& epoch);
   void set_confirmation_time(feed::TimePoint time);
   virtual void request_barrier() = 0;
-  virtual PastEpochs find_past_epochs(EpochNumber /*first_epoch*/, uint32_t /*limit*/) const { return {}; }
+  virtual pb::HistoryPage find_past_epochs(EpochNumber /*first_epoch*/, uint32_t /*limit*/) const { return {}; }
 
   World& world_;
   feed::VerifiedEpochPtr epoch_ = std::make_shared<feed::VerifiedEpoch>();
@@ -53,7 +53,7 @@ class RelayHost : public ListeningHost, public feed::Upstream, feed::PublisherHo
   bool is_stale() const override { return confirmation_time_ <= read_clock() - 2s; }
   MemberId get_member_id() const override { return 0; }
   void wait_for_read_barrier(Task on_done) override;
-  void read_epochs(EpochNumber first_epoch, uint32_t limit, PastEpochsHandler on_done) override;
+  void read_history(const pb::HistoryQuery& query, HistoryHandler on_done) override;
   void report_attachment(const feed::SessionRecord& /*session*/) override {}
   void report_held_epoch(const feed::SessionRecord& /*daemon*/) override {}
   void report_detachment(const feed::SessionRecord& /*session*/) override {}
@@ -80,7 +80,7 @@ class MemberHost final : public RelayHost {
  private:
   void start_process() override;
   void request_barrier() override;
-  PastEpochs find_past_epochs(EpochNumber first_epoch, uint32_t limit) const override;
+  pb::HistoryPage find_past_epochs(EpochNumber first_epoch, uint32_t limit) const override;
   void poll_service();
   void send_to_member(size_t byte_count, uint64_t incarnation, Task task);
   void send_epoch(const feed::VerifiedEpochPtr& epoch);

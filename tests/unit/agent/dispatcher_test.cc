@@ -27,7 +27,7 @@ Application make_application(bool is_daemon, uint32_t index, uint32_t address_in
 
 pb::AttachmentRequest make_past_epoch_request(EpochNumber epoch) {
   pb::AttachmentRequest request;
-  request.set_get_past_epoch(epoch);
+  *request.mutable_get_history() = make_history_query(epoch, 1);
   return request;
 }
 
@@ -276,10 +276,10 @@ TEST(Dispatcher, ServesPastEpochsBesideASubscriberThatDoesNotRead) {
   for (EpochNumber epoch = 1; epoch <= 50; ++epoch) host.send_request(id, make_past_epoch_request(epoch));
   size_t forwarded_count = 0;
   for (; !host.past_epoch_requests.empty(); ++forwarded_count) {
-    const auto answer = std::make_shared<pb::RelayEvent::PastEpoch>();
-    answer->set_epoch(host.past_epoch_requests.front());
+    const auto answer = std::make_shared<pb::HistoryPage>();
+    *answer->mutable_query() = host.past_epoch_requests.front();
     host.past_epoch_requests.pop_front();
-    host.dispatcher->handle_past_epoch(answer);
+    host.dispatcher->handle_history_page(answer);
     host.receive_event(id);
   }
   EXPECT_THAT(host.processes.at(id).past_epochs, testing::SizeIs(50));

@@ -39,8 +39,8 @@ bool SimulatedHost::receive_event(SubscriberId id) {
       EXPECT_TRUE(contains_key(process.mapping.value().sections, write.key()));
     }
     process.announced_epoch = epoch;
-  } else if (event.has_past_epoch()) {
-    process.past_epochs.emplace_back(event.past_epoch().epoch());
+  } else if (event.has_history_page()) {
+    process.past_epochs.emplace_back(event.history_page().query().first_epoch());
   }
   if (process.is_known_to_agent) dispatcher->handle_writable(id);
   return true;

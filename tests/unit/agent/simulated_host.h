@@ -53,7 +53,7 @@ class SimulatedHost final : Environment {
   std::map<SubscriberId, Process> processes;
   bool compacts_next_epoch = false;
   std::optional<feed::TimePoint> confirmation_request_time;
-  std::deque<EpochNumber> past_epoch_requests;
+  std::deque<pb::HistoryQuery> past_epoch_requests;
   size_t generation_count = 0;
 
  private:
@@ -63,7 +63,7 @@ class SimulatedHost final : Environment {
   std::string encode_roots() const override { return std::to_string((*generation_)->state.epoch); }
   void publish_confirmation(feed::TimePoint) override {}
   void request_confirmation() override { confirmation_request_time = now_; }
-  void request_past_epoch(EpochNumber epoch) override { past_epoch_requests.push_back(epoch); }
+  void request_history(const pb::HistoryQuery& query) override { past_epoch_requests.push_back(query); }
   void send_request(pb::SubscriberRequest request) override;
   bool try_send_event(SubscriberId id, const pb::AttachmentEvent& event) override;
   bool try_send_generation(SubscriberId id, SectionMask sections) override;

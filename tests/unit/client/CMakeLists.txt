@@ -1,1 +1,1 @@
-add_clustermap_test(client clustermap_client)
+add_clustermap_test(client clustermap_client clustermap_store)

@@ -2,81 +2,150 @@
 
 #include <gtest/gtest.h>
 
-#include "unit/client/epoch_builder.h"
+#include <random>
+
+#include "protocol/past_epoch.h"
+#include "unit/store/test_store.h"
 
 namespace clustermap::client {
 namespace {
 
-// The client has epoch 10, a gap, and epochs 300 to 1000.
+constexpr EpochNumber kEpochCount = 6000;
+constexpr SectionMask kPlacementSections = to_mask(Section::kTopology) | to_mask(Section::kPools);
+
+// A real store with a random history over 600 keys answers the queries. The client has only the newest map.
 class PastMapsTest : public testing::Test {
  protected:
   PastMapsTest() {
-    test::EpochBuilder builder;
-    past_maps.record_map({});
-    for (EpochNumber epoch = 1; epoch <= 1000; ++epoch) {
-      builder.write_record("t/key", std::to_string(epoch));
-      const auto verified = builder.seal_delta();
-      deltas[epoch] = *verified->delta;
-      if (epoch == 10 || epoch >= 300) past_maps.record_map(advance_map({}, verified));
+    std::mt19937 random(1);
+    for (EpochNumber epoch = 1; epoch <= kEpochCount; ++epoch) {
+      store.install_write("t/epoch", std::to_string(epoch));
+      for (uint32_t count = random() % 4; count > 0; --count) {
+        const std::string key = std::string{"apst"[random() % 4], '/'} + std::to_string(random() % 150);
+        store.install_write(key, random() % 4 == 0 ? std::nullopt : std::optional(std::string(random() % 200, 'v')));
+      }
+      store->seal_writes();
+      hashes[epoch] = store->get_sealed_state().hash;
+      if (epoch % 1000 == 0) store.reopen_store();
     }
+    start_client(kPublishedSections);
   }
 
-  void add_request(EpochNumber epoch) {
-    past_maps.add_request(
-        {epoch, {}, std::chrono::steady_clock::time_point::max(), [this, epoch](Result<ClusterMap> result) {
-           results[epoch] = std::move(result);
-         }});
-  }
-
-  // Answers in reverse order, and returns the number of answers.
-  int answer_requests() {
-    int answer_count = 0;
-    for (; !requested_epochs.empty(); ++answer_count) {
-      EXPECT_LE(requested_epochs.size(), 16U);
-      const EpochNumber epoch = requested_epochs.back();
-      requested_epochs.pop_back();
-      past_maps.handle_delta(epoch, deltas.contains(epoch) ? &deltas[epoch] : nullptr);
+  void start_client(SectionMask sections) {
+    EpochState state = store->get_sealed_state();
+    state.sections = sections;
+    for (const Section section : {Section::kAccess, Section::kSystem}) {
+      if ((sections & to_mask(section)) == 0) state.records.copy_section(section, {});
     }
-    return answer_count;
+    past_maps.emplace([this](const pb::HistoryQuery& query) { queries.push_back(query); });
+    past_maps->record_map({});
+    past_maps->record_map(advance_map({}, std::make_shared<VerifiedEpoch>(state)));
   }
 
-  std::map<EpochNumber, pb::EpochDelta> deltas;
+  void add_request(PastMaps::Request request) {
+    request.deadline = std::chrono::steady_clock::time_point::max();
+    request.on_result = [this, epoch = request.epoch](Result<ClusterMap> map) { results[epoch] = std::move(map); };
+    past_maps->add_request(std::move(request));
+  }
+
+  // Answers in reverse order, and returns the number of epochs that were read.
+  uint64_t answer_queries(const std::function<void(pb::HistoryPage&)>& alter_page = [](pb::HistoryPage&) {}) {
+    uint64_t epoch_count = 0;
+    while (!queries.empty()) {
+      const pb::HistoryQuery query = queries.back();
+      queries.pop_back();
+      const store::History& history = store->get_history();
+      const auto encoded = is_version_1 ? history.read_epochs(query.first_epoch(), 1, kPublishedSections)
+                           : query.rewinds()
+                               ? history.read_previous_records(query.first_epoch(), query.limit(), query.sections())
+                               : history.read_epochs(query.first_epoch(), query.limit(), query.sections());
+      auto page = store::parse_row<pb::HistoryPage>(encoded.SerializeAsString());
+      *page.mutable_query() = query;
+      epoch_count += page.deltas_size() + page.rewound_count();
+      alter_page(page);
+      past_maps->handle_page(page);
+    }
+    return epoch_count;
+  }
+
+  void expect_map(EpochNumber epoch) {
+    const Result<ClusterMap>& map = results.at(epoch);
+    ASSERT_TRUE(map) << map.error().message;
+    EXPECT_EQ(map->get_state().contents.hash, hashes.at(epoch));
+    EXPECT_EQ(map->get_state().contents.records.find_record("t/epoch"), std::to_string(epoch));
+  }
+
+  store::TestStore store;
+  bool is_version_1 = false;
+  std::map<EpochNumber, std::string> hashes;
   std::map<EpochNumber, Result<ClusterMap>> results;
-  std::vector<EpochNumber> requested_epochs;
-  PastMaps past_maps{[this](EpochNumber epoch) { requested_epochs.push_back(epoch); }};
+  std::vector<pb::HistoryQuery> queries;
+  std::optional<PastMaps> past_maps;
 };
 
-TEST_F(PastMapsTest, RebuildsConcurrentRequestsFromNearestCheckpoints) {
-  for (const EpochNumber epoch : {5, 200, 770, 1000}) add_request(epoch);
-  EXPECT_EQ(answer_requests(), 5 + 190 + 2);
-  ASSERT_EQ(results.size(), 4U);
-  for (const auto& [epoch, result] : results) {
-    EXPECT_EQ(result->get_state().contents.records.find_record("t/key"), std::to_string(epoch));
+TEST_F(PastMapsTest, RebuildsEveryRetainedEpochFromABoundedNumberOfRows) {
+  store->get_history().trim_rows({.epoch_count = 5000});
+  for (const SectionMask sections : {kPublishedSections, kPlacementSections}) {
+    start_client(sections);
+    for (EpochNumber epoch = 1001; epoch <= kEpochCount; epoch += epoch < 5990 ? 43 : 1) {
+      add_request({.epoch = epoch});
+      EXPECT_LE(answer_queries(), 1 + std::min<uint64_t>(500, kEpochCount - epoch)) << epoch;
+      expect_map(epoch);
+    }
+  }
+}
+
+TEST_F(PastMapsTest, ServesConcurrentRequestsAndReplaysFromANearbyBase) {
+  for (const EpochNumber epoch : {5, 3000, 3000, 5999}) add_request({.epoch = epoch});
+  answer_queries();
+  for (const EpochNumber epoch : {5, 3000, 5999}) expect_map(epoch);
+  add_request({.epoch = 3002, .base_map = *results.at(3000)});
+  add_request({.epoch = 2997, .base_map = *results.at(3000)});
+  EXPECT_EQ(answer_queries(), 2 + 1 + 3);
+  for (const EpochNumber epoch : {2997, 3002}) expect_map(epoch);
+}
+
+TEST_F(PastMapsTest, VisitsEachEpochOfARangeOnce) {
+  for (const bool has_version_1_relay : {false, true}) {
+    is_version_1 = has_version_1_relay;
+    EpochNumber next_epoch = 4000;
+    add_request(
+        {.epoch = 4700,
+         .visit_map = [&](const ClusterMap& map) { EXPECT_EQ(map.get_state().contents.hash, hashes[next_epoch++]); },
+         .first_visited_epoch = 4000,
+         .max_visits_per_page = 7,
+         .sections = kPlacementSections});
+    answer_queries();
+    EXPECT_EQ(next_epoch, 4701);
+    expect_map(4700);
   }
 }
 
 TEST_F(PastMapsTest, StartsAtEpochZeroIfABaseOmitsASectionThatTheDeltasHave) {
-  EpochState contents;
-  for (EpochNumber epoch = 1; epoch <= 20; ++epoch) ASSERT_TRUE(apply_delta(contents, deltas[epoch]));
-  contents.sections = to_mask(Section::kPools);
-  contents.records = {};
-  deltas[21].clear_writes();
-  deltas[21].set_hash(compute_epoch_hash(21, contents.digests));
-  past_maps.add_request({21, make_map(contents, std::nullopt), std::chrono::steady_clock::time_point::max(),
-                         [this](Result<ClusterMap> result) { results[21] = std::move(result); }});
-  answer_requests();
-  ASSERT_TRUE(results.at(21));
-  EXPECT_EQ(results[21]->get_state().contents.hash, deltas[21].hash());
+  start_client(kPlacementSections);
+  add_request({.epoch = 20});
+  answer_queries();
+  is_version_1 = true;
+  add_request({.epoch = 21, .base_map = *results.at(20)});
+  EXPECT_EQ(answer_queries(), 1 + 21);
+  expect_map(21);
 }
 
-TEST_F(PastMapsTest, ReportsTrimmedAndCorruptDeltas) {
-  deltas.erase(100);
-  deltas[770].mutable_writes(0)->set_value("corrupt");
-  for (const EpochNumber epoch : {200, 800, 99}) add_request(epoch);
-  answer_requests();
-  EXPECT_EQ(results[200].error().code, ErrorCode::kNotFound);
-  EXPECT_EQ(results[800].error().code, ErrorCode::kHashMismatch);
-  EXPECT_EQ(results[99]->get_epoch(), 99U);
+TEST_F(PastMapsTest, ReportsTrimmedCorruptAndUnreplicatedEpochs) {
+  store->get_history().trim_rows({.epoch_count = 5000});
+  for (const EpochNumber epoch : {1000, 5999}) add_request({.epoch = epoch});
+  answer_queries([](pb::HistoryPage& page) {
+    if (page.rewound_count() > 0) page.clear_previous_records();
+  });
+  EXPECT_EQ(results.at(1000).error().code, ErrorCode::kNotFound);
+  EXPECT_THAT(results.at(1000).error().message, testing::HasSubstr("its oldest is 1001"));
+  EXPECT_EQ(results.at(5999).error().code, ErrorCode::kHashMismatch);
+  add_request({.epoch = 5000});
+  answer_queries([](pb::HistoryPage& page) {
+    page.clear_deltas();
+    page.set_newest_epoch(4999);
+  });
+  EXPECT_EQ(results.at(5000).error().code, ErrorCode::kUnavailable);
 }
 
 }  // namespace

@@ -34,7 +34,7 @@ class PublisherFixture : public testing::Test, public PublisherHost, public Upst
   bool is_stale() const override { return get_confirmation_time() <= now - std::chrono::seconds(2); }
   MemberId get_member_id() const override { return 1; }
   void wait_for_read_barrier(std::function<void()> on_done) override { barriers.push_back(std::move(on_done)); }
-  void read_epochs(EpochNumber /*first_epoch*/, uint32_t /*limit*/, PastEpochsHandler /*on_done*/) override {}
+  void read_history(const pb::HistoryQuery& /*query*/, HistoryHandler /*on_done*/) override {}
   void report_attachment(const SessionRecord& /*session*/) override {}
   void report_held_epoch(const SessionRecord& /*daemon*/) override {}
   void report_detachment(const SessionRecord& /*session*/) override {}

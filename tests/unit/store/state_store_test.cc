@@ -139,5 +139,22 @@ TEST(HistoryTest, TrimsEpochsByCountAndBySize) {
   EXPECT_EQ(parse_row<pb::EpochDelta>(epochs.deltas(0)).epoch(), 9);
 }
 
+TEST(HistoryTest, RetainsANeededEpochUpToTwiceTheLimits) {
+  TestStore store;
+  for (int count = 0; count < 20; ++count) {
+    store.install_write("t/a", std::string(10'000, 'v'));
+    store->seal_writes();
+  }
+  const auto trim_epochs = [&store](const Retention& retention) {
+    store->get_history().trim_rows(retention);
+    return store->get_history().read_epochs(20, 1, kPublishedSections).oldest_epoch();
+  };
+  EXPECT_EQ(trim_epochs({.epoch_count = 8, .oldest_needed_epoch = 0}), 5);
+  EXPECT_EQ(trim_epochs({.epoch_count = 8, .oldest_needed_epoch = 7}), 7);
+  EXPECT_EQ(trim_epochs({.epoch_count = 8, .oldest_needed_epoch = 19}), 13);
+  EXPECT_EQ(trim_epochs({.epoch_bytes = 25'000, .oldest_needed_epoch = 13}), 16);
+  EXPECT_EQ(trim_epochs({.epoch_bytes = 25'000}), 18);
+}
+
 }  // namespace
 }  // namespace clustermap::store
