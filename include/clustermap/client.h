@@ -28,7 +28,7 @@ struct EpochUpdate {
   // Epochs may have been skipped and any record may have changed. The fields below are then not set.
   bool has_gap = false;
   std::vector<DaemonId> changed_daemon_ids{};
-  std::vector<PoolId> changed_pool_ids{};  // Includes pools whose overrides changed.
+  std::vector<PoolId> changed_pool_ids{};  // Includes pools whose overrides or acting sets changed.
   bool has_access_changes = false;
 };
 
@@ -136,6 +136,20 @@ class Client {
   // Reports the current boot of `target_id` until it is marked down or the report is withdrawn.
   void report_failure(DaemonId target_id);
   void withdraw_failure_report(DaemonId target_id);
+
+  // These three return at once. The library repeats a request while this process is up, until the map shows its effect.
+
+  // Raises DaemonDetails::alive_through_epoch to `epoch`. Throws `invalid_argument` if that is after get_map().
+  void confirm_alive(Epoch epoch);
+  // Asks that `daemons`, primary first, serve the PG in place of `up`: at most the pool's size, or one element for each
+  // erasure shard. `map` is the one on which the caller decided. The request ends without effect if the PG's `up` or
+  // `acting` changes after that map, so decide again then. A later call for the same PG replaces it.
+  // Throws `forbidden` unless this daemon is in one of those two, `failed_precondition` unless the cluster requires
+  // the feature acting_sets, `not_found` and `invalid_argument`.
+  void request_acting_set(const ClusterMap& map, PoolId pool_id, uint32_t pg,
+                          const std::vector<std::optional<DaemonId>>& daemons);
+  // Likewise asks that `up` serve the PG again.
+  void clear_acting_set(const ClusterMap& map, PoolId pool_id, uint32_t pg);
 
  private:
   class Implementation;

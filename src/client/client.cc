@@ -92,6 +92,17 @@ class Client::Implementation {
     runner.post_task([change = std::move(change)](client::Subscription& core) { core.change_notices(change); });
   }
 
+  void change_peering_requests(std::function<void(client::PeeringRequests&)> change) {
+    runner.post_task(
+        [change = std::move(change)](client::Subscription& core) { core.change_peering_requests(change); });
+  }
+
+  void request_acting_set(const ClusterMap& map, PoolId pool_id, uint32_t pg, std::optional<map::DaemonList> daemons) {
+    change_peering_requests(
+        [request = client::make_acting_request(map, subscription.get_daemon_id(), pool_id, pg, std::move(daemons))](
+            auto& requests) { requests.add_request(request); });
+  }
+
   const bool has_status_callback;
   client::CallbackDispatcher dispatcher;
   SubscriptionThread runner;
@@ -204,6 +215,21 @@ void Client::report_failure(DaemonId target_id) {
 
 void Client::withdraw_failure_report(DaemonId target_id) {
   implementation_->change_notices([target_id](auto& notices, const auto&) { notices.withdraw_report(target_id); });
+}
+
+void Client::confirm_alive(Epoch epoch) {
+  implementation_->subscription.require_daemon();
+  client::check_alive_epoch(get_map(), epoch);
+  implementation_->change_peering_requests([epoch](auto& requests) { requests.confirm_alive(epoch); });
+}
+
+void Client::request_acting_set(const ClusterMap& map, PoolId pool_id, uint32_t pg,
+                                const std::vector<std::optional<DaemonId>>& daemons) {
+  implementation_->request_acting_set(map, pool_id, pg, daemons);
+}
+
+void Client::clear_acting_set(const ClusterMap& map, PoolId pool_id, uint32_t pg) {
+  implementation_->request_acting_set(map, pool_id, pg, std::nullopt);
 }
 
 }  // namespace clustermap::inline v1

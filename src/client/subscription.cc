@@ -18,6 +18,8 @@ using Phase = feed::DaemonState::Phase;
 constexpr std::chrono::milliseconds kAgentRestartTime = 1s;
 // An application that has not asked for the map for this long is idle.
 constexpr auto kIdleTimeout = 100ms;
+// A daemon decides on many PGs after one epoch. The requests of this period share a notice.
+constexpr std::chrono::milliseconds kPeeringGatherDelay = 3ms;
 
 std::atomic<uint64_t> process_fork_count = 0;
 
@@ -122,6 +124,7 @@ Subscription::Subscription(const ClientConfig& config, SubscriptionOptions optio
   past_maps_.record_map(newest_map_);
   if (options_.daemon_id) {
     notices_.emplace(*options_.daemon_id, options_.instance_id, std::bind_front(&Subscription::send_notice, this));
+    peering_requests_.emplace(*options_.daemon_id, std::bind_front(&Subscription::send_notice, this));
   }
   try {
     if (!options_.agent_socket->empty()) {
@@ -200,7 +203,7 @@ void Subscription::request_past_map(PastMaps::Request request) {
 
 void Subscription::require_daemon() const {
   if (!options_.daemon_id) {
-    throw ClientError(get_name(ErrorCode::kForbidden), "only a daemon can boot, shut down or report failures");
+    throw ClientError(get_name(ErrorCode::kForbidden), "only a daemon can boot, shut down, report failures or peer");
   }
 }
 
@@ -210,6 +213,18 @@ void Subscription::change_notices(const NoticeChange& change) {
   change(*notices_, map.get_state().contents.records);
   // A report is sent by `change` itself, and repeating all notices for each of many reports would flood the relay.
   if (!std::exchange(are_notices_started_, true) || get_daemon_state() != daemon_state_) repeat_notices();
+}
+
+DaemonId Subscription::get_daemon_id() const {
+  require_daemon();
+  return *options_.daemon_id;
+}
+
+void Subscription::change_peering_requests(const std::function<void(PeeringRequests&)>& change) {
+  require_daemon();
+  change(*peering_requests_);
+  if (std::exchange(has_new_peering_requests_, true)) return;
+  peering_timer_.start_at(net::Clock::now() + kPeeringGatherDelay, [this] { send_peering_requests(); });
 }
 
 AttachmentListener::HeldEpoch Subscription::get_held_epoch() const {
@@ -411,6 +426,15 @@ void Subscription::repeat_notices() {
   if (had_caught_up_) notices_->repeat_notices(get_map().get_state().contents.records, os::BootClock::now());
   notice_timer_.start_at(net::Clock::now() + feed::DaemonNotices::kRepeatInterval, [this] { repeat_notices(); });
   publish_state();
+}
+
+void Subscription::send_peering_requests() {
+  has_new_peering_requests_ = false;
+  const ClusterMap map = get_map();
+  const bool can_send = has_caught_up() && notices_->is_up(map.get_state().contents.records);
+  peering_requests_->send_due_requests(map, can_send, os::BootClock::now());
+  if (!peering_requests_->has_pending_requests()) return;
+  peering_timer_.start_at(net::Clock::now() + PeeringRequests::kPollInterval, [this] { send_peering_requests(); });
 }
 
 feed::DaemonState Subscription::get_daemon_state() const {

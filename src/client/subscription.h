@@ -4,6 +4,7 @@
 #include "client/map_cache.h"
 #include "client/map_source.h"
 #include "client/past_maps.h"
+#include "client/peering_requests.h"
 #include "client/session.h"
 #include "client/subscription_options.h"
 #include "client/subscription_status.h"
@@ -70,6 +71,10 @@ class Subscription final : private AttachmentListener {
   void require_daemon() const;
   // Runs `change` on the daemon's notices, and sends what is due.
   void change_notices(const NoticeChange& change);
+  // Thread-safe. Throws as require_daemon() does.
+  DaemonId get_daemon_id() const;
+  // Runs `change` on the daemon's peering requests. Those of consecutive calls are sent together.
+  void change_peering_requests(const std::function<void(PeeringRequests&)>& change);
 
  private:
   class DirectConnection;
@@ -100,6 +105,7 @@ class Subscription final : private AttachmentListener {
   void request_history(const pb::HistoryQuery& query);
   void send_notice(const pb::DaemonNotice& notice);
   void repeat_notices();
+  void send_peering_requests();
   feed::DaemonState get_daemon_state() const;
 
   const ClientConfig config_;
@@ -125,6 +131,9 @@ class Subscription final : private AttachmentListener {
   feed::DaemonState daemon_state_;
   std::optional<feed::DaemonNotices> notices_;
   net::Poller::Timer notice_timer_{poller_};
+  std::optional<PeeringRequests> peering_requests_;
+  net::Poller::Timer peering_timer_{poller_};
+  bool has_new_peering_requests_ = false;
   net::Poller::Timer fallback_timer_{poller_};
   bool is_fallback_pending_ = false;
   std::optional<StoreReader> reader_;
