@@ -27,6 +27,12 @@ uint8_t get_sequence(const fb::ActingGroup* group, uint32_t pg) {
 
 }  // namespace
 
+bool has_valid_shape(const fb::Pool& pool, const DaemonList& daemons) {
+  const size_t gap_count = std::ranges::count_if(daemons, [](const auto& id) { return !id; });
+  if (daemons.empty() || pool.erasure_k() == 0) return gap_count == 0;
+  return daemons.size() == pool.size() && gap_count < daemons.size();
+}
+
 bool is_consistent(const fb::ActingGroup& group) {
   const auto offsets = get_pg_offsets(&group);
   if (group.first_pg() % kActingGroupSize != 0 || group.sequences()->size() > kActingGroupSize ||

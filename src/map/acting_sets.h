@@ -30,6 +30,9 @@ struct ActingSet {
 
 inline uint32_t get_first_group_pg(uint32_t pg) { return pg - pg % kActingGroupSize; }
 
+// Whether `daemons` is empty or has a daemon, and then one element for each shard of an erasure pool, or no nullopt.
+bool has_valid_shape(const fb::Pool& pool, const DaemonList& daemons);
+
 // Checks the sizes and the order of the vectors. The functions below are memory-safe without it.
 bool is_consistent(const fb::ActingGroup& group);
 // `group` is that of `pg`, or null if it has no record.

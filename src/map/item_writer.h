@@ -15,10 +15,12 @@ namespace clustermap::map {
 // Writes one field of an item, or applies its Presence if the value is zero or empty.
 class FieldWriter {
  public:
-  FieldWriter(JsonWriter& writer, const RecordReader& records, const Field& field)
-      : writer_(writer), records_(records), field_(field) {}
+  FieldWriter(JsonWriter& writer, const RecordReader& records, const Field& field, bool has_details)
+      : writer_(writer), records_(records), field_(field), has_details_(has_details) {}
 
   const RecordReader& get_records() const { return records_; }
+  // See write_item().
+  bool has_details() const { return has_details_; }
 
   // Returns the writer for the value, or null if the value must not be written.
   JsonWriter* begin_value(bool is_empty = false) {
@@ -68,6 +70,7 @@ class FieldWriter {
   JsonWriter& writer_;
   const RecordReader& records_;
   const Field& field_;
+  bool has_details_;
 };
 
 template <typename Table>
@@ -87,7 +90,7 @@ struct ItemType {
   std::string_view kind;
   Documentation schema_name;
   // Returns false, and writes nothing, if `value` is malformed.
-  bool (*write_fields)(JsonWriter&, const RecordReader&, std::string_view value);
+  bool (*write_fields)(JsonWriter&, const RecordReader&, std::string_view value, bool has_details);
   std::vector<Field> (*list_fields)();
 };
 
@@ -96,11 +99,12 @@ inline constexpr Field kVersionField{"version", kUnsigned, "The `log_index` of t
 // `kFields` is an array of ItemField<Table>, without `version`.
 template <typename Table, const auto& kFields>
 consteval ItemType make_item_type(std::string_view prefix, std::string_view kind, Documentation schema_name) {
-  const auto write_fields = [](JsonWriter& writer, const RecordReader& records, std::string_view value) {
+  const auto write_fields = [](JsonWriter& writer, const RecordReader& records, std::string_view value,
+                               bool has_details) {
     const auto* record = decode_record<Table>(value);
     if (record == nullptr) return false;
     for (const auto& [field, write_field] : kFields) {
-      FieldWriter field_writer(writer, records, field);
+      FieldWriter field_writer(writer, records, field, has_details);
       write_field(field_writer, *record);
     }
     writer.write_field(kVersionField.name, record->version());

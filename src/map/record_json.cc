@@ -5,6 +5,8 @@
 #include "base/encoding.h"
 #include "base/revocation.h"
 #include "map/access.h"
+#include "map/acting_sets.h"
+#include "map/alive_epochs.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
 
@@ -40,6 +42,13 @@ constexpr ItemField<fb::Daemon> kDaemonFields[] = {
      write_member<&fb::Daemon::mark_in_on_boot>},
     {{"recent_down_count", kInteger32, "Its failures in quick succession"},
      write_member<&fb::Daemon::recent_down_count>},
+    {{"lost_epoch", kUnsigned, "The epoch of its last `daemon.mark_lost`", kOptional},
+     write_member<&fb::Daemon::lost_epoch>},
+    {{"alive_through_epoch", kUnsigned, "The highest epoch that it has confirmed. Only in `/v1/daemons/ID`", kOptional},
+     [](FieldWriter& writer, const fb::Daemon& daemon) {
+       if (writer.has_details())
+         writer.write_value(uint64_t{find_alive_through_epoch(writer.get_records(), daemon.id())});
+     }},
 };
 
 constexpr ItemField<fb::Member> kMemberFields[] = {
@@ -83,6 +92,9 @@ constexpr ItemField<fb::Pool> kPoolFields[] = {
     {{"quota_bytes", kUnsigned, "0 means no quota"}, write_member<&fb::Pool::quota_bytes>},
     {{"placement_version", kInteger32, "The version of the placement function"},
      write_member<&fb::Pool::placement_version>},
+    {{"placement_pg_count", kInteger32, "During a split: the PGs from this number on are placed like their parent",
+      kOptional},
+     write_member<&fb::Pool::placement_pg_count>},
 };
 
 template <typename Table>
@@ -94,6 +106,33 @@ constexpr ItemField<fb::Override> kOverrideFields[] = {
     {{"pool", kString}, write_pool_name},
     {{"pg", kInteger32}, write_member<&fb::Override::pg>},
     {{"daemons", kList<kInteger32>, "The primary is first"}, write_member<&fb::Override::daemons>},
+};
+
+void write_acting_sets(FieldWriter& field_writer, const fb::ActingGroup& group) {
+  JsonWriter& writer = *field_writer.begin_value();
+  writer.begin_object();
+  for (const ActingSet& set : list_acting_sets(group)) {
+    writer.write_key(std::to_string(set.pg)).begin_array();
+    for (const auto& id : set.daemons) writer.write_value(id ? int64_t{*id} : -1);
+    writer.end_array();
+  }
+  writer.end_object();
+}
+
+constexpr ValueType kShardDaemon{.kind = ValueType::Kind::kInteger};
+constexpr ValueType kDaemonsByPg{.kind = ValueType::Kind::kDictionary, .element = &kList<kShardDaemon>};
+
+constexpr ItemField<fb::ActingGroup> kActingGroupFields[] = {
+    {{"pool", kString}, write_pool_name},
+    {{"first_pg", kInteger32}, write_member<&fb::ActingGroup::first_pg>},
+    {{"acting_sets", kDaemonsByPg, "By PG. The primary is first, and -1 is an erasure shard without a daemon"},
+     write_acting_sets},
+};
+
+constexpr ItemField<fb::AliveGroup> kAliveGroupFields[] = {
+    {{"first_id", kInteger32}, write_member<&fb::AliveGroup::first_id>},
+    {{"epochs", kList<kUnsigned>, "The `alive_through_epoch` of consecutive daemon ids"},
+     write_member<&fb::AliveGroup::epochs>},
 };
 
 void write_public_keys(FieldWriter& field_writer, const fb::Client& client) {
@@ -174,6 +213,8 @@ constexpr ItemType kItemTypes[] = {
     make_item_type<fb::BlocklistEntry, kBlocklistFields>(kBlocklistPrefix, "blocklist", "BlocklistEntry"),
     make_item_type<fb::Override, kOverrideFields>(kOverridePrefix, "override", "Override"),
     make_item_type<fb::Pool, kPoolFields>(kPoolPrefix, "pool", "Pool"),
+    make_item_type<fb::ActingGroup, kActingGroupFields>(kActingGroupPrefix, "acting_group", "ActingGroup"),
+    make_item_type<fb::AliveGroup, kAliveGroupFields>(kAliveGroupPrefix, "alive_group", "AliveGroup"),
     make_item_type<fb::Flag, kFlagFields>(kFlagPrefix, "flag", "Flag"),
     make_item_type<fb::Member, kMemberFields>(kMemberPrefix, "member", "Member"),
     make_item_type<fb::Relay, kRelayFields>(kRelayPrefix, "relay", "Relay"),
@@ -190,10 +231,12 @@ const ItemType* find_item_type(std::string_view key) {
   return type == std::end(kItemTypes) ? nullptr : type;
 }
 
-void write_item(JsonWriter& writer, const RecordReader& records, std::string_view key, std::string_view value) {
+void write_item(JsonWriter& writer, const RecordReader& records, std::string_view key, std::string_view value,
+                bool has_details) {
   const ItemType* type = find_item_type(key);
   writer.begin_object();
-  if (type == nullptr || !type->write_fields(writer, records, value)) writer.write_field("undecodable", true);
+  if (type == nullptr || !type->write_fields(writer, records, value, has_details))
+    writer.write_field("undecodable", true);
   writer.end_object();
 }
 

@@ -53,6 +53,10 @@ class Execution {
   uint64_t compute_fuel() const {
     FuelEstimate estimate(commands_.size());
     estimate.add_references(count_guarded_pools());
+    const bool guards_acting_sets = std::ranges::any_of(commands_, [this](const ValidCommand& command) {
+      return command.type->may_stop_daemon && !is_exempt_from_guard(command);
+    });
+    if (guards_acting_sets && HostRecords::seek_key(map::kActingGroupPrefix)) estimate.add_unknown_records();
     for (const auto& [type, fields] : commands_) {
       if (type->estimate_fuel != nullptr) type->estimate_fuel(transaction_, *fields, estimate);
     }

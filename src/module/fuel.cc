@@ -26,8 +26,10 @@ void FuelEstimate::add_records(std::string_view prefix) {
   seek_count_ += key_count + 1;
 }
 
+void FuelEstimate::add_unknown_records() { seek_count_ = kMaxSeekCount; }
+
 void FuelEstimate::add_unknown_batch_records() {
-  if (command_count_ > 1) seek_count_ = kMaxSeekCount;
+  if (command_count_ > 1) add_unknown_records();
 }
 
 bool FuelEstimate::is_saturated() const { return seek_count_ >= kMaxSeekCount; }

@@ -16,6 +16,8 @@ class FuelEstimate {
   void add_references(size_t count) { reference_count_ += count; }
   // Provides for rewriting each record under `prefix`, and each that another command of the batch may add there.
   void add_records(std::string_view prefix);
+  // Gives the request the maximum.
+  void add_unknown_records();
   // Gives a batch the maximum, and a single command nothing more.
   void add_unknown_batch_records();
 

@@ -1,7 +1,6 @@
 #include "module/preview.h"
 
 #include <algorithm>
-#include <bit>
 #include <map>
 #include <set>
 
@@ -134,8 +133,11 @@ class MovementCounter {
       const auto* current = map::find_decoded<fb::Pool>(transaction_, *key);
       const auto* previous = map::find_decoded<fb::Pool>(previous_records_, *key);
       if (current == nullptr || previous == nullptr) continue;
-      const bool is_remapped =
-          is_topology_changed_ || current->size() != previous->size() || current->pg_count() != previous->pg_count();
+      // During a split, an override also applies to the children of its PG.
+      const bool is_splitting = current->placement_pg_count() != 0 || previous->placement_pg_count() != 0;
+      const bool is_remapped = is_topology_changed_ || current->size() != previous->size() ||
+                               map::get_placement_pg_count(*current) != map::get_placement_pg_count(*previous) ||
+                               (is_splitting && overridden_pgs_.contains(current->id()));
       if (is_remapped || overridden_pgs_.contains(current->id())) pools.push_back({current, previous, is_remapped});
     }
     return pools;
@@ -151,10 +153,9 @@ class MovementCounter {
     const uint64_t pg_count = pool.get_pg_count();
     const map::PlacementFilter filter(topology.previous, topology.current);
     const std::set<uint32_t>& overridden_pgs = overridden_pgs_[pool.current->id()];
-    // The filter applies to the PGs that exist in both versions of the pool, with the same size.
-    const uint64_t filtered_count = pool.current->size() == pool.previous->size()
-                                        ? std::min(pool.current->pg_count(), pool.previous->pg_count())
-                                        : 0;
+    // The filter applies to the PGs that have their own seed in both versions of the pool, with the same size.
+    const uint64_t filtered_count =
+        pool.current->size() == pool.previous->size() ? map::get_placement_pg_count(*pool.previous) : 0;
     uint64_t moved_count = 0;
     for (uint64_t pg = 0; pg < pg_count; pg += stride) {
       if (pg < filtered_count && !filter.may_move_pg(*pool.current, pg) && !overridden_pgs.contains(pg)) continue;
@@ -166,9 +167,9 @@ class MovementCounter {
   // Returns the daemons of `pg`, or of its ancestor if the pool has fewer PGs. The order of replicas moves no data.
   static map::DaemonList locate_data(const RecordReader& records, const map::Topology& topology, const fb::Pool& pool,
                                      uint32_t pg) {
-    while (pg > 0 && pg >= pool.pg_count()) pg -= std::bit_floor(pg);
+    pg = map::compute_ancestor_pg(pg, pool.pg_count());
     map::DaemonList daemons;
-    if (records.find_record(map::make_override_key(pool.id(), pg))) {
+    if (pg >= map::get_placement_pg_count(pool) || records.find_record(map::make_override_key(pool.id(), pg))) {
       if (auto placement = map::locate_pg(records, topology, pool, pg)) daemons = std::move(placement->daemons);
     } else if (auto selected = map::select_daemons(topology, pool, pg)) {
       daemons = std::move(*selected);

@@ -28,6 +28,12 @@ Result<std::optional<std::string>> convert_record(abi::MigrationHeader formats, 
                         map::to_view(token->name()), "; revoke it");
     }
   }
+  if (formats.target_format == abi::kFirstRecordFormat && key.starts_with(map::kDaemonPrefix)) {
+    if (const auto* daemon = map::decode_record<fb::Daemon>(value); daemon != nullptr && daemon->lost_epoch() != 0) {
+      return make_error(kFailedPrecondition, "", "the earlier release would forget that daemon ", daemon->id(),
+                        " is lost; remove that daemon");
+    }
+  }
 #ifdef CLUSTERMAP_NEXT
   // Unpacking drops the field that test.next_only adds.
   if (formats.target_format < 3 && key.starts_with(map::make_instance_blocklist_key("test.next_only", ""))) {

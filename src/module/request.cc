@@ -7,7 +7,9 @@
 namespace clustermap::module {
 
 Result<Caller> authenticate_request(const RecordReader& records, const Request& request) {
-  if (request.principal == kControllerPrincipal) return Caller{Role::kController};
+  if (request.principal == kControllerPrincipal || request.principal == kPeeringPrincipal) {
+    return Caller{Role::kController};
+  }
   if (request.principal == kLocalPrincipal) return Caller{Role::kAdmin};
   if (request.credential.size() == kTokenHashBytes) {
     const auto* token = map::find_decoded<fb::Token>(records, map::make_token_key(request.credential));

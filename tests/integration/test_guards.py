@@ -76,7 +76,6 @@ RETIREMENT = "".join(
 @pytest.mark.parametrize(
     "command, expected_text",
     [
-        ("pool update volumes --pg-count 32", "lowering pg_count of pool volumes from 64 to 32"),
         ("pool update volumes --size 2", "lowering size"),
         ("pool update volumes --min-size 1", "lowering min_size"),
         ("daemon reweight 0 6820", "more than 10 times the largest other weight, 6.82 TiB"),

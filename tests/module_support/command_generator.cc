@@ -58,6 +58,7 @@ class FieldRandomizer {
     if (field == "size") return draw_element({1, 2, 3, 3, 3, 10});
     if (field == "pg") return draw_index(4);
     if (field == "pg_count") return draw_element({1, 3, 64, 100});
+    if (field == "placement_pg_count") return draw_element({3, 64, 70, 100});
     if (field == "failure_domain") return draw_element({"host", "rack", "rack"});
     if (field == "daemons") return draw_daemons();
     if (field == "pools") return {{draw_value("pool"), "rw"}, {draw_value("pool"), "r"}};
@@ -112,6 +113,8 @@ std::vector<SampleCommand> make_sample_commands() {
       {kControllerPrincipal, R"({"type": "daemon.cancel_boot", "id": 24, "up_from_epoch": 1})"_json},
       {kControllerPrincipal, R"({"type": "daemon.auto_out", "id": 24, "up_from_epoch": 1})"_json},
       {"operator", {{"type", "daemon.replace"}, {"id", 24}, {"public_key", key}}},
+      {"operator", R"({"type": "daemon.mark_lost", "id": 24, "force": true})"_json},
+      {kControllerPrincipal, R"({"type": "daemon.confirm_alive", "confirmations": "1=1 2=1 24=1"})"_json},
       {"operator", R"({"type": "daemon.remove", "id": 24})"_json},
       {"operator", R"({"type": "daemon.reweight", "id": 1, "weight": 3.5})"_json},
       {"operator", R"({"type": "daemon.mark_out", "id": 1})"_json},
@@ -123,6 +126,7 @@ std::vector<SampleCommand> make_sample_commands() {
       {"operator", R"({"type": "pool.create", "name": "b", "pg_count": 8, "erasure": {"k": 4, "m": 2}})"_json},
       {"operator", R"({"type": "pool.update", "name": "a", "size": 4, "min_size": 1, "pg_count": 16, "quota_bytes": 0,
                        "new_name": "c"})"_json},
+      {kControllerPrincipal, R"({"type": "pool.advance_split", "name": "c", "placement_pg_count": 12})"_json},
       {"operator", R"({"type": "override.set", "pool": "volumes", "pg": 1, "daemons": [9, 13, 17]})"_json},
       {"operator", R"({"type": "override.remove", "pool": "volumes", "pg": 1})"_json},
       {"orchestrator",

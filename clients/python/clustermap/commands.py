@@ -97,6 +97,13 @@ class DaemonMarkDown(TypedDict):
     force: NotRequired[bool]
 
 
+class DaemonMarkLost(TypedDict):
+    type: Literal["daemon.mark_lost"]
+    id: int
+    if_version: NotRequired[int]
+    force: NotRequired[bool]
+
+
 class DaemonRemove(TypedDict):
     type: Literal["daemon.remove"]
     id: int
@@ -158,6 +165,7 @@ class PoolUpdate(TypedDict):
     size: NotRequired[int]
     min_size: NotRequired[int]
     pg_count: NotRequired[int]
+    placement_pg_count: NotRequired[int]
     quota_bytes: NotRequired[int]
     new_name: NotRequired[str]
     if_version: NotRequired[int]
@@ -262,6 +270,7 @@ Command = (
     | DaemonMarkIn
     | DaemonMarkOut
     | DaemonMarkDown
+    | DaemonMarkLost
     | DaemonRemove
     | HostMove
     | OverrideSet

@@ -11,6 +11,8 @@ from clustermap.commands import Access, FailureDomain
 
 _PUBLIC_KEY_FORMAT = "32s"
 _FIRST_VTABLE_OFFSET = 4
+_NO_DAEMON = 2**32 - 1
+_FULLNESS_NAMES = ("unreported", "available", "full")
 _ACCESS_BY_BITS: dict[int, Access] = {1: "r", 2: "w", 3: "rw"}
 
 # Takes a flatbuffers.Table and the field's offset in it, which is 0 if the field is absent.
@@ -38,8 +40,10 @@ def _read_strings(table: Any, offset: int) -> tuple[str, ...]:
     return tuple(table.String(table.Vector(offset) + 4 * index).decode() for index in indexes)
 
 
-def _read_ids(table: Any, offset: int) -> tuple[int, ...]:
-    return tuple(value for (value,) in struct.iter_unpack("<I", _read_bytes(table, offset, 4)))
+def _make_vector_reader(code: str) -> _FieldReader:
+    element = struct.Struct(f"<{code}")
+    unpack, size = element.iter_unpack, element.size
+    return lambda table, offset: tuple(value for (value,) in unpack(_read_bytes(table, offset, size)))
 
 
 def _read_public_key(table: Any, offset: int) -> bytes | None:
@@ -91,6 +95,17 @@ class Daemon(Record):
     recent_down_count: _UInt32
     is_empty: _Bool = False
     drained_weight: _Weight = 0
+    lost_epoch: _UInt64 = 0
+    features: _UInt64 = 0
+    fullness: Annotated[str, _make_scalar_reader("B", convert=_FULLNESS_NAMES.__getitem__)] = "unreported"
+
+
+@dataclass(frozen=True)
+class AliveGroup(Record):
+    """`epochs[n]` is the epoch through which daemon `first_id + n` has confirmed that it was alive."""
+
+    first_id: _UInt32
+    epochs: Annotated[tuple[int, ...], _make_vector_reader("Q")]
 
 
 @dataclass(frozen=True)
@@ -132,13 +147,33 @@ class Pool(Record):
     device_class: _OptionalString
     quota_bytes: _UInt64
     placement_version: Annotated[int, _make_scalar_reader("I", default=1)]
+    placement_pg_count: _UInt32 = 0
+    is_full: _Bool = False
 
 
 @dataclass(frozen=True)
 class Override(Record):
     pool_id: _UInt32
     pg: _UInt32
-    daemons: Annotated[tuple[int, ...], _read_ids]
+    daemons: Annotated[tuple[int, ...], _make_vector_reader("I")]
+
+
+@dataclass(frozen=True)
+class ActingGroup(Record):
+    """The temporary acting sets of 256 consecutive PGs."""
+
+    pool_id: _UInt32
+    first_pg: _UInt32
+    sequences: Annotated[bytes, _read_bytes]
+    pg_offsets: Annotated[bytes, _read_bytes]
+    end_indexes: Annotated[tuple[int, ...], _make_vector_reader("H")]
+    daemons: Annotated[tuple[int, ...], _make_vector_reader("I")]
+
+    def get_acting_sets(self) -> dict[int, tuple[int | None, ...]]:
+        """Returns the daemons by PG, with None for an erasure shard without a daemon."""
+        daemons = tuple(None if daemon_id == _NO_DAEMON else daemon_id for daemon_id in self.daemons)
+        ranges = zip(self.pg_offsets, (0, *self.end_indexes), self.end_indexes)
+        return {self.first_pg + offset: daemons[start:end] for offset, start, end in ranges}
 
 
 @dataclass(frozen=True)
@@ -172,6 +207,8 @@ KEY_PREFIXES: dict[type[Record], bytes] = {
     Flag: b"t/flag/",
     Pool: b"p/pool/",
     Override: b"p/override/",
+    ActingGroup: b"p/acting/",
+    AliveGroup: b"t/alive/",
     Client: b"a/client/",
     BlocklistEntry: b"a/block/",
 }

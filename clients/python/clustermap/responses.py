@@ -42,6 +42,8 @@ Daemon = TypedDict(
         "down_since_ms": int | None,
         "mark_in_on_boot": bool,
         "recent_down_count": int,
+        "lost_epoch": NotRequired[int],
+        "alive_through_epoch": NotRequired[int],
         "version": int,
     },
 )
@@ -82,6 +84,7 @@ class Pool(TypedDict):
     device_class: str | None
     quota_bytes: int
     placement_version: int
+    placement_pg_count: NotRequired[int]
     version: int
 
 
@@ -122,6 +125,13 @@ class Token(TypedDict):
     expires_at_ms: NotRequired[int]
     client_prefix: NotRequired[str]
     pools: NotRequired[list[str]]
+    version: int
+
+
+class ActingGroup(TypedDict):
+    pool: str
+    first_pg: int
+    acting_sets: dict[str, list[int]]
     version: int
 
 
@@ -194,6 +204,7 @@ class Placement(State):
     pg: int
     daemons: list[int | None]
     up: list[int | None]
+    acting: NotRequired[list[int | None]]
     primary: int | None
 
 

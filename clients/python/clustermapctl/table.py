@@ -88,6 +88,8 @@ _CUSTOMIZATIONS = {
     "daemon mark-in": _FOR_SEVERAL_DAEMONS,
     "daemon mark-out": _FOR_SEVERAL_DAEMONS,
     "daemon mark-down": _FOR_SEVERAL_DAEMONS,
+    "daemon mark-lost": _FOR_SEVERAL_DAEMONS,
+    "acting-group list": Customization(name="acting-set list"),
     "daemon remove": _FOR_SEVERAL_DAEMONS,
     "flag set": _FOR_CLUSTER_BY_DEFAULT,
     "flag unset": _FOR_CLUSTER_BY_DEFAULT,

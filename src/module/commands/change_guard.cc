@@ -5,6 +5,7 @@
 #include <set>
 
 #include "module/capacity.h"
+#include "module/commands/acting_sets.h"
 #include "module/commands/daemon_state.h"
 #include "module/failure_domains.h"
 
@@ -58,6 +59,7 @@ class NetEffect {
     if (daemons_.empty()) return {};
     RETURN_IF_ERROR(check_raised_weights());
     RETURN_IF_ERROR(check_ratios());
+    RETURN_IF_ERROR(check_acting_daemons());
     return check_vacated_domains();
   }
 
@@ -72,7 +74,6 @@ class NetEffect {
     constexpr std::tuple<std::string_view, uint32_t (fb::Pool::*)() const, std::string_view> kSettings[] = {
         {"size", &fb::Pool::size, "discards replicas"},
         {"min_size", &fb::Pool::min_size, "permits writes with less redundancy"},
-        {"pg_count", &fb::Pool::pg_count, "merges PGs and moves their data"},
     };
     for (const auto& [field, get_value, consequence] : kSettings) {
       if ((pool.*get_value)() >= (previous->*get_value)()) continue;
@@ -149,6 +150,21 @@ class NetEffect {
     if (!down_index) return {};
     unsafe_change_index_ = *down_index;
     return check_up_ratio(records_);
+  }
+
+  // A daemon in a temporary acting set serves its PG even while it is out, when no ratio counts it.
+  Status check_acting_daemons() {
+    std::vector<DaemonId> ids;
+    for (const auto& [key, daemon] : daemons_) {
+      if (daemon.previous == nullptr) continue;
+      const bool loses_data = daemon.current == nullptr || (daemon.current->is_empty() && !daemon.previous->is_empty());
+      if (loses_data || (daemon.previous->up() && !daemon.current->up())) ids.push_back(daemon.previous->id());
+    }
+    if (ids.empty()) return {};
+    DaemonId unsafe_id = ids.front();
+    Status status = check_acting_sets(records_, ids, unsafe_id);
+    unsafe_change_index_ = daemons_.find(map::make_daemon_key(unsafe_id))->second.last_change_index;
+    return status;
   }
 
   // Records whether the host or the rack that `daemon` has left is now empty for a pool.

@@ -39,6 +39,8 @@ struct CommandType {
   bool is_priority = false;
   // True if the command can leave a failure domain without an active daemon, so that the guard reads every pool.
   bool (*may_empty_domain)(const JsonValue& fields) = nullptr;
+  // True if the command can stop a daemon or discard its data, so that the guard reads the temporary acting sets.
+  bool may_stop_daemon = false;
 };
 
 struct CommandFamily {

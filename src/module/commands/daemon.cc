@@ -1,6 +1,7 @@
 #include <cmath>
 
 #include "module/capacity.h"
+#include "module/commands/alive_epochs.h"
 #include "module/commands/daemon_state.h"
 #include "module/commands/table.h"
 #include "module/host_summary.h"
@@ -111,6 +112,14 @@ Status mark_daemon_down(Transaction& transaction, const Command&, fb::DaemonT& d
   return {};
 }
 
+Status mark_daemon_lost(Transaction& transaction, const Command& command, fb::DaemonT& daemon) {
+  if (daemon.up) return make_error(kFailedPrecondition, "id", "daemon ", daemon.id, " is up; mark it down first");
+  RETURN_IF_ERROR(require_force(command, "id", "PGs would resume without daemon ", daemon.id,
+                                ", and lose each write that only it holds"));
+  daemon.lost_epoch = transaction.get_header().epoch;
+  return {};
+}
+
 Status remove_daemon(Transaction& transaction, const Command& command) {
   const auto daemon = load_daemon(transaction, command);
   RETURN_IF_ERROR(daemon);
@@ -125,6 +134,7 @@ Status remove_daemon(Transaction& transaction, const Command& command) {
   if (const std::string key = map::make_daemon_source_key(daemon->id); transaction.find_record(key)) {
     RETURN_IF_ERROR(transaction.delete_record(key));
   }
+  RETURN_IF_ERROR(erase_alive_epoch(transaction, daemon->id));
   RETURN_IF_ERROR(transaction.delete_records(make_override_index_prefix(daemon->id)));
   return transaction.delete_record(map::make_daemon_key(daemon->id));
 }
@@ -201,7 +211,8 @@ constexpr CommandType kDaemonTypes[] = {
      .consequence = "marks the daemon down and invalidates its key",
      .fields = kReplaceFields,
      .example = R"({"id": 7, "public_key": "11qYAYKxCrfVS/7TyWQHOg7hcvPapiMlrwIaaPcHURo="})",
-     .apply_command = update_daemon<replace_daemon>},
+     .apply_command = update_daemon<replace_daemon>,
+     .may_stop_daemon = true},
     {.name = "daemon.reweight",
      .role = Role::kOperator,
      .summary = "Change a daemon's share of the data",
@@ -230,7 +241,16 @@ constexpr CommandType kDaemonTypes[] = {
      .fields = kIdFields,
      .example = R"({"id": 7})",
      .apply_command = update_daemon<mark_daemon_down>,
-     .is_priority = true},
+     .is_priority = true,
+     .may_stop_daemon = true},
+    {.name = "daemon.mark_lost",
+     .role = Role::kOperator,
+     .summary = "Declare the data of a down daemon lost, so that PGs stop waiting for it",
+     .details = "Sets `lost_epoch`. It always needs `force`",
+     .consequence = "can permanently lose acknowledged writes that only this daemon holds",
+     .fields = kIdFields,
+     .example = R"({"id": 7, "force": true})",
+     .apply_command = update_daemon<mark_daemon_lost>},
     {.name = "daemon.remove",
      .role = Role::kOperator,
      .summary = "Delete a daemon and every override that names it",
@@ -238,7 +258,8 @@ constexpr CommandType kDaemonTypes[] = {
      .fields = kIdFields,
      .example = R"({"id": 7})",
      .apply_command = remove_daemon,
-     .estimate_fuel = estimate_removal_fuel},
+     .estimate_fuel = estimate_removal_fuel,
+     .may_stop_daemon = true},
     {.name = "host.move",
      .role = Role::kOperator,
      .summary = "Move a host to another rack",

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "module/commands/acting_sets.h"
 #include "module/commands/table.h"
 
 namespace clustermap::module {
@@ -89,21 +90,39 @@ Status create_pool(Transaction& transaction, const Command& command) {
   return transaction.put_record(map::make_pool_key(pool.id), pool);
 }
 
-Status delete_overrides(Transaction& transaction, PoolId pool_id, uint32_t first_pg) {
-  const std::string prefix = map::make_override_prefix(pool_id);
-  for (auto key = transaction.seek_key(prefix, map::make_override_key(pool_id, first_pg)); key;
-       key = transaction.seek_key(prefix, *key)) {
-    RETURN_IF_ERROR(transaction.delete_record(*key));
-  }
-  return {};
-}
-
 Status resize_pool(Transaction& transaction, const Command& command, fb::PoolT& pool) {
   if (pool.erasure_k > 0) return make_error(kFailedPrecondition, "size", "the size of an erasure pool cannot change");
   const bool has_default_min_size = pool.min_size == compute_default_min_size(pool);
   pool.size = command.fields.get_number("size");
   pool.min_size = has_default_min_size ? compute_default_min_size(pool) : std::min(pool.min_size, pool.size);
-  return delete_overrides(transaction, pool.id, 0);
+  return transaction.delete_records(map::make_override_prefix(pool.id));
+}
+
+// Applies the fields pg_count and placement_pg_count. Without the second, new PGs stay on their parent's daemons.
+Status split_pool(Transaction& transaction, const Command& command, fb::PoolT& pool) {
+  const uint32_t previous_pg_count = pool.pg_count;
+  const uint32_t previous_placement_count = pool.placement_pg_count == 0 ? pool.pg_count : pool.placement_pg_count;
+  pool.pg_count = command.fields.get_number("pg_count", pool.pg_count);
+  if (pool.pg_count < previous_pg_count) {
+    return make_error(kFailedPrecondition, "pg_count", "pg_count of pool ", pool.name, " cannot fall from ",
+                      previous_pg_count, " to ", pool.pg_count,
+                      ": the objects of merged PGs would be unreadable; copy them to a new pool instead");
+  }
+  const uint32_t placement_count = command.fields.get_number("placement_pg_count", previous_placement_count);
+  if (placement_count < previous_placement_count || placement_count > pool.pg_count) {
+    return make_error(kFailedPrecondition, "placement_pg_count", "placement_pg_count must be from its current value ",
+                      previous_placement_count, " to pg_count ", pool.pg_count);
+  }
+  pool.placement_pg_count = placement_count == pool.pg_count ? 0 : placement_count;
+  if (pool.pg_count == previous_pg_count) return {};
+  return copy_acting_sets_to_children(transaction, pool, previous_pg_count);
+}
+
+Status advance_split(Transaction& transaction, const Command& command) {
+  auto pool = load_pool(transaction, command);
+  RETURN_IF_ERROR(pool);
+  RETURN_IF_ERROR(split_pool(transaction, command, *pool));
+  return transaction.put_record(map::make_pool_key(pool->id), *pool);
 }
 
 Status update_pool(Transaction& transaction, const Command& command) {
@@ -113,10 +132,7 @@ Status update_pool(Transaction& transaction, const Command& command) {
   if (fields.get_number("size", pool->size) != pool->size) RETURN_IF_ERROR(resize_pool(transaction, command, *pool));
   pool->min_size = fields.get_number("min_size", pool->min_size);
   RETURN_IF_ERROR(check_min_size(*pool, kFailedPrecondition));
-  if (fields.has_member("pg_count")) {
-    pool->pg_count = fields.get_number("pg_count");
-    RETURN_IF_ERROR(delete_overrides(transaction, pool->id, pool->pg_count));
-  }
+  RETURN_IF_ERROR(split_pool(transaction, command, *pool));
   pool->quota_bytes = fields.get_number("quota_bytes", pool->quota_bytes);
   if (const std::string_view new_name = fields.get_text("new_name", pool->name); new_name != pool->name) {
     RETURN_IF_ERROR(check_name_unused(transaction, new_name, "new_name"));
@@ -152,7 +168,8 @@ Status delete_pool(Transaction& transaction, const Command& command) {
   RETURN_IF_ERROR(visit_records(transaction, grant_prefix, [&](std::string_view client_key, std::string_view) {
     return revoke_grant(transaction, client_key, pool->id);
   }));
-  RETURN_IF_ERROR(delete_overrides(transaction, pool->id, 0));
+  RETURN_IF_ERROR(transaction.delete_records(map::make_override_prefix(pool->id)));
+  delete_acting_sets(transaction, pool->id);
   return transaction.delete_record(map::make_pool_key(pool->id));
 }
 
@@ -177,7 +194,11 @@ void estimate_pool_fuel(const RecordReader& records, const JsonValue& fields, Fu
   const fb::Pool* pool = find_pool(records, fields.get_text("name"));
   // No pool has id 0.
   const PoolId pool_id = pool == nullptr ? 0 : pool->id();
-  estimate.add_records(map::make_override_prefix(pool_id));
+  if (!is_update || fields.has_member("size")) estimate.add_records(map::make_override_prefix(pool_id));
+  // The number of children that inherit an acting set is not bounded by that of the records.
+  const bool changes_acting_sets = !is_update || fields.has_member("pg_count");
+  if (changes_acting_sets && HostRecords::seek_key(map::make_acting_group_prefix(pool_id)))
+    estimate.add_unknown_records();
   if (!is_update) estimate.add_records(make_grant_index_prefix(pool_id));
 }
 
@@ -214,10 +235,16 @@ constexpr Field kPoolCreateFields[] = {
 #endif
 };
 constexpr Field kUpdateFields[] = {
-    kPoolName,     kSizeField,
-    kMinSizeField, {"pg_count", kInteger<1, kMaxPgCount>, "The number of PGs", kOptional},
-    kQuotaField,   {"new_name", kName, "The new pool name", kOptional},
+    kPoolName,
+    kSizeField,
+    kMinSizeField,
+    {"pg_count", kInteger<1, kMaxPgCount>, "The number of PGs, which can only rise", kOptional},
+    {"placement_pg_count", kInteger<1, kMaxPgCount>,
+     "Move the new PGs below this number off their parent's daemons now", kOptional},
+    kQuotaField,
+    {"new_name", kName, "The new pool name", kOptional},
 };
+constexpr Field kAdvanceSplitFields[] = {kPoolName, {"placement_pg_count", kInteger<1, kMaxPgCount>, "The new value"}};
 constexpr Field kConfirmedFields[] = {kPoolName, {"confirm", kName, "The pool name again"}};
 
 constexpr CommandType kPoolTypes[] = {
@@ -234,7 +261,8 @@ constexpr CommandType kPoolTypes[] = {
     {.name = "pool.update",
      .role = Role::kOperator,
      .summary = "Change or rename a pool",
-     .details = "A new `size` deletes the pool's overrides, and a lower `pg_count` those of the removed PGs. A default "
+     .details = "A higher `pg_count` starts a [split](peering.md#splits). A new `size` deletes the pool's overrides. A "
+                "default "
                 "`min_size` follows `size`, and any other is capped at it. An erasure pool has the fixed size `k + m`. "
                 "A rename keeps grants and overrides",
      .fields = kUpdateFields,
@@ -242,6 +270,11 @@ constexpr CommandType kPoolTypes[] = {
      .example = R"({"name": "volumes", "pg_count": 8192, "new_name": "images"})",
      .apply_command = update_pool,
      .estimate_fuel = estimate_pool_fuel},
+    {.name = "pool.advance_split",
+     .role = Role::kController,
+     .summary = "Take the next step of a split",
+     .fields = kAdvanceSplitFields,
+     .apply_command = advance_split},
     {.name = "pool.delete",
      .role = Role::kAdmin,
      .summary = "Delete a pool, its overrides and its grants",

@@ -6,11 +6,13 @@
 namespace clustermap::module {
 
 extern const CommandFamily kDaemonCommands, kLivenessCommands, kPoolCommands, kOverrideCommands, kClientCommands,
-    kBlocklistCommands, kFlagCommands, kTokenCommands, kRelayCommands, kAgentCommands, kNextOnlyCommands;
+    kBlocklistCommands, kFlagCommands, kTokenCommands, kRelayCommands, kAgentCommands, kActingSetCommands,
+    kAliveEpochCommands, kNextOnlyCommands;
 
 inline constexpr const CommandFamily* kCommandFamilies[] = {
-    &kClientCommands,   &kBlocklistCommands, &kDaemonCommands, &kLivenessCommands, &kOverrideCommands,
-    &kPoolCommands,     &kFlagCommands,      &kTokenCommands,  &kRelayCommands,    &kAgentCommands,
+    &kClientCommands,   &kBlocklistCommands, &kDaemonCommands,    &kLivenessCommands,
+    &kOverrideCommands, &kPoolCommands,      &kFlagCommands,      &kTokenCommands,
+    &kRelayCommands,    &kAgentCommands,     &kActingSetCommands, &kAliveEpochCommands,
 #ifdef CLUSTERMAP_NEXT
     &kNextOnlyCommands,
 #endif

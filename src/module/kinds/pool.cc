@@ -27,14 +27,14 @@ Status check_record(const HostRecords& records, std::string_view key, const fb::
   REQUIRE(key == map::make_pool_key(pool.id()));
   REQUIRE(map::is_valid_name(to_view(pool.name())));
   REQUIRE(pool.pg_count() >= 1 && pool.pg_count() <= kMaxPgCount);
+  REQUIRE(pool.placement_pg_count() < pool.pg_count());
   REQUIRE(pool.min_size() >= std::max(pool.erasure_k(), 1U) && pool.min_size() <= pool.size());
   REQUIRE(pool.erasure_m() == (pool.erasure_k() == 0 ? 0 : pool.size() - pool.erasure_k()));
   const fb::Pool* indexed_pool = find_pool(records, to_view(pool.name()));
   REQUIRE(indexed_pool != nullptr && indexed_pool->id() == pool.id());
-  if (previous != nullptr && (pool.size() != previous->size() || pool.pg_count() < previous->pg_count())) {
-    const uint32_t first_invalid_pg = pool.size() == previous->size() ? pool.pg_count() : 0;
-    REQUIRE(
-        !records.seek_key(map::make_override_prefix(pool.id()), map::make_override_key(pool.id(), first_invalid_pg)));
+  if (previous != nullptr) {
+    REQUIRE(pool.pg_count() >= previous->pg_count());
+    REQUIRE(pool.size() == previous->size() || !records.seek_key(map::make_override_prefix(pool.id())));
   }
   return sample_pool_placement(records, pool);
 }
@@ -42,6 +42,7 @@ Status check_record(const HostRecords& records, std::string_view key, const fb::
 Status check_deletion(const HostRecords& records, const fb::Pool& pool) {
   REQUIRE(!records.seek_key(map::make_override_prefix(pool.id())));
   REQUIRE(!records.seek_key(make_grant_index_prefix(pool.id())));
+  REQUIRE(!records.seek_key(map::make_acting_group_prefix(pool.id())));
   return {};
 }
 

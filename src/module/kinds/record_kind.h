@@ -77,11 +77,13 @@ consteval RecordKind make_record_kind() {
 }
 
 extern const RecordKind kDaemonKind, kDaemonSourceKind, kPoolKind, kOverrideKind, kClientKind, kBlocklistKind,
-    kFlagKind, kMemberKind, kRelayKind, kAgentKind, kRevocationKind, kOwnerKind, kTokenKind;
+    kFlagKind, kMemberKind, kRelayKind, kAgentKind, kRevocationKind, kOwnerKind, kTokenKind, kActingGroupKind,
+    kAliveGroupKind;
 
 inline constexpr const RecordKind* kRecordKinds[] = {
-    &kDaemonKind, &kClientKind,       &kBlocklistKind, &kOverrideKind,   &kPoolKind,  &kFlagKind,  &kMemberKind,
-    &kRelayKind,  &kDaemonSourceKind, &kAgentKind,     &kRevocationKind, &kOwnerKind, &kTokenKind,
+    &kDaemonKind,     &kClientKind, &kBlocklistKind, &kOverrideKind,     &kPoolKind,
+    &kFlagKind,       &kMemberKind, &kRelayKind,     &kDaemonSourceKind, &kAgentKind,
+    &kRevocationKind, &kOwnerKind,  &kTokenKind,     &kActingGroupKind,  &kAliveGroupKind,
 };
 
 // Returns null for a key of no known kind.

@@ -73,7 +73,7 @@ Status read_record(const Query& query, std::string_view key, std::string_view ki
   const auto value = query.records.find_record(key);
   if (!value)
     return make_error(kNotFound, field, kind, " ", truncate_input(query.parameters.get_text(field)), " does not exist");
-  map::write_item(query.writer.write_key("item"), query.records, key, *value);
+  map::write_item(query.writer.write_key("item"), query.records, key, *value, /*has_details=*/true);
   return {};
 }
 

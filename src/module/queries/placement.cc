@@ -110,6 +110,7 @@ Status read_placement(const Query& query) {
   query.writer.write_field("pg", pg);
   write_daemon_list(query.writer, "daemons", placement->daemons);
   write_daemon_list(query.writer, "up", placement->up);
+  write_daemon_list(query.writer, "acting", placement->get_acting());
   query.writer.write_field("primary", placement->primary);
   return {};
 }

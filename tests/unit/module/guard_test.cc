@@ -23,9 +23,7 @@ json add_force(json body) { return add_fields(std::move(body), {{"force", true}}
 using GuardTest = ModuleTest;
 
 TEST_F(GuardTest, LowerPoolSettingsNeedForceUnlessTheBatchRestoresThem) {
-  EXPECT_EQ(apply_json(make_batch({make_update("pg_count", 8), make_update("pg_count", 128)})), "applied");
   EXPECT_EQ(apply_json(make_batch({make_update("size", 5), make_update("size", 4)})), "applied");
-  expect_force_required(make_update("pg_count", 127), "pg_count");
   expect_force_required(make_update("size", 3), "size");
   expect_force_required(make_update("min_size", 1), "min_size");
 }

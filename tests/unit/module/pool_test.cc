@@ -105,8 +105,7 @@ TEST_F(PoolTest, OverrideMustSatisfyItsPool) {
 
 TEST_F(PoolTest, UpdateDeletesTheOverridesThatItInvalidates) {
   ASSERT_EQ(set_override(31, {0, 4, 8}), "applied");
-  ASSERT_EQ(set_override(32, {0, 4, 8}), "applied");
-  expect_force_required(R"({"type": "pool.update", "name": "volumes", "pg_count": 32, "size": 3})"_json, "pg_count");
+  ASSERT_EQ(apply_text(R"({"type": "pool.update", "name": "volumes", "pg_count": 128, "size": 3})"), "applied");
   EXPECT_EQ(list_field("/v1/overrides", "pg"), json({0, 31}));
   ASSERT_EQ(apply_text(R"({"type": "pool.update", "name": "volumes", "size": 4})"), "applied");
   EXPECT_EQ(list_field("/v1/overrides", "pg"), json::array());
