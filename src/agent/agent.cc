@@ -47,7 +47,8 @@ class Agent final : Environment, client::SessionListener {
       : termination_descriptor_(open_termination_descriptor()),
         state_directory_(options.state_directory / config.cluster_id, options.host + " " + key.get_public_key()),
         dispatcher_(*this, options.host),
-        group_(config) {
+        group_(config, kPublishedSections,
+               {.verifier = std::make_unique<feed::EpochVerifier>(RecordSet::Memory::kShared)}) {
     const feed::VerifiedEpochPtr cached_epoch = state_directory_.load_epoch();
     const std::filesystem::path socket_path =
         options.socket_path.empty() ? client::get_agent_socket_path(config.cluster_id) : options.socket_path;

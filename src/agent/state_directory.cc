@@ -48,13 +48,13 @@ std::optional<StateDirectory::Admission> StateDirectory::load_admission() const 
 
 void StateDirectory::store_epoch(feed::VerifiedEpochPtr epoch) {
   const std::lock_guard lock(mutex_);
-  const bool has_gap = batch_.last_epoch && batch_.delta_frames.empty();
-  if (!batch_.last_epoch) batch_.first_epoch = epoch->state.epoch;
-  if (has_gap || !epoch->delta || batch_.delta_frames.size() >= kMaxBatchBytes) {
+  if (!epoch->delta || batch_.delta_frames.size() >= kMaxBatchBytes) {
+    batch_.snapshot = epoch;
     batch_.delta_frames.clear();
     is_urgent_ = true;
     condition_.notify_one();
   } else {
+    if (batch_.delta_frames.empty()) batch_.first_epoch = epoch->state.epoch;
     append_frame(batch_.delta_frames, *epoch->delta);
   }
   batch_.last_epoch = std::move(epoch);
@@ -101,7 +101,8 @@ void StateDirectory::run_writer(const std::stop_token& stop_token) {
 void StateDirectory::write_batch(const Batch& batch) {
   cache_.poll_snapshot();
   if (!batch.last_epoch) return;
-  cache_.store_epochs(batch.first_epoch, batch.delta_frames, batch.last_epoch->state);
+  if (batch.snapshot) cache_.store_epochs(batch.snapshot->state.epoch, "", *batch.snapshot);
+  if (!batch.delta_frames.empty()) cache_.store_epochs(batch.first_epoch, batch.delta_frames, *batch.last_epoch);
   cache_.try_raise_mark(batch.last_epoch->state.epoch, false);
 }
 

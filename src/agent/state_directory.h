@@ -30,10 +30,11 @@ class StateDirectory {
   bool has_write_error() const { return has_write_error_; }
 
  private:
-  // The epochs that have not been written. It holds only the last, because each one pins memory of the store.
+  // The epochs that have not been written. It holds at most two, because each one pins memory of the store.
   struct Batch {
-    EpochNumber first_epoch = 0;
-    std::string delta_frames;  // Empty after a gap.
+    feed::VerifiedEpochPtr snapshot;  // After a gap, the epoch that precedes the deltas.
+    EpochNumber first_epoch = 0;      // Of `delta_frames`.
+    std::string delta_frames;
     feed::VerifiedEpochPtr last_epoch;
   };
 

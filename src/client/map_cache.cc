@@ -20,14 +20,20 @@ Path create_mark_path(const Path& directory) {
   return directory / kMarkName;
 }
 
-size_t write_snapshot(const Path& path, const EpochState& state, const std::set<Path>& obsolete_paths) {
-  std::string contents;
-  for (SnapshotEncoder encoder(state, state.sections); !encoder.is_done();) {
-    append_frame(contents, encoder.encode_next_chunk());
+std::shared_ptr<const std::string> get_snapshot_frames(const VerifiedEpoch& epoch) {
+  if (epoch.snapshot_frames) return epoch.snapshot_frames;
+  const auto frames = std::make_shared<std::string>();
+  for (SnapshotEncoder encoder(epoch.state, epoch.state.sections); !encoder.is_done();) {
+    append_frame(*frames, encoder.encode_next_chunk());
   }
-  os::write_file(path, contents);
+  return frames;
+}
+
+size_t write_snapshot(const Path& path, const VerifiedEpoch& epoch, const std::set<Path>& obsolete_paths) {
+  const std::shared_ptr<const std::string> contents = get_snapshot_frames(epoch);
+  os::write_file(path, *contents);
   for (const Path& obsolete_path : obsolete_paths) std::filesystem::remove(obsolete_path);
-  return contents.size();
+  return contents->size();
 }
 
 }  // namespace
@@ -56,10 +62,10 @@ VerifiedEpochPtr MapCache::load_epoch(SectionMask sections) {
 void MapCache::store_epoch(const VerifiedEpoch& epoch) {
   std::string frame;
   if (epoch.delta) append_frame(frame, *epoch.delta);
-  store_epochs(epoch.state.epoch, frame, epoch.state);
+  store_epochs(epoch.state.epoch, frame, epoch);
 }
 
-void MapCache::store_epochs(EpochNumber first_epoch, std::string_view delta_frames, const EpochState& last_state) {
+void MapCache::store_epochs(EpochNumber first_epoch, std::string_view delta_frames, const VerifiedEpoch& last_epoch) {
   poll_snapshot();
   if (!error_.empty() && std::chrono::steady_clock::now() < retry_time_) return;
   try {
@@ -68,7 +74,7 @@ void MapCache::store_epochs(EpochNumber first_epoch, std::string_view delta_fram
       const auto max_delta_bytes = static_cast<size_t>(static_cast<double>(snapshot_bytes_) * compaction_ratio_);
       if (pending_snapshot_.valid() || delta_bytes_ < std::max(max_delta_bytes, kMinCompactionBytes)) return;
     }
-    start_snapshot(last_state);
+    start_snapshot(last_epoch);
     error_.clear();
   } catch (const std::system_error& error) {
     record_error(error);
@@ -119,11 +125,11 @@ void MapCache::append_deltas(EpochNumber first_epoch, std::string_view frames) {
   delta_bytes_ += frames.size();
 }
 
-void MapCache::start_snapshot(const EpochState& state) {
+void MapCache::start_snapshot(const VerifiedEpoch& epoch) {
   if (pending_snapshot_.valid()) pending_snapshot_.wait();
   segment_.reset();
   delta_bytes_ = 0;
-  pending_snapshot_ = std::async(std::launch::async, write_snapshot, directory_ / kSnapshotName, state,
+  pending_snapshot_ = std::async(std::launch::async, write_snapshot, directory_ / kSnapshotName, epoch,
                                  list_files(directory_, kSegmentPrefix));
 }
 

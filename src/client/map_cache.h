@@ -23,7 +23,7 @@ class MapCache {
   // thread if `epoch` has no delta, or the deltas have outgrown the last snapshot.
   void store_epoch(const VerifiedEpoch& epoch);
   // The same for consecutive epochs, in one write. Empty `delta_frames` stand for a gap.
-  void store_epochs(EpochNumber first_epoch, std::string_view delta_frames, const EpochState& last_state);
+  void store_epochs(EpochNumber first_epoch, std::string_view delta_frames, const VerifiedEpoch& last_epoch);
   // Raises the high-water mark to `epoch`, before the application sees it. Returns false if an earlier process saw a
   // higher epoch, or if that is unknown and `epoch` is stale.
   bool try_raise_mark(EpochNumber epoch, bool is_stale);
@@ -40,7 +40,7 @@ class MapCache {
 
  private:
   void append_deltas(EpochNumber first_epoch, std::string_view frames);
-  void start_snapshot(const EpochState& state);
+  void start_snapshot(const VerifiedEpoch& epoch);
   void record_error(const std::system_error& error);
 
   std::filesystem::path directory_;

@@ -35,11 +35,12 @@ Result<EpochBatch> EpochVerifier::verify_next_frame(const VerifiedEpoch& parent,
 }
 
 EpochVerifier::ChunkVerifier EpochVerifier::start_snapshot(SectionMask sections, std::string_view /*payload*/) {
-  return [decoder = std::make_shared<SnapshotDecoder>(sections)](const pb::SnapshotChunk& chunk,
-                                                                 std::string_view) -> Result<VerifiedEpochPtr> {
-    auto state = decoder->add_chunk(chunk);
+  return [decoder = SnapshotDecoder(sections, {.memory = snapshot_memory_}), frames = std::make_shared<std::string>()](
+             const pb::SnapshotChunk& chunk, std::string_view) mutable -> Result<VerifiedEpochPtr> {
+    auto state = decoder.add_chunk(chunk);
     if (!state) return state.error();
-    return *state ? std::make_shared<const VerifiedEpoch>(std::move(**state)) : nullptr;
+    append_frame(*frames, chunk);
+    return *state ? std::make_shared<const VerifiedEpoch>(std::move(**state), std::nullopt, frames) : nullptr;
   };
 }
 

@@ -15,6 +15,8 @@ namespace clustermap::feed {
 struct VerifiedEpoch {
   EpochState state;
   std::optional<pb::EpochDelta> delta{};  // Absent if the epoch came from a snapshot or a cache.
+  // The chunks that it came from, if any. A cache stores them instead of encoding the records again.
+  std::shared_ptr<const std::string> snapshot_frames{};
 };
 using VerifiedEpochPtr = std::shared_ptr<const VerifiedEpoch>;
 // The epochs of one frame, in order. Never empty.
@@ -27,6 +29,8 @@ class EpochVerifier {
   // Takes the chunks of one snapshot in order, and returns nullptr before the last.
   using ChunkVerifier = std::function<Result<VerifiedEpochPtr>(const pb::SnapshotChunk&, std::string_view payload)>;
 
+  explicit EpochVerifier(RecordSet::Memory snapshot_memory = RecordSet::Memory::kPrivate)
+      : snapshot_memory_(snapshot_memory) {}
   virtual ~EpochVerifier() = default;
 
   // Returns the result of verify_deltas() if it is known without parsing `payload`, and otherwise nullptr.
@@ -41,6 +45,8 @@ class EpochVerifier {
  private:
   // Removes the first frame from `frames`.
   Result<EpochBatch> verify_next_frame(const VerifiedEpoch& parent, std::string_view& frames);
+
+  RecordSet::Memory snapshot_memory_;
 };
 
 }  // namespace clustermap::feed

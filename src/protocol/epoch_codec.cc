@@ -1,6 +1,7 @@
 #include "protocol/epoch_codec.h"
 
 #include <fmt/core.h>
+#include <google/protobuf/io/coded_stream.h>
 
 #include "protocol/compression.h"
 #include "protocol/quarantine.h"
@@ -36,6 +37,21 @@ Status verify_hash(const EpochState& state) {
   if (compute_epoch_hash(state.epoch, state.digests) == state.hash) return {};
   if (state.epoch == 0 && state.hash.empty() && state.records.get_record_count() == 0) return {};
   return Error{ErrorCode::kHashMismatch, fmt::format("the contents of epoch {} do not match its hash", state.epoch)};
+}
+
+// Removes the first field from `message` and returns its bytes, if it is length-delimited and has `field_number`.
+std::optional<std::string_view> take_bytes_field(std::string_view& message, int field_number) {
+  constexpr int kLengthDelimited = 2;
+  google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(message.data()),
+                                               static_cast<int>(message.size()));
+  int size = 0;
+  if (!input.ExpectTag(field_number << 3 | kLengthDelimited) || !input.ReadVarintSizeAsInt(&size) ||
+      !input.Skip(size)) {
+    return std::nullopt;
+  }
+  const std::string_view bytes = message.substr(input.CurrentPosition() - size, size);
+  message.remove_prefix(input.CurrentPosition());
+  return bytes;
 }
 
 }  // namespace
@@ -124,16 +140,18 @@ pb::SnapshotChunk SnapshotEncoder::encode_next_chunk() {
 Result<std::optional<EpochState>> SnapshotDecoder::add_chunk(const pb::SnapshotChunk& chunk) {
   if (chunk.chunk_index() == 0) {
     records_ = {};
+    last_key_.clear();
+    is_ascending_ = true;
     next_chunk_index_ = 0;
   }
   if (chunk.chunk_index() != next_chunk_index_) {
     return Error{ErrorCode::kMalformedSnapshot,
                  fmt::format("chunk_index is {}, expected {}", chunk.chunk_index(), next_chunk_index_)};
   }
-  google::protobuf::Arena arena;
-  auto& write_set = *google::protobuf::Arena::CreateMessage<pb::WriteSet>(&arena);
   const auto encoded = decompress_bytes(chunk.compressed_records());
-  if (!encoded || !write_set.ParseFromString(*encoded)) {
+  is_ascending_ = is_ascending_ && encoded && try_append_records(*encoded);
+  pb::WriteSet write_set;
+  if (!is_ascending_ && (!encoded || !write_set.ParseFromString(*encoded))) {
     return Error{ErrorCode::kMalformedSnapshot,
                  fmt::format("chunk {} is not a compressed write set", chunk.chunk_index())};
   }
@@ -143,8 +161,25 @@ Result<std::optional<EpochState>> SnapshotDecoder::add_chunk(const pb::SnapshotC
 
   next_chunk_index_ = 0;
   EpochState state = make_state(chunk, sections_, std::exchange(records_, {}));
-  if (const Status status = verify_hash(state); verify_hash_ && !status) return status.error();
+  if (const Status status = verify_hash(state); options_.verify_hash && !status) return status.error();
   return {std::move(state)};
+}
+
+// Handles what SnapshotEncoder produces, without an allocation or a search per record: puts of ascending keys, with no
+// other field. Otherwise it returns false and changes nothing.
+bool SnapshotDecoder::try_append_records(std::string_view encoded_write_set) {
+  std::vector<record_tree::RecordView> records;
+  std::string_view last_key = last_key_;
+  while (!encoded_write_set.empty()) {
+    auto write = take_bytes_field(encoded_write_set, pb::WriteSet::kWritesFieldNumber);
+    const auto key = write ? take_bytes_field(*write, pb::Write::kKeyFieldNumber) : std::nullopt;
+    const auto value = key ? take_bytes_field(*write, pb::Write::kValueFieldNumber) : std::nullopt;
+    if (!value || !write->empty() || *key <= last_key) return false;
+    records.push_back({last_key = *key, *value});
+  }
+  records_.append_records(records, options_.memory);
+  last_key_ = std::string(last_key);
+  return true;
 }
 
 }  // namespace clustermap

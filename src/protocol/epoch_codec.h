@@ -49,17 +49,25 @@ class SnapshotEncoder {
 
 class SnapshotDecoder {
  public:
-  // A worker's records include unsealed writes, which no epoch hash covers; it passes false for `verify_hash`.
-  explicit SnapshotDecoder(SectionMask sections, bool verify_hash = true)
-      : sections_(sections), verify_hash_(verify_hash) {}
+  struct Options {
+    bool verify_hash = true;  // A worker's records include unsealed writes, which no epoch hash covers.
+    RecordSet::Memory memory = RecordSet::Memory::kPrivate;
+  };
+
+  explicit SnapshotDecoder(SectionMask sections) : sections_(sections) {}
+  SnapshotDecoder(SectionMask sections, Options options) : sections_(sections), options_(options) {}
 
   // Returns the state after the last chunk and nullopt before it. Errors: `malformed_snapshot`, `hash_mismatch`.
   Result<std::optional<EpochState>> add_chunk(const pb::SnapshotChunk& chunk);
 
  private:
+  bool try_append_records(std::string_view encoded_write_set);
+
   SectionMask sections_;
-  bool verify_hash_;
+  Options options_;
   RecordSet records_;
+  std::string last_key_;
+  bool is_ascending_ = true;  // Every chunk so far has passed try_append_records().
   uint32_t next_chunk_index_ = 0;
 };
 

@@ -5,14 +5,13 @@
 #include <numeric>
 #include <utility>
 
-#include "records/record_tree.h"
-
 namespace clustermap {
 namespace {
 
 using record_tree::Cursor;
 using record_tree::Editor;
 using record_tree::Record;
+using record_tree::RecordView;
 
 static_assert(std::endian::native == std::endian::little, "hashes and frames store integers in native byte order");
 
@@ -114,6 +113,15 @@ class RecordSet::SectionEditor {
     continue_compaction(kCompactionRatio * (segment_->get_size() - initial_size));
   }
 
+  void append_records(std::span<const RecordView> records) {
+    Editor editor = make_editor(*segment_, root_.tree, state_.first_exclusive);
+    for (size_t index = 0; index < records.size(); index += record_tree::kMaxEntryCount) {
+      editor.append_leaf(records.subspan(index, std::min<size_t>(record_tree::kMaxEntryCount, records.size() - index)));
+    }
+    for (const auto& [key, value] : records) account_record(root_, key, value, 1);
+    state_.end = segment_->get_end();
+  }
+
  private:
   static Editor make_editor(Segment& segment, SegmentOffset& tree, SegmentOffset& first_exclusive) {
     if (first_exclusive == 0) first_exclusive = segment.get_end();
@@ -166,7 +174,10 @@ class RecordSet::SectionEditor {
         for (; count < leaf.size() && !cursor.is_at_end(); cursor.advance()) {
           __builtin_prefetch(leaf[count++] = &cursor.get_record());
         }
-        editor.append_leaf({leaf.data(), count});
+        std::array<RecordView, record_tree::kMaxEntryCount> views;
+        for (size_t index = 0; index < count; ++index)
+          views[index] = {leaf[index]->get_key(), leaf[index]->get_value()};
+        editor.append_leaf({views.data(), count});
       }
     }
     root_.tree = state_.next_tree;
@@ -244,6 +255,21 @@ void RecordSet::put_record(std::string_view key, std::string_view value) {
 void RecordSet::delete_record(std::string_view key) {
   if (!find_record(key)) return;
   SectionEditor(*this, get_section_index(key), record_tree::kMaxChangeBytes).change_record(key, std::nullopt);
+}
+
+void RecordSet::append_records(std::span<const RecordView> records, Memory memory) {
+  while (!records.empty()) {
+    const size_t index = get_section_index(records.front().key);
+    size_t count = 0;
+    size_t byte_count = record_tree::kMaxChangeBytes;
+    for (; count < records.size() && get_section_index(records[count].key) == index; ++count) {
+      byte_count += records[count].key.size() + records[count].value.size() + kMaxRecordOverheadBytes;
+    }
+    SectionEditor editor(*this, index, byte_count);
+    if (memory == Memory::kShared && editor.get_segment().get_extents().empty()) editor.get_segment().start_extent();
+    editor.append_records(records.first(count));
+    records = records.subspan(count);
+  }
 }
 
 size_t RecordSet::get_record_count() const {

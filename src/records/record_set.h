@@ -6,6 +6,7 @@
 
 #include "base/record_reader.h"
 #include "base/section.h"
+#include "records/record_tree.h"
 #include "records/segment.h"
 #include "records/sha256.h"
 
@@ -32,6 +33,8 @@ class RecordSet final : public RecordReader {
     std::array<std::shared_ptr<Segment>, kSectionCount> current;  // Null if the section has never had contents.
     std::array<std::shared_ptr<Segment>, kSectionCount> next;     // Null except during a compaction.
   };
+  // kShared saves a copy of the records, and costs a descriptor per section, if a StoreWriter will publish them.
+  enum class Memory : uint8_t { kPrivate, kShared };
   // Appends to the segment and returns the index's first object. It may refer to an earlier index in that segment.
   using IndexWriter = std::function<const void*(Segment&)>;
 
@@ -43,6 +46,8 @@ class RecordSet final : public RecordReader {
   void put_record(std::string_view key, std::string_view value);
   // Does nothing if `key` is absent.
   void delete_record(std::string_view key);
+  // Builds the tree a leaf at a time. The keys must ascend, also across calls, and no other change may precede a call.
+  void append_records(std::span<const record_tree::RecordView> records, Memory memory);
 
   size_t get_record_count() const;
   // The sum of the sizes of all keys and values.

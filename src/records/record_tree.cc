@@ -231,19 +231,16 @@ const Record* Editor::put_record(std::string_view key, std::string_view value) {
   return replaced;
 }
 
-void Editor::append_leaf(std::span<const Record* const> records) {
+void Editor::append_leaf(std::span<const RecordView> records) {
   const SegmentOffset offset = append_node(true);
   Node& leaf = *segment_.get_object<Node>(offset);
-  for (const Record* record : records) {
-    leaf.records[leaf.entry_count++] = append_record(record->get_key(), record->get_value());
-  }
+  for (const auto& [key, value] : records) leaf.records[leaf.entry_count++] = append_record(key, value);
   compute_heads(segment_, leaf);
   if (root_ == 0) {
     root_ = offset;
     return;
   }
-  edit_tree(records.front()->get_key(),
-            [&](SegmentOffset&, bool) { return std::optional(Entry{leaf.records[0], offset}); });
+  edit_tree(records.front().key, [&](SegmentOffset&, bool) { return std::optional(Entry{leaf.records[0], offset}); });
 }
 
 const Record* Editor::remove_key(SegmentOffset& link, std::string_view key) {

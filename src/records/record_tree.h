@@ -26,6 +26,11 @@ struct Record {
   }
 };
 
+struct RecordView {
+  std::string_view key;
+  std::string_view value;
+};
+
 // A change copies one node per level, so a larger node would append more bytes per epoch.
 inline constexpr uint32_t kMaxEntryCount = 16;
 
@@ -83,7 +88,7 @@ class Editor {
   // `key` must be present. Returns its record.
   const Record* delete_record(std::string_view key);
   // Copies 1 to kMaxEntryCount ascending records, whose keys are greater than any that the tree has held.
-  void append_leaf(std::span<const Record* const> records);
+  void append_leaf(std::span<const RecordView> records);
 
  private:
   struct Entry {

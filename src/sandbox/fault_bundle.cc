@@ -36,7 +36,7 @@ std::optional<std::string> find_module_code(const std::string& hash, const Recor
 }
 
 RecordSet decode_records(const pb::FaultBundle& bundle) {
-  SnapshotDecoder decoder(kAllSections, /*verify_hash=*/false);
+  SnapshotDecoder decoder(kAllSections, {.verify_hash = false});
   for (const pb::SnapshotChunk& chunk : bundle.snapshot()) {
     const auto state = decoder.add_chunk(chunk);
     if (!state) throw std::runtime_error("the bundle's records are corrupt: " + state.error().message);

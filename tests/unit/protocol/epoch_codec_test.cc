@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/compression.h"
 #include "unit/protocol/seal_epoch.h"
 
 namespace clustermap {
@@ -23,9 +24,9 @@ class EpochCodec : public testing::Test {
     return delta;
   }
 
-  Result<std::optional<EpochState>> transfer_snapshot(SectionMask sections) const {
+  Result<std::optional<EpochState>> transfer_snapshot(SectionMask sections, RecordSet::Memory memory = {}) const {
     SnapshotEncoder encoder(source, sections);
-    SnapshotDecoder decoder(sections);
+    SnapshotDecoder decoder(sections, {.memory = memory});
     Result<std::optional<EpochState>> result;
     while (result && !encoder.is_done()) result = decoder.add_chunk(encoder.encode_next_chunk());
     return result;
@@ -61,6 +62,48 @@ TEST_F(EpochCodec, RejectsAlteredOrSkippedDeltaAndKeepsTheState) {
 TEST_F(EpochCodec, RejectsSnapshotWhoseContentsDifferFromItsHash) {
   source.records.delete_record("t/first");
   EXPECT_EQ(transfer_snapshot(kPublishedSections).error().code, ErrorCode::kHashMismatch);
+}
+
+// Only this encoder's order is guaranteed, so a decoder must apply any series of writes.
+TEST_F(EpochCodec, DecodesWritesInAnyOrderAndIgnoresUnknownFields) {
+  using Write = std::pair<const char*, std::optional<const char*>>;
+  const std::string unknown_field = "\x78\x01";
+  const std::vector<std::pair<std::vector<Write>, std::string>> second_chunks = {
+      {{{"a/0", "x"}}, ""},          {{{"t/1", "x"}}, ""}, {{{"t/2", "x"}, {"t/2", "y"}}, ""},
+      {{{"t/1", std::nullopt}}, ""}, {{{"t/2", ""}}, ""},  {{{"t/2", "x"}}, unknown_field}};
+  for (const auto& [second_writes, suffix] : second_chunks) {
+    SnapshotDecoder decoder(kPublishedSections, {.verify_hash = false});
+    RecordSet expected;
+    pb::SnapshotChunk chunk;
+    Result<std::optional<EpochState>> result;
+    for (const std::vector<Write>& writes : {{{"a/1", "v"}, {"t/1", "v"}}, second_writes, {{"t/3", "v"}}}) {
+      pb::WriteSet write_set;
+      for (const auto& [key, value] : writes) add_write(*write_set.mutable_writes(), key, value);
+      apply_writes(expected, write_set.writes());
+      chunk.set_compressed_records(
+          compress_bytes(write_set.SerializeAsString() + (chunk.chunk_index() == 1 ? suffix : "")));
+      chunk.set_is_last(chunk.chunk_index() == 2);
+      result = decoder.add_chunk(chunk);
+      chunk.set_chunk_index(chunk.chunk_index() + 1);
+    }
+    const RecordSet& records = (**result).records;
+    EXPECT_EQ(get_published_digests(records), get_published_digests(expected));
+    for (const char* key : {"a/0", "a/1", "t/1", "t/2", "t/3"})
+      EXPECT_EQ(records.find_record(key), expected.find_record(key));
+  }
+}
+
+TEST_F(EpochCodec, DecodesASectionThatOutgrowsItsFirstSegment) {
+  for (int index = 0; index < 700; ++index)
+    source.records.put_record("a/large" + std::to_string(index), std::string(100'000, 'v'));
+  seal_write("t/last", "value");
+  for (const auto memory : {RecordSet::Memory::kPrivate, RecordSet::Memory::kShared}) {
+    const EpochState state = **transfer_snapshot(kPublishedSections, memory);
+    source.records.scan_records("a", "", [&](std::string_view key, std::string_view value) {
+      EXPECT_TRUE(state.records.find_record(key) == value) << key;
+      return true;
+    });
+  }
 }
 
 TEST_F(EpochCodec, RejectsMissingAndCorruptChunks) {
