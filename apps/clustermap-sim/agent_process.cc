@@ -63,8 +63,10 @@ void AgentProcess::restart_without_cache() {
 void AgentProcess::flush_counts() {
   const std::string log = os::read_file(log_file_);
   const std::string new_lines = log.substr(std::exchange(counted_log_bytes_, log.size()));
-  const std::vector<std::string> parts = absl::StrSplit(new_lines, "feed_started");
-  recorder_.count_feed_starts(parts.size() - 1);
+  const auto count_occurrences = [&](const char* text) {
+    return std::vector<absl::string_view>(absl::StrSplit(new_lines, text)).size() - 1;
+  };
+  recorder_.count_feed_starts(count_occurrences("feed_started"), count_occurrences("cause=rebalance"));
 }
 
 void AgentProcess::start_process() {

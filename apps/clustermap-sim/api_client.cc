@@ -74,8 +74,11 @@ asio::awaitable<void> ApiClient::open_idle_connection() {
 asio::awaitable<Outcome> ApiClient::submit_command(const Command& command) {
   const TimeNs start_time = get_time_ns();
   bool may_be_in_log = false;
+  uint32_t member_mask = 0;
   for (TimeNs elapsed_time = 0;;) {
-    Outcome outcome = co_await send_attempt(choose_member(), command, kMinAttemptTimeout + elapsed_time);
+    Member& member = choose_member();
+    Outcome outcome = co_await send_attempt(member, command, kMinAttemptTimeout + elapsed_time);
+    outcome.member_mask = member_mask |= 1U << (&member - members_.data()) % 32;
     if (!outcome.is_unavailable || outcome.status == CommandStatus::kRejected) co_return outcome;
     may_be_in_log = may_be_in_log || outcome.status == CommandStatus::kUnknown;
     elapsed_time = get_time_ns() - start_time;

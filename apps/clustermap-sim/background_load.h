@@ -19,6 +19,11 @@ class BackgroundLoad {
 
   TimeNs get_start_time() const { return start_time_; }
   uint64_t get_answer_count(CommandStatus status) const { return counters_[static_cast<size_t>(status)]; }
+  // Returns once the connections are open and the change has started.
+  void start_mass_change(MassChange kind);
+  bool has_open_mass_change() const { return open_mass_change_count_ > 0; }
+  // Sends no further command.
+  void stop_load() { end_time_ = 0; }
   bool is_finished() const;
   // Waits for every answer. Call it once.
   Commands take_commands();
@@ -26,8 +31,10 @@ class BackgroundLoad {
  private:
   CommandSource make_poisson_source(double rate, uint64_t seed, bool is_burst);
   Command generate_command(bool is_burst);
-  Commands send_mass_change(LoadGenerator& generator, MassChange kind, TimeNs scheduled_time, TimeNs timeout);
 
+  ClusterAccess burst_access_;
+  TimeNs timeout_;
+  std::atomic<int> open_mass_change_count_ = 0;
   std::mutex workload_mutex_;
   Workload workload_;
   TimeNs start_time_ = 0;

@@ -46,6 +46,7 @@ struct Outcome {
   std::string error_message{};
   CommandIndex log_index = 0;
   EpochNumber epoch = 0;
+  uint32_t member_mask = 0;  // Bit N is set if an attempt went to the member at index N of client.toml.
 };
 
 // A set of commands that the second principal sends at one time.

@@ -18,6 +18,7 @@ enum class ControlOperation {
   kStartDaemons,  // Takes Assignment.
   kStartClients,
   kGetProgress,       // Returns FleetProgress.
+  kCountFailovers,    // Returns the feed starts that no rebalance caused.
   kBeginMeasurement,  // Also suspends the stalled subscribers.
   kResumeStalled,
   kFailDaemons,  // Takes FailurePlan.

@@ -27,21 +27,17 @@ void add_fleet_options(CLI::App& app, Options& options) {
       ->check(CLI::Range(1, 10));
   app.add_option("--fail-rack-at", options.rack_failure_seconds, "Fail one rack this many seconds into the load")
       ->check(CLI::NonNegativeNumber);
-  app.add_option("--restart-daemons-at", options.daemon_restart_seconds,
-                 "Restart four daemons, 250 ms apart, from this many seconds into the load")
-      ->check(CLI::NonNegativeNumber)
-      ->excludes("--fail-rack-at");
   app.add_option("--partition-rack-at", options.rack_partition_seconds,
                  "Cut one rack's data network this many seconds into the load")
       ->check(CLI::NonNegativeNumber)
-      ->excludes("--fail-rack-at", "--restart-daemons-at");
+      ->excludes("--fail-rack-at");
   app.add_option("--stalled", options.stalled_count, "Additional subscribers that read nothing during the load")
       ->check(CLI::Range(0, 1'000'000));
-  app.add_option("--drop-cache", options.cacheless_count, "Clients that download the whole map after a disconnect");
+  app.add_option("--drop-cache", options.cacheless_count,
+                 "Subscribers, clients first, that download the whole map after a disconnect");
   app.add_flag("--agents", options.uses_agents, "Run an agent process for each host, and attach the subscribers to it");
   app.add_flag("--load-only", options.is_load_only, "Connect no fleet; --daemons and --clients only size the map")
-      ->excludes("--fail-rack-at", "--restart-daemons-at", "--partition-rack-at", "--stalled", "--drop-cache",
-                 "--agents");
+      ->excludes("--fail-rack-at", "--partition-rack-at", "--stalled", "--drop-cache", "--agents");
   app.add_option("--processes", options.process_count, "Processes that hold the subscribers; 0 is automatic")
       ->check(CLI::Range(0, 4000));
   app.add_option("--listen", options.listen_address,
@@ -58,12 +54,8 @@ void add_load_options(CLI::App& app, Options& options) {
   app.add_option("--writers", options.writer_count, "Closed-loop writers, instead of --rate")
       ->check(CLI::Range(0, 10'000));
   app.add_option("--burst-rate", options.burst_rate, "Commands per second of a second principal")->check(rate_range);
-  app.add_option("--mass-fence-at", options.mass_fence_seconds, "Send 5,000 fences this many seconds into the load")
-      ->check(CLI::NonNegativeNumber);
-  app.add_option("--mass-reweight-at", options.mass_reweight_seconds,
-                 "Reweight every daemon this many seconds into the load")
-      ->check(CLI::NonNegativeNumber);
   app.add_option("--duration", options.duration_seconds, "Seconds of load")->check(CLI::Range(0.01, 1e6));
+  app.add_flag("--interactive", options.is_interactive, "Take commands from standard input, whose end ends the load");
   app.add_option("--malformed-percent", options.mix.malformed_percent, "Share of malformed commands")
       ->check(percent_range);
   app.add_option("--poison-percent", options.mix.poison_percent, "Share of commands that hit a bug in a test build")
@@ -79,18 +71,14 @@ void validate_options(const Options& options, bool is_joining) {
   if ((is_joining || !options.listen_address.empty()) && options.process_count == 0) {
     throw std::invalid_argument("--listen and --join need --processes");
   }
-  if ((options.rack_failure_seconds || options.daemon_restart_seconds) && options.daemon_count < kMinDaemonCount) {
-    throw std::invalid_argument(
-        fmt::format("--fail-rack-at and --restart-daemons-at need at least {} --daemons", kMinDaemonCount));
+  if (options.rack_failure_seconds && options.daemon_count < kMinDaemonCount) {
+    throw std::invalid_argument(fmt::format("--fail-rack-at needs at least {} --daemons", kMinDaemonCount));
   }
   if (options.rack_partition_seconds && options.daemon_count < 2 * kRackCount) {
     throw std::invalid_argument(fmt::format("--partition-rack-at needs at least {} --daemons", 2 * kRackCount));
   }
   for (const auto& [name, seconds] : {std::pair{"--fail-rack-at", options.rack_failure_seconds},
-                                      std::pair{"--restart-daemons-at", options.daemon_restart_seconds},
-                                      std::pair{"--partition-rack-at", options.rack_partition_seconds},
-                                      std::pair{"--mass-fence-at", options.mass_fence_seconds},
-                                      std::pair{"--mass-reweight-at", options.mass_reweight_seconds}}) {
+                                      std::pair{"--partition-rack-at", options.rack_partition_seconds}}) {
     if (seconds > options.duration_seconds) {
       throw std::invalid_argument(fmt::format("{} {} exceeds --duration {}", name, *seconds, options.duration_seconds));
     }

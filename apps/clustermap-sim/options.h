@@ -43,14 +43,12 @@ struct Options {
   bool is_load_only = false;
   double rate = 200;
   double burst_rate = 0;
-  std::optional<double> mass_fence_seconds;
-  std::optional<double> mass_reweight_seconds;
   uint32_t writer_count = 0;
   CommandMix mix;
   double duration_seconds = 60;
+  bool is_interactive = false;
   double timeout_seconds = 60;
   std::optional<double> rack_failure_seconds;
-  std::optional<double> daemon_restart_seconds;
   std::optional<double> rack_partition_seconds;
   uint64_t seed = 1;
   uint32_t process_count = 0;  // 0 derives it from the subscriber count and the core count.

@@ -19,6 +19,7 @@ struct Sample {
   Latency propagation;
   Latency undisturbed;
   Latency fence;
+  uint32_t member_mask;
 };
 
 // Returns nullopt if no subscriber of `kind` received `epoch` during the measurement.
@@ -38,7 +39,8 @@ std::vector<Sample> collect_samples(const RunRecord& run, const Arrivals& arriva
     };
     samples.push_back({command.scheduled_time - run.start_time, command.answer_time - command.scheduled_time,
                        measure_kind(&EpochArrival::live), measure_kind(&EpochArrival::undisturbed),
-                       command.is_fence ? measure_kind(&EpochArrival::daemons) : std::nullopt});
+                       command.is_fence ? measure_kind(&EpochArrival::daemons) : std::nullopt,
+                       command.outcome.member_mask});
   }
   std::ranges::sort(samples, {}, &Sample::offset);
   return samples;
@@ -241,7 +243,7 @@ std::string format_count_row(std::string_view label, const Json& object) {
 Json build_report(const Options& options, const RunRecord& run) {
   const std::vector<Sample> samples = collect_samples(run, run.measurements.arrivals);
   const LivenessChanges changes = find_liveness_changes(run.history, options.is_load_only ? 0 : options.daemon_count);
-  TimeNs elapsed_time = to_nanoseconds(options.duration_seconds);
+  TimeNs elapsed_time = options.is_interactive ? 1000 : to_nanoseconds(options.duration_seconds);
   for (const Sample& sample : samples) elapsed_time = std::max(elapsed_time, sample.offset + *sample.commit);
   return {
       {"seed", options.seed},
@@ -306,13 +308,13 @@ std::string format_summary(const Json& report) {
 }
 
 std::string format_samples(const RunRecord& run) {
-  std::string text = "scheduled_ms,commit_ms,propagation_ms,undisturbed_propagation_ms,fence_ms\n";
+  std::string text = "scheduled_ms,commit_ms,propagation_ms,undisturbed_propagation_ms,fence_ms,member_mask\n";
   for (const Sample& sample : collect_samples(run, run.measurements.arrivals)) {
     text += fmt::to_string(to_milliseconds(sample.offset));
     for (const Latency& latency : {sample.commit, sample.propagation, sample.undisturbed, sample.fence}) {
       text += latency ? fmt::format(",{}", to_milliseconds(*latency)) : ",";
     }
-    text += '\n';
+    text += fmt::format(",{}\n", sample.member_mask);
   }
   return text;
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <iostream>
 
 #include "base/encoding.h"
 #include "clustermap-sim/background_load.h"
@@ -38,8 +39,8 @@ class Simulation {
     start_fleet();
     start_load();
     if (options_.rack_failure_seconds) fail_and_restart_rack(*options_.rack_failure_seconds);
-    if (options_.daemon_restart_seconds) restart_single_daemons(*options_.daemon_restart_seconds);
     if (options_.rack_partition_seconds) partition_rack(*options_.rack_partition_seconds);
+    if (options_.is_interactive) run_input_commands();
     wait_until([&] { return load_->is_finished(); }, INT64_MAX);
     run_.commands = load_->take_commands();
     load_.reset();
@@ -124,7 +125,7 @@ class Simulation {
 
   void start_load() {
     const ClusterAccess burst_access{access_.config, encode_hex(access_.derive_secret("burst token"))};
-    if (options_.burst_rate > 0 || options_.mass_fence_seconds || options_.mass_reweight_seconds) {
+    if (options_.burst_rate > 0 || options_.is_interactive) {
       apply_setup_commands(
           {fmt::format(R"({{"type":"token.create","name":"sim-burst","role":"operator","token_sha256":"{}"}})",
                        encode_hex(to_view(compute_sha256({burst_access.token}))))});
@@ -162,6 +163,32 @@ class Simulation {
     return make_rack_name(rack_index);
   }
 
+  void run_input_commands() {
+    uint64_t failover_count = 0;
+    for (std::string command; std::cin >> command;) {
+      if (command == "mass-fence" || command == "mass-reweight") {
+        load_->start_mass_change(command == "mass-fence" ? MassChange::kFence : MassChange::kReweight);
+      } else if (command == "restart-daemons") {
+        restart_single_daemons();
+      } else if (command == "wait") {
+        expect_progress("every mass change is answered", [&] { return !load_->has_open_mass_change(); });
+        failover_count = 0;
+        for (const uint64_t count : processes_.call_processes(ControlOperation::kCountFailovers))
+          failover_count += count;
+      } else if (command != "status") {
+        throw std::invalid_argument(
+            fmt::format("{:?} is not mass-fence, mass-reweight, restart-daemons, wait or status", command));
+      }
+      const FleetProgress progress = processes_.get_progress();
+      const nlohmann::json status{{"subscriber_count", progress.subscriber_count},
+                                  {"current_count", progress.current_count},
+                                  {"min_epoch", progress.min_epoch},
+                                  {"failover_count", failover_count}};
+      fmt::print("STATUS {}\n", status.dump());
+    }
+    load_->stop_load();
+  }
+
   void fail_and_restart_rack(double failure_seconds) {
     const std::string rack_name = choose_rack();
     wait_for_load_time(failure_seconds);
@@ -178,10 +205,13 @@ class Simulation {
   }
 
   // Each restart is a new instance with a new connection, as after a crash that no peer has reported yet.
-  void restart_single_daemons(double start_seconds) {
+  void restart_single_daemons() {
+    if (options_.daemon_count < kMinDaemonCount) {
+      throw std::invalid_argument(fmt::format("restart-daemons needs at least {} --daemons", kMinDaemonCount));
+    }
     const EpochNumber start_epoch = observer_->get_state().epoch;
     for (DaemonId id = 0; id < kMinDaemonCount; ++id) {
-      wait_for_load_time(start_seconds + id * kDaemonRestartGapSeconds);
+      if (id > 0) wait_until([] { return false; }, to_nanoseconds(kDaemonRestartGapSeconds));
       processes_.call_processes(ControlOperation::kFailDaemons, FailurePlan{.daemon_ids = {id}});
       run_.restart_times[id] = get_time_ns();
       processes_.call_processes(ControlOperation::kRestartDaemons);

@@ -150,9 +150,16 @@ void Recorder::count_lookup() {
   ++measurements_.lookup_count;
 }
 
-void Recorder::count_feed_starts(uint64_t count) {
+void Recorder::count_feed_starts(uint64_t count, uint64_t rebalance_count) {
   const std::lock_guard lock(mutex_);
-  if (is_measuring_) measurements_.feed_start_count += count;
+  if (!is_measuring_) return;
+  measurements_.feed_start_count += count;
+  failover_count_ += count - rebalance_count;
+}
+
+uint64_t Recorder::get_failover_count() const {
+  const std::lock_guard lock(mutex_);
+  return failover_count_;
 }
 
 void Recorder::count_library_subscriber() {

@@ -50,7 +50,8 @@ class Recorder {
   void record_report(DaemonId reporter_id, DaemonId target_id);
   void record_violation(std::string_view check, std::string_view detail);
   void count_lookup();
-  void count_feed_starts(uint64_t count);
+  void count_feed_starts(uint64_t count, uint64_t rebalance_count);
+  uint64_t get_failover_count() const;
   void count_library_subscriber();
   // Times and counts are recorded only after this call; violations always are.
   void begin_measurement();
@@ -65,6 +66,7 @@ class Recorder {
   mutable std::mutex mutex_;
   bool is_measuring_ = false;
   Measurements measurements_;
+  uint64_t failover_count_ = 0;
   std::string last_error_;
 };
 
@@ -105,7 +107,9 @@ class LightweightSubscriber final : public Subscriber, client::SessionListener {
  private:
   void handle_epoch(const client::VerifiedEpochPtr& epoch) override;
   void handle_status_change() override;
-  void handle_feed_start(const feed::FeedStart& /*start*/) override { recorder_.count_feed_starts(1); }
+  void handle_feed_start(const feed::FeedStart& start) override {
+    recorder_.count_feed_starts(1, start.cause == "rebalance" ? 1 : 0);
+  }
   void handle_disconnect(const Error& error) override;
 
   bool is_replaying_ = false;  // The session has not passed the last epoch of its predecessor.

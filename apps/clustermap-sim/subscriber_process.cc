@@ -33,6 +33,9 @@ class SubscriberProcess {
         return get_time_ns();
       case ControlOperation::kGetProgress:
         return get_progress();
+      case ControlOperation::kCountFailovers:
+        if (deployment_) deployment_->flush_counts();
+        return recorder_.get_failover_count();
       case ControlOperation::kGetMeasurements:
         return collect_measurements();
       case ControlOperation::kStartDaemons:
@@ -109,16 +112,17 @@ class SubscriberProcess {
     const std::string name = is_daemon ? make_daemon_name(index) : make_client_name(identity_index);
     const bool is_live = is_first_start && !is_stalled;
     const uint32_t preceding_callback_count = (number + kSubscribersPerCallbackUser - 2) / kSubscribersPerCallbackUser;
-    subscribers_[index] = deployment_->create_subscriber(
-        {.options = {.daemon_id = is_daemon ? std::optional(index) : std::nullopt,
-                     .client_name = is_daemon ? "" : name,
-                     .instance_id = generate_instance_id(),
-                     .private_key = access_.derive_secret(name)},
-         .state = {.is_daemon = is_daemon, .is_live = is_live},
-         .host_index = get_host(index),
-         .is_stalled = is_stalled,
-         .uses_callbacks = is_live && number % kSubscribersPerCallbackUser == 1,
-         .drops_cache = !is_daemon && !is_stalled && number - preceding_callback_count < assignment_.cacheless_count});
+    const uint32_t drop_index = is_daemon ? assignment_.client_count + number : number - preceding_callback_count;
+    subscribers_[index] =
+        deployment_->create_subscriber({.options = {.daemon_id = is_daemon ? std::optional(index) : std::nullopt,
+                                                    .client_name = is_daemon ? "" : name,
+                                                    .instance_id = generate_instance_id(),
+                                                    .private_key = access_.derive_secret(name)},
+                                        .state = {.is_daemon = is_daemon, .is_live = is_live},
+                                        .host_index = get_host(index),
+                                        .is_stalled = is_stalled,
+                                        .uses_callbacks = is_live && number % kSubscribersPerCallbackUser == 1,
+                                        .drops_cache = is_live && drop_index < assignment_.cacheless_count});
   }
 
   FleetProgress get_progress() const {

@@ -19,6 +19,7 @@ from reference.faults import list_faults
 from reference.host_runs import measure_host
 from reference.measurement import Result, Run
 from reference.output import Results, format_number, format_table, plot_latency
+from reference.packet_loss import enter_network_namespace
 from reference.peers import measure_etcd_commits, measure_etcd_propagation, measure_floor
 
 Case = Callable[[Run], Result]
@@ -28,11 +29,11 @@ SEARCH_DURATION_S = 10
 # A member's relay writes to one subscriber in 16 every 25 ms, and to the others every 100 ms.
 MEAN_WRITE_INTERVAL_MS = 84
 VALID_LOAD_ONLY = ("--load-only", "--malformed-percent", 0, "--poison-percent", 0)
-DEFAULT_DURATIONS_S = {"propagation": 60, "recovery": 20, "isolation": 20, "commit": 20, "throughput": 10, "host": 60}
+DEFAULT_DURATIONS_S = {"propagation": 60, "recovery": 10, "isolation": 20, "commit": 20, "throughput": 10, "host": 60}
 
 
 def list_cases(options: argparse.Namespace) -> dict[str, Case]:
-    faults = list_faults(options.outage)
+    faults = list_faults(options.duration or DEFAULT_DURATIONS_S["recovery"], options.outage)
     scenarios: dict[str, dict[str, Case]] = {
         "propagation": {
             "clustermap": measure_reference,
@@ -133,6 +134,8 @@ def parse_options() -> argparse.Namespace:
 
 def main() -> int:
     options = parse_options()
+    if options.scenario == "recovery":
+        enter_network_namespace()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     cases = list_cases(options)
     options.output_directory.mkdir(parents=True, exist_ok=True)

@@ -2,11 +2,11 @@
 
 import contextlib
 import json
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from typing import Any
 
 from harness import BINARY_DIRECTORY, Cluster
-from reference.measurement import Result, Run, add_latency_figures, run_load
+from reference.measurement import LoadDriver, Result, Run, add_latency_figures, run_load
 
 SUBSCRIBERS_PER_DAEMON = 16
 
@@ -20,7 +20,7 @@ def start_cluster(run: Run) -> Iterator[Cluster]:
 
 
 def run_simulator(
-    run: Run, cluster: Cluster, arguments: list[object], inject_faults: Callable[[], None] = lambda: None
+    run: Run, cluster: Cluster, arguments: list[object], drive_load: LoadDriver | None = None
 ) -> tuple[Result, Any]:
     """Returns the result and the simulator's report, which is None if the result has violations."""
     daemon_count = run.subscriber_count // SUBSCRIBERS_PER_DAEMON
@@ -31,7 +31,7 @@ def run_simulator(
     ]
     if "--load-only" not in arguments:
         command += ["--agents"] if run.uses_agents else ["--processes", run.load_process_count]
-    result = run_load(run, command, inject_faults)
+    result = run_load(run, command, drive_load)
     if result.violations:
         return result, None
     report = json.loads(report_file.read_text())

@@ -2,16 +2,23 @@
 
 import csv
 import dataclasses
-import itertools
 import math
+import subprocess
 import time
 
+from harness.cluster import Member
 from reference.clustermap_runs import run_simulator, start_cluster
-from reference.faults import MASS_CHANGE_DELAY_S, Fault, Injection
-from reference.measurement import Result, Run, compute_percentile, read_latencies
+from reference.faults import Fault, Injection
+from reference.fleet_control import FleetControl
+from reference.measurement import Result, Run
+from reference.resources import measure_steal_s
 
-NORMAL_S = 5  # Of load before the first fault.
-SIMULATOR_TIMEOUT_S = 200
+# Before each fault. A subscriber distrusts a relay that fails within 2 s of its feed's start.
+QUIET_S = 2
+# A command that is sent this long before a fault may be delayed by it.
+LEAD_MS = 500
+SIMULATOR_TIMEOUT_S = 600
+MAX_DURATION_S = 100_000
 # A command that changes nothing can name an epoch from before the outage, so one command does not prove recovery.
 RECOVERY_COMMAND_COUNT = 10
 
@@ -24,10 +31,13 @@ def read_samples(run: Run) -> list[Sample]:
         return [{name: float(text) for name, text in row.items() if text} for row in rows if row["propagation_ms"]]
 
 
-def find_worst_latencies(samples: list[Sample]) -> dict[str, float]:
+def find_worst_latencies(samples: list[Sample], failed_members: list[Member]) -> dict[str, float]:
+    failed_mask = sum(1 << (member.id - 1) for member in failed_members)
+    unaffected = [row for row in samples if int(row["member_mask"]) & failed_mask == 0]
     return {
         "subscriber_ms": max((row["propagation_ms"] - row["commit_ms"] for row in samples), default=math.nan),
         "command_ms": max((row["propagation_ms"] for row in samples), default=math.nan),
+        "live_gateway_ms": max((row["propagation_ms"] for row in unaffected), default=math.nan),
         "fence_ms": max((row["fence_ms"] for row in samples if "fence_ms" in row), default=math.nan),
     }
 
@@ -40,55 +50,50 @@ def compute_recovery_s(samples: list[Sample], restart_ms: float) -> float:
     return (max(arrivals_ms, default=math.nan) - restart_ms) / 1000
 
 
+def run_fault(fleet: FleetControl, fault: Fault) -> tuple[Injection, float]:
+    """Returns when the fleet has recovered from `fault` and from its repair. The second result is that Unix time."""
+    time.sleep(QUIET_S)
+    start_time, initial_steal_s, initial_status = time.time(), measure_steal_s(), fleet.send_command("wait")
+    injection = fault(fleet)
+    fleet.wait_for_recovery([])
+    fleet.wait_for_standbys()
+    end_time = time.time()
+    injection.figures["failovers"] = fleet.send_command("wait").failover_count - initial_status.failover_count
+    injection.figures["steal_cores"] = (measure_steal_s() - initial_steal_s) / (end_time - start_time)
+    return injection, end_time
+
+
 def measure_faults(run: Run, faults: dict[str, Fault]) -> Result:
-    """Gives each of `faults` an interval of `run.duration_s` plus its `extra_s`, in one run of one fleet."""
-    lengths_s = [run.duration_s + fault.extra_s for fault in faults.values()]
-    boundaries_s = list(itertools.accumulate(lengths_s, initial=NORMAL_S))
-    intervals_s = dict(zip(faults, itertools.pairwise(boundaries_s)))
-    run = dataclasses.replace(run, duration_s=boundaries_s[-1])
-    arguments: list[object] = ["--timeout", SIMULATOR_TIMEOUT_S + max(lengths_s)]
-    for name, fault in faults.items():
-        if fault.drops_caches:
-            arguments += ["--drop-cache", run.subscriber_count * 5 // 16]
-        if fault.mass_change:
-            arguments += [f"--mass-{fault.mass_change}-at", intervals_s[name][0] + MASS_CHANGE_DELAY_S]
-        if fault.mass_change == "fence":
-            arguments += ["--restart-daemons-at", intervals_s[name][0] + MASS_CHANGE_DELAY_S]
-    injections: dict[str, Injection] = {}
-    overruns: list[str] = []
+    """Causes `faults` in turn, in one run of one fleet."""
+    arguments: list[object] = ["--interactive", "--timeout", SIMULATOR_TIMEOUT_S]
+    if "restart-uncached" in faults:
+        arguments += ["--drop-cache", run.subscriber_count if run.uses_agents else run.subscriber_count * 5 // 16]
+    injections: dict[str, tuple[Injection, float]] = {}
 
-    def inject_faults() -> None:
-        start_time = time.monotonic()
-        for name, (start_s, end_s) in intervals_s.items():
-            time.sleep(max(0, start_time + start_s - time.monotonic()))
-            injections[name] = faults[name].inject(cluster)
-            cluster.wait_for_leader()
-            if (overrun_s := time.monotonic() - start_time - end_s) > 0:
-                overruns.append(f"{name} exceeded its interval by {overrun_s:.1f} s; raise --duration")
+    def inject_faults(simulator: "subprocess.Popen[str]") -> None:
+        fleet = FleetControl(simulator, cluster)
+        fleet.wait_for_standbys()
+        injections.update({name: run_fault(fleet, fault) for name, fault in faults.items()})
 
+    run = dataclasses.replace(run, duration_s=MAX_DURATION_S)
     with start_cluster(run) as cluster:
         result, report = run_simulator(run, cluster, arguments, inject_faults)
-    result.violations += overruns
     if report is None:
         return result
     samples = read_samples(run)
-    result.figures["normal_p99_ms"] = compute_percentile(read_latencies(run, "propagation_ms"), 99, 0, NORMAL_S - 1)
-    result.figures["feed_starts"] = report["reconnection"]["feed_start_count"]
     result.figures["snapshots"] = report["reconnection"]["snapshot_count"]
-    for name, (start_s, end_s) in intervals_s.items():
-        # A command that is sent just before a fault is delayed by it.
-        start_ms, end_ms = (start_s - 1) * 1000, (end_s - 1) * 1000
-        figures = dict(injections[name].figures)
-        if kind := faults[name].mass_change:
-            start_ms = (start_s + MASS_CHANGE_DELAY_S) * 1000
+    for name, (injection, end_time) in injections.items():
+        start_ms, end_ms = (time_s * 1000 - report["start_unix_ms"] for time_s in (injection.start_time, end_time))
+        if injection.is_restart:
+            figures = {"recovery_s": compute_recovery_s(samples, start_ms)}
+        else:
+            case_samples = [row for row in samples if start_ms - LEAD_MS <= row["scheduled_ms"] < end_ms]
+            figures = find_worst_latencies(case_samples, injection.failed_members)
+        if kind := injection.mass_change:
             figures["mass_change_ms"] = report[f"mass_{kind}_ms"]["max"]
             figures["mass_change_commands"] = report[f"mass_{kind}_ms"]["count"]
         if kind == "fence":
             figures["boot_ms"] = report["boot_ms"]["max"]
-        if restart_time := injections[name].restart_time:
-            figures["recovery_s"] = compute_recovery_s(samples, restart_time * 1000 - report["start_unix_ms"])
-        else:
-            figures |= find_worst_latencies([row for row in samples if start_ms <= row["scheduled_ms"] < end_ms])
         prefix = f"{name} " if len(faults) > 1 else ""
-        result.figures |= {prefix + figure: value for figure, value in figures.items()}
+        result.figures |= {prefix + figure: value for figure, value in (figures | injection.figures).items()}
     return result

@@ -75,7 +75,7 @@ def measure_host(run: Run, uses_agent: bool) -> Result:
     figures: dict[str, float] = {}
     with start_cluster(run) as cluster:
         result, _ = run_simulator(
-            run, cluster, ["--load-only"], lambda: figures.update(run_host(run, cluster, uses_agent))
+            run, cluster, ["--load-only"], lambda _: figures.update(run_host(run, cluster, uses_agent))
         )
     result.figures = figures | {"steal_cores": result.figures.get("steal_cores", 0)}
     return result

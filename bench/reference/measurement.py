@@ -42,18 +42,24 @@ class Result:
     violations: list[str] = field(default_factory=list)
 
 
-def run_load(run: Run, command: list[object], inject_faults: Callable[[], None] = lambda: None) -> Result:
-    """Calls `inject_faults` when the load starts. The result has the resource usage during the load."""
+LoadDriver = Callable[["subprocess.Popen[str]"], None]
+
+
+def run_load(run: Run, command: list[object], drive_load: LoadDriver | None = None) -> Result:
+    """The load lasts until `drive_load` returns, or else `run.duration_s`. The result has its resource usage."""
     command = [*command, "--seed", run.seed, "--duration", run.duration_s, "--samples", run.samples_file]
     result = Result()
-    with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, text=True) as process:
-        assert process.stdout is not None
+    with subprocess.Popen(list(map(str, command)), stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
+        assert process.stdin is not None and process.stdout is not None
         try:
             if any(line.startswith(LOAD_START_LINE) for line in process.stdout):
                 first_sample = sample_usage()
-                inject_faults()
-                time.sleep(max(0, first_sample.time_s + run.duration_s - USAGE_MARGIN_S - time.monotonic()))
+                if drive_load:
+                    drive_load(process)
+                else:
+                    time.sleep(max(0, first_sample.time_s + run.duration_s - USAGE_MARGIN_S - time.monotonic()))
                 result.figures = compute_usage(first_sample, sample_usage()) | measure_server_memory()
+            process.stdin.close()
             result.violations = [line.strip() for line in process.stdout if line.startswith("VIOLATION")]
             if exit_status := process.wait():
                 result.violations.append(f"{Path(str(command[0])).name} exited with status {exit_status}")
@@ -90,5 +96,5 @@ def add_latency_figures(run: Run, result: Result, column: str, warmup_s: int = 0
     maxima: dict[int, int] = {}
     for time_s, latency in latencies:
         maxima[int(time_s)] = max(maxima.get(int(time_s), 0), math.ceil(latency))
-    result.timeline_ms = [maxima.get(second) for second in range(run.duration_s - warmup_s)]
+    result.timeline_ms = [maxima.get(second) for second in range(max(maxima) + 1)]
     return result

@@ -38,8 +38,12 @@ class UsageSample:
     cpu_s: dict[tuple[int, str], float]  # By process id and role.
 
 
+def measure_steal_s() -> float:
+    return float(psutil.cpu_times().steal)
+
+
 def sample_usage() -> UsageSample:
-    sample = UsageSample(time.monotonic(), psutil.cpu_times().steal, {})
+    sample = UsageSample(time.monotonic(), measure_steal_s(), {})
     for process, role in list_processes():
         with contextlib.suppress(psutil.NoSuchProcess):
             cpu_times = process.cpu_times()

@@ -18,6 +18,7 @@ std::string_view get_metric_description(std::string_view name) {
       {"relay_daemon_subscribers", "Connected subscribers that are daemons."},
       {"relay_disconnects_total", "Subscriber connections closed."},
       {"relay_diverged_subscribers", "Subscribers that hold an epoch of another history."},
+      {"relay_handshakes_total", "TLS handshakes of subscribers."},
       {"relay_early_writes_total", "Writes that spare capacity permitted before their interval had passed."},
       {"relay_notices_dropped_total", "Notices from daemons, such as failure reports, that were dropped."},
       {"relay_notices_forwarded_total", "Notices from daemons, such as failure reports, sent to the controller."},

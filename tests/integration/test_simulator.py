@@ -18,9 +18,8 @@ class Simulator:
     def __init__(self, cluster, report_file, arguments):
         self.report_file = report_file
         command = [BINARY_DIRECTORY / "clustermap-sim", "--config", cluster.client_config_file, "--report", report_file]
-        self.process = subprocess.Popen(
-            [*command, *map(str, arguments)], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
-        )
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
+        self.process = subprocess.Popen([*command, *map(str, arguments)], **pipes, text=True)
 
     def wait_for_output(self, text):
         for line in self.process.stdout:
@@ -49,8 +48,8 @@ def start_simulator(tmp_path):
 
     yield start_process
     for simulator in simulators:
-        simulator.process.kill()
-        simulator.process.communicate()
+        with simulator.process:
+            simulator.process.kill()
 
 
 def test_reference_workload_survives_the_loss_of_the_leader(faults_cluster, start_simulator):
@@ -128,8 +127,12 @@ def test_runs_of_different_sizes_share_a_production_cluster(cluster, start_simul
 
 
 def test_daemons_boot_during_a_mass_change(cluster, start_simulator):
-    arguments = ("--duration", 1, "--mass-reweight-at", 0, "--restart-daemons-at", 0)
-    report = start_simulator(cluster, *SMALL_FLEET, *arguments).read_report()
+    simulator = start_simulator(cluster, *SMALL_FLEET, "--interactive", "--duration", 1000)
+    output, _ = simulator.process.communicate("mass-reweight\nrestart-daemons\nwait\n")
+    statuses = [json.loads(line.removeprefix("STATUS ")) for line in output.splitlines() if line.startswith("STATUS ")]
+    assert simulator.process.returncode == 0, output
+    assert [status["subscriber_count"] for status in statuses] == [100] * 3
+    report = json.loads(simulator.report_file.read_text())
     assert (report["mass_reweight_ms"]["count"], report["boot_ms"]["count"]) == (40, 4)
 
 

@@ -55,6 +55,7 @@ Metrics Publisher::collect_metrics() const {
       {"relay_early_writes_total", counters.early_write_count},
       {"relay_slowed_writes_total", counters.slowed_write_count},
       {"relay_sent_bytes_total", counters.sent_bytes},
+      {"relay_handshakes_total", last_id_},
       {"relay_admissions_total", counters.admission_count},
       {"relay_disconnects_total", counters.disconnect_count},
       {"relay_timeouts_total", counters.timeout_count},
