@@ -1,3 +1,7 @@
 add_executable(client-benchmark main.cc)
 target_include_directories(client-benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(client-benchmark PRIVATE clustermap_client)
+
+add_executable(daemon-pgs-benchmark daemon_pgs.cc)
+target_include_directories(daemon-pgs-benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(daemon-pgs-benchmark PRIVATE clustermap_client absl::random_distributions)

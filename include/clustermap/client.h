@@ -10,6 +10,7 @@
 
 #include "clustermap/cluster_map.h"
 #include "clustermap/error.h"
+#include "clustermap/pg_history.h"
 #include "clustermap/private_key.h"
 
 namespace clustermap::inline v1 {
@@ -121,6 +122,14 @@ class Client {
   // Returns the verified map of exactly `epoch`. It takes less time if `base_map` is shortly before or after it.
   // Throws `not_found` if the cluster no longer retains that epoch.
   ClusterMap fetch_past_map(Epoch epoch, const ClusterMap& base_map = {}, Timeout timeout = kDefaultTimeout);
+  // Returns the intervals that cover these epochs, oldest first, from the creation of the pool on. The first is cut at
+  // `first_epoch`, so its `may_have_served_writes` errs toward true. Throws as fetch_past_map(first_epoch) does, and as
+  // locate_pg() does in `last_epoch`.
+  std::vector<PgInterval> fetch_past_intervals(PgId pg, Epoch first_epoch, Epoch last_epoch,
+                                               Timeout timeout = kDefaultTimeout);
+  // The same for each of `pgs`, with one download.
+  std::vector<std::vector<PgInterval>> fetch_past_intervals_of_pgs(const std::vector<PgId>& pgs, Epoch first_epoch,
+                                                                   Epoch last_epoch, Timeout timeout = kDefaultTimeout);
   DaemonStatus get_daemon_status() const;
 
   // The remaining functions are for daemons, and throw `forbidden` for a client.

@@ -106,6 +106,14 @@ typedef struct clustermap_location {
   uint32_t up[CLUSTERMAP_MAX_POOL_SIZE];      /* `daemons`, with CLUSTERMAP_NO_DAEMON for each that is down. */
 } clustermap_location;
 
+typedef struct clustermap_pg_mapping {
+  clustermap_location location;
+  uint32_t acting_count;
+  uint32_t
+      acting[CLUSTERMAP_MAX_POOL_SIZE]; /* The daemons that serve the PG; CLUSTERMAP_NO_DAEMON for one that is down. */
+  bool has_temporary_acting_set;
+} clustermap_pg_mapping;
+
 /* A client process, as a daemon has identified it on a connection. */
 typedef struct clustermap_credentials {
   const char* name;
@@ -156,6 +164,41 @@ clustermap_error clustermap_visit_records(const clustermap_map* map, const char*
  * `previous_map` directly, and any record may differ. */
 clustermap_error clustermap_visit_changes(const clustermap_map* previous_map, const clustermap_map* map,
                                           clustermap_record_visitor visitor, void* context);
+
+/* A daemon's PGs and a PG's intervals. pg_history.h defines the terms. */
+
+typedef struct clustermap_pg_id {
+  uint32_t pool_id;
+  uint32_t pg;
+} clustermap_pg_id;
+
+typedef struct clustermap_pg_interval {
+  size_t pg_index; /* In the `pgs` of the request. */
+  uint64_t first_epoch;
+  uint64_t last_epoch;
+  clustermap_pg_mapping mapping;
+  uint32_t min_size;
+  bool may_have_served_writes;
+} clustermap_pg_interval;
+
+typedef enum clustermap_pg_change {
+  CLUSTERMAP_PG_ADDED,
+  CLUSTERMAP_PG_REMOVED,
+  CLUSTERMAP_PG_CHANGED
+} clustermap_pg_change;
+typedef void (*clustermap_pg_visitor)(void* context, uint32_t pool_id, uint32_t pg, clustermap_pg_change change);
+/* Use it from one thread at a time. */
+typedef struct clustermap_daemon_pgs clustermap_daemon_pgs;
+
+uint32_t clustermap_compute_ancestor_pg(uint32_t pg, uint32_t pg_count);
+clustermap_error clustermap_create_daemon_pgs(uint32_t daemon_id, clustermap_daemon_pgs** pgs);
+void clustermap_destroy_daemon_pgs(clustermap_daemon_pgs* pgs);
+/* Passes the changes since the previous call to `visitor`, which may be NULL. */
+clustermap_error clustermap_update_daemon_pgs(clustermap_daemon_pgs* pgs, const clustermap_map* map,
+                                              clustermap_pg_visitor visitor, void* context);
+/* Sets `*count` also with CLUSTERMAP_BUFFER_TOO_SMALL. */
+clustermap_error clustermap_list_daemon_pgs(const clustermap_daemon_pgs* pgs, clustermap_pg_id* ids, size_t capacity,
+                                            size_t* count);
 
 /* Clients. */
 
@@ -227,6 +270,12 @@ clustermap_error clustermap_take_update(clustermap_client* client, clustermap_ma
  * is a nearby map to start from. A call for another epoch abandons a pending one. */
 clustermap_error clustermap_fetch_past_map(clustermap_client* client, uint64_t epoch, const clustermap_map* base_map,
                                            clustermap_map* map);
+/* The intervals of each of `pgs` in turn, oldest first, or CLUSTERMAP_PENDING. `last_epoch` must not exceed the newest.
+ * CLUSTERMAP_BUFFER_TOO_SMALL sets `*count` and keeps the result for the next call. A call for other PGs or epochs
+ * abandons a pending one. */
+clustermap_error clustermap_fetch_past_intervals(clustermap_client* client, const clustermap_pg_id* pgs,
+                                                 size_t pg_count, uint64_t first_epoch, uint64_t last_epoch,
+                                                 clustermap_pg_interval* intervals, size_t capacity, size_t* count);
 
 /* For daemons. These start a request, and `daemon_phase` shows its progress. `addresses` are IP:PORT. */
 clustermap_error clustermap_boot_daemon(clustermap_client* client, const char* const* addresses, size_t address_count);

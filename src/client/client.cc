@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "client/callback_dispatcher.h"
+#include "client/past_intervals.h"
 #include "client/subscription_thread.h"
 
 namespace clustermap::inline v1 {
@@ -179,6 +180,21 @@ ClusterMap Client::fetch_past_map(Epoch epoch, const ClusterMap& base_map, Timeo
   const auto deadline = make_deadline(timeout);
   wait_for_epoch(epoch, timeout);
   return implementation_->runner.fetch_past_map({.epoch = epoch, .base_map = base_map, .deadline = deadline});
+}
+
+std::vector<PgInterval> Client::fetch_past_intervals(PgId pg, Epoch first_epoch, Epoch last_epoch, Timeout timeout) {
+  return fetch_past_intervals_of_pgs({pg}, first_epoch, last_epoch, timeout).front();
+}
+
+std::vector<std::vector<PgInterval>> Client::fetch_past_intervals_of_pgs(const std::vector<PgId>& pgs,
+                                                                         Epoch first_epoch, Epoch last_epoch,
+                                                                         Timeout timeout) {
+  const auto intervals = std::make_shared<client::PastIntervals>(pgs, first_epoch, last_epoch);
+  client::PastMaps::Request request = client::PastIntervals::make_request(intervals);
+  request.deadline = make_deadline(timeout);
+  wait_for_epoch(last_epoch, timeout);
+  implementation_->runner.fetch_past_map(std::move(request));
+  return intervals->list_intervals();
 }
 
 ClusterMap Client::boot_daemon(const std::vector<std::string>& addresses, Timeout timeout) {

@@ -52,17 +52,22 @@ bool PlacementFilter::may_select_changed_host(uint64_t seed, uint32_t pool_size,
   uint64_t score_limit = UINT64_MAX;
   for (const Topology::Item& item : changed_hosts_)
     score_limit = std::min(score_limit, compute_score_bound(seed, item));
+  return !can_fill_pool(unchanged_hosts_, seed, score_limit, pool_size, domain_type);
+}
+
+bool can_fill_pool(std::span<const Topology::Host* const> hosts, uint64_t seed, uint64_t score_limit,
+                   uint32_t pool_size, fb::FailureDomain domain_type) {
   std::array<uint64_t, kMaxPlacementSize> domains;
   size_t domain_count = 0;
-  for (const Topology::Host* host : unchanged_hosts_) {
+  for (const Topology::Host* host : hosts) {
     if (compute_score_bound(seed, host->item) >= score_limit) continue;
     const uint64_t domain = host->get_domain(domain_type);
     if (std::ranges::count(std::span(domains.data(), domain_count), domain) > 0) continue;
     if (compute_score(seed, host->item.hash, host->item.weight) >= score_limit) continue;
     domains[domain_count++] = domain;
-    if (domain_count == pool_size) return false;
+    if (domain_count == pool_size) return true;
   }
-  return true;
+  return false;
 }
 
 }  // namespace clustermap::map

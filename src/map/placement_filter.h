@@ -6,6 +6,10 @@
 
 namespace clustermap::map {
 
+// Whether `hosts` with a score below `score_limit` are in `pool_size` failure domains, which is 1 to kMaxPlacementSize.
+bool can_fill_pool(std::span<const Topology::Host* const> hosts, uint64_t seed, uint64_t score_limit,
+                   uint32_t pool_size, fb::FailureDomain domain_type);
+
 // Excludes most PGs that a topology change cannot move, at a fraction of the cost of a placement: a changed host is not
 // selected if unchanged hosts in as many failure domains as the pool's size rank before it.
 class PlacementFilter {

@@ -75,6 +75,32 @@ static void check_past_map(const clustermap_map* map) {
   clustermap_release_map(&past_map);
 }
 
+static void count_added_pg(void* count, uint32_t pool_id, uint32_t pg, clustermap_pg_change change) {
+  EXPECT(pool_id > 0 && clustermap_compute_ancestor_pg(pg, 1) == 0 && change == CLUSTERMAP_PG_ADDED);
+  ++*(size_t*)count;
+}
+
+/* `map` is the one in which daemon 0 has booted. */
+static void check_pg_history(const clustermap_map* map) {
+  const uint64_t epoch = clustermap_get_epoch(map);
+  clustermap_daemon_pgs* pgs;
+  clustermap_pg_id ids[256];
+  clustermap_pg_interval intervals[2];
+  clustermap_error error = CLUSTERMAP_PENDING;
+  size_t added_count = 0;
+  size_t count = 0;
+  EXPECT(clustermap_create_daemon_pgs(0, &pgs) == CLUSTERMAP_OK);
+  EXPECT(clustermap_update_daemon_pgs(pgs, map, count_added_pg, &added_count) == CLUSTERMAP_OK);
+  EXPECT(clustermap_list_daemon_pgs(pgs, ids, 256, &count) == CLUSTERMAP_OK && count > 0 && count == added_count);
+  clustermap_destroy_daemon_pgs(pgs);
+  RUN_UNTIL((error = clustermap_fetch_past_intervals(client, ids, 1, epoch - 1, epoch, NULL, 0, &count)) !=
+            CLUSTERMAP_PENDING);
+  EXPECT(error == CLUSTERMAP_BUFFER_TOO_SMALL && count == 2);
+  EXPECT(clustermap_fetch_past_intervals(client, ids, 1, epoch - 1, epoch, intervals, 2, &count) == CLUSTERMAP_OK);
+  EXPECT(intervals[0].last_epoch == epoch - 1 && intervals[0].mapping.location.primary == CLUSTERMAP_NO_DAEMON);
+  EXPECT(intervals[1].first_epoch == epoch && intervals[1].mapping.location.primary == 0);
+}
+
 int main(int argc, char** argv) {
   EXPECT(argc == 4);
   clustermap_options options = {.struct_size = sizeof(options), .config_file = argv[1], .queues_updates = true};
@@ -96,6 +122,7 @@ int main(int argc, char** argv) {
   EXPECT(clustermap_visit_changes(&first_map, &boot_map, count_record, &change_count) == CLUSTERMAP_OK);
   EXPECT(change_count == 1);
   EXPECT(clustermap_visit_changes(&boot_map, &first_map, count_record, &change_count) == CLUSTERMAP_NOT_FOUND);
+  check_pg_history(&boot_map);
   EXPECT(clustermap_report_failure(client, 1) == CLUSTERMAP_OK);
   EXPECT(clustermap_withdraw_failure_report(client, 1) == CLUSTERMAP_OK);
 

@@ -34,6 +34,15 @@ Json describe_location(const Location& location) {
   return result;
 }
 
+Json describe_intervals(const std::vector<PgInterval>& intervals) {
+  Json result = Json::array();
+  for (const PgInterval& interval : intervals) {
+    result.push_back(describe_location(interval.mapping));
+    result.back().update({{"first_epoch", interval.first_epoch}, {"last_epoch", interval.last_epoch}});
+  }
+  return result;
+}
+
 class Driver {
  public:
   Json handle_request(const Json& request) {
@@ -47,6 +56,10 @@ class Driver {
     if (method == "wait_for_epoch") return describe_map(client_->wait_for_epoch(epoch, timeout));
     if (method == "wait_until_fresh") return describe_map(client_->wait_until_fresh(timeout));
     if (method == "fetch_past_map") return describe_map(client_->fetch_past_map(epoch, {}, timeout));
+    if (method == "fetch_past_intervals") {
+      const PgId pg{request.at("pool_id"), request.at("pg")};
+      return describe_intervals(client_->fetch_past_intervals(pg, request.at("first_epoch"), epoch, timeout));
+    }
     if (method == "boot_daemon") return describe_map(client_->boot_daemon(request.at("addresses"), timeout));
     if (method == "shut_down_daemon") return describe_map(client_->shut_down_daemon(timeout));
     if (method == "set_automatic_boot") return client_->set_automatic_boot(request.at("is_enabled")), nullptr;

@@ -6,8 +6,12 @@ import os
 from ctypes import POINTER, c_bool, c_char, c_char_p, c_int, c_size_t, c_uint32, c_uint64, c_void_p
 
 OK = 0
+PENDING = 1
+BUFFER_TOO_SMALL = 4
+NO_DAEMON = 2**32 - 1
 HASH_SIZE = 32
 _MESSAGE_SIZE = 512
+_MAX_POOL_SIZE = 32
 
 
 class Map(ctypes.Structure):
@@ -49,6 +53,42 @@ class Status(ctypes.Structure):
     ]
 
 
+class Location(ctypes.Structure):
+    _fields_ = [
+        ("pool_id", c_uint32),
+        ("pg", c_uint32),
+        ("primary", c_uint32),
+        ("daemon_count", c_uint32),
+        ("daemons", c_uint32 * _MAX_POOL_SIZE),
+        ("up", c_uint32 * _MAX_POOL_SIZE),
+    ]
+
+
+class PgMapping(ctypes.Structure):
+    _fields_ = [
+        ("location", Location),
+        ("acting_count", c_uint32),
+        ("acting", c_uint32 * _MAX_POOL_SIZE),
+        ("has_temporary_acting_set", c_bool),
+    ]
+
+
+class PgId(ctypes.Structure):
+    _fields_ = [("pool_id", c_uint32), ("pg", c_uint32)]
+
+
+class PgInterval(ctypes.Structure):
+    _fields_ = [
+        ("pg_index", c_size_t),
+        ("first_epoch", c_uint64),
+        ("last_epoch", c_uint64),
+        ("mapping", PgMapping),
+        ("min_size", c_uint32),
+        ("may_have_served_writes", c_bool),
+    ]
+
+
+PgVisitor = ctypes.CFUNCTYPE(None, c_void_p, c_uint32, c_uint32, c_int)
 RecordVisitor = ctypes.CFUNCTYPE(None, c_void_p, c_void_p, c_size_t, c_void_p, c_size_t)
 
 

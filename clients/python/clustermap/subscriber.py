@@ -8,7 +8,7 @@ import os
 import secrets
 import select
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -102,7 +102,7 @@ class MapState:
         self.epoch, self.hash = update.epoch, update.hash
 
 
-def _check_result(error: int) -> None:
+def check_result(error: int) -> None:
     if error != native.OK:
         raise SubscriptionError(native.get_error_name(error), native.get_error_message())
 
@@ -146,7 +146,7 @@ class Subscriber:
             relay_count=len(relays),
             queues_updates=True,
         )
-        _check_result(self._library.clustermap_open(ctypes.byref(options), ctypes.byref(self._client)))
+        check_result(self._library.clustermap_open(ctypes.byref(options), ctypes.byref(self._client)))
         self._map = native.Map()
         self._library.clustermap_get_map(self._client, ctypes.byref(self._map))
         self._poller = select.poll()
@@ -191,9 +191,7 @@ class Subscriber:
         """Returns the next update, or None after `timeout_s`."""
         deadline = time.monotonic() + timeout_s
         while not self._updates:
-            if refusal := self._refusal:
-                self._refusal = None
-                raise refusal
+            self._raise_refusal()
             self._process_events(min(max(deadline - time.monotonic(), 0), 60))
             if not self._updates and not self._refusal and time.monotonic() >= deadline:
                 return None
@@ -212,11 +210,47 @@ class Subscriber:
             updates.append(update)
         return updates
 
-    def _process_events(self, timeout_s: float) -> None:
+    def fetch_past_map(self, epoch: int, timeout_s: float = 30) -> MapState:
+        """Raises SubscriptionError `not_found` if the cluster no longer retains `epoch`, or TimeoutError."""
+        past_map = native.Map()
+        arguments = ctypes.c_uint64(epoch), None, ctypes.byref(past_map)
+        self.wait_for_result(
+            lambda client: int(self._library.clustermap_fetch_past_map(client, *arguments)), epoch, timeout_s
+        )
+        state = MapState(self.state.sections)
+        state.apply_update(self._read_update(past_map, past_map))
+        self._library.clustermap_release_map(ctypes.byref(past_map))
+        return state
+
+    def get_native_map(self) -> native.Map:
+        """The map of `state`, for functions of the C interface. It is valid until the next call of another method."""
+        self._require_open()
+        return self._map
+
+    def wait_for_result(self, poll_result: Callable[[ctypes.c_void_p], int], epoch: int, timeout_s: float) -> None:
+        """Once `state` has reached `epoch`, calls a function of the C interface until it is no longer pending."""
+        self._require_open()
+        deadline = time.monotonic() + timeout_s
+        while self.state.epoch < epoch or (error := poll_result(self._client)) == native.PENDING:
+            self._raise_refusal()
+            if (remaining_s := deadline - time.monotonic()) <= 0:
+                raise TimeoutError(f"no result for epoch {epoch} in {timeout_s} s") from self.last_error
+            self._process_events(min(remaining_s, 60))
+        check_result(error)
+
+    def _require_open(self) -> None:
         if not self._client:
             raise ValueError("the subscriber is closed")
+
+    def _raise_refusal(self) -> None:
+        if refusal := self._refusal:
+            self._refusal = None
+            raise refusal
+
+    def _process_events(self, timeout_s: float) -> None:
+        self._require_open()
         self._poller.poll(math.ceil(timeout_s * 1000))
-        _check_result(self._library.clustermap_process_events(self._client))
+        check_result(self._library.clustermap_process_events(self._client))
         while self._library.clustermap_take_update(self._client, ctypes.byref(new_map := native.Map())) == native.OK:
             if self._library.clustermap_get_epoch(ctypes.byref(new_map)) > self.state.epoch:
                 self._install_map(new_map)
@@ -224,7 +258,7 @@ class Subscriber:
                 self._library.clustermap_release_map(ctypes.byref(new_map))
 
         status = native.Status()
-        _check_result(self._library.clustermap_get_status(self._client, ctypes.byref(status)))
+        check_result(self._library.clustermap_get_status(self._client, ctypes.byref(status)))
         if status.error != native.OK and status.error_count != self._error_count:
             code = native.get_error_name(status.error)
             self.last_error = SubscriptionError(code, status.error_message.decode(errors="replace"), status.error_epoch)
@@ -234,25 +268,30 @@ class Subscriber:
 
     def _install_map(self, new_map: native.Map) -> None:
         """Takes ownership of `new_map`, applies it to `state` and queues its update."""
+        update = self._read_update(self._map, new_map)
+        self._library.clustermap_release_map(ctypes.byref(self._map))
+        self._map = new_map
+        self.state.apply_update(update)
+        self._updates.append(update)
+
+    def _read_update(self, previous_map: native.Map, new_map: native.Map) -> Update:
+        """Returns a snapshot unless `new_map` directly follows `previous_map`."""
         writes: dict[bytes, bytes | None] = {}
 
         def add_write(_: int, key: int, key_size: int, value: int | None, value_size: int) -> None:
             writes[ctypes.string_at(key, key_size)] = None if value is None else ctypes.string_at(value, value_size)
 
-        visitor, previous, current = native.RecordVisitor(add_write), ctypes.byref(self._map), ctypes.byref(new_map)
+        visitor = native.RecordVisitor(add_write)
+        previous, current = ctypes.byref(previous_map), ctypes.byref(new_map)
         is_snapshot = self._library.clustermap_visit_changes(previous, current, visitor, None) != native.OK
         if is_snapshot:
-            _check_result(self._library.clustermap_visit_records(current, b"", visitor, None))
+            check_result(self._library.clustermap_visit_records(current, b"", visitor, None))
         epoch_hash, parent_hash = (ctypes.create_string_buffer(native.HASH_SIZE) for _ in range(2))
         self._library.clustermap_get_hashes(current, epoch_hash, parent_hash)
-        update = Update(
+        return Update(
             self._library.clustermap_get_epoch(current),
             epoch_hash.raw,
             parent_hash.raw if any(parent_hash.raw) else b"",
             writes,
             is_snapshot,
         )
-        self._library.clustermap_release_map(previous)
-        self._map = new_map
-        self.state.apply_update(update)
-        self._updates.append(update)

@@ -2,6 +2,7 @@
 
 #include "client/c_api/support.h"
 #include "client/callback_dispatcher.h"
+#include "client/past_intervals.h"
 #include "client/subscription.h"
 
 using namespace clustermap;
@@ -10,12 +11,16 @@ using namespace clustermap::client;
 struct clustermap_client {  // NOLINT(readability-identifier-naming): a name of the C interface.
   struct PastMapRequest {
     EpochNumber epoch;
-    std::chrono::steady_clock::time_point deadline;
+    EpochNumber first_epoch = 0;  // This and the next two are only for intervals.
+    std::vector<PgId> pgs{};
+    std::shared_ptr<PastIntervals> intervals{};
+    std::chrono::steady_clock::time_point deadline{};
     std::optional<Result<ClusterMap>> result{};
   };
 
   std::deque<ClusterMap> updates;
   std::shared_ptr<PastMapRequest> past_map_request;
+  std::shared_ptr<PastMapRequest> intervals_request;
   std::optional<Subscription> subscription;
 };
 
@@ -23,7 +28,7 @@ namespace {
 
 static_assert(static_cast<DaemonPhase>(CLUSTERMAP_DAEMON_REPLACED) == DaemonPhase::kReplaced);
 
-// Bounds how long an abandoned request delays the next. A caller that still polls then starts it again.
+// Bounds how long an abandoned request continues. A caller that still polls then starts it again.
 constexpr std::chrono::seconds kPastMapTimeout{30};
 
 SubscriptionOptions convert_options(const clustermap_options& options) {
@@ -59,6 +64,26 @@ clustermap_error call_in_own_process(const clustermap_client* client, const auto
 
 clustermap_error change_notices(clustermap_client* client, const auto& change) {
   return call_in_own_process(client, [&] { client->subscription->change_notices(change); });
+}
+
+// Replaces `current` with `expected` unless that is in progress or done. Returns CLUSTERMAP_OK once it has a map.
+clustermap_error poll_past_map(clustermap_client* client, std::shared_ptr<clustermap_client::PastMapRequest>& current,
+                               clustermap_client::PastMapRequest expected, PastMaps::Request request) {
+  if (const Epoch newest_epoch = client->subscription->get_map().get_epoch(); expected.epoch > newest_epoch) {
+    return report_error(CLUSTERMAP_NOT_FOUND,
+                        fmt::format("epoch {} is after the newest, {}", expected.epoch, newest_epoch));
+  }
+  const auto now = std::chrono::steady_clock::now();
+  const auto get_key = [](const auto& entry) { return std::tie(entry.epoch, entry.first_epoch, entry.pgs); };
+  if (!current || get_key(*current) != get_key(expected) || (!current->result && current->deadline < now)) {
+    expected.deadline = request.deadline = now + kPastMapTimeout;
+    current = std::make_shared<clustermap_client::PastMapRequest>(std::move(expected));
+    request.on_result = [current](Result<ClusterMap> result) { current->result = std::move(result); };
+    client->subscription->request_past_map(std::move(request));
+  }
+  if (!current->result) return CLUSTERMAP_PENDING;
+  if (!*current->result) get_value_or_throw(*std::exchange(current, nullptr)->result);
+  return CLUSTERMAP_OK;
 }
 
 }  // namespace
@@ -131,21 +156,36 @@ clustermap_error clustermap_take_update(clustermap_client* client, clustermap_ma
 clustermap_error clustermap_fetch_past_map(clustermap_client* client, uint64_t epoch, const clustermap_map* base_map,
                                            clustermap_map* map) {
   return call_in_own_process(client, [&] {
-    if (const Epoch newest_epoch = client->subscription->get_map().get_epoch(); epoch > newest_epoch) {
-      return report_error(CLUSTERMAP_NOT_FOUND, fmt::format("epoch {} is after the newest, {}", epoch, newest_epoch));
+    const clustermap_error error =
+        poll_past_map(client, client->past_map_request, {epoch},
+                      {.epoch = epoch, .base_map = base_map == nullptr ? ClusterMap() : get_stored_map(base_map)});
+    if (error == CLUSTERMAP_OK) store_map(**std::exchange(client->past_map_request, nullptr)->result, map);
+    return error;
+  });
+}
+
+clustermap_error clustermap_fetch_past_intervals(clustermap_client* client, const clustermap_pg_id* pgs,
+                                                 size_t pg_count, uint64_t first_epoch, uint64_t last_epoch,
+                                                 clustermap_pg_interval* intervals, size_t capacity, size_t* count) {
+  return call_in_own_process(client, [&] {
+    std::vector<PgId> ids;
+    for (const clustermap_pg_id& id : std::span(pgs, pg_count)) ids.push_back({id.pool_id, id.pg});
+    const auto builder = std::make_shared<PastIntervals>(ids, first_epoch, last_epoch);
+    clustermap_error error = poll_past_map(client, client->intervals_request, {last_epoch, first_epoch, ids, builder},
+                                           PastIntervals::make_request(builder));
+    if (error != CLUSTERMAP_OK) return error;
+    const auto request = std::exchange(client->intervals_request, nullptr);
+    const std::vector<std::vector<PgInterval>> lists = request->intervals->list_intervals();
+    std::vector<clustermap_pg_interval> items;
+    for (size_t index = 0; index < lists.size(); ++index) {
+      for (const PgInterval& interval : lists[index]) {
+        items.push_back(
+            {index, interval.first_epoch, interval.last_epoch, {}, interval.min_size, interval.may_have_served_writes});
+        if (error = copy_mapping(interval.mapping, &items.back().mapping); error != CLUSTERMAP_OK) return error;
+      }
     }
-    auto& request = client->past_map_request;
-    const auto now = std::chrono::steady_clock::now();
-    if (!request || request->epoch != epoch || (!request->result && request->deadline < now)) {
-      request = std::make_shared<clustermap_client::PastMapRequest>(
-          clustermap_client::PastMapRequest{epoch, now + kPastMapTimeout});
-      client->subscription->request_past_map(
-          {epoch, base_map == nullptr ? ClusterMap() : get_stored_map(base_map), request->deadline,
-           [request](Result<ClusterMap> result) { request->result = std::move(result); }});
-    }
-    if (!request->result) return CLUSTERMAP_PENDING;
-    store_map(get_value_or_throw(*std::exchange(request, nullptr)->result), map);
-    return CLUSTERMAP_OK;
+    if (items.size() > capacity) client->intervals_request = request;
+    return copy_items(items, intervals, capacity, count, std::identity());
   });
 }
 

@@ -42,19 +42,15 @@ clustermap_error find_pool(const clustermap_map* map, const auto& name_or_id, cl
 }
 
 clustermap_error copy_ids(const auto& items, uint32_t* ids, size_t capacity, size_t* count) {
-  *count = items.size();
-  if (items.size() > capacity) {
-    return report_error(CLUSTERMAP_BUFFER_TOO_SMALL, fmt::format("capacity is {}, expected {}", capacity, *count));
-  }
-  std::ranges::transform(items, ids, [](const auto& item) { return item.id; });
-  return CLUSTERMAP_OK;
+  return copy_items(items, ids, capacity, count, [](const auto& item) { return item.id; });
 }
+
+uint32_t to_id(std::optional<DaemonId> id) { return id.value_or(CLUSTERMAP_NO_DAEMON); }
 
 clustermap_error copy_location(const Location& source, clustermap_location* location) {
   if (source.daemons.size() > CLUSTERMAP_MAX_POOL_SIZE) {
     return report_error(CLUSTERMAP_UNSUPPORTED_VERSION, "the pool's size exceeds CLUSTERMAP_MAX_POOL_SIZE");
   }
-  const auto to_id = [](std::optional<DaemonId> id) { return id.value_or(CLUSTERMAP_NO_DAEMON); };
   location->pool_id = source.pool_id;
   location->pg = source.pg;
   location->primary = to_id(source.primary);
@@ -77,6 +73,16 @@ void visit_record(clustermap_record_visitor visitor, void* context, std::string_
 }
 
 }  // namespace
+
+clustermap_error client::copy_mapping(const PgMapping& source, clustermap_pg_mapping* mapping) {
+  if (source.acting.size() > CLUSTERMAP_MAX_POOL_SIZE) {
+    return report_error(CLUSTERMAP_UNSUPPORTED_VERSION, "the acting set exceeds CLUSTERMAP_MAX_POOL_SIZE");
+  }
+  mapping->acting_count = source.acting.size();
+  std::ranges::transform(source.acting, mapping->acting, to_id);
+  mapping->has_temporary_acting_set = source.has_temporary_acting_set;
+  return copy_location(source, &mapping->location);
+}
 
 void clustermap_copy_map(const clustermap_map* source, clustermap_map* copy) {
   store_map(get_stored_map(source), copy);

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <fmt/core.h>
+
+#include <algorithm>
 #include <new>
 #include <string_view>
 
@@ -35,6 +38,19 @@ template <size_t capacity>
 void copy_text(std::string_view text, char (&buffer)[capacity]) {
   buffer[text.copy(buffer, capacity - 1)] = '\0';
 }
+
+// Sets `*count` also if `capacity` is too small.
+template <typename Item>
+clustermap_error copy_items(const auto& items, Item* output, size_t capacity, size_t* count, const auto& convert) {
+  *count = items.size();
+  if (items.size() > capacity) {
+    return report_error(CLUSTERMAP_BUFFER_TOO_SMALL, fmt::format("capacity is {}, expected {}", capacity, *count));
+  }
+  std::ranges::transform(items, output, convert);
+  return CLUSTERMAP_OK;
+}
+
+clustermap_error copy_mapping(const PgMapping& source, clustermap_pg_mapping* mapping);
 
 inline const char* get_text_or_empty(const char* text) { return text == nullptr ? "" : text; }
 

@@ -1,0 +1,107 @@
+"""A PG's past intervals and a daemon's PGs. include/clustermap/pg_history.h defines the terms."""
+
+import ctypes
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from clustermap import native
+from clustermap.subscriber import Subscriber, check_result
+
+__all__ = ["DaemonPgs", "PgChanges", "PgId", "PgInterval", "fetch_past_intervals"]
+
+
+class PgId(NamedTuple):
+    pool_id: int
+    pg: int
+
+
+class PgChanges(NamedTuple):
+    """The PGs in `changed` remain with the daemon, and have started a new interval."""
+
+    added: list[PgId]
+    removed: list[PgId]
+    changed: list[PgId]
+
+
+@dataclass(frozen=True)
+class PgInterval:
+    """Before a split, `pg` is the ancestor that had the PG's objects. None stands for a daemon that is down."""
+
+    first_epoch: int
+    last_epoch: int
+    pg: int
+    daemons: list[int | None]
+    up: list[int | None]
+    acting: list[int | None]
+    primary: int | None
+    min_size: int
+    may_have_served_writes: bool
+
+
+def _convert_id(daemon_id: int) -> int | None:
+    return None if daemon_id == native.NO_DAEMON else daemon_id
+
+
+def _convert_interval(interval: native.PgInterval) -> PgInterval:
+    mapping, location = interval.mapping, interval.mapping.location
+    return PgInterval(
+        interval.first_epoch,
+        interval.last_epoch,
+        location.pg,
+        list(map(_convert_id, location.daemons[: location.daemon_count])),
+        list(map(_convert_id, location.up[: location.daemon_count])),
+        list(map(_convert_id, mapping.acting[: mapping.acting_count])),
+        _convert_id(location.primary),
+        interval.min_size,
+        interval.may_have_served_writes,
+    )
+
+
+def fetch_past_intervals(
+    subscriber: Subscriber, pgs: Sequence[tuple[int, int]], first_epoch: int, last_epoch: int, timeout_s: float = 30
+) -> list[list[PgInterval]]:
+    """Returns one list for each (pool id, PG) in `pgs`. Raises SubscriptionError or TimeoutError."""
+    ids = (native.PgId * len(pgs))(*(native.PgId(*pg) for pg in pgs))
+    epochs = ctypes.c_uint64(first_epoch), ctypes.c_uint64(last_epoch)
+    count = ctypes.c_size_t()
+    intervals = (native.PgInterval * 0)()
+
+    def poll_intervals(client: ctypes.c_void_p) -> int:
+        nonlocal intervals
+        while True:
+            arguments = ids, ctypes.c_size_t(len(ids)), *epochs, intervals, ctypes.c_size_t(len(intervals))
+            error = int(native.load_library().clustermap_fetch_past_intervals(client, *arguments, ctypes.byref(count)))
+            if error != native.BUFFER_TOO_SMALL:
+                return error
+            intervals = (native.PgInterval * count.value)()
+
+    subscriber.wait_for_result(poll_intervals, last_epoch, timeout_s)
+    lists: list[list[PgInterval]] = [[] for _ in pgs]
+    for interval in intervals:
+        lists[interval.pg_index].append(_convert_interval(interval))
+    return lists
+
+
+class DaemonPgs:
+    """The PGs that have one daemon in their placement or acting set, kept without placing every PG again."""
+
+    def __init__(self, daemon_id: int) -> None:
+        self._handle = ctypes.c_void_p()
+        self._library = native.load_library()
+        check_result(self._library.clustermap_create_daemon_pgs(ctypes.c_uint32(daemon_id), ctypes.byref(self._handle)))
+        self.pgs: set[PgId] = set()
+
+    def __del__(self) -> None:
+        if self._handle:
+            self._library.clustermap_destroy_daemon_pgs(self._handle)
+
+    def update_map(self, subscriber: Subscriber) -> PgChanges:
+        """Advances `pgs` to `subscriber.state`. A change that was reverted since the previous call is missed."""
+        changes = PgChanges([], [], [])
+        visitor = native.PgVisitor(lambda _, pool_id, pg, change: changes[change].append(PgId(pool_id, pg)))
+        current_map = ctypes.byref(subscriber.get_native_map())
+        check_result(self._library.clustermap_update_daemon_pgs(self._handle, current_map, visitor, None))
+        self.pgs.difference_update(changes.removed)
+        self.pgs.update(changes.added)
+        return changes

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <exception>
+
+#include "client/interval_state.h"
+#include "client/past_maps.h"
+
+namespace clustermap::client {
+
+// Divides consecutive maps into the intervals of some PGs.
+class PastIntervals {
+ public:
+  // Throws ClientError `invalid_argument` unless 1 <= `first_epoch` <= `last_epoch`.
+  PastIntervals(const std::vector<PgId>& pgs, Epoch first_epoch, Epoch last_epoch);
+
+  // Returns the request that passes the maps to `intervals`. The caller sets `deadline` and `on_result`.
+  static PastMaps::Request make_request(const std::shared_ptr<PastIntervals>& intervals);
+  void add_map(const ClusterMap& map);
+  // One list for each PG, after the last map. Throws as ClusterMap::locate_pg() does for that map.
+  std::vector<std::vector<PgInterval>> list_intervals() const;
+
+ private:
+  struct Timeline {
+    PgId id;
+    IntervalState state{};     // In the newest map.
+    Epoch earliest_start = 0;  // The newest interval has not started before it.
+    std::vector<PgInterval> intervals{};
+  };
+
+  void extend_timeline(Timeline& timeline, const ClusterMap& map) const;
+
+  Epoch first_epoch_;
+  Epoch last_epoch_;
+  std::vector<Timeline> timelines_;
+  ClusterMap map_;
+  std::exception_ptr error_;
+};
+
+}  // namespace clustermap::client
