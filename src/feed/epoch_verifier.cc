@@ -2,6 +2,7 @@
 
 #include "protocol/compression.h"
 #include "protocol/framing.h"
+#include "protocol/suffix_reuse.h"
 
 namespace clustermap::feed {
 
@@ -9,6 +10,7 @@ Result<EpochBatch> EpochVerifier::verify_deltas(const VerifiedEpoch& parent, pb:
                                                 std::string_view /*payload*/) {
   auto epochs = std::make_shared<std::vector<VerifiedEpochPtr>>();
   if (event.has_delta()) {
+    if (const Status status = restore_reused_suffixes(event, parent.state.records); !status) return status.error();
     auto epoch = std::make_shared<VerifiedEpoch>(parent.state, std::move(*event.mutable_delta()));
     if (const Status status = apply_delta(epoch->state, *epoch->delta); !status) return status.error();
     epochs->push_back(std::move(epoch));

@@ -12,6 +12,9 @@ namespace {
 constexpr size_t kMaxPastEpochRequests = 60;
 // A request that is due this soon goes with one that is due now, which saves a wakeup.
 constexpr std::chrono::milliseconds kRequestSlack{20};
+// A request that is due within this part of `refresh_age` goes with a received epoch. The confirmation times that one
+// relay gives are those of its few barriers, so timers alone would make its subscribers ask in bursts.
+constexpr int kEarlyRequestDivisor = 16;
 
 }  // namespace
 
@@ -25,6 +28,8 @@ Subscriber::Subscriber(SubscriberContext& context, pb::SubscriberHello hello, Ve
       schedule_(timing_, context.random_engine),
       hello_(std::move(hello)) {
   hello_.set_accepts_compression(true);
+  // It costs a lookup per write, and saves bytes that matter only in a fleet of direct subscribers.
+  hello_.set_accepts_suffix_reuse(hello_.has_daemon_id() || hello_.has_client_name());
   if (!hello_.has_daemon_id()) return;
   notices_ = std::make_unique<DaemonNotices>(hello_.daemon_id(), hello_.instance_id(), [this](const auto& notice) {
     pb::SubscriberRequest request;
@@ -36,7 +41,7 @@ Subscriber::Subscriber(SubscriberContext& context, pb::SubscriberHello hello, Ve
 void Subscriber::handle_timer(TimePoint now) {
   update_state(now);
   maintain_links(now);
-  send_confirmation_requests(now);
+  send_confirmation_requests(now, now + kRequestSlack);
   if (notices_ && status_.has_caught_up && now >= notice_time_) {
     notice_time_ = now + DaemonNotices::kRepeatInterval;
     notices_->repeat_notices(epoch_->state.records, now);
@@ -71,8 +76,13 @@ void Subscriber::handle_frame(LinkId link_id, std::string_view payload, TimePoin
   }
   if (!status) {
     fail_link(link, status.error(), now);
-  } else if (has_deltas && is_steady && get_link_confirmation_times() == previous_times) {
-    return;  // Nothing but the epoch has changed.
+  } else if (has_deltas && is_steady) {
+    const TimePoint due_time = now + timing_.refresh_age / kEarlyRequestDivisor;
+    if (deadline_ <= due_time) {
+      send_confirmation_requests(now, due_time);
+    } else if (get_link_confirmation_times() == previous_times) {
+      return;  // Nothing but the epoch has changed.
+    }
   }
   update_state(now);
 }
@@ -84,7 +94,7 @@ void Subscriber::handle_close(LinkId link_id, const Error& error, TimePoint now)
 
 void Subscriber::request_confirmation(TimePoint now) {
   barrier_time_ = now;
-  send_confirmation_requests(now);
+  send_confirmation_requests(now, now + kRequestSlack);
   deadline_ = std::min(deadline_, now + timing_.request_interval);
 }
 
@@ -239,11 +249,11 @@ void Subscriber::send_history_queries() {
   }
 }
 
-void Subscriber::send_confirmation_requests(TimePoint now) {
+void Subscriber::send_confirmation_requests(TimePoint now, TimePoint due_time) {
   for (SubscriberLink* link : {feeding_.get(), standby_.get()}) {
     const bool is_feeding = link == feeding_.get();
     const TimePoint barrier_time = is_feeding ? barrier_time_ : failover_detector_.get_barrier_time(now);
-    if (link == nullptr || link->get_next_request_time(is_feeding, barrier_time) > now + kRequestSlack) {
+    if (link == nullptr || link->get_next_request_time(is_feeding, barrier_time) > due_time) {
       continue;
     }
     effects_.emplace_back(effect::SendRequest{link->get_id(), link->start_request(barrier_time, get_held(), now)});

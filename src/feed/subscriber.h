@@ -62,7 +62,8 @@ class Subscriber {
   void send_history_queries();
   void deliver_history_page(pb::RelayEvent event);
   void convert_past_epoch(const pb::RelayEvent::PastEpoch& answer);
-  void send_confirmation_requests(TimePoint now);
+  // Sends those that are due by `due_time`.
+  void send_confirmation_requests(TimePoint now, TimePoint due_time);
   // Derives the status, the goal and the deadline from the state. Every public function that changes it ends here.
   void update_state(TimePoint now);
   void update_status(TimePoint now);

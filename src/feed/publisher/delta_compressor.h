@@ -1,7 +1,7 @@
 #pragma once
 
 #include <map>
-#include <utility>
+#include <tuple>
 
 #include "feed/publisher/epoch_history.h"
 
@@ -19,15 +19,15 @@ class DeltaCompressor {
   explicit DeltaCompressor(EpochHistory& history) : history_(history) {}
 
   // Returns a batch of the deltas from `first_epoch`, valid until the next call.
-  const Batch& get_batch(EpochNumber first_epoch, SectionMask sections);
+  const Batch& get_batch(EpochNumber first_epoch, SectionMask sections, bool may_reuse_suffixes = false);
 
  private:
-  Batch encode_batch(EpochNumber first_epoch, SectionMask sections);
+  Batch encode_batch(EpochNumber first_epoch, SectionMask sections, bool may_reuse_suffixes);
 
   EpochHistory& history_;
   EpochNumber newest_epoch_ = 0;
   size_t added_bytes_ = 0;  // Since `batches_` was last pruned.
-  std::map<std::pair<EpochNumber, SectionMask>, Batch> batches_;
+  std::map<std::tuple<EpochNumber, SectionMask, bool>, Batch> batches_;
 };
 
 }  // namespace clustermap::feed

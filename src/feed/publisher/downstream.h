@@ -60,6 +60,7 @@ struct Downstream {
   Phase phase = Phase::kAwaitingHello;
   Tier tier = Tier::kClients;
   bool accepts_compression = false;
+  bool accepts_suffix_reuse = false;
   bool is_blocked = false;  // Set by the host while the transport has not accepted all of the last write.
   bool was_told_stale = false;
   bool needs_hash_check = false;

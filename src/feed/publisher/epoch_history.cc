@@ -2,15 +2,28 @@
 
 #include "protocol/epoch_codec.h"
 #include "protocol/quarantine.h"
+#include "protocol/suffix_reuse.h"
 
 namespace clustermap::feed {
 namespace {
 
-Frame encode_delta(pb::EpochDelta delta) {
+// A smaller delta fits in a packet, and is not worth a lookup per write at both ends.
+constexpr size_t kMinSuffixReuseBytes = 1400;
+
+pb::RelayEvent make_delta_event(pb::EpochDelta delta) {
   pb::RelayEvent event;
   *event.mutable_delta() = std::move(delta);
   event.mutable_delta()->clear_section_digests();
-  return encode_event(event);
+  return event;
+}
+
+Frame encode_delta(pb::EpochDelta delta) { return encode_event(make_delta_event(std::move(delta))); }
+
+// Returns nullptr unless that omits a quarter of `plain_size`.
+Frame encode_with_suffix_reuse(const pb::EpochDelta& delta, const RecordSet& parent_records, size_t plain_size) {
+  if (plain_size < kMinSuffixReuseBytes) return nullptr;
+  pb::RelayEvent event = make_delta_event(delta);
+  return omit_reused_suffixes(event, parent_records) < plain_size / 4 ? nullptr : encode_event(event);
 }
 
 pb::EpochDelta decode_delta(const Frame& frame) {
@@ -27,11 +40,15 @@ void EpochHistory::reset_to_epoch(EpochNumber epoch, const std::string& hash) {
   newest_hash_ = hash;
 }
 
-bool EpochHistory::append_delta(const pb::EpochDelta& delta, const std::optional<SectionDigests>& digests) {
+bool EpochHistory::append_delta(const pb::EpochDelta& delta, const std::optional<SectionDigests>& digests,
+                                const RecordSet* parent_records) {
   if (delta.epoch() != newest_epoch_ + 1 || delta.parent_hash() != newest_hash_) return false;
   std::optional<Frame> frame = try_encode_delta(NativeStep::kDelta, delta, encode_delta);
   if (!frame) return false;
-  Entry entry{.parent_hash = delta.parent_hash(), .digests = digests};
+  Entry entry{.frames = {}, .suffix_reusing_frame = {}, .parent_hash = delta.parent_hash(), .digests = digests};
+  if (parent_records != nullptr) {
+    entry.suffix_reusing_frame = encode_with_suffix_reuse(delta, *parent_records, (*frame)->size());
+  }
   entry.frames[kPublishedSections] = *std::move(frame);
   append_entry(std::move(entry));
   newest_hash_ = delta.hash();
@@ -51,9 +68,12 @@ const std::string* EpochHistory::find_hash(EpochNumber epoch) const {
   return epoch == newest_epoch_ ? &newest_hash_ : &entries_[epoch - get_base_epoch()].parent_hash;
 }
 
-const Frame* EpochHistory::find_frame(EpochNumber epoch, SectionMask sections) {
+const Frame* EpochHistory::find_frame(EpochNumber epoch, SectionMask sections, bool may_reuse_suffixes) {
   if (epoch <= get_base_epoch() || epoch > newest_epoch_) return nullptr;
   Entry& entry = entries_[epoch - get_base_epoch() - 1];
+  if (may_reuse_suffixes && sections == kPublishedSections && entry.suffix_reusing_frame) {
+    return &entry.suffix_reusing_frame;
+  }
   if (!entry.frames[sections]) {
     if (!entry.digests) return nullptr;
     const pb::EpochDelta delta = decode_delta(entry.frames[kPublishedSections]);
@@ -79,6 +99,7 @@ std::optional<size_t> EpochHistory::count_bytes_after(EpochNumber epoch) const {
 void EpochHistory::append_entry(Entry entry) {
   entry.start_offset = end_offset_;
   end_offset_ += sizeof(Entry) + entry.frames[kPublishedSections]->size();
+  if (entry.suffix_reusing_frame) end_offset_ += entry.suffix_reusing_frame->size();
   entries_.push_back(std::move(entry));
   ++newest_epoch_;
   while (entries_.size() > 1 && end_offset_ - entries_.front().start_offset > max_bytes_) entries_.pop_front();

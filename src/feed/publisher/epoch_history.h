@@ -19,8 +19,10 @@ class EpochHistory {
   // Discards all deltas. The next one must follow `epoch`.
   void reset_to_epoch(EpochNumber epoch, const std::string& hash);
   // `digests` are those of the epoch that `delta` produces; without them it serves only receivers of all sections.
+  // With the `parent_records`, a large delta also gets a frame that reuses their suffixes.
   // Returns false and does nothing unless `delta` follows the newest epoch and its hash.
-  bool append_delta(const pb::EpochDelta& delta, const std::optional<SectionDigests>& digests);
+  bool append_delta(const pb::EpochDelta& delta, const std::optional<SectionDigests>& digests,
+                    const RecordSet* parent_records = nullptr);
   // Extends this history backwards. Returns false and does nothing unless `older` ends at the base epoch and its hash.
   bool prepend_history(EpochHistory older);
 
@@ -29,7 +31,7 @@ class EpochHistory {
   EpochNumber get_newest_epoch() const { return newest_epoch_; }
   // The pointers are valid until the history changes, and nullptr for an epoch outside it.
   const std::string* find_hash(EpochNumber epoch) const;
-  const Frame* find_frame(EpochNumber epoch, SectionMask sections);
+  const Frame* find_frame(EpochNumber epoch, SectionMask sections, bool may_reuse_suffixes = false);
   // Decodes the delta, with its `section_digests`. Returns nullopt if either is not retained.
   std::optional<pb::EpochDelta> find_past_delta(EpochNumber epoch) const;
   // The size of the deltas after `epoch`, or nullopt if some of them are not retained.
@@ -38,6 +40,7 @@ class EpochHistory {
  private:
   struct Entry {
     std::array<Frame, kPublishedSections + 1> frames;  // By SectionMask; a filtered frame is encoded on first use.
+    Frame suffix_reusing_frame;                        // Of all sections, or nullptr.
     std::string parent_hash;
     std::optional<SectionDigests> digests;
     size_t start_offset = 0;

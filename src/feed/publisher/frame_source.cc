@@ -153,14 +153,16 @@ Frame FrameSource::take_delta(Downstream& downstream) {
   }
   ++downstream.sent_epoch;
   if (!downstream.accepts_compression) return *frame;
-  const DeltaCompressor::Batch& batch = compressor_.get_batch(downstream.sent_epoch, downstream.sections);
+  const DeltaCompressor::Batch& batch =
+      compressor_.get_batch(downstream.sent_epoch, downstream.sections, downstream.accepts_suffix_reuse);
   if (!batch.frame) return *frame;
   downstream.sent_epoch = batch.last_epoch;
   return batch.frame;
 }
 
 const Frame* FrameSource::find_next_delta(const Downstream& downstream) {
-  return downstream.sent_epoch == 0 ? nullptr : history_.find_frame(downstream.sent_epoch + 1, downstream.sections);
+  if (downstream.sent_epoch == 0) return nullptr;
+  return history_.find_frame(downstream.sent_epoch + 1, downstream.sections, downstream.accepts_suffix_reuse);
 }
 
 void FrameSource::start_history_loading() {

@@ -43,6 +43,7 @@ Result<pb::SubscriberHello> authenticate_hello(const PublisherContext& context, 
   decode_identity(hello, downstream.identity);
   downstream.sections = hello.sections() == 0 ? kPublishedSections : hello.sections();
   downstream.accepts_compression = hello.accepts_compression();
+  downstream.accepts_suffix_reuse = hello.accepts_suffix_reuse();
 
   const std::string challenge = std::exchange(downstream.challenge, {});
   if (hello.has_relay_name()) return hello;

@@ -311,6 +311,7 @@ void Publisher::handle_snapshot() {
   }
   const EpochState& state = context_.upstream.get_state();
   history_.reset_to_epoch(state.epoch, state.hash);
+  newest_records_ = state.records;
   frames_.start_history_loading();
   history_loader_.start_loading();
   distributor_.start_round();
@@ -319,7 +320,9 @@ void Publisher::handle_snapshot() {
 }
 
 void Publisher::handle_delta(const pb::EpochDelta& delta) {
-  if (!history_.append_delta(delta, context_.upstream.get_state().digests)) return handle_snapshot();
+  const EpochState& state = context_.upstream.get_state();
+  if (!history_.append_delta(delta, state.digests, &newest_records_)) return handle_snapshot();
+  newest_records_ = state.records;
   distributor_.start_round();
   for (const pb::Write& write : delta.writes()) {
     if (write.key().starts_with(kRevocationPrefix)) update_refusal();

@@ -84,6 +84,7 @@ class Publisher {
 
   PublisherContext context_;
   EpochHistory history_;
+  RecordSet newest_records_;  // Those of the history's newest epoch.
   FrameSource frames_;
   Distributor distributor_;
   HistoryLoader history_loader_;

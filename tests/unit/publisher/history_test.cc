@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "base/encoding.h"
+#include "feed/epoch_verifier.h"
 #include "feed/publisher/delta_compressor.h"
 #include "feed/publisher/snapshot_cache.h"
 #include "unit/protocol/seal_epoch.h"
@@ -17,8 +18,9 @@ class HistoryTest : public testing::Test {
   pb::EpochDelta publish_value(size_t value_bytes) {
     pb::EpochDelta delta;
     add_write(*delta.mutable_writes(), "p/x", std::string(value_bytes, 'v'));
+    const RecordSet parent_records = state.records;
     test::seal_epoch(state, delta);
-    EXPECT_TRUE(history.append_delta(delta, state.digests));
+    EXPECT_TRUE(history.append_delta(delta, state.digests, &parent_records));
     return delta;
   }
 
@@ -79,6 +81,22 @@ TEST_F(HistoryTest, BatchIsSharedAndGrowsWithEachEpoch) {
   EXPECT_EQ(compressor.get_batch(1, kPublishedSections).frame, frame);
   publish_value(1);
   EXPECT_EQ(compressor.get_batch(1, kPublishedSections).last_epoch, 3);
+}
+
+TEST_F(HistoryTest, ALargeDeltaReusesSuffixesOnlyForThoseThatAcceptIt) {
+  publish_value(2000);
+  const VerifiedEpoch parent{state};
+  const pb::EpochDelta delta = publish_value(2001);
+  EXPECT_GT((*history.find_frame(2, kPublishedSections))->size(), 2001);
+  EXPECT_GT((*history.find_frame(2, to_mask(Section::kPools), true))->size(), 2001);
+  const std::string_view payload =
+      std::string_view(**history.find_frame(2, kPublishedSections, true)).substr(kFrameHeaderBytes);
+  EXPECT_LT(payload.size(), 100);
+  pb::RelayEvent event;
+  ASSERT_TRUE(parse_message(payload, event));
+  const Result<EpochBatch> epochs = EpochVerifier().verify_deltas(parent, event, payload);
+  ASSERT_TRUE(epochs);
+  EXPECT_EQ((*epochs)->back()->delta->SerializeAsString(), delta.SerializeAsString());
 }
 
 TEST(SubscriberProtocolTest, DocumentedTestVector) {
