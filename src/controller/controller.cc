@@ -159,8 +159,11 @@ class Controller {
     if (!request.has_submit()) return;
     request.mutable_submit()->set_single_epoch(true);
     pipeline.is_waiting_for_reply = true;
-    replica_.send_request(std::move(request), [&pipeline](const pb::ReplicaEvent& reply) {
+    replica_.send_request(std::move(request), [this, &pipeline](const pb::ReplicaEvent& reply) {
       pipeline.is_waiting_for_reply = false;
+      for (const pb::SubmitAnswer& answer : reply.submit_reply().answers()) {
+        if (answer.result().has_error()) tracker_.handle_rejection(answer.result().error(), get_service_time());
+      }
       log_unapplied_commands(reply);
     });
   }

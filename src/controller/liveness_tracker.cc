@@ -7,6 +7,8 @@
 
 #include "base/backoff.h"
 #include "base/encoding.h"
+#include "base/error_code.h"
+#include "base/features.h"
 #include "map/flags.h"
 
 namespace clustermap::controller {
@@ -24,6 +26,8 @@ constexpr std::chrono::seconds kBootNoticeLifetime{10};
 // A transition that has been due for this long is reported as blocked.
 constexpr std::chrono::seconds kBlockedWarningDelay{5};
 constexpr int kMaxFlapDelayFactor = 32;
+// Longer than the wait for the next batch.
+constexpr std::chrono::seconds kFeatureOmissionDuration{3};
 
 }  // namespace
 
@@ -170,15 +174,23 @@ CommandBodies LivenessTracker::list_boots(ServiceTime now) {
       continue;
     }
     const pb::DaemonNotice::Boot& boot = request.entry.notice().boot();
-    bodies.push_back(json{{"type", "daemon.boot"},
-                          {"id", id},
-                          {"instance_id", request.entry.instance_id()},
-                          {"public_key", encode_base64(request.entry.public_key())},
-                          {"addresses", boot.addresses()},
-                          {"previous_up_from_epoch", boot.previous_up_from_epoch()}}
-                         .dump(-1, ' ', false, json::error_handler_t::replace));
+    json command{{"type", "daemon.boot"},
+                 {"id", id},
+                 {"instance_id", request.entry.instance_id()},
+                 {"public_key", encode_base64(request.entry.public_key())},
+                 {"addresses", boot.addresses()},
+                 {"previous_up_from_epoch", boot.previous_up_from_epoch()}};
+    if (boot.features() != 0 && now >= feature_omission_end_)
+      command["features"] = boot.features() & kSupportedFeatures;
+    bodies.push_back(command.dump(-1, ' ', false, json::error_handler_t::replace));
   }
   return bodies;
+}
+
+// The module of release 0.1 rejects the field, and stays active until the upgrade is finalized.
+void LivenessTracker::handle_rejection(const pb::CommandError& error, ServiceTime now) {
+  if (error.code() == ErrorCode::kInvalidArgument && error.field() == "features")
+    feature_omission_end_ = now + kFeatureOmissionDuration;
 }
 
 bool LivenessTracker::may_be_isolated(const fb::Daemon& daemon, ServiceTime now) {

@@ -39,6 +39,7 @@ class LivenessTracker {
   CommandBodies list_mark_outs(ServiceTime now) const;
   // Names each guard that holds a transition back. Call after the functions above.
   std::vector<pb::ReplicaStatus::Warning> list_warnings(ServiceTime now) const;
+  void handle_rejection(const pb::CommandError& error, ServiceTime now);
 
  private:
   struct FailureEvidence {
@@ -75,6 +76,7 @@ class LivenessTracker {
   std::map<DaemonId, FailureEvidence> evidence_;
   std::map<DaemonId, BootRequest> boot_requests_;
   std::map<DaemonId, DaemonTimers> timers_;
+  ServiceTime feature_omission_end_{};
   ServiceTime listening_start_{};
   std::set<std::string, std::less<>> mostly_down_racks_;
   std::optional<ServiceTime> mass_silence_time_;

@@ -101,8 +101,9 @@ CommandBodies StatusMonitor::list_fullness_changes() const {
     const auto* pool = map::find_decoded<fb::Pool>(records_, map::make_pool_key(id));
     const std::optional<bool> is_full = pool == nullptr ? std::nullopt : judge_pool_fullness(*pool, survey.usage);
     if (!is_full || pool->is_full() == *is_full) continue;
-    bodies.push_back(
-        json{{"type", "pool.set_full"}, {"id", id}, {"full", *is_full}, {"if_version", pool->version()}}.dump());
+    bodies.push_back(json{
+        {"type", "pool.set_full"}, {"name", pool->name()->str()}, {"full", *is_full}, {"if_version", pool->version()}}
+                         .dump());
   }
   return bodies;
 }

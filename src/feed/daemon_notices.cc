@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/features.h"
 #include "map/flags.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
@@ -138,6 +139,7 @@ void DaemonNotices::repeat_own_state(const RecordReader& records, TimePoint now)
 void DaemonNotices::add_boot(pb::DaemonNotice& notice, EpochNumber previous_up_from_epoch, TimePoint now) {
   notice.mutable_boot()->mutable_addresses()->Assign(addresses_.begin(), addresses_.end());
   notice.mutable_boot()->set_previous_up_from_epoch(previous_up_from_epoch);
+  notice.mutable_boot()->set_features(kSupportedFeatures);
   has_sent_requested_boot_ = true;
   last_boot_notice_ = {previous_up_from_epoch, now};
 }

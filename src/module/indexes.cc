@@ -62,6 +62,10 @@ std::string make_address_index_prefix(const map::IpAddress& address, std::string
   return concatenate_text(index_prefix, address.is_ipv6 ? "6/" : "4/", encode_hex(bytes), "/");
 }
 
+std::string make_old_daemon_index_prefix(FeatureMask features) {
+  return concatenate_text(kOldDaemonIndexPrefix, map::format_key_number(features), "/");
+}
+
 std::string make_override_index_prefix(DaemonId daemon_id) { return concatenate_text("s/i/override/", daemon_id, "/"); }
 
 std::string make_grant_index_prefix(PoolId pool_id) { return concatenate_text("s/i/grant/", pool_id, "/"); }

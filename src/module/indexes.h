@@ -4,6 +4,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/features.h"
 #include "base/result.h"
 #include "map/address.h"
 #include "map/record_codec.h"
@@ -48,6 +49,9 @@ inline constexpr std::string_view kAddressIndexPrefix = "s/i/address/";
 inline constexpr std::string_view kSourceIndexPrefix = "s/x/source/";
 std::string make_address_index_prefix(const map::IpAddress& address,
                                       std::string_view index_prefix = kAddressIndexPrefix);
+// The up daemons that lack a feature, by the features that they have.
+inline constexpr std::string_view kOldDaemonIndexPrefix = "s/x/old/";
+std::string make_old_daemon_index_prefix(FeatureMask features);
 // The overrides that name a daemon.
 std::string make_override_index_prefix(DaemonId daemon_id);
 // The clients with a grant for a pool. The client's name follows the prefix.

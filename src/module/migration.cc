@@ -59,6 +59,10 @@ Status migrate_record(Step& step, std::string_view key) {
   std::string_view value = *transaction.find_record(key);
   const auto converted_value = convert_record(step.formats, key, value);
   RETURN_IF_ERROR(converted_value);
+  if (*converted_value == "") {
+    transaction.send_write(key, std::nullopt);
+    return {};
+  }
   if (*converted_value) transaction.send_write(key, value = **converted_value);
 
   const DerivedChange derived = derive_change(key, std::nullopt, value);

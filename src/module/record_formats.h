@@ -10,7 +10,7 @@
 namespace clustermap::module {
 
 // Returns the value of the record in `formats.target_format`, or nullopt if that is `value`, which may already be
-// converted. Fails if a module of that format would misread the record.
+// converted. An empty value deletes the record. Fails if a module of that format would misread the record.
 Result<std::optional<std::string>> convert_record(abi::MigrationHeader formats, std::string_view key,
                                                   std::string_view value);
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/encoding.h"
+#include "base/features.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
 #include "module/map_limits.h"
@@ -64,6 +65,7 @@ json make_daemon_boot(DaemonId id, EpochNumber previous_up_from_epoch) {
           {"instance_id", "boot-1"},
           {"public_key", make_public_key(id)},
           {"addresses", {fmt::format("10.{}.{}.{}:6800", id >> 16, id >> 8 & 255, id & 255)}},
+          {"features", kSupportedFeatures},
           {"previous_up_from_epoch", previous_up_from_epoch}};
 }
 

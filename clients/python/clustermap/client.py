@@ -1,6 +1,6 @@
 """The typed REST client. docs/python-client.md describes it."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import Literal, cast
 
 from clustermap import responses
@@ -11,6 +11,7 @@ from clustermap.responses import Item, Page, Result
 from clustermap.transport import Transport, encode_body, quote_segment
 
 # Short, because a member that loses quorum reports that only at the end of a poll.
+_REPORT_WAIT_S = 10
 _POLL_WAIT_MS = 2000
 
 
@@ -166,6 +167,16 @@ class Client(Transport):
         """Returns once every up daemon holds `epoch`. Raises BarrierTimeoutError after `timeout_s` (at most 60)."""
         parameters = {"epoch": epoch, "timeout_ms": max(1, round(timeout_s * 1000))}
         return cast(responses.Barrier, self.read_json("/v1/barrier", parameters, timeout_s))
+
+    def check_safe_to_stop(
+        self, *, daemons: Sequence[int] = (), host: str | None = None, rack: str | None = None, erase: bool = False
+    ) -> responses.SafeToStop:
+        """Select by exactly one of `daemons`, `host` and `rack`. With `erase`, their data is about to be lost."""
+        parameters = {"daemons": ",".join(map(str, daemons)) or None, "host": host, "rack": rack, "erase": erase}
+        return cast(responses.SafeToStop, self.read_json("/v1/safe-to-stop", parameters, _REPORT_WAIT_S))
+
+    def get_usage(self) -> responses.Usage:
+        return cast(responses.Usage, self.read_json("/v1/usage", None, _REPORT_WAIT_S))
 
     def add_member(self, member_id: int, address: str, request_id: str | None = None) -> Result:
         return cast(Result, self.send_write("POST", "/v1/members", {"id": member_id, "address": address}, request_id))

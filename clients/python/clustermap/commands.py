@@ -259,6 +259,16 @@ class AgentRemove(TypedDict):
     force: NotRequired[bool]
 
 
+Feature = Literal["acting_sets", "gradual_splits", "client_assignment"]
+
+
+class FeatureRequire(TypedDict):
+    type: Literal["feature.require"]
+    feature: Feature
+    if_version: NotRequired[int]
+    force: NotRequired[bool]
+
+
 Command = (
     ClientGrant
     | ClientRevoke
@@ -287,6 +297,7 @@ Command = (
     | RelayRemove
     | AgentAdd
     | AgentRemove
+    | FeatureRequire
 )
 
 

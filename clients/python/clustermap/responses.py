@@ -299,6 +299,36 @@ class Barrier(State):
     error: NotRequired[Error]
 
 
+class SafeToStop(State):
+    is_safe: bool
+    reasons: list[str]
+    daemons: list[int]
+
+
+class PoolUsage(TypedDict):
+    name: str
+    used_bytes: int
+    quota_bytes: int
+    clean_pg_count: int
+    degraded_pg_count: int
+    inactive_pg_count: int
+    unreported_pg_count: int
+    below_min_size_pg_count: int
+    full: bool
+
+
+class DaemonUsage(TypedDict):
+    id: int
+    used_bytes: int
+    capacity_bytes: int
+    full: bool
+
+
+class Usage(State):
+    pools: list[PoolUsage]
+    daemons: list[DaemonUsage]
+
+
 class MemberStatus(TypedDict):
     id: int
     address: str

@@ -67,6 +67,16 @@ def get_health(invocation: Invocation) -> Any:
     return health
 
 
+def check_safe_to_stop(invocation: Invocation) -> Any:
+    answer = invocation.client.check_safe_to_stop(**invocation.get_fields())
+    invocation.exit_code = 0 if answer["is_safe"] else EXIT_UNHEALTHY
+    return answer
+
+
+def get_usage(invocation: Invocation) -> Any:
+    return invocation.client.get_usage()
+
+
 def get_metrics(invocation: Invocation) -> Any:
     return {"metrics": invocation.client.read_bytes(invocation.get_path()).decode()}
 

@@ -43,6 +43,20 @@ _OVERVIEW = [
         run=reads.get_health, render=views.render_health,
     ),
     _define_read(
+        "usage", "Show the reported usage of pools and daemons, and the states of the PGs", "/v1/usage",
+        run=reads.get_usage, render=views.render_usage,
+    ),
+    _define_read(
+        "safe-to-stop", "Exit with 0 only if every PG stays writable without the selected daemons", "/v1/safe-to-stop",
+        Argument(
+            "daemons", "ids, such as 7, 1,2 or 20-39", type=values.parse_ids, action=shared.ExtendAction, nargs="*",
+            default=[], metavar="ID",
+        ),
+        Argument("--host", "the daemons of this host"), Argument("--rack", "the daemons of this rack"),
+        Argument("--erase", "their data will be lost, as with `daemon replace`", action="store_true"),
+        run=reads.check_safe_to_stop, render=views.render_safety,
+    ),
+    _define_read(
         "watch", "Print each new epoch and its changes", "/v1/epochs",
         make_integer("--since", "the first epoch (default: the next)", True),
         make_integer("--count", "exit after N epochs", True, is_field=False),

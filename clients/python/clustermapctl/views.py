@@ -43,6 +43,21 @@ def render_import(result: Any) -> list[str]:
     return [summary, *_render_deleted_overrides(result)]
 
 
+def render_safety(answer: Any) -> list[str]:
+    return ["safe" if answer["is_safe"] else "not safe", *answer["reasons"]]
+
+
+def render_usage(usage: Any) -> list[str]:
+    states = "clean degraded inactive unreported below_min_size".split()
+    pools = [pool | {state: pool[f"{state}_pg_count"] for state in states} for pool in usage["pools"]]
+    daemons = [
+        daemon | {"used": f"{daemon['used_bytes'] / daemon['capacity_bytes']:.0%}" if daemon["capacity_bytes"] else None}
+        for daemon in usage["daemons"]
+    ]
+    pool_lines = format_table(pools, " ".join(["name used_bytes quota_bytes full", *states]))
+    return [*pool_lines, "", *format_table(daemons, "id used used_bytes capacity_bytes full")]
+
+
 def render_barrier(barrier: Any) -> list[str]:
     return [f"every up daemon holds epoch {barrier['barrier_epoch']}"]
 

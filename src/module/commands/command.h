@@ -92,6 +92,10 @@ Status require_force(const Command& command, std::string_view field, const auto&
   return make_unsafe_error(field, risk...);
 }
 
+// Makes the gateway check `precondition` before it submits the command, unless that is forced.
+void add_precondition(const Transaction& transaction, const Command& command, abi::Precondition precondition,
+                      uint32_t number);
+
 // Returns `unsafe_change` if the `name` in `field` is another spelling of a name of that kind that daemons have.
 Status check_spelling(const Command& command, std::string_view field);
 

@@ -28,6 +28,10 @@ Status boot_daemon(Transaction& transaction, const Command& command, fb::DaemonT
   }
   RETURN_IF_ERROR(check_boot_epoch(command, "previous_up_from_epoch", daemon));
   RETURN_IF_ERROR(check_flag_unset(transaction, "noup", daemon));
+  daemon.features = command.fields.get_number("features");
+  if (const std::string name = find_missing_feature(transaction, daemon.features); !name.empty()) {
+    return make_error(kFailedPrecondition, "features", "daemon ", daemon.id, " lacks the required feature ", name);
+  }
   daemon.up = true;
   daemon.up_from_epoch = transaction.get_header().epoch;
   daemon.instance_id = command.fields.get_text("instance_id");
@@ -81,6 +85,13 @@ Status update_within_ratio(Transaction& transaction, const Command& command) {
   return is_exempt ? Status() : kCheckRatio(transaction);
 }
 
+Status set_daemon_full(Transaction&, const Command& command, fb::DaemonT& daemon) {
+  RETURN_IF_ERROR(check_boot_epoch(command, "up_from_epoch", daemon));
+  if (!daemon.up) return make_error(kFailedPrecondition, "id", "daemon ", daemon.id, " is down");
+  daemon.fullness = command.fields.get_number("full") != 0 ? fb::Fullness::Full : fb::Fullness::Available;
+  return {};
+}
+
 // Ignores a daemon that has been removed, so that it fails no other command of a batch.
 Status set_daemon_source(Transaction& transaction, const Command& command) {
   fb::DaemonSourceT source;
@@ -120,10 +131,12 @@ constexpr Field kBootFields[] = {
     {"public_key", kPublicKey, "The key that it has proved"},
     {"addresses", kList<kSocketAddress, kMaxDaemonAddressCount>, "The addresses that it publishes"},
     {"previous_up_from_epoch", kUnsigned, "Identifies the boot that this one replaces"},
+    {"features", kUnsigned, "The bits of the features that it has", kOptional},
 };
 constexpr Field kFailFields[] = {kDaemonIdField, kBootEpochField, {"reason", kReasonChoice, "The evidence"}};
 constexpr Field kSourceFields[] = {kDaemonIdField,
                                    {"source_address", kIpAddress, "The address from which it connects"}};
+constexpr Field kFullDaemonFields[] = {kDaemonIdField, kBootEpochField, {"full", kBoolean, "Whether it is full"}};
 constexpr Field kBootIdentityFields[] = {kDaemonIdField, kBootEpochField};
 
 constexpr CommandType kLivenessTypes[] = {
@@ -151,6 +164,11 @@ constexpr CommandType kLivenessTypes[] = {
      .details = "Respects the 75% minimum, and is rejected while its whole rack is down",
      .fields = kBootIdentityFields,
      .apply_command = update_within_ratio<mark_failed_daemon_out, check_in_ratio>},
+    {.name = "daemon.set_full",
+     .role = Role::kController,
+     .summary = "Record that a daemon reports its status, and whether it is full",
+     .fields = kFullDaemonFields,
+     .apply_command = update_daemon<set_daemon_full>},
     {.name = "daemon.set_source",
      .role = Role::kController,
      .summary = "Record a daemon's source address, for the guard of `blocklist.add`",

@@ -7,12 +7,12 @@ namespace clustermap::module {
 
 extern const CommandFamily kDaemonCommands, kLivenessCommands, kPoolCommands, kOverrideCommands, kClientCommands,
     kBlocklistCommands, kFlagCommands, kTokenCommands, kRelayCommands, kAgentCommands, kActingSetCommands,
-    kAliveEpochCommands, kNextOnlyCommands;
+    kAliveEpochCommands, kFeatureCommands, kNextOnlyCommands;
 
 inline constexpr const CommandFamily* kCommandFamilies[] = {
     &kClientCommands,   &kBlocklistCommands, &kDaemonCommands,    &kLivenessCommands,
     &kOverrideCommands, &kPoolCommands,      &kFlagCommands,      &kTokenCommands,
-    &kRelayCommands,    &kAgentCommands,     &kActingSetCommands, &kAliveEpochCommands,
+    &kRelayCommands,    &kAgentCommands,     &kActingSetCommands, &kAliveEpochCommands, &kFeatureCommands,
 #ifdef CLUSTERMAP_NEXT
     &kNextOnlyCommands,
 #endif

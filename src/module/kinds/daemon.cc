@@ -76,6 +76,11 @@ void append_index_keys(std::vector<std::string>& keys, const fb::Daemon& daemon,
     keys.push_back(make_rack_index_prefix(rack) + id);
   }
   if (daemon.up() && (needs_all || !other->up())) keys.push_back(make_rack_up_index_prefix(rack) + id);
+  if (const FeatureMask features = daemon.features() & kSupportedFeatures;
+      daemon.up() && features != kSupportedFeatures &&
+      (other == nullptr || !other->up() || other->features() != daemon.features())) {
+    keys.push_back(make_old_daemon_index_prefix(features) + id);
+  }
   if (is_active(daemon) && (needs_all || !is_active(*other))) {
     keys.push_back(concatenate_text(kActiveIndexPrefix, to_view(daemon.device_class()), "/", rack, "/", host, "/", id));
   }

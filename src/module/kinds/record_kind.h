@@ -78,12 +78,12 @@ consteval RecordKind make_record_kind() {
 
 extern const RecordKind kDaemonKind, kDaemonSourceKind, kPoolKind, kOverrideKind, kClientKind, kBlocklistKind,
     kFlagKind, kMemberKind, kRelayKind, kAgentKind, kRevocationKind, kOwnerKind, kTokenKind, kActingGroupKind,
-    kAliveGroupKind;
+    kAliveGroupKind, kFeatureKind;
 
 inline constexpr const RecordKind* kRecordKinds[] = {
     &kDaemonKind,     &kClientKind, &kBlocklistKind, &kOverrideKind,     &kPoolKind,
     &kFlagKind,       &kMemberKind, &kRelayKind,     &kDaemonSourceKind, &kAgentKind,
-    &kRevocationKind, &kOwnerKind,  &kTokenKind,     &kActingGroupKind,  &kAliveGroupKind,
+    &kRevocationKind, &kOwnerKind,  &kTokenKind,     &kActingGroupKind,  &kAliveGroupKind, &kFeatureKind,
 };
 
 // Returns null for a key of no known kind.

@@ -56,8 +56,21 @@ constexpr Route kRevocationRoutes[] = {
 constexpr RecordRules<fb::Revocation> kRevocationRules{
     .prefix = kRevocationPrefix, .check_record = check_record, .routes = kRevocationRoutes};
 
+Status check_record(const HostRecords&, std::string_view key, const fb::RequiredFeature& record,
+                    const fb::RequiredFeature*) {
+  REQUIRE(key.substr(kFeaturePrefix.size()) == to_view(record.feature()));
+  REQUIRE(std::ranges::count(kFeatureNames, to_view(record.feature())) == 1);
+  return {};
+}
+
+constexpr Route kFeatureRoutes[] = {{"/v1/features", "List the features that subscribers must have", kPageParameters,
+                                     list_all_records<kFeaturePrefix>}};
+constexpr RecordRules<fb::RequiredFeature> kFeatureRules{
+    .prefix = kFeaturePrefix, .check_record = check_record, .routes = kFeatureRoutes};
+
 }  // namespace
 
+const RecordKind kFeatureKind = make_record_kind<fb::RequiredFeature, kFeatureRules>();
 const RecordKind kFlagKind = make_record_kind<fb::Flag, kFlagRules>();
 const RecordKind kMemberKind = make_record_kind<fb::Member, kMemberRules>();
 const RecordKind kRelayKind = make_record_kind<fb::Relay, kRelayRules>();

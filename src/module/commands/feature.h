@@ -1,0 +1,12 @@
+#pragma once
+
+#include "base/features.h"
+#include "module/commands/command.h"
+
+namespace clustermap::module {
+
+// Makes `feature` required, unless it is. Call it first in an operator's handler that uses the feature.
+// Fails, also with `force`, while a daemon is up that booted without it.
+Status require_feature(Transaction& transaction, const Command& command, Feature feature);
+
+}  // namespace clustermap::module
