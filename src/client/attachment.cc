@@ -5,6 +5,7 @@
 #include <random>
 
 #include "base/backoff.h"
+#include "base/features.h"
 #include "net/agent_credential.h"
 #include "protocol/agent_handshake.h"
 
@@ -148,6 +149,7 @@ Status Attachment::handle_greeting(const pb::AttachmentEvent::Greeting& greeting
   subscriber.set_instance_id(options_.instance_id);
   subscriber.set_public_key(key_.get_public_key());
   subscriber.set_sections(options_.sections);
+  subscriber.set_features(kSupportedFeatures);
   subscriber.set_epoch(held.epoch);
   subscriber.set_hash(held.hash);
   pb::AttachmentRequest request;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/features.h"
 #include "client/session_link.h"
 #include "net/ed25519.h"
 #include "protocol/subscriber_handshake.h"
@@ -21,6 +22,7 @@ std::optional<net::SocketAddress> parse_source_address(const std::string& text) 
 
 pb::SubscriberHello make_hello(const SessionGroup::State& group, const SessionOptions& options) {
   pb::SubscriberHello hello;
+  hello.set_features(kSupportedFeatures);
   hello.set_cluster_id(group.cluster_id);
   hello.set_sections(group.sections);
   hello.set_instance_id(options.instance_id);

@@ -15,6 +15,9 @@ void handle_routed_message(Services& services, const pb::RoutedMessage& routed) 
     services.relays.handle_answer(routed.source(), message.relay_answer());
   } else if (message.has_controller_warnings()) {
     services.health.set_controller_warnings(message.controller_warnings());
+    if (message.controller_warnings().has_oldest_needed_epoch()) {
+      services.replica.defer_trimming(message.controller_warnings().oldest_needed_epoch());
+    }
   } else if (message.has_controller_answer()) {
     services.controller.handle_answer(std::move(*message.mutable_controller_answer()));
   } else if (message.has_admitted_instances()) {

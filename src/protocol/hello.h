@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/features.h"
 #include "protocol/local.pb.h"
 
 namespace clustermap {
@@ -12,6 +13,7 @@ inline pb::Hello make_hello(const std::string& cluster_id, pb::Role role) {
   hello.set_protocol_version(kReplicaProtocolVersion);
   hello.set_cluster_id(cluster_id);
   hello.set_role(role);
+  hello.set_features(kSupportedFeatures);
   return hello;
 }
 

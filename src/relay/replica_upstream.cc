@@ -83,12 +83,7 @@ void ReplicaUpstream::handle_query(const pb::RoutedMessage& message) {
   if (!parse_message(message.payload(), query)) return;
   pb::GatewayMessage answer;
   *answer.mutable_relay_answer() = answer_query(query);
-  pb::RoutedMessage reply;
-  reply.set_scope(pb::RoutedMessage::CONNECTION);
-  reply.set_role(pb::ROLE_GATEWAY);
-  *reply.mutable_destination() = message.source();
-  reply.set_payload(answer.SerializeAsString());
-  replica_.send_routed_message(std::move(reply));
+  replica_.answer_gateway(message.source(), answer);
 }
 
 pb::RelayAnswer ReplicaUpstream::answer_query(const pb::RelayQuery& query) {
@@ -104,6 +99,11 @@ pb::RelayAnswer ReplicaUpstream::answer_query(const pb::RelayQuery& query) {
     });
   }
   if (query.has_sessions_of_client()) publisher_.get_sessions().list_sessions(query.sessions_of_client(), answer);
+  if (query.has_required_features()) {
+    answer.set_feature_gap((query.required_features() & ~kSupportedFeatures) != 0
+                               ? "a standalone relay lacks the feature"
+                               : publisher_.get_sessions().describe_feature_gap(query.required_features()));
+  }
   if (!query.has_metrics()) return answer;
 
   feed::Metrics metrics = publisher_.collect_metrics();

@@ -144,6 +144,12 @@ void ReplicaClient::answer_gateway(const pb::RoutedMessage::Address& source,
   send_routed_message(std::move(message));
 }
 
+void ReplicaClient::defer_trimming(EpochNumber oldest_needed_epoch) {
+  pb::ReplicaRequest request;
+  request.set_oldest_needed_epoch(oldest_needed_epoch);
+  if (connection_) connection_->send_message(request);
+}
+
 void ReplicaClient::connect_to_replica() {
   connection_ = tls_context_ ? net::connect_tls(loop_, *tls_context_,
                                                 member_endpoints_[++member_index_ % member_endpoints_.size()])

@@ -66,6 +66,8 @@ class ReplicaClient {
   // Dropped while disconnected.
   void send_routed_message(pb::RoutedMessage message);
   void send_routed_message(pb::RoutedMessage::Scope scope, pb::Role role, const google::protobuf::MessageLite& payload);
+  // See ReplicaRequest.oldest_needed_epoch.
+  void defer_trimming(EpochNumber oldest_needed_epoch);
   // Sends `payload` to the gateway at `source`.
   void answer_gateway(const pb::RoutedMessage::Address& source, const google::protobuf::MessageLite& payload);
 

@@ -187,6 +187,22 @@ void SessionTable::visit_daemons(const std::function<void(const SessionRecord&)>
   for (auto entry = find_first({.kind = Kind::kDaemon}); entry != index_.end(); ++entry) visitor(**entry);
 }
 
+std::string SessionTable::describe_feature_gap(FeatureMask features) const {
+  const auto describe_gap = [features](const Identity& identity) {
+    const auto feature = static_cast<size_t>(std::countr_zero(features & ~identity.features));
+    return fmt::format("{} at {} lacks the feature {}", describe_identity(identity), format_address(identity.address),
+                       feature < kFeatureNames.size() ? kFeatureNames[feature] : "of a later release");
+  };
+  for (const SessionRecord* session : index_) {
+    if ((features & ~session->identity.features) != 0) return describe_gap(session->identity);
+  }
+  for (const auto& [id, downstream] : context_.downstreams) {
+    const bool has_gap = (features & ~downstream->identity.features) != 0;
+    if (has_gap && downstream->phase == Downstream::Phase::kAdmitted) return describe_gap(downstream->identity);
+  }
+  return "";
+}
+
 void SessionTable::list_sessions(const std::string& client_name, pb::RelayAnswer& answer) const {
   for (auto entry = find_first({.name = client_name}); entry != index_.end(); ++entry) {
     const SessionRecord& session = **entry;

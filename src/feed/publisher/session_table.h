@@ -28,6 +28,9 @@ class SessionTable {
   void visit_sessions(const std::function<void(const SessionRecord&)>& visitor) const;
   void visit_daemons(const std::function<void(const SessionRecord&)>& visitor) const;
   // Lists the sessions of `client_name`, or of everyone if it is empty, up to a limit.
+  // Describes a subscriber, an agent or a relay below this one that lacks one of `features`, or returns an empty
+  // string.
+  std::string describe_feature_gap(FeatureMask features) const;
   void list_sessions(const std::string& client_name, pb::RelayAnswer& answer) const;
 
  private:
