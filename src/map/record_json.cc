@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/encoding.h"
+#include "base/features.h"
 #include "base/revocation.h"
 #include "map/access.h"
 #include "map/acting_sets.h"
@@ -42,6 +43,10 @@ constexpr ItemField<fb::Daemon> kDaemonFields[] = {
      write_member<&fb::Daemon::mark_in_on_boot>},
     {{"recent_down_count", kInteger32, "Its failures in quick succession"},
      write_member<&fb::Daemon::recent_down_count>},
+    {{"full", kBoolean, "By its status reports; absent if it is not", kOptional},
+     [](FieldWriter& writer, const fb::Daemon& daemon) {
+       writer.write_value(daemon.fullness() == fb::Fullness::Full);
+     }},
     {{"lost_epoch", kUnsigned, "The epoch of its last `daemon.mark_lost`", kOptional},
      write_member<&fb::Daemon::lost_epoch>},
     {{"alive_through_epoch", kUnsigned, "The highest epoch that it has confirmed. Only in `/v1/daemons/ID`", kOptional},
@@ -64,6 +69,10 @@ constexpr ItemField<fb::Relay> kRelayFields[] = {
 constexpr ItemField<fb::Agent> kAgentFields[] = {
     {{"host", kString}, write_member<&fb::Agent::host>},
     {{"public_key", kString, "In base64"}, write_member<&fb::Agent::public_key>},
+};
+
+constexpr ItemField<fb::RequiredFeature> kRequiredFeatureFields[] = {
+    {{"feature", kString}, write_member<&fb::RequiredFeature::feature>},
 };
 
 constexpr ItemField<fb::Flag> kFlagFields[] = {
@@ -92,6 +101,7 @@ constexpr ItemField<fb::Pool> kPoolFields[] = {
     {{"quota_bytes", kUnsigned, "0 means no quota"}, write_member<&fb::Pool::quota_bytes>},
     {{"placement_version", kInteger32, "The version of the placement function"},
      write_member<&fb::Pool::placement_version>},
+    {{"full", kBoolean, "It has reached its quota; absent if it has not", kOptional}, write_member<&fb::Pool::is_full>},
     {{"placement_pg_count", kInteger32, "During a split: the PGs from this number on are placed like their parent",
       kOptional},
      write_member<&fb::Pool::placement_pg_count>},
@@ -220,6 +230,7 @@ constexpr ItemType kItemTypes[] = {
     make_item_type<fb::Relay, kRelayFields>(kRelayPrefix, "relay", "Relay"),
     make_item_type<fb::Revocation, kRevocationFields>(kRevocationPrefix, "revocation", "Revocation"),
     make_item_type<fb::Agent, kAgentFields>(kAgentPrefix, "agent", "Agent"),
+    make_item_type<fb::RequiredFeature, kRequiredFeatureFields>(kFeaturePrefix, "feature", "RequiredFeature"),
     make_item_type<fb::Token, kTokenFields>(kTokenPrefix, "token", "Token"),
 };
 

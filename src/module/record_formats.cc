@@ -1,5 +1,6 @@
 #include "module/record_formats.h"
 
+#include "base/features.h"
 #include "map/record_codec.h"
 #include "module/errors.h"
 
@@ -32,6 +33,23 @@ Result<std::optional<std::string>> convert_record(abi::MigrationHeader formats, 
     if (const auto* daemon = map::decode_record<fb::Daemon>(value); daemon != nullptr && daemon->lost_epoch() != 0) {
       return make_error(kFailedPrecondition, "", "the earlier release would forget that daemon ", daemon->id(),
                         " is lost; remove that daemon");
+    }
+  }
+  if (formats.target_format == abi::kFirstRecordFormat) {
+    // A record that still uses the feature refuses the rollback.
+    if (key.starts_with(kFeaturePrefix)) return std::optional<std::string>(std::in_place);
+    // Nothing would ever clear these flags.
+    if (const auto* daemon = key.starts_with(map::kDaemonPrefix) ? map::decode_record<fb::Daemon>(value) : nullptr;
+        daemon != nullptr && daemon->fullness() == fb::Fullness::Full) {
+      fb::DaemonT converted = map::unpack_record(*daemon);
+      converted.fullness = fb::Fullness::Available;
+      return std::optional(map::encode_record(converted));
+    }
+    if (const auto* pool = key.starts_with(map::kPoolPrefix) ? map::decode_record<fb::Pool>(value) : nullptr;
+        pool != nullptr && pool->is_full()) {
+      fb::PoolT converted = map::unpack_record(*pool);
+      converted.is_full = false;
+      return std::optional(map::encode_record(converted));
     }
   }
 #ifdef CLUSTERMAP_NEXT

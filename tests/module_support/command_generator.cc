@@ -109,6 +109,7 @@ std::vector<SampleCommand> make_sample_commands() {
       {"operator", make_daemon_creation(24, 0, 0)},
       {kControllerPrincipal, make_daemon_boot(24)},
       {kControllerPrincipal, R"({"type": "daemon.set_source", "id": 24, "source_address": "10.1.0.24"})"_json},
+      {kControllerPrincipal, R"({"type": "daemon.set_full", "id": 24, "up_from_epoch": 1, "full": true})"_json},
       {kControllerPrincipal, R"({"type": "daemon.fail", "id": 24, "up_from_epoch": 1, "reason": "reports"})"_json},
       {kControllerPrincipal, R"({"type": "daemon.cancel_boot", "id": 24, "up_from_epoch": 1})"_json},
       {kControllerPrincipal, R"({"type": "daemon.auto_out", "id": 24, "up_from_epoch": 1})"_json},
@@ -124,6 +125,7 @@ std::vector<SampleCommand> make_sample_commands() {
       {"operator", R"({"type": "pool.create", "name": "a", "pg_count": 8, "size": 3, "min_size": 1,
                        "failure_domain": "rack", "device_class": "ssd", "quota_bytes": 1})"_json},
       {"operator", R"({"type": "pool.create", "name": "b", "pg_count": 8, "erasure": {"k": 4, "m": 2}})"_json},
+      {kControllerPrincipal, R"({"type": "pool.set_full", "name": "a", "full": true})"_json},
       {"operator", R"({"type": "pool.update", "name": "a", "size": 4, "min_size": 1, "pg_count": 16, "quota_bytes": 0,
                        "new_name": "c"})"_json},
       {kControllerPrincipal, R"({"type": "pool.advance_split", "name": "c", "placement_pg_count": 12})"_json},
@@ -151,6 +153,7 @@ std::vector<SampleCommand> make_sample_commands() {
       {"operator", R"({"type": "relay.remove", "name": "relay-1"})"_json},
       {"admin", {{"type", "agent.add"}, {"host", "host-0"}, {"public_key", key}}},
       {"admin", R"({"type": "agent.remove", "host": "host-0"})"_json},
+      {"operator", R"({"type": "feature.require", "feature": "acting_sets"})"_json},
   };
 }
 
@@ -170,6 +173,7 @@ std::vector<std::string> make_sample_queries() {
           "/v1/tokens",
           "/v1/relays",
           "/v1/agents",
+          "/v1/features",
           "/v1/members",
           "/v1/placement?pool=volumes&pg=0",
           "/v1/placement?pool=archive&object=disk%2F1",

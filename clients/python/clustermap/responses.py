@@ -42,6 +42,7 @@ Daemon = TypedDict(
         "down_since_ms": int | None,
         "mark_in_on_boot": bool,
         "recent_down_count": int,
+        "full": NotRequired[bool],
         "lost_epoch": NotRequired[int],
         "alive_through_epoch": NotRequired[int],
         "version": int,
@@ -84,6 +85,7 @@ class Pool(TypedDict):
     device_class: str | None
     quota_bytes: int
     placement_version: int
+    full: NotRequired[bool]
     placement_pg_count: NotRequired[int]
     version: int
 
@@ -132,6 +134,11 @@ class ActingGroup(TypedDict):
     pool: str
     first_pg: int
     acting_sets: dict[str, list[int]]
+    version: int
+
+
+class RequiredFeature(TypedDict):
+    feature: str
     version: int
 
 

@@ -14,5 +14,6 @@
 "GET /v1/revocations",
 "GET /v1/tokens",
 "GET /v1/acting-sets",
+"GET /v1/features",
 "GET /v1/placement",
 "GET /v1/topology",

@@ -52,7 +52,15 @@ Status create_daemon(Transaction& transaction, const Command& command) {
   return store_daemon(transaction, daemon);
 }
 
+// The status reports can judge only a daemon that sends them.
+void require_safety(const Transaction& transaction, const Command& command, const fb::DaemonT& daemon,
+                    abi::Precondition precondition) {
+  if (daemon.fullness != fb::Fullness::Unreported) add_precondition(transaction, command, precondition, daemon.id);
+}
+
 Status replace_daemon(Transaction& transaction, const Command& command, fb::DaemonT& daemon) {
+  require_safety(transaction, command, daemon, abi::Precondition::kSafeToErase);
+  daemon.fullness = fb::Fullness::Unreported;
   set_down(daemon, transaction.get_header().timestamp_ms);
   set_public_key(daemon, command);
   daemon.addresses.clear();
@@ -107,7 +115,8 @@ Status mark_daemon_out(Transaction&, const Command&, fb::DaemonT& daemon) {
   return {};
 }
 
-Status mark_daemon_down(Transaction& transaction, const Command&, fb::DaemonT& daemon) {
+Status mark_daemon_down(Transaction& transaction, const Command& command, fb::DaemonT& daemon) {
+  require_safety(transaction, command, daemon, abi::Precondition::kSafeToStop);
   set_down(daemon, transaction.get_header().timestamp_ms);
   return {};
 }
@@ -123,6 +132,7 @@ Status mark_daemon_lost(Transaction& transaction, const Command& command, fb::Da
 Status remove_daemon(Transaction& transaction, const Command& command) {
   const auto daemon = load_daemon(transaction, command);
   RETURN_IF_ERROR(daemon);
+  require_safety(transaction, command, *daemon, abi::Precondition::kSafeToErase);
   if (daemon->up || daemon->is_in) {
     RETURN_IF_ERROR(require_force(command, "id", "daemon ", daemon->id, " is still ", daemon->up ? "up" : "in"));
   }

@@ -125,6 +125,13 @@ Status advance_split(Transaction& transaction, const Command& command) {
   return transaction.put_record(map::make_pool_key(pool->id), *pool);
 }
 
+Status set_pool_full(Transaction& transaction, const Command& command) {
+  auto pool = load_pool(transaction, command);
+  RETURN_IF_ERROR(pool);
+  pool->is_full = command.fields.get_number("full") != 0 && pool->quota_bytes != 0;
+  return transaction.put_record(map::make_pool_key(pool->id), *pool);
+}
+
 Status update_pool(Transaction& transaction, const Command& command) {
   const JsonValue& fields = command.fields;
   auto pool = load_pool(transaction, command);
@@ -133,7 +140,9 @@ Status update_pool(Transaction& transaction, const Command& command) {
   pool->min_size = fields.get_number("min_size", pool->min_size);
   RETURN_IF_ERROR(check_min_size(*pool, kFailedPrecondition));
   RETURN_IF_ERROR(split_pool(transaction, command, *pool));
-  pool->quota_bytes = fields.get_number("quota_bytes", pool->quota_bytes);
+  const uint64_t previous_quota = std::exchange(pool->quota_bytes, fields.get_number("quota_bytes", pool->quota_bytes));
+  // The controller sets the flag again if the pool is above its new quota too.
+  if (pool->quota_bytes == 0 || pool->quota_bytes > previous_quota) pool->is_full = false;
   if (const std::string_view new_name = fields.get_text("new_name", pool->name); new_name != pool->name) {
     RETURN_IF_ERROR(check_name_unused(transaction, new_name, "new_name"));
     pool->name = new_name;
@@ -247,6 +256,8 @@ constexpr Field kUpdateFields[] = {
 constexpr Field kAdvanceSplitFields[] = {kPoolName, {"placement_pg_count", kInteger<1, kMaxPgCount>, "The new value"}};
 constexpr Field kConfirmedFields[] = {kPoolName, {"confirm", kName, "The pool name again"}};
 
+constexpr Field kFullPoolFields[] = {{"name", kName, "The pool"}, {"full", kBoolean, "Whether it is full"}};
+
 constexpr CommandType kPoolTypes[] = {
     {.name = "pool.create",
      .role = Role::kOperator,
@@ -275,6 +286,11 @@ constexpr CommandType kPoolTypes[] = {
      .summary = "Take the next step of a split",
      .fields = kAdvanceSplitFields,
      .apply_command = advance_split},
+    {.name = "pool.set_full",
+     .role = Role::kController,
+     .summary = "Record whether a pool has reached its quota",
+     .fields = kFullPoolFields,
+     .apply_command = set_pool_full},
     {.name = "pool.delete",
      .role = Role::kAdmin,
      .summary = "Delete a pool, its overrides and its grants",

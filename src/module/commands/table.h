@@ -10,9 +10,9 @@ extern const CommandFamily kDaemonCommands, kLivenessCommands, kPoolCommands, kO
     kAliveEpochCommands, kFeatureCommands, kNextOnlyCommands;
 
 inline constexpr const CommandFamily* kCommandFamilies[] = {
-    &kClientCommands,   &kBlocklistCommands, &kDaemonCommands,    &kLivenessCommands,
-    &kOverrideCommands, &kPoolCommands,      &kFlagCommands,      &kTokenCommands,
-    &kRelayCommands,    &kAgentCommands,     &kActingSetCommands, &kAliveEpochCommands, &kFeatureCommands,
+    &kClientCommands,    &kBlocklistCommands,  &kDaemonCommands,  &kLivenessCommands, &kOverrideCommands,
+    &kPoolCommands,      &kFlagCommands,       &kTokenCommands,   &kRelayCommands,    &kAgentCommands,
+    &kActingSetCommands, &kAliveEpochCommands, &kFeatureCommands,
 #ifdef CLUSTERMAP_NEXT
     &kNextOnlyCommands,
 #endif

@@ -81,9 +81,9 @@ extern const RecordKind kDaemonKind, kDaemonSourceKind, kPoolKind, kOverrideKind
     kAliveGroupKind, kFeatureKind;
 
 inline constexpr const RecordKind* kRecordKinds[] = {
-    &kDaemonKind,     &kClientKind, &kBlocklistKind, &kOverrideKind,     &kPoolKind,
-    &kFlagKind,       &kMemberKind, &kRelayKind,     &kDaemonSourceKind, &kAgentKind,
-    &kRevocationKind, &kOwnerKind,  &kTokenKind,     &kActingGroupKind,  &kAliveGroupKind, &kFeatureKind,
+    &kDaemonKind, &kClientKind,      &kBlocklistKind,    &kOverrideKind, &kPoolKind,       &kFlagKind,
+    &kMemberKind, &kRelayKind,       &kDaemonSourceKind, &kAgentKind,    &kRevocationKind, &kOwnerKind,
+    &kTokenKind,  &kActingGroupKind, &kAliveGroupKind,   &kFeatureKind,
 };
 
 // Returns null for a key of no known kind.
