@@ -428,6 +428,17 @@ void Subscription::repeat_notices() {
   publish_state();
 }
 
+void Subscription::report_status(StatusNotices notices) {
+  require_daemon();
+  status_sender_.add_report(std::move(notices));
+  send_status_notices();
+}
+
+void Subscription::send_status_notices() {
+  if (!status_sender_.send_due_notices(std::bind_front(&Subscription::send_notice, this), os::BootClock::now())) return;
+  status_timer_.start_at(net::Clock::now() + StatusSender::kPollInterval, [this] { send_status_notices(); });
+}
+
 void Subscription::send_peering_requests() {
   has_new_peering_requests_ = false;
   const ClusterMap map = get_map();

@@ -6,6 +6,7 @@
 #include "client/past_maps.h"
 #include "client/peering_requests.h"
 #include "client/session.h"
+#include "client/status_sender.h"
 #include "client/subscription_options.h"
 #include "client/subscription_status.h"
 #include "feed/daemon_notices.h"
@@ -73,6 +74,8 @@ class Subscription final : private AttachmentListener {
   void change_notices(const NoticeChange& change);
   // Thread-safe. Throws as require_daemon() does.
   DaemonId get_daemon_id() const;
+  // A report is dropped unless the daemon is up and connected.
+  void report_status(StatusNotices notices);
   // Runs `change` on the daemon's peering requests. Those of consecutive calls are sent together.
   void change_peering_requests(const std::function<void(PeeringRequests&)>& change);
 
@@ -106,6 +109,7 @@ class Subscription final : private AttachmentListener {
   void send_notice(const pb::DaemonNotice& notice);
   void repeat_notices();
   void send_peering_requests();
+  void send_status_notices();
   feed::DaemonState get_daemon_state() const;
 
   const ClientConfig config_;
@@ -134,6 +138,8 @@ class Subscription final : private AttachmentListener {
   std::optional<PeeringRequests> peering_requests_;
   net::Poller::Timer peering_timer_{poller_};
   bool has_new_peering_requests_ = false;
+  StatusSender status_sender_;
+  net::Poller::Timer status_timer_{poller_};
   net::Poller::Timer fallback_timer_{poller_};
   bool is_fallback_pending_ = false;
   std::optional<StoreReader> reader_;

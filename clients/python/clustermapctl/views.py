@@ -51,8 +51,8 @@ def render_usage(usage: Any) -> list[str]:
     states = "clean degraded inactive unreported below_min_size".split()
     pools = [pool | {state: pool[f"{state}_pg_count"] for state in states} for pool in usage["pools"]]
     daemons = [
-        daemon | {"used": f"{daemon['used_bytes'] / daemon['capacity_bytes']:.0%}" if daemon["capacity_bytes"] else None}
-        for daemon in usage["daemons"]
+        item | {"used": f"{item['used_bytes'] / item['capacity_bytes']:.0%}" if item["capacity_bytes"] else None}
+        for item in usage["daemons"]
     ]
     pool_lines = format_table(pools, " ".join(["name used_bytes quota_bytes full", *states]))
     return [*pool_lines, "", *format_table(daemons, "id used used_bytes capacity_bytes full")]
