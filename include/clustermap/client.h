@@ -12,6 +12,7 @@
 #include "clustermap/error.h"
 #include "clustermap/pg_history.h"
 #include "clustermap/private_key.h"
+#include "clustermap/status_report.h"
 
 namespace clustermap::inline v1 {
 
@@ -145,6 +146,9 @@ class Client {
   // Reports the current boot of `target_id` until it is marked down or the report is withdrawn.
   void report_failure(DaemonId target_id);
   void withdraw_failure_report(DaemonId target_id);
+  // Returns at once. Call it when a PG changes its state, and at least every 5 s: a report may be lost, and counts for
+  // 15 s. Throws `invalid_argument`.
+  void report_status(const StatusReport& report);
 
   // These three return at once. The library repeats a request while this process is up, until the map shows its effect.
 

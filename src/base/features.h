@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/record_reader.h"
+#include "base/result.h"
 
 // Features are the additions to the map that an older subscriber would misread. Subscribers and relays declare those
 // that they know, and a key names each one that the map requires, so the replica needs no map code to compare them.
@@ -38,6 +39,14 @@ inline std::string find_missing_feature(const RecordReader& records, FeatureMask
     return missing_name.empty();
   });
   return missing_name;
+}
+
+// Returns `unsupported_version` if `records` require a feature that `features`, those of `description`, lack.
+inline Status check_features(const RecordReader& records, FeatureMask features, std::string_view description) {
+  const std::string name = find_missing_feature(records, features);
+  if (name.empty()) return {};
+  return Error{ErrorCode::kUnsupportedVersion,
+               ("the map requires the feature " + name + ", which ").append(description) + " lacks; upgrade it"};
 }
 
 }  // namespace clustermap

@@ -233,6 +233,12 @@ void Client::withdraw_failure_report(DaemonId target_id) {
   implementation_->change_notices([target_id](auto& notices, const auto&) { notices.withdraw_report(target_id); });
 }
 
+void Client::report_status(const StatusReport& report) {
+  implementation_->subscription.require_daemon();
+  implementation_->runner.post_task([notices = client::encode_status_report(report, get_map().get_epoch())](
+                                        client::Subscription& core) { core.report_status(notices); });
+}
+
 void Client::confirm_alive(Epoch epoch) {
   implementation_->subscription.require_daemon();
   client::check_alive_epoch(get_map(), epoch);

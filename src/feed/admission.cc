@@ -69,10 +69,8 @@ Status authorize_identity(const RecordReader& records, const Identity& identity,
     return Error{ErrorCode::kUnauthenticated,
                  fmt::format("the map does not list this public_key for {}", describe_identity(identity))};
   }
-  if (const std::string name = find_missing_feature(records, identity.features); !name.empty()) {
-    return Error{
-        ErrorCode::kUnsupportedVersion,
-        fmt::format("the map requires the feature {}, which {} lacks; upgrade it", name, describe_identity(identity))};
+  if (!find_missing_feature(records, identity.features).empty()) {
+    return check_features(records, identity.features, describe_identity(identity));
   }
   // An agent applies address fences to its subscribers, for which it must receive them.
   if (identity.is_forwarder()) return {};

@@ -28,9 +28,10 @@ MemberId parse_member_name(std::string_view certificate_name) {
 }
 
 HandshakeListener::HandshakeListener(net::EventLoop& loop, net::TlsContext& tls_context, const NodeConfig& config,
-                                     PeerCheck check_peer, AcceptHandler on_accept)
+                                     PeerCheck check_peer, FeatureCheck check_features, AcceptHandler on_accept)
     : config_(config),
       check_peer_(std::move(check_peer)),
+      check_features_(std::move(check_features)),
       on_accept_(std::move(on_accept)),
       expiry_timer_(loop),
       peer_listener_(net::listen_tls(loop, tls_context, config.listen,
@@ -69,6 +70,7 @@ void HandshakeListener::handle_hello(std::list<Handshake>::iterator handshake, s
   if (status) {
     connection.set_max_frame_bytes(hello.role() == pb::ROLE_RELAY ? kMaxRelayRequestBytes : kMaxFrameBytes);
     std::unique_ptr<Channel> channel = std::move(handshake->channel);
+    channel->features = hello.features();
     handshakes_.erase(handshake);
     return on_accept_(hello.role(), std::move(channel));
   }
@@ -100,6 +102,9 @@ Status HandshakeListener::check_hello(const pb::Hello& hello, const net::PeerIde
   const bool is_peer = hello.role() == pb::ROLE_REPLICA && member_id != 0 && member_id != config_.member_id;
   const bool is_remote_relay = hello.role() == pb::ROLE_RELAY && peer.name.starts_with(kRelayNamePrefix);
   const bool is_local_role = is_local && hello.role() != pb::ROLE_REPLICA && pb::Role_IsValid(hello.role());
+  if (is_remote_relay) {
+    if (Status status = check_features_(hello.features()); !status) return status;
+  }
   if (is_peer || is_remote_relay || is_local_role) return check_peer_(peer);
   return Error{ErrorCode::kForbidden, fmt::format("role {} is not permitted with the certificate name '{}'",
                                                   static_cast<int>(hello.role()), peer.name)};
