@@ -49,7 +49,8 @@ typedef enum clustermap_error {
   CLUSTERMAP_MALFORMED,
   CLUSTERMAP_TIMEOUT,
   CLUSTERMAP_OVERLOADED,
-  CLUSTERMAP_UNAVAILABLE /* No relay is reachable, or none can serve this client now. */
+  CLUSTERMAP_UNAVAILABLE, /* No relay is reachable, or none can serve this client now. */
+  CLUSTERMAP_FAILED_PRECONDITION
 } clustermap_error;
 
 /* Returns a static string, such as "not_found". */
@@ -76,18 +77,23 @@ typedef struct clustermap_daemon {
   bool is_up;
   bool is_in;
   double weight_tib;
-  uint64_t up_from_epoch; /* Identifies the latest boot. */
+  uint64_t up_from_epoch;       /* Identifies the latest boot. */
+  uint64_t alive_through_epoch; /* See clustermap_confirm_alive(). */
+  uint64_t lost_epoch;          /* Its data from before this epoch is declared lost. 0 if that never happened. */
   char host[CLUSTERMAP_NAME_SIZE];
   char rack[CLUSTERMAP_NAME_SIZE];
   char device_class[CLUSTERMAP_NAME_SIZE];
   uint32_t address_count;
   char addresses[CLUSTERMAP_MAX_ADDRESSES][CLUSTERMAP_ADDRESS_SIZE];
+  char instance_id[CLUSTERMAP_NAME_SIZE]; /* The process of the latest boot. */
+  char public_key[CLUSTERMAP_NAME_SIZE];  /* Base64. Empty if it has none. */
 } clustermap_daemon;
 
 typedef struct clustermap_pool {
   uint32_t id;
   uint32_t pg_count;
-  uint32_t size; /* The replica count, or erasure_k + erasure_m. */
+  uint32_t placement_pg_count; /* During a split, the PGs from this number on are placed like their parent. */
+  uint32_t size;               /* The replica count, or erasure_k + erasure_m. */
   uint32_t min_size;
   uint32_t erasure_k; /* 0 in a replicated pool. */
   uint32_t erasure_m;
@@ -100,7 +106,7 @@ typedef struct clustermap_pool {
 typedef struct clustermap_location {
   uint32_t pool_id;
   uint32_t pg;
-  uint32_t primary; /* The first daemon in `up`, or CLUSTERMAP_NO_DAEMON. */
+  uint32_t primary; /* The first daemon of the acting set, or CLUSTERMAP_NO_DAEMON. */
   uint32_t daemon_count;
   uint32_t daemons[CLUSTERMAP_MAX_POOL_SIZE]; /* CLUSTERMAP_NO_DAEMON for an erasure shard without a daemon. */
   uint32_t up[CLUSTERMAP_MAX_POOL_SIZE];      /* `daemons`, with CLUSTERMAP_NO_DAEMON for each that is down. */
@@ -153,6 +159,11 @@ clustermap_error clustermap_locate_object(const clustermap_map* map, uint32_t po
                                           size_t name_size, clustermap_location* location);
 clustermap_error clustermap_locate_pg(const clustermap_map* map, uint32_t pool_id, uint32_t pg,
                                       clustermap_location* location);
+/* These two also give the acting set. */
+clustermap_error clustermap_get_object_mapping(const clustermap_map* map, uint32_t pool_id, const char* object_name,
+                                               size_t name_size, clustermap_pg_mapping* mapping);
+clustermap_error clustermap_get_pg_mapping(const clustermap_map* map, uint32_t pool_id, uint32_t pg,
+                                           clustermap_pg_mapping* mapping);
 /* Only CLUSTERMAP_OK permits the access. A denial is CLUSTERMAP_UNAUTHENTICATED, _BLOCKLISTED or _FORBIDDEN. */
 clustermap_error clustermap_authorize_client(const clustermap_map* map, const clustermap_credentials* credentials,
                                              uint32_t pool_id, clustermap_access access);
@@ -284,6 +295,13 @@ clustermap_error clustermap_shut_down_daemon(clustermap_client* client);
 clustermap_error clustermap_set_automatic_boot(clustermap_client* client, bool is_enabled);
 clustermap_error clustermap_report_failure(clustermap_client* client, uint32_t target_id);
 clustermap_error clustermap_withdraw_failure_report(clustermap_client* client, uint32_t target_id);
+/* As the functions of these names in client.h. `map` is the one on which the caller decided. `daemons` has
+ * CLUSTERMAP_NO_DAEMON for an erasure shard without a daemon. */
+clustermap_error clustermap_confirm_alive(clustermap_client* client, uint64_t epoch);
+clustermap_error clustermap_request_acting_set(clustermap_client* client, const clustermap_map* map, uint32_t pool_id,
+                                               uint32_t pg, const uint32_t* daemons, size_t daemon_count);
+clustermap_error clustermap_clear_acting_set(clustermap_client* client, const clustermap_map* map, uint32_t pool_id,
+                                             uint32_t pg);
 
 /* NOLINTEND(modernize-use-using,readability-identifier-naming) */
 

@@ -9,7 +9,9 @@
 #include "controller/blocklist_expiry.h"
 #include "controller/guarded_records.h"
 #include "controller/liveness_tracker.h"
+#include "controller/peering_tracker.h"
 #include "controller/source_tracker.h"
+#include "controller/split_stepper.h"
 #include "controller/status_monitor.h"
 #include "replica_client/replica_client.h"
 
@@ -56,7 +58,9 @@ class Controller {
  public:
   Controller(net::EventLoop& loop, const NodeConfig& config)
       : replica_(loop, config, pb::ROLE_CONTROLLER, kPublishedSections,
-                 {.on_routed_message = [this](const pb::RoutedMessage& message) { add_notices(message); }}),
+                 {.on_snapshot = [this] { peering_.handle_daemon_change(); },
+                  .on_update = [this](const pb::StateUpdate& update) { handle_update(update); },
+                  .on_routed_message = [this](const pb::RoutedMessage& message) { add_notices(message); }}),
         records_(replica_.get_state().records),
         tracker_(records_, read_settings(config)),
         status_(loop, replica_.get_state(), records_),
@@ -77,6 +81,11 @@ class Controller {
     return !replica_.is_stale() && replica_.get_status().leader_id() == replica_.get_status().member_id();
   }
 
+  void handle_update(const pb::StateUpdate& update) {
+    const auto is_daemon_write = [](const pb::Write& write) { return write.key().starts_with(map::kDaemonPrefix); };
+    if (std::ranges::any_of(update.delta().writes(), is_daemon_write)) peering_.handle_daemon_change();
+  }
+
   void add_notices(const pb::RoutedMessage& message) {
     pb::DaemonNoticeBatch batch;
     if (!batch.ParseFromString(message.payload())) return;
@@ -84,6 +93,7 @@ class Controller {
       tracker_.add_notice(entry, get_service_time());
       sources_.add_notice(records_, entry);
       status_.add_notice(entry, get_service_time());
+      peering_.add_notice(entry, get_service_time());
     }
     if (!batch.has_query() || !is_leading()) return;
     status_.answer_query(batch.query(), [this, source = message.source()](pb::ControllerAnswer answer) {
@@ -103,6 +113,7 @@ class Controller {
       tracker_.clear_notices(now);
       sources_.clear_notices();
       status_.clear_notices();
+      peering_.clear_notices();
     }
     const bool is_scan_due = now >= next_scan_time_;
     if (is_scan_due) {
@@ -113,27 +124,31 @@ class Controller {
     submit_sources(now);
     submit_due_commands(failures_, tracker_.list_failures(now));
     submit_due_commands(boots_, tracker_.list_boots(now));
+    submit_peering_batch(now);
     if (!is_scan_due) return;
     submit_due_commands(mark_outs_, tracker_.list_mark_outs(now));
     submit_due_commands(expiries_, blocklist_expiry_.list_expiries(records_, replica_.get_status().expiry_time_ms()));
     status_.scan_reports(now);
     submit_due_commands(fullness_changes_, status_.list_fullness_changes());
+    const auto is_clean = std::bind_front(&StatusMonitor::is_pool_clean, &status_);
+    submit_due_commands(split_steps_, splits_.list_steps(records_, replica_.get_state().epoch, is_clean, now));
     send_warnings(now);
   }
 
   void send_warnings(ServiceTime now) {
     pb::GatewayMessage payload;
     pb::ControllerWarnings& message = *payload.mutable_controller_warnings();
-    for (const auto& warnings : {tracker_.list_warnings(now), status_.list_warnings()}) {
+    for (const auto& warnings : {tracker_.list_warnings(now), status_.list_warnings(), peering_.list_warnings(now),
+                                 splits_.list_warnings(now)}) {
       message.mutable_warnings()->Add(warnings.begin(), warnings.end());
     }
     if (const auto epoch = status_.get_oldest_needed_epoch()) message.set_oldest_needed_epoch(*epoch);
     replica_.send_routed_message(pb::RoutedMessage::ALL_MEMBERS, pb::ROLE_GATEWAY, payload);
   }
 
-  void add_command(pb::ReplicaRequest& request, std::string body) {
+  void add_command(pb::ReplicaRequest& request, std::string body, std::string_view principal = kControllerPrincipal) {
     pb::Command& command = *request.mutable_submit()->add_commands();
-    command.set_principal(std::string(kControllerPrincipal));
+    command.set_principal(std::string(principal));
     command.set_request_id(fmt::format("{:016x}", next_request_number_++));
     command.set_body(std::move(body));
   }
@@ -147,6 +162,19 @@ class Controller {
       const auto& answers = reply.submit_reply().answers();
       sources_.handle_answer(!answers.empty() && answers[0].has_result() ? &answers[0].result() : nullptr,
                              get_service_time());
+    });
+  }
+
+  void submit_peering_batch(ServiceTime now) {
+    pb::ReplicaRequest request;
+    for (auto& [principal, body] : peering_.take_batch(replica_.get_state().epoch, now)) {
+      add_command(request, std::move(body), principal);
+    }
+    if (!request.has_submit()) return;
+    request.mutable_submit()->set_single_epoch(true);
+    replica_.send_request(std::move(request), [this](const pb::ReplicaEvent& reply) {
+      peering_.handle_answers(reply.submit_reply().answers(), get_service_time());
+      log_unapplied_commands(reply);
     });
   }
 
@@ -173,8 +201,10 @@ class Controller {
   LivenessTracker tracker_;
   SourceTracker sources_;
   StatusMonitor status_;
+  PeeringTracker peering_{records_};
+  SplitStepper splits_;
   BlocklistExpiry blocklist_expiry_;
-  Pipeline failures_, boots_, mark_outs_, expiries_, fullness_changes_;
+  Pipeline failures_, boots_, mark_outs_, expiries_, fullness_changes_, split_steps_;
   net::Timer tick_timer_;
   net::Clock::time_point last_tick_time_ = net::Clock::now();
   net::Clock::duration service_time_{};

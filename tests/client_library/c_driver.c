@@ -101,6 +101,29 @@ static void check_pg_history(const clustermap_map* map) {
   EXPECT(intervals[1].first_epoch == epoch && intervals[1].mapping.location.primary == 0);
 }
 
+/* `map` is the one in which daemon 0 has booted. The cluster does not require the feature acting_sets. */
+static void check_peering(const clustermap_map* map) {
+  const uint64_t epoch = clustermap_get_epoch(map);
+  clustermap_pool pool;
+  clustermap_pg_mapping mapping;
+  clustermap_daemon daemon = {0};
+  EXPECT(clustermap_find_pool(map, "volumes", &pool) == CLUSTERMAP_OK && pool.placement_pg_count == pool.pg_count);
+  EXPECT(clustermap_get_object_mapping(map, pool.id, "disk", 4, &mapping) == CLUSTERMAP_OK);
+  EXPECT(clustermap_get_pg_mapping(map, pool.id, mapping.location.pg, &mapping) == CLUSTERMAP_OK);
+  EXPECT(mapping.acting_count == 2 && mapping.acting[1] == mapping.location.up[1]);
+  EXPECT(clustermap_request_acting_set(client, map, pool.id, 0, mapping.acting, 2) == CLUSTERMAP_FAILED_PRECONDITION);
+  EXPECT(clustermap_clear_acting_set(client, map, pool.id, 0) == CLUSTERMAP_FAILED_PRECONDITION);
+  EXPECT(clustermap_confirm_alive(client, UINT64_MAX) == CLUSTERMAP_INVALID_ARGUMENT);
+  EXPECT(clustermap_confirm_alive(client, epoch) == CLUSTERMAP_OK);
+  while (daemon.alive_through_epoch != epoch) {
+    clustermap_map next_map;
+    RUN_UNTIL(clustermap_take_update(client, &next_map) == CLUSTERMAP_OK);
+    EXPECT(clustermap_find_daemon(&next_map, 0, &daemon) == CLUSTERMAP_OK);
+    clustermap_release_map(&next_map);
+  }
+  EXPECT(strcmp(daemon.instance_id, clustermap_get_instance_id(client)) == 0 && daemon.lost_epoch == 0);
+}
+
 int main(int argc, char** argv) {
   EXPECT(argc == 4);
   clustermap_options options = {.struct_size = sizeof(options), .config_file = argv[1], .queues_updates = true};
@@ -123,6 +146,7 @@ int main(int argc, char** argv) {
   EXPECT(change_count == 1);
   EXPECT(clustermap_visit_changes(&boot_map, &first_map, count_record, &change_count) == CLUSTERMAP_NOT_FOUND);
   check_pg_history(&boot_map);
+  check_peering(&boot_map);
   EXPECT(clustermap_report_failure(client, 1) == CLUSTERMAP_OK);
   EXPECT(clustermap_withdraw_failure_report(client, 1) == CLUSTERMAP_OK);
 

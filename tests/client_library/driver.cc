@@ -63,6 +63,13 @@ class Driver {
     if (method == "boot_daemon") return describe_map(client_->boot_daemon(request.at("addresses"), timeout));
     if (method == "shut_down_daemon") return describe_map(client_->shut_down_daemon(timeout));
     if (method == "set_automatic_boot") return client_->set_automatic_boot(request.at("is_enabled")), nullptr;
+    if (method == "confirm_alive") return client_->confirm_alive(epoch), nullptr;
+    if (method == "request_acting_set") {
+      const std::vector<DaemonId> ids = request.at("daemons");
+      client_->request_acting_set(client_->get_map(), request.at("pool_id"), request.at("pg"),
+                                  {ids.begin(), ids.end()});
+      return nullptr;
+    }
     if (method == "uses_agent") return client_->uses_agent();
     if (method == "get_daemon_status") return describe_daemon(client_->get_daemon_status());
     if (method == "fork") return fork_children(request.at("child_count"));

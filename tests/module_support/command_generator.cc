@@ -154,6 +154,7 @@ std::vector<SampleCommand> make_sample_commands() {
       {"admin", {{"type", "agent.add"}, {"host", "host-0"}, {"public_key", key}}},
       {"admin", R"({"type": "agent.remove", "host": "host-0"})"_json},
       {"operator", R"({"type": "feature.require", "feature": "acting_sets"})"_json},
+      {kControllerPrincipal, R"({"type": "pg.set_acting", "pool_id": 1, "changes": "0/0=4,8 1/0= 2/1=0"})"_json},
   };
 }
 

@@ -2,10 +2,11 @@
 
 import ctypes
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import asdict, dataclass
 from typing import NamedTuple
 
 from clustermap import native
+from clustermap.peering import convert_mapping
 from clustermap.subscriber import Subscriber, check_result
 
 __all__ = ["DaemonPgs", "PgChanges", "PgId", "PgInterval", "fetch_past_intervals"]
@@ -39,22 +40,13 @@ class PgInterval:
     may_have_served_writes: bool
 
 
-def _convert_id(daemon_id: int) -> int | None:
-    return None if daemon_id == native.NO_DAEMON else daemon_id
-
-
 def _convert_interval(interval: native.PgInterval) -> PgInterval:
-    mapping, location = interval.mapping, interval.mapping.location
     return PgInterval(
         interval.first_epoch,
         interval.last_epoch,
-        location.pg,
-        list(map(_convert_id, location.daemons[: location.daemon_count])),
-        list(map(_convert_id, location.up[: location.daemon_count])),
-        list(map(_convert_id, mapping.acting[: mapping.acting_count])),
-        _convert_id(location.primary),
-        interval.min_size,
-        interval.may_have_served_writes,
+        **asdict(convert_mapping(interval.mapping)),
+        min_size=interval.min_size,
+        may_have_served_writes=interval.may_have_served_writes,
     )
 
 

@@ -227,6 +227,11 @@ class Subscriber:
         self._require_open()
         return self._map
 
+    def get_native_client(self) -> ctypes.c_void_p:
+        """For functions of the C interface."""
+        self._require_open()
+        return self._client
+
     def wait_for_result(self, poll_result: Callable[[ctypes.c_void_p], int], epoch: int, timeout_s: float) -> None:
         """Once `state` has reached `epoch`, calls a function of the C interface until it is no longer pending."""
         self._require_open()

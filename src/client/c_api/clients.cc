@@ -86,6 +86,15 @@ clustermap_error poll_past_map(clustermap_client* client, std::shared_ptr<cluste
   return CLUSTERMAP_OK;
 }
 
+clustermap_error request_acting_set(clustermap_client* client, const clustermap_map* map, PoolId pool_id, uint32_t pg,
+                                    const std::optional<map::DaemonList>& daemons) {
+  return call_in_own_process(client, [&] {
+    const ActingRequest request =
+        make_acting_request(get_stored_map(map), client->subscription->get_daemon_id(), pool_id, pg, daemons);
+    client->subscription->change_peering_requests([&](auto& requests) { requests.add_request(request); });
+  });
+}
+
 }  // namespace
 
 clustermap_error clustermap_open(const clustermap_options* options, clustermap_client** client) {
@@ -210,4 +219,24 @@ clustermap_error clustermap_report_failure(clustermap_client* client, uint32_t t
 
 clustermap_error clustermap_withdraw_failure_report(clustermap_client* client, uint32_t target_id) {
   return change_notices(client, [&](auto& notices, const auto&) { notices.withdraw_report(target_id); });
+}
+
+clustermap_error clustermap_confirm_alive(clustermap_client* client, uint64_t epoch) {
+  return call_in_own_process(client, [&] {
+    check_alive_epoch(client->subscription->get_map(), epoch);
+    client->subscription->change_peering_requests([&](auto& requests) { requests.confirm_alive(epoch); });
+  });
+}
+
+clustermap_error clustermap_request_acting_set(clustermap_client* client, const clustermap_map* map, uint32_t pool_id,
+                                               uint32_t pg, const uint32_t* daemons, size_t daemon_count) {
+  static_assert(CLUSTERMAP_NO_DAEMON == map::kNoDaemon);
+  return call_guarded([&] {
+    return request_acting_set(client, map, pool_id, pg, map::decode_daemon_list(std::span(daemons, daemon_count)));
+  });
+}
+
+clustermap_error clustermap_clear_acting_set(clustermap_client* client, const clustermap_map* map, uint32_t pool_id,
+                                             uint32_t pg) {
+  return request_acting_set(client, map, pool_id, pg, std::nullopt);
 }

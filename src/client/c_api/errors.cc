@@ -25,6 +25,7 @@ constexpr std::pair<ErrorCode, clustermap_error> kErrors[] = {
     {ErrorCode::kTimeout, CLUSTERMAP_TIMEOUT},
     {ErrorCode::kOverloaded, CLUSTERMAP_OVERLOADED},
     {ErrorCode::kUnavailable, CLUSTERMAP_UNAVAILABLE},
+    {ErrorCode::kFailedPrecondition, CLUSTERMAP_FAILED_PRECONDITION},
 };
 
 // A buffer, so that reporting an error cannot fail.

@@ -26,6 +26,7 @@ clustermap_error find_pool(const clustermap_map* map, const auto& name_or_id, cl
     if (!found) return report_absence(map, "pool", name_or_id);
     *pool = {found->id,
              found->pg_count,
+             get_stored_map(map).get_placement_pg_count(found->id),
              found->size,
              found->min_size,
              found->erasure_k,
@@ -100,9 +101,24 @@ void clustermap_get_hashes(const clustermap_map* map, uint8_t* hash, uint8_t* pa
 
 clustermap_error clustermap_find_daemon(const clustermap_map* map, uint32_t daemon_id, clustermap_daemon* daemon) {
   return call_guarded([&] {
-    const std::optional<DaemonInfo> found = get_stored_map(map).find_daemon(daemon_id);
+    const std::optional<DaemonDetails> found = get_stored_map(map).find_daemon_details(daemon_id);
     if (!found) return report_absence(map, "daemon", daemon_id);
-    *daemon = {found->id, found->is_up, found->is_in, found->weight_tib, found->up_from_epoch, {}, {}, {}, 0, {}};
+    *daemon = {found->id,
+               found->is_up,
+               found->is_in,
+               found->weight_tib,
+               found->up_from_epoch,
+               found->alive_through_epoch,
+               found->lost_epoch,
+               {},
+               {},
+               {},
+               0,
+               {},
+               {},
+               {}};
+    copy_text(found->instance_id, daemon->instance_id);
+    copy_text(found->public_key, daemon->public_key);
     copy_text(found->host, daemon->host);
     copy_text(found->rack, daemon->rack);
     copy_text(found->device_class, daemon->device_class);
@@ -144,6 +160,17 @@ clustermap_error clustermap_locate_object(const clustermap_map* map, uint32_t po
 clustermap_error clustermap_locate_pg(const clustermap_map* map, uint32_t pool_id, uint32_t pg,
                                       clustermap_location* location) {
   return call_guarded([&] { return copy_location(get_stored_map(map).locate_pg(pool_id, pg), location); });
+}
+
+clustermap_error clustermap_get_object_mapping(const clustermap_map* map, uint32_t pool_id, const char* object_name,
+                                               size_t name_size, clustermap_pg_mapping* mapping) {
+  return call_guarded(
+      [&] { return copy_mapping(get_stored_map(map).get_object_mapping(pool_id, {object_name, name_size}), mapping); });
+}
+
+clustermap_error clustermap_get_pg_mapping(const clustermap_map* map, uint32_t pool_id, uint32_t pg,
+                                           clustermap_pg_mapping* mapping) {
+  return call_guarded([&] { return copy_mapping(get_stored_map(map).get_pg_mapping(pool_id, pg), mapping); });
 }
 
 clustermap_error clustermap_authorize_client(const clustermap_map* map, const clustermap_credentials* credentials,

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "module/commands/acting_sets.h"
+#include "module/commands/feature.h"
 #include "module/commands/table.h"
 
 namespace clustermap::module {
@@ -114,6 +115,7 @@ Status split_pool(Transaction& transaction, const Command& command, fb::PoolT& p
                       previous_placement_count, " to pg_count ", pool.pg_count);
   }
   pool.placement_pg_count = placement_count == pool.pg_count ? 0 : placement_count;
+  if (pool.placement_pg_count != 0) RETURN_IF_ERROR(require_feature(transaction, command, Feature::kGradualSplits));
   if (pool.pg_count == previous_pg_count) return {};
   return copy_acting_sets_to_children(transaction, pool, previous_pg_count);
 }

@@ -1,0 +1,89 @@
+"""A PG's daemons, and the requests of a daemon. include/clustermap/client.h defines their semantics."""
+
+import ctypes
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from clustermap import native
+from clustermap.subscriber import Subscriber, check_result
+
+__all__ = ["DaemonProcess", "PgMapping", "get_object_mapping", "get_pg_mapping"]
+
+
+@dataclass(frozen=True)
+class PgMapping:
+    """`daemons` is where the data belongs, and `acting` serves it. None stands for a daemon that is down."""
+
+    pg: int
+    daemons: list[int | None]
+    up: list[int | None]
+    acting: list[int | None]
+    primary: int | None
+
+
+def _convert_id(daemon_id: int) -> int | None:
+    return None if daemon_id == native.NO_DAEMON else daemon_id
+
+
+def convert_mapping(mapping: native.PgMapping) -> PgMapping:
+    location = mapping.location
+    return PgMapping(
+        location.pg,
+        list(map(_convert_id, location.daemons[: location.daemon_count])),
+        list(map(_convert_id, location.up[: location.daemon_count])),
+        list(map(_convert_id, mapping.acting[: mapping.acting_count])),
+        _convert_id(location.primary),
+    )
+
+
+def get_pg_mapping(subscriber: Subscriber, pool_id: int, pg: int) -> PgMapping:
+    """Uses the map of `subscriber.state`. Raises SubscriptionError `not_found` or `invalid_argument`."""
+    mapping = native.PgMapping()
+    arguments = ctypes.c_uint32(pool_id), ctypes.c_uint32(pg), ctypes.byref(mapping)
+    check_result(native.load_library().clustermap_get_pg_mapping(ctypes.byref(subscriber.get_native_map()), *arguments))
+    return convert_mapping(mapping)
+
+
+def get_object_mapping(subscriber: Subscriber, pool_id: int, object_name: bytes) -> PgMapping:
+    """As get_pg_mapping(), for the PG of an object."""
+    mapping = native.PgMapping()
+    current_map = ctypes.byref(subscriber.get_native_map())
+    arguments = ctypes.c_uint32(pool_id), object_name, ctypes.c_size_t(len(object_name)), ctypes.byref(mapping)
+    check_result(native.load_library().clustermap_get_object_mapping(current_map, *arguments))
+    return convert_mapping(mapping)
+
+
+class DaemonProcess:
+    """Each method starts a request of the daemon that `subscriber` identifies, or raises SubscriptionError.
+
+    The request is sent and repeated during calls of `subscriber`, until its map shows the effect.
+    """
+
+    def __init__(self, subscriber: Subscriber) -> None:
+        self._subscriber = subscriber
+
+    def start_boot(self, addresses: Sequence[str]) -> None:
+        """`addresses` are IP:PORT."""
+        texts = (ctypes.c_char_p * len(addresses))(*(address.encode() for address in addresses))
+        self._call_function("clustermap_boot_daemon", texts, ctypes.c_size_t(len(texts)))
+
+    def start_shutdown(self) -> None:
+        self._call_function("clustermap_shut_down_daemon")
+
+    def confirm_alive(self, epoch: int) -> None:
+        self._call_function("clustermap_confirm_alive", ctypes.c_uint64(epoch))
+
+    def request_acting_set(self, pool_id: int, pg: int, daemons: Sequence[int | None]) -> None:
+        """The decision is one on the map of `subscriber.state`, and ends if the PG's `up` or `acting` changes."""
+        ids = (ctypes.c_uint32 * len(daemons))(*(native.NO_DAEMON if item is None else item for item in daemons))
+        pg_arguments = self._make_pg_arguments(pool_id, pg)
+        self._call_function("clustermap_request_acting_set", *pg_arguments, ids, ctypes.c_size_t(len(ids)))
+
+    def clear_acting_set(self, pool_id: int, pg: int) -> None:
+        self._call_function("clustermap_clear_acting_set", *self._make_pg_arguments(pool_id, pg))
+
+    def _make_pg_arguments(self, pool_id: int, pg: int) -> tuple[object, ...]:
+        return ctypes.byref(self._subscriber.get_native_map()), ctypes.c_uint32(pool_id), ctypes.c_uint32(pg)
+
+    def _call_function(self, name: str, *arguments: object) -> None:
+        check_result(getattr(native.load_library(), name)(self._subscriber.get_native_client(), *arguments))

@@ -1,0 +1,174 @@
+#include "controller/peering_tracker.h"
+
+#include <fmt/format.h>
+
+#include "base/features.h"
+#include "map/acting_requests.h"
+#include "map/alive_epochs.h"
+
+namespace clustermap::controller {
+namespace {
+
+// Appends an element to the field `changes` of pg.set_acting.
+void append_change(std::string& text, const map::ActingSet& change) {
+  fmt::format_to(std::back_inserter(text), "{}{}/{}=", text.empty() ? "" : " ", change.pg, change.sequence);
+  for (const auto& id : change.daemons) {
+    if (text.back() != '=') text += ',';
+    text += id ? std::to_string(*id) : "-";
+  }
+}
+
+}  // namespace
+
+void PeeringTracker::add_notice(const pb::DaemonNoticeBatch::Entry& entry, ServiceTime now) {
+  if (!entry.notice().has_peering()) return;
+  const auto* sender = map::find_decoded<fb::Daemon>(records_, map::make_daemon_key(entry.daemon_id()));
+  if (sender == nullptr || map::to_view(sender->public_key()) != entry.public_key() ||
+      map::to_view(sender->instance_id()) != entry.instance_id()) {
+    return;
+  }
+  const pb::DaemonNotice::Peering& notice = entry.notice().peering();
+  if (notice.alive_through_epoch() > 0) {
+    Confirmation& confirmation = confirmations_[sender->id()];
+    if (notice.alive_through_epoch() > confirmation.epoch) confirmation = {notice.alive_through_epoch(), now};
+  }
+  if (notice.acting_requests().empty() || !is_feature_required(records_, Feature::kActingSets)) return;
+  for (const pb::DaemonNotice::ActingRequest& request : notice.acting_requests()) {
+    if (requests_.size() >= kMaxPendingRequestCount) return;
+    if (request.daemons_size() > static_cast<int>(map::kMaxPlacementSize)) continue;
+    requests_[{request.pool_id(), request.pg(), sender->id()}] = {
+        request.sequence(), request.mapping_hash(), map::decode_daemon_list(request.daemons()), notice.epoch(), now};
+  }
+}
+
+void PeeringTracker::clear_notices() {
+  requests_.clear();
+  confirmations_.clear();
+}
+
+bool PeeringTracker::is_needed(const fb::Pool& pool, const map::ActingSet& set) {
+  const Result<map::Placement> placement = locator_.locate_pg(pool, set.pg);
+  return !placement || (!placement->temporary_acting.empty() && set.daemons != placement->daemons);
+}
+
+void PeeringTracker::scan_acting_sets(ServiceTime now) {
+  size_t pg_count = 0;
+  const std::string first_key = std::exchange(next_cleanup_key_, {});
+  records_.scan_records(map::kActingGroupPrefix, first_key, [&](std::string_view key, std::string_view value) {
+    if (++pg_count > kCleanupPgCount) {
+      next_cleanup_key_ = key;
+      return false;
+    }
+    const auto* group = map::decode_record<fb::ActingGroup>(value);
+    const auto* pool = group ? map::find_decoded<fb::Pool>(records_, map::make_pool_key(group->pool_id())) : nullptr;
+    if (pool == nullptr) return true;
+    for (const map::ActingSet& set : map::list_acting_sets(*group)) {
+      ++pg_count;
+      if (!is_needed(*pool, set))
+        requests_[{pool->id(), set.pg, map::kNoDaemon}] = {.sequence = set.sequence, .time = now};
+    }
+    return true;
+  });
+}
+
+std::optional<map::DaemonList> PeeringTracker::check_request(const RequestKey& key, Request& request,
+                                                             const map::ActingSet& stored) {
+  const auto* pool = map::find_decoded<fb::Pool>(records_, map::make_pool_key(key.pool_id));
+  if (pool == nullptr || request.sequence != stored.sequence) return std::nullopt;
+  if (key.sender_id == map::kNoDaemon)
+    return is_needed(*pool, stored) ? std::nullopt : std::optional(map::DaemonList());
+  const Result<map::Placement> placement = locator_.locate_pg(*pool, key.pg);
+  if (!placement || map::hash_mapping(*placement) != request.mapping_hash) return std::nullopt;
+  auto daemons = map::check_acting_request(records_, *pool, *placement, key.sender_id, std::move(request.daemons));
+  return daemons ? std::optional(*std::move(daemons)) : std::nullopt;
+}
+
+size_t PeeringTracker::add_acting_commands(std::vector<Command>& commands, EpochNumber epoch, ServiceTime now) {
+  std::map<std::pair<PoolId, uint32_t>, std::pair<Kind, map::ActingSet>> changes;
+  size_t daemon_count = 0;
+  auto entry = requests_.lower_bound(next_key_);
+  for (size_t visit_count = std::min(requests_.size(), 4 * kMaxBatchPgCount);
+       visit_count > 0 && changes.size() < kMaxBatchPgCount && daemon_count < kMaxBatchDaemonCount; --visit_count) {
+    if (entry == requests_.end()) entry = requests_.begin();
+    auto& [key, request] = *entry;
+    if (request.epoch > epoch && now - request.time < kMaxEpochWait) {
+      ++entry;
+      continue;
+    }
+    const map::ActingSet stored = map::find_acting_set(records_, key.pool_id, key.pg);
+    if (auto daemons = check_request(key, request, stored)) {
+      const Kind kind = daemons->empty() && !stored.daemons.empty() ? kRemoval : kGrowth;
+      daemon_count += daemons->size();
+      if (now >= resume_times_[kind]) {
+        changes.try_emplace({key.pool_id, key.pg}, kind, map::ActingSet{key.pg, stored.sequence, *std::move(daemons)});
+      }
+    }
+    entry = requests_.erase(entry);
+  }
+  next_key_ = entry == requests_.end() ? RequestKey() : entry->first;
+
+  std::map<std::pair<Kind, PoolId>, std::string> texts;
+  for (const auto& [key, change] : changes) append_change(texts[{change.first, key.first}], change.second);
+  for (const auto& [key, text] : texts) {
+    submitted_kinds_.push_back(key.first);
+    commands.push_back({kPeeringPrincipal,
+                        fmt::format(R"({{"type":"pg.set_acting","pool_id":{},"changes":"{}"}})", key.second, text)});
+  }
+  return changes.size();
+}
+
+size_t PeeringTracker::add_alive_command(std::vector<Command>& commands, EpochNumber epoch, ServiceTime now) {
+  std::vector<std::string> elements;
+  std::erase_if(confirmations_, [&](const auto& entry) {
+    const auto& [id, confirmation] = entry;
+    if (confirmation.epoch > epoch) return now - confirmation.time >= kMaxEpochWait;
+    if (elements.size() == kMaxBatchConfirmationCount) return false;
+    if (now >= resume_times_[kConfirmation] && confirmation.epoch > map::find_alive_through_epoch(records_, id)) {
+      elements.push_back(fmt::format("{}={}", id, confirmation.epoch));
+    }
+    return true;
+  });
+  if (elements.empty()) return 0;
+  submitted_kinds_.push_back(kConfirmation);
+  commands.push_back({kControllerPrincipal, fmt::format(R"({{"type":"daemon.confirm_alive","confirmations":"{}"}})",
+                                                        fmt::join(elements, " "))});
+  return elements.size();
+}
+
+std::vector<PeeringTracker::Command> PeeringTracker::take_batch(EpochNumber epoch, ServiceTime now) {
+  if (now >= next_cleanup_time_) {
+    next_cleanup_time_ = now + kCleanupInterval;
+    scan_acting_sets(now);
+  }
+  const bool is_due = schedule_.is_batch_due(requests_.size() + confirmations_.size(), now);
+  if (!is_due || !submitted_kinds_.empty() || epoch < result_epoch_) return {};
+  std::vector<Command> commands;
+  const size_t confirmation_count = add_alive_command(commands, epoch, now);
+  schedule_.record_batch(confirmation_count + add_acting_commands(commands, epoch, now), now);
+  return commands;
+}
+
+void PeeringTracker::handle_answers(const google::protobuf::RepeatedPtrField<pb::SubmitAnswer>& answers,
+                                    ServiceTime now) {
+  const std::vector<Kind> kinds = std::exchange(submitted_kinds_, {});
+  for (int index = 0; index < std::min<int>(answers.size(), kinds.size()); ++index) {
+    const pb::CommandResult& result = answers[index].result();
+    result_epoch_ = std::max<EpochNumber>(result_epoch_, result.epoch());
+    // A pool that was deleted meanwhile says nothing about the next command.
+    if (!result.has_error() || result.error().code() == ErrorCode::kNotFound) continue;
+    resume_times_[kinds[index]] = now + kRejectionDelay;
+    if (kinds[index] == kGrowth) growth_error_ = result.error().message();
+  }
+}
+
+std::vector<pb::ReplicaStatus::Warning> PeeringTracker::list_warnings(ServiceTime now) const {
+  // Covers the time until the daemons' next repetition is rejected.
+  if (growth_error_.empty() || now >= resume_times_[kGrowth] + 2 * kRejectionDelay) return {};
+  pb::ReplicaStatus::Warning warning;
+  warning.set_code("acting_sets_rejected");
+  warning.set_message("temporary acting sets are rejected, so their PGs may be blocked: " + growth_error_);
+  warning.set_remedy("check `clustermapctl budget show` and `clustermapctl fault list`");
+  return {warning};
+}
+
+}  // namespace clustermap::controller

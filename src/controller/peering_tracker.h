@@ -1,0 +1,92 @@
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "controller/peering_schedule.h"
+#include "controller/pg_locator.h"
+#include "protocol/relay_control.pb.h"
+
+namespace clustermap::controller {
+
+// Turns the daemons' alive confirmations and acting set requests into batches of commands, each for one epoch, and
+// removes the acting sets that are no longer needed. Does no I/O. A request that is dropped is repeated by its daemon.
+class PeeringTracker {
+ public:
+  struct Command {
+    std::string_view principal;
+    std::string body;
+  };
+
+  // These bound an epoch, which delays the fences behind it: about 100 KB for PGs of three replicas.
+  static constexpr size_t kMaxBatchPgCount = 5000;
+  static constexpr size_t kMaxBatchDaemonCount = 3 * kMaxBatchPgCount;
+  static constexpr size_t kMaxBatchConfirmationCount = 8192;
+  static constexpr size_t kMaxPendingRequestCount = 1 << 18;
+  // How long a request waits for the controller to receive the epoch on which it was made.
+  static constexpr ServiceTime kMaxEpochWait{1000};
+  // After a rejection, commands of that kind pause for this long.
+  static constexpr ServiceTime kRejectionDelay{2000};
+  static constexpr ServiceTime kCleanupInterval{250};
+  static constexpr size_t kCleanupPgCount = 4096;  // In each interval.
+
+  // `records` have the topology and the pools.
+  explicit PeeringTracker(const RecordReader& records) : records_(records), locator_(records) {}
+
+  void handle_daemon_change() { locator_.clear_topologies(); }
+  void add_notice(const pb::DaemonNoticeBatch::Entry& entry, ServiceTime now);
+  void clear_notices();
+
+  // Call it on every tick; `epoch` is that of the records. If it returns commands, handle_answers() must follow.
+  std::vector<Command> take_batch(EpochNumber epoch, ServiceTime now);
+  // `answers` are in the order of the commands, or empty if the batch got none.
+  void handle_answers(const google::protobuf::RepeatedPtrField<pb::SubmitAnswer>& answers, ServiceTime now);
+  std::vector<pb::ReplicaStatus::Warning> list_warnings(ServiceTime now) const;
+
+ private:
+  // Acting sets that grow the map are apart from removals, which its budget always admits.
+  enum Kind : uint8_t { kRemoval, kGrowth, kConfirmation, kKindCount };
+  struct RequestKey {
+    PoolId pool_id = 0;
+    uint32_t pg = 0;
+    DaemonId sender_id = 0;  // map::kNoDaemon for a cleanup.
+
+    auto operator<=>(const RequestKey&) const = default;
+  };
+  struct Request {
+    uint32_t sequence = 0;
+    uint64_t mapping_hash = 0;
+    map::DaemonList daemons{};
+    EpochNumber epoch = 0;  // The sender's.
+    ServiceTime time{};
+  };
+  struct Confirmation {
+    EpochNumber epoch = 0;
+    ServiceTime time{};
+  };
+
+  bool is_needed(const fb::Pool& pool, const map::ActingSet& set);
+  void scan_acting_sets(ServiceTime now);
+  // Returns the daemons to store if the request is current and permitted.
+  std::optional<map::DaemonList> check_request(const RequestKey& key, Request& request, const map::ActingSet& stored);
+  // These two return the number of requests in the commands that they add.
+  size_t add_acting_commands(std::vector<Command>& commands, EpochNumber epoch, ServiceTime now);
+  size_t add_alive_command(std::vector<Command>& commands, EpochNumber epoch, ServiceTime now);
+
+  const RecordReader& records_;
+  PgLocator locator_;
+  PeeringSchedule schedule_;
+  std::map<RequestKey, Request> requests_;
+  // A batch takes consecutive PGs from here on, so that a wave rewrites each group about once.
+  RequestKey next_key_;
+  std::map<DaemonId, Confirmation> confirmations_;
+  std::vector<Kind> submitted_kinds_;
+  // The records show the last batch from this epoch on.
+  EpochNumber result_epoch_ = 0;
+  std::array<ServiceTime, kKindCount> resume_times_{};
+  std::string growth_error_;
+  std::string next_cleanup_key_;
+  ServiceTime next_cleanup_time_{};
+};
+
+}  // namespace clustermap::controller

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <map>
+
+#include "map/placement.h"
+
+namespace clustermap::controller {
+
+// Computes placements on the controller's records. It builds the topology of a device class when that is first needed.
+class PgLocator {
+ public:
+  explicit PgLocator(const RecordReader& records) : records_(records) {}
+
+  // Call it when a daemon record may have changed.
+  void clear_topologies() { topologies_.clear(); }
+
+  Result<map::Placement> locate_pg(const fb::Pool& pool, uint32_t pg) {
+    const std::string_view device_class = map::to_view(pool.device_class());
+    auto topology = topologies_.find(device_class);
+    if (topology == topologies_.end()) {
+      topology = topologies_.emplace(device_class, map::Topology(records_, device_class)).first;
+    }
+    return map::locate_pg(records_, topology->second, pool, pg);
+  }
+
+ private:
+  const RecordReader& records_;
+  std::map<std::string, map::Topology, std::less<>> topologies_;
+};
+
+}  // namespace clustermap::controller

@@ -1,0 +1,64 @@
+#include "controller/split_stepper.h"
+
+#include <fmt/format.h>
+
+#include <bit>
+#include <nlohmann/json.hpp>
+
+#include "map/keys.h"
+#include "map/record_codec.h"
+
+namespace clustermap::controller {
+
+uint32_t compute_split_step(uint32_t placement_pg_count, uint32_t pg_count) {
+  uint32_t next_pg = placement_pg_count;
+  for (uint32_t moved_count = 0; next_pg < pg_count; ++next_pg) {
+    // The descendants of `next_pg` are this far apart.
+    const uint32_t stride = 2 * std::bit_floor(next_pg);
+    moved_count += (pg_count - next_pg + stride - 1) / stride;
+    if (moved_count > pg_count / 20 && next_pg > placement_pg_count) break;
+  }
+  return next_pg;
+}
+
+CommandBodies SplitStepper::list_steps(const RecordReader& records, EpochNumber epoch, const CleanCheck& is_clean,
+                                       ServiceTime now) {
+  CommandBodies bodies;
+  const auto previous_steps = std::exchange(steps_, {});
+  records.scan_records(map::kPoolPrefix, {}, [&](std::string_view, std::string_view value) {
+    const auto* pool = map::decode_record<fb::Pool>(value);
+    if (pool == nullptr || pool->placement_pg_count() == 0) return true;
+    Step& step = steps_[pool->id()] = {pool->name()->str(), pool->pg_count(), pool->placement_pg_count(), epoch, now};
+    const auto previous = previous_steps.find(pool->id());
+    if (previous != previous_steps.end() && previous->second.pg_count == step.pg_count &&
+        previous->second.placement_pg_count == step.placement_pg_count) {
+      step.epoch = previous->second.epoch;
+      step.time = previous->second.time;
+    }
+    if (!is_clean(pool->id(), step.epoch)) return true;
+    bodies.push_back(nlohmann::json{{"type", "pool.advance_split"},
+                                    {"name", step.pool_name},
+                                    {"if_version", pool->version()},
+                                    {"placement_pg_count", compute_split_step(step.placement_pg_count, step.pg_count)}}
+                         .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+    return true;
+  });
+  return bodies;
+}
+
+std::vector<pb::ReplicaStatus::Warning> SplitStepper::list_warnings(ServiceTime now) const {
+  std::vector<pb::ReplicaStatus::Warning> warnings;
+  for (const auto& [pool_id, step] : steps_) {
+    if (now - step.time < kStallWarningDelay) continue;
+    pb::ReplicaStatus::Warning& warning = warnings.emplace_back();
+    warning.set_code("split_stalled");
+    warning.set_message(
+        fmt::format("pool {} has not been reported clean for an hour, so {} of its {} PGs are still "
+                    "placed like their parent",
+                    step.pool_name, step.pg_count - step.placement_pg_count, step.pg_count));
+    warning.set_remedy("repair its PGs, or run `clustermapctl pool update --placement-pg-count`");
+  }
+  return warnings;
+}
+
+}  // namespace clustermap::controller

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "base/ids.h"
+#include "base/record_reader.h"
+#include "controller/types.h"
+#include "protocol/local.pb.h"
+
+namespace clustermap::controller {
+
+// Returns the placement_pg_count after the next step. A step moves a twentieth of the PGs at most, but at least one
+// new PG with its descendants.
+uint32_t compute_split_step(uint32_t placement_pg_count, uint32_t pg_count);
+
+// Moves the new PGs of a split off their parents' daemons, one step each time that the pool is clean. Does no I/O.
+class SplitStepper {
+ public:
+  // Whether every PG of a pool was reported clean at an epoch or later.
+  using CleanCheck = std::function<bool(PoolId, EpochNumber min_epoch)>;
+  static constexpr ServiceTime kStallWarningDelay = std::chrono::hours(1);
+
+  // Call it about once per second; `epoch` is that of `records`. Returns each command until the records show its
+  // effect.
+  CommandBodies list_steps(const RecordReader& records, EpochNumber epoch, const CleanCheck& is_clean, ServiceTime now);
+  std::vector<pb::ReplicaStatus::Warning> list_warnings(ServiceTime now) const;
+
+ private:
+  // A pool's counts, and when they were first seen.
+  struct Step {
+    std::string pool_name;
+    uint32_t pg_count;
+    uint32_t placement_pg_count;
+    EpochNumber epoch;
+    ServiceTime time;
+  };
+
+  std::map<PoolId, Step> steps_;
+};
+
+}  // namespace clustermap::controller

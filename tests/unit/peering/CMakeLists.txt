@@ -1,0 +1,1 @@
+add_clustermap_test(peering clustermap_module_support clustermap_controller clustermap_client)
