@@ -11,8 +11,8 @@ constexpr size_t kCachedSnapshotCount = 24;
 
 }  // namespace
 
-feed::EpochBatch CachingVerifier::find_verified_deltas(const feed::VerifiedEpoch& parent,
-                                                       std::string_view payload) const {
+feed::EpochBatch CachingVerifier::try_verify_payload(const feed::VerifiedEpoch& parent,
+                                                     std::string_view payload) const {
   for (const CachedFrame* frame : {&batches_[(parent.state.epoch + payload.size()) % batches_.size()],
                                    &deltas_[parent.state.epoch % deltas_.size()]}) {
     if (frame->epochs && frame->payload == payload && frame->epochs->front()->state.parent_hash == parent.state.hash) {

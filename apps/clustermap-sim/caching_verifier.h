@@ -13,7 +13,7 @@ class CachingVerifier final : public feed::EpochVerifier {
   // Remembers the frames of about the newest `epoch_count` epochs.
   explicit CachingVerifier(size_t epoch_count) : deltas_(epoch_count), batches_(epoch_count) {}
 
-  feed::EpochBatch find_verified_deltas(const feed::VerifiedEpoch& parent, std::string_view payload) const override;
+  feed::EpochBatch try_verify_payload(const feed::VerifiedEpoch& parent, std::string_view payload) const override;
   Result<feed::EpochBatch> verify_deltas(const feed::VerifiedEpoch& parent, pb::RelayEvent event,
                                          std::string_view payload) override;
   ChunkVerifier start_snapshot(SectionMask sections, std::string_view payload) override;

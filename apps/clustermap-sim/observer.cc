@@ -7,8 +7,8 @@ namespace clustermap::sim {
 void EpochTransition::visit_changed_keys(std::string_view prefix,
                                          const std::function<void(std::string_view)>& visitor) const {
   if (delta != nullptr) {
-    for (const pb::Write& write : delta->writes()) {
-      if (write.key().starts_with(prefix)) visitor(write.key());
+    for (const Delta::Write& write : delta->get_writes()) {
+      if (write.key.starts_with(prefix)) visitor(write.key);
     }
     return;
   }
@@ -27,7 +27,7 @@ void replay_history(const History& history, const std::function<void(const Epoch
   for (auto entry = history.begin() + 1; entry != history.end(); ++entry) {
     const RecordSet previous_records = records;
     if (entry->delta) {
-      apply_writes(records, entry->delta->writes());
+      apply_writes(records, *entry->delta);
     } else {
       records = entry->state.records;
     }

@@ -18,7 +18,7 @@ struct EpochTransition {
   EpochNumber epoch;
   const RecordSet& previous_records;
   const RecordSet& records;
-  const pb::EpochDelta* delta;  // nullptr after a gap.
+  const Delta* delta;  // nullptr after a gap.
 
   // Visits the keys with `prefix` that the epoch writes or deletes; after a gap, all that exist before or after it.
   void visit_changed_keys(std::string_view prefix, const std::function<void(std::string_view)>& visitor) const;

@@ -201,7 +201,7 @@ Json describe_reconnection(const RunRecord& run) {
 
 Json describe_epochs(const History& history) {
   size_t delta_bytes = 0;
-  for (const client::VerifiedEpoch& epoch : history) delta_bytes += epoch.delta ? epoch.delta->ByteSizeLong() : 0;
+  for (const client::VerifiedEpoch& epoch : history) delta_bytes += epoch.delta ? epoch.delta->get_bytes().size() : 0;
   return {{"first", history.front().state.epoch},
           {"last", history.back().state.epoch},
           {"last_hash", encode_hex(history.back().state.hash)},

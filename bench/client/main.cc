@@ -48,7 +48,7 @@ class Benchmark {
       for (int count = 0; count < 3; ++count) builder.put_object(make_daemon(draw_index(4000)));
       for (int count = 0; count < 3; ++count) builder.put_object(make_client(draw_index(60'000)));
       for (int count = 0; count < 2; ++count) put_override_and_fence(builder, draw_index(10'000));
-      deltas_.push_back(builder.seal_delta()->delta->SerializeAsString());
+      deltas_.push_back(builder.seal_delta()->delta->get_bytes());
     }
   }
 
@@ -86,7 +86,7 @@ class Benchmark {
  private:
   VerifiedEpochPtr verify_next_epoch(const EpochState& state, uint32_t index) const {
     auto epoch = std::make_shared<VerifiedEpoch>(state);
-    epoch->delta.emplace().ParseFromString(deltas_[index]);
+    epoch->delta = Delta::parse_bytes(deltas_[index]);
     get_value_or_throw(apply_delta(epoch->state, *epoch->delta));
     return epoch;
   }

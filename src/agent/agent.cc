@@ -9,7 +9,7 @@
 #include "agent/state_directory.h"
 #include "base/encoding.h"
 #include "client/attachment.h"
-#include "client/map_state.h"
+#include "client/map_indexes.h"
 #include "client/session.h"
 #include "clustermap/private_key.h"
 #include "map/keys.h"
@@ -66,11 +66,11 @@ class Agent final : Environment, client::SessionListener {
     group_.watch_descriptor(termination_descriptor_.get(), [this] { is_stopping_ = true; });
     report_metrics_periodically();
     spdlog::info("agent_started host={} socket={} public_key={} cached_epoch={}", options.host, socket_path.string(),
-                 key.get_public_key(), map_.get_epoch());
+                 key.get_public_key(), store_.get_state().epoch);
   }
 
   void run() {
-    while (!is_stopping_) group_.process_events(1h);
+    while (!is_stopping_) group_.process_events(std::chrono::milliseconds::max());
     server_.reset();
   }
 
@@ -89,14 +89,17 @@ class Agent final : Environment, client::SessionListener {
   void start_generation() override { store_.revoke_generation(); }
 
   bool publish_epoch(const feed::VerifiedEpochPtr& epoch) override {
-    const auto advance = [&] { map_ = client::advance_map(map_, epoch); };
-    if (!epoch->delta) {
-      advance();
-    } else if (!try_process_writes(NativeStep::kIndex, epoch->delta->writes(), advance)) {
-      // Builds the indexes from all records, as for a snapshot.
-      map_ = client::advance_map({}, epoch);
+    const EpochState& previous = store_.get_state();
+    indexed_state_ = epoch->state;
+    const auto update = [&] {
+      index_sources_ =
+          client::update_indexes(indexed_state_, *epoch->delta, previous.records, std::move(index_sources_));
+    };
+    if (!epoch->delta || previous.epoch + 1 != epoch->state.epoch ||
+        !try_process_delta(NativeStep::kIndex, *epoch->delta, std::cref(update))) {
+      index_sources_ = client::build_indexes(indexed_state_);
     }
-    return store_.publish_epoch(map_.get_state().contents);
+    return store_.publish_epoch(indexed_state_);
   }
 
   std::string encode_roots() const override { return store_.encode_roots(); }
@@ -130,7 +133,7 @@ class Agent final : Environment, client::SessionListener {
   void handle_confirmation() override { dispatcher_.handle_confirmation(session_->get_confirmation_time()); }
 
   void handle_feed_start(const feed::FeedStart& start) override {
-    spdlog::info("feed_started epoch={} relay={} cause={}", map_.get_epoch(), net::format_endpoint(start.relay),
+    spdlog::info("feed_started epoch={} relay={} cause={}", store_.get_state().epoch, net::format_endpoint(start.relay),
                  start.cause);
     last_error_code_.reset();
     disconnect_time_.reset();
@@ -168,7 +171,7 @@ class Agent final : Environment, client::SessionListener {
   }
 
   void start_service_if_ready() {
-    if (!admission_ || map_.get_epoch() == 0) return;
+    if (!admission_ || store_.get_state().epoch == 0) return;
     const Result<map::IpAddress> address = map::parse_ip_address(admission_->observed_address());
     if (!address) throw std::runtime_error("the relay's observed_address: " + address.error().message);
     dispatcher_.set_source_address(*address);
@@ -197,7 +200,8 @@ class Agent final : Environment, client::SessionListener {
   bool is_stopping_ = false;
   StateDirectory state_directory_;
   std::optional<StateDirectory::Admission> admission_;
-  ClusterMap map_;
+  EpochState indexed_state_;  // A member, so that its hashes keep their memory.
+  client::IndexSources index_sources_;
   StoreWriter store_;
   net::Poller poller_;
   net::Poller::Timer timer_{poller_};

@@ -283,10 +283,11 @@ void Dispatcher::send_epoch_events() {
   }
 }
 
-pb::AttachmentEvent Dispatcher::make_epoch_event(const pb::EpochDelta* delta, SectionMask sections) const {
+pb::AttachmentEvent Dispatcher::make_epoch_event(const Delta* delta, SectionMask sections) const {
   pb::AttachmentEvent event;
   event.mutable_epoch()->set_roots(environment_.encode_roots());
-  if (delta != nullptr) *event.mutable_epoch()->mutable_delta() = filter_delta(*delta, epoch_->state.digests, sections);
+  if (delta != nullptr)
+    *event.mutable_epoch()->mutable_delta() = filter_delta(delta->to_message(), epoch_->state.digests, sections);
   return event;
 }
 

@@ -79,7 +79,7 @@ class Dispatcher {
   void send_pending_events(SubscriberId id, Subscriber& subscriber);
   void send_all_pending_events();
   void send_epoch_events();
-  pb::AttachmentEvent make_epoch_event(const pb::EpochDelta* delta, SectionMask sections) const;
+  pb::AttachmentEvent make_epoch_event(const Delta* delta, SectionMask sections) const;
   bool try_send_past_epoch(SubscriberId id);
   void report_held_epoch(SubscriberId id, Subscriber& subscriber);
 

@@ -45,13 +45,15 @@ void ReaderSet::add_key(std::string key) {
 
 void ReaderSet::clear() { *this = {}; }
 
-bool ReaderSet::is_affected_by(const pb::EpochDelta& delta) const {
-  return std::ranges::any_of(delta.writes(), [this](const pb::Write& write) { return is_affected_by(write); });
+bool ReaderSet::is_affected_by(const Delta& delta) const {
+  for (const Delta::Write& write : delta.get_writes()) {
+    if (is_affected_by_key(write.key)) return true;
+  }
+  return false;
 }
 
-bool ReaderSet::is_affected_by(const pb::Write& write) const {
+bool ReaderSet::is_affected_by_key(std::string_view key) const {
   static const std::string address_prefix = map::make_address_blocklist_key("");
-  const std::string_view key = write.key();
   if (key.starts_with(kFeaturePrefix)) return true;
   if (!key.starts_with(address_prefix)) {
     return key_filter_[std::hash<std::string_view>()(key) % key_filter_.size()] && keys_.contains(key);

@@ -38,7 +38,7 @@ class ReaderSet {
   size_t get_reader_count() const { return entries_.size(); }
 
   // False only if `delta` cannot change the result of authorize_reader() for any of them.
-  bool is_affected_by(const pb::EpochDelta& delta) const;
+  bool is_affected_by(const Delta& delta) const;
   // Whether one of them can read a section that `records` denies it.
   bool has_unauthorized_reader(const RecordReader& records, std::string_view host) const;
 
@@ -48,7 +48,7 @@ class ReaderSet {
     SectionMask sections = 0;
   };
 
-  bool is_affected_by(const pb::Write& write) const;
+  bool is_affected_by_key(std::string_view key) const;
   void add_key(std::string key);
 
   // By hash of `keys_`. It spares most epochs the cache misses of a search.

@@ -12,9 +12,8 @@ using Path = std::filesystem::path;
 // Each start opens a segment. Counting it as this many bytes bounds the number of files.
 constexpr size_t kMinSegmentBytes = 64 << 10;
 
-// Passes each message in `path` to `visitor`, up to the first unreadable one. Returns the file's size.
-template <typename Message>
-size_t read_messages(const Path& path, const std::function<void(const Message&)>& visitor) {
+// Passes the payload of each frame in `path` to `visit`, until that returns false. Returns the file's size.
+size_t read_frames(const Path& path, const std::function<bool(std::string_view)>& visit) {
   std::string contents;
   try {
     contents = os::read_file(path);
@@ -22,11 +21,9 @@ size_t read_messages(const Path& path, const std::function<void(const Message&)>
     return 0;
   }
   std::string_view input = contents;
-  Message message;
   while (true) {
     const auto payload = take_frame(input);
-    if (!payload || !*payload || !parse_message(**payload, message)) return contents.size();
-    visitor(message);
+    if (!payload || !*payload || !visit(**payload)) return contents.size();
   }
 }
 
@@ -44,14 +41,19 @@ CachedEpoch read_cached_epoch(const Path& directory, SectionMask sections) {
   CachedEpoch cached;
   cached.state.sections = sections;
   SnapshotDecoder decoder(sections);
-  cached.snapshot_bytes =
-      read_messages<pb::SnapshotChunk>(directory / kSnapshotName, [&](const pb::SnapshotChunk& chunk) {
-        if (auto decoded = decoder.add_chunk(chunk); decoded && *decoded) cached.state = std::move(**decoded);
-      });
+  cached.snapshot_bytes = read_frames(directory / kSnapshotName, [&](std::string_view payload) {
+    pb::SnapshotChunk chunk;
+    if (!parse_message(payload, chunk)) return false;
+    if (auto decoded = decoder.add_chunk(chunk); decoded && *decoded) cached.state = std::move(**decoded);
+    return true;
+  });
   for (const Path& path : list_files(directory, kSegmentPrefix)) {
     // apply_delta leaves the state unchanged for a delta that is corrupt, obsolete or after a gap.
-    const size_t segment_bytes = read_messages<pb::EpochDelta>(
-        path, [&](const pb::EpochDelta& delta) { std::ignore = apply_delta(cached.state, delta); });
+    const size_t segment_bytes = read_frames(path, [&](std::string_view payload) {
+      const std::optional<Delta> delta = Delta::parse_bytes(payload);
+      if (delta) std::ignore = apply_delta(cached.state, *delta);
+      return delta.has_value();
+    });
     cached.delta_bytes += std::max(segment_bytes, kMinSegmentBytes);
   }
   return cached;

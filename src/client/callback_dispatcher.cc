@@ -22,12 +22,12 @@ EpochUpdate make_update(const ClusterMap& previous_map, const ClusterMap& curren
   if (update.has_gap) return update;
   std::set<DaemonId> daemon_ids;
   std::set<PoolId> pool_ids;
-  for (const pb::Write& write : current_map.get_state().delta->writes()) {
-    collect_id(daemon_ids, write.key(), map::kDaemonPrefix);
-    collect_id(pool_ids, write.key(), map::kPoolPrefix);
-    collect_id(pool_ids, write.key(), map::kOverridePrefix);
-    collect_id(pool_ids, write.key(), map::kActingGroupPrefix);
-    update.has_access_changes |= get_section(write.key()) == Section::kAccess;
+  for (const Delta::Write& write : current_map.get_state().delta->get_writes()) {
+    collect_id(daemon_ids, write.key, map::kDaemonPrefix);
+    collect_id(pool_ids, write.key, map::kPoolPrefix);
+    collect_id(pool_ids, write.key, map::kOverridePrefix);
+    collect_id(pool_ids, write.key, map::kActingGroupPrefix);
+    update.has_access_changes |= get_section(write.key) == Section::kAccess;
   }
   update.changed_daemon_ids.assign(daemon_ids.begin(), daemon_ids.end());
   update.changed_pool_ids.assign(pool_ids.begin(), pool_ids.end());

@@ -40,7 +40,7 @@ class DaemonPgs::Implementation {
     const auto& state = map_.get_state();
     if (client::is_successor(previous_map, map_) &&
         state.contents.parent_hash == previous_map.get_state().contents.hash) {
-      for (const pb::Write& write : state.delta->writes()) index_record(write.key(), get_written_value(write));
+      for (const auto& [key, value] : state.delta->get_writes()) index_record(key, value);
       return;
     }
     named_pgs_.clear();

@@ -174,8 +174,7 @@ IndexSources build_indexes(EpochState& state) {
   return sources;
 }
 
-IndexSources update_indexes(EpochState& state, const pb::EpochDelta& delta, const RecordSet& previous,
-                            IndexSources sources) {
+IndexSources update_indexes(EpochState& state, const Delta& delta, const RecordSet& previous, IndexSources sources) {
   if (!sources.topologies) return build_indexes(state);
   RecordSet& records = state.records;
   const IndexSources previous_sources = sources;
@@ -183,15 +182,14 @@ IndexSources update_indexes(EpochState& state, const pb::EpochDelta& delta, cons
   std::shared_ptr<map::PrefixLengthIndex> prefix_lengths;
   SectionMask changed_sections = 0;
   bool has_pool_change = false;
-  for (const pb::Write& write : delta.writes()) {
-    const std::string_view key = write.key();
+  for (const auto& [key, value] : delta.get_writes()) {
     changed_sections |= to_mask(get_section(key));
     has_pool_change |= key.starts_with(map::kPoolPrefix) && changes_pool_indexes(previous, records, key);
-    if (key.starts_with(map::kBlocklistPrefix) && write.has_value() != previous.find_record(key).has_value()) {
-      make_mutable(sources.prefix_lengths, prefix_lengths).count_record(key, write.has_value() ? 1 : -1);
+    if (key.starts_with(map::kBlocklistPrefix) && value.has_value() != previous.find_record(key).has_value()) {
+      make_mutable(sources.prefix_lengths, prefix_lengths).count_record(key, value ? 1 : -1);
     } else if (key.starts_with(map::kDaemonPrefix)) {
       const auto* previous_daemon = map::find_decoded<fb::Daemon>(previous, key);
-      const auto* daemon = map::find_decoded<fb::Daemon>(records, key);
+      const auto* daemon = value ? map::decode_record<fb::Daemon>(*value) : nullptr;
       for (auto& [device_class, topology] : make_mutable(sources.topologies, topologies)) {
         topology.update_daemon(previous_daemon, daemon);
       }
@@ -212,7 +210,8 @@ IndexSources update_indexes(EpochState& state, const pb::EpochDelta& delta, cons
   if (needs_index(Section::kPools, has_pool_change)) {
     write_pool_names(records, find_index<PoolNames>(previous, Section::kPools));
   }
-  if (needs_index(Section::kAccess, prefix_lengths != nullptr))
+  const bool has_length_change = prefix_lengths && !prefix_lengths->has_same_lengths(*previous_sources.prefix_lengths);
+  if (needs_index(Section::kAccess, has_length_change))
     write_prefix_lengths(records, *sources.prefix_lengths, previous);
   return sources;
 }

@@ -5,7 +5,7 @@
 
 #include "map/access.h"
 #include "map/placement_topology.h"
-#include "protocol/epoch.pb.h"
+#include "protocol/delta.h"
 #include "records/epoch_state.h"
 
 // The indexes that a ClusterMap needs. They are stored with the sections that they are derived from, so the readers of
@@ -21,8 +21,7 @@ struct IndexSources {
 // Scans the pools, the daemons and the blocklist.
 IndexSources build_indexes(EpochState& state);
 // `delta` leads from `previous`, which has indexes, to `state`.
-IndexSources update_indexes(EpochState& state, const pb::EpochDelta& delta, const RecordSet& previous,
-                            IndexSources sources);
+IndexSources update_indexes(EpochState& state, const Delta& delta, const RecordSet& previous, IndexSources sources);
 
 std::optional<std::string_view> find_pool_key(const RecordSet& records, std::string_view pool_name);
 // Some pool must have `device_class`.

@@ -14,9 +14,9 @@ ClusterMap advance_map(const ClusterMap& previous, const VerifiedEpochPtr& epoch
   return map;
 }
 
-ClusterMap make_map(EpochState contents, std::optional<pb::EpochDelta> delta) {
-  return ClusterMap(std::make_shared<ClusterMap::State>(
-      std::move(contents), delta ? std::make_shared<pb::EpochDelta>(*std::move(delta)) : nullptr));
+ClusterMap make_map(EpochState contents, std::optional<Delta> delta) {
+  return ClusterMap(std::make_shared<ClusterMap::State>(std::move(contents),
+                                                        delta ? std::make_shared<Delta>(*std::move(delta)) : nullptr));
 }
 
 bool is_successor(const ClusterMap& previous, const ClusterMap& map) {

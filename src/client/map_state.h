@@ -9,7 +9,7 @@ namespace clustermap {
 // An epoch whose records have the indexes of client/map_indexes.h.
 struct ClusterMap::State {
   EpochState contents{};
-  std::shared_ptr<const pb::EpochDelta> delta{};  // Null unless the map was made from the delta of its epoch.
+  std::shared_ptr<const Delta> delta{};  // Null unless the map was made from the delta of its epoch.
   client::IndexSources index_sources{};
 };
 
@@ -20,7 +20,7 @@ namespace client {
 ClusterMap advance_map(const ClusterMap& previous, const VerifiedEpochPtr& epoch);
 
 // `contents` must have its indexes, as an epoch from an agent's store does. `delta` is the one that led to it.
-ClusterMap make_map(EpochState contents, std::optional<pb::EpochDelta> delta = std::nullopt);
+ClusterMap make_map(EpochState contents, std::optional<Delta> delta = std::nullopt);
 
 // Whether `map` has a delta that starts at `previous`.
 bool is_successor(const ClusterMap& previous, const ClusterMap& map);

@@ -5,17 +5,30 @@
 #include "protocol/suffix_reuse.h"
 
 namespace clustermap::feed {
+namespace {
+
+Result<EpochBatch> verify_delta(const VerifiedEpoch& parent, Delta delta) {
+  auto epoch = std::make_shared<VerifiedEpoch>(EpochState{}, std::move(delta));
+  if (const Status status = derive_epoch(parent.state, *epoch->delta, epoch->state); !status) return status.error();
+  return std::make_shared<const std::vector<VerifiedEpochPtr>>(1, std::move(epoch));
+}
+
+}  // namespace
+
+EpochBatch EpochVerifier::try_verify_payload(const VerifiedEpoch& parent, std::string_view payload) const {
+  std::optional<Delta> delta = parse_delta_event(payload);
+  if (!delta) return nullptr;
+  Result<EpochBatch> epochs = verify_delta(parent, *std::move(delta));
+  return epochs ? *std::move(epochs) : nullptr;
+}
 
 Result<EpochBatch> EpochVerifier::verify_deltas(const VerifiedEpoch& parent, pb::RelayEvent event,
                                                 std::string_view /*payload*/) {
-  auto epochs = std::make_shared<std::vector<VerifiedEpochPtr>>();
   if (event.has_delta()) {
     if (const Status status = restore_reused_suffixes(event, parent.state.records); !status) return status.error();
-    auto epoch = std::make_shared<VerifiedEpoch>(parent.state, std::move(*event.mutable_delta()));
-    if (const Status status = apply_delta(epoch->state, *epoch->delta); !status) return status.error();
-    epochs->push_back(std::move(epoch));
-    return EpochBatch(std::move(epochs));
+    return verify_delta(parent, event.delta());
   }
+  auto epochs = std::make_shared<std::vector<VerifiedEpochPtr>>();
   const std::string decompressed = decompress_bytes(event.compressed_deltas()).value_or("");
   std::string_view frames = decompressed;
   do {
@@ -28,7 +41,7 @@ Result<EpochBatch> EpochVerifier::verify_deltas(const VerifiedEpoch& parent, pb:
 
 Result<EpochBatch> EpochVerifier::verify_next_frame(const VerifiedEpoch& parent, std::string_view& frames) {
   if (const auto payload = take_frame(frames); payload && *payload) {
-    if (EpochBatch batch = find_verified_deltas(parent, **payload)) return batch;
+    if (EpochBatch batch = try_verify_payload(parent, **payload)) return batch;
     if (pb::RelayEvent event; parse_message(**payload, event) && event.has_delta()) {
       return verify_deltas(parent, std::move(event), **payload);
     }

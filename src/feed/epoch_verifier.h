@@ -14,7 +14,7 @@ namespace clustermap::feed {
 // An immutable epoch whose hash matches its records.
 struct VerifiedEpoch {
   EpochState state;
-  std::optional<pb::EpochDelta> delta{};  // Absent if the epoch came from a snapshot or a cache.
+  std::optional<Delta> delta{};  // Absent if the epoch came from a snapshot or a cache.
   // The chunks that it came from, if any. A cache stores them instead of encoding the records again.
   std::shared_ptr<const std::string> snapshot_frames{};
 };
@@ -33,10 +33,8 @@ class EpochVerifier {
       : snapshot_memory_(snapshot_memory) {}
   virtual ~EpochVerifier() = default;
 
-  // Returns the result of verify_deltas() if it is known without parsing `payload`, and otherwise nullptr.
-  virtual EpochBatch find_verified_deltas(const VerifiedEpoch& /*parent*/, std::string_view /*payload*/) const {
-    return nullptr;
-  }
+  // Returns the result of verify_deltas() if that is a success that needs no pb::RelayEvent, and otherwise nullptr.
+  virtual EpochBatch try_verify_payload(const VerifiedEpoch& parent, std::string_view payload) const;
   // `event` has `delta` or `compressed_deltas`. Errors are `malformed` and those of apply_delta().
   virtual Result<EpochBatch> verify_deltas(const VerifiedEpoch& parent, pb::RelayEvent event, std::string_view payload);
   // `payload` is that of the first chunk.

@@ -62,7 +62,7 @@ void Subscriber::handle_frame(LinkId link_id, std::string_view payload, TimePoin
   const auto previous_times = get_link_confirmation_times();
   const bool is_steady = &link == feeding_.get() && status_.has_caught_up && !failover_detector_.awaits_epoch();
   EpochBatch epochs = &link == feeding_.get() && epoch_ && link.is_admitted()
-                          ? context_.verifier->find_verified_deltas(*epoch_, payload)
+                          ? context_.verifier->try_verify_payload(*epoch_, payload)
                           : nullptr;
   bool has_deltas = epochs != nullptr;
   Status status;

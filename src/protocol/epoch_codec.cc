@@ -1,7 +1,8 @@
 #include "protocol/epoch_codec.h"
 
 #include <fmt/core.h>
-#include <google/protobuf/io/coded_stream.h>
+
+#include <protozero/exception.hpp>
 
 #include "protocol/compression.h"
 #include "protocol/quarantine.h"
@@ -23,35 +24,28 @@ void add_omitted_digests(const SectionDigests& digests, SectionMask sections, Di
   }
 }
 
+// `get_omitted_digest` takes the index of an omitted section among those.
+void set_digests(EpochState& state, const auto& get_omitted_digest) {
+  state.digests = get_published_digests(state.records);
+  for (size_t index = 0, omitted_count = 0; index < state.digests.size(); ++index) {
+    if (!is_omitted(state.sections, index)) continue;
+    get_omitted_digest(omitted_count++).copy(state.digests[index].data(), sizeof(Digest));
+  }
+}
+
 // Returns the state that `header`, an EpochDelta or a SnapshotChunk, claims for `records`.
 EpochState make_state(const auto& header, SectionMask sections, RecordSet records) {
-  SectionDigests digests = get_published_digests(records);
-  auto omitted_digest = header.omitted_digests().begin();
-  for (size_t index = 0; index < digests.size() && omitted_digest != header.omitted_digests().end(); ++index) {
-    if (is_omitted(sections, index)) (omitted_digest++)->copy(digests[index].data(), digests[index].size());
-  }
-  return {header.epoch(), header.hash(), header.parent_hash(), sections, digests, std::move(records)};
+  EpochState state{header.epoch(), header.hash(), header.parent_hash(), sections, {}, std::move(records)};
+  set_digests(state, [&](int index) {
+    return index < header.omitted_digests_size() ? header.omitted_digests(index) : std::string_view();
+  });
+  return state;
 }
 
 Status verify_hash(const EpochState& state) {
-  if (compute_epoch_hash(state.epoch, state.digests) == state.hash) return {};
+  if (to_view(compute_epoch_digest(state.epoch, state.digests)) == state.hash) return {};
   if (state.epoch == 0 && state.hash.empty() && state.records.get_record_count() == 0) return {};
   return Error{ErrorCode::kHashMismatch, fmt::format("the contents of epoch {} do not match its hash", state.epoch)};
-}
-
-// Removes the first field from `message` and returns its bytes, if it is length-delimited and has `field_number`.
-std::optional<std::string_view> take_bytes_field(std::string_view& message, int field_number) {
-  constexpr int kLengthDelimited = 2;
-  google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(message.data()),
-                                               static_cast<int>(message.size()));
-  int size = 0;
-  if (!input.ExpectTag(field_number << 3 | kLengthDelimited) || !input.ReadVarintSizeAsInt(&size) ||
-      !input.Skip(size)) {
-    return std::nullopt;
-  }
-  const std::string_view bytes = message.substr(input.CurrentPosition() - size, size);
-  message.remove_prefix(input.CurrentPosition());
-  return bytes;
 }
 
 }  // namespace
@@ -62,26 +56,49 @@ void apply_writes(RecordSet& records, const Writes& writes) {
   }
 }
 
+void apply_writes(RecordSet& records, const Delta& delta) {
+  std::array<std::string_view, RecordSet::kMaxPrefetchCount> keys;
+  for (Delta::Writes writes = delta.get_writes(); writes != writes.end();) {
+    size_t count = 0;
+    for (Delta::Writes ahead = writes; count < keys.size() && ahead != ahead.end(); ++ahead)
+      keys[count++] = (*ahead).key;
+    if (count > 1) records.prefetch_records({keys.data(), count});
+    for (; count > 0; --count, ++writes) {
+      const auto& [key, value] = *writes;
+      value ? records.put_record(key, *value) : records.delete_record(key);
+    }
+  }
+}
+
 void add_write(Writes& writes, std::string_view key, std::optional<std::string_view> value) {
   pb::Write& write = *writes.Add();
   write.set_key(key.data(), key.size());
   if (value) write.set_value(value->data(), value->size());
 }
 
-Status apply_delta(EpochState& state, const pb::EpochDelta& delta) {
-  if (delta.epoch() != state.epoch + 1) {
-    return Error{ErrorCode::kEpochGap, fmt::format("epoch {} does not follow epoch {}", delta.epoch(), state.epoch)};
+Status apply_delta(EpochState& state, const Delta& delta) {
+  EpochState next;
+  Status status = derive_epoch(state, delta, next);
+  if (status) state = std::move(next);
+  return status;
+}
+
+Status derive_epoch(const EpochState& parent, const Delta& delta, EpochState& next) {
+  next.epoch = delta.get_epoch();
+  if (next.epoch != parent.epoch + 1) {
+    return Error{ErrorCode::kEpochGap, fmt::format("epoch {} does not follow epoch {}", next.epoch, parent.epoch)};
   }
-  if (delta.parent_hash() != state.hash) {
+  if (delta.get_parent_hash() != parent.hash) {
     return Error{ErrorCode::kHashMismatch,
-                 fmt::format("parent_hash of epoch {} is not the hash of epoch {}", delta.epoch(), state.epoch)};
+                 fmt::format("parent_hash of epoch {} is not the hash of epoch {}", next.epoch, parent.epoch)};
   }
-  RecordSet records = state.records;
-  apply_writes(records, delta.writes());
-  Result<EpochState> next_state = verify_records(std::move(records), state.sections, delta);
-  if (!next_state) return next_state.error();
-  state = *std::move(next_state);
-  return {};
+  next.hash = delta.get_hash();
+  next.parent_hash = parent.hash;
+  next.sections = parent.sections;
+  next.records = parent.records;
+  apply_writes(next.records, delta);
+  set_digests(next, [&](size_t index) { return delta.get_omitted_digest(index); });
+  return verify_hash(next);
 }
 
 Result<EpochState> verify_records(RecordSet records, SectionMask sections, const pb::EpochDelta& delta) {
@@ -165,21 +182,20 @@ Result<std::optional<EpochState>> SnapshotDecoder::add_chunk(const pb::SnapshotC
   return {std::move(state)};
 }
 
-// Handles what SnapshotEncoder produces, without an allocation or a search per record: puts of ascending keys, with no
-// other field. Otherwise it returns false and changes nothing.
-bool SnapshotDecoder::try_append_records(std::string_view encoded_write_set) {
+// Handles what SnapshotEncoder produces, without an allocation or a search per record: puts of ascending keys.
+// Otherwise it returns false and changes nothing.
+bool SnapshotDecoder::try_append_records(std::string_view encoded_write_set) try {
   std::vector<record_tree::RecordView> records;
   std::string_view last_key = last_key_;
-  while (!encoded_write_set.empty()) {
-    auto write = take_bytes_field(encoded_write_set, pb::WriteSet::kWritesFieldNumber);
-    const auto key = write ? take_bytes_field(*write, pb::Write::kKeyFieldNumber) : std::nullopt;
-    const auto value = key ? take_bytes_field(*write, pb::Write::kValueFieldNumber) : std::nullopt;
-    if (!value || !write->empty() || *key <= last_key) return false;
-    records.push_back({last_key = *key, *value});
+  for (const auto& [key, value] : Delta::Writes(encoded_write_set, pb::WriteSet::kWritesFieldNumber)) {
+    if (!value || key <= last_key) return false;
+    records.push_back({last_key = key, *value});
   }
   records_.append_records(records, options_.memory);
   last_key_ = std::string(last_key);
   return true;
+} catch (const protozero::exception&) {
+  return false;
 }
 
 }  // namespace clustermap

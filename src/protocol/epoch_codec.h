@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/result.h"
+#include "protocol/delta.h"
 #include "protocol/epoch.pb.h"
 #include "records/epoch_state.h"
 
@@ -12,6 +13,7 @@ namespace clustermap {
 using Writes = google::protobuf::RepeatedPtrField<pb::Write>;
 
 void apply_writes(RecordSet& records, const Writes& writes);
+void apply_writes(RecordSet& records, const Delta& delta);
 // Appends a put, or a deletion if `value` is nullopt.
 void add_write(Writes& writes, std::string_view key, std::optional<std::string_view> value);
 
@@ -22,7 +24,9 @@ inline std::optional<std::string_view> get_written_value(const pb::Write& write)
 
 // Advances `state` by one epoch. Leaves it unchanged and returns `epoch_gap` unless `delta` has the next number, or
 // `hash_mismatch` unless its parent hash and its hash match the contents.
-Status apply_delta(EpochState& state, const pb::EpochDelta& delta);
+Status apply_delta(EpochState& state, const Delta& delta);
+// The same for a copy of `parent` in `next`, which is unspecified after an error.
+Status derive_epoch(const EpochState& parent, const Delta& delta, EpochState& next);
 
 // Returns the epoch that `delta` produces for a receiver of `sections`, or `hash_mismatch` unless it has `records`.
 Result<EpochState> verify_records(RecordSet records, SectionMask sections, const pb::EpochDelta& delta);

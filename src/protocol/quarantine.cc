@@ -27,12 +27,13 @@ constexpr size_t kMaxRecentFailureCount = 6;
 constexpr int kMaxCpuSeconds = 2;
 constexpr size_t kSignalStackBytes = 64 << 10;
 
-// One record, or `writes` with the key of the first.
+// One record, or `writes` or `delta` with the key of the first.
 struct Input {
   NativeStep step;
   std::string_view key;
   std::string_view value{};
   const Writes* writes = nullptr;
+  const Delta* delta = nullptr;
 };
 
 // An entry of the file. A signal handler writes it, so its size is fixed.
@@ -67,10 +68,19 @@ uint64_t hash_record(std::string_view key, std::string_view value) {
   return 31 * hash(key) + hash(value);
 }
 
+void visit_records(const Input& input, const auto& visit) {
+  if (input.writes != nullptr) {
+    for (const pb::Write& write : *input.writes) visit(write.key(), write.value());
+  } else if (input.delta != nullptr) {
+    for (const auto& [key, value] : input.delta->get_writes()) visit(key, value.value_or(""));
+  } else {
+    visit(input.key, input.value);
+  }
+}
+
 uint64_t hash_input(const Input& input) {
-  if (input.writes == nullptr) return hash_record(input.key, input.value);
   uint64_t sum = 0;
-  for (const pb::Write& write : *input.writes) sum += hash_record(write.key(), write.value());
+  visit_records(input, [&](std::string_view key, std::string_view value) { sum += hash_record(key, value); });
   return sum;
 }
 
@@ -78,8 +88,8 @@ uint64_t hash_input(const Input& input) {
 void record_current_input() {
   const Input* input = current_input.exchange(nullptr);
   if (input == nullptr) return;
-  Failure failure{quarantine->executable_time_ns, time(nullptr), hash_input(*input),
-                  static_cast<uint32_t>(input->writes == nullptr ? 1 : input->writes->size()), input->step};
+  Failure failure{quarantine->executable_time_ns, time(nullptr), hash_input(*input), 0, input->step};
+  visit_records(*input, [&](std::string_view, std::string_view) { ++failure.record_count; });
   input->key.copy(failure.key.data(), failure.key.size());
   const int descriptor = open(quarantine->file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600);
   // A partial entry would shift all later ones.
@@ -128,10 +138,7 @@ void run_step(const Input& input, const std::function<void()>& process) {
   current_cpu_seconds.store(0, std::memory_order_relaxed);
   current_input.store(&input, std::memory_order_release);
   try {
-    if (inject_native_bug != nullptr && input.writes == nullptr) inject_native_bug(input.step, input.key, input.value);
-    if (inject_native_bug != nullptr && input.writes != nullptr) {
-      for (const pb::Write& write : *input.writes) inject_native_bug(input.step, write.key(), write.value());
-    }
+    if (inject_native_bug != nullptr) visit_records(input, std::bind_front(inject_native_bug, input.step));
     process();
   } catch (const std::system_error&) {
     current_input = nullptr;  // The machine lacks a resource.
@@ -240,6 +247,14 @@ bool try_process_writes(NativeStep step, const Writes& writes, const std::functi
     }
   }
   run_step(input, process);
+  return true;
+}
+
+bool try_process_delta(NativeStep step, const Delta& delta, const std::function<void()>& process) {
+  const Delta::Writes writes = delta.get_writes();
+  if (quarantine == nullptr || writes == writes.end()) return process(), true;
+  if (!get_failures(step).empty()) return try_process_writes(step, delta.to_message().writes(), process);
+  run_step({.step = step, .key = (*writes).key, .delta = &delta}, process);
   return true;
 }
 

@@ -6,6 +6,7 @@
 #include <system_error>
 #include <vector>
 
+#include "protocol/delta.h"
 #include "protocol/epoch_codec.h"
 
 // A bug in native code that a committed record triggers would end the same process on every member at every start.
@@ -45,6 +46,9 @@ bool try_process_record(NativeStep step, std::string_view key, std::string_view 
 // recent failure of `step`, `process_alone` first gets each write by itself, so that the next failure names one record.
 bool try_process_writes(NativeStep step, const Writes& writes, const std::function<void()>& process,
                         const std::function<void(const Writes&)>& process_alone = {});
+
+// The same for the writes of `delta`.
+bool try_process_delta(NativeStep step, const Delta& delta, const std::function<void()>& process);
 
 // Returns the encoding of `delta`, or nullopt if it is quarantined.
 template <typename Encoder>

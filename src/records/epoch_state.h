@@ -22,6 +22,9 @@ struct EpochState {
 SectionDigests get_published_digests(const RecordSet& records);
 
 // SHA-256(epoch as little-endian uint64 | topology digest | pools digest | access digest).
-std::string compute_epoch_hash(EpochNumber epoch, const SectionDigests& digests);
+Digest compute_epoch_digest(EpochNumber epoch, const SectionDigests& digests);
+inline std::string compute_epoch_hash(EpochNumber epoch, const SectionDigests& digests) {
+  return std::string(to_view(compute_epoch_digest(epoch, digests)));
+}
 
 }  // namespace clustermap

@@ -247,6 +247,16 @@ std::optional<std::string_view> RecordSet::seek_key(std::string_view key) const 
   return found_key;
 }
 
+void RecordSet::prefetch_records(std::span<const std::string_view> keys) const {
+  std::array<record_tree::Search, kMaxPrefetchCount> searches;
+  size_t count = 0;
+  for (const std::string_view key : keys) {
+    const size_t index = get_section_index(key);
+    if (roots_[index].tree != 0) searches.at(count++) = {get_segment(index), roots_[index].tree, key};
+  }
+  record_tree::prefetch_paths({searches.data(), count});
+}
+
 void RecordSet::put_record(std::string_view key, std::string_view value) {
   const size_t byte_count = Record::get_value_offset(key.size()) + value.size() + record_tree::kMaxChangeBytes;
   SectionEditor(*this, get_section_index(key), byte_count).change_record(key, value);

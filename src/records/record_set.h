@@ -43,6 +43,10 @@ class RecordSet final : public RecordReader {
   // Returns the least key that is not less than `key`.
   std::optional<std::string_view> seek_key(std::string_view key) const;
 
+  // Loads the nodes and records of up to kMaxPrefetchCount keys into the CPU's cache, with overlapping misses.
+  void prefetch_records(std::span<const std::string_view> keys) const;
+  static constexpr size_t kMaxPrefetchCount = 16;
+
   void put_record(std::string_view key, std::string_view value);
   // Does nothing if `key` is absent.
   void delete_record(std::string_view key);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstring>
+#include <utility>
 
 namespace clustermap::record_tree {
 namespace {
@@ -58,10 +59,17 @@ struct Position {
   bool is_match;
 };
 
-Position search_node(const Segment& segment, const Node& node, std::string_view key) {
+// The entries whose heads equal that of the search key. Those before `low` are less, and those from `high` on greater.
+struct Candidates {
+  uint32_t low;
+  uint32_t high;
+};
+
+Candidates find_candidates(const Node& node, std::string_view key) {
   const uint32_t first_index = get_first_keyed_index(node);
   if (const int order = key.substr(0, node.prefix_size).compare(get_prefix(node)); order != 0) {
-    return {order < 0 ? first_index : node.entry_count, false};
+    const uint32_t index = order < 0 ? first_index : node.entry_count;
+    return {index, index};
   }
   const uint32_t head = compute_head(key, node.prefix_size);
   uint32_t low = first_index;
@@ -73,9 +81,24 @@ Position search_node(const Segment& segment, const Node& node, std::string_view 
     low += has_key & static_cast<uint32_t>(node.heads[index] < head);
     high += has_key & static_cast<uint32_t>(node.heads[index] <= head);
   }
+  return {low, high};
+}
+
+void prefetch_candidates(const Segment& segment, const Node& node, Candidates candidates) {
+  for (uint32_t index = candidates.low; index < candidates.high; ++index) {
+    const char* bytes = segment.get_object<char>(node.records[index]);
+    __builtin_prefetch(bytes);
+    // The key may cross into the next line, and a change hashes the value in a leaf.
+    __builtin_prefetch(bytes + kCacheLineBytes);
+    if (node.is_leaf) __builtin_prefetch(bytes + 2 * kCacheLineBytes);
+  }
+}
+
+Position search_node(const Segment& segment, const Node& node, std::string_view key) {
+  const Candidates candidates = find_candidates(node, key);
   // The cache misses of a binary search would otherwise follow one another.
-  for (uint32_t index = low; high - low > 1 && index < high; ++index)
-    __builtin_prefetch(segment.get_object<Record>(node.records[index]));
+  prefetch_candidates(segment, node, candidates);
+  auto [low, high] = candidates;
   while (low < high) {
     const uint32_t middle = (low + high) / 2;
     const int order = key.compare(get_key(segment, node.records[middle]));
@@ -111,6 +134,23 @@ const Record* find_record(const Segment& segment, SegmentOffset root, std::strin
   while (!node->is_leaf) node = &load_node(segment, node->children[find_child_index(segment, *node, key)]);
   const Position position = search_node(segment, *node, key);
   return position.is_match ? segment.get_object<Record>(node->records[position.index]) : nullptr;
+}
+
+void prefetch_paths(std::span<Search> searches) {
+  for (const Search& search : searches) load_node(*search.segment, search.node);
+  for (bool has_next_level = true; std::exchange(has_next_level, false);) {
+    for (const auto& [segment, offset, key] : searches) {
+      const Node& node = *segment->get_object<Node>(offset);
+      if (offset != 0) prefetch_candidates(*segment, node, find_candidates(node, key));
+    }
+    for (auto& [segment, offset, key] : searches) {
+      if (offset == 0) continue;
+      const Node& node = *segment->get_object<Node>(offset);
+      offset = node.is_leaf ? 0 : node.children[find_child_index(*segment, node, key)];
+      if (offset != 0) load_node(*segment, offset);
+      has_next_level |= offset != 0;
+    }
+  }
 }
 
 Cursor::Cursor(const Segment& segment, SegmentOffset root, std::string_view first_key) : segment_(segment) {

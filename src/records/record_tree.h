@@ -52,6 +52,14 @@ inline constexpr size_t kMaxChangeBytes = 64 * sizeof(Node);
 // Returns nullptr if `key` is absent.
 const Record* find_record(const Segment& segment, SegmentOffset root, std::string_view key);
 
+struct Search {
+  const Segment* segment;
+  SegmentOffset node;  // Initially the root; 0 at the end.
+  std::string_view key;
+};
+// Advances all `searches` a level at a time, so that their cache misses overlap.
+void prefetch_paths(std::span<Search> searches);
+
 // Iterates in key order over a tree that does not change meanwhile.
 class Cursor {
  public:

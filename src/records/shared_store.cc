@@ -58,6 +58,13 @@ std::shared_ptr<StoreHeader> map_header(int descriptor, int protection) {
           [](StoreHeader* header) { munmap(header, kHeaderBytes); }};
 }
 
+EpochRoots make_roots(const EpochState& state, const std::array<RecordSet::SectionRoot, kSectionCount>& sections) {
+  EpochRoots roots{.epoch = state.epoch, .digests = state.digests, .sections = sections};
+  roots.hash_size = state.hash.copy(roots.hash.data(), roots.hash.size());
+  roots.parent_hash_size = state.parent_hash.copy(roots.parent_hash.data(), roots.parent_hash.size());
+  return roots;
+}
+
 bool has_section(SectionMask sections, size_t index) { return (sections & to_mask(static_cast<Section>(index))) != 0; }
 
 }  // namespace
@@ -115,15 +122,12 @@ void StoreWriter::revoke_generation() {
 }
 
 std::string StoreWriter::encode_roots() const {
-  EpochRoots roots{.epoch = state_.epoch, .digests = state_.digests, .sections = state_.records.roots_};
-  roots.hash_size = state_.hash.copy(roots.hash.data(), roots.hash.size());
-  roots.parent_hash_size = state_.parent_hash.copy(roots.parent_hash.data(), roots.parent_hash.size());
+  const EpochRoots roots = make_roots(state_, state_.records.roots_);
   return {reinterpret_cast<const char*>(&roots), sizeof roots};
 }
 
 void StoreWriter::write_epoch(StoreHeader& header) const {
-  EpochWords words;
-  encode_roots().copy(reinterpret_cast<char*>(words.data()), sizeof words);
+  const auto words = std::bit_cast<EpochWords>(make_roots(state_, state_.records.roots_));
   const uint64_t sequence = header.sequence.load(std::memory_order_relaxed) + 1;
   // A reader that sees one of these words also sees that the element is no longer the newest.
   std::atomic_thread_fence(std::memory_order_release);

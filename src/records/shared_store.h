@@ -49,6 +49,8 @@ class StoreWriter {
   // copying the records. Does nothing before the first publish_epoch().
   void revoke_generation();
 
+  // The newest epoch that was published.
+  const EpochState& get_state() const { return state_; }
   // Null before the first publish_epoch().
   const std::shared_ptr<const StoreGeneration>& get_generation() const { return generation_; }
   // Names the newest epoch within get_generation(), in a few hundred bytes, for StoreReader::open_epoch().

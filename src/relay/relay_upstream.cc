@@ -51,7 +51,7 @@ bool RelayUpstream::is_stale() const {
 void RelayUpstream::handle_epoch(const feed::VerifiedEpochPtr& epoch) {
   epoch_ = epoch;
   if (!epoch->delta) return publisher_.handle_snapshot();
-  publisher_.handle_delta(*epoch->delta);
+  publisher_.handle_delta(epoch->delta->to_message());
 }
 
 void RelayUpstream::handle_confirmation() {

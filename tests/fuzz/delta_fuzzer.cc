@@ -2,7 +2,6 @@
 #include "fuzz/fuzz_support.h"
 #include "module_support/command_generator.h"
 #include "protocol/epoch_codec.h"
-#include "protocol/framing.h"
 
 namespace clustermap::fuzz {
 namespace {
@@ -25,16 +24,16 @@ std::string generate_valid_input(uint32_t seed) {
 }
 
 void test_input(std::string_view input) {
-  pb::EpochDelta delta;
-  if (!parse_message(input, delta)) return;
+  const std::optional<Delta> delta = Delta::parse_bytes(input);
+  if (!delta) return;
   const RecordSet& records = get_initial_map().records;
   for (const SectionMask sections : {kPublishedSections, to_mask(Section::kPools)}) {
     EpochState state{.sections = sections, .records = records};
-    if (!apply_delta(state, delta)) {
+    if (!apply_delta(state, *delta)) {
       require_condition(state.epoch == 0 && get_published_digests(state.records) == get_published_digests(records));
       continue;
     }
-    require_condition(state.epoch == 1 && compute_epoch_hash(1, state.digests) == delta.hash());
+    require_condition(state.epoch == 1 && compute_epoch_hash(1, state.digests) == delta->get_hash());
     for (const Section section : {Section::kTopology, Section::kPools, Section::kAccess}) {
       const bool is_held = (sections & to_mask(section)) != 0;
       require_condition(!is_held ||

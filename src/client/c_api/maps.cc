@@ -209,8 +209,8 @@ clustermap_error clustermap_visit_changes(const clustermap_map* previous_map, co
   }
   // A delta from an agent has only keys.
   const ClusterMap::State& state = get_stored_map(map).get_state();
-  for (const pb::Write& write : state.delta->writes()) {
-    visit_record(visitor, context, write.key(), state.contents.records.find_record(write.key()));
+  for (const Delta::Write& write : state.delta->get_writes()) {
+    visit_record(visitor, context, write.key, state.contents.records.find_record(write.key));
   }
   return CLUSTERMAP_OK;
 }

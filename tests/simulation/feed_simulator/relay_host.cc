@@ -51,7 +51,7 @@ void RelayHost::stop_process() {
 
 void RelayHost::install_epoch(const feed::VerifiedEpochPtr& epoch) {
   epoch_ = epoch;
-  epoch->delta ? publisher_->handle_delta(*epoch->delta) : publisher_->handle_snapshot();
+  epoch->delta ? publisher_->handle_delta(epoch->delta->to_message()) : publisher_->handle_snapshot();
 }
 
 void RelayHost::set_confirmation_time(feed::TimePoint time) {
@@ -129,7 +129,7 @@ pb::HistoryPage MemberHost::find_past_epochs(EpochNumber first_epoch, uint32_t l
   for (EpochNumber number = first_epoch; number <= epoch_->state.epoch && number - first_epoch < limit; ++number) {
     const feed::VerifiedEpochPtr epoch = world_.service.find_epoch(number);
     if (!epoch || !epoch->delta) break;
-    *epochs.add_deltas() = *epoch->delta;
+    *epochs.add_deltas() = epoch->delta->to_message();
   }
   return epochs;
 }
@@ -147,7 +147,7 @@ void MemberHost::send_to_member(size_t byte_count, uint64_t incarnation, Task ta
 }
 
 void MemberHost::send_epoch(const feed::VerifiedEpochPtr& epoch) {
-  send_to_member(epoch->delta->ByteSizeLong(), get_incarnation(), [this, epoch] { install_epoch(epoch); });
+  send_to_member(epoch->delta->get_bytes().size(), get_incarnation(), [this, epoch] { install_epoch(epoch); });
 }
 
 void ChainedRelayHost::start_process() {

@@ -61,7 +61,7 @@ class SubscriberTest : public testing::Test {
 
   void receive_deltas(int count) {
     for (; count > 0; --count)
-      receive_event([&](auto& event) { *event.mutable_delta() = *builder.seal_delta()->delta; });
+      receive_event([&](auto& event) { *event.mutable_delta() = builder.seal_delta()->delta->to_message(); });
   }
 
   void confirm_epoch(const std::string& hash) {

@@ -96,7 +96,7 @@ TEST_F(HistoryTest, ALargeDeltaReusesSuffixesOnlyForThoseThatAcceptIt) {
   ASSERT_TRUE(parse_message(payload, event));
   const Result<EpochBatch> epochs = EpochVerifier().verify_deltas(parent, event, payload);
   ASSERT_TRUE(epochs);
-  EXPECT_EQ((*epochs)->back()->delta->SerializeAsString(), delta.SerializeAsString());
+  EXPECT_EQ((*epochs)->back()->delta->get_bytes(), delta.SerializeAsString());
 }
 
 TEST(SubscriberProtocolTest, DocumentedTestVector) {

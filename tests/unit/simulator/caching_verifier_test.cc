@@ -20,7 +20,7 @@ class CachingVerifierTest : public testing::Test {
     for (DaemonId id = 0; id < 20'000; ++id) builder.put_object(test::make_daemon(id));
     parent = builder.seal_snapshot();
     builder.write_record("t/key", "value");
-    delta = *builder.seal_delta()->delta;
+    delta = builder.seal_delta()->delta->to_message();
     for (SnapshotEncoder encoder(parent->state, kPublishedSections); !encoder.is_done();) {
       chunks.push_back(encoder.encode_next_chunk());
     }
@@ -53,25 +53,25 @@ class CachingVerifierTest : public testing::Test {
 
 TEST_F(CachingVerifierTest, SharesOnlyAnIdenticalFrameWithTheSameParent) {
   const std::string payload = delta.SerializeAsString();
-  EXPECT_EQ(verifier.find_verified_deltas(*parent, payload), nullptr);
+  EXPECT_EQ(verifier.try_verify_payload(*parent, payload), nullptr);
   const feed::EpochBatch epoch = *verify_delta();
-  EXPECT_EQ(verifier.find_verified_deltas(*parent, payload), epoch);
-  EXPECT_EQ(verifier.find_verified_deltas(*parent, payload + "x"), nullptr);
+  EXPECT_EQ(verifier.try_verify_payload(*parent, payload), epoch);
+  EXPECT_EQ(verifier.try_verify_payload(*parent, payload + "x"), nullptr);
   VerifiedEpoch other_parent = *parent;
   other_parent.state.hash[0] ^= 1;
-  EXPECT_EQ(verifier.find_verified_deltas(other_parent, payload), nullptr);
+  EXPECT_EQ(verifier.try_verify_payload(other_parent, payload), nullptr);
 }
 
 TEST_F(CachingVerifierTest, DoesNotShareACorruptDelta) {
   delta.mutable_writes(0)->set_value("corrupt");
   EXPECT_EQ(verify_delta().error().code, ErrorCode::kHashMismatch);
-  EXPECT_EQ(verifier.find_verified_deltas(*parent, delta.SerializeAsString()), nullptr);
+  EXPECT_EQ(verifier.try_verify_payload(*parent, delta.SerializeAsString()), nullptr);
 }
 
 TEST_F(CachingVerifierTest, SharesOnlyAValidBatchWithTheSameParent) {
   builder.write_record("t/key", "next value");
   std::string frames;
-  for (const pb::EpochDelta& batched_delta : {delta, *builder.seal_delta()->delta}) {
+  for (const pb::EpochDelta& batched_delta : {delta, builder.seal_delta()->delta->to_message()}) {
     pb::RelayEvent event;
     *event.mutable_delta() = batched_delta;
     append_frame(frames, event);
@@ -80,14 +80,14 @@ TEST_F(CachingVerifierTest, SharesOnlyAValidBatchWithTheSameParent) {
        {frames, compress_bytes(""), compress_bytes(frames + "x"), compress_bytes(frames + frames)}) {
     EXPECT_FALSE(verify_batch(invalid));
   }
-  EXPECT_EQ(verifier.find_verified_deltas(*parent, "batch"), nullptr);
+  EXPECT_EQ(verifier.try_verify_payload(*parent, "batch"), nullptr);
   const feed::EpochBatch epochs = *verify_batch(compress_bytes(frames));
   ASSERT_EQ(epochs->size(), 2);
-  EXPECT_EQ(verifier.find_verified_deltas(*parent, "batch"), epochs);
-  EXPECT_EQ(verifier.find_verified_deltas(*parent, "other"), nullptr);
+  EXPECT_EQ(verifier.try_verify_payload(*parent, "batch"), epochs);
+  EXPECT_EQ(verifier.try_verify_payload(*parent, "other"), nullptr);
   VerifiedEpoch other_parent = *parent;
   other_parent.state.hash[0] ^= 1;
-  EXPECT_EQ(verifier.find_verified_deltas(other_parent, "batch"), nullptr);
+  EXPECT_EQ(verifier.try_verify_payload(other_parent, "batch"), nullptr);
 }
 
 TEST_F(CachingVerifierTest, InterleavedDownloadsShareOneSnapshot) {
