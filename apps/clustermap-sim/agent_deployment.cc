@@ -175,9 +175,7 @@ class AgentDeployment final : public Deployment {
     Host& host = entry->second;
     if (is_new_host) polled_hosts_.push_back(&host);
     if (!host.agent) {
-      const std::string name = make_agent_host_name(plan.host_index);
-      host.agent.emplace(loop_, recorder_, options_.config_file, access_, plan.host_index,
-                         options_.scratch_directory / name);
+      host.agent.emplace(loop_, recorder_, options_, access_, plan.host_index);
     }
     host.drops_cache |= plan.drops_cache;
     return std::make_unique<AttachedSubscriber>(recorder_, access_.config, plan, host,

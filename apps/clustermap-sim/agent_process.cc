@@ -37,21 +37,23 @@ void assign_core(pid_t process_id, uint32_t host_index) {
 
 }  // namespace
 
-AgentProcess::AgentProcess(net::EventLoop& loop, Recorder& recorder, const std::filesystem::path& config_file,
-                           const ClusterAccess& access, uint32_t host_index, const std::filesystem::path& directory)
+AgentProcess::AgentProcess(net::EventLoop& loop, Recorder& recorder, const Options& options,
+                           const ClusterAccess& access, uint32_t host_index)
     : loop_(loop),
       recorder_(recorder),
       host_index_(host_index),
+      is_pinned_(!options.has_joined),
       host_(make_agent_host_name(host_index)),
-      socket_path_(directory / "agent.sock"),
-      log_file_(directory / "log"),
-      cache_directory_(directory / access.config.cluster_id),
+      directory_(options.scratch_directory / host_),
+      socket_path_(directory_ / "agent.sock"),
+      log_file_(directory_ / "log"),
+      cache_directory_(directory_ / access.config.cluster_id),
       restart_timer_(loop) {
-  const std::filesystem::path key_file = directory / "key.pem";
-  if (create_directories(directory)) PrivateKey(access.derive_secret(make_agent_name(host_))).save_file(key_file);
+  const std::filesystem::path key_file = directory_ / "key.pem";
+  if (create_directories(directory_)) PrivateKey(access.derive_secret(make_agent_name(host_))).save_file(key_file);
   if (exists(log_file_)) counted_log_bytes_ = file_size(log_file_);
-  arguments_ = {"agent",  "--config",    config_file, "--host",   host_,       "--key",
-                key_file, "--state-dir", directory,   "--socket", socket_path_};
+  arguments_ = {"agent",  "--config",    options.config_file, "--host",   host_,       "--key",
+                key_file, "--state-dir", directory_,          "--socket", socket_path_};
   start_process();
 }
 
@@ -75,7 +77,7 @@ void AgentProcess::start_process() {
   process_.emplace(
       loop_, arguments_, -1, [this](int wait_status) { handle_exit(wait_status); },
       net::ChildProcess::Options{find_server_program(), log.get_descriptor()});
-  assign_core(process_->get_process_id(), host_index_);
+  if (is_pinned_) assign_core(process_->get_process_id(), host_index_);
 }
 
 void AgentProcess::handle_exit(int wait_status) {

@@ -10,9 +10,10 @@ namespace clustermap::sim {
 // restarts an agent that is killed; any other end is a violation.
 class AgentProcess {
  public:
-  // `directory` receives the key, the socket, the log and the state. Throws std::runtime_error.
-  AgentProcess(net::EventLoop& loop, Recorder& recorder, const std::filesystem::path& config_file,
-               const ClusterAccess& access, uint32_t host_index, const std::filesystem::path& directory);
+  // A subdirectory of `options.scratch_directory` receives the key, the socket, the log and the state. Throws
+  // std::runtime_error.
+  AgentProcess(net::EventLoop& loop, Recorder& recorder, const Options& options, const ClusterAccess& access,
+               uint32_t host_index);
 
   const std::filesystem::path& get_socket_path() const { return socket_path_; }
   void restart_without_cache();
@@ -26,7 +27,9 @@ class AgentProcess {
   net::EventLoop& loop_;
   Recorder& recorder_;
   uint32_t host_index_;
+  bool is_pinned_;
   std::string host_;
+  std::filesystem::path directory_;
   std::filesystem::path socket_path_;
   std::filesystem::path log_file_;
   std::filesystem::path cache_directory_;

@@ -133,6 +133,7 @@ int run_program(int argument_count, char** arguments) {
                  "Run only --processes subscriber processes, for the simulator at this HOST:PORT")
       ->excludes("--listen");
   app.add_option("--subscriber-process", options.scratch_directory)->group("");
+  app.add_flag("--joined", options.has_joined)->group("");
   add_load_options(app, options);
   try {
     app.parse(argument_count, arguments);

@@ -53,6 +53,7 @@ struct Options {
   uint64_t seed = 1;
   uint32_t process_count = 0;  // 0 derives it from the subscriber count and the core count.
   std::string listen_address;
+  bool has_joined = false;                  // Of a subscriber process on a machine of its own.
   std::filesystem::path scratch_directory;  // Of a subscriber process, for its agents.
 };
 

@@ -178,9 +178,11 @@ void join_coordinator(const Options& options, const std::string& coordinator_add
   net::EventLoop loop;
   std::list<net::ChildProcess> processes;
   size_t running_count = options.process_count;
+  std::vector<std::string> arguments = make_process_arguments(options, scratch_directory);
+  arguments.emplace_back("--joined");
   while (processes.size() < options.process_count) {
     const int descriptor = connect_to_coordinator(endpoint, deadline);
-    processes.emplace_back(loop, make_process_arguments(options, scratch_directory), descriptor, [&](int wait_status) {
+    processes.emplace_back(loop, arguments, descriptor, [&](int wait_status) {
       if (wait_status != 0)
         throw std::runtime_error(fmt::format("a subscriber process ended with wait status {}", wait_status));
       if (--running_count == 0) loop.stop();
