@@ -12,6 +12,8 @@ constexpr Duration kStableDuration = 2s;
 // After a relay has refused the subscriber, or has ended its feed at once. That may never change.
 constexpr Backoff kRefusalDelay{25ms, 2s};
 constexpr Duration kMaxRebalanceDelay = 40s;
+// This many standalone relays are tried for a standby before any member.
+constexpr size_t kStandaloneStandbyCandidates = 6;
 
 }  // namespace
 
@@ -40,9 +42,13 @@ std::optional<net::Endpoint> AttemptSchedule::start_attempt(const RelayOrder& or
     return std::ranges::count(order.get_standalone_relays(), endpoint) > 0;
   };
   const size_t standalone_count = std::ranges::count_if(attempts, is_standalone);
+  // A standby is not urgent, and a member that holds it would have to feed it after a failure.
+  const size_t first_member_index =
+      goal_ == Goal::kStandby ? 2 * std::min(order.get_standalone_relays().size(), kStandaloneStandbyCandidates) : 0;
   std::optional<net::Endpoint> choice;
-  for (size_t count = 0; count < order.get_period(); ++count) {
+  for (size_t count = 0; count < first_member_index + order.get_period(); ++count) {
     const net::Endpoint& endpoint = order.get_endpoint(order_index_ + count);
+    if (!is_standalone(endpoint) && order_index_ + count < first_member_index) continue;
     const bool is_tier_full = is_standalone(endpoint)
                                   ? standalone_count >= kMaxStandaloneAttempts
                                   : attempts.size() - standalone_count >= timing_.max_member_attempts;
@@ -82,6 +88,11 @@ void AttemptSchedule::record_success() {
   failure_count_ = refusal_count_ = probe_count_ = 0;
   order_index_ = 0;
   probe_time_ = {};
+}
+
+void AttemptSchedule::restart_order(TimePoint now) {
+  order_index_ = 0;
+  attempt_time_ = now;
 }
 
 std::optional<net::Endpoint> AttemptSchedule::start_rebalance(const RelayOrder& order, const net::Endpoint& current,

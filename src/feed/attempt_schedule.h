@@ -43,6 +43,8 @@ class AttemptSchedule {
   void record_feed_end(const net::Endpoint& endpoint, TimePoint now);
   // The subscriber is healthy and has the connections that it keeps.
   void record_success();
+  // The order has gained better relays, and the first is to be tried at once.
+  void restart_order(TimePoint now);
   // Returns the relay to move to from `current`, if any, and schedules the next check.
   std::optional<net::Endpoint> start_rebalance(const RelayOrder& order, const net::Endpoint& current, TimePoint now);
 

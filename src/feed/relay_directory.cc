@@ -11,6 +11,8 @@
 namespace clustermap::feed {
 namespace {
 
+constexpr size_t kMaxGreetingRelays = 64;
+
 template <typename Table>
 std::vector<net::Endpoint> read_endpoints(const RecordReader& records, std::string_view prefix) {
   std::vector<net::Endpoint> endpoints;
@@ -43,6 +45,14 @@ const net::Endpoint& RelayOrder::get_endpoint(size_t index) const {
   return standalone_relays_[(index + 1) / 2 % standalone_relays_.size()];
 }
 
+void list_standalone_relays(const RecordReader& records, uint64_t rotation, pb::RelayEvent::Greeting& greeting) {
+  const std::vector<net::Endpoint> relays = read_endpoints<fb::Relay>(records, map::kRelayPrefix);
+  for (size_t index = 0; index < std::min(relays.size(), kMaxGreetingRelays); ++index) {
+    greeting.add_standalone_relays(
+        net::format_endpoint(relays[(rotation * kMaxGreetingRelays + index) % relays.size()]));
+  }
+}
+
 RelayDirectory::RelayDirectory(const std::vector<net::Endpoint>& members,
                                std::optional<std::vector<net::Endpoint>> preferred_relays)
     : has_preferred_relays_(preferred_relays.has_value()) {
@@ -67,6 +77,17 @@ void RelayDirectory::update_from_map(const EpochState& state) {
     const net::Endpoint endpoint = net::get_subscriber_endpoint(member);
     if (std::ranges::count(members_, endpoint) == 0) members_.push_back(endpoint);
   }
+}
+
+bool RelayDirectory::update_from_greeting(const pb::RelayEvent::Greeting& greeting) {
+  // A stale member may name a relay that has been revoked.
+  if (has_preferred_relays_ || !standalone_relays_.empty() || greeting.stale() || greeting.epoch() <= map_epoch_) {
+    return false;
+  }
+  for (const std::string& address : greeting.standalone_relays()) {
+    if (const auto endpoint = net::parse_endpoint(address)) standalone_relays_.push_back(*endpoint);
+  }
+  return !standalone_relays_.empty();
 }
 
 RelayOrder RelayDirectory::get_order(uint64_t seed) const {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "net/endpoint.h"
+#include "protocol/subscriber.pb.h"
 #include "records/epoch_state.h"
 
 namespace clustermap::feed {
@@ -26,6 +27,9 @@ class RelayOrder {
   std::vector<net::Endpoint> members_;
 };
 
+// Names standalone relays of `records` in a member's greeting. `rotation` selects among too many.
+void list_standalone_relays(const RecordReader& records, uint64_t rotation, pb::RelayEvent::Greeting& greeting);
+
 // The relays that subscribers know from their configuration and from the newest map.
 class RelayDirectory {
  public:
@@ -37,6 +41,8 @@ class RelayDirectory {
 
   // Takes the member and relay records of `state`, unless those of a newer epoch are known.
   void update_from_map(const EpochState& state);
+  // Takes the standalone relays that a member names, unless some are known. Returns whether it has taken any.
+  bool update_from_greeting(const pb::RelayEvent::Greeting& greeting);
   // Rendezvous hashing gives each seed a stable order, so the load evens out again after a relay returns or is added.
   RelayOrder get_order(uint64_t seed) const;
 

@@ -41,6 +41,11 @@ SubscriberLink* Subscriber::find_link(LinkId link_id) const {
 }
 
 Status Subscriber::handle_greeting(SubscriberLink& link, const pb::RelayEvent::Greeting& greeting, TimePoint now) {
+  if (!feeding_ && context_.relays.update_from_greeting(greeting)) {
+    close_attempts();
+    schedule_.restart_order(now);
+    return {};
+  }
   const bool is_version_1 = greeting.protocol_version() < kSignedHelloProtocolVersion;
   if (is_version_1 && timing_.keeps_standby) {
     return Error{ErrorCode::kUnsupportedVersion, "an agent or a relay needs a relay of protocol version 2"};

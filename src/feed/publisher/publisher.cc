@@ -4,6 +4,7 @@
 
 #include "base/revocation.h"
 #include "feed/publisher/hello.h"
+#include "feed/relay_directory.h"
 #include "map/keys.h"
 #include "net/agent_credential.h"
 #include "protocol/subscriber_handshake.h"
@@ -60,6 +61,7 @@ void Publisher::add_downstream(Downstream& downstream) {
   if (const TimePoint time = context_.upstream.get_confirmation_time(); time != kNeverConfirmed) {
     greeting.set_age_us((context_.host.get_time() - time) / 1us);
   }
+  if (context_.settings.relay_name.empty()) list_standalone_relays(context_.get_records(), downstream.id, greeting);
   distributor_.send_frame(downstream, encode_event(event));
 }
 

@@ -51,5 +51,33 @@ TEST(RelayDirectory, PrefersStandaloneRelaysAndLearnsMembersFromTheNewestMap) {
   EXPECT_THAT(list_endpoints(fixed_directory.get_order(1)), ElementsAre(Endpoint{"upstream", 7}));
 }
 
+TEST(RelayDirectory, LearnsStandaloneRelaysOnceFromAFreshGreetingThatIsNewerThanTheMap) {
+  EpochState state;
+  for (uint16_t port = 1; port <= 100; ++port) {
+    const fb::RelayT relay{.name = std::to_string(port), .address = net::format_endpoint({"relay", port})};
+    state.records.put_record(map::make_relay_key(relay.name), map::encode_record(relay));
+  }
+  pb::RelayEvent::Greeting greeting;
+  list_standalone_relays(state.records, 0, greeting);
+  EXPECT_EQ(greeting.standalone_relays_size(), 64);
+  list_standalone_relays(state.records, 1, greeting);
+  EXPECT_EQ(std::set(greeting.standalone_relays().begin(), greeting.standalone_relays().end()).size(), 100);
+
+  RelayDirectory directory({{"member", 100}});
+  directory.update_from_map({.epoch = 5});
+  greeting.set_epoch(5);
+  EXPECT_FALSE(directory.update_from_greeting(greeting));
+  greeting.set_epoch(6);
+  greeting.set_stale(true);
+  EXPECT_FALSE(directory.update_from_greeting(greeting));
+  greeting.set_stale(false);
+  EXPECT_FALSE(RelayDirectory({}, std::vector<Endpoint>()).update_from_greeting(greeting));
+  EXPECT_TRUE(directory.update_from_greeting(greeting));
+  EXPECT_EQ(directory.get_order(1).get_endpoint(0).host, "relay");
+  EXPECT_FALSE(directory.update_from_greeting(greeting));
+  directory.update_from_map({.epoch = 7});
+  EXPECT_EQ(directory.get_order(1).get_endpoint(0).host, "member");
+}
+
 }  // namespace
 }  // namespace clustermap::feed

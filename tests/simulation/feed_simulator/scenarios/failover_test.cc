@@ -213,6 +213,23 @@ TEST_P(FailoverTest, SubscribersAheadOfANewHistoryStayStale) {
   for (SubscriberHost& host : fleet->subscriber_hosts) EXPECT_TRUE(host.get_process().is_stale());
 }
 
+TEST_P(FailoverTest, SubscribersWithoutAMapDownloadItFromStandaloneRelaysUnlessThoseAreSilent) {
+  start_fleet({.relay_level_count = 1, .client_count = 10, .daemon_count = 10, .agent_count = 10});
+  const auto restart_without_caches = [&] {
+    for (SubscriberHost& host : fleet->subscriber_hosts) {
+      host.stop();
+      host.cached_epoch = nullptr;
+      host.start();
+    }
+  };
+  restart_without_caches();
+  fleet->wait_until_current(1s);
+  EXPECT_EQ(count_subscribers(fleet->relay_hosts[0]) + count_subscribers(fleet->relay_hosts[1]), 30);
+  for (Host& relay : fleet->relay_hosts) relay.stop(true);
+  restart_without_caches();
+  fleet->wait_until_current(4s);
+}
+
 TEST_P(FailoverTest, ASteadyFleetBelowThreeLevelsOfRelaysNeverSwitchesOrTurnsStale) {
   start_fleet({.relay_level_count = 3, .client_count = 5, .daemon_count = 5, .agent_count = 5});
   fleet->scheduler.run_for(90s);
