@@ -1,7 +1,9 @@
 #include "relay/connection.h"
 
+#include <linux/sockios.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 namespace clustermap::relay {
@@ -18,6 +20,12 @@ std::optional<bool> Connection::sample_loss(feed::Duration time_since_write) {
   const int64_t count = int64_t{info.tcpi_total_retrans} - info.tcpi_dsack_dups;
   const std::optional<int64_t> previous_count = std::exchange(loss_count, count);
   return previous_count ? std::optional(count > *previous_count) : std::nullopt;
+}
+
+bool Connection::has_unacknowledged_bytes() const {
+  int byte_count = 0;
+  ::ioctl(socket.get_descriptor(), SIOCOUTQ, &byte_count);
+  return byte_count > 0;
 }
 
 void Connection::end_output() const { ::shutdown(socket.get_descriptor(), SHUT_WR); }

@@ -57,6 +57,10 @@ class Relay final : public feed::PublisherHost {
     return static_cast<Connection&>(downstream).sample_loss(time_since_write);
   }
 
+  bool has_unacknowledged_bytes(const feed::Downstream& downstream) const override {
+    return static_cast<const Connection&>(downstream).has_unacknowledged_bytes();
+  }
+
   void handle_phase_change(feed::Downstream& downstream) override {
     connections_.follow_phase(static_cast<Connection&>(downstream));
   }

@@ -30,6 +30,9 @@ constexpr auto kHeartbeatInterval = 2s;
 // delay.
 constexpr auto kMaxHeartbeatDelay = 250ms;
 constexpr auto kIntervalCheckPeriod = 40ms;
+constexpr Duration kMinAcknowledgementPollInterval = 1ms;
+// About ten times the cost of polling one downstream.
+constexpr Duration kAcknowledgementPollIntervalPerDownstream = 5us;
 
 }  // namespace
 
@@ -106,6 +109,7 @@ void Distributor::schedule_slice() {
     due_time = std::min(due_time, tier.get_due_time());
     if (tier.has_early_writes && !tier.pending.empty()) due_time = std::min(due_time, get_early_write_time());
   }
+  if (!unacknowledged_.empty()) due_time = std::min(due_time, acknowledgement_poll_time_);
   if (!backlogged_.empty()) due_time = std::min(due_time, backlog_bucket_.get_ready_time(kMaxWriteBytes));
   const TimePoint now = context_.host.get_time();
   if (due_time < now || frames_.can_start_snapshot_transfer()) due_time = now;
@@ -118,6 +122,7 @@ void Distributor::run_slice() {
   const TimePoint now = context_.host.get_time();
   update_freshness();
   if (now >= check_time_) check_intervals(now);
+  if (now >= acknowledgement_poll_time_) poll_acknowledgements(now);
   auto& [daemons, clients, standbys] = tiers_;
   size_t count = serve_due(daemons, kDaemonWritesPerSlice, now);
   count += serve_due(clients, kWritesPerSlice - count, now);
@@ -152,8 +157,13 @@ size_t Distributor::serve_due(Tier& tier, size_t max_count, TimePoint now) {
 
 size_t Distributor::serve_early(size_t max_count, TimePoint now) {
   size_t count = 0;
-  for (Tier* tier = nullptr; count < max_count && (tier = choose_early_tier()) != nullptr; ++count) {
+  for (Tier* tier = nullptr; count < max_count && (tier = choose_early_tier()) != nullptr;) {
+    if (awaits_acknowledgement(tier->pending.front(), now)) {
+      unacknowledged_.splice(unacknowledged_.end(), tier->pending, tier->pending.begin());
+      continue;
+    }
     serve_downstream(tier->pending.front(), now);
+    ++count;
   }
   context_.counters.early_write_count += count;
   return count;
@@ -167,6 +177,27 @@ Distributor::Tier* Distributor::choose_early_tier() {
   const bool is_client_older =
       !clients.pending.empty() && clients.pending.front().service_time < daemons.pending.front().service_time;
   return is_client_older ? &clients : &daemons;
+}
+
+// Relays are too few to fill a queue, and direct subscribers of version 1 may delay an acknowledgement by 40 ms.
+bool Distributor::awaits_acknowledgement(const Downstream& downstream, TimePoint now) {
+  return !downstream.is_local && downstream.identity.kind == Identity::Kind::kAgent &&
+         now < downstream.service_time + get_tier(downstream.tier).interval &&
+         context_.host.has_unacknowledged_bytes(downstream);
+}
+
+void Distributor::poll_acknowledgements(TimePoint now) {
+  SendQueue polled = std::move(unacknowledged_);
+  Duration poll_interval{};
+  // From the newest, so that the longest wait ends up first in each queue.
+  while (!polled.empty()) {
+    Downstream& downstream = polled.back();
+    polled.pop_back();
+    (awaits_acknowledgement(downstream, now) ? unacknowledged_ : get_tier(downstream.tier).pending)
+        .push_front(downstream);
+    poll_interval += kAcknowledgementPollIntervalPerDownstream;
+  }
+  acknowledgement_poll_time_ = now + std::max(poll_interval, kMinAcknowledgementPollInterval);
 }
 
 void Distributor::update_interval(Tier& tier) const {

@@ -14,6 +14,8 @@ namespace clustermap::feed {
 // limit, so overload raises the number of epochs per write and never the memory in use.
 // A write is due one interval after the previous one, and is made earlier whenever the WriteBudget permits. So an epoch
 // goes out at once while there is spare capacity, and under load the cost does not depend on the rate of epochs.
+// An agent on another machine gets no early write while the previous one is unacknowledged. Where packets are the
+// limit, a queue on the path then holds one write of each agent instead of hundreds of milliseconds.
 // Work is done in short slices: daemons, then clients, then standbys, then snapshots and long backlogs.
 class Distributor {
  public:
@@ -72,6 +74,8 @@ class Distributor {
   size_t serve_due(Tier& tier, size_t max_count, TimePoint now);
   size_t serve_early(size_t max_count, TimePoint now);
   Tier* choose_early_tier();
+  bool awaits_acknowledgement(const Downstream& downstream, TimePoint now);
+  void poll_acknowledgements(TimePoint now);
   void update_interval(Tier& tier) const;
   void add_backlog(Downstream& downstream);
   void serve_backlogs();
@@ -88,6 +92,8 @@ class Distributor {
   std::array<Tier, 3> tiers_;
   // Each round makes every idle downstream pending, so one is idle if its `idle_round` has this value.
   uint64_t round_ = 1;
+  SendQueue unacknowledged_;  // Pending downstreams whose early write waits for an acknowledgement.
+  TimePoint acknowledgement_poll_time_;
   SendQueue backlogged_;  // Downstreams that lack more than one write can carry.
   BasicTokenBucket<os::BootClock> backlog_bucket_;
   std::vector<DownstreamId> deferred_ids_;

@@ -20,6 +20,8 @@ class PublisherHost {
   virtual void write_bytes(Downstream& downstream, std::string_view bytes) = 0;
   // Whether the connection has lost packets since the previous sample, or nullopt if that is unknown.
   virtual std::optional<bool> sample_loss(Downstream& downstream, Duration time_since_write) = 0;
+  // Whether the peer's transport has yet to acknowledge an earlier write.
+  virtual bool has_unacknowledged_bytes(const Downstream& /*downstream*/) const { return false; }
   // `phase` has become kAdmitted or kClosing. A closing connection is to be closed when its peer does, or soon.
   virtual void handle_phase_change(Downstream& downstream) = 0;
   // The last frame has been written.
