@@ -50,6 +50,12 @@ struct PoolInfo {
   uint64_t quota_bytes = 0;    // 0 for no quota.
 };
 
+struct Attribute {
+  std::string key;
+  std::string value;
+  uint64_t version = 0;  // Increases with every write. The command attribute.set takes it as `if_version`.
+};
+
 struct Location {
   PoolId pool_id = 0;
   uint32_t pg = 0;
@@ -81,7 +87,7 @@ enum class Access { kRead = 1, kWrite = 2, kReadWrite = 3 };
 enum class AccessDecision {
   kAllowed,
   kUnauthenticated,  // The map has no such client, or the key is not one of its keys.
-  kBlocklisted,      // The address or the instance is fenced.
+  kBlocklisted,      // The address or the instance is fenced, or the client is assigned to other instances.
   kForbidden,        // The client's grant does not cover this pool and access.
 };
 
@@ -107,6 +113,10 @@ class ClusterMap {
   std::vector<PoolInfo> list_pools() const;
   // `scope` is "cluster", "rack:NAME" or "host:NAME", and must match exactly.
   bool has_flag(std::string_view flag, std::string_view scope = "cluster") const;
+  // `scope` is "cluster", "pool:NAME", "host:NAME" or "daemon:ID"; any other throws `invalid_argument`. The list is in
+  // key order. These need the topology section, and for a pool also the pools section.
+  std::optional<Attribute> find_attribute(std::string_view scope, std::string_view key) const;
+  std::vector<Attribute> list_attributes(std::string_view scope) const;
 
   // These throw `not_found` for an unknown pool, `invalid_argument` for an unknown PG, and `unsupported_version` for
   // a pool whose placement function is newer than this library.

@@ -6,6 +6,7 @@
 #include "client/map_state.h"
 #include "map/access.h"
 #include "map/alive_epochs.h"
+#include "map/attributes.h"
 #include "map/keys.h"
 #include "map/placement.h"
 #include "map/record_codec.h"
@@ -98,6 +99,22 @@ PgMapping compute_mapping(const ClusterMap::State& state, const fb::Pool& pool, 
           !placement.temporary_acting.empty()};
 }
 
+Attribute convert_attribute(const fb::Attribute& attribute) {
+  return {attribute.key()->str(), std::string(map::to_view(attribute.value())), attribute.version()};
+}
+
+// Returns nullopt for an unknown pool.
+std::optional<std::string> make_attribute_prefix(const ClusterMap& cluster_map, std::string_view scope_text) {
+  auto scope = map::parse_attribute_scope(scope_text);
+  if (!scope) throw ClientError("invalid_argument", "scope must be cluster, pool:NAME, host:NAME or daemon:ID");
+  if (scope->kind == map::AttributeScope::Kind::kPool) {
+    const std::optional<PoolInfo> pool = cluster_map.find_pool(scope->name);
+    if (!pool) return std::nullopt;
+    scope->id = pool->id;
+  }
+  return map::make_attribute_key(*scope);
+}
+
 map::IpAddress parse_peer_address(std::string_view text) {
   if (const auto address = map::parse_ip_address(text)) return *address;
   if (const auto address = map::parse_socket_address(text)) return address->ip;
@@ -147,6 +164,17 @@ bool ClusterMap::has_flag(std::string_view flag, std::string_view scope) const {
   return require_section(*state_, Section::kTopology).find_record(map::make_flag_key(flag, scope)).has_value();
 }
 
+std::optional<Attribute> ClusterMap::find_attribute(std::string_view scope, std::string_view key) const {
+  auto prefix = make_attribute_prefix(*this, scope);
+  const auto* attribute = prefix ? find_table<fb::Attribute>(*state_, prefix->append(key)) : nullptr;
+  return attribute == nullptr ? std::nullopt : std::optional(convert_attribute(*attribute));
+}
+
+std::vector<Attribute> ClusterMap::list_attributes(std::string_view scope) const {
+  const auto prefix = make_attribute_prefix(*this, scope);
+  return prefix ? list_records(*state_, *prefix, convert_attribute) : std::vector<Attribute>();
+}
+
 Location ClusterMap::locate_object(std::string_view pool_name, std::string_view object_name) const {
   const auto key = client::find_pool_key(require_section(*state_, Section::kPools), pool_name);
   if (!key) throw ClientError("not_found", fmt::format("epoch {} has no pool named {}", get_epoch(), pool_name));
@@ -179,14 +207,16 @@ uint32_t ClusterMap::get_placement_pg_count(PoolId pool_id) const {
 AccessDecision ClusterMap::authorize_client(const ClientCredentials& client, PoolId pool_id, Access access) const {
   const RecordSet& records = require_section(*state_, Section::kAccess);
   const map::IpAddress address = parse_peer_address(client.address);
-  if (!map::is_client_key(records, client.name, decode_base64(client.public_key).value_or(""))) {
+  const auto* record = map::find_decoded<fb::Client>(records, map::make_client_key(client.name));
+  if (record == nullptr || !map::is_client_key(*record, decode_base64(client.public_key).value_or(""))) {
     return AccessDecision::kUnauthenticated;
   }
-  if (map::is_instance_blocklisted(records, client.name, client.instance_id) ||
+  if (!map::admits_instance(*record, client.instance_id) ||
+      map::is_instance_blocklisted(records, client.name, client.instance_id) ||
       map::is_address_blocklisted(records, address, &client::get_prefix_lengths(records))) {
     return AccessDecision::kBlocklisted;
   }
-  const uint32_t missing_access = static_cast<uint32_t>(access) & ~map::get_pool_access(records, client.name, pool_id);
+  const uint32_t missing_access = static_cast<uint32_t>(access) & ~map::get_pool_access(*record, pool_id);
   return missing_access == 0 ? AccessDecision::kAllowed : AccessDecision::kForbidden;
 }
 

@@ -78,6 +78,10 @@ Status authorize_identity(const RecordReader& records, const Identity& identity,
     return Error{ErrorCode::kBlocklisted,
                  fmt::format("instance {} of {} is blocklisted", identity.instance_id, describe_identity(identity))};
   }
+  if (!identity.is_daemon() && !map::admits_instance(records, identity.name, identity.instance_id)) {
+    return Error{ErrorCode::kBlocklisted,
+                 fmt::format("{} is not assigned to instance {}", describe_identity(identity), identity.instance_id)};
+  }
   if (map::is_address_blocklisted(records, identity.address.ip)) {
     return Error{ErrorCode::kBlocklisted,
                  fmt::format("address {} of {} is blocklisted", map::format_ip_address(identity.address.ip),

@@ -17,7 +17,8 @@ bool is_likely_priority(std::string_view body) {
   constexpr size_t kMaxBodyBytes = 1024;
   const auto is_in_body = [body](std::string_view text) { return body.find(text) != std::string_view::npos; };
   return body.size() <= kMaxBodyBytes &&
-         std::ranges::any_of(std::array{"blocklist.add", ".revoke", "agent.remove", "relay.remove"}, is_in_body);
+         std::ranges::any_of(std::array{"blocklist.add", "client.assign", ".revoke", "agent.remove", "relay.remove"},
+                             is_in_body);
 }
 
 void FairQueue::push_job(Job job) {

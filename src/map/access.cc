@@ -52,6 +52,19 @@ bool is_instance_blocklisted(const RecordReader& records, std::string_view clien
   return records.find_record(make_instance_blocklist_key(client_name, instance_id)).has_value();
 }
 
+bool admits_instance(const fb::Client& client, std::string_view instance_id) {
+  if (!client.is_assigned()) return true;
+  for (size_t index = 0; index < flatbuffers::VectorLength(client.instance_ids()); ++index) {
+    if (to_view(client.instance_ids()->Get(index)) == instance_id) return true;
+  }
+  return false;
+}
+
+bool admits_instance(const RecordReader& records, std::string_view client_name, std::string_view instance_id) {
+  const auto* client = find_decoded<fb::Client>(records, make_client_key(client_name));
+  return client != nullptr && admits_instance(*client, instance_id);
+}
+
 bool has_small_order(std::string_view public_key) {
   // The y coordinates in little-endian order, where p is 2^255 - 19.
   constexpr std::string_view kCoordinates[] = {
@@ -76,7 +89,11 @@ bool is_agent_key(const RecordReader& records, std::string_view host, std::strin
 
 bool is_client_key(const RecordReader& records, std::string_view client_name, std::string_view public_key) {
   const auto* client = find_decoded<fb::Client>(records, make_client_key(client_name));
-  return client != nullptr && contains_public_key(to_view(client->public_keys()), public_key);
+  return client != nullptr && is_client_key(*client, public_key);
+}
+
+bool is_client_key(const fb::Client& client, std::string_view public_key) {
+  return contains_public_key(to_view(client.public_keys()), public_key);
 }
 
 bool is_daemon_key(const RecordReader& records, DaemonId daemon_id, std::string_view public_key) {
@@ -84,10 +101,9 @@ bool is_daemon_key(const RecordReader& records, DaemonId daemon_id, std::string_
   return daemon != nullptr && contains_public_key(to_view(daemon->public_key()), public_key);
 }
 
-uint32_t get_pool_access(const RecordReader& records, std::string_view client_name, PoolId pool_id) {
-  const auto* client = find_decoded<fb::Client>(records, make_client_key(client_name));
-  if (client == nullptr || client->grants() == nullptr) return 0;
-  for (const fb::Grant* grant : *client->grants()) {
+uint32_t get_pool_access(const fb::Client& client, PoolId pool_id) {
+  if (client.grants() == nullptr) return 0;
+  for (const fb::Grant* grant : *client.grants()) {
     if (grant->pool_id() == pool_id) return grant->access();
   }
   return 0;

@@ -7,6 +7,10 @@
 #include "base/section.h"
 #include "map/address.h"
 
+namespace clustermap::fb {
+struct Client;
+}  // namespace clustermap::fb
+
 // Access decisions. A malformed record denies the access that depends on it, and no other.
 // `records` must include the access section, or the topology section for is_daemon_key and is_agent_key.
 namespace clustermap::map {
@@ -38,16 +42,22 @@ bool is_address_blocklisted(const RecordReader& records, const IpAddress& addres
                             const PrefixLengthIndex* index = nullptr);
 bool is_instance_blocklisted(const RecordReader& records, std::string_view client_name, std::string_view instance_id);
 
+// False if client.assign has restricted the client to other instances.
+bool admits_instance(const fb::Client& client, std::string_view instance_id);
+// Also false if the client does not exist.
+bool admits_instance(const RecordReader& records, std::string_view client_name, std::string_view instance_id);
+
 // True for each encoding of an Ed25519 point of order 1, 2, 4 or 8, for which anyone can compute a valid signature.
 bool has_small_order(std::string_view public_key);
 
 // `public_key` is a raw Ed25519 key. A key of small order matches no record.
 bool is_agent_key(const RecordReader& records, std::string_view host, std::string_view public_key);
 bool is_client_key(const RecordReader& records, std::string_view client_name, std::string_view public_key);
+bool is_client_key(const fb::Client& client, std::string_view public_key);
 bool is_daemon_key(const RecordReader& records, DaemonId daemon_id, std::string_view public_key);
 
 // Returns the access bits that the client has for the pool, or 0 without a grant.
-uint32_t get_pool_access(const RecordReader& records, std::string_view client_name, PoolId pool_id);
+uint32_t get_pool_access(const fb::Client& client, PoolId pool_id);
 // Returns the published sections that the client may receive, or 0 without a grant.
 SectionMask get_client_sections(const RecordReader& records, std::string_view client_name);
 

@@ -8,6 +8,7 @@
 #include "map/access.h"
 #include "map/acting_sets.h"
 #include "map/alive_epochs.h"
+#include "map/attributes.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
 
@@ -78,6 +79,18 @@ constexpr ItemField<fb::RequiredFeature> kRequiredFeatureFields[] = {
 constexpr ItemField<fb::Flag> kFlagFields[] = {
     {{"flag", kFlagChoice}, write_member<&fb::Flag::flag>},
     {{"scope", kString}, write_member<&fb::Flag::scope>},
+};
+
+void write_scope(FieldWriter& writer, const fb::Attribute& attribute) {
+  const auto scope = parse_attribute_scope(to_view(attribute.scope()));
+  if (!scope || scope->kind != AttributeScope::Kind::kPool) return writer.write_value(attribute.scope());
+  writer.write_value("pool:" + get_pool_name(writer.get_records(), scope->id));
+}
+
+constexpr ItemField<fb::Attribute> kAttributeFields[] = {
+    {{"scope", kString}, write_scope},
+    {{"key", kString}, write_member<&fb::Attribute::key>},
+    {{"value", kString}, write_member<&fb::Attribute::value>},
 };
 
 void write_erasure(FieldWriter& field_writer, const fb::Pool& pool) {
@@ -177,6 +190,14 @@ void write_sections(FieldWriter& field_writer, const fb::Client& client) {
   writer->end_array();
 }
 
+void write_instance_ids(FieldWriter& writer, const fb::Client& client) {
+  if (!client.is_assigned()) return;
+  if (client.instance_ids() != nullptr) return writer.write_value(client.instance_ids());
+  JsonWriter& list_writer = *writer.begin_value();
+  list_writer.begin_array();
+  list_writer.end_array();
+}
+
 constexpr ValueType kAccessByPool{.kind = ValueType::Kind::kDictionary, .element = &kAccessChoice};
 
 // The fields that the first release lacks are optional, so that its clients have the same item under every module.
@@ -186,6 +207,8 @@ constexpr ItemField<fb::Client> kClientFields[] = {
     {{"pools", kAccessByPool}, write_grants},
     {{"owner", kString, "The orchestrator token that created the client", kOptional}, write_member<&fb::Client::owner>},
     {{"sections", kList<kSectionChoice>, "Absent if the client may receive all of them", kOptional}, write_sections},
+    {{"instance_ids", kList<kString>, "The assigned instances; absent if every instance is permitted", kOptional},
+     write_instance_ids},
 };
 
 constexpr ItemField<fb::BlocklistEntry> kBlocklistFields[] = {
@@ -226,6 +249,7 @@ constexpr ItemType kItemTypes[] = {
     make_item_type<fb::ActingGroup, kActingGroupFields>(kActingGroupPrefix, "acting_group", "ActingGroup"),
     make_item_type<fb::AliveGroup, kAliveGroupFields>(kAliveGroupPrefix, "alive_group", "AliveGroup"),
     make_item_type<fb::Flag, kFlagFields>(kFlagPrefix, "flag", "Flag"),
+    make_item_type<fb::Attribute, kAttributeFields>(kAttributePrefix, "attribute", "Attribute"),
     make_item_type<fb::Member, kMemberFields>(kMemberPrefix, "member", "Member"),
     make_item_type<fb::Relay, kRelayFields>(kRelayPrefix, "relay", "Relay"),
     make_item_type<fb::Revocation, kRevocationFields>(kRevocationPrefix, "revocation", "Revocation"),

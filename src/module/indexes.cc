@@ -26,6 +26,11 @@ bool has_same_location(const fb::Daemon& left, const fb::Daemon& right) {
          to_view(left.device_class()) == to_view(right.device_class());
 }
 
+bool has_same_constraints(const fb::Pool& left, const fb::Pool& right) {
+  return left.failure_domain() == right.failure_domain() &&
+         to_view(left.device_class()) == to_view(right.device_class());
+}
+
 std::vector<PoolId> subtract_grants(const fb::Client& client, const fb::Client* other) {
   std::vector<PoolId> pool_ids;
   if (client.grants() == nullptr) return pool_ids;

@@ -33,6 +33,8 @@ inline bool is_index_key(std::string_view key) {
 bool is_active(const fb::Daemon& daemon);
 // Compares host, rack and device class.
 bool has_same_location(const fb::Daemon& left, const fb::Daemon& right);
+// Compares failure domain and device class.
+bool has_same_constraints(const fb::Pool& left, const fb::Pool& right);
 // Returns each address once.
 std::vector<map::IpAddress> get_ip_addresses(const fb::Daemon& daemon);
 // Returns the pools for which `client` has a grant and `other`, which may be null, has none.

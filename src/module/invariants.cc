@@ -77,4 +77,17 @@ Status check_override(const RecordReader& records, const fb::Override& entry) {
   return check_override(records, *pool, entry.pg(), {entry.daemons()->data(), entry.daemons()->size()});
 }
 
+Status check_overrides(const HostRecords& records, std::string_view prefix) {
+  return visit_decoded<fb::Override>(records, prefix, [&](std::string_view, const fb::Override& entry) -> Status {
+    return host_get_used_fuel() > kMaxCheckedFuel ? make_work_limit_error() : check_override(records, entry);
+  });
+}
+
+Status delete_invalid_overrides(Transaction& transaction, std::string_view prefix) {
+  const auto delete_if_invalid = [&](std::string_view key, const fb::Override& entry) {
+    return check_override(transaction, entry) ? transaction.check_work_limits() : transaction.delete_record(key);
+  };
+  return visit_decoded<fb::Override>(transaction, prefix, delete_if_invalid);
+}
+
 }  // namespace clustermap::module

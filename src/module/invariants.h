@@ -22,5 +22,8 @@ std::string_view hide_token_hash(std::string_view key);
 Status check_override(const RecordReader& records, const fb::Pool& pool, uint32_t pg,
                       std::span<const DaemonId> daemon_ids);
 Status check_override(const RecordReader& records, const fb::Override& entry);
+// For the overrides that visit_records selects with `prefix`.
+Status check_overrides(const HostRecords& records, std::string_view prefix);
+Status delete_invalid_overrides(Transaction& transaction, std::string_view prefix);
 
 }  // namespace clustermap::module

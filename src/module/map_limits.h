@@ -29,6 +29,8 @@ inline constexpr uint32_t kMaxReplicaCount = 10;
 #endif
 
 inline constexpr size_t kMaxClientKeyCount = 8;
+inline constexpr size_t kMaxAssignedInstanceCount = 8;
+inline constexpr size_t kMaxAttributeCount = 256;  // Of one scope.
 inline constexpr size_t kMaxGrantCount = 256;
 inline constexpr size_t kMaxRemovedRelayCount = 1000;
 inline constexpr uint64_t kMaxTtlSeconds = 10ULL * 365 * 24 * 3600;
@@ -38,6 +40,8 @@ inline constexpr size_t kTokenHashBytes = 32;
 
 // The margin exceeds one record with its index entries, so a handler may test this limit after a write.
 inline constexpr size_t kMaxWrittenBytes = abi::kMaxWriteSetBytes - (512 << 10);
+// Bounds the memory for the previous values of the records that a request writes or deletes.
+inline constexpr size_t kMaxReplacedBytes = abi::kMaxMemoryBytes / 4;
 // Bounds the work of a request that reads many records and writes few.
 inline constexpr size_t kMaxReadCount = 250'000;
 // A handler stops at the first, and the checks of its writes at the second.

@@ -23,10 +23,13 @@ constexpr uint64_t kMaxScoreCount = 80'000'000;
 constexpr size_t kMaxPreviewReadCount = 2'000'000;
 constexpr size_t kMaxChangesBytes = abi::kMaxResponseBytes / 2;
 
-// One device class before and after the transaction.
+// The device classes of a pool before and after the transaction.
+using ClassChange = std::pair<std::string_view, std::string_view>;
+
 struct TopologyChange {
-  TopologyChange(const Transaction& transaction, const PreviousRecords& previous_records, std::string_view device_class)
-      : current(transaction, device_class), previous(current) {
+  TopologyChange(const Transaction& transaction, const PreviousRecords& previous_records, ClassChange classes)
+      : current(transaction, classes.second),
+        previous(classes.first == classes.second ? current : map::Topology(transaction, classes.first)) {
     for (const auto& [key, value] : previous_records.get_changed_values()) {
       if (!key.starts_with(map::kDaemonPrefix)) continue;
       const HostRecords::ReadScope scope(transaction);
@@ -34,6 +37,8 @@ struct TopologyChange {
                              map::find_decoded<fb::Daemon>(previous_records, key));
     }
   }
+
+  ClassChange get_classes() const { return {previous.get_device_class(), current.get_device_class()}; }
 
   map::Topology current;
   map::Topology previous;
@@ -81,13 +86,13 @@ class MovementCounter {
     uint64_t pg_count = 0;
     for (const PoolChange& pool : pools) pg_count += pool.is_remapped ? pool.get_pg_count() : 0;
     // One topology exists at a time.
-    std::ranges::sort(pools, {}, &PoolChange::get_device_class);
+    std::ranges::sort(pools, {}, &PoolChange::get_classes);
     std::optional<TopologyChange> topology;
     uint64_t moved_count = 0;
     bool is_estimate = false;
     for (const PoolChange& pool : pools) {
-      if (!topology || topology->current.get_device_class() != pool.get_device_class()) {
-        topology.emplace(transaction_, previous_records_, pool.get_device_class());
+      if (!topology || topology->get_classes() != pool.get_classes()) {
+        topology.emplace(transaction_, previous_records_, pool.get_classes());
       }
       if (transaction_.get_read_count() > kMaxPreviewReadCount) {
         return make_error(kLimitExceeded, "", "the dry run would read more than ", kMaxPreviewReadCount, " records");
@@ -110,7 +115,12 @@ class MovementCounter {
     bool is_remapped;  // PGs without a changed override may move too.
 
     uint32_t get_pg_count() const { return std::max(current->pg_count(), previous->pg_count()); }
-    std::string_view get_device_class() const { return map::to_view(current->device_class()); }
+    ClassChange get_classes() const {
+      return {map::to_view(previous->device_class()), map::to_view(current->device_class())};
+    }
+    bool has_same_rule() const {
+      return current->size() == previous->size() && has_same_constraints(*current, *previous);
+    }
   };
 
   void add_daemon_change(const fb::Daemon* previous, const fb::Daemon* current) {
@@ -136,6 +146,7 @@ class MovementCounter {
       // During a split, an override also applies to the children of its PG.
       const bool is_splitting = current->placement_pg_count() != 0 || previous->placement_pg_count() != 0;
       const bool is_remapped = is_topology_changed_ || current->size() != previous->size() ||
+                               !has_same_constraints(*current, *previous) ||
                                map::get_placement_pg_count(*current) != map::get_placement_pg_count(*previous) ||
                                (is_splitting && overridden_pgs_.contains(current->id()));
       if (is_remapped || overridden_pgs_.contains(current->id())) pools.push_back({current, previous, is_remapped});
@@ -153,9 +164,8 @@ class MovementCounter {
     const uint64_t pg_count = pool.get_pg_count();
     const map::PlacementFilter filter(topology.previous, topology.current);
     const std::set<uint32_t>& overridden_pgs = overridden_pgs_[pool.current->id()];
-    // The filter applies to the PGs that have their own seed in both versions of the pool, with the same size.
-    const uint64_t filtered_count =
-        pool.current->size() == pool.previous->size() ? map::get_placement_pg_count(*pool.previous) : 0;
+    // The filter applies to the PGs that have their own seed in both versions of the pool, with the same rule.
+    const uint64_t filtered_count = pool.has_same_rule() ? map::get_placement_pg_count(*pool.previous) : 0;
     uint64_t moved_count = 0;
     for (uint64_t pg = 0; pg < pg_count; pg += stride) {
       if (pg < filtered_count && !filter.may_move_pg(*pool.current, pg) && !overridden_pgs.contains(pg)) continue;

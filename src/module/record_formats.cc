@@ -1,6 +1,7 @@
 #include "module/record_formats.h"
 
 #include "base/features.h"
+#include "map/attributes.h"
 #include "map/record_codec.h"
 #include "module/errors.h"
 
@@ -16,10 +17,20 @@ namespace clustermap::module {
 Result<std::optional<std::string>> convert_record(abi::MigrationHeader formats, std::string_view key,
                                                   std::string_view value) {
   if (formats.target_format == abi::kFirstRecordFormat && key.starts_with(map::kClientPrefix)) {
-    if (const auto* client = map::decode_record<fb::Client>(value); client != nullptr && client->sections() != 0) {
+    const auto* client = map::decode_record<fb::Client>(value);
+    if (client != nullptr && client->sections() != 0) {
       return make_error(kFailedPrecondition, "", "the earlier release would ignore the sections of record ", key,
                         "; grant that client again without sections, or revoke it");
     }
+    if (client != nullptr && client->is_assigned()) {
+      return make_error(kFailedPrecondition, "", "the earlier release would admit every instance of client ",
+                        map::to_view(client->name()),
+                        "; fence the others with blocklist.add, and send client.unassign");
+    }
+  }
+  if (formats.target_format == abi::kFirstRecordFormat && key.starts_with(map::kAttributePrefix)) {
+    return make_error(kFailedPrecondition, "", "the earlier release would keep record ", key,
+                      " after the deletion of its scope; send attribute.remove");
   }
   if (formats.target_format == abi::kFirstRecordFormat && key.starts_with(map::kTokenPrefix)) {
     const auto* token = map::decode_record<fb::Token>(value);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "base/encoding.h"
 #include "map/access.h"
@@ -117,8 +118,12 @@ Status validate_name(JsonValue& value) {
                           " characters from A-Z a-z 0-9 _ . - : @ + that starts with a letter, a digit or _");
 }
 
+Status validate_name_or_empty(JsonValue& value) {
+  return value.kind == JsonValue::Kind::kString && value.text.empty() ? Status() : validate_name(value);
+}
+
 Status validate_instance_id(JsonValue& value) {
-  if (value.kind == JsonValue::Kind::kUnsigned) value.text = std::to_string(value.number);
+  if (value.kind == JsonValue::Kind::kUnsigned) value.text = std::to_string(std::exchange(value.number, 0));
   return validate_name(value);
 }
 

@@ -30,6 +30,7 @@ consteval ValueType make_string_type(Documentation syntax, Status (*validate_str
 }
 
 Status validate_name(JsonValue& value);
+Status validate_name_or_empty(JsonValue& value);
 // Sets `text`, also for an integer.
 Status validate_instance_id(JsonValue& value);
 // Sets `text` to the decoded key.
@@ -43,6 +44,7 @@ inline constexpr ValueType kName{
     .minimum = 1,
     .maximum = map::kMaxNameBytes,
     .validate_value = validate_name};
+inline constexpr ValueType kNameOrEmpty = make_string_type("A [name](#values), or `\"\"`", validate_name_or_empty);
 inline constexpr ValueType kInstanceId{.kind = ValueType::Kind::kString,
                                        .name = "InstanceId",
                                        .syntax = "A name, or an unsigned integer that stands for its decimal text",

@@ -71,7 +71,11 @@ Status assign_client_owner(Transaction& transaction, const Caller& caller, const
   if (caller.role != Role::kOrchestrator) return {};
   if (previous != nullptr && (previous->owner() == nullptr || has_live_owner(transaction, *previous))) return {};
   client.owner = to_view(caller.token->name());
-  const std::string key = make_owner_key(client.owner);
+  return register_owner(transaction, client.owner);
+}
+
+Status register_owner(Transaction& transaction, std::string_view name) {
+  const std::string key = make_owner_key(name);
   if (transaction.find_record(key)) return {};
   fb::OwnerT owner;
   return transaction.put_record(key, owner);

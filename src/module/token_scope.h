@@ -13,6 +13,8 @@ Status check_token_scope(const RecordReader& records, const Caller& caller, std:
 // Sets the owner of `client`, which `caller` grants. `previous` is null for a new client.
 Status assign_client_owner(Transaction& transaction, const Caller& caller, const fb::Client* previous,
                            fb::ClientT& client);
+// Starts the ownership of the token `name`.
+Status register_owner(Transaction& transaction, std::string_view name);
 // Ends the ownership of the token `name`.
 Status release_owned_clients(Transaction& transaction, std::string_view name);
 

@@ -15,6 +15,7 @@ Status Transaction::write_record(std::string_view key, std::optional<std::string
   const ReadScope scope(*this);
   changes_.push_back({std::string(key), std::optional<std::string>(find_record(key)), std::move(value)});
   const Change& change = changes_.back();
+  replaced_bytes_ += change.previous_value ? change.previous_value->size() : 0;
   send_write(key, change.value);
 
   const DerivedChange derived = derive_change(key, change.previous_value, change.value);
@@ -38,14 +39,16 @@ void Transaction::add_to_totals(const DerivedChange& derived) {
 }
 
 Status Transaction::check_work_limits() const {
-  if (written_bytes_ <= kMaxWrittenBytes && get_read_count() <= kMaxReadCount && host_get_used_fuel() <= kMaxUsedFuel)
+  if (written_bytes_ <= kMaxWrittenBytes && replaced_bytes_ <= kMaxReplacedBytes && get_read_count() <= kMaxReadCount &&
+      host_get_used_fuel() <= kMaxUsedFuel)
     return {};
   return make_work_limit_error();
 }
 
 Error make_work_limit_error() {
   return make_error(kLimitExceeded, "", "the request would write more than ", kMaxWrittenBytes,
-                    " bytes, read more than ", kMaxReadCount, " records or use more than ", kMaxUsedFuel,
+                    " bytes, replace more than ", kMaxReplacedBytes, " bytes, read more than ", kMaxReadCount,
+                    " records or use more than ", kMaxUsedFuel,
                     " units of fuel; split the batch, or first remove dependent records with override.remove or "
                     "pool.revoke_grants");
 }

@@ -42,7 +42,8 @@ class Transaction : public HostRecords {
   Status delete_records(std::string_view prefix);
   // Writes, and then returns check_work_limits().
   Status write_record(std::string_view key, std::optional<std::string> value);
-  // Returns `limit_exceeded` once the request has exceeded kMaxWrittenBytes, kMaxReadCount or kMaxUsedFuel.
+  // Returns `limit_exceeded` once the request has exceeded kMaxWrittenBytes, kMaxReplacedBytes, kMaxReadCount or
+  // kMaxUsedFuel.
   Status check_work_limits() const;
   // Writes or deletes a derived record, which is not listed as a change.
   void send_write(std::string_view key, std::optional<std::string_view> value);
@@ -52,6 +53,7 @@ class Transaction : public HostRecords {
   const abi::InputHeader& header_;
   std::vector<Change> changes_;
   size_t written_bytes_ = 0;
+  size_t replaced_bytes_ = 0;
 };
 
 Error make_work_limit_error();

@@ -59,7 +59,10 @@ void test_input(std::string_view input) {
   map::JsonWriter writer;
   map::write_change(writer, map.records, key, map.records.find_record(key));
   require_condition(json::accept(writer.get_text()));
-  map::get_pool_access(map.records, "vm-0", 1);
+  if (const auto* client = map::find_decoded<fb::Client>(map.records, map::make_client_key("vm-0"))) {
+    map::get_pool_access(*client, 1);
+    map::admits_instance(*client, "1");
+  }
   map::is_client_key(map.records, "vm-0", std::string(map::kPublicKeySize, 'k'));
   map::is_daemon_key(map.records, 0, std::string(map::kPublicKeySize, 'k'));
 

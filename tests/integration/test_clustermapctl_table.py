@@ -74,7 +74,8 @@ def test_every_operation_has_help_and_documentation(capsys):
         with pytest.raises(SystemExit, match="0"):
             parse_command_line([*name.split(), "--help"])
         assert operation.summary in capsys.readouterr().out
-        assert f"`{name}" in manual or f"| `{operation.command_type}` |" in reference
+        declared_name = operation.command_type or operation.route.removeprefix("GET ")
+        assert f"`{name}" in manual or f"\n| `{declared_name}` |" in reference
 
 
 @pytest.mark.parametrize(

@@ -20,6 +20,7 @@ TARGETS = {
     "/v1/placement": "/v1/placement?pool=volumes&pg=5",
     "/v1/epochs/{epoch}": "/v1/epochs/1",
     "/v1/instances": "/v1/instances?client=vm-1&instance_id=1",
+    "/v1/safe-to-stop": "/v1/safe-to-stop?daemons=1",
     "/v1/barrier": "/v1/barrier?epoch=1",
 }
 
@@ -33,12 +34,13 @@ def member(open_cluster):
             create_daemon(cluster, daemon_id)
         cluster.apply_command({"type": "pool.create", "name": "volumes", "pg_count": 8, "size": 3}, request_id="setup")
         schemas = member.get("/v1/openapi.json").json["components"]["schemas"]
-        for name in ("OverrideSet", "BlocklistAdd", "FlagSet", "RelayAdd", "AgentAdd"):
+        for name in "OverrideSet BlocklistAdd FlagSet RelayAdd AgentAdd AttributeSet FeatureRequire".split():
             cluster.apply_command(schemas[name]["examples"][0])
         assert member.send_request("POST", "/v1/revocations", {"key_sha256": 64 * "0"}).status == 200
         for stage in ("validate", "apply"):
             cluster.resolve_command(schemas["FlagSet"]["examples"][0] | {"inject": {"kind": "throw", "stage": stage}})
-        connection = send_hello(cluster, member.subscriber_port, grant_client(cluster, "vm-1", {"volumes": "rw"}))
+        credentials = grant_client(cluster, "vm-1", {"volumes": "rw"})
+        connection = send_hello(cluster, member.subscriber_port, credentials, features=1)  # The feature acting_sets.
         connection.receive_event()
         yield member
 

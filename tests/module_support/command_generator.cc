@@ -23,7 +23,7 @@ class FieldRandomizer {
       }
     }
     for (const char* field : {"device_class", "min_size", "new_name", "ttl_seconds"}) {
-      if (draw_index(4) > 0) body.erase(field);
+      if (draw_index(4) > 0 && type != "daemon.update") body.erase(field);
     }
     if (type == "pool.update" && draw_index(2) == 0) body.erase("size");
     body["force"] = draw_index(2) == 0;
@@ -70,6 +70,7 @@ class FieldRandomizer {
   }
 
   void align_dependent_fields(json& body) {
+    if (body.contains("key")) body["scope"] = draw_element({"cluster", "pool:volumes", "host:host-2", "daemon:3"});
     if (body.contains("confirm")) body["confirm"] = body["name"];
     if (body.contains("token_sha256")) body["token_sha256"] = make_token_hash(body["name"].get<std::string>());
     if (body.contains("public_key")) body["public_key"] = make_public_key(body.value("id", 0));
@@ -118,6 +119,10 @@ std::vector<SampleCommand> make_sample_commands() {
       {kControllerPrincipal, R"({"type": "daemon.confirm_alive", "confirmations": "1=1 2=1 24=1"})"_json},
       {"operator", R"({"type": "daemon.remove", "id": 24})"_json},
       {"operator", R"({"type": "daemon.reweight", "id": 1, "weight": 3.5})"_json},
+      {"operator", R"({"type": "daemon.update", "id": 3, "host": "host-2", "rack": "rack-1"})"_json},
+      {"operator", R"({"type": "daemon.update", "id": 3, "device_class": "hdd"})"_json},
+      {"operator", R"({"type": "attribute.set", "scope": "host:host-2", "key": "a", "value": "b"})"_json},
+      {"operator", R"({"type": "attribute.remove", "scope": "host:host-2", "key": "a"})"_json},
       {"operator", R"({"type": "daemon.mark_out", "id": 1})"_json},
       {"operator", R"({"type": "daemon.mark_in", "id": 1})"_json},
       {"operator", R"({"type": "daemon.mark_down", "id": 1})"_json},
@@ -129,6 +134,7 @@ std::vector<SampleCommand> make_sample_commands() {
       {"operator", R"({"type": "pool.update", "name": "a", "size": 4, "min_size": 1, "pg_count": 16, "quota_bytes": 0,
                        "new_name": "c"})"_json},
       {kControllerPrincipal, R"({"type": "pool.advance_split", "name": "c", "placement_pg_count": 12})"_json},
+      {"operator", R"({"type": "pool.update", "name": "c", "failure_domain": "rack", "device_class": "hdd"})"_json},
       {"operator", R"({"type": "override.set", "pool": "volumes", "pg": 1, "daemons": [9, 13, 17]})"_json},
       {"operator", R"({"type": "override.remove", "pool": "volumes", "pg": 1})"_json},
       {"orchestrator",
@@ -137,6 +143,8 @@ std::vector<SampleCommand> make_sample_commands() {
         {"public_keys", {key}},
         {"pools", {{"c", "rw"}}},
         {"sections", {"pools"}}}},
+      {"orchestrator", R"({"type": "client.assign", "name": "vm-1", "instance_ids": ["a1", "b2"]})"_json},
+      {"orchestrator", R"({"type": "client.unassign", "name": "vm-1"})"_json},
       {"admin", R"({"type": "pool.revoke_grants", "name": "c", "confirm": "c"})"_json},
       {"admin", R"({"type": "pool.delete", "name": "c", "confirm": "c"})"_json},
       {"orchestrator", R"({"type": "client.revoke", "name": "vm-1"})"_json},
@@ -171,6 +179,8 @@ std::vector<std::string> make_sample_queries() {
           "/v1/blocklist?client=vm-0",
           "/v1/overrides?pool=volumes&daemon=4",
           "/v1/flags",
+          "/v1/attributes",
+          "/v1/attributes?scope=pool:volumes&prefix=a",
           "/v1/tokens",
           "/v1/relays",
           "/v1/agents",

@@ -95,6 +95,9 @@ class Client(Transport):
     def list_flags(self) -> Page[responses.Flag]:
         return cast(Page[responses.Flag], self.read_list("/v1/flags"))
 
+    def list_attributes(self, scope: str | None = None, *, prefix: str | None = None) -> Page[responses.Attribute]:
+        return cast(Page[responses.Attribute], self.read_list("/v1/attributes", {"scope": scope, "prefix": prefix}))
+
     def list_tokens(self) -> Page[responses.Token]:
         return cast(Page[responses.Token], self.read_list("/v1/tokens"))
 

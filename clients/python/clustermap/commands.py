@@ -18,6 +18,22 @@ class ClientGrant(TypedDict):
     public_keys: list[str]
     pools: dict[str, Access]
     sections: NotRequired[list[SectionName]]
+    owner: NotRequired[str]
+    if_version: NotRequired[int]
+    force: NotRequired[bool]
+
+
+class ClientAssign(TypedDict):
+    type: Literal["client.assign"]
+    name: str
+    instance_ids: list[str | int]
+    if_version: NotRequired[int]
+    force: NotRequired[bool]
+
+
+class ClientUnassign(TypedDict):
+    type: Literal["client.unassign"]
+    name: str
     if_version: NotRequired[int]
     force: NotRequired[bool]
 
@@ -64,6 +80,16 @@ class DaemonReplace(TypedDict):
     type: Literal["daemon.replace"]
     id: int
     public_key: str
+    if_version: NotRequired[int]
+    force: NotRequired[bool]
+
+
+class DaemonUpdate(TypedDict):
+    type: Literal["daemon.update"]
+    id: int
+    device_class: NotRequired[str]
+    host: NotRequired[str]
+    rack: NotRequired[str]
     if_version: NotRequired[int]
     force: NotRequired[bool]
 
@@ -167,6 +193,8 @@ class PoolUpdate(TypedDict):
     pg_count: NotRequired[int]
     placement_pg_count: NotRequired[int]
     quota_bytes: NotRequired[int]
+    failure_domain: NotRequired[FailureDomain]
+    device_class: NotRequired[str]
     new_name: NotRequired[str]
     if_version: NotRequired[int]
     force: NotRequired[bool]
@@ -203,6 +231,23 @@ class FlagUnset(TypedDict):
     type: Literal["flag.unset"]
     flag: FlagName
     scope: str
+    if_version: NotRequired[int]
+    force: NotRequired[bool]
+
+
+class AttributeSet(TypedDict):
+    type: Literal["attribute.set"]
+    scope: str
+    key: str
+    value: str | int
+    if_version: NotRequired[int]
+    force: NotRequired[bool]
+
+
+class AttributeRemove(TypedDict):
+    type: Literal["attribute.remove"]
+    scope: str
+    key: str
     if_version: NotRequired[int]
     force: NotRequired[bool]
 
@@ -271,11 +316,14 @@ class FeatureRequire(TypedDict):
 
 Command = (
     ClientGrant
+    | ClientAssign
+    | ClientUnassign
     | ClientRevoke
     | BlocklistAdd
     | BlocklistRemove
     | DaemonCreate
     | DaemonReplace
+    | DaemonUpdate
     | DaemonReweight
     | DaemonMarkIn
     | DaemonMarkOut
@@ -291,6 +339,8 @@ Command = (
     | PoolRevokeGrants
     | FlagSet
     | FlagUnset
+    | AttributeSet
+    | AttributeRemove
     | TokenCreate
     | TokenRevoke
     | RelayAdd

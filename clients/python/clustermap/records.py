@@ -133,6 +133,15 @@ class Flag(Record):
 
 
 @dataclass(frozen=True)
+class Attribute(Record):
+    """`scope` is "cluster", "pool:ID", "host:NAME" or "daemon:ID"."""
+
+    scope: _String
+    key: _String
+    value: Annotated[str, lambda table, offset: _read_bytes(table, offset).decode()]
+
+
+@dataclass(frozen=True)
 class Pool(Record):
     """`erasure_k` is 0 in a replicated pool."""
 
@@ -185,6 +194,12 @@ class Client(Record):
     grants: Annotated[Mapping[int, Access], _read_grants]
     sections: _UInt32 = 0
     owner: _OptionalString = None
+    is_assigned: _Bool = False
+    instance_ids: Annotated[tuple[str, ...], _read_strings] = ()
+
+    def admits_instance(self, instance_id: str) -> bool:
+        """False if client.assign has restricted the client to other instances."""
+        return not self.is_assigned or instance_id in self.instance_ids
 
 
 @dataclass(frozen=True)
@@ -205,6 +220,7 @@ KEY_PREFIXES: dict[type[Record], bytes] = {
     Relay: b"t/relay/",
     Agent: b"t/agent/",
     Flag: b"t/flag/",
+    Attribute: b"t/attribute/",
     Pool: b"p/pool/",
     Override: b"p/override/",
     ActingGroup: b"p/acting/",

@@ -56,6 +56,7 @@ class Client(TypedDict):
     pools: dict[str, commands.Access]
     owner: NotRequired[str]
     sections: NotRequired[list[commands.SectionName]]
+    instance_ids: NotRequired[list[str]]
     version: int
 
 
@@ -93,6 +94,13 @@ class Pool(TypedDict):
 class Flag(TypedDict):
     flag: commands.FlagName
     scope: str
+    version: int
+
+
+class Attribute(TypedDict):
+    scope: str
+    key: str
+    value: str
     version: int
 
 

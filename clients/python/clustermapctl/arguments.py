@@ -33,6 +33,11 @@ def make_limit(default: int | None = None) -> Argument:
     return make_integer("--limit", f"the maximum number of items (default: {default or 'all'})", True, default=default)
 
 
+def make_empty_value(name: str, field: str, description: str) -> Argument:
+    """An empty argument is refused, because it may be an unset shell variable."""
+    return Argument(name, description, dest=field, action="store_const", const="")
+
+
 def make_state_filter(state: str, field: str, value: bool) -> Argument:
     return Argument(f"--{state}", f"only daemons that are {state}", dest=field, action="store_const", const=value)
 

@@ -8,7 +8,7 @@ from typing import Any
 
 from clustermapctl import arguments as shared
 from clustermapctl import bulk_import, completion, faults, keys, readiness, reads, values, views, writes
-from clustermapctl.arguments import make_integer, make_limit, make_state_filter, make_switch
+from clustermapctl.arguments import make_empty_value, make_integer, make_limit, make_state_filter, make_switch
 from clustermapctl.declared import COMMAND_ROUTE, Customization, define_operations
 from clustermapctl.operation import Argument, Invocation, Operation
 
@@ -98,6 +98,14 @@ _CUSTOMIZATIONS = {
         run=reads.get_tree, render=views.render_tree, name="daemon tree",
     ),
     "daemon create": Customization(options="host rack weight"),
+    "daemon update": Customization(
+        [
+            shared.DAEMON_IDS,
+            Argument("--device-class", "the new device class"),
+            make_empty_value("--no-device-class", "device_class", "clear the device class"),
+        ],
+        run=writes.run_daemon_command,
+    ),
     "daemon reweight": _FOR_SEVERAL_DAEMONS,
     "daemon mark-in": _FOR_SEVERAL_DAEMONS,
     "daemon mark-out": _FOR_SEVERAL_DAEMONS,
@@ -113,9 +121,15 @@ _CUSTOMIZATIONS = {
         )
     ),
     "pool create": Customization(options="pg_count"),
+    "pool update": Customization(
+        [
+            Argument("--device-class", "use only daemons of this class"),
+            make_empty_value("--any-device-class", "device_class", "use daemons of every class"),
+        ]
+    ),
     "pool delete": _WITH_CONFIRMED_POOL,
     "pool revoke-grants": _WITH_CONFIRMED_POOL,
-    "client list": Customization(render=views.make_table_renderer("name version sections pools")),
+    "client list": Customization(render=views.make_table_renderer("name version sections instance_ids pools")),
     "client grant": Customization(
         [
             Argument(
@@ -125,6 +139,16 @@ _CUSTOMIZATIONS = {
         ],
         run=writes.grant_client,
     ),
+    "client assign": Customization(
+        [
+            Argument(
+                "instance_ids", "the instances that may connect and do I/O; two during a live migration",
+                type=values.parse_names, nargs="*", action=shared.ExtendAction, metavar="INSTANCE_ID",
+            ),
+            make_switch("--none", "fence every instance"),
+        ],
+        run=writes.assign_client,
+    ),
     "blocklist add": _WITH_POSITIONAL_ADDRESS,
     "blocklist remove": _WITH_POSITIONAL_ADDRESS,
     "token list": Customization(
@@ -132,6 +156,8 @@ _CUSTOMIZATIONS = {
     ),
     "token create": Customization(
         [
+            Argument("--client-prefix", "for an orchestrator: only these clients, whoever created them"),
+            make_empty_value("--all-clients", "client_prefix", "for an orchestrator: also those of other tokens"),
             Argument("--secret-file", "write the secret to this new file instead", is_field=False, metavar="FILE"),
             Argument("--token-sha256", "register an existing secret instead of printing a new one", metavar="HEX"),
         ],

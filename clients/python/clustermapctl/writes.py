@@ -108,6 +108,13 @@ def grant_client(invocation: Invocation) -> Any:
     return submit_and_wait(invocation, build_command(invocation, pools=dict(grants)))
 
 
+def assign_client(invocation: Invocation) -> Any:
+    instance_ids = invocation.options.instance_ids or []
+    if bool(instance_ids) == invocation.options.none:
+        raise UsageError("expected either INSTANCE_ID..., or --none to fence every instance")
+    return submit_and_wait(invocation, build_command(invocation, instance_ids=instance_ids))
+
+
 def create_token(invocation: Invocation) -> Any:
     """Only the hash of the secret is sent. The secret is kept whenever the token may exist."""
     options = invocation.options

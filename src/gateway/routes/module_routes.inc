@@ -8,6 +8,7 @@
 "GET /v1/pools",
 "GET /v1/pools/{name}",
 "GET /v1/flags",
+"GET /v1/attributes",
 "GET /v1/members",
 "GET /v1/relays",
 "GET /v1/agents",

@@ -54,6 +54,8 @@ class NetEffect {
     for (const auto& [key, pool] : merge_changes<fb::Pool>(changes_, map::kPoolPrefix)) {
       unsafe_change_index_ = pool.last_change_index;
       if (pool.current != nullptr) RETURN_IF_ERROR(check_pool_settings(*pool.current, pool.previous));
+      if (pool.current != nullptr && pool.previous != nullptr)
+        RETURN_IF_ERROR(check_constraints(*pool.current, *pool.previous));
       if (pool.current == nullptr && pool.previous != nullptr) RETURN_IF_ERROR(check_revoked_grants(*pool.previous));
     }
     if (daemons_.empty()) return {};
@@ -81,6 +83,22 @@ class NetEffect {
                                (previous->*get_value)(), " to ", (pool.*get_value)(), " ", consequence);
     }
     return {};
+  }
+
+  Status check_constraints(const fb::Pool& pool, const fb::Pool& previous) const {
+    if (has_same_constraints(pool, previous)) return {};
+    if (pool.failure_domain() < previous.failure_domain()) {
+      return make_unsafe_error("failure_domain",
+                               "failure_domain host lets one rack hold every replica of a PG of pool ",
+                               map::to_view(pool.name()));
+    }
+    RETURN_IF_ERROR(records_.check_work_limits());
+    const size_t domain_count = DomainCounter().count_domains(pool);
+    if (domain_count >= pool.size() ||
+        (pool.device_class() == nullptr && pool.failure_domain() == previous.failure_domain()))
+      return {};
+    return make_unsafe_error(pool.failure_domain() == previous.failure_domain() ? "device_class" : "failure_domain",
+                             describe_shortage(pool, domain_count), " after this change");
   }
 
   Status check_revoked_grants(const fb::Pool& deleted_pool) {
@@ -186,7 +204,10 @@ class NetEffect {
       const bool stays_active = daemon.current != nullptr && is_active(*daemon.current);
       if (stays_active && has_same_location(*daemon.previous, *daemon.current)) continue;
       RETURN_IF_ERROR(records_.check_work_limits());
-      if (!stays_active) record_vacancies(daemon, fb::FailureDomain::Host);
+      const bool stays_on_host =
+          stays_active && map::to_view(daemon.previous->host()) == map::to_view(daemon.current->host()) &&
+          map::to_view(daemon.previous->device_class()) == map::to_view(daemon.current->device_class());
+      if (!stays_on_host) record_vacancies(daemon, fb::FailureDomain::Host);
       record_vacancies(daemon, fb::FailureDomain::Rack);
     }
     if (vacancies_.empty()) return {};

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "module/commands/feature.h"
 #include "module/commands/table.h"
 #include "module/token_scope.h"
 
@@ -46,8 +47,43 @@ Status grant_client(Transaction& transaction, const Command& command) {
   if (const JsonValue* sections = command.fields.find_member("sections")) {
     for (const JsonValue& section : sections->children) client.sections |= 1U << section.number;
   }
-  RETURN_IF_ERROR(
-      assign_client_owner(transaction, command.caller, map::find_decoded<fb::Client>(transaction, key), client));
+  const auto* previous = map::find_decoded<fb::Client>(transaction, key);
+  if (previous != nullptr && previous->is_assigned()) {
+    client.is_assigned = true;
+    client.instance_ids = map::unpack_record(*previous).instance_ids;
+  }
+  RETURN_IF_ERROR(assign_client_owner(transaction, command.caller, previous, client));
+  if (const std::string_view owner = command.fields.get_text("owner", client.owner); owner != client.owner) {
+    if (command.caller.role == Role::kOrchestrator)
+      return make_error(kForbidden, "owner", "changing owner requires the role operator");
+    client.owner = owner;
+    // As after a revocation, an owner without a token restricts nobody.
+    const auto register_match = [&](std::string_view, const fb::Token& token) {
+      return map::to_view(token.name()) == owner ? register_owner(transaction, owner) : Status();
+    };
+    RETURN_IF_ERROR(visit_decoded<fb::Token>(transaction, map::kTokenPrefix, register_match));
+  }
+  return transaction.put_record(key, client);
+}
+
+// Without `instance_ids`, permits every instance.
+Status assign_client(Transaction& transaction, const Command& command) {
+  const std::string_view name = command.fields.get_text("name");
+  const std::string key = map::make_client_key(name);
+  const auto* record = map::find_decoded<fb::Client>(transaction, key);
+  if (record == nullptr) return make_error(kNotFound, "name", "client ", name, " does not exist");
+  RETURN_IF_ERROR(check_version(command, record->version()));
+  fb::ClientT client = map::unpack_record(*record);
+  client.is_assigned = command.fields.has_member("instance_ids");
+  client.instance_ids.clear();
+  if (client.is_assigned) {
+    // Forcing the feature disconnects the subscribers that lack it, also those outside an orchestrator's scope.
+    const bool is_forced = command.is_forced && command.caller.role != Role::kOrchestrator;
+    RETURN_IF_ERROR(
+        require_feature(transaction, {command.fields, is_forced, command.caller}, Feature::kClientAssignment));
+    for (const JsonValue& id : command.fields.get_member("instance_ids").children)
+      client.instance_ids.push_back(id.text);
+  }
   return transaction.put_record(key, client);
 }
 
@@ -57,6 +93,7 @@ Status revoke_client(Transaction& transaction, const Command& command) {
 }
 
 void estimate_client_fuel(const RecordReader& records, const JsonValue& fields, FuelEstimate& estimate) {
+  if (fields.has_member("owner")) estimate.add_records(map::kTokenPrefix);
   if (const JsonValue* pools = fields.find_member("pools")) estimate.add_references(pools->children.size());
   if (const auto* client = map::find_decoded<fb::Client>(records, map::make_client_key(fields.get_text("name")))) {
     estimate.add_references(flatbuffers::VectorLength(client->grants()));
@@ -75,24 +112,48 @@ constexpr Field kGrantFields[] = {
     {"pools", kGrants, "The access to each pool, by the pool's name"},
     {"sections", kList<map::kSectionChoice, map::kSectionNames.size()>,
      "The sections that the client may receive (default: all)", kOptional},
+    {"owner", kName, "For an operator: the orchestrator token that owns the client (default: unchanged)", kOptional},
 };
-constexpr Field kRevokeFields[] = {kClientName};
+constexpr Field kAssignFields[] = {
+    kClientName,
+    {"instance_ids", kList<kInstanceId, kMaxAssignedInstanceCount, 0>, "The instances that may connect and do I/O"},
+};
+constexpr Field kClientNameFields[] = {kClientName};
 
 constexpr CommandType kClientTypes[] = {
     {.name = "client.grant",
      .role = Role::kOrchestrator,
      .summary = "Set a client's keys and pools, replacing any earlier grant",
+     .details = "An assignment remains",
      .fields = kGrantFields,
      .example = R"({"name": "vm-1", "public_keys": ["11qYAYKxCrfVS/7TyWQHOg7hcvPapiMlrwIaaPcHURo="], )"
                 R"("pools": {"volumes": "rw"}})",
      .apply_command = grant_client,
      .estimate_fuel = estimate_client_fuel},
+    {.name = "client.assign",
+     .role = Role::kOrchestrator,
+     .summary = "Fence every instance of a client but the given ones",
+     .details = "`[]` permits none, and two permit a live migration. The blocklist still applies. Requires the feature "
+                "`client_assignment`",
+     .fields = kAssignFields,
+     .example = R"({"name": "vm-1", "instance_ids": ["a1", "b2"]})",
+     .apply_command = assign_client,
+     .estimate_fuel = estimate_client_fuel,
+     .is_priority = true},
+    {.name = "client.unassign",
+     .role = Role::kOrchestrator,
+     .summary = "Permit every instance of a client again",
+     .consequence = "admits the instances that the assignment has fenced",
+     .fields = kClientNameFields,
+     .example = R"({"name": "vm-1"})",
+     .apply_command = assign_client,
+     .estimate_fuel = estimate_client_fuel},
     {.name = "client.revoke",
      .role = Role::kOrchestrator,
      .summary = "Delete a client",
-     .details = "Its blocklist entries remain",
+     .details = "Its assignment is deleted with it, and its blocklist entries remain",
      .consequence = "ends the client's access to every pool",
-     .fields = kRevokeFields,
+     .fields = kClientNameFields,
      .example = R"({"name": "vm-1"})",
      .apply_command = revoke_client,
      .estimate_fuel = estimate_client_fuel,

@@ -1,5 +1,6 @@
 #include <cmath>
 
+#include "module/attributes.h"
 #include "module/capacity.h"
 #include "module/commands/alive_epochs.h"
 #include "module/commands/daemon_state.h"
@@ -25,6 +26,16 @@ void set_public_key(fb::DaemonT& daemon, const Command& command) {
   daemon.public_key.assign(key.begin(), key.end());
 }
 
+// `host_daemon` is another daemon of the same host, or null.
+Status check_location(const Command& command, const fb::DaemonT& daemon, const fb::Daemon* host_daemon) {
+  if (host_daemon != nullptr && map::to_view(host_daemon->rack()) != daemon.rack) {
+    return make_error(kFailedPrecondition, "rack", "host ", daemon.host, " is in rack ",
+                      map::to_view(host_daemon->rack()), ", not ", daemon.rack, "; host.move changes its rack");
+  }
+  for (const std::string_view field : {"host", "rack", "device_class"}) RETURN_IF_ERROR(check_spelling(command, field));
+  return {};
+}
+
 Status create_daemon(Transaction& transaction, const Command& command) {
   fb::DaemonT daemon;
   daemon.id = command.fields.get_number("id");
@@ -43,13 +54,25 @@ Status create_daemon(Transaction& transaction, const Command& command) {
   if (read_totals(transaction).daemon_count >= kMaxDaemonCount) {
     return make_error(kLimitExceeded, "id", "the map already has the maximum of ", kMaxDaemonCount, " daemons");
   }
-  const fb::Daemon* host_daemon = find_host_daemon(transaction, daemon.host);
-  if (host_daemon != nullptr && map::to_view(host_daemon->rack()) != daemon.rack) {
-    return make_error(kFailedPrecondition, "rack", "host ", daemon.host, " is in rack ",
-                      map::to_view(host_daemon->rack()), ", not ", daemon.rack, "; host.move changes its rack");
-  }
-  for (const std::string_view field : {"host", "rack", "device_class"}) RETURN_IF_ERROR(check_spelling(command, field));
+  RETURN_IF_ERROR(check_location(command, daemon, find_host_daemon(transaction, daemon.host)));
   return store_daemon(transaction, daemon);
+}
+
+Status relocate_daemon(Transaction& transaction, const Command& command) {
+  auto daemon = load_daemon(transaction, command);
+  RETURN_IF_ERROR(daemon);
+  const std::string previous_host = daemon->host;
+  daemon->host = command.fields.get_text("host", previous_host);
+  daemon->device_class = std::string(command.fields.get_text("device_class", daemon->device_class));
+  const bool is_whole_host =
+      daemon->host == previous_host && HostRecords::count_keys(make_host_index_prefix(previous_host), 2) == 1;
+  const fb::Daemon* host_daemon = is_whole_host ? nullptr : find_host_daemon(transaction, daemon->host);
+  if (host_daemon != nullptr) daemon->rack = map::to_view(host_daemon->rack());
+  daemon->rack = std::string(command.fields.get_text("rack", daemon->rack));
+  RETURN_IF_ERROR(check_location(command, *daemon, host_daemon));
+  RETURN_IF_ERROR(store_daemon(transaction, *daemon));
+  RETURN_IF_ERROR(delete_invalid_overrides(transaction, make_override_index_prefix(daemon->id)));
+  return delete_orphaned_attributes(transaction, make_host_scope(previous_host));
 }
 
 // The status reports can judge only a daemon that sends them.
@@ -146,18 +169,14 @@ Status remove_daemon(Transaction& transaction, const Command& command) {
   }
   RETURN_IF_ERROR(erase_alive_epoch(transaction, daemon->id));
   RETURN_IF_ERROR(transaction.delete_records(make_override_index_prefix(daemon->id)));
-  return transaction.delete_record(map::make_daemon_key(daemon->id));
+  RETURN_IF_ERROR(transaction.delete_record(map::make_daemon_key(daemon->id)));
+  RETURN_IF_ERROR(delete_orphaned_attributes(transaction, make_daemon_scope(daemon->id)));
+  return delete_orphaned_attributes(transaction, make_host_scope(daemon->host));
 }
 
-void estimate_removal_fuel(const RecordReader&, const JsonValue& fields, FuelEstimate& estimate) {
+void estimate_dependent_fuel(const RecordReader& records, const JsonValue& fields, FuelEstimate& estimate) {
+  estimate_daemon_attribute_fuel(records, fields.get_number("id"), estimate);
   estimate.add_records(make_override_index_prefix(fields.get_number("id")));
-}
-
-Status delete_invalid_overrides(Transaction& transaction, DaemonId daemon_id) {
-  const auto delete_if_invalid = [&](std::string_view key, const fb::Override& entry) {
-    return check_override(transaction, entry) ? transaction.check_work_limits() : transaction.delete_record(key);
-  };
-  return visit_decoded<fb::Override>(transaction, make_override_index_prefix(daemon_id), delete_if_invalid);
 }
 
 Status move_host(Transaction& transaction, const Command& command) {
@@ -170,7 +189,7 @@ Status move_host(Transaction& transaction, const Command& command) {
     fb::DaemonT daemon = map::unpack_record(record);
     daemon.rack = command.fields.get_text("rack");
     RETURN_IF_ERROR(store_daemon(transaction, daemon));
-    return delete_invalid_overrides(transaction, daemon.id);
+    return delete_invalid_overrides(transaction, make_override_index_prefix(daemon.id));
   };
   return visit_decoded<fb::Daemon>(transaction, make_host_index_prefix(host), move_daemon);
 }
@@ -203,6 +222,12 @@ constexpr Field kCreateFields[] = {
     {"public_key", kPublicKey, "The public key, which the daemon needs to boot", kOptional},
 };
 constexpr Field kReplaceFields[] = {kDaemonIdField, {"public_key", kPublicKey, "The new public key"}};
+constexpr Field kRelocateFields[] = {
+    kDaemonIdField,
+    {"device_class", kNameOrEmpty, "The new device class; empty for none", kOptional},
+    {"host", kName, "The new host", kOptional},
+    {"rack", kName, "The rack of that host (default: its current one, or for a new host the daemon's)", kOptional},
+};
 constexpr Field kReweightFields[] = {kDaemonIdField, kWeightField};
 constexpr Field kMoveFields[] = {kHostField, {"rack", kName, "The new rack"}};
 
@@ -223,6 +248,17 @@ constexpr CommandType kDaemonTypes[] = {
      .example = R"({"id": 7, "public_key": "11qYAYKxCrfVS/7TyWQHOg7hcvPapiMlrwIaaPcHURo="})",
      .apply_command = update_daemon<replace_daemon>,
      .may_stop_daemon = true},
+    {.name = "daemon.update",
+     .role = Role::kOperator,
+     .summary = "Change a daemon's device class or host",
+     .details = "Deletes each override that the daemon then violates. `rack` alone changes only the rack of a host "
+                "with one daemon",
+     .fields = kRelocateFields,
+     .needs_optional_field = true,
+     .example = R"({"id": 7, "device_class": "nvme", "host": "host8"})",
+     .apply_command = relocate_daemon,
+     .estimate_fuel = estimate_dependent_fuel,
+     .may_empty_domain = [](const JsonValue&) { return true; }},
     {.name = "daemon.reweight",
      .role = Role::kOperator,
      .summary = "Change a daemon's share of the data",
@@ -263,12 +299,12 @@ constexpr CommandType kDaemonTypes[] = {
      .apply_command = update_daemon<mark_daemon_lost>},
     {.name = "daemon.remove",
      .role = Role::kOperator,
-     .summary = "Delete a daemon and every override that names it",
+     .summary = "Delete a daemon, its attributes and every override that names it",
      .consequence = "deletes each daemon and the overrides that name it",
      .fields = kIdFields,
      .example = R"({"id": 7})",
      .apply_command = remove_daemon,
-     .estimate_fuel = estimate_removal_fuel,
+     .estimate_fuel = estimate_dependent_fuel,
      .may_stop_daemon = true},
     {.name = "host.move",
      .role = Role::kOperator,

@@ -1,8 +1,10 @@
 #include <algorithm>
 
+#include "module/attributes.h"
 #include "module/commands/acting_sets.h"
 #include "module/commands/feature.h"
 #include "module/commands/table.h"
+#include "module/invariants.h"
 
 namespace clustermap::module {
 namespace {
@@ -134,6 +136,10 @@ Status set_pool_full(Transaction& transaction, const Command& command) {
   return transaction.put_record(map::make_pool_key(pool->id), *pool);
 }
 
+bool has_constraint_field(const JsonValue& fields) {
+  return fields.has_member("failure_domain") || fields.has_member("device_class");
+}
+
 Status update_pool(Transaction& transaction, const Command& command) {
   const JsonValue& fields = command.fields;
   auto pool = load_pool(transaction, command);
@@ -149,7 +155,13 @@ Status update_pool(Transaction& transaction, const Command& command) {
     RETURN_IF_ERROR(check_name_unused(transaction, new_name, "new_name"));
     pool->name = new_name;
   }
-  return transaction.put_record(map::make_pool_key(pool->id), *pool);
+  RETURN_IF_ERROR(check_spelling(command, "device_class"));
+  pool->device_class = std::string(fields.get_text("device_class", pool->device_class));
+  if (const JsonValue* domain = fields.find_member("failure_domain"))
+    pool->failure_domain = static_cast<fb::FailureDomain>(domain->number);
+  RETURN_IF_ERROR(transaction.put_record(map::make_pool_key(pool->id), *pool));
+  return has_constraint_field(fields) ? delete_invalid_overrides(transaction, map::make_override_prefix(pool->id))
+                                      : Status();
 }
 
 Status validate_confirmation(const JsonValue& fields) {
@@ -181,7 +193,8 @@ Status delete_pool(Transaction& transaction, const Command& command) {
   }));
   RETURN_IF_ERROR(transaction.delete_records(map::make_override_prefix(pool->id)));
   delete_acting_sets(transaction, pool->id);
-  return transaction.delete_record(map::make_pool_key(pool->id));
+  RETURN_IF_ERROR(transaction.delete_record(map::make_pool_key(pool->id)));
+  return delete_orphaned_attributes(transaction, make_pool_scope(pool->id));
 }
 
 Status revoke_pool_grants(Transaction& transaction, const Command& command) {
@@ -201,16 +214,21 @@ void estimate_pool_fuel(const RecordReader& records, const JsonValue& fields, Fu
   const bool is_update = !fields.has_member("confirm");
   // After a rename, a later command of the batch can name a pool that this estimate cannot find.
   if (fields.has_member("new_name")) estimate.add_unknown_batch_records();
-  if (is_update && !fields.has_member("size") && !fields.has_member("pg_count")) return;
+  const bool changes_overrides = !is_update || fields.has_member("size") || has_constraint_field(fields);
+  if (!changes_overrides && !fields.has_member("pg_count")) return;
+  // The guard counts the failure domains, of which each device class may have one in the same rack.
+  if (has_constraint_field(fields)) estimate.add_unknown_records();
   const fb::Pool* pool = find_pool(records, fields.get_text("name"));
   // No pool has id 0.
   const PoolId pool_id = pool == nullptr ? 0 : pool->id();
-  if (!is_update || fields.has_member("size")) estimate.add_records(map::make_override_prefix(pool_id));
+  if (changes_overrides) estimate.add_records(map::make_override_prefix(pool_id));
   // The number of children that inherit an acting set is not bounded by that of the records.
   const bool changes_acting_sets = !is_update || fields.has_member("pg_count");
   if (changes_acting_sets && HostRecords::seek_key(map::make_acting_group_prefix(pool_id)))
     estimate.add_unknown_records();
-  if (!is_update) estimate.add_records(make_grant_index_prefix(pool_id));
+  if (is_update) return;
+  estimate.add_records(make_grant_index_prefix(pool_id));
+  estimate.add_records(map::make_attribute_key(make_pool_scope(pool_id)));
 }
 
 #ifdef CLUSTERMAP_NEXT
@@ -253,6 +271,8 @@ constexpr Field kUpdateFields[] = {
     {"placement_pg_count", kInteger<1, kMaxPgCount>,
      "Move the new PGs below this number off their parent's daemons now", kOptional},
     kQuotaField,
+    {"failure_domain", map::kFailureDomainChoice, "The new failure domain", kOptional},
+    {"device_class", kNameOrEmpty, "The new device class; empty for every class", kOptional},
     {"new_name", kName, "The new pool name", kOptional},
 };
 constexpr Field kAdvanceSplitFields[] = {kPoolName, {"placement_pg_count", kInteger<1, kMaxPgCount>, "The new value"}};
@@ -274,9 +294,9 @@ constexpr CommandType kPoolTypes[] = {
     {.name = "pool.update",
      .role = Role::kOperator,
      .summary = "Change or rename a pool",
-     .details = "A higher `pg_count` starts a [split](peering.md#splits). A new `size` deletes the pool's overrides. A "
-                "default "
-                "`min_size` follows `size`, and any other is capped at it. An erasure pool has the fixed size `k + m`. "
+     .details = "A higher `pg_count` starts a [split](peering.md#splits). A new `size` deletes the pool's overrides, "
+                "and a new `failure_domain` or `device_class` those that violate it. A default `min_size` follows "
+                "`size`, and any other is capped at it. An erasure pool has the fixed size `k + m`. "
                 "A rename keeps grants and overrides",
      .fields = kUpdateFields,
      .needs_optional_field = true,
@@ -295,7 +315,7 @@ constexpr CommandType kPoolTypes[] = {
      .apply_command = set_pool_full},
     {.name = "pool.delete",
      .role = Role::kAdmin,
-     .summary = "Delete a pool, its overrides and its grants",
+     .summary = "Delete a pool, its overrides, its attributes and its grants",
      .details = "The clients remain",
      .consequence = "permanently deletes the pool, its overrides and its grants",
      .fields = kConfirmedFields,

@@ -6,13 +6,13 @@
 namespace clustermap::module {
 
 extern const CommandFamily kDaemonCommands, kLivenessCommands, kPoolCommands, kOverrideCommands, kClientCommands,
-    kBlocklistCommands, kFlagCommands, kTokenCommands, kRelayCommands, kAgentCommands, kActingSetCommands,
-    kAliveEpochCommands, kFeatureCommands, kNextOnlyCommands;
+    kBlocklistCommands, kFlagCommands, kAttributeCommands, kTokenCommands, kRelayCommands, kAgentCommands,
+    kActingSetCommands, kAliveEpochCommands, kFeatureCommands, kNextOnlyCommands;
 
 inline constexpr const CommandFamily* kCommandFamilies[] = {
-    &kClientCommands,    &kBlocklistCommands,  &kDaemonCommands,  &kLivenessCommands, &kOverrideCommands,
-    &kPoolCommands,      &kFlagCommands,       &kTokenCommands,   &kRelayCommands,    &kAgentCommands,
-    &kActingSetCommands, &kAliveEpochCommands, &kFeatureCommands,
+    &kClientCommands,   &kBlocklistCommands, &kDaemonCommands,     &kLivenessCommands, &kOverrideCommands,
+    &kPoolCommands,     &kFlagCommands,      &kAttributeCommands,  &kTokenCommands,    &kRelayCommands,
+    &kAgentCommands,    &kActingSetCommands, &kAliveEpochCommands, &kFeatureCommands,
 #ifdef CLUSTERMAP_NEXT
     &kNextOnlyCommands,
 #endif

@@ -1,5 +1,6 @@
 #include "map/access.h"
 #include "map/placement.h"
+#include "module/attributes.h"
 #include "module/capacity.h"
 #include "module/invariants.h"
 #include "module/kinds/record_kind.h"
@@ -27,12 +28,6 @@ Status sample_daemon_placement(const fb::Daemon& daemon) {
   return {};
 }
 
-Status check_overrides(const HostRecords& records, std::string_view prefix) {
-  return visit_decoded<fb::Override>(records, prefix, [&](std::string_view, const fb::Override& entry) -> Status {
-    return host_get_used_fuel() > kMaxCheckedFuel ? make_work_limit_error() : check_override(records, entry);
-  });
-}
-
 Status check_record(const HostRecords& records, std::string_view key, const fb::Daemon& daemon,
                     const fb::Daemon* previous) {
   const std::string_view host = to_view(daemon.host());
@@ -54,6 +49,7 @@ Status check_record(const HostRecords& records, std::string_view key, const fb::
 
 Status check_deletion(const HostRecords& records, const fb::Daemon& daemon) {
   REQUIRE(!records.seek_key(make_override_index_prefix(daemon.id())));
+  REQUIRE(!records.seek_key(map::make_attribute_key(make_daemon_scope(daemon.id()))));
   return {};
 }
 

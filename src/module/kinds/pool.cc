@@ -1,6 +1,8 @@
 #include <algorithm>
 
 #include "map/placement.h"
+#include "module/attributes.h"
+#include "module/invariants.h"
 #include "module/kinds/record_kind.h"
 #include "module/queries/lists.h"
 
@@ -35,12 +37,15 @@ Status check_record(const HostRecords& records, std::string_view key, const fb::
   if (previous != nullptr) {
     REQUIRE(pool.pg_count() >= previous->pg_count());
     REQUIRE(pool.size() == previous->size() || !records.seek_key(map::make_override_prefix(pool.id())));
+    if (!has_same_constraints(pool, *previous))
+      RETURN_IF_ERROR(check_overrides(records, map::make_override_prefix(pool.id())));
   }
   return sample_pool_placement(records, pool);
 }
 
 Status check_deletion(const HostRecords& records, const fb::Pool& pool) {
   REQUIRE(!records.seek_key(map::make_override_prefix(pool.id())));
+  REQUIRE(!records.seek_key(map::make_attribute_key(make_pool_scope(pool.id()))));
   REQUIRE(!records.seek_key(make_grant_index_prefix(pool.id())));
   REQUIRE(!records.seek_key(map::make_acting_group_prefix(pool.id())));
   return {};

@@ -77,13 +77,13 @@ consteval RecordKind make_record_kind() {
 }
 
 extern const RecordKind kDaemonKind, kDaemonSourceKind, kPoolKind, kOverrideKind, kClientKind, kBlocklistKind,
-    kFlagKind, kMemberKind, kRelayKind, kAgentKind, kRevocationKind, kOwnerKind, kTokenKind, kActingGroupKind,
-    kAliveGroupKind, kFeatureKind;
+    kFlagKind, kAttributeKind, kMemberKind, kRelayKind, kAgentKind, kRevocationKind, kOwnerKind, kTokenKind,
+    kActingGroupKind, kAliveGroupKind, kFeatureKind;
 
 inline constexpr const RecordKind* kRecordKinds[] = {
-    &kDaemonKind, &kClientKind,      &kBlocklistKind,    &kOverrideKind, &kPoolKind,       &kFlagKind,
-    &kMemberKind, &kRelayKind,       &kDaemonSourceKind, &kAgentKind,    &kRevocationKind, &kOwnerKind,
-    &kTokenKind,  &kActingGroupKind, &kAliveGroupKind,   &kFeatureKind,
+    &kDaemonKind,    &kClientKind, &kBlocklistKind,   &kOverrideKind,     &kPoolKind,    &kFlagKind,
+    &kAttributeKind, &kMemberKind, &kRelayKind,       &kDaemonSourceKind, &kAgentKind,   &kRevocationKind,
+    &kOwnerKind,     &kTokenKind,  &kActingGroupKind, &kAliveGroupKind,   &kFeatureKind,
 };
 
 // Returns null for a key of no known kind.

@@ -38,11 +38,20 @@ void check_references(TestMap& map) {
   for (const auto& [name, client] : index_items(map, "/v1/clients", "name")) {
     for (const auto& grant : client["pools"].items()) RC_ASSERT(pools.contains(grant.key()));
   }
+  for (const json page = map.run_query("/v1/attributes"); const json& attribute : page["items"]) {
+    const std::string scope = attribute["scope"];
+    const std::string name = scope.substr(scope.find(':') + 1);
+    if (scope.starts_with("pool:")) RC_ASSERT(pools.contains(name));
+    if (scope.starts_with("host:")) RC_ASSERT(racks_by_host.contains(name));
+    if (scope.starts_with("daemon:")) RC_ASSERT(daemons.contains(json::parse(name)));
+  }
   for (const json page = map.run_query("/v1/overrides"); const json& entry : page["items"]) {
     const json& pool = pools.at(entry["pool"]);
     std::set<json> domains;
     for (const json& id : entry["daemons"])
       domains.insert(daemons.at(id).at(pool["failure_domain"].get<std::string>()));
+    for (const json& id : entry["daemons"])
+      RC_ASSERT(pool["device_class"].is_null() || pool["device_class"] == daemons.at(id).at("device_class"));
     RC_ASSERT(entry["pg"] < pool["pg_count"]);
     RC_ASSERT(domains.size() == pool["size"].get<size_t>());
   }

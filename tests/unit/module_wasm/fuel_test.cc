@@ -1,5 +1,6 @@
 // No valid command may use more than a tenth of its fuel, unless it has the maximum. Then the module's own work limits
 // must stop it before the host does.
+#include "map/attributes.h"
 #include "module/map_limits.h"
 #include "module_support/sandboxed_map.h"
 #include "protocol/map_budget.h"
@@ -151,6 +152,9 @@ TEST(FuelTest, DaemonsWithTheLongestNamesInTheWidestOverrides) {
       {{"type", "daemon.remove"}, {"id", 0}, {"force", true}},
       {{"type", "host.move"}, {"host", std::string(128, '0')}, {"rack", "a"}},
       {{"type", "pool.update"}, {"name", "a"}, {"min_size", 24}},
+      {{"type", "pool.update"}, {"name", "a"}, {"failure_domain", "host"}, {"force", true}},
+      {{"type", "pool.update"}, {"name", "a"}, {"device_class", "a"}, {"force", true}},
+      {{"type", "daemon.update"}, {"id", 0}, {"device_class", "a"}},
       {{"type", "blocklist.add"}, {"address", "::1"}},
       make_pool_command("pool.delete", "a"),
   };
@@ -170,6 +174,27 @@ TEST(FuelTest, VacatedDomainWithTheMostPools) {
   ASSERT_EQ(apply_within_margin(map, generate_batch(module::kMaxPoolCount - 2, make_creation)), "");
   ASSERT_EQ(apply_within_margin(map, {{"type", "daemon.mark_out"}, {"id", 0}}), "");
   EXPECT_EQ(apply_within_margin(map, {{"type", "daemon.mark_out"}, {"id", 1}}), "");
+}
+
+TEST(FuelTest, ScopesWithTheMostAndLargestAttributes) {
+  SandboxedMap map(make_small_map());
+  const auto fill_scope = [&map](const std::string& scope) {
+    for (size_t index = 0; index < module::kMaxAttributeCount; ++index) {
+      const json attribute = {{"type", "attribute.set"},
+                              {"scope", scope},
+                              {"key", fmt::format("{:0128}", index)},
+                              {"value", std::string(map::kMaxAttributeValueBytes, 'a')}};
+      ASSERT_EQ(apply_within_margin(map, attribute), "");
+    }
+  };
+  for (DaemonId id = 0; id < 24; ++id) fill_scope(fmt::format("daemon:{}", id));
+  fill_scope("host:host-0");
+  fill_scope("pool:archive");
+  const auto make_removal = [](uint32_t index) { return json{{"type", "daemon.remove"}, {"id", index}}; };
+  EXPECT_EQ(admit_within_margin(map, generate_batch(2, make_removal)), "");
+  EXPECT_EQ(admit_within_margin(map, generate_batch(24, make_removal)), "limit_exceeded");
+  EXPECT_EQ(apply_within_margin(map, make_pool_command("pool.delete", "archive")), "");
+  expect_fuel_margin(map.run_operation(pb::Invocation::QUERY, make_command("/v1/attributes?limit=10000")), "list");
 }
 
 TEST(FuelTest, TokensUpToTheirLimit) {

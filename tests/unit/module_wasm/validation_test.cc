@@ -41,6 +41,16 @@ std::vector<std::string> make_bad_values() {
           repeat_text("[", 250'000) + repeat_text("]", 250'000)};
 }
 
+// The few fields for which one of those values is valid.
+bool is_exception(const json& type, std::string_view path, std::string_view value) {
+  const bool is_unsigned = value == "9223372036854775808";
+  if (path == "/instance_id" || path.starts_with("/instance_ids/")) return is_unsigned;
+  if (path == "/instance_ids") return value == "[]";
+  if (path == "/key") return value == R"("a/b")";
+  if (path == "/value") return is_unsigned || (value.starts_with('"') && value.size() < 100);
+  return path == "/device_class" && value == R"("")" && (type == "daemon.update" || type == "pool.update");
+}
+
 // Returns the path of each field, and of each value inside one.
 std::set<std::string> list_paths(const json& body) {
   std::set<std::string> paths = {"/force", "/if_version", "/inject"};
@@ -81,8 +91,7 @@ TEST_F(ValidationTest, BadValueInAnyFieldNamesThatField) {
       const char* mistyped_value = value.is_string() ? "true" : R"("1")";
       value = json::parse(kPlaceholder);
       const auto expect_invalid_value = [&](std::string_view bad_value) {
-        // An instance id may be any unsigned 64-bit integer.
-        if (path == "/instance_id" && bad_value == "9223372036854775808") return;
+        if (is_exception(sample.body["type"], path, bad_value)) return;
         std::string text = body.dump();
         text.replace(text.find(kPlaceholder), kPlaceholder.size(), bad_value);
         expect_invalid_field(sample, text, path.substr(1, path.find('/', 1) - 1));

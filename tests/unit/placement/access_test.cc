@@ -46,9 +46,10 @@ TEST(AccessTest, MalformedClientDeniesOnlyItself) {
   RecordSet records;
   put_object(records, make_client("vm", std::string(32, 'a'), {{1, kReadAccess}, {4, kWriteAccess}}));
   records.put_record(make_client_key("other"), "malformed");
-  EXPECT_EQ(get_pool_access(records, "vm", 4), kWriteAccess);
-  EXPECT_EQ(get_pool_access(records, "vm", 2), 0U);
-  EXPECT_EQ(get_pool_access(records, "other", 1), 0U);
+  EXPECT_EQ(get_pool_access(*find_decoded<fb::Client>(records, make_client_key("vm")), 4), kWriteAccess);
+  EXPECT_EQ(get_pool_access(*find_decoded<fb::Client>(records, make_client_key("vm")), 2), 0U);
+  EXPECT_TRUE(admits_instance(records, "vm", "1"));
+  EXPECT_FALSE(admits_instance(records, "other", "1"));
   EXPECT_FALSE(is_client_key(records, "other", std::string(32, 'a')));
 }
 
