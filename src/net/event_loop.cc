@@ -9,6 +9,7 @@
 #include <list>
 
 #include "net/connector.h"
+#include "net/pending_writes.h"
 
 namespace clustermap::net {
 namespace {
@@ -33,6 +34,7 @@ int64_t get_unix_time_ms() {
 struct EventLoop::State {
   asio::io_context io_context{1};
   asio::executor_work_guard<asio::io_context::executor_type> work_guard{io_context.get_executor()};
+  PendingWrites& pending_writes = asio::use_service<PendingWrites>(static_cast<asio::execution_context&>(io_context));
   std::list<asio::signal_set> signal_sets;
   std::optional<Connector> connector;
   std::optional<ReadWatcher> connector_watcher;
@@ -50,6 +52,8 @@ void EventLoop::run() {
 void EventLoop::stop() { state_->io_context.stop(); }
 
 void EventLoop::post(Callback callback) { asio::post(state_->io_context, std::move(callback)); }
+
+void EventLoop::flush_connections() { state_->pending_writes.start_writes(); }
 
 void EventLoop::handle_signal(int signal_number, Callback callback) {
   wait_for_signal(state_->signal_sets.emplace_back(state_->io_context, signal_number), std::move(callback));

@@ -29,6 +29,9 @@ class EventLoop {
   // stop() and post() are thread-safe. A posted callback runs after those that are already due.
   void stop();
   void post(Callback callback);
+  // Starts now the writes that each Connection would start after the current callback, in the order of their first
+  // frames. Calls no handler.
+  void flush_connections();
   void handle_signal(int signal_number, Callback callback);
   boost::asio::io_context& get_io_context();
   // A connector that this loop drives.

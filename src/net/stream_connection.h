@@ -4,6 +4,7 @@
 #include <boost/asio/write.hpp>
 
 #include "net/connection.h"
+#include "net/pending_writes.h"
 #include "protocol/frame_decoder.h"
 
 // The parts of Connection and Listener that Unix and TLS streams share. Private to this directory.
@@ -24,7 +25,10 @@ class FrameStream : public std::enable_shared_from_this<FrameStream<Socket>> {
   void send_message(const google::protobuf::MessageLite& message) {
     if (is_closed_) return;
     append_frame(queued_output_, message);
-    if (std::exchange(is_writer_idle_, false)) post_step([this] { write_output(); });
+    if (!std::exchange(is_writer_idle_, false)) return;
+    pending_writes_.add_write(socket_.get_executor(), [self = this->shared_from_this()] {
+      if (!self->is_closed_) self->write_output();
+    });
   }
 
   void close_stream() noexcept {
@@ -110,6 +114,8 @@ class FrameStream : public std::enable_shared_from_this<FrameStream<Socket>> {
   }
 
   Socket socket_;
+  PendingWrites& pending_writes_ = boost::asio::use_service<PendingWrites>(
+      boost::asio::query(socket_.get_executor(), boost::asio::execution::context));
   Connection::Handlers handlers_;
   PeerIdentity peer_;
   std::vector<char> input_;  // Empty until the peer is authenticated.

@@ -10,6 +10,12 @@ namespace clustermap::replica {
 // Times are durations since the start of the Node.
 using paxos::Duration;
 
+// How far a sealed state has come. Each stage has its own sequence of publications and its own read barriers.
+enum class Stage : uint8_t {
+  kChosen,  // Durable on a majority. After a power loss, this member may have an older state until it has quorum.
+  kSynced,  // Also durable on this member, which therefore never has an older state at this stage.
+};
+
 // The outputs of a Node, other than its disk writes. No method may call back into the Node's non-const methods.
 class Host {
  public:
@@ -22,6 +28,9 @@ class Host {
   // The message may be lost, duplicated or reordered.
   virtual void send_to_peer(MemberId peer_id, const pb::PeerMessage& message) = 0;
 
+  // Sends the queued messages, invocations and publications now, because other work follows that nobody waits for.
+  virtual void flush_output() {}
+
   // These have the contracts of the WorkerClient methods of the same names.
   virtual void invoke(pb::Invocation invocation) = 0;
   virtual void refresh_records(CommandIndex command_index) = 0;
@@ -29,10 +38,10 @@ class Host {
   virtual void reload_records() = 0;
   virtual void restart_executor() { reload_records(); }
 
-  // Node::get_published_state() now includes `update`.
-  virtual void publish_update(pb::StateUpdate update) = 0;
-  // Node::get_published_state() was replaced and may have skipped epochs.
-  virtual void publish_snapshot() = 0;
+  // Node::get_published_state(`stage`) now includes `update`.
+  virtual void publish_update(Stage stage, const pb::StateUpdate& update) = 0;
+  // Node::get_published_state(`stage`) was replaced and may have skipped epochs.
+  virtual void publish_snapshot(Stage stage) = 0;
 };
 
 }  // namespace clustermap::replica

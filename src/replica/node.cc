@@ -33,7 +33,6 @@ Node::Node(NodeOptions options, store::Database& database, Host& host)
                    if (leader_id == options_.member_id) return handle_forward(leader_id, message.forward());
                    host_.send_to_peer(leader_id, message);
                  }),
-      publisher_(context_),
       snapshots_(context_, store_, options_.random_seed),
       needs_catch_up_(!database.find_row(store::Table::kState, kCaughtUpKey)),
       ballot_(core_->get_ballot()) {}
@@ -153,7 +152,7 @@ void Node::install_snapshot(store::TransferReceiver::Completion completion) {
   host_.reload_records();
   executor_.restart_execution();
   buffer_.request_sync(store::Sync::kImmediate);
-  publisher_.add_sealed_state(buffer_.get_open_sequence(), std::nullopt);
+  add_sealed_state(nullptr);
   ++counters_.installed_snapshots;
   spdlog::info("snapshot_installed applied_index={} epoch={}", store_.get_state().applied_index(),
                store_.get_state().epoch());
@@ -167,6 +166,7 @@ void Node::flush_effects() {
   // Applying entries can produce results and proposals, so this repeats until the core has nothing new.
   for (bool has_effects = !storage_failure_; has_effects;) {
     report_results();
+    host_.flush_output();
     if (leader_) {
       leader_->admit_commands(options_.bootstrap_writes);
       leader_->get_proposer().propose_entries();
@@ -174,16 +174,27 @@ void Node::flush_effects() {
     const auto progress = std::pair(store_.get_state().applied_index(), sequencer_.get_accepted_index());
     handle_core_effects();
     execute_commands();
+    chosen_publisher_.publish_states(buffer_.get_open_sequence());
+    host_.flush_output();
     has_effects = progress != std::pair(store_.get_state().applied_index(), sequencer_.get_accepted_index());
   }
   forwarder_.deliver_replies();
-  publisher_.publish_synced_states(synced_sequence_);
-  update_quorum();
-  publisher_.finish_barriers(context_.now - last_leader_time_ < kElectionWaitTimeout);
+  publish_states();
   send_member_status();
   if (storage_failure_) return;
   snapshots_.continue_transfers(buffer_.get_unwritten_bytes());
   submit_writes();
+}
+
+void Node::publish_states() {
+  chosen_publisher_.publish_states(buffer_.get_open_sequence());
+  synced_publisher_.publish_states(synced_sequence_);
+  update_quorum();
+  for (Publisher* publisher : {&chosen_publisher_, &synced_publisher_}) {
+    publisher->finish_barriers(context_.now - last_leader_time_ < kElectionWaitTimeout);
+  }
+  const bool is_awaited = synced_publisher_.is_barrier_blocked() || !has_quorum();
+  if (is_awaited && std::exchange(has_deferred_seal_, false)) buffer_.request_sync(store::Sync::kImmediate);
 }
 
 // Ends what belongs to an earlier ballot.
@@ -204,23 +215,32 @@ void Node::update_leader() {
 void Node::handle_core_effects() {
   paxos::Effects effects = core_->take_effects();
   update_leader();
+  if (effects.chosen_entries.empty()) send_messages(effects.messages);
   if (effects.write) write_log(*effects.write);
   drop_truncated_commands();
-  for (const paxos::EntryPointer& entry : effects.chosen_entries) apply_chosen_entry(*entry);
-  // Connections are written in the order of their first message, so the members that wait for a reply come first.
-  forwarder_.deliver_replies();
-  pb::PeerMessage message;
-  for (paxos::OutgoingMessage& outgoing : effects.messages) {
-    *message.mutable_paxos() = std::move(outgoing.message);
-    host_.send_to_peer(outgoing.receiver_id, message);
+  for (const paxos::EntryPointer& entry : effects.chosen_entries) apply_chosen_entry(*entry, effects.messages);
+  send_messages(effects.messages);
+  if (effects.confirmed_read_ticket) {
+    chosen_publisher_.confirm_barriers(*effects.confirmed_read_ticket);
+    synced_publisher_.confirm_barriers(*effects.confirmed_read_ticket);
   }
-  if (effects.confirmed_read_ticket) publisher_.confirm_barriers(*effects.confirmed_read_ticket);
   if (effects.snapshot_source_id) snapshots_.start_download(*effects.snapshot_source_id);
 
   add_accepted_entries();
   if (!leader_ && core_->get_role() == paxos::Role::kLeader && core_->has_quorum()) {
     leader_.emplace(context_, std::bind_front(&Node::send_forward_reply, this));
   }
+}
+
+void Node::send_messages(std::vector<paxos::OutgoingMessage>& messages) {
+  // Connections are written in the order of their first message, so the members that wait for a reply come first.
+  forwarder_.deliver_replies();
+  pb::PeerMessage message;
+  for (paxos::OutgoingMessage& outgoing : std::exchange(messages, {})) {
+    *message.mutable_paxos() = std::move(outgoing.message);
+    host_.send_to_peer(outgoing.receiver_id, message);
+  }
+  host_.flush_output();
 }
 
 void Node::write_log(const paxos::Write& write) {
@@ -253,20 +273,27 @@ void Node::add_accepted_entries() {
   }
 }
 
-void Node::apply_chosen_entry(const pb::PaxosEntry& entry) {
+void Node::apply_chosen_entry(const pb::PaxosEntry& entry, std::vector<paxos::OutgoingMessage>& messages) {
   is_state_changed_ = true;
-  Installation* installation = sequencer_.apply_chosen_entry(entry);
+  const Installation* installation = sequencer_.apply_chosen_entry(entry, [&](const Installation& results) {
+    if (leader_) leader_->handle_installation(results);
+    send_messages(messages);
+  });
   if (installation == nullptr) return;
-  if (leader_) leader_->handle_installation(*installation);
   executor_.handle_installation(*installation);
   for (const pb::CommandResult& result : installation->block.results()) {
     ++(result.has_error() ? counters_.rejected_commands : counters_.applied_commands);
     if (result.error().has_fault()) ++counters_.faulted_commands;
   }
-  if (installation->update) {
-    buffer_.request_sync(store::Sync::kImmediate);
-    publisher_.add_sealed_state(buffer_.get_open_sequence(), std::move(installation->update));
-  }
+  if (installation->update) add_sealed_state(installation->update);
+}
+
+// Unless a read waits for it, the seal shares the fsync of a later command, which an fsync of its own could delay.
+void Node::add_sealed_state(const std::shared_ptr<const pb::StateUpdate>& update) {
+  buffer_.request_sync(store::Sync::kDeferred);
+  has_deferred_seal_ = true;
+  chosen_publisher_.add_sealed_state(buffer_.get_open_sequence(), update);
+  synced_publisher_.add_sealed_state(buffer_.get_open_sequence(), update);
 }
 
 // A member that is catching up executes nothing: the results of its commands may be later in the log.
@@ -304,8 +331,9 @@ void Node::update_quorum() {
 }
 
 bool Node::has_quorum() const {
-  return quorum_seal_count_ && publisher_.get_seal_count() >= *quorum_seal_count_ && publisher_.get_state().epoch > 0 &&
-         publisher_.get_delay() < kMaxPublicationDelay && !core_->is_suspect();
+  return quorum_seal_count_ && synced_publisher_.get_seal_count() >= *quorum_seal_count_ &&
+         synced_publisher_.get_state().epoch > 0 && synced_publisher_.get_delay() < kMaxPublicationDelay &&
+         !core_->is_suspect();
 }
 
 void Node::send_member_status() {
@@ -346,15 +374,15 @@ std::optional<Duration> Node::get_proposal_delay() const {
   return due_time ? std::optional(*due_time - context_.now) : std::nullopt;
 }
 
-pb::EncodedEpochsEvent::Epochs Node::read_epochs(const pb::HistoryQuery& query) const {
-  const EpochNumber end_epoch = get_published_state().epoch + 1;
+pb::EncodedEpochsEvent::Epochs Node::read_epochs(Stage stage, const pb::HistoryQuery& query) const {
+  const EpochNumber end_epoch = get_published_state(stage).epoch + 1;
   const EpochNumber first_epoch = query.first_epoch();
   const uint64_t limit = std::min<uint64_t>(query.limit(), end_epoch - std::min(end_epoch, first_epoch));
   const SectionMask sections = restrict_query(query, kPublishedSections).sections();
   const store::History& history = store_.get_history();
   auto page = query.rewinds() ? history.read_previous_records(first_epoch, limit, sections)
                               : history.read_epochs(first_epoch, limit, sections);
-  page.set_newest_epoch(get_published_state().epoch);
+  page.set_newest_epoch(get_published_state(stage).epoch);
   return page;
 }
 

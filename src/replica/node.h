@@ -47,7 +47,9 @@ class Node {
   void submit_commands(pb::ReplicaRequest::Submit submit, SubmitHandler on_reply) {
     forwarder_.add_submission(std::move(submit), std::move(on_reply));
   }
-  void wait_for_read_barrier(BarrierHandler handler) { publisher_.add_barrier(std::move(handler)); }
+  void wait_for_read_barrier(Stage stage, BarrierHandler handler) {
+    (stage == Stage::kChosen ? chosen_publisher_ : synced_publisher_).add_barrier(std::move(handler));
+  }
   // See ReplicaRequest.requested_seal_interval_us.
   void record_requested_seal_interval(Duration interval) {
     members_.record_requested_seal_interval(interval, context_.now);
@@ -68,10 +70,11 @@ class Node {
   bool has_open_submissions() const { return !forwarder_.is_idle(); }
   bool has_unresolved_commands() const { return sequencer_.get_accepted_index() > sequencer_.get_installed_index(); }
   pb::ReplicaStatus get_status() const;
-  // The newest sealed state that is durable on this member.
-  const EpochState& get_published_state() const { return publisher_.get_state(); }
+  const EpochState& get_published_state(Stage stage = Stage::kSynced) const {
+    return (stage == Stage::kChosen ? chosen_publisher_ : synced_publisher_).get_state();
+  }
   // Answers up to the published epoch.
-  pb::EncodedEpochsEvent::Epochs read_epochs(const pb::HistoryQuery& query) const;
+  pb::EncodedEpochsEvent::Epochs read_epochs(Stage stage, const pb::HistoryQuery& query) const;
   // See store::Retention. It expires unless it is repeated.
   void set_oldest_needed_epoch(EpochNumber epoch);
   const store::StateStore& get_store() const { return store_; }
@@ -89,7 +92,12 @@ class Node {
   void write_log(const paxos::Write& write);
   void drop_truncated_commands();
   void add_accepted_entries();
-  void apply_chosen_entry(const pb::PaxosEntry& entry);
+  // Empties `messages`.
+  void send_messages(std::vector<paxos::OutgoingMessage>& messages);
+  // Sends `messages` as soon as the answers to the entry's commands have left.
+  void apply_chosen_entry(const pb::PaxosEntry& entry, std::vector<paxos::OutgoingMessage>& messages);
+  void add_sealed_state(const std::shared_ptr<const pb::StateUpdate>& update);
+  void publish_states();
   void execute_commands();
   void report_results();
   void update_quorum();
@@ -112,13 +120,15 @@ class Node {
   Context context_;
   Executor executor_;
   Forwarder forwarder_;
-  Publisher publisher_;
+  Publisher chosen_publisher_{context_, Stage::kChosen};
+  Publisher synced_publisher_{context_, Stage::kSynced};
   SnapshotExchange snapshots_;
   std::optional<Leader> leader_;
 
   // Unsynced Paxos writes: the sequence of the write batch, and the core's own.
   std::deque<std::pair<uint64_t, paxos::WriteSequence>> unsynced_writes_;
   uint64_t synced_sequence_ = 0;
+  bool has_deferred_seal_ = false;  // No immediate sync has been requested for the latest seal.
   bool is_state_changed_ = false;
   std::optional<std::string> storage_failure_;
   paxos::LogIndex released_index_ = 0;

@@ -9,28 +9,29 @@ constexpr Duration kBarrierTimeout = std::chrono::milliseconds(1500);
 
 }  // namespace
 
-Publisher::Publisher(const Context& context)
+Publisher::Publisher(const Context& context, Stage stage)
     : context_(context),
+      stage_(stage),
       state_(context.sequencer.get_store().get_sealed_state()),
       seal_count_(context.sequencer.get_store().get_state().seal_count()) {}
 
-void Publisher::add_sealed_state(uint64_t sequence, std::optional<pb::StateUpdate> update) {
+void Publisher::add_sealed_state(uint64_t sequence, std::shared_ptr<const pb::StateUpdate> update) {
   const store::StateStore& store = context_.sequencer.get_store();
   pending_.push_back(
       {sequence, store.get_state().seal_count(), context_.now, store.get_sealed_state(), std::move(update)});
 }
 
-void Publisher::publish_synced_states(uint64_t synced_sequence) {
-  for (; !pending_.empty() && pending_.front().sequence <= synced_sequence; pending_.pop_front()) {
+void Publisher::publish_states(uint64_t sequence) {
+  for (; !pending_.empty() && pending_.front().sequence <= sequence; pending_.pop_front()) {
     PendingState& pending = pending_.front();
     CHECK_INVARIANT(pending.state.epoch >= state_.epoch);
     const bool is_new_epoch = pending.state.epoch != state_.epoch;
     state_ = std::move(pending.state);
     seal_count_ = pending.seal_count;
     if (pending.update && (pending.update->has_delta() || !is_new_epoch)) {
-      context_.host.publish_update(std::move(*pending.update));
+      context_.host.publish_update(stage_, *pending.update);
     } else {
-      context_.host.publish_snapshot();
+      context_.host.publish_snapshot(stage_);
     }
   }
 }

@@ -7,20 +7,23 @@ namespace clustermap::replica {
 // Receives true once the published state includes every command acknowledged before the barrier began, or false.
 using BarrierHandler = std::function<void(bool is_passed)>;
 
-// Publishes each seal once it is durable on this member's disk, so that the member never serves an older epoch after
-// a restart, and passes the read barriers that wait for it.
+// Publishes each seal once it has reached one Stage, and passes the read barriers that wait for it.
 class Publisher {
  public:
-  explicit Publisher(const Context& context);
+  Publisher(const Context& context, Stage stage);
 
   // Queues the store's sealed state, which write batch `sequence` makes durable. Without `update`, it is a snapshot.
-  void add_sealed_state(uint64_t sequence, std::optional<pb::StateUpdate> update);
-  void publish_synced_states(uint64_t synced_sequence);
+  void add_sealed_state(uint64_t sequence, std::shared_ptr<const pb::StateUpdate> update);
+  // Publishes the states up to write batch `sequence`.
+  void publish_states(uint64_t sequence);
 
   void add_barrier(BarrierHandler handler);
   void confirm_barriers(paxos::ReadTicket ticket);
   // Calls the handlers of the barriers that have passed or timed out; without `may_wait`, of all barriers.
   void finish_barriers(bool may_wait);
+
+  // A confirmed barrier waits for a state that is sealed and not published.
+  bool is_barrier_blocked() const { return confirmed_barrier_count_ > 0 && !pending_.empty(); }
 
   const EpochState& get_state() const { return state_; }
   uint64_t get_seal_count() const { return seal_count_; }
@@ -33,7 +36,7 @@ class Publisher {
     uint64_t seal_count;
     Duration seal_time;
     EpochState state;
-    std::optional<pb::StateUpdate> update;
+    std::shared_ptr<const pb::StateUpdate> update;
   };
   struct Barrier {
     paxos::ReadTicket ticket;
@@ -43,6 +46,7 @@ class Publisher {
   };
 
   const Context& context_;
+  const Stage stage_;
   EpochState state_;
   uint64_t seal_count_;
   std::deque<PendingState> pending_;

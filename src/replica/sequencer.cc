@@ -63,7 +63,8 @@ void Sequencer::commit_commands(const pb::PaxosEntry& entry) {
   committed_count_ += batch.entry.commands_size();
 }
 
-Installation* Sequencer::apply_chosen_entry(const pb::PaxosEntry& entry) {
+Installation* Sequencer::apply_chosen_entry(const pb::PaxosEntry& entry,
+                                            const std::function<void(const Installation&)>& on_results) {
   pb::ReplicatedState& state = store_.get_mutable_state();
   state.set_applied_index(entry.index());
   if (entry.has_configuration()) finish_membership_change(entry.configuration());
@@ -89,7 +90,6 @@ Installation* Sequencer::apply_chosen_entry(const pb::PaxosEntry& entry) {
   if (!results.executions().empty()) {
     EpochNumber installed_epoch = store_.get_installed_epoch();
     for (const pb::Execution& execution : results.executions()) add_result(execution, installed_epoch);
-    store_.install_writes(installation_.write_set);
     results.chain_hash().copy(chain_hash_.data(), chain_hash_.size());
     state.set_chain_hash(results.chain_hash());
     state.set_first_unresolved_batch(committed_count_ > 0
@@ -97,8 +97,12 @@ Installation* Sequencer::apply_chosen_entry(const pb::PaxosEntry& entry) {
                                          : store_.get_history().get_range(store::Series::kCommands).end());
     installation_.block.set_chain_hash(results.chain_hash());
     store_.get_history().append_results(installation_.block);
+    on_results(installation_);
+    store_.install_writes(installation_.write_set);
   }
-  if (results.seal() && store_.has_unsealed_writes()) installation_.update = store_.seal_writes();
+  if (results.seal() && store_.has_unsealed_writes()) {
+    installation_.update = std::make_shared<pb::StateUpdate>(store_.seal_writes());
+  }
   return &installation_;
 }
 

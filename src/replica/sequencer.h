@@ -32,8 +32,8 @@ struct UnresolvedCommand {
 struct Installation {
   pb::Results entry;
   pb::ResultBlock block;
-  pb::WriteSet write_set;                 // Of all commands, in order.
-  std::optional<pb::StateUpdate> update;  // Present if the entry sealed writes.
+  pb::WriteSet write_set;                         // Of all commands, in order.
+  std::shared_ptr<const pb::StateUpdate> update;  // Present if the entry sealed writes.
 };
 
 // The state machine that the log drives: it queues commands and installs their agreed results. It executes nothing,
@@ -49,7 +49,11 @@ class Sequencer {
   // Call when an accepted entry has left the log, before another entry is applied.
   void drop_accepted_commands() { unresolved_.resize(committed_count_); }
   // Returns null unless `entry` holds results that continue the installed ones. Valid until the next call.
-  Installation* apply_chosen_entry(const pb::PaxosEntry& entry);
+  // `on_results` is called with the results in the history, before the slower work of installing and sealing the
+  // writes.
+  Installation* apply_chosen_entry(
+      const pb::PaxosEntry& entry,
+      const std::function<void(const Installation&)>& on_results = [](const Installation&) {});
 
   CommandIndex get_installed_index() const { return store_.get_state().installed_command_index(); }
   CommandIndex get_committed_index() const { return get_installed_index() + committed_count_; }

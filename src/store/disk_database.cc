@@ -9,7 +9,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr auto kMaxSyncDeferral = 3ms;
+constexpr auto kMaxSyncDeferral = 10ms;
 constexpr auto kMaintenanceInterval = 1s;
 constexpr size_t kScrubbedBytesPerInterval = 4 << 20;
 constexpr auto kScrubPause = 1h;

@@ -66,7 +66,7 @@ void Feed::send_event(const pb::ReplicaEvent& event) {
 std::optional<Feed::SharedState> Feed::share_published_state() {
   // Only a connection on the Unix socket has no peer name.
   if (!position_.maps_store() || !connection_.get_peer_name().empty()) return std::nullopt;
-  store_.publish_epoch(node_.get_published_state());
+  store_.publish_epoch(node_.get_published_state(stage_));
   return SharedState{store_.get_generation(), store_.encode_roots()};
 }
 
@@ -81,7 +81,7 @@ void Feed::send_shared_state(const SharedState& state, bool is_snapshot) {
 
 // A consumer that is ahead of this member waits for it.
 void Feed::start_catch_up() {
-  const EpochState& state = node_.get_published_state();
+  const EpochState& state = node_.get_published_state(stage_);
   if (node_.is_suspect() || state.epoch == 0 || state.epoch < position_.epoch()) return;
   is_started_ = true;
   catch_up_target_ = state;
@@ -116,7 +116,7 @@ bool Feed::send_past_deltas() {
     return false;
   }
   if (missing_count == 0) return position_.hash() == catch_up_target_->hash;
-  const auto epochs = node_.read_epochs(make_history_query(position_.epoch() + 1, missing_count, get_sections()));
+  const auto epochs = node_.read_epochs(stage_, make_history_query(position_.epoch() + 1, missing_count, get_sections()));
   for (const std::string& delta : epochs.deltas()) {
     pb::ReplicaEvent event;
     store::parse_row(delta, *event.mutable_update()->mutable_delta());

@@ -11,8 +11,8 @@ class Feed {
  public:
   using EventPointer = std::shared_ptr<const pb::ReplicaEvent>;
 
-  Feed(const Node& node, net::Connection& connection, pb::ReplicaRequest::Subscribe subscription)
-      : node_(node), connection_(connection), position_(std::move(subscription)) {}
+  Feed(const Node& node, Stage stage, net::Connection& connection, pb::ReplicaRequest::Subscribe subscription)
+      : node_(node), stage_(stage), connection_(connection), position_(std::move(subscription)) {}
 
   SectionMask get_sections() const { return position_.sections(); }
   // Call right after the Node has published the seal that `event` describes.
@@ -48,6 +48,7 @@ class Feed {
   void send_event(const pb::ReplicaEvent& event);
 
   const Node& node_;
+  const Stage stage_;
   net::Connection& connection_;
   pb::ReplicaRequest::Subscribe position_;  // With the epoch and hash of the last event sent.
   bool is_started_ = false;

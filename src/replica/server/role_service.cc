@@ -101,7 +101,7 @@ void RoleService::handle_request(SessionId id, Session& session, Request& reques
   const uint64_t tag = request.tag();
   switch (request.body_case()) {
     case Request::kSubscribe:
-      session.feed.emplace(node_, *session.channel->connection, request.subscribe());
+      session.feed.emplace(node_, session.get_stage(), *session.channel->connection, request.subscribe());
       return send_feed_events();
     case Request::kRoutedMessage:
       return route_message(id, std::move(*request.mutable_routed_message()));
@@ -114,7 +114,7 @@ void RoleService::handle_request(SessionId id, Session& session, Request& reques
       return on_node_input_();
     case Request::kReadBarrier:
       node_.record_requested_seal_interval(std::chrono::microseconds(request.requested_seal_interval_us()));
-      node_.wait_for_read_barrier(std::bind_front(&RoleService::finish_barrier, this, id, tag));
+      node_.wait_for_read_barrier(session.get_stage(), std::bind_front(&RoleService::finish_barrier, this, id, tag));
       return on_node_input_();
     case Request::kOldestNeededEpoch:
       return node_.set_oldest_needed_epoch(request.oldest_needed_epoch());
@@ -127,7 +127,7 @@ void RoleService::handle_request(SessionId id, Session& session, Request& reques
 void RoleService::send_epochs(const Session& session, const Request& request) const {
   pb::EncodedEpochsEvent event;
   event.set_tag(request.tag());
-  *event.mutable_epochs() = node_.read_epochs(request.get_epochs());
+  *event.mutable_epochs() = node_.read_epochs(session.get_stage(), request.get_epochs());
   session.channel->connection->send_message(event);
 }
 
@@ -188,6 +188,11 @@ void RoleService::set_lagging(bool is_lagging) {
 void RoleService::send_status(const Session& session) {
   const bool has_quorum = status_event_.status().quorum();
   status_event_.mutable_status()->set_quorum(has_quorum && !(is_lagging_ && session.role == pb::ROLE_RELAY));
+  if (!status_event_.status().suspect()) {
+    const EpochState& state = node_.get_published_state(session.get_stage());
+    status_event_.mutable_status()->set_epoch(state.epoch);
+    status_event_.mutable_status()->set_hash(state.hash);
+  }
   send_optional_event(*session.channel, status_event_);
   status_event_.mutable_status()->set_quorum(has_quorum);
 }
@@ -232,12 +237,12 @@ void RoleService::publish_status(pb::ReplicaStatus status) {
   send_feed_events();
 }
 
-void RoleService::publish_update(const pb::StateUpdate& update) {
+void RoleService::publish_update(Stage stage, const pb::StateUpdate& update) {
   const auto make_event = [&](SectionMask sections) {
     auto event = std::make_shared<pb::ReplicaEvent>();
     if (update.has_delta()) {
       *event->mutable_update()->mutable_delta() =
-          filter_delta(update.delta(), node_.get_published_state().digests, sections);
+          filter_delta(update.delta(), node_.get_published_state(stage).digests, sections);
     }
     if ((sections & to_mask(Section::kSystem)) != 0)
       *event->mutable_update()->mutable_system_writes() = update.system_writes();
@@ -245,7 +250,7 @@ void RoleService::publish_update(const pb::StateUpdate& update) {
   };
   std::map<SectionMask, Feed::EventPointer> events;
   for (auto& [id, session] : sessions_) {
-    if (!session.feed) continue;
+    if (!session.feed || session.get_stage() != stage) continue;
     const SectionMask sections =
         session.feed->get_sections() & (update.system_writes().empty() ? kPublishedSections : kAllSections);
     Feed::EventPointer& event = events[sections];
@@ -255,9 +260,9 @@ void RoleService::publish_update(const pb::StateUpdate& update) {
   send_feed_events();
 }
 
-void RoleService::publish_snapshot() {
+void RoleService::publish_snapshot(Stage stage) {
   for (auto& [id, session] : sessions_) {
-    if (session.feed) session.feed->restart_feed();
+    if (session.feed && session.get_stage() == stage) session.feed->restart_feed();
   }
   send_feed_events();
 }

@@ -16,14 +16,17 @@ class RoleService {
   void adopt_channel(pb::Role role, std::unique_ptr<Channel> channel, pb::ReplicaStatus status);
   void close_revoked_connections(const PeerCheck& check_peer);
   void publish_status(pb::ReplicaStatus status);
-  void publish_update(const pb::StateUpdate& update);
-  void publish_snapshot();
+  void publish_update(Stage stage, const pb::StateUpdate& update);
+  void publish_snapshot(Stage stage);
   // Passes a message to this member's connections that it addresses.
   void deliver_routed_message(pb::RoutedMessage message);
 
  private:
   using SessionId = uint64_t;
   struct Session {
+    // Subscribers never go back to an older epoch by themselves, so a relay need not wait for this member's disk.
+    Stage get_stage() const { return role == pb::ROLE_RELAY ? Stage::kChosen : Stage::kSynced; }
+
     pb::Role role;
     std::unique_ptr<Channel> channel;
     std::optional<Feed> feed;

@@ -25,13 +25,14 @@ class Server final : private Host {
   void send_to_peer(MemberId peer_id, const pb::PeerMessage& message) override {
     peers_.send_message(peer_id, message);
   }
+  void flush_output() override { loop_.flush_connections(); }
   void invoke(pb::Invocation invocation) override { worker_.invoke(std::move(invocation)); }
   void refresh_records(CommandIndex command_index) override { worker_.refresh_records(command_index); }
   void discard_speculative_writes() override { worker_.discard_speculative_writes(); }
   void reload_records() override { worker_.reload_records(); }
   void restart_executor() override { worker_.restart_executor(); }
-  void publish_update(pb::StateUpdate update) override { roles_.publish_update(update); }
-  void publish_snapshot() override { roles_.publish_snapshot(); }
+  void publish_update(Stage stage, const pb::StateUpdate& update) override { roles_.publish_update(stage, update); }
+  void publish_snapshot(Stage stage) override { roles_.publish_snapshot(stage); }
 
   store::DiskDatabase::Handlers make_database_handlers();
   WorkerClient::Handlers make_worker_handlers();

@@ -25,7 +25,9 @@ void Machine::start_process() {
   if (has_lost_data_ && !cluster_.get_checker().allows_history_loss()) options.settings.paxos.recovery_timeout = 1h;
   node_ = std::make_unique<replica::Node>(std::move(options), disk_, static_cast<replica::Host&>(*this));
   reload_records();
-  check_published_state();
+  published_epochs_.erase(replica::Stage::kChosen);
+  check_published_state(replica::Stage::kChosen);
+  check_published_state(replica::Stage::kSynced);
   process_.step_time = scheduler_.get_time();
   schedule_tick();
 }
@@ -65,7 +67,7 @@ void Machine::replace_disk(Disk::Image image) {
   seed_configuration_ = cluster_.get_checker().get_configuration();
   has_lost_data_ = true;
   has_recovered_ = false;
-  published_epoch_ = 0;
+  published_epochs_.clear();
 }
 
 void Machine::fail_storage() {
@@ -107,22 +109,23 @@ void Machine::send_to_peer(MemberId peer_id, const pb::PeerMessage& message) {
   });
 }
 
-void Machine::publish_update(pb::StateUpdate update) {
-  check_invariant(!update.has_delta() || update.delta().epoch() == published_epoch_ + 1,
-                  "member {} published epoch {} after epoch {}", member_id_, update.delta().epoch(), published_epoch_);
-  check_published_state();
+void Machine::publish_update(replica::Stage stage, const pb::StateUpdate& update) {
+  const EpochNumber previous_epoch = published_epochs_[stage];
+  check_invariant(!update.has_delta() || update.delta().epoch() == previous_epoch + 1,
+                  "member {} published epoch {} after epoch {}", member_id_, update.delta().epoch(), previous_epoch);
+  check_published_state(stage);
 }
 
-void Machine::publish_snapshot() {
-  scheduler_.record_event("snapshot_installed", "member={}", member_id_);
-  check_published_state();
+void Machine::publish_snapshot(replica::Stage stage) {
+  if (stage == replica::Stage::kSynced) scheduler_.record_event("snapshot_installed", "member={}", member_id_);
+  check_published_state(stage);
 }
 
-void Machine::check_published_state() {
-  const EpochState& state = node_->get_published_state();
-  check_invariant(state.epoch >= published_epoch_, "member {} went back from epoch {} to epoch {}", member_id_,
-                  published_epoch_, state.epoch);
-  published_epoch_ = state.epoch;
+void Machine::check_published_state(replica::Stage stage) {
+  const EpochState& state = node_->get_published_state(stage);
+  const EpochNumber previous_epoch = std::exchange(published_epochs_[stage], state.epoch);
+  check_invariant(state.epoch >= previous_epoch, "member {} went back from epoch {} to epoch {}", member_id_,
+                  previous_epoch, state.epoch);
   cluster_.get_checker().check_machine(*this);
   cluster_.get_checker().check_epoch(member_id_, state);
 }

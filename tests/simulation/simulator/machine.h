@@ -50,8 +50,8 @@ class Machine final : private replica::Host {
   }
   void discard_speculative_writes() override { worker_.discard_speculative_writes(); }
   void reload_records() override { worker_.load_records(node_->get_store().get_installed_records()); }
-  void publish_update(pb::StateUpdate update) override;
-  void publish_snapshot() override;
+  void publish_update(replica::Stage stage, const pb::StateUpdate& update) override;
+  void publish_snapshot(replica::Stage stage) override;
 
   // Runs `action` after `delay`, unless `is_scheduled` is already set or the process crashes first.
   void schedule_once(bool& is_scheduled, Duration delay, std::function<void()> action);
@@ -59,7 +59,7 @@ class Machine final : private replica::Host {
   void schedule_sync();
   void schedule_invocation();
   void run_step();
-  void check_published_state();
+  void check_published_state(replica::Stage stage);
   void track_recovery();
 
   Cluster& cluster_;
@@ -71,7 +71,7 @@ class Machine final : private replica::Host {
   std::unique_ptr<replica::Node> node_;
   Duration sync_latency_ = 1ms;
   uint64_t crash_count_ = 0;
-  EpochNumber published_epoch_ = 0;
+  std::map<replica::Stage, EpochNumber> published_epochs_;
   bool has_lost_data_ = false;
   bool has_recovered_ = false;
 

@@ -18,8 +18,8 @@ struct ClockHost : Host {
   void refresh_records(CommandIndex) override {}
   void discard_speculative_writes() override {}
   void reload_records() override {}
-  void publish_update(pb::StateUpdate) override {}
-  void publish_snapshot() override {}
+  void publish_update(Stage, const pb::StateUpdate&) override {}
+  void publish_snapshot(Stage) override {}
 
   int64_t time_ms = 0;
 };

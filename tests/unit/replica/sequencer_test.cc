@@ -13,8 +13,8 @@ struct RecordingHost final : Host {
   void refresh_records(CommandIndex) override {}
   void discard_speculative_writes() override { ++discard_count; }
   void reload_records() override { ++reload_count; }
-  void publish_update(pb::StateUpdate) override {}
-  void publish_snapshot() override {}
+  void publish_update(Stage, const pb::StateUpdate&) override {}
+  void publish_snapshot(Stage) override {}
 
   std::vector<CommandIndex> invoked_indexes;
   int discard_count = 0;
