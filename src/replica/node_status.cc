@@ -141,11 +141,11 @@ void Node::add_warnings(pb::ReplicaStatus& status) const {
   if (snapshots_.is_receiving()) {
     add_warning(status, "catching_up", "this member is receiving a snapshot", "wait until the transfer has finished");
   }
-  if (publisher_.get_delay() >= kSlowDiskDelay && !storage_failure_) {
-    add_warning(
-        status, "slow_disk",
-        fmt::format("an epoch has waited {} ms for fsync", publisher_.get_delay() / std::chrono::milliseconds(1)),
-        "check the disk that holds the data directory");
+  if (synced_publisher_.get_delay() >= kSlowDiskDelay && !storage_failure_) {
+    add_warning(status, "slow_disk",
+                fmt::format("an epoch has waited {} ms for fsync",
+                            synced_publisher_.get_delay() / std::chrono::milliseconds(1)),
+                "check the disk that holds the data directory");
   }
   if (executor_.get_divergence_count() > 0) {
     add_warning(status, "result_diverged",
