@@ -22,7 +22,7 @@ std::string compute_module_hash(const pb::Command& command) {
 }  // namespace
 
 bool ActivationGate::is_migrating() const {
-  return context_.sequencer.get_store().get_installed_records().find_record(kMigrationKey).has_value();
+  return context_.sequencer.get_store().get_installed_reader().find_record(kMigrationKey).has_value();
 }
 
 std::optional<pb::CommandError> ActivationGate::check_activation(const pb::Command& command) const {

@@ -102,9 +102,11 @@ void Executor::handle_worker_loss(bool is_fault) {
 }
 
 void Executor::handle_installation(const Installation& installation) {
-  if (installation.entry.executions().empty()) return;
   const CommandIndex installed_index = sequencer_.get_installed_index();
-  host_.refresh_records(installed_index);
+  // The worker's own writes stand for those of the commands that it has received. New records would cost this thread a
+  // copy of each changed tree node, which a seal has made anyway.
+  if (installation.update || installed_index > started_index_) host_.refresh_records(installed_index);
+  if (installation.entry.executions().empty()) return;
   worker_fault_counts_.erase(worker_fault_counts_.begin(), worker_fault_counts_.upper_bound(installed_index));
 
   CommandIndex index = installation.entry.first_command_index();
@@ -155,6 +157,7 @@ void Executor::forget_results() {
   computed_bytes_ = 0;
   reported_count_ = 0;
   started_index_ = sequencer_.get_installed_index();
+  host_.refresh_records(started_index_);
   unanswered_indexes_.clear();
   expected_outcomes_.clear();
 }

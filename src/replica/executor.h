@@ -10,7 +10,8 @@ namespace clustermap::replica {
 // Runs the unresolved commands on this replica's worker, in order, and compares its results with the committed ones.
 class Executor {
  public:
-  Executor(const Sequencer& sequencer, Host& host) : sequencer_(sequencer), host_(host) { forget_results(); }
+  Executor(const Sequencer& sequencer, Host& host)
+      : sequencer_(sequencer), host_(host), started_index_(sequencer.get_installed_index()) {}
 
   // Invokes the worker for the commands up to `last_index` that it has not received yet.
   void execute_commands(CommandIndex last_index);
@@ -51,7 +52,7 @@ class Executor {
   std::deque<ComputedResult> computed_;  // For the oldest unresolved commands.
   size_t computed_bytes_ = 0;
   size_t reported_count_ = 0;
-  CommandIndex started_index_ = 0;               // The last command that was invoked or needs no invocation.
+  CommandIndex started_index_;                   // The last command that was invoked or needs no invocation.
   std::deque<CommandIndex> unanswered_indexes_;  // Invocations, oldest first.
   std::deque<std::string> expected_outcomes_;    // For those unanswered invocations whose results are installed.
   std::map<CommandIndex, int> worker_fault_counts_;

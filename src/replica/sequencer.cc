@@ -26,7 +26,7 @@ bool Sequencer::holds_commands(const pb::PaxosEntry& entry) {
 }
 
 std::string_view Sequencer::get_active_module() const {
-  return store_.get_installed_records().find_record(kModuleHashKey).value_or("");
+  return store_.get_installed_reader().find_record(kModuleHashKey).value_or("");
 }
 
 void Sequencer::reload_state() {

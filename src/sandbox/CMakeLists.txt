@@ -1,7 +1,7 @@
 include(${PROJECT_SOURCE_DIR}/cmake/wasm.cmake)
 
 add_clustermap_library(sandbox USES map worker_client
-                       LINKS absl::btree PkgConfig::seccomp ${WABT_LIBRARY})
+                       LINKS absl::btree absl::flat_hash_map PkgConfig::seccomp ${WABT_LIBRARY})
 
 file(GLOB_RECURSE map_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/base/*.cc ${PROJECT_SOURCE_DIR}/src/map/*.cc)
 file(GLOB_RECURSE module_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/module/*.cc)

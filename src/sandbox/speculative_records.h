@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <deque>
 
 #include "protocol/epoch_codec.h"
@@ -12,6 +14,8 @@ namespace clustermap::sandbox {
 class SpeculativeRecords final : public RecordView {
  public:
   explicit SpeculativeRecords(RecordSet committed = {}) : committed_(std::move(committed)) {}
+  SpeculativeRecords(const SpeculativeRecords& other);
+  SpeculativeRecords& operator=(SpeculativeRecords&&) = default;
 
   std::optional<std::string_view> find_record(std::string_view key) const override;
   std::optional<std::string_view> seek_key(std::string_view prefix, std::string_view key) const override;
@@ -27,7 +31,9 @@ class SpeculativeRecords final : public RecordView {
  private:
   RecordSet committed_;
   WriteLayer speculative_;
-  std::deque<std::pair<CommandIndex, std::string>> written_keys_;
+  // Finds the entries of speculative_, which are thousands under load, without comparing keys.
+  absl::flat_hash_map<std::string_view, WriteLayer::Entries::iterator> entries_by_key_;
+  std::deque<std::pair<CommandIndex, WriteLayer::Entries::iterator>> written_entries_;
   MapSize speculative_size_;
 };
 

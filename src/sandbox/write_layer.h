@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <map>
 #include <optional>
 #include <string>
 
@@ -13,12 +14,14 @@ namespace clustermap::sandbox {
 struct WriteLayer {
   struct Entry {
     std::optional<std::string> value;  // nullopt is a tombstone.
-    CommandIndex command_index = 0;
+    size_t write_count = 0;            // Only for SpeculativeRecords.
   };
 
-  void add_write(const pb::Write& write, CommandIndex command_index = 0) {
+  using Entries = std::map<std::string, Entry, std::less<>>;
+
+  void add_write(const pb::Write& write) {
     empty_ranges.clear();
-    entries[write.key()] = {write.has_value() ? std::optional(write.value()) : std::nullopt, command_index};
+    entries[write.key()].value = get_written_value(write);
   }
 
   // Includes the entries that change nothing, which would take a lookup each to exclude.
@@ -94,7 +97,7 @@ struct WriteLayer {
     empty_ranges.emplace(last_key, std::move(start));
   }
 
-  absl::btree_map<std::string, Entry, std::less<>> entries;
+  Entries entries;
   // Disjoint ranges without a record, as their last and first tombstone. Clear it when `entries` or the base changes.
   mutable absl::btree_map<std::string, std::string, std::less<>> empty_ranges;
 };

@@ -1,6 +1,5 @@
 #include "store/state_store.h"
 
-#include <absl/container/btree_map.h>
 #include <fmt/format.h>
 
 #include "protocol/quarantine.h"
@@ -21,7 +20,7 @@ StateStore::StateStore(WriteBuffer& buffer) : buffer_(buffer), history_(buffer, 
   parse_row(buffer_.find_row(Table::kState, kStateKey).value_or(""), state_);
   while (std::cmp_less(state_.series_size(), kAllSeries.size())) state_.add_series();
   load_sealed_records();
-  installed_records_ = sealed_.records;
+  installed_records_.replace_records(sealed_.records);
   while (const auto row = buffer_.find_row(Table::kState, make_unsealed_key(unsealed_row_count_))) {
     install_writes(parse_row<pb::WriteSet>(*row));
     ++unsealed_row_count_;
@@ -44,24 +43,20 @@ void StateStore::load_sealed_records() {
 }
 
 void StateStore::install_writes(const pb::WriteSet& write_set) {
-  apply_writes(installed_records_, write_set.writes());
+  for (const pb::Write& write : write_set.writes()) installed_records_.add_write(write);
   has_unsealed_published_writes_ =
       has_unsealed_published_writes_ || std::ranges::any_of(write_set.writes(), is_published);
   write_set.AppendToString(&unsealed_writes_);
 }
 
 pb::StateUpdate StateStore::seal_writes() {
-  auto write_set = parse_row<pb::WriteSet>(unsealed_writes_);
-  absl::btree_map<std::string_view, pb::Write*> last_writes;
-  for (pb::Write& write : *write_set.mutable_writes()) last_writes[write.key()] = &write;
-
   pb::StateUpdate update;
   pb::EpochDelta delta;
-  for (const auto& [key, write] : last_writes) {
-    write_record(write->key(), write->has_value() ? std::optional<std::string_view>(write->value()) : std::nullopt);
-    (is_published(*write) ? delta.add_writes() : update.add_system_writes())->Swap(write);
+  for (pb::Write& write : installed_records_.take_writes()) {
+    write_record(write.key(), get_written_value(write));
+    (is_published(write) ? delta.add_writes() : update.add_system_writes())->Swap(&write);
   }
-  const RecordSet previous_records = std::exchange(sealed_.records, installed_records_);
+  const RecordSet previous_records = std::exchange(sealed_.records, get_installed_records());
   if (has_unsealed_published_writes_) {
     if (!next_sampled_key_) next_sampled_key_ = history_.read_next_sampled_key();
     sealed_.epoch = state_.epoch() + 1;
@@ -145,7 +140,7 @@ void StateStore::install_snapshot(StateSnapshot snapshot) {
   state_ = std::move(snapshot.state);
   sealed_ = std::move(snapshot.sealed);
   next_sampled_key_.reset();
-  installed_records_ = sealed_.records;
+  installed_records_.replace_records(sealed_.records);
   install_writes(snapshot.unsealed_writes);
 }
 

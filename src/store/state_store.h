@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/epoch_codec.h"
+#include "store/deferred_records.h"
 #include "store/history.h"
 
 namespace clustermap::store {
@@ -25,7 +26,9 @@ class StateStore {
   const History& get_history() const { return history_; }
   History& get_history() { return history_; }
   const EpochState& get_sealed_state() const { return sealed_; }
-  const RecordSet& get_installed_records() const { return installed_records_; }
+  const RecordSet& get_installed_records() const { return installed_records_.get_record_set(); }
+  // Cheaper than get_installed_records() for single records between seals.
+  const RecordReader& get_installed_reader() const { return installed_records_; }
   // The epoch that holds, or will hold, all installed writes to published sections.
   EpochNumber get_installed_epoch() const { return state_.epoch() + (has_unsealed_published_writes_ ? 1 : 0); }
   bool has_unsealed_writes() const { return !unsealed_writes_.empty(); }
@@ -53,7 +56,7 @@ class StateStore {
   pb::ReplicatedState state_;
   History history_;
   EpochState sealed_;
-  RecordSet installed_records_;
+  DeferredRecords installed_records_;
   std::string unsealed_writes_;  // An encoded WriteSet, in the order of installation.
   size_t stored_unsealed_bytes_ = 0;
   bool has_unsealed_published_writes_ = false;

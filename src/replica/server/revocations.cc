@@ -24,11 +24,11 @@ Status Revocations::check_peer(const net::PeerIdentity& peer) const {
     // The removal of a member may need its vote until the new configuration is chosen.
     if (paxos::find_member(node_.get_core().get_configuration(), id) != nullptr ||
         store.get_state().membership_change().member_id() == id) {
-      return tls_context_.check_key(peer, &store.get_installed_records());
+      return tls_context_.check_key(peer, &store.get_installed_reader());
     }
     if (std::ranges::count(store.get_state().removed_member_ids(), id) > 0) return net::make_removal_error(peer);
   }
-  return tls_context_.check_peer(peer, &store.get_installed_records());
+  return tls_context_.check_peer(peer, &store.get_installed_reader());
 }
 
 void Revocations::record_revocations() try {
