@@ -116,7 +116,8 @@ bool Feed::send_past_deltas() {
     return false;
   }
   if (missing_count == 0) return position_.hash() == catch_up_target_->hash;
-  const auto epochs = node_.read_epochs(stage_, make_history_query(position_.epoch() + 1, missing_count, get_sections()));
+  const auto epochs =
+      node_.read_epochs(stage_, make_history_query(position_.epoch() + 1, missing_count, get_sections()));
   for (const std::string& delta : epochs.deltas()) {
     pb::ReplicaEvent event;
     store::parse_row(delta, *event.mutable_update()->mutable_delta());

@@ -57,6 +57,15 @@ class DiskDatabaseTest : public testing::Test {
     return largest.second;
   }
 
+  void copy_open_store(const fs::path& source) const {
+    fs::remove_all(directory.get_store_path());
+    fs::create_directories(directory.get_store_path());
+    for (const fs::path& file : fs::directory_iterator(source)) {
+      std::error_code error;  // A background thread may delete an obsolete file.
+      fs::copy(file, directory.get_store_path(), error);
+    }
+  }
+
   static void overwrite_bytes(const fs::path& file, std::streamoff offset) {
     std::fstream(file).seekp(offset) << "damage";
   }
@@ -122,8 +131,7 @@ class TornLogTest : public DiskDatabaseTest, public testing::WithParamInterface<
 TEST_P(TornLogTest, LosesOnlyASuffixOfTheUnsyncedWritesAndIsNoDamage) {
   constexpr size_t kSectorBytes = 512;
   constexpr uint64_t kSyncedRowCount = 100;
-  const DataDirectory original(root.get_path() / "original", root.get_path() / "original-progress");
-  BlockingDatabase writer(original.get_store_path());
+  BlockingDatabase writer(root.get_path() / "original");
   uint64_t row_count = 0;
   const auto write_rows = [&](uint64_t count) {
     for (; count > 0; --count) {
@@ -133,9 +141,7 @@ TEST_P(TornLogTest, LosesOnlyASuffixOfTheUnsyncedWritesAndIsNoDamage) {
       writer.get_buffer().submit_batch();
       ++row_count;
     }
-    fs::remove_all(directory.get_store_path());
-    fs::create_directories(directory.get_path());
-    fs::copy(original.get_store_path(), directory.get_store_path());
+    copy_open_store(root.get_path() / "original");
     return os::read_file(find_largest_file(".log"));
   };
   const std::string synced_log = write_rows(kSyncedRowCount);
@@ -176,16 +182,22 @@ TEST_F(DiskDatabaseTest, SuspectsAWriteAheadLogThatLostASyncedSector) {
 
 TEST_F(DiskDatabaseTest, TreatsATruncatedOlderWriteAheadLogAsDamage) {
   {
-    BlockingDatabase writer(directory.get_store_path());
-    // Without a flush, the first log stays in use after the second has started. Opening a store adds threads again.
-    for (const auto priority : {rocksdb::Env::HIGH, rocksdb::Env::LOW}) {
-      rocksdb::Env::Default()->SetBackgroundThreads(0, priority);
-    }
+    const auto set_thread_count = [](int count) {
+      for (const auto priority : {rocksdb::Env::HIGH, rocksdb::Env::LOW}) {
+        rocksdb::Env::Default()->SetBackgroundThreads(count, priority);
+      }
+    };
+    BlockingDatabase writer(root.get_path() / "original");
+    // Without a flush, the first log stays in use after the second has started.
+    set_thread_count(0);
     for (uint64_t row_number = 0; row_number < 40; ++row_number) {
       writer.get_buffer().put_row(Table::kEpochs, encode_number(row_number), std::string(1 << 20, 'x'));
       writer.get_buffer().request_sync(Sync::kImmediate);
       writer.get_buffer().submit_batch();
     }
+    copy_open_store(root.get_path() / "original");
+    // Closing the store waits for any background job that opening it has queued.
+    set_thread_count(1);
   }
   fs::resize_file(find_largest_file(".log"), 5 << 19);
   open_database();
