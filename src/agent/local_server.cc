@@ -47,6 +47,11 @@ net::LocalConnection lock_and_listen(const os::File& lock_file, const std::files
   return net::listen_on_local_socket(socket_path);
 }
 
+void encode_reason(const Error& reason, pb::RelayEvent::Disconnect& message) {
+  message.set_code(get_name(reason.code));
+  message.set_message(reason.message);
+}
+
 }  // namespace
 
 class LocalServer::Connection final : public net::LocalSocket::Owner {
@@ -56,10 +61,7 @@ class LocalServer::Connection final : public net::LocalSocket::Owner {
         id_(id),
         socket_(server.poller_, std::move(descriptor), {.max_payload_bytes = kMaxAttachmentRequestBytes}, *this),
         handshake_timer_(server.poller_) {
-    handshake_timer_.start_at(net::Clock::now() + kHandshakeTimeout, [this] {
-      handle_close({ErrorCode::kTimeout,
-                    phase_ == Phase::kOpened ? "the agent has not reached a relay yet" : "the handshake timed out"});
-    });
+    start_handshake_timer();
   }
   Connection(const Connection&) = delete;
   ~Connection() override {
@@ -70,9 +72,18 @@ class LocalServer::Connection final : public net::LocalSocket::Owner {
 
   net::LocalSocket& get_socket() { return socket_; }
 
-  void send_greeting_if_due() {
-    if (phase_ != Phase::kOpened || !server_.is_serving()) return;
+  bool is_greeted() const { return phase_ >= Phase::kGreeted; }
+
+  void answer_opening() {
+    if (phase_ != Phase::kOpened) return;
+    if (server_.suspension_ && !std::exchange(has_suspension_event_, true)) {
+      pb::AttachmentEvent event;
+      encode_reason(*server_.suspension_, *event.mutable_suspension());
+      socket_.try_send_message(event);
+    }
+    if (!server_.is_serving()) return;
     phase_ = Phase::kGreeted;
+    start_handshake_timer();
     const std::string subscriber_challenge = std::exchange(challenge_, net::generate_challenge());
     pb::AttachmentEvent event;
     pb::AttachmentEvent::Greeting& greeting = *event.mutable_greeting();
@@ -108,6 +119,13 @@ class LocalServer::Connection final : public net::LocalSocket::Owner {
  private:
   enum class Phase { kAccepted, kOpened, kGreeted, kAuthenticated };
 
+  void start_handshake_timer() {
+    handshake_timer_.start_at(net::Clock::now() + kHandshakeTimeout, [this] {
+      if (phase_ != Phase::kOpened) return handle_close({ErrorCode::kTimeout, "the handshake timed out"});
+      handle_close(server_.suspension_.value_or(Error{ErrorCode::kTimeout, "the agent has not reached a relay yet"}));
+    });
+  }
+
   Status handle_opening(const pb::AttachmentRequest::Opening& opening) {
     if (opening.protocol_version() < kAgentProtocolVersion) {
       return Error{ErrorCode::kUnsupportedVersion, fmt::format("protocol_version is {}, but this agent needs {}",
@@ -119,7 +137,7 @@ class LocalServer::Connection final : public net::LocalSocket::Owner {
     }
     challenge_ = opening.challenge();
     phase_ = Phase::kOpened;
-    send_greeting_if_due();
+    answer_opening();
     return {};
   }
 
@@ -174,6 +192,7 @@ class LocalServer::Connection final : public net::LocalSocket::Owner {
   net::LocalSocket socket_;
   net::Poller::Timer handshake_timer_;
   Phase phase_ = Phase::kAccepted;
+  bool has_suspension_event_ = false;
   std::string challenge_;  // The subscriber's until the greeting, and then the agent's.
   std::string public_key_;
   TokenBucket request_limit_{kRequestsPerSecond, kRequestsPerSecond};
@@ -201,13 +220,16 @@ LocalServer::~LocalServer() {
 void LocalServer::start_service(std::string credential) {
   credential_ = std::move(credential);
   suspension_.reset();
-  for (const auto& [id, connection] : connections_) connection->send_greeting_if_due();
+  for (const auto& [id, connection] : connections_) connection->answer_opening();
 }
 
 void LocalServer::suspend_service(const Error& reason) {
   credential_.clear();
   suspension_ = reason;
-  while (!connections_.empty()) connections_.begin()->second->handle_close(reason);
+  for (auto entry = connections_.begin(); entry != connections_.end();) {
+    Connection& connection = *entry++->second;
+    connection.is_greeted() ? connection.handle_close(reason) : connection.answer_opening();
+  }
 }
 
 bool LocalServer::try_send_event(SubscriberId id, const pb::AttachmentEvent& event, std::span<const int> descriptors) {
@@ -223,8 +245,7 @@ void LocalServer::close_connection(SubscriberId id, const Error& reason) {
       spdlog::info("subscriber_disconnected code={} reason={}", get_name(reason.code), reason.message);
     }
     pb::AttachmentEvent event;
-    event.mutable_disconnect()->set_code(get_name(reason.code));
-    event.mutable_disconnect()->set_message(reason.message);
+    encode_reason(reason, *event.mutable_disconnect());
     try_send_event(id, event);
   }
   connections_.erase(id);
@@ -248,7 +269,6 @@ void LocalServer::accept_connection() {
 }
 
 Status LocalServer::admit_user(int descriptor) {
-  if (suspension_) return *suspension_;
   if (connections_.size() >= max_connection_count_) {
     return Error{ErrorCode::kOverloaded, fmt::format("the agent has {} connections", connections_.size())};
   }

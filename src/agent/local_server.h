@@ -22,7 +22,7 @@ class LocalServer {
 
   // Until one of these two is called, handshakes wait.
   void start_service(std::string credential);
-  // Closes every connection with `reason`, and each new one until start_service().
+  // Closes the greeted connections with `reason`. The others, and new ones, learn it and wait for start_service().
   void suspend_service(const Error& reason);
   bool is_serving() const { return !credential_.empty(); }
 

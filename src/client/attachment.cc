@@ -68,6 +68,7 @@ void Attachment::connect_to_agent() {
   if (!connection) return handle_close(connection.error());
   link_ = {.socket_id = connection->socket_id,
            .challenge = net::generate_challenge(),
+           .connect_time = os::BootClock::now(),
            .clock_request_time = os::BootClock::now()};
   socket_.emplace(poller_, std::move(connection->descriptor), net::LocalSocket::Limits{kMaxFrameBytes, true},
                   static_cast<net::LocalSocket::Owner&>(*this));
@@ -90,7 +91,13 @@ Status Attachment::handle_frame(std::string_view payload) {
   if (!link_.challenge.empty()) {
     if (event.has_greeting()) return handle_greeting(event.greeting());
     // Before it is authenticated, the peer cannot deny the subscriber.
-    return Error{ErrorCode::kUnavailable, fmt::format("refused with {:?}", event.disconnect().message())};
+    const std::string& message = (event.has_suspension() ? event.suspension() : event.disconnect()).message();
+    const Error refusal{ErrorCode::kUnavailable, fmt::format("refused with {:?}", message)};
+    if (!event.has_suspension() || std::exchange(link_.is_suspended, true)) return refusal;
+    // The agent ends the wait first, with its reason.
+    start_timer(2 * kHandshakeTimeout, [this] { check_handshake(); });
+    listener_.handle_disconnect(describe_error(refusal));
+    return {};
   }
   if (event.has_disconnect()) return Error{parse_error_code(event.disconnect().code()), event.disconnect().message()};
   if (event.has_generation()) return handle_generation(event.generation());
@@ -106,8 +113,9 @@ Status Attachment::handle_frame(std::string_view payload) {
 
 // The socket is shut down first, which a barrier relies on; see Dispatcher::report_held_epoch().
 void Attachment::handle_close(const Error& error) {
-  const Error reason{error.code, fmt::format("agent {}: {}", options_.socket_path.string(), error.message)};
+  const Error reason = describe_error(error);
   if (socket_) socket_->shut_down();
+  if (socket_ && os::BootClock::now() >= link_.connect_time + kRetryDelay.maximum) failure_count_ = 0;
   socket_.reset();
   unsent_queries_.merge(link_.requested_queries);
   link_ = {};
@@ -119,7 +127,12 @@ void Attachment::handle_close(const Error& error) {
   listener_.handle_disconnect(reason);
 }
 
+Error Attachment::describe_error(const Error& error) const {
+  return {error.code, fmt::format("agent {}: {}", options_.socket_path.string(), error.message)};
+}
+
 Status Attachment::handle_greeting(const pb::AttachmentEvent::Greeting& greeting) {
+  start_timer(kHandshakeTimeout, [this] { check_handshake(); });
   handle_clock(greeting.clock_ns());
   if (greeting.protocol_version() != kAgentProtocolVersion) {
     return Error{ErrorCode::kUnsupportedVersion,

@@ -90,6 +90,7 @@ class Attachment final : net::LocalSocket::Owner {
 
   void connect_to_agent();
   void check_handshake();
+  Error describe_error(const Error& error) const;
   Status handle_greeting(const pb::AttachmentEvent::Greeting& greeting);
   Status handle_generation(const pb::AttachmentEvent::Generation& generation);
   void handle_clock(int64_t agent_clock_ns);
@@ -113,10 +114,12 @@ class Attachment final : net::LocalSocket::Owner {
   struct Link {
     std::string socket_id{};
     std::string challenge{};  // Empty once the agent is authenticated.
+    feed::TimePoint connect_time{};
     std::optional<feed::TimePoint> clock_request_time{};
     // A lower bound of this process's clock minus the agent's, which differ between time namespaces.
     feed::Duration clock_offset = feed::Duration::min();
     feed::Duration clock_error = feed::Duration::max();
+    bool is_suspended = false;
     bool is_admitted = false;
     bool needs_ping = false;
     bool needs_generation_answer = false;

@@ -2,18 +2,23 @@
 
 #include <fmt/format.h>
 #include <openssl/err.h>
+#include <openssl/pem.h>
 #include <openssl/ssl.h>
 #include <openssl/x509.h>
 
+#include <map>
 #include <memory>
 
 #include "net/denied_keys.h"
 #include "net/tls_context.h"
+#include "os/files.h"
 #include "protocol/agent.pb.h"
 #include "protocol/framing.h"
 
 namespace clustermap::net {
 namespace {
+
+constexpr size_t kMaxDecodedCount = 32;
 
 template <typename T>
 using Owned = std::unique_ptr<T, void (*)(T*)>;
@@ -31,11 +36,45 @@ Error make_credential_error(std::string_view cause) {
   return {ErrorCode::kTlsError, fmt::format("the agent's credential {}", cause)};
 }
 
+// OpenSSL 3.0 takes longer to decode a certificate than to verify it, so each thread keeps what it has decoded, by its
+// bytes. No result of a verification is kept.
+template <typename T>
+std::shared_ptr<T> decode_once(const std::string& bytes, const auto& decode) {
+  thread_local std::map<std::string, std::shared_ptr<T>> objects;
+  if (const auto entry = objects.find(bytes); entry != objects.end()) return entry->second;
+  if (objects.size() == kMaxDecodedCount) objects.clear();
+  std::shared_ptr<T> object = decode();
+  if (object) objects.emplace(bytes, object);
+  return object;
+}
+
+std::shared_ptr<X509> decode_certificate(const std::string& bytes) {
+  return decode_once<X509>(bytes, [&] {
+    const unsigned char* input = to_input(bytes);
+    return Owned<X509>(d2i_X509(nullptr, &input, std::ssize(bytes)), X509_free);
+  });
+}
+
+// Returns nullptr if `ca_file` is unreadable or has no certificate.
+std::shared_ptr<X509_STORE> load_authorities(const std::filesystem::path& ca_file) try {
+  const std::string text = os::read_file(ca_file);
+  return decode_once<X509_STORE>(text, [&] {
+    const Owned<BIO> input(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())), BIO_vfree);
+    Owned<X509_STORE> store(nullptr, X509_STORE_free);
+    while (const Owned<X509> certificate{PEM_read_bio_X509_AUX(input.get(), nullptr, nullptr, nullptr), X509_free}) {
+      if (!store) store.reset(X509_STORE_new());
+      X509_STORE_add_cert(store.get(), certificate.get());
+    }
+    ERR_clear_error();
+    return store;
+  });
+} catch (const std::system_error&) {
+  return nullptr;
+}
+
 Status verify_certificate(X509* certificate, const std::filesystem::path& ca_file, int64_t unix_time_ms) {
-  const Owned<X509_STORE> store(X509_STORE_new(), X509_STORE_free);
-  if (X509_STORE_load_file(store.get(), ca_file.c_str()) != 1) {
-    return make_credential_error(fmt::format("cannot be verified: {} does not load", ca_file.string()));
-  }
+  const std::shared_ptr<X509_STORE> store = load_authorities(ca_file);
+  if (!store) return make_credential_error(fmt::format("cannot be verified: {} does not load", ca_file.string()));
   const Owned<X509_STORE_CTX> context(X509_STORE_CTX_new(), X509_STORE_CTX_free);
   X509_STORE_CTX_init(context.get(), store.get(), certificate, nullptr);
   X509_STORE_CTX_set_time(context.get(), 0, unix_time_ms / 1000);
@@ -99,8 +138,7 @@ Result<std::string> verify_agent_credential(std::string_view encoded_credential,
   if (!parse_message(encoded_credential, credential) || !parse_message(credential.claims(), claims)) {
     return make_credential_error("is malformed");
   }
-  const unsigned char* input = to_input(credential.certificate());
-  const Owned<X509> certificate(d2i_X509(nullptr, &input, std::ssize(credential.certificate())), X509_free);
+  const std::shared_ptr<X509> certificate = decode_certificate(credential.certificate());
   if (!certificate) return make_credential_error("has no certificate");
   if (Status status = verify_certificate(certificate.get(), ca_file, unix_time_ms); !status) return status.error();
   if (Status status = check_issuer(certificate.get(), ca_file, records); !status) return status.error();
