@@ -34,13 +34,14 @@ void record_hash(Measurements& measurements, EpochNumber epoch, const std::strin
                 fmt::format("epoch {} has the hashes {} and {}", epoch, encode_hex(known_hash), encode_hex(hash)));
 }
 
-void merge_arrivals(Arrivals& total, const Arrivals& part, TimeNs clock_offset) {
-  for (const auto& [epoch, arrival] : part) {
-    EpochArrival& merged = total[epoch];
-    for (const auto field : {&EpochArrival::live, &EpochArrival::daemons, &EpochArrival::undisturbed}) {
-      if (arrival.*field != 0) merged.*field = std::max(merged.*field, arrival.*field - clock_offset);
-    }
+void merge_arrival(EpochArrival& total, const EpochArrival& part, TimeNs clock_offset) {
+  for (const auto field : {&EpochArrival::live, &EpochArrival::daemons, &EpochArrival::undisturbed}) {
+    if (part.*field != 0) total.*field = std::max(total.*field, part.*field - clock_offset);
   }
+}
+
+void merge_arrivals(Arrivals& total, const Arrivals& part, TimeNs clock_offset) {
+  for (const auto& [epoch, arrival] : part) merge_arrival(total[epoch], arrival, clock_offset);
 }
 
 void merge_measurements(Measurements& total, const Measurements& part, TimeNs clock_offset) {

@@ -103,6 +103,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Measurements, host_name, arrivals, hashes, re
 // Records `hash`, and a violation if `epoch` is known with another hash.
 void record_hash(Measurements& measurements, EpochNumber epoch, const std::string& hash);
 // These two add `part`, whose clock is `clock_offset` ahead of that of `total`.
+void merge_arrival(EpochArrival& total, const EpochArrival& part, TimeNs clock_offset);
 void merge_arrivals(Arrivals& total, const Arrivals& part, TimeNs clock_offset);
 void merge_measurements(Measurements& total, const Measurements& part, TimeNs clock_offset);
 // Keeps the first 100 violations, which bounds the report.

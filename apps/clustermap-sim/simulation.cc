@@ -22,7 +22,7 @@ constexpr size_t kPeersPerPartitionedDaemon = 10;
 constexpr double kRackPartitionSeconds = 25;
 constexpr size_t kSingleFailureCount = 3;
 constexpr double kSingleFailureGapSeconds = 1.5;
-constexpr double kDaemonRestartGapSeconds = 0.25;
+constexpr double kDaemonRestartGapSeconds = 0.9;
 constexpr const char* kBurstTokenRevokeBody = R"({"type":"token.revoke","name":"sim-burst"})";
 
 class Simulation {

@@ -100,12 +100,14 @@ void Recorder::record_arrival(SubscriberState& subscriber, EpochNumber epoch, co
   const EpochNumber previous_epoch = std::exchange(subscriber.epoch, epoch);
   if (!is_measuring_ || !subscriber.is_live) return;
   const TimeNs now = get_time_ns();
-  for (EpochNumber covered = epoch; covered > previous_epoch && epoch - covered < kMaxSkippedEpochs; --covered) {
-    EpochArrival& arrival = measurements_.arrivals[covered];
+  const auto update_arrival = [&](EpochArrival& arrival) {
     arrival.live = now;
     if (subscriber.is_daemon) arrival.daemons = now;
     if (!subscriber.is_disturbed) arrival.undisturbed = now;
-  }
+  };
+  if (previous_epoch + kMaxSkippedEpochs < epoch) return update_arrival(jump_arrivals_[epoch]);
+  for (EpochNumber covered = epoch; covered > previous_epoch; --covered)
+    update_arrival(measurements_.arrivals[covered]);
 }
 
 void Recorder::record_repeated_epoch(EpochNumber epoch, const std::string& hash, bool is_snapshot) {
@@ -184,7 +186,13 @@ std::string Recorder::get_last_error() const {
 
 Measurements Recorder::get_measurements() const {
   const std::lock_guard lock(mutex_);
-  return measurements_;
+  Measurements measurements = measurements_;
+  for (const auto& [epoch, arrival] : jump_arrivals_) {
+    for (EpochNumber covered = epoch; epoch - covered < kMaxSkippedEpochs; --covered) {
+      merge_arrival(measurements.arrivals[covered], arrival, 0);
+    }
+  }
+  return measurements;
 }
 
 LightweightSubscriber::LightweightSubscriber(Recorder& recorder, SubscriberState state, client::SessionGroup& group,

@@ -67,6 +67,8 @@ class Recorder {
   bool is_measuring_ = false;
   Measurements measurements_;
   uint64_t failover_count_ = 0;
+  // By the epoch that ended a jump. The skipped epochs are filled in later, because that would delay the subscribers.
+  Arrivals jump_arrivals_;
   std::string last_error_;
 };
 

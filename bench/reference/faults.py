@@ -133,6 +133,7 @@ def send_mass_fence(fleet: FleetControl) -> Injection:
         fleet.wait_for_recovery(members)
         injection = Injection(mass_change="fence")
         fleet.send_command("mass-fence")
+        time.sleep(0.25)
         fleet.send_command("restart-daemons")
         fleet.send_command("wait")
         fleet.wait_for_recovery(members)
