@@ -117,7 +117,8 @@ class Session::Implementation final : public LinkOwner {
   auto find_link(feed::LinkId link_id) { return std::ranges::find(links_, link_id, &RelayLink::get_id); }
 
   void perform_effect(const effect::OpenLink& effect) {
-    links_.push_back(std::make_unique<RelayLink>(group_, *this, effect.link_id, effect.endpoint, source_, !is_client_));
+    links_.push_back(std::make_unique<RelayLink>(group_, *this, effect.link_id, effect.endpoint, source_, !is_client_,
+                                                 effect.is_probe));
   }
 
   void perform_effect(const effect::CloseLink& effect) {

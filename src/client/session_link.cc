@@ -18,22 +18,23 @@ constexpr size_t kMaxUnsentBytes = 64 << 20;
 }  // namespace
 
 RelayLink::RelayLink(SessionGroup::State& group, LinkOwner& owner, feed::LinkId id, const net::Endpoint& endpoint,
-                     const std::optional<net::SocketAddress>& source, bool is_urgent)
+                     const std::optional<net::SocketAddress>& source, bool is_urgent, bool is_probe)
     : group_(group), owner_(owner), id_(id), is_expensive_(!is_urgent) {
+  const std::string alpn_list = fmt::format("{}{}", is_urgent ? kDaemonAlpnList : "", is_probe ? kProbeAlpnList : "");
   attempt_ = group.connector.connect_to(
       endpoint,
-      [this, host = endpoint.host, is_urgent](Result<int> descriptor) {
-        handle_connect(std::move(descriptor), host, is_urgent);
+      [this, host = endpoint.host, alpn_list](Result<int> descriptor) {
+        handle_connect(std::move(descriptor), host, alpn_list);
       },
       source);
 }
 
-void RelayLink::handle_connect(Result<int> descriptor, const std::string& host, bool is_urgent) {
+void RelayLink::handle_connect(Result<int> descriptor, const std::string& host, const std::string& alpn_list) {
   attempt_.reset();
   if (!descriptor) return owner_.handle_close(id_, descriptor.error());
   const int enabled = 1;
   setsockopt(*descriptor, IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof enabled);
-  socket_.emplace(group_.tls_context.get_current(), *descriptor, host, is_urgent ? kDaemonAlpnList : "");
+  socket_.emplace(group_.tls_context.get_current(), *descriptor, host, alpn_list);
   group_.links.resize(std::max(group_.links.size(), static_cast<size_t>(*descriptor) + 1));
   group_.links[*descriptor] = this;
   if (control_epoll(EPOLL_CTL_ADD) == 0) return owner_.handle_connect(id_);

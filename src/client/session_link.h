@@ -64,7 +64,7 @@ class RelayLink {
  public:
   // Starts to connect. A link `is_urgent` unless it is a client's: the group and the relay serve its handshake first.
   RelayLink(SessionGroup::State& group, LinkOwner& owner, feed::LinkId id, const net::Endpoint& endpoint,
-            const std::optional<net::SocketAddress>& source, bool is_urgent);
+            const std::optional<net::SocketAddress>& source, bool is_urgent, bool is_probe);
   ~RelayLink() { close_link(); }
 
   feed::LinkId get_id() const { return id_; }
@@ -80,7 +80,7 @@ class RelayLink {
   void handle_events(uint32_t events);
 
  private:
-  void handle_connect(Result<int> descriptor, const std::string& host, bool is_urgent);
+  void handle_connect(Result<int> descriptor, const std::string& host, const std::string& alpn_list);
   Status transfer_data(uint32_t events);
   Status read_frames();
   void update_registration();

@@ -27,7 +27,11 @@ TimePoint AttemptSchedule::get_attempt_time(size_t open_attempt_count) const {
 
 void AttemptSchedule::set_goal(Goal goal, TimePoint now) {
   const Goal previous_goal = std::exchange(goal_, goal);
-  if (goal == previous_goal || goal == Goal::kNone || goal == Goal::kFeed) return;
+  if (goal == previous_goal) return;
+  goal_time_ = now;
+  if (goal == Goal::kNone || goal == Goal::kFeed) return;
+  // A relay that is suspect only at times would otherwise restart the delay for ever.
+  if (std::exchange(keeps_attempt_time_, keeps_attempt_time_ || goal == Goal::kFailover)) return;
   attempt_time_ =
       std::max(attempt_time_, now + draw_duration(timing_.first_probe_delay / 4, timing_.first_probe_delay));
 }
@@ -58,7 +62,7 @@ std::optional<net::Endpoint> AttemptSchedule::start_attempt(const RelayOrder& or
     order_index_ += count + 1;
     break;
   }
-  if (!choice && attempts.empty()) attempt_time_ = now + draw_probe_delay();
+  if (!choice && attempts.empty()) attempt_time_ = now + draw_probe_delay(timing_.probe_delay);
   return choice;
 }
 
@@ -68,11 +72,19 @@ void AttemptSchedule::record_failure(const net::Endpoint& endpoint, bool was_rea
   if (was_reached) max_delay = std::max(max_delay, kRefusalDelay.get_delay(refusal_count_++));
   attempt_time_ = now + draw_duration(1ms, max_delay);
   last_start_time_ = {};
-  if (was_reached && goal_ != Goal::kFeed && goal_ != Goal::kRebalance) probe_time_ = now + draw_probe_delay();
+  if (was_reached && goal_ != Goal::kFeed && goal_ != Goal::kRebalance)
+    probe_time_ = now + draw_probe_delay(timing_.probe_delay);
+}
+
+void AttemptSchedule::record_declined_probe(const net::Endpoint& endpoint, TimePoint now) {
+  failed_endpoint_ = endpoint;
+  last_start_time_ = {};
+  if (goal_ != Goal::kRebalance) probe_time_ = now + draw_probe_delay(timing_.declined_probe_delay);
 }
 
 void AttemptSchedule::record_feed_start(TimePoint now) {
-  feed_start_time_ = probe_time_ = now;
+  feed_start_time_ = goal_time_ = probe_time_ = now;
+  keeps_attempt_time_ = false;
   probe_count_ = 0;
   schedule_rebalance(now);
 }
@@ -84,7 +96,17 @@ void AttemptSchedule::record_feed_end(const net::Endpoint& endpoint, TimePoint n
       now + draw_duration(1ms, std::max(timing_.reconnect_delay, kRefusalDelay.get_delay(refusal_count_++)));
 }
 
+void AttemptSchedule::record_confirmation(TimePoint confirmation_time) {
+  if (goal_ == Goal::kNone && confirmation_time >= goal_time_ + kStableDuration) record_success();
+}
+
+void AttemptSchedule::expedite_attempt(TimePoint now) {
+  attempt_time_ = now;
+  keeps_attempt_time_ = true;
+}
+
 void AttemptSchedule::record_success() {
+  keeps_attempt_time_ = false;
   failure_count_ = refusal_count_ = probe_count_ = 0;
   order_index_ = 0;
   probe_time_ = {};
@@ -114,8 +136,8 @@ Duration AttemptSchedule::draw_duration(Duration minimum, Duration maximum) {
   return Duration(std::uniform_int_distribution(minimum.count(), maximum.count())(random_engine_));
 }
 
-Duration AttemptSchedule::draw_probe_delay() {
-  const Duration maximum = timing_.probe_delay.get_delay(probe_count_++);
+Duration AttemptSchedule::draw_probe_delay(const Backoff& backoff) {
+  const Duration maximum = backoff.get_delay(probe_count_++);
   return draw_duration(maximum / 4, maximum);
 }
 

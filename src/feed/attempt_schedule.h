@@ -38,26 +38,32 @@ class AttemptSchedule {
                                              const std::vector<net::Endpoint>& connected, TimePoint now);
   // An attempt or a standby has ended. `was_reached` if it has cost its relay a handshake.
   void record_failure(const net::Endpoint& endpoint, bool was_reached, TimePoint now);
+  void record_declined_probe(const net::Endpoint& endpoint, TimePoint now);
   void record_feed_start(TimePoint now);
   // The feeding link has ended, or has been left for a better one.
   void record_feed_end(const net::Endpoint& endpoint, TimePoint now);
-  // The subscriber is healthy and has the connections that it keeps.
-  void record_success();
   // The order has gained better relays, and the first is to be tried at once.
   void restart_order(TimePoint now);
+  // The feeding link is not suspect. Once it has been confirmed for a while without a goal, every backoff ends.
+  void record_confirmation(TimePoint confirmation_time);
+  // The next goal's first attempt is due at once.
+  void expedite_attempt(TimePoint now);
   // Returns the relay to move to from `current`, if any, and schedules the next check.
   std::optional<net::Endpoint> start_rebalance(const RelayOrder& order, const net::Endpoint& current, TimePoint now);
 
  private:
   Duration draw_duration(Duration minimum, Duration maximum);
-  Duration draw_probe_delay();
+  Duration draw_probe_delay(const Backoff& backoff);
+  void record_success();
   void schedule_rebalance(TimePoint now);
 
   const SubscriberTiming& timing_;
   std::mt19937_64& random_engine_;
   uint64_t order_seed_;
   Goal goal_ = Goal::kFeed;
+  TimePoint goal_time_;  // Of the latest change of `goal_`, or start of a feed.
   TimePoint attempt_time_;
+  bool keeps_attempt_time_ = false;  // A new goal adds no delay to it.
   TimePoint last_start_time_;
   TimePoint feed_start_time_;
   TimePoint probe_time_;  // No attempt beside a feeding link starts earlier.

@@ -16,8 +16,8 @@ constexpr Duration kStableDuration = 2s;
 void FailoverDetector::observe_links(const SubscriberLink* feeding, const SubscriberLink* standby,
                                      EpochNumber held_epoch, TimePoint now) {
   if (feeding == nullptr || standby == nullptr) return discard_evidence();
-  if (missing_epoch_ <= held_epoch || feeding->is_catching_up()) {
-    const bool is_behind = standby->get_announced_epoch() > held_epoch && !feeding->is_catching_up();
+  if (missing_epoch_ <= held_epoch || feeding->has_backlog(held_epoch)) {
+    const bool is_behind = standby->get_announced_epoch() > held_epoch && !feeding->has_backlog(held_epoch);
     const bool has_kept_up = missing_epoch_ == 0 || now < announcement_time_ + kBarrierDelay.initial;
     if (has_kept_up && feeding->get_confirmation_time() >= switch_time_ + kStableDuration) switch_count_ = 0;
     missing_epoch_ = is_behind ? standby->get_announced_epoch() : EpochNumber{};

@@ -175,10 +175,8 @@ Status Subscriber::handle_feed_event(pb::RelayEvent& event, std::string_view pay
 }
 
 Status Subscriber::handle_chunk(const pb::SnapshotChunk& chunk, std::string_view payload, TimePoint now) {
-  if (chunk.chunk_index() == 0) {
-    verify_chunk_ = context_.verifier->start_snapshot(hello_.sections(), payload);
-    if (!feeding_->is_catching_up()) feeding_->start_catch_up(now);
-  }
+  if (chunk.chunk_index() == 0) verify_chunk_ = context_.verifier->start_snapshot(hello_.sections(), payload);
+  feeding_->handle_chunk(now);
   if (!verify_chunk_) {
     return Error{ErrorCode::kMalformedSnapshot,
                  fmt::format("a snapshot starts with chunk_index {}", chunk.chunk_index())};
@@ -265,6 +263,7 @@ void Subscriber::update_state(TimePoint now) {
   update_status(now);
   failover_detector_.observe_links(feeding_.get(), has_standby() ? standby_.get() : nullptr, get_held().epoch, now);
   schedule_.set_goal(find_goal(now), now);
+  if (is_connected() && !is_feed_suspect(now)) schedule_.record_confirmation(feeding_->get_confirmation_time());
   update_deadline(now);
 }
 

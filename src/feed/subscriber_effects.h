@@ -33,6 +33,7 @@ namespace effect {
 struct OpenLink {
   LinkId link_id;
   net::Endpoint endpoint;
+  bool is_probe;  // The subscriber has a relay, and no use for a stale one. See kProbeAlpnList.
 };
 // The driver reports nothing more of the link.
 struct CloseLink {

@@ -86,6 +86,8 @@ void Subscriber::maintain_links(TimePoint now) {
     switch_to_standby("lag", now);
   } else if (can_complete_rebalance(now)) {
     switch_to_standby("rebalance", now);
+    // Rebalances are spread over time already, and the subscriber has no standby meanwhile.
+    if (timing_.keeps_standby) schedule_.expedite_attempt(now);
   }
   expire_links(now);
   update_rebalance(now);
@@ -117,7 +119,6 @@ void Subscriber::update_rebalance(TimePoint now) {
   if (!is_connected() || rebalance_ || now < schedule_.get_rebalance_time()) return;
   const auto endpoint = schedule_.start_rebalance(get_relay_order(), feeding_->get_endpoint(), now);
   if (is_feed_suspect(now) || feeding_->is_catching_up()) return;
-  if (schedule_.get_goal() == Goal::kNone) schedule_.record_success();
   if (endpoint) rebalance_ = {*endpoint, now + kRebalanceTimeout};
 }
 
@@ -133,7 +134,7 @@ void Subscriber::start_attempt(TimePoint now) {
   const std::optional<net::Endpoint> endpoint = schedule_.start_attempt(get_relay_order(), attempted, connected, now);
   if (!endpoint) return;
   attempts_.push_back(std::make_unique<SubscriberLink>(next_link_id_++, *endpoint, timing_, now));
-  effects_.emplace_back(effect::OpenLink{attempts_.back()->get_id(), *endpoint});
+  effects_.emplace_back(effect::OpenLink{attempts_.back()->get_id(), *endpoint, feeding_ != nullptr});
 }
 
 void Subscriber::switch_to_standby(std::string_view cause, TimePoint now) {
@@ -157,6 +158,8 @@ void Subscriber::fail_link(SubscriberLink& link, const Error& cause, TimePoint n
     if (has_standby() && !is_denial(cause) && cause.code != ErrorCode::kHashMismatch)
       return switch_to_standby("connection_lost", now);
     schedule_.record_feed_end(endpoint, now);
+  } else if (feeding_ && link.get_phase() == Phase::kAwaitingGreeting && cause.code == ErrorCode::kConnectionClosed) {
+    schedule_.record_declined_probe(endpoint, now);
   } else {
     // A relay that answers, but cannot help, is retried much later than one that is unreachable.
     const bool is_lost = cause.code == ErrorCode::kConnectionFailed || cause.code == ErrorCode::kConnectionClosed ||
@@ -196,7 +199,8 @@ AttemptSchedule::Goal Subscriber::find_goal(TimePoint now) const {
   if (is_feed_suspect(now)) return needs_standby ? Goal::kFailover : Goal::kNone;
   if (rebalance_ && !(standby_ && standby_->get_endpoint() == rebalance_->endpoint)) return Goal::kRebalance;
   // After a restart of the cluster, every feed is served before any standby.
-  return needs_standby && timing_.keeps_standby && !feeding_->is_catching_up() ? Goal::kStandby : Goal::kNone;
+  return needs_standby && timing_.keeps_standby && !feeding_->has_backlog(get_held().epoch) ? Goal::kStandby
+                                                                                            : Goal::kNone;
 }
 
 bool Subscriber::is_standby_obsolete(TimePoint now) const {
@@ -205,6 +209,7 @@ bool Subscriber::is_standby_obsolete(TimePoint now) const {
 
 bool Subscriber::can_complete_rebalance(TimePoint now) const {
   return rebalance_ && has_standby() && standby_->get_endpoint() == rebalance_->endpoint &&
+         standby_->get_announced_epoch() <= get_held().epoch &&
          standby_->get_relay_confirmation_time() + timing_.suspect_age / 2 > now;
 }
 

@@ -25,7 +25,9 @@ TimePoint SubscriberLink::get_suspect_time(bool is_feeding) const {
   const Duration age = is_feeding ? timing_.suspect_age : kMaxFreshAge;
   if (is_feeding && !is_catching_up()) return get_confirmation_time() + age;
   const TimePoint time = std::max(relay_confirmation_time_, catch_up_start_time_);
-  return is_feeding ? std::min(time + age, catch_up_start_time_ + kMaxCatchUpDuration) : time + age;
+  if (!is_feeding) return time + age;
+  // Confirmations queue behind the chunks, and another relay would start the snapshot again.
+  return std::min(std::max(time + age, chunk_time_ + kMaxFreshAge), catch_up_start_time_ + kMaxCatchUpDuration);
 }
 
 bool SubscriberLink::is_live_version_1(TimePoint now) const {
@@ -59,6 +61,11 @@ void SubscriberLink::handle_heartbeat(const pb::RelayEvent::Heartbeat& heartbeat
 void SubscriberLink::start_catch_up(TimePoint now) {
   catch_up_start_time_ = now;
   catch_up_confirmation_time_ = get_confirmation_time();
+}
+
+void SubscriberLink::handle_chunk(TimePoint now) {
+  if (!is_catching_up()) start_catch_up(now);
+  chunk_time_ = now;
 }
 
 Status SubscriberLink::handle_confirmation(const pb::Confirmation& confirmation, const EpochState& held) {

@@ -31,6 +31,11 @@ class SubscriberLink {
   TimePoint get_relay_confirmation_time() const { return relay_confirmation_time_; }
   // From the start of a feed or of a snapshot until the next confirmation takes effect.
   bool is_catching_up() const { return get_confirmation_time() <= catch_up_confirmation_time_; }
+  // Whether the relay has a reason to be behind others: it is still sending a snapshot, or the epochs that it
+  // announced.
+  bool has_backlog(EpochNumber held_epoch) const {
+    return is_catching_up() && (held_epoch < announced_epoch_ || chunk_time_ >= catch_up_start_time_);
+  }
   // The time from which the feeding link, or else a standby, counts as failing unless more is confirmed.
   TimePoint get_suspect_time(bool is_feeding) const;
 
@@ -41,6 +46,7 @@ class SubscriberLink {
                    TimePoint now);
   void handle_heartbeat(const pb::RelayEvent::Heartbeat& heartbeat, TimePoint now);
   void start_catch_up(TimePoint now);
+  void handle_chunk(TimePoint now);
   // Precedes handle_epoch() for a snapshot, which may also have skipped the epoch of a pending confirmation.
   void handle_snapshot() {
     freshness_.handle_snapshot();
@@ -77,6 +83,7 @@ class SubscriberLink {
   TimePoint relay_confirmation_time_ = kNeverConfirmed;
   TimePoint catch_up_start_time_;
   TimePoint catch_up_confirmation_time_ = kNeverConfirmed;  // The confirmation time at `catch_up_start_time_`.
+  TimePoint chunk_time_ = kNeverConfirmed;                  // Of the latest chunk of a snapshot.
   TimePoint request_time_;
   // The held epochs at the latest request and at the one before it.
   EpochNumber request_epoch_ = 0;

@@ -16,8 +16,10 @@ struct SubscriberTiming {
   Duration suspect_age;
   // Each delay below is the maximum of a random one.
   Duration first_probe_delay;
-  // After a relay that was reached has proved to be no better, as all are without quorum.
+  // After a relay that was reached has proved to be no better.
   Backoff probe_delay;
+  // After a stale relay has declined a probe, as all do without quorum. That costs it no handshake.
+  Backoff declined_probe_delay;
   // After the loss of a connection.
   Duration reconnect_delay;
   Backoff retry_delay;

@@ -71,10 +71,10 @@ bool is_local_peer(int descriptor, const map::IpAddress& peer) {
   return peer == to_socket_address(address).ip || (!peer.is_ipv6 && peer.bytes[0] == kLoopbackNetwork);
 }
 
-bool has_daemon_hint(int descriptor) {
+std::string peek_client_hello(int descriptor) {
   std::array<char, 4096> buffer;
   const ssize_t size = ::recv(descriptor, buffer.data(), buffer.size(), MSG_PEEK);
-  return size > 0 && std::string_view(buffer.data(), size).find(kDaemonAlpnList) != std::string_view::npos;
+  return {buffer.data(), static_cast<size_t>(std::max<ssize_t>(size, 0))};
 }
 
 template <typename Queue>
@@ -173,8 +173,11 @@ bool ConnectionTable::accept_connection() {
 }
 
 void ConnectionTable::queue_handshake(Connection& connection) {
+  const std::string client_hello = peek_client_hello(connection.socket.get_descriptor());
+  if (client_hello.find(kProbeAlpnList) != std::string::npos && publisher_.is_stale())
+    return close_connection(connection);
   set_stage(connection, Stage::kQueued);
-  queued_.insert(has_daemon_hint(connection.socket.get_descriptor()) ? queued_.begin() : queued_.end(), connection);
+  queued_.insert(client_hello.find(kDaemonAlpnList) != std::string::npos ? queued_.begin() : queued_.end(), connection);
   watch_descriptor(EPOLL_CTL_MOD, connection.socket.get_descriptor(), EPOLLRDHUP, &connection);
 }
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import socket
+import ssl
 import time
 
 import pytest
@@ -69,3 +70,23 @@ def test_subscriber_behind_a_slow_link_turns_stale_and_moves(cluster, open_clien
                 return required_epoch > epoch + 200
 
             wait_until(check_promise, "a fresh map from another relay")
+
+
+def test_a_stale_relay_declines_a_probe_before_the_handshake(cluster):
+    survivor = cluster.members[0]
+
+    def completes_handshake(*protocols):
+        context = ssl.create_default_context(cafile=cluster.ca_file)
+        context.set_alpn_protocols(protocols)
+        with socket.create_connection(("127.0.0.1", survivor.subscriber_port)) as connection:
+            try:
+                context.wrap_socket(connection, server_hostname="127.0.0.1").close()
+            except (ConnectionResetError, ssl.SSLEOFError):
+                return False
+        return True
+
+    wait_until(lambda: completes_handshake("clustermap-daemon", "clustermap-probe"), "an accepted probe")
+    cluster.kill_nodes(cluster.members[1:])
+    wait_until(lambda: not completes_handshake("clustermap-probe"), "a declined probe")
+    wait_until(lambda: not completes_handshake("clustermap-daemon", "clustermap-probe"), "a daemon's declined probe")
+    assert completes_handshake("clustermap-daemon")

@@ -54,7 +54,7 @@ void Publisher::add_downstream(Downstream& downstream) {
   pb::RelayEvent event;
   pb::RelayEvent::Greeting& greeting = *event.mutable_greeting();
   greeting.set_challenge(downstream.challenge);
-  greeting.set_stale(refusal_ || context_.upstream.is_stale());
+  greeting.set_stale(is_stale());
   greeting.set_protocol_version(kSignedHelloProtocolVersion);
   greeting.set_member_id(context_.upstream.get_member_id());
   greeting.set_epoch(history_.get_newest_epoch());

@@ -17,6 +17,8 @@ class Publisher {
 
   // For the host. A downstream must stay allocated until the outermost call of this class has returned.
 
+  // What a greeting would say. The host then closes a probe before its handshake; see kProbeAlpnList.
+  bool is_stale() const { return refusal_ || context_.upstream.is_stale(); }
   // Sends the greeting.
   void add_downstream(Downstream& downstream);
   // Disconnects a downstream whose request is invalid. Ignores a request of an unknown kind.

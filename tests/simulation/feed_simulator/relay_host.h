@@ -12,7 +12,7 @@ class RelayHost : public ListeningHost, public feed::Upstream, feed::PublisherHo
  public:
   RelayHost(World& world, std::string name, size_t history_bytes);
 
-  void accept_socket(Socket& socket) override;
+  void accept_socket(Socket& socket, bool is_probe) override;
   // Calls `on_confirmed` with each daemon that a barrier for `epoch` counts.
   void poll_barrier(EpochNumber epoch, const std::function<void(const feed::Identity&)>& on_confirmed);
   const EpochState& get_state() const override { return epoch_->state; }

@@ -8,6 +8,7 @@ namespace {
 
 constexpr FleetOptions kAgents{.agent_count = 30};
 constexpr FleetOptions kDaemons{.daemon_count = 30};
+constexpr FleetOptions kClients{.client_count = 30};
 constexpr FleetOptions kAllKinds{.client_count = 10, .daemon_count = 10, .agent_count = 10};
 
 // The parameter is the seed.
@@ -41,6 +42,10 @@ class FailoverTest : public testing::TestWithParam<uint64_t> {
 
   int64_t measure_max_lag_ms(Duration duration = 3s) { return fleet->measure_max_lag(duration) / 1ms; }
 
+  const std::array<std::function<void(MemberHost&)>, 4> silent_faults{
+      [](Host& host) { host.stop(true); }, [](Host& host) { host.pause(); },
+      [](Host& host) { host.bytes_per_second = 2000; },
+      [](MemberHost& member) { member.peer_link.is_isolated = true; }};
   std::optional<Fleet> fleet;
 };
 
@@ -53,12 +58,91 @@ TEST_P(FailoverTest, AgentsLeaveAKilledMemberWithoutAHandshakeOrStaleness) {
   EXPECT_EQ(fleet->count_events("stale"), 0);
 }
 
+TEST_P(FailoverTest, AnAgentLeavesAFollowerThatFailsJustAfterARebalanceWithin400Ms) {
+  for (const auto& inject_fault : silent_faults) {
+    start_fleet(kAgents);
+    get_follower().stop();
+    fleet->scheduler.run_for(1s);
+    get_follower().start();
+    ASSERT_TRUE(fleet->scheduler.run_until([&] { return count_subscribers(get_follower()) > 0; }, 60s));
+    inject_fault(get_follower());
+    EXPECT_LT(measure_max_lag_ms(), 400);
+  }
+}
+
+TEST_P(FailoverTest, ASnapshotThatMakesProgressIsNotRestarted) {
+  start_fleet({.daemon_count = 2, .agent_count = 2, .epochs_per_second = 5});
+  std::mt19937_64 random_engine(GetParam());
+  for (SubscriberHost& host : fleet->subscriber_hosts) host.stop();
+  for (int index = 0; index < 40; ++index) {
+    std::string value(64 << 10, '\0');
+    std::ranges::generate(value, [&] { return static_cast<char>(random_engine()); });
+    fleet->service.put_record(fmt::format("p/large{}", index), value);
+  }
+  fleet->scheduler.run_for(1s);
+  for (SubscriberHost& host : fleet->subscriber_hosts) {
+    host.cached_epoch = nullptr;
+    host.bytes_per_second = 120'000;
+    host.start();
+  }
+  // One transfer takes 22 s. A subscriber may still move before its first chunk.
+  EXPECT_LT(fleet->wait_until_current(120s), 27s);
+}
+
+TEST_P(FailoverTest, AnEarlierLossOfQuorumDoesNotDelayAClientsFailover) {
+  for (const auto& inject_fault : silent_faults) {
+    start_fleet(kClients);
+    set_peer_links_isolated(true);
+    fleet->scheduler.run_for(40s);
+    set_peer_links_isolated(false);
+    fleet->scheduler.run_for(5s);
+    inject_fault(get_follower());
+    EXPECT_LT(measure_max_lag_ms(40s), 7000);
+  }
+}
+
+TEST_P(FailoverTest, ClientsLeaveAMinorityThatStaysStaleAfterALossOfQuorum) {
+  start_fleet(kClients);
+  set_peer_links_isolated(true);
+  fleet->scheduler.run_for(90s);
+  for (size_t index = 0; index < 3; ++index) fleet->member_hosts[index].peer_link.is_isolated = false;
+  EXPECT_LT(measure_max_lag_ms(70s), 13'000);
+}
+
+TEST_P(FailoverTest, ClientsLeaveAFollowerThatIsStaleOnlyAtTimes) {
+  start_fleet(kClients);
+  MemberHost& follower = get_follower();
+  std::set<SubscriberHost*> remaining_hosts;
+  for (SubscriberHost& host : fleet->subscriber_hosts) remaining_hosts.insert(&host);
+  for (int count = 0; count < 4; ++count) {
+    follower.peer_link.is_isolated = true;
+    fleet->scheduler.run_for(3500ms);
+    follower.peer_link.is_isolated = false;
+    fleet->scheduler.run_for(500ms);
+    // A rebalance may bring a client back.
+    std::erase_if(remaining_hosts,
+                  [&](auto* host) { return host->get_process().get_relay_name() != follower.get_name(); });
+  }
+  EXPECT_EQ(remaining_hosts.size(), 0);
+}
+
+TEST_P(FailoverTest, NoSubscriberLagsForLongUnderAFaultEvery7Seconds) {
+  for (const auto& [options, max_lag_ms] : {std::pair{kAgents, 900}, {kDaemons, 2000}, {kClients, 5990}}) {
+    start_fleet(options);
+    for (size_t index = 0; index < 16; ++index) {
+      MemberHost& member = index % 3 == 0 ? get_leader() : fleet->member_hosts[index % 5];
+      index % 5 == 4 ? member.stop() : silent_faults[index % 5](member);
+      EXPECT_LT(measure_max_lag_ms(6s), max_lag_ms) << "fault " << index;
+      member.bytes_per_second = 0;
+      member.peer_link.is_isolated = false;
+      member.is_running() ? member.resume() : member.start();
+      EXPECT_LT(measure_max_lag_ms(1s), max_lag_ms);
+    }
+  }
+}
+
 TEST_P(FailoverTest, AgentsLeaveASilentOrSlowFollowerWithin400Ms) {
-  const std::function<void(MemberHost&)> faults[] = {[](Host& host) { host.stop(true); },
-                                                     [](Host& host) { host.pause(); },
-                                                     [](Host& host) { host.bytes_per_second = 2000; },
-                                                     [](MemberHost& member) { member.peer_link.is_isolated = true; }};
-  for (const auto& inject_fault : faults) {
+  for (const auto& inject_fault : silent_faults) {
     start_fleet(kAgents);
     inject_fault(get_follower());
     EXPECT_LT(measure_max_lag_ms(), 400);
