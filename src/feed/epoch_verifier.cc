@@ -7,6 +7,8 @@
 namespace clustermap::feed {
 namespace {
 
+constexpr size_t kReservedSnapshotBytes = 8 << 20;
+
 Result<EpochBatch> verify_delta(const VerifiedEpoch& parent, Delta delta) {
   auto epoch = std::make_shared<VerifiedEpoch>(EpochState{}, std::move(delta));
   if (const Status status = derive_epoch(parent.state, *epoch->delta, epoch->state); !status) return status.error();
@@ -54,6 +56,8 @@ EpochVerifier::ChunkVerifier EpochVerifier::start_snapshot(SectionMask sections,
              const pb::SnapshotChunk& chunk, std::string_view) mutable -> Result<VerifiedEpochPtr> {
     auto state = decoder.add_chunk(chunk);
     if (!state) return state.error();
+    // Growth would touch twice as many pages, and those that stay untouched cost nothing.
+    if (chunk.chunk_index() == 0 && !chunk.is_last()) frames->reserve(kReservedSnapshotBytes);
     append_frame(*frames, chunk);
     return *state ? std::make_shared<const VerifiedEpoch>(std::move(**state), std::nullopt, frames) : nullptr;
   };
