@@ -11,6 +11,7 @@
 #include <system_error>
 
 #include "net/connection.h"
+#include "net/local_peer.h"
 #include "protocol/subscriber_handshake.h"
 
 namespace clustermap::relay {
@@ -60,15 +61,6 @@ map::SocketAddress to_socket_address(const sockaddr_storage& storage) {
   std::memcpy(address.ip.bytes.data(), std::end(ipv6.sin6_addr.s6_addr) - size, size);
   address.port = ntohs(ipv6.sin6_port);
   return address;
-}
-
-// A connection within one machine has a loopback source, or by default the same address at both ends.
-bool is_local_peer(int descriptor, const map::IpAddress& peer) {
-  constexpr uint8_t kLoopbackNetwork = 127;
-  sockaddr_storage address{};
-  socklen_t address_size = sizeof(address);
-  ::getsockname(descriptor, reinterpret_cast<sockaddr*>(&address), &address_size);
-  return peer == to_socket_address(address).ip || (!peer.is_ipv6 && peer.bytes[0] == kLoopbackNetwork);
 }
 
 std::string peek_client_hello(int descriptor) {
@@ -158,7 +150,7 @@ bool ConnectionTable::accept_connection() {
   if (descriptor >= 0) {
     auto connection = std::make_unique<Connection>(tls_context_.get_current(), descriptor);
     connection->identity.address = to_socket_address(address);
-    connection->is_local = is_local_peer(descriptor, connection->identity.address.ip);
+    connection->is_local = net::has_local_peer(descriptor);
     watch_descriptor(EPOLL_CTL_ADD, descriptor, EPOLLIN, connection.get());
     start_timeout(handshaking_, *connection);
     ++unstarted_count_;
