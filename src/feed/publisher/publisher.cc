@@ -211,7 +211,8 @@ Frame Publisher::make_agent_admission(Downstream& agent) const {
 
 Status Publisher::authorize_downstream(const Downstream& downstream) const {
   const Identity& identity = downstream.identity;
-  if (identity.kind != Kind::kRelay) return authorize_identity(context_.get_records(), identity, downstream.sections);
+  Status status = authorize_identity(context_.get_records(), identity, downstream.sections);
+  if (!status || identity.kind != Kind::kRelay) return status;
   if (history_.get_newest_epoch() == 0) return Error{ErrorCode::kUnavailable, "the relay has no epoch yet"};
   if (identity.name == context_.settings.relay_name || std::ranges::count(ancestors_, identity.name) > 0) {
     return Error{ErrorCode::kUnavailable, fmt::format("feeding relay {:?} would form a cycle", identity.name)};
