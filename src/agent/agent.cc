@@ -86,7 +86,14 @@ class Agent final : Environment, client::SessionListener {
     });
   }
 
-  void start_generation() override { store_.revoke_generation(); }
+  void start_generation() override {
+    store_.revoke_generation();
+    log_generation("revocation");
+  }
+
+  void log_generation(std::string_view cause) const {
+    spdlog::info("generation_started epoch={} cause={}", store_.get_state().epoch, cause);
+  }
 
   bool publish_epoch(const feed::VerifiedEpochPtr& epoch) override {
     const EpochState& previous = store_.get_state();
@@ -99,7 +106,9 @@ class Agent final : Environment, client::SessionListener {
         !try_process_delta(NativeStep::kIndex, *epoch->delta, std::cref(update))) {
       index_sources_ = client::build_indexes(indexed_state_);
     }
-    return store_.publish_epoch(indexed_state_);
+    const bool is_new_generation = store_.publish_epoch(indexed_state_);
+    if (is_new_generation) log_generation(epoch->delta ? "compaction" : "snapshot");
+    return is_new_generation;
   }
 
   std::string encode_roots() const override { return store_.encode_roots(); }

@@ -22,11 +22,18 @@ Digest to_digest(std::string_view bytes) {
 Dispatcher::Dispatcher(Environment& environment, std::string host)
     : environment_(environment), host_(std::move(host)), reporter_(environment), past_epochs_(environment) {}
 
+feed::TimePoint Dispatcher::handle_opening() {
+  const feed::TimePoint now = environment_.get_time();
+  environment_.request_confirmation();
+  return now;
+}
+
 void Dispatcher::add_subscriber(SubscriberId id, Application application) {
   const feed::TimePoint now = environment_.get_time();
+  const bool may_be_admitted = confirmation_time_ >= application.opening_time;
   applicants_.emplace(id, Applicant{std::move(application), now});
   environment_.request_confirmation();
-  environment_.schedule_timer(now + kAdmissionDelay);
+  environment_.schedule_timer(may_be_admitted ? now : now + kAdmissionDelay);
 }
 
 Status Dispatcher::handle_request(SubscriberId id, const pb::AttachmentRequest& request) {
@@ -152,7 +159,11 @@ void Dispatcher::decide_applications() {
   const feed::TimePoint now = environment_.get_time();
   for (auto entry = applicants_.begin(); entry != applicants_.end();) {
     const feed::TimePoint hello_time = entry->second.hello_time;
-    const bool is_confirmed = confirmation_time_ >= hello_time;
+    Application& application = entry->second.application;
+    application.reader.set_agent_addresses(source_addresses_);
+    // A refusal needs the later barrier: the subscriber may have received a grant or an epoch since its opening.
+    const bool is_confirmed = confirmation_time_ >= hello_time ||
+                              (confirmation_time_ >= application.opening_time && judge_application(application, true));
     const feed::TimePoint deadline = std::max(hello_time + kAdmissionDelay, confirmation_time_ + feed::kMaxFreshAge);
     if (!is_confirmed && now < deadline) {
       environment_.schedule_timer(deadline);
@@ -161,8 +172,6 @@ void Dispatcher::decide_applications() {
     }
     const auto node = applicants_.extract(entry++);
     const SubscriberId id = node.key();
-    Application& application = node.mapped().application;
-    application.reader.set_agent_addresses(source_addresses_);
     const Result<SectionMask> sections = judge_application(application, is_confirmed);
     if (!sections) {
       environment_.close_connection(id, sections.error());

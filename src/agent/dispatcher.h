@@ -16,6 +16,7 @@ struct Application {
   EpochNumber held_epoch = 0;
   std::string held_hash;  // May be empty.
   int64_t connected_at_ms = 0;
+  feed::TimePoint opening_time = feed::TimePoint::max();  // The result of Dispatcher::handle_opening().
 };
 
 // The agent's logic, without I/O: it admits subscribers, publishes epochs, enforces fences and speaks for the daemons.
@@ -30,6 +31,9 @@ class Dispatcher {
   Dispatcher(Environment& environment, std::string host);
 
   // The local connections. An error from handle_request() must be followed by remove_subscriber().
+  // handle_opening() starts the read barrier of an admission while the subscriber verifies the agent, and returns the
+  // time.
+  feed::TimePoint handle_opening();
   void add_subscriber(SubscriberId id, Application application);
   Status handle_request(SubscriberId id, const pb::AttachmentRequest& request);
   void handle_writable(SubscriberId id);

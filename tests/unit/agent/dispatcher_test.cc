@@ -200,6 +200,37 @@ TEST(Dispatcher, RefusesAClientWhoseFenceIsStillInTransit) {
   EXPECT_EQ(scenario.get_disconnect_code(id), ErrorCode::kBlocklisted);
 }
 
+TEST(Dispatcher, AdmitsAfterTheBarrierOfTheOpening) {
+  Scenario scenario;
+  Application application = make_application(false, 0);
+  application.opening_time = scenario.host.dispatcher->handle_opening();
+  const SubscriberId early_id = scenario.host.attach_process(application);
+  scenario.host.advance_time(1us);
+  EXPECT_FALSE(scenario.host.receive_event(early_id));
+
+  scenario.confirm_epochs();
+  const SubscriberId late_id = scenario.host.attach_process(application);
+  scenario.host.advance_time(1us);
+  EXPECT_TRUE(scenario.host.receive_event(early_id));
+  EXPECT_TRUE(scenario.host.receive_event(late_id));
+}
+
+TEST(Dispatcher, RefusesOnlyAfterTheBarrierOfTheHello) {
+  Scenario scenario;
+  Application application = make_application(false, kIdentityCount);
+  application.opening_time = scenario.host.dispatcher->handle_opening();
+  scenario.confirm_epochs();
+  scenario.put_client(kIdentityCount, 0);
+  scenario.commit_epoch();
+  const SubscriberId id = scenario.host.attach_process(application);
+  scenario.host.advance_time(1us);
+  EXPECT_EQ(scenario.get_disconnect_code(id), std::nullopt);
+
+  scenario.confirm_epochs();
+  EXPECT_TRUE(scenario.host.receive_event(id));
+  EXPECT_EQ(scenario.get_disconnect_code(id), std::nullopt);
+}
+
 TEST(Dispatcher, DecidesOnAStaleMapWithoutDenying) {
   Scenario scenario;
   Application newer = make_application(false, 1);
