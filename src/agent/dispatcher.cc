@@ -94,16 +94,18 @@ void Dispatcher::set_source_address(const map::IpAddress& address) {
   source_addresses_.push_back(address);
   if (readers_.get_reader_count() == 0) return;
   for (auto& [id, subscriber] : subscribers_) subscriber.reader.set_agent_addresses(source_addresses_);
+  const SubscriberIds ids = readers_.list_readers();
   start_generation();
-  reauthorize_subscribers(epoch_->state.records);
+  reauthorize_subscribers(ids, epoch_->state.records);
   send_all_pending_events();
 }
 
 void Dispatcher::handle_epoch(const feed::VerifiedEpochPtr& epoch) {
-  const bool may_change_access = !epoch->delta || readers_.is_affected_by(*epoch->delta);
+  const SubscriberIds ids = epoch->delta ? readers_.find_affected_readers(*epoch->delta) : readers_.list_readers();
+  const bool may_change_access = !ids.empty();
   if (may_change_access) {
-    if (readers_.has_unauthorized_reader(epoch->state.records, host_)) start_generation();
-    reauthorize_subscribers(epoch->state.records);
+    if (readers_.has_unauthorized_reader(ids, epoch->state.records, host_)) start_generation();
+    reauthorize_subscribers(ids, epoch->state.records);
   }
   const bool is_new_generation = environment_.publish_epoch(epoch);
   if (is_new_generation) leave_generation();
@@ -214,9 +216,11 @@ Status Dispatcher::check_held_epoch(const Application& application, bool is_conf
                fmt::format("the subscriber's hash of epoch {} is not the cluster's", application.held_epoch)};
 }
 
-void Dispatcher::reauthorize_subscribers(const RecordReader& records) {
-  for (auto entry = subscribers_.begin(); entry != subscribers_.end();) {
-    auto& [id, subscriber] = *entry++;
+void Dispatcher::reauthorize_subscribers(const SubscriberIds& ids, const RecordReader& records) {
+  for (const SubscriberId id : ids) {
+    const auto entry = subscribers_.find(id);
+    if (entry == subscribers_.end()) continue;
+    Subscriber& subscriber = entry->second;
     const Result<SectionMask> sections = authorize_reader(records, subscriber.reader, host_);
     if (!sections) {
       Error reason = sections.error();

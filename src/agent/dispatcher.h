@@ -76,7 +76,7 @@ class Dispatcher {
   void decide_applications();
   Result<SectionMask> judge_application(const Application& application, bool is_confirmed) const;
   Status check_held_epoch(const Application& application, bool is_confirmed) const;
-  void reauthorize_subscribers(const RecordReader& records);
+  void reauthorize_subscribers(const SubscriberIds& ids, const RecordReader& records);
   void start_generation();
   void leave_generation();
   void disconnect_subscriber(SubscriberId id, const Error& reason);

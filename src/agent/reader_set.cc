@@ -29,8 +29,8 @@ void ReaderSet::add_reader(SubscriberId id, const Reader& reader, SectionMask se
   Entry& entry = entries_[id];
   entry = {reader, entry.sections | sections};
   const feed::Identity& identity = reader.identity;
-  add_key(feed::make_identity_key(identity));
-  if (!identity.is_daemon()) add_key(map::make_instance_blocklist_key(identity.name, identity.instance_id));
+  add_key(feed::make_identity_key(identity), id);
+  if (!identity.is_daemon()) add_key(map::make_instance_blocklist_key(identity.name, identity.instance_id), id);
   const auto add_address = [this](const map::IpAddress& address) {
     if (std::ranges::count(addresses_, address) == 0) addresses_.push_back(address);
   };
@@ -38,36 +38,46 @@ void ReaderSet::add_reader(SubscriberId id, const Reader& reader, SectionMask se
   std::ranges::for_each(reader.agent_addresses, add_address);
 }
 
-void ReaderSet::add_key(std::string key) {
+void ReaderSet::add_key(std::string key, SubscriberId id) {
   key_filter_.set(std::hash<std::string_view>()(key) % key_filter_.size());
-  keys_.insert(std::move(key));
+  keys_[std::move(key)].insert(id);
 }
 
 void ReaderSet::clear() { *this = {}; }
 
-bool ReaderSet::is_affected_by(const Delta& delta) const {
-  for (const Delta::Write& write : delta.get_writes()) {
-    if (is_affected_by_key(write.key)) return true;
-  }
-  return false;
+SubscriberIds ReaderSet::list_readers() const {
+  SubscriberIds ids;
+  for (const auto& [id, entry] : entries_) ids.insert(ids.end(), id);
+  return ids;
 }
 
-bool ReaderSet::is_affected_by_key(std::string_view key) const {
+SubscriberIds ReaderSet::find_affected_readers(const Delta& delta) const {
+  SubscriberIds ids;
+  for (const auto& [key, value] : delta.get_writes()) {
+    if (may_affect_any_reader(key)) return list_readers();
+    if (!key_filter_[std::hash<std::string_view>()(key) % key_filter_.size()]) continue;
+    if (const auto entry = keys_.find(key); entry != keys_.end())
+      ids.insert(entry->second.begin(), entry->second.end());
+  }
+  return ids;
+}
+
+bool ReaderSet::may_affect_any_reader(std::string_view key) const {
   static const std::string address_prefix = map::make_address_blocklist_key("");
   if (key.starts_with(kFeaturePrefix)) return true;
-  if (!key.starts_with(address_prefix)) {
-    return key_filter_[std::hash<std::string_view>()(key) % key_filter_.size()] && keys_.contains(key);
-  }
+  if (!key.starts_with(address_prefix)) return false;
   const auto range = map::parse_address_range(key.substr(address_prefix.size()));
   return range && std::ranges::any_of(addresses_, [&](const map::IpAddress& address) {
            return map::contains_address(*range, address);
          });
 }
 
-bool ReaderSet::has_unauthorized_reader(const RecordReader& records, std::string_view host) const {
-  return std::ranges::any_of(entries_, [&](const auto& entry) {
-    const Result<SectionMask> sections = authorize_reader(records, entry.second.reader, host);
-    return (entry.second.sections & ~(sections ? *sections : 0)) != 0;
+bool ReaderSet::has_unauthorized_reader(const SubscriberIds& ids, const RecordReader& records,
+                                        std::string_view host) const {
+  return std::ranges::any_of(ids, [&](SubscriberId id) {
+    const Entry& entry = entries_.at(id);
+    const Result<SectionMask> sections = authorize_reader(records, entry.reader, host);
+    return (entry.sections & ~(sections ? *sections : 0)) != 0;
   });
 }
 

@@ -29,6 +29,8 @@ struct Reader {
 // feed::authorize_identity(), and `forbidden`.
 Result<SectionMask> authorize_reader(const RecordReader& records, const Reader& reader, std::string_view host);
 
+using SubscriberIds = std::set<SubscriberId>;
+
 // The subscribers that have received descriptors of the current generation. A mapping outlives its connection, so a
 // subscriber remains here after it has left.
 class ReaderSet {
@@ -37,10 +39,11 @@ class ReaderSet {
   void clear();
   size_t get_reader_count() const { return entries_.size(); }
 
-  // False only if `delta` cannot change the result of authorize_reader() for any of them.
-  bool is_affected_by(const Delta& delta) const;
-  // Whether one of them can read a section that `records` denies it.
-  bool has_unauthorized_reader(const RecordReader& records, std::string_view host) const;
+  SubscriberIds list_readers() const;
+  // Includes each reader for which `delta` can change the result of authorize_reader().
+  SubscriberIds find_affected_readers(const Delta& delta) const;
+  // Whether one of the readers `ids` can read a section that `records` denies it.
+  bool has_unauthorized_reader(const SubscriberIds& ids, const RecordReader& records, std::string_view host) const;
 
  private:
   struct Entry {
@@ -48,14 +51,14 @@ class ReaderSet {
     SectionMask sections = 0;
   };
 
-  bool is_affected_by_key(std::string_view key) const;
-  void add_key(std::string key);
+  bool may_affect_any_reader(std::string_view key) const;
+  void add_key(std::string key, SubscriberId id);
 
   // By hash of `keys_`. It spares most epochs the cache misses of a search.
   std::bitset<4096> key_filter_;
   std::map<SubscriberId, Entry> entries_;
-  std::set<std::string, std::less<>> keys_;  // Of the records that name one of them.
-  std::vector<map::IpAddress> addresses_;    // Distinct.
+  std::map<std::string, SubscriberIds, std::less<>> keys_;  // Of the records that name those readers.
+  std::vector<map::IpAddress> addresses_;                   // Distinct.
 };
 
 }  // namespace clustermap::agent

@@ -2,6 +2,8 @@
 
 #include <zstd.h>
 
+#include <memory>
+
 #include "protocol/framing.h"
 
 namespace clustermap {
@@ -18,7 +20,11 @@ std::optional<std::string> decompress_bytes(std::string_view compressed) {
   const auto size = ZSTD_getFrameContentSize(compressed.data(), compressed.size());
   if (size > kMaxFrameBytes) return std::nullopt;
   std::string bytes(size, '\0');
-  if (ZSTD_decompress(bytes.data(), size, compressed.data(), compressed.size()) != size) return std::nullopt;
+  // Creating a context for each call would cost more than decompressing a few deltas.
+  thread_local const std::unique_ptr<ZSTD_DCtx, size_t (*)(ZSTD_DCtx*)> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
+  if (!context) throw std::bad_alloc();
+  if (ZSTD_decompressDCtx(context.get(), bytes.data(), size, compressed.data(), compressed.size()) != size)
+    return std::nullopt;
   return bytes;
 }
 
