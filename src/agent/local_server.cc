@@ -84,6 +84,7 @@ class LocalServer::Connection final : public net::LocalSocket::Owner {
     if (!server_.is_serving()) return;
     phase_ = Phase::kGreeted;
     start_handshake_timer();
+    opening_time_ = server_.dispatcher_.handle_opening();
     const std::string subscriber_challenge = std::exchange(challenge_, net::generate_challenge());
     pb::AttachmentEvent event;
     pb::AttachmentEvent::Greeting& greeting = *event.mutable_greeting();
@@ -176,7 +177,8 @@ class LocalServer::Connection final : public net::LocalSocket::Owner {
     Application application{.reader = {},
                             .held_epoch = hello.epoch(),
                             .held_hash = hello.hash(),
-                            .connected_at_ms = net::get_unix_time_ms()};
+                            .connected_at_ms = net::get_unix_time_ms(),
+                            .opening_time = opening_time_};
     feed::decode_identity(hello, application.reader.identity);
     if (hello.sections() != 0) application.reader.requested_sections = hello.sections();
     if (message.source_address().empty()) return application;
@@ -193,6 +195,7 @@ class LocalServer::Connection final : public net::LocalSocket::Owner {
   net::Poller::Timer handshake_timer_;
   Phase phase_ = Phase::kAccepted;
   bool has_suspension_event_ = false;
+  feed::TimePoint opening_time_;
   std::string challenge_;  // The subscriber's until the greeting, and then the agent's.
   std::string public_key_;
   TokenBucket request_limit_{kRequestsPerSecond, kRequestsPerSecond};
