@@ -33,12 +33,14 @@ def read_samples(run: Run) -> list[Sample]:
 
 def find_worst_latencies(samples: list[Sample], failed_members: list[Member]) -> dict[str, float]:
     failed_mask = sum(1 << (member.id - 1) for member in failed_members)
+    fences = [row for row in samples if "fence_ms" in row]
     unaffected = [row for row in samples if int(row["member_mask"]) & failed_mask == 0]
     return {
         "subscriber_ms": max((row["propagation_ms"] - row["commit_ms"] for row in samples), default=math.nan),
         "command_ms": max((row["propagation_ms"] for row in samples), default=math.nan),
         "live_gateway_ms": max((row["propagation_ms"] for row in unaffected), default=math.nan),
-        "fence_ms": max((row["fence_ms"] for row in samples if "fence_ms" in row), default=math.nan),
+        "fence_ms": max((row["fence_ms"] for row in fences), default=math.nan),
+        "daemon_ms": max((row["fence_ms"] - row["commit_ms"] for row in fences), default=math.nan),
     }
 
 

@@ -5,7 +5,7 @@
 
 namespace clustermap::controller {
 
-CommandBodies BatchSchedule::select_batch(const CommandBodies& pending, ServiceTime now) {
+CommandBodies BatchSchedule::select_batch(const CommandBodies& pending, ServiceTime now, bool is_complete) {
   CommandBodies new_bodies;
   CommandBodies due_retries;
   std::unordered_map<std::string, Retry> pending_retries;
@@ -17,7 +17,8 @@ CommandBodies BatchSchedule::select_batch(const CommandBodies& pending, ServiceT
   }
   retries_ = std::move(pending_retries);
 
-  CommandBodies batch = is_batch_due(new_bodies.size(), now) ? std::move(new_bodies) : std::move(due_retries);
+  CommandBodies batch =
+      is_batch_due(new_bodies.size(), now, is_complete) ? std::move(new_bodies) : std::move(due_retries);
   batch.resize(std::min(batch.size(), kMaxBatchSize));
   for (const std::string& body : batch) {
     Retry& retry = retries_[body];
@@ -27,7 +28,7 @@ CommandBodies BatchSchedule::select_batch(const CommandBodies& pending, ServiceT
   return batch;
 }
 
-bool BatchSchedule::is_batch_due(size_t new_count, ServiceTime now) {
+bool BatchSchedule::is_batch_due(size_t new_count, ServiceTime now, bool is_complete) {
   if (new_count > std::exchange(waiting_count_, new_count)) {
     if (now - std::exchange(last_arrival_time_, now) >= kQuietPeriod) gather_end_time_ = now + kGatherDelay;
   }
@@ -35,8 +36,10 @@ bool BatchSchedule::is_batch_due(size_t new_count, ServiceTime now) {
   if (new_count == 0) return false;
   if (!is_remainder) {
     const ServiceTime last_batch_time = batch_times_.back();
+    if (is_complete && gather_end_time_) gather_end_time_ = now;
+    const ServiceTime gap = is_complete ? kCompleteBurstGap : kBurstGap;
     const ServiceTime due_time =
-        gather_end_time_.value_or(std::min(last_arrival_time_ + kBurstGap, last_batch_time + kMaxBatchInterval));
+        gather_end_time_.value_or(std::min(last_arrival_time_ + gap, last_batch_time + kMaxBatchInterval));
     if (now < std::max({due_time, last_batch_time + kMinBatchInterval, batch_times_.front() + kFourBatchSpan})) {
       return false;
     }

@@ -18,6 +18,7 @@ class BatchSchedule {
   static constexpr ServiceTime kGatherDelay{20};
   // During a burst, a batch waits for this gap between two commands, or else for kMaxBatchInterval.
   static constexpr ServiceTime kBurstGap{200};
+  static constexpr ServiceTime kCompleteBurstGap{50};
   static constexpr ServiceTime kMinBatchInterval{550};
   static constexpr ServiceTime kMaxBatchInterval{1200};
   // Any four consecutive batches span at least this time.
@@ -27,7 +28,9 @@ class BatchSchedule {
 
   // `pending` is every command that has not taken effect. Returns those to submit at `now`.
   // A command that stays pending after submission is returned again with backoff and delays no other.
-  CommandBodies select_batch(const CommandBodies& pending, ServiceTime now);
+  // `is_complete` says that nothing announces further commands. They are then awaited for kCompleteBurstGap during a
+  // burst, and not at all after a quiet period.
+  CommandBodies select_batch(const CommandBodies& pending, ServiceTime now, bool is_complete);
 
  private:
   struct Retry {
@@ -37,7 +40,7 @@ class BatchSchedule {
 
   static constexpr ServiceTime kLongAgo = -std::chrono::hours(1);
 
-  bool is_batch_due(size_t new_count, ServiceTime now);
+  bool is_batch_due(size_t new_count, ServiceTime now, bool is_complete);
 
   std::unordered_map<std::string, Retry> retries_;
   size_t waiting_count_ = 0;

@@ -122,7 +122,8 @@ class Controller {
     }
     if (!is_leader) return;
     submit_sources(now);
-    submit_due_commands(failures_, tracker_.list_failures(now));
+    const CommandBodies failures = tracker_.list_failures(now);
+    submit_due_commands(failures_, failures, tracker_.has_conclusive_reports());
     submit_due_commands(boots_, tracker_.list_boots(now));
     submit_peering_batch(now);
     if (!is_scan_due) return;
@@ -178,10 +179,10 @@ class Controller {
     });
   }
 
-  void submit_due_commands(Pipeline& pipeline, const CommandBodies& pending) {
+  void submit_due_commands(Pipeline& pipeline, const CommandBodies& pending, bool is_complete = false) {
     if (pipeline.is_waiting_for_reply) return;
     pb::ReplicaRequest request;
-    for (std::string& body : pipeline.schedule.select_batch(pending, get_service_time())) {
+    for (std::string& body : pipeline.schedule.select_batch(pending, get_service_time(), is_complete)) {
       add_command(request, std::move(body));
     }
     if (!request.has_submit()) return;

@@ -17,14 +17,14 @@ struct Submission {
 };
 
 // Each body becomes pending at its time, and stays pending until it is submitted; "faulty" stays pending forever.
-std::vector<Submission> run_schedule(std::multimap<ServiceTime, std::string> arrivals) {
+std::vector<Submission> run_schedule(std::multimap<ServiceTime, std::string> arrivals, bool is_complete = false) {
   BatchSchedule schedule;
   std::vector<Submission> submissions;
   CommandBodies pending;
   for (ServiceTime now = 0ms; now < 20s; now += 10ms) {
     while (!arrivals.empty() && arrivals.begin()->first <= now)
       pending.push_back(arrivals.extract(arrivals.begin()).mapped());
-    const CommandBodies batch = schedule.select_batch(pending, now);
+    const CommandBodies batch = schedule.select_batch(pending, now, is_complete);
     std::erase_if(pending,
                   [&](const std::string& body) { return body != "faulty" && std::ranges::count(batch, body) > 0; });
     if (!batch.empty()) submissions.push_back({now, batch});
@@ -46,6 +46,13 @@ TEST(BatchSchedule, SendsTheFirstAndTheLastOfABurstPromptly) {
   EXPECT_EQ(submissions.back().bodies.back(), "200");
 }
 
+TEST(BatchSchedule, WaitsLessWhenNothingAnnouncesFurtherCommands) {
+  const auto submissions = run_schedule(make_arrivals(201, 10ms), true);
+  ASSERT_EQ(submissions.size(), 3);
+  EXPECT_EQ(submissions.front().time, 0ms);
+  EXPECT_EQ(submissions.back().time, 2050ms);
+}
+
 TEST(BatchSchedule, GroupsAnyTwoSecondsOfCommandsIntoFourBatchesTheLastWithinASecond) {
   for (uint32_t seed = 0; seed < 2000; ++seed) {
     std::mt19937 random_engine(seed);
@@ -53,9 +60,11 @@ TEST(BatchSchedule, GroupsAnyTwoSecondsOfCommandsIntoFourBatchesTheLastWithinASe
     for (uint32_t index = 0; index <= seed % 40; ++index) {
       arrivals.emplace(random_engine() % 201 * 10ms, std::to_string(index));
     }
-    const auto submissions = run_schedule(arrivals);
-    ASSERT_LE(submissions.size(), 4) << seed;
-    ASSERT_LE(submissions.back().time - arrivals.rbegin()->first, 1s) << seed;
+    for (const bool is_complete : {false, true}) {
+      const auto submissions = run_schedule(arrivals, is_complete);
+      ASSERT_LE(submissions.size(), 4) << seed;
+      ASSERT_LE(submissions.back().time - arrivals.rbegin()->first, 1s) << seed;
+    }
   }
 }
 
