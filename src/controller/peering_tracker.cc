@@ -9,6 +9,9 @@
 namespace clustermap::controller {
 namespace {
 
+// The most that a new group takes besides its sets.
+constexpr size_t kGroupOverheadBytes = map::kActingGroupSize + 128;
+
 // Appends an element to the field `changes` of pg.set_acting.
 void append_change(std::string& text, const map::ActingSet& change) {
   fmt::format_to(std::back_inserter(text), "{}{}/{}=", text.empty() ? "" : " ", change.pg, change.sequence);
@@ -85,10 +88,11 @@ std::optional<map::DaemonList> PeeringTracker::check_request(const RequestKey& k
 
 size_t PeeringTracker::add_acting_commands(std::vector<Command>& commands, EpochNumber epoch, ServiceTime now) {
   std::map<std::pair<PoolId, uint32_t>, std::pair<Kind, map::ActingSet>> changes;
-  size_t daemon_count = 0;
+  size_t byte_count = 0;
+  std::string group_key;
   auto entry = requests_.lower_bound(next_key_);
   for (size_t visit_count = std::min(requests_.size(), 4 * kMaxBatchPgCount);
-       visit_count > 0 && changes.size() < kMaxBatchPgCount && daemon_count < kMaxBatchDaemonCount; --visit_count) {
+       visit_count > 0 && changes.size() < kMaxBatchPgCount && byte_count < kMaxBatchBytes; --visit_count) {
     if (entry == requests_.end()) entry = requests_.begin();
     auto& [key, request] = *entry;
     if (request.epoch > epoch && now - request.time < kMaxEpochWait) {
@@ -98,7 +102,11 @@ size_t PeeringTracker::add_acting_commands(std::vector<Command>& commands, Epoch
     const map::ActingSet stored = map::find_acting_set(records_, key.pool_id, key.pg);
     if (auto daemons = check_request(key, request, stored)) {
       const Kind kind = daemons->empty() && !stored.daemons.empty() ? kRemoval : kGrowth;
-      daemon_count += daemons->size();
+      byte_count += sizeof(DaemonId) * (daemons->size() + 1);
+      if (std::string next_key = map::make_acting_group_key(key.pool_id, key.pg); next_key != group_key) {
+        group_key = std::move(next_key);
+        byte_count += records_.find_record(group_key).value_or("").size() + kGroupOverheadBytes;
+      }
       if (now >= resume_times_[kind]) {
         changes.try_emplace({key.pool_id, key.pg}, kind, map::ActingSet{key.pg, stored.sequence, *std::move(daemons)});
       }

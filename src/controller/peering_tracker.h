@@ -18,9 +18,9 @@ class PeeringTracker {
     std::string body;
   };
 
-  // These bound an epoch, which delays the fences behind it: about 100 KB for PGs of three replicas.
+  // These bound an epoch, which delays the fences behind it. The bytes are those of the groups that it rewrites.
   static constexpr size_t kMaxBatchPgCount = 5000;
-  static constexpr size_t kMaxBatchDaemonCount = 3 * kMaxBatchPgCount;
+  static constexpr size_t kMaxBatchBytes = 256 << 10;
   static constexpr size_t kMaxBatchConfirmationCount = 8192;
   static constexpr size_t kMaxPendingRequestCount = 1 << 18;
   // How long a request waits for the controller to receive the epoch on which it was made.

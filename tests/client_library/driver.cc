@@ -70,6 +70,7 @@ class Driver {
                                   {ids.begin(), ids.end()});
       return nullptr;
     }
+    if (method == "report_clean_pgs") return report_clean_pgs(), nullptr;
     if (method == "uses_agent") return client_->uses_agent();
     if (method == "get_daemon_status") return describe_daemon(client_->get_daemon_status());
     if (method == "fork") return fork_children(request.at("child_count"));
@@ -89,6 +90,22 @@ class Driver {
     const PrivateKey key = PrivateKey::generate();
     key.save_file(key_file);
     return key.get_public_key();
+  }
+
+  // Reports each PG whose primary this daemon is.
+  void report_clean_pgs() {
+    const ClusterMap map = client_->get_map();
+    StatusReport report{.epoch = map.get_epoch(), .capacity_bytes = 1};
+    for (const PoolInfo& pool : map.list_pools()) {
+      for (uint32_t pg = 0; pg < pool.pg_count; ++pg) {
+        const Location location = map.locate_pg(pool.id, pg);
+        if (location.primary != open_request_.at("daemon_id").get<DaemonId>()) continue;
+        PgStatus& status = report.pgs.emplace_back(pool.id, pg, PgState::kClean);
+        for (const auto& id : location.daemons) status.complete_daemon_ids.push_back(*id);
+        status.last_clean_epoch = map.get_epoch();
+      }
+    }
+    client_->report_status(report);
   }
 
   // Returns how many children found the inherited client stale, got `forked` from a wait, destroyed it, and then got a

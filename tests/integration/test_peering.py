@@ -9,7 +9,7 @@ from clustermap.peering import DaemonProcess, get_object_mapping, get_pg_mapping
 from clustermap.records import ActingGroup, AliveGroup, select_records
 from clustermap.subscriber import Subscriber, SubscriptionError
 from harness import wait_until
-from harness.agents import Host
+from harness.agents import Host, create_key_file
 from harness.floods import make_fences
 from harness.library import ClientError, start_program  # noqa: F401
 from harness.subscribers import create_daemon
@@ -184,3 +184,29 @@ def test_a_split_moves_no_object_and_a_merge_is_refused(create_cluster):
         assert daemons.read("/v1/pools/volumes?consistency=linearizable")["item"]["placement_pg_count"] == 2
         merge = {"type": "pool.update", "name": "volumes", "pg_count": 2, "force": True}
         assert cluster.members[0].send_command(merge).json["error"]["code"] == "failed_precondition"
+
+
+def test_a_split_advances_by_itself_while_the_pool_is_reported_clean(create_cluster, start_program):  # noqa: F811
+    cluster = create_cluster(member_count=3)
+    member = cluster.members[0]
+    key_file = cluster.directory / "daemon.pem"
+    public_key = create_key_file(key_file)
+    drivers = [start_program("client-driver") for _ in range(3)]
+    for daemon_id, driver in enumerate(drivers):
+        create_daemon(cluster, daemon_id, public_key=public_key)
+        options = {"config_file": cluster.client_config_file, "key_file": key_file}
+        driver.call_method("open_client", daemon_id=daemon_id, **options)
+        driver.call_method("boot_daemon", addresses=[f"10.0.0.{daemon_id + 1}:6800"])
+    cluster.apply_command({"type": "pool.create", "name": "volumes", "pg_count": 2, "size": 2})
+    epoch = cluster.apply_command({"type": "pool.update", "name": "volumes", "pg_count": 5})["epoch"]
+
+    def report_and_check():
+        for driver in drivers:
+            driver.call_method("report_clean_pgs")
+        return "placement_pg_count" not in member.get(f"/v1/pools/volumes?min_epoch={epoch}").json["item"]
+
+    wait_until(report_and_check, "the end of the split")
+    last_epoch = member.get("/v1/pools").json["epoch"]
+    epochs = [member.get(f"/v1/epochs/{number}").json for number in range(epoch, last_epoch + 1)]
+    pools = [change["item"] for item in epochs for change in item["changes"] if change["kind"] == "pool"]
+    assert [pool.get("placement_pg_count") for pool in pools] == [2, 3, 4, None]
