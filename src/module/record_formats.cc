@@ -49,6 +49,17 @@ Result<std::optional<std::string>> convert_record(abi::MigrationHeader formats, 
   if (formats.target_format == abi::kFirstRecordFormat) {
     // A record that still uses the feature refuses the rollback.
     if (key.starts_with(kFeaturePrefix)) return std::optional<std::string>(std::in_place);
+    if (const auto* group =
+            key.starts_with(map::kActingGroupPrefix) ? map::decode_record<fb::ActingGroup>(value) : nullptr) {
+      if (flatbuffers::VectorLength(group->daemons()) == 0) return std::optional<std::string>(std::in_place);
+      return make_error(kFailedPrecondition, "", "the earlier release would ignore the acting sets of record ", key,
+                        "; wait until /v1/acting-sets is empty");
+    }
+    if (const auto* pool = key.starts_with(map::kPoolPrefix) ? map::decode_record<fb::Pool>(value) : nullptr;
+        pool != nullptr && pool->placement_pg_count() != 0) {
+      return make_error(kFailedPrecondition, "", "the earlier release would ignore the split of pool ",
+                        map::to_view(pool->name()), "; wait for its end, or raise placement_pg_count to pg_count");
+    }
     // Nothing would ever clear these flags.
     if (const auto* daemon = key.starts_with(map::kDaemonPrefix) ? map::decode_record<fb::Daemon>(value) : nullptr;
         daemon != nullptr && daemon->fullness() == fb::Fullness::Full) {
