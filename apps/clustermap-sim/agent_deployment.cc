@@ -76,6 +76,19 @@ class AttachedSubscriber final : public Subscriber {
     subscription_->change_notices([](auto& notices, const auto&) { notices.request_shutdown(); });
   }
 
+  void send_peering_request(const PeeringRequest& request) override try {
+    subscription_->change_peering_requests([&](client::PeeringRequests& requests) {
+      if (request.pool_id == 0) return requests.confirm_alive(request.epoch);
+      const map::DaemonList daemons(request.acting_ids.begin(), request.acting_ids.begin() + request.acting_count);
+      requests.add_request(client::make_acting_request(subscription_->get_map(), request.daemon_id, request.pool_id,
+                                                       request.pg,
+                                                       daemons.empty() ? std::nullopt : std::optional(daemons)));
+    });
+  } catch (const ClientError& error) {
+    // The workload has moved the PG to another primary, which gets the request next.
+    if (error.get_code() != ErrorCode::kForbidden) throw;
+  }
+
   bool is_stalled() const { return is_stalled_; }
   EpochNumber get_observed_epoch() const { return state_.epoch; }
 

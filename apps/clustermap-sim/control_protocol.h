@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <nlohmann/json.hpp>
 #include <string>
@@ -24,6 +25,7 @@ enum class ControlOperation {
   kFailDaemons,  // Takes FailurePlan.
   kRestartDaemons,
   kWithdrawReports,
+  kPeer,             // Takes the bytes of an array of PeeringRequest, because every process receives all of them.
   kGetMeasurements,  // Returns Measurements.
   kStopSubscribers,  // Closes the clients and shuts the daemons down.
 };
@@ -66,6 +68,16 @@ struct FailurePlan {
   std::vector<FailureReport> reports;  // Ordered by time.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FailurePlan, daemon_ids, reports)
+
+// The daemon makes it once its own map has `epoch`.
+struct PeeringRequest {
+  DaemonId daemon_id = 0;
+  EpochNumber epoch = 0;
+  PoolId pool_id = 0;  // 0 for a confirmation that the daemon is alive through `epoch`.
+  uint32_t pg = 0;
+  uint32_t acting_count = 0;  // 0 clears the acting set.
+  std::array<DaemonId, 3> acting_ids{};
+};
 
 // The times at which the last subscriber of each kind first held this epoch or a later one; 0 if there is none.
 struct EpochArrival {

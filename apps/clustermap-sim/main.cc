@@ -36,6 +36,8 @@ void add_fleet_options(CLI::App& app, Options& options) {
   app.add_option("--drop-cache", options.cacheless_count,
                  "Subscribers, clients first, that download the whole map after a disconnect");
   app.add_flag("--agents", options.uses_agents, "Run an agent process for each host, and attach the subscribers to it");
+  app.add_flag("--peering", options.has_peering, "Mark the failed rack out and in again, while its PGs' daemons peer")
+      ->needs("--fail-rack-at", "--agents");
   app.add_flag("--load-only", options.is_load_only, "Connect no fleet; --daemons and --clients only size the map")
       ->excludes("--fail-rack-at", "--partition-rack-at", "--stalled", "--drop-cache", "--agents");
   app.add_option("--processes", options.process_count, "Processes that hold the subscribers; 0 is automatic")

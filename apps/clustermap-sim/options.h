@@ -40,6 +40,7 @@ struct Options {
   uint32_t stalled_count = 0;
   uint32_t cacheless_count = 0;
   bool uses_agents = false;
+  bool has_peering = false;
   bool is_load_only = false;
   double rate = 200;
   double burst_rate = 0;

@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "base/encoding.h"
+#include "map/keys.h"
+#include "map/record_codec.h"
 
 namespace clustermap::sim {
 namespace {
@@ -185,6 +187,45 @@ Json summarize_mass_change(const RunRecord& run, MassChange kind) {
   return summarize_durations(std::move(durations));
 }
 
+// A wave's epochs are those that mark the rack's daemons, or write acting sets or confirmations.
+Json describe_waves(const RunRecord& run, const std::vector<Sample>& samples) {
+  Json waves = Json::object();
+  if (run.waves.empty()) return waves;
+  std::set<EpochNumber> epochs;
+  replay_history(run.history, [&](const EpochTransition& transition) {
+    for (const std::string_view prefix : {map::kActingGroupPrefix, map::kAliveGroupPrefix}) {
+      transition.visit_changed_keys(prefix, [&](std::string_view) { epochs.insert(transition.epoch); });
+    }
+    transition.visit_changed_keys(map::kDaemonPrefix, [&](std::string_view key) {
+      const auto* before = map::find_decoded<fb::Daemon>(transition.previous_records, key);
+      const auto* after = map::find_decoded<fb::Daemon>(transition.records, key);
+      if (before == nullptr || after == nullptr || std::ranges::count(run.rack_daemon_ids, after->id()) == 0) return;
+      if (before->up() != after->up() || before->is_in() != after->is_in()) epochs.insert(transition.epoch);
+    });
+  });
+  for (const WaveRecord& wave : run.waves) {
+    const std::vector<EpochNumber> own_epochs(epochs.upper_bound(wave.previous_epoch),
+                                              epochs.upper_bound(wave.last_epoch));
+    const TimeNs cause_time = wave.start_time + wave.cause_duration;
+    const Latency latency =
+        measure_arrival(run.measurements.arrivals, own_epochs.empty() ? EpochNumber{} : own_epochs.back(),
+                        &EpochArrival::live, cause_time);
+    const TimeNs end_time = cause_time + latency.value_or(0);
+    std::vector<Sample> concurrent_samples;
+    std::ranges::copy_if(samples, std::back_inserter(concurrent_samples), [&](const Sample& sample) {
+      const TimeNs time = run.start_time + sample.offset;
+      return time + sample.fence.value_or(0) >= wave.start_time && time <= end_time;
+    });
+    waves[wave.name] = {{"pg_count", wave.pg_count},
+                        {"acting_request_count", wave.acting_request_count},
+                        {"confirmation_count", wave.confirmation_count},
+                        {"epoch_count", own_epochs.size()},
+                        {"latency_ms", latency ? Json(to_milliseconds(*latency)) : Json()},
+                        {"fence_ms", summarize_samples(concurrent_samples, &Sample::fence)}};
+  }
+  return waves;
+}
+
 Json describe_reconnection(const RunRecord& run) {
   std::vector<TimeNs> durations;
   TimeNs last_end_time = run.start_time;
@@ -273,6 +314,7 @@ Json build_report(const Options& options, const RunRecord& run) {
       {"mass_reweight_ms", summarize_mass_change(run, MassChange::kReweight)},
       {"rack_failure", describe_rack_failure(run, changes)},
       {"rack_return", describe_rack_changes(run, changes.boots, "up_count", run.rack_return_time)},
+      {"peering", describe_waves(run, samples)},
       {"single_failure_ms", summarize_single_failures(run, changes)},
       {"boot_ms", summarize_boots(run, changes)},
       {"reconnection", describe_reconnection(run)},
@@ -297,6 +339,11 @@ std::string format_summary(const Json& report) {
   text += format_latency_row("Mass reweight", report["mass_reweight_ms"]);
   text += format_count_row("Rack failure", report["rack_failure"]);
   text += format_count_row("Rack return", report["rack_return"]);
+  for (const auto& [name, wave] : report["peering"].items()) {
+    Json counts = wave;
+    counts.erase("fence_ms");
+    text += format_count_row("Peering: " + name, counts) + format_latency_row("  fences meanwhile", wave["fence_ms"]);
+  }
   text += format_latency_row("Single daemon failure", report["single_failure_ms"]);
   text += format_latency_row("Daemon restart", report["boot_ms"]);
   text += format_latency_row("Disconnected until current", report["reconnection"]["outage_ms"]);

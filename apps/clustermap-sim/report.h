@@ -5,6 +5,19 @@
 
 namespace clustermap::sim {
 
+// The daemons' peering after one event.
+struct WaveRecord {
+  std::string name;
+  size_t pg_count = 0;
+  TimeNs start_time = 0;
+  // The wave's epochs follow the first of these, up to the second.
+  EpochNumber previous_epoch = 0;
+  EpochNumber last_epoch = 0;
+  size_t acting_request_count = 0;
+  size_t confirmation_count = 0;
+  TimeNs cause_duration = 0;  // The wave's latency starts after it: the time that the failure reports take.
+};
+
 // Everything that one run observed. Times are on the coordinator's clock.
 struct RunRecord {
   uint32_t subscriber_count = 0;
@@ -21,6 +34,7 @@ struct RunRecord {
   std::vector<DaemonId> rack_daemon_ids;             // The failed rack.
   std::vector<DaemonId> single_daemon_ids;           // Daemons that failed one at a time.
   TimeNs rack_return_time = 0;
+  std::vector<WaveRecord> waves;
   std::map<DaemonId, TimeNs> restart_times;  // Of the daemons that restarted without being reported as failed.
   Violations violations;                     // Conditions that the run waited for in vain.
 };

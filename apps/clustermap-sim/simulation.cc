@@ -7,6 +7,7 @@
 
 #include "base/encoding.h"
 #include "clustermap-sim/background_load.h"
+#include "clustermap-sim/peering_wave.h"
 #include "clustermap-sim/process_pool.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
@@ -23,6 +24,7 @@ constexpr double kRackPartitionSeconds = 25;
 constexpr size_t kSingleFailureCount = 3;
 constexpr double kSingleFailureGapSeconds = 1.5;
 constexpr double kDaemonRestartGapSeconds = 0.9;
+constexpr double kWaveGapSeconds = 2;
 constexpr const char* kBurstTokenRevokeBody = R"({"type":"token.revoke","name":"sim-burst"})";
 
 class Simulation {
@@ -67,6 +69,7 @@ class Simulation {
       run_.agent_count = hosts.size();
       apply_setup_commands(plan_agents(access_, hosts, observer_->get_state().records));
     }
+    if (options_.has_peering) apply_setup_commands({R"({"type":"feature.require","feature":"acting_sets"})"});
     remove_temporary_records();
     run_.supports_injection =
         options_.mix.poison_percent > 0 &&
@@ -191,17 +194,68 @@ class Simulation {
 
   void fail_and_restart_rack(double failure_seconds) {
     const std::string rack_name = choose_rack();
+    if (options_.has_peering)
+      rack_pgs_ = PeeringWave::list_rack_pgs(observer_->get_state().records, run_.rack_daemon_ids);
     wait_for_load_time(failure_seconds);
+    if (options_.has_peering) start_wave("failure", PeeringWave::Cause::kFailure);
     fmt::print("Rack {} fails: {} daemons, {} failure reports in {} s\n", rack_name, run_.rack_daemon_ids.size(),
                run_.rack_daemon_ids.size() * kReportsPerDaemon, kRackReportSeconds);
     fail_daemons(run_.rack_daemon_ids, kReportsPerDaemon, kRackReportSeconds);
     fmt::print("Rack {} has {} daemons up in epoch {}\n", rack_name, count_up_daemons(run_.rack_daemon_ids),
                observer_->get_state().epoch);
+    if (options_.has_peering) {
+      run_.waves.back().cause_duration = to_nanoseconds(kRackReportSeconds);
+      finish_wave();
+      move_rack_pgs("mark_out", PeeringWave::Cause::kMarkOut);
+    }
 
     wait_for_load_time(std::min(failure_seconds + kRackOutageSeconds, options_.duration_seconds));
     fmt::print("Rack {} restarts\n", rack_name);
     run_.rack_return_time = get_time_ns();
     restart_daemons(run_.rack_daemon_ids);
+    if (options_.has_peering) move_rack_pgs("mark_in", PeeringWave::Cause::kMarkIn);
+  }
+
+  // Sends the command daemon.`verb` for the failed rack, and later ends the backfills that this starts.
+  void move_rack_pgs(const std::string& verb, PeeringWave::Cause cause) {
+    std::vector<std::string> bodies;
+    for (const DaemonId id : run_.rack_daemon_ids) {
+      bodies.push_back(fmt::format(R"({{"type":"daemon.{}","id":{},"force":true}})", verb, id));
+    }
+    wait_until([] { return false; }, to_nanoseconds(kWaveGapSeconds));
+    start_wave(verb, cause);
+    apply_commands(access_, {format_batch(bodies)}, timeout_);
+    finish_wave();
+    wait_until([] { return false; }, to_nanoseconds(kWaveGapSeconds));
+    start_wave(verb + "_backfill", PeeringWave::Cause::kBackfillEnd);
+    finish_wave();
+  }
+
+  // wait_until() then advances the wave.
+  void start_wave(const std::string& name, PeeringWave::Cause cause) {
+    fmt::print("The daemons of {} PGs peer after the {}\n", rack_pgs_.size(), name);
+    wave_.emplace(cause, rack_pgs_, observer_->get_state().records);
+    run_.waves.push_back({name, rack_pgs_.size(), get_time_ns(), observer_->get_state().epoch});
+  }
+
+  void advance_wave() {
+    const EpochState state = observer_->get_state();
+    const std::vector<PeeringRequest> requests = wave_->list_new_requests(state);
+    WaveRecord& record = run_.waves.back();
+    record.last_epoch = state.epoch;
+    if (wave_->is_finished()) wave_.reset();
+    if (requests.empty()) return;
+    for (const PeeringRequest& request : requests) {
+      ++(request.pool_id == 0 ? record.confirmation_count : record.acting_request_count);
+    }
+    const auto* bytes = reinterpret_cast<const uint8_t*>(requests.data());
+    processes_.call_processes(ControlOperation::kPeer,
+                              nlohmann::json::binary({bytes, bytes + std::span(requests).size_bytes()}));
+  }
+
+  void finish_wave() {
+    expect_progress("every PG has its acting set, and its primary is confirmed alive", [&] { return !wave_; });
+    wave_.reset();
   }
 
   // Each restart is a new instance with a new connection, as after a crash that no peer has reported yet.
@@ -340,7 +394,8 @@ class Simulation {
   // Prints a progress line once per second.
   bool wait_until(const std::function<bool()>& condition, TimeNs timeout) {
     for (const TimeNs start_time = get_time_ns(); get_time_ns() - start_time < timeout;) {
-      std::this_thread::sleep_for(std::chrono::milliseconds(50));
+      std::this_thread::sleep_for(std::chrono::milliseconds(wave_ ? 10 : 50));
+      if (wave_) advance_wave();
       if (get_time_ns() >= next_progress_time_) print_progress();
       if (condition()) return true;
     }
@@ -375,6 +430,8 @@ class Simulation {
   ProcessPool processes_;
   std::optional<Observer> observer_;
   std::optional<BackgroundLoad> load_;
+  std::vector<PeeringWave::RackPg> rack_pgs_;
+  std::optional<PeeringWave> wave_;
   RunRecord run_;
 };
 

@@ -83,6 +83,8 @@ class Subscriber {
   virtual void report_failure(DaemonId target_id) = 0;
   virtual void withdraw_report(DaemonId target_id) = 0;
   virtual void shut_down_daemon() = 0;
+  // Only a daemon with an agent can do this.
+  virtual void send_peering_request(const PeeringRequest&) { throw std::logic_error("the subscriber cannot peer"); }
 
  protected:
   Recorder& recorder_;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sys/utsname.h>
 
+#include <cstring>
 #include <deque>
 
 #include "clustermap-sim/deployment.h"
@@ -25,6 +26,7 @@ class SubscriberProcess {
     deployment_->process_events(is_stalled_);
     start_pending_subscribers();
     send_due_reports();
+    send_due_peering_requests();
   }
 
   nlohmann::json handle_request(ControlOperation operation, const nlohmann::json& argument) {
@@ -60,6 +62,9 @@ class SubscriberProcess {
         break;
       case ControlOperation::kWithdrawReports:
         withdraw_reports();
+        break;
+      case ControlOperation::kPeer:
+        queue_peering_requests(argument.get_binary());
         break;
       case ControlOperation::kStopSubscribers:
         stop_subscribers();
@@ -168,6 +173,25 @@ class SubscriberProcess {
     }
   }
 
+  void queue_peering_requests(std::span<const uint8_t> bytes) {
+    for (PeeringRequest request; !bytes.empty(); bytes = bytes.subspan(sizeof request)) {
+      std::memcpy(&request, bytes.data(), sizeof request);
+      if (subscribers_.contains(request.daemon_id)) peering_requests_[request.daemon_id].push_back(request);
+    }
+  }
+
+  void send_due_peering_requests() {
+    for (auto entry = peering_requests_.begin(); entry != peering_requests_.end();) {
+      auto& [id, requests] = *entry;
+      const auto daemon = subscribers_.find(id);
+      if (daemon == subscribers_.end()) requests.clear();
+      for (; !requests.empty() && requests.front().epoch <= daemon->second->get_state().epoch; requests.pop_front()) {
+        daemon->second->send_peering_request(requests.front());
+      }
+      entry = requests.empty() ? peering_requests_.erase(entry) : std::next(entry);
+    }
+  }
+
   void withdraw_reports() {
     pending_reports_.clear();
     for (const FailureReport& report : recorder_.get_measurements().reports) {
@@ -192,6 +216,7 @@ class SubscriberProcess {
   std::vector<uint32_t> starting_indexes_;
   std::vector<DaemonId> failed_daemon_ids_;
   std::deque<FailureReport> pending_reports_;
+  std::map<DaemonId, std::deque<PeeringRequest>> peering_requests_;
 };
 
 }  // namespace

@@ -12,6 +12,7 @@
 #include "client/map_cache.h"
 #include "client/map_source.h"
 #include "client/past_maps.h"
+#include "map/acting_sets.h"
 #include "temporary_directory.h"
 #include "unit/client/epoch_builder.h"
 #include "unit/records/store_support.h"
@@ -72,9 +73,12 @@ class Benchmark {
     measure_operation("rebuild_indexes", 20, [&](uint32_t) {
       map = advance_map({}, std::make_shared<VerifiedEpoch>(map.get_state().contents));
     });
-    measure_operation("locate_object", kLookupCount, [&](uint32_t index) {
-      check_result(map.locate_object("pool1", std::to_string(index)).daemons.size() == 3);
-    });
+    for (const auto& [name, lookup_map] :
+         {std::pair("locate_object", map), std::pair("locate_object_during_backfill", add_acting_sets(map))}) {
+      measure_operation(name, kLookupCount, [&](uint32_t index) {
+        check_result(lookup_map.locate_object("pool1", std::to_string(index)).daemons.size() == 3);
+      });
+    }
     for (const char* address : {"192.0.2.7", "2001:db8:1:2:3:4:5:7"}) {
       const ClientCredentials client{"reader", "instance", encode_base64(std::string(32, 'k')), address};
       measure_operation(fmt::format("authorize_client({})", address), kLookupCount, [&](uint32_t) {
@@ -84,6 +88,20 @@ class Benchmark {
   }
 
  private:
+  // Gives one PG in seven of pool 1 a temporary acting set, as the mark-out of a rack does.
+  ClusterMap add_acting_sets(const ClusterMap& base_map) const {
+    EpochState state = base_map.get_state().contents;
+    for (uint32_t pg = 0; pg < 8192 * scale_; pg += 7) {
+      const std::string key = map::make_acting_group_key(1, pg);
+      map::ActingSet set{.pg = pg, .daemons = base_map.locate_pg(1, pg).daemons};
+      set.daemons[0] = pg % 4000;
+      const auto group =
+          map::apply_acting_changes(map::find_decoded<fb::ActingGroup>(state.records, key), 1, {&set, 1});
+      state.records.put_record(key, map::encode_record(*group));
+    }
+    return advance_map({}, std::make_shared<VerifiedEpoch>(state));
+  }
+
   VerifiedEpochPtr verify_next_epoch(const EpochState& state, uint32_t index) const {
     auto epoch = std::make_shared<VerifiedEpoch>(state);
     epoch->delta = Delta::parse_bytes(deltas_[index]);

@@ -13,7 +13,7 @@ from functools import partial
 from pathlib import Path
 
 from harness import REPOSITORY_DIRECTORY
-from reference.clustermap_runs import measure_load, measure_reference
+from reference.clustermap_runs import measure_load, measure_peering, measure_reference
 from reference.fault_runs import measure_faults
 from reference.faults import list_faults
 from reference.host_runs import measure_host
@@ -29,7 +29,9 @@ SEARCH_DURATION_S = 10
 # A member's relay writes to one subscriber in 16 every 25 ms, and to the others every 100 ms.
 MEAN_WRITE_INTERVAL_MS = 84
 VALID_LOAD_ONLY = ("--load-only", "--malformed-percent", 0, "--poison-percent", 0)
-DEFAULT_DURATIONS_S = {"propagation": 60, "recovery": 10, "isolation": 20, "commit": 20, "throughput": 10, "host": 60}
+DEFAULT_DURATIONS_S = {
+    "propagation": 60, "recovery": 10, "peering": 35, "isolation": 20, "commit": 20, "throughput": 10, "host": 60
+}
 
 
 def list_cases(options: argparse.Namespace) -> dict[str, Case]:
@@ -43,6 +45,7 @@ def list_cases(options: argparse.Namespace) -> dict[str, Case]:
             "floor-same-rate": partial(measure_floor, batch_ms=MEAN_WRITE_INTERVAL_MS),
         },
         "recovery": {name: partial(measure_faults, faults={name: fault}) for name, fault in faults.items()},
+        "peering": {"agents": measure_peering},
         "isolation": {
             "normal": measure_load,
             "burst": lambda run: measure_load(run, "--burst-rate", 3000),

@@ -1,6 +1,7 @@
 """Runs of clustermap-sim against five new members with default settings."""
 
 import contextlib
+import dataclasses
 import json
 from collections.abc import Iterator
 from typing import Any
@@ -57,8 +58,15 @@ def measure_load(run: Run, *arguments: object) -> Result:
         result.figures["rack_down_ms"] = report["rack_failure"]["latency_ms"]
         result.figures["rack_up_epochs"] = report["rack_return"]["epoch_count"]
         result.figures["single_failure_ms"] = report["single_failure_ms"]["max"]
+    for name, wave in report["peering"].items() if report else ():
+        result.figures |= {f"{name}_{figure}": wave[figure] for figure in ("pg_count", "epoch_count", "latency_ms")}
+        result.figures[f"{name}_fence_max_ms"] = wave["fence_ms"]["max"]
     return result
 
 
 def measure_reference(run: Run) -> Result:
     return measure_load(run, "--fail-rack-at", run.duration_s / 2)
+
+
+def measure_peering(run: Run) -> Result:
+    return measure_load(dataclasses.replace(run, uses_agents=True), "--fail-rack-at", 3, "--peering")

@@ -218,3 +218,14 @@ def test_agents_deployment_survives_a_rack_failure_and_the_loss_of_the_leader(fa
     assert report["propagation_ms"]["count"] == report["commands"]["applied"] > 0
     assert report["rack_failure"]["down_count"] == report["rack_return"]["up_count"] == 1
     assert report["lookup_count"] > 0
+
+
+def test_daemons_peer_after_a_racks_failure_mark_out_and_return(create_cluster, start_simulator):
+    arguments = ("--agents", "--daemons", 20, "--clients", 30, "--rate", 50, "--duration", 12)
+    report = start_simulator(create_cluster(member_count=3), *arguments, "--fail-rack-at", 1, "--peering").read_report()
+    assert report["violations"] == []
+    waves = report["peering"]
+    assert list(waves) == ["failure", "mark_out", "mark_out_backfill", "mark_in", "mark_in_backfill"]
+    assert all(wave["confirmation_count"] > 0 and wave["epoch_count"] > 0 for wave in waves.values())
+    assert waves["failure"]["acting_request_count"] == 0
+    assert all(wave["acting_request_count"] > 0 for name, wave in waves.items() if name != "failure")
