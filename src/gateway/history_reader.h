@@ -19,18 +19,20 @@ class HistoryReader {
       : replica_(replica), background_(background) {}
 
   // Sends `request` to the replica and responds with what `render` makes of the reply. Without a request, the reply is
-  // empty.
-  void serve_read(const ExchangePtr& exchange, std::optional<pb::ReplicaRequest> request, Renderer render);
+  // empty. With `second_request`, `render` gets the merge of both replies.
+  void serve_read(const ExchangePtr& exchange, std::optional<pb::ReplicaRequest> request, Renderer render,
+                  std::optional<pb::ReplicaRequest> second_request = {});
 
  private:
   struct Read {
     ExchangePtr exchange;
     std::optional<pb::ReplicaRequest> request;
     Renderer render;
+    std::optional<pb::ReplicaRequest> second_request;
   };
   using Queues = std::map<std::string, std::deque<Read>>;
 
-  void start_read(Queues::iterator queue);
+  void start_read(Queues::iterator queue, std::optional<pb::ReplicaEvent> first_reply = {});
   void finish_read(Queues::iterator queue, Response response);
 
   ReplicaClient& replica_;

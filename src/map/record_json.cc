@@ -278,13 +278,18 @@ void write_item(JsonWriter& writer, const RecordReader& records, std::string_vie
 void write_change(JsonWriter& writer, const RecordReader& records, std::string_view key,
                   std::optional<std::string_view> value) {
   writer.begin_object();
+  write_change_fields(writer, records, key, value);
+  writer.end_object();
+}
+
+void write_change_fields(JsonWriter& writer, const RecordReader& records, std::string_view key,
+                         std::optional<std::string_view> value) {
   writer.write_field("key", key);
   const ItemType* type = find_item_type(key);
   writer.write_field("kind", type == nullptr ? "unknown" : type->kind);
   writer.write_field("operation", value ? "put" : "delete");
   writer.write_key("item");
   value ? write_item(writer, records, key, *value) : writer.write_value(std::nullopt);
-  writer.end_object();
 }
 
 }  // namespace clustermap::map

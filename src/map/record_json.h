@@ -23,5 +23,8 @@ void write_item(JsonWriter& writer, const RecordReader& records, std::string_vie
 // and its item is null. `key` must be in a published section, because a token's key contains its hash.
 void write_change(JsonWriter& writer, const RecordReader& records, std::string_view key,
                   std::optional<std::string_view> value);
+// The same without the braces.
+void write_change_fields(JsonWriter& writer, const RecordReader& records, std::string_view key,
+                         std::optional<std::string_view> value);
 
 }  // namespace clustermap::map

@@ -173,12 +173,13 @@ def test_request_id_is_repeated_shown_and_cancelled(ctl):
 
 def test_epoch_diff_shows_net_changes_with_previous_values(ctl):
     epoch = ctl.get_json("pool create resized --pg-count 8 --size 2")["epoch"]
-    for command in ("pool update resized --pg-count 16", "flag set noup", "flag unset noup"):
+    for command in ("pool update resized --min-size 2", "flag set noup", "flag unset noup"):
         ctl.run_command(command)
     lines = ctl.run_command(f"epoch diff {epoch}").stdout.splitlines()
-    assert len(lines) == 2 and lines[1].endswith("name=resized pg_count=(8 -> 16)")
+    assert len(lines) == 2 and lines[1].endswith("name=resized min_size=(1 -> 2)")
     changes = ctl.get_json(f"epoch diff {epoch} {epoch + 2} --lookback 0")["changes"]
-    assert [(change["kind"], "previous_item" in change) for change in changes] == [("pool", False), ("flag", False)]
+    assert [change["kind"] for change in changes] == ["pool", "flag"]
+    assert changes[0]["previous_item"]["min_size"] == 1 and changes[1]["previous_item"] is None
 
 
 @pytest.mark.parametrize("stage, exit_code", [("validate", 3), ("apply", 4)])

@@ -160,6 +160,14 @@ def test_disks_are_replaced(site):
     assert daemon["public_key"] == site.run_clustermapctl("key show daemon-17.pem")["public_key"]
 
 
+def test_command_is_found_and_undone(site):
+    site.install_cluster()
+    site.run_clustermapctl("daemon create 7 --host h --rack r --weight 1")
+    log_index = site.run_clustermapctl("daemon reweight 7 2")["log_index"]
+    assert re.search(rf"{log_index} .* admin .*weight=\(1 -> 2\)", site.run_runbook("undo", log_index=log_index))
+    assert site.run_clustermapctl("daemon show 7")["item"]["weight"] == 1
+
+
 def test_vm_is_fenced(site):
     site.install_cluster()
     with site.connect_subscriber(site.hosts[1]) as subscriber:

@@ -187,6 +187,7 @@ class Change(TypedDict):
     kind: str
     operation: Literal["put", "delete"]
     item: dict[str, Any] | None
+    previous_item: NotRequired[dict[str, Any] | None]
 
 
 class Preview(State):

@@ -4,11 +4,10 @@ import contextlib
 import time
 from typing import Any
 
-from clustermap import Client, NotFoundError, RequestError, UnavailableError
+from clustermap import Client, RequestError, UnavailableError
 from clustermapctl import output, views
-from clustermapctl.operation import EXIT_UNHEALTHY, Invocation, UsageError
+from clustermapctl.operation import EXIT_UNHEALTHY, Invocation
 
-_EPOCH_WINDOW_SIZE = 1000
 _WATCH_RETRY_DELAY_S = 1
 _SUMMARY_TIMEOUT_S = 1
 
@@ -110,50 +109,6 @@ def _get_current_epoch(client: Client) -> int:
 
 def get_epoch(invocation: Invocation) -> Any:
     return invocation.client.get_epoch(invocation.options.epoch or invocation.client.get_status()["epoch"])
-
-
-def diff_epochs(invocation: Invocation) -> Any:
-    client, options = invocation.client, invocation.options
-    from_epoch, to_epoch = options.from_epoch, options.to_epoch or client.get_status()["epoch"]
-    if from_epoch > to_epoch:
-        raise UsageError(f"FROM_EPOCH {from_epoch} is greater than TO_EPOCH {to_epoch}")
-    is_stale = client.get_epoch(to_epoch)["stale"]
-    changes = _read_net_changes(client, from_epoch + 1, to_epoch)
-    with contextlib.suppress(NotFoundError):  # Earlier epochs may be trimmed.
-        _add_previous_items(client, changes, from_epoch, max(1, from_epoch + 1 - options.lookback))
-    differences = [change for _, change in sorted(changes.items()) if not _is_unchanged(change)]
-    return {"from_epoch": from_epoch, "to_epoch": to_epoch, "stale": is_stale, "changes": differences}
-
-
-def _is_unchanged(change: Any) -> bool:
-    if "previous_item" not in change:
-        return False
-    return {**(change["previous_item"] or {}), "version": 0} == {**(change["item"] or {}), "version": 0}
-
-
-def _read_net_changes(client: Client, first_epoch: int, last_epoch: int) -> dict[str, Any]:
-    """Returns the last change of each key in the inclusive range."""
-    changes = {}
-    for since in range(first_epoch, last_epoch + 1, _EPOCH_WINDOW_SIZE):
-        parameters = {"since": since, "changes": True, "min_epoch": last_epoch}
-        page = client.read_list("/v1/epochs", parameters, min(_EPOCH_WINDOW_SIZE, last_epoch + 1 - since))
-        changes.update({change["key"]: change for epoch in page["items"] for change in epoch["changes"]})
-    return changes
-
-
-def _add_previous_items(client: Client, changes: dict[str, Any], from_epoch: int, oldest_epoch: int) -> None:
-    """Epochs hold only new values, so a record's value in `from_epoch` is that of its last earlier change."""
-    pending_keys = set(changes)
-    for last_epoch in range(from_epoch, oldest_epoch - 1, -_EPOCH_WINDOW_SIZE):
-        if not pending_keys:
-            return
-        earlier_changes = _read_net_changes(client, max(oldest_epoch, last_epoch + 1 - _EPOCH_WINDOW_SIZE), last_epoch)
-        for key in pending_keys & earlier_changes.keys():
-            changes[key]["previous_item"] = earlier_changes[key]["item"]
-            pending_keys.remove(key)
-    if oldest_epoch == 1:
-        for key in pending_keys:
-            changes[key]["previous_item"] = None
 
 
 def watch_epochs(invocation: Invocation) -> None:

@@ -7,10 +7,12 @@ from collections.abc import Callable
 from typing import Any
 
 from clustermapctl import arguments as shared
-from clustermapctl import bulk_import, completion, faults, keys, readiness, reads, values, views, writes
+from clustermapctl import bulk_import, completion, epochs, faults, keys, readiness, reads, record_history, undo
+from clustermapctl import values, views, writes
 from clustermapctl.arguments import make_empty_value, make_integer, make_limit, make_state_filter, make_switch
 from clustermapctl.declared import COMMAND_ROUTE, Customization, define_operations
 from clustermapctl.operation import Argument, Invocation, Operation
+from clustermapctl.record_names import RECORD_KINDS
 
 Handler = Callable[[Invocation], Any]
 
@@ -31,6 +33,11 @@ def _define_cluster_operation(
 ) -> Operation:
     run = writes.run_cluster_operation
     return Operation(name, summary, route, [*arguments, shared.REQUEST_ID], run, views.render_result, None, consequence)
+
+
+def _make_lookback(purpose: str) -> Argument:
+    description = f"search N epochs {purpose} (default: {epochs.DEFAULT_LOOKBACK})"
+    return make_integer("--lookback", description, default=epochs.DEFAULT_LOOKBACK)
 
 
 _OVERVIEW = [
@@ -202,8 +209,20 @@ _HISTORY = [
         "epoch diff", "Show the net changes between two epochs", "/v1/epochs",
         make_integer("from_epoch", "the earlier epoch"),
         make_integer("to_epoch", "the later epoch (default: the latest)", True, nargs="?"),
-        make_integer("--lookback", "search N earlier epochs for previous values (default: 10000)", default=10_000),
-        run=reads.diff_epochs, render=views.render_diff,
+        _make_lookback("for previous values that release 0.1 did not store"),
+        run=epochs.diff_epochs, render=views.render_diff,
+    ),
+    _define_read(
+        "history", "Show who changed one record, when and how, newest first", "/v1/epochs",
+        Argument("kind", "the kind of record", choices=tuple(RECORD_KINDS)),
+        Argument("name", "what identifies it, as in the command that deletes it", nargs="+"),
+        make_limit(20), _make_lookback("for a record that no longer exists"),
+        run=record_history.get_history, render=views.render_history,
+    ),
+    Operation(
+        "undo", "Revert one command, unless a record that it wrote has changed since", COMMAND_ROUTE,
+        [make_integer("log_index", "from `history` or `audit`", True), *shared.SUBMIT_OPTIONS, *shared.WAIT_OPTIONS],
+        undo.undo_command, views.render_result,
     ),
     _define_read(
         "command list", "Show the audit trail (also: audit)", "/v1/commands",

@@ -6,7 +6,7 @@ from typing import Any
 from clustermapctl.output import SHORT_HASH_LENGTH, format_count, format_fields, format_table, format_value, get_label
 
 _MEMBER_COLUMNS = "id address state reachable epoch offered_module"
-_IDENTITY_FIELDS = ("id", "name", "pool", "pg", "flag", "scope", "address", "client")
+_IDENTITY_FIELDS = ("id", "name", "pool", "pg", "flag", "scope", "key", "address", "client")
 
 
 def make_table_renderer(column_names: str) -> Callable[[Any], list[str]]:
@@ -136,6 +136,12 @@ def render_diff(diff: Any) -> list[str]:
     return [header, *map(_render_change, diff["changes"])]
 
 
+def render_history(history: Any) -> list[str]:
+    rows = [item | {"change": _render_change(item).strip()} for item in history["items"]]
+    lines = format_table(rows, "epoch log_index timestamp_ms principal change")
+    return lines + ([] if history["complete"] else ["earlier changes are beyond --limit or the retained history"])
+
+
 def _render_preview(preview: Any) -> list[str]:
     qualifier = "about " if preview["moved_pg_count_is_estimate"] else ""
     summary = (
@@ -165,7 +171,9 @@ def _render_change(change: Any) -> str:
     if operation == "put" and "previous_item" in change:
         operation = "update" if previous_item else "create"
     fields = []
-    for name, value in _omit_fields(item or {"key": change["key"]}, "version").items():
+    item = item or {"key": change["key"]}
+    removed_fields = {name: None for name in previous_item or {} if name not in item}
+    for name, value in _omit_fields(item | removed_fields, "version").items():
         if previous_item and previous_item.get(name) != value:
             previous_text = format_value(previous_item.get(name), name)
             fields.append(f"{get_label(name)}=({previous_text} -> {format_value(value, name)})")

@@ -83,7 +83,7 @@ def run_command(invocation: Invocation) -> Any:
 def run_daemon_command(invocation: Invocation) -> Any:
     """Several ids become one batch."""
     commands = [build_command(invocation, id=daemon_id) for daemon_id in dict.fromkeys(invocation.options.id)]
-    return submit_and_wait(invocation, _combine_commands(commands))
+    return submit_and_wait(invocation, combine_commands(commands))
 
 
 def run_confirmed_pool_command(invocation: Invocation) -> Any:
@@ -146,7 +146,7 @@ def create_token(invocation: Invocation) -> Any:
 
 def submit_file(invocation: Invocation) -> Any:
     commands = [entry.command for entry in read_commands(invocation.options.file)]
-    return submit_and_wait(invocation, _combine_commands(commands))
+    return submit_and_wait(invocation, combine_commands(commands))
 
 
 def run_cluster_operation(invocation: Invocation) -> Any:
@@ -172,5 +172,5 @@ def _check_applied(result: Any) -> Any:
     return result
 
 
-def _combine_commands(commands: list[dict[str, Any]]) -> dict[str, Any]:
+def combine_commands(commands: list[dict[str, Any]]) -> dict[str, Any]:
     return commands[0] if len(commands) == 1 else {"type": "batch", "commands": commands}

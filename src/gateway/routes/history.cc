@@ -9,21 +9,54 @@
 namespace clustermap::gateway {
 namespace {
 
+enum class Detail : uint8_t { kSummary, kChanges, kPreviousItems };
+
+// By key. Nullopt means that the record did not exist.
+using PreviousValues = std::map<std::string, std::optional<std::string>>;
+
+// Returns the values in the epoch before the page's first.
+PreviousValues parse_previous_values(const pb::HistoryPage& page) {
+  PreviousValues values;
+  for (const std::string& section : page.previous_records()) {
+    pb::WriteSet write_set;
+    if (!write_set.ParseFromString(section)) return {};
+    for (const pb::Write& write : write_set.writes()) values.try_emplace(write.key(), get_written_value(write));
+  }
+  return values;
+}
+
+// Writes the record, or for a quarantined one an empty value, which is formatted as undecodable.
+void write_guarded(std::string_view key, std::optional<std::string_view> value, const auto& write_value) {
+  if (try_process_record(NativeStep::kResponse, key, value.value_or(""), [&] { write_value(value); })) return;
+  write_value(value ? std::optional<std::string_view>("") : std::nullopt);
+}
+
+// Adds `previous_item` if `previous_values` have the key, and then updates them.
+void write_change(map::JsonWriter& writer, const RecordSet& records, const pb::Write& write,
+                  PreviousValues& previous_values) {
+  writer.begin_object();
+  write_guarded(write.key(), get_written_value(write),
+                [&](auto value) { map::write_change_fields(writer, records, write.key(), value); });
+  if (const auto previous = previous_values.find(write.key()); previous != previous_values.end()) {
+    writer.write_key("previous_item");
+    write_guarded(write.key(), previous->second, [&](auto value) {
+      value ? map::write_item(writer, records, write.key(), *value) : writer.write_value(std::nullopt);
+    });
+    previous->second = get_written_value(write);
+  }
+  writer.end_object();
+}
+
 // Returns a JSON object. The changes of one epoch can be megabytes, so they are written as text without a tree.
 // `records` supplies pool names.
-std::string describe_epoch(const pb::EpochDelta& delta, const RecordSet& records, bool include_changes) {
+std::string describe_epoch(const pb::EpochDelta& delta, const RecordSet& records, bool include_changes,
+                           PreviousValues& previous_values) {
   std::string text = fmt::format(R"({{"epoch":{},"hash":"{}","parent_hash":"{}","change_count":{})", delta.epoch(),
                                  encode_hex(delta.hash()), encode_hex(delta.parent_hash()), delta.writes_size());
   if (include_changes) {
     map::JsonWriter writer;
     writer.begin_array();
-    for (const pb::Write& write : delta.writes()) {
-      const auto format = [&] { map::write_change(writer, records, write.key(), get_written_value(write)); };
-      if (try_process_record(NativeStep::kResponse, write.key(), write.value(), format)) continue;
-      // An empty value is formatted as undecodable.
-      map::write_change(writer, records, write.key(),
-                        write.has_value() ? std::optional<std::string_view>("") : std::nullopt);
-    }
+    for (const pb::Write& write : delta.writes()) write_change(writer, records, write, previous_values);
     writer.end_array();
     text.append(R"(,"changes":)").append(writer.get_text());
   }
@@ -35,21 +68,29 @@ Response render_epochs(const EpochState& state, bool is_stale, EpochNumber first
   const EpochNumber oldest_epoch = reply.epochs().oldest_epoch();
   if (first_epoch < oldest_epoch) return make_trimmed_response(first_epoch, oldest_epoch);
   std::vector<std::string> items;
+  PreviousValues previous_values = parse_previous_values(reply.epochs());
   for (const pb::EpochDelta& delta : reply.epochs().deltas()) {
-    if (delta.epoch() <= state.epoch) items.push_back(describe_epoch(delta, state.records, include_changes));
+    // The next page starts where the previous values end.
+    if (delta.epoch() > state.epoch || (!items.empty() && items.size() == reply.epochs().rewound_count())) break;
+    items.push_back(describe_epoch(delta, state.records, include_changes, previous_values));
   }
   const EpochNumber next_epoch = first_epoch + items.size();
   return merge_json_response(describe_state(state, is_stale),
-                             fmt::format(R"({{"items":[{}],"next_cursor":"{}"}})", fmt::join(items, ","), next_epoch));
+                             fmt::format(R"({{"items":[{}],"next_cursor":"{}","oldest_epoch":{}}})",
+                                         fmt::join(items, ","), next_epoch, oldest_epoch));
 }
 
 void send_epochs(Services& services, const ExchangePtr& exchange, EpochNumber first_epoch, uint32_t limit,
-                 bool include_changes) {
+                 Detail detail) {
   // Quorum may have been lost during a long poll.
   const bool is_stale = exchange->is_stale || services.replica.is_stale();
+  std::optional<pb::ReplicaRequest> rewind_request;
+  if (detail == Detail::kPreviousItems)
+    rewind_request.emplace(make_epochs_request(first_epoch, limit)).mutable_get_epochs()->set_rewinds(true);
   services.history.serve_read(
       exchange, make_epochs_request(first_epoch, limit),
-      std::bind_front(render_epochs, services.replica.get_state(), is_stale, first_epoch, include_changes));
+      std::bind_front(render_epochs, services.replica.get_state(), is_stale, first_epoch, detail != Detail::kSummary),
+      std::move(rewind_request));
 }
 
 }  // namespace
@@ -107,8 +148,9 @@ void handle_get_epoch(Services& services, const ExchangePtr& exchange) {
               {}, {ErrorCode::kNotFound,
                    fmt::format("epoch {} does not exist yet; this member has epoch {}", epoch, state.epoch)});
         }
+        PreviousValues previous_values;
         return merge_json_response({{"stale", is_stale}},
-                                   describe_epoch(reply.epochs().deltas(0), state.records, true));
+                                   describe_epoch(reply.epochs().deltas(0), state.records, true, previous_values));
       });
 }
 
@@ -116,9 +158,10 @@ void handle_list_epochs(Services& services, const ExchangePtr& exchange) {
   const Parameters& parameters = exchange->parameters;
   const uint32_t limit = get_limit(parameters);
   const std::chrono::milliseconds wait_time(find_integer(parameters, "wait_ms", 0, 60'000).value_or(0));
-  const auto send_from = [&services, exchange, limit,
-                          include_changes = get_boolean(parameters, "changes")](EpochNumber epoch) {
-    send_epochs(services, exchange, std::max<EpochNumber>(epoch, 1), limit, include_changes);
+  Detail detail = get_boolean(parameters, "changes") ? Detail::kChanges : Detail::kSummary;
+  if (get_boolean(parameters, "previous_items")) detail = Detail::kPreviousItems;
+  const auto send_from = [&services, exchange, limit, detail](EpochNumber epoch) {
+    send_epochs(services, exchange, std::max<EpochNumber>(epoch, 1), limit, detail);
   };
   const EpochNumber current_epoch = services.replica.get_state().epoch;
   auto first_epoch = find_integer(parameters, "cursor");

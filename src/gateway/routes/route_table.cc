@@ -15,7 +15,10 @@ std::vector<Route> make_routes() {
       {"GET /v1/commands/{request_id}", kToken, handle_get_result},
       {"POST /v1/commands/{request_id}/cancel", kWriter, handle_cancel},
 
-      {"GET /v1/epochs", kToken, handle_list_epochs, {"since", "cursor", "limit", "changes", "wait_ms"}},
+      {"GET /v1/epochs",
+       kToken,
+       handle_list_epochs,
+       {"since", "cursor", "limit", "changes", "previous_items", "wait_ms"}},
       {"GET /v1/epochs/{epoch}", kToken, handle_get_epoch},
       {"GET /v1/faults", kToken, handle_list_faults, {"cursor", "limit"}},
       {"GET /v1/faults/{id}", kToken, handle_get_fault},
