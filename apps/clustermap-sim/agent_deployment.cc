@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <sys/epoll.h>
 
+#include <deque>
 #include <ranges>
 
 #include "client/subscription.h"
@@ -93,8 +94,11 @@ class AttachedSubscriber final : public Subscriber {
   EpochNumber get_observed_epoch() const { return state_.epoch; }
 
   // A stale map counts as an outage, because the connection to the agent survives the loss of every relay.
-  void process_events() {
+  // Adds the previous map to `replaced_maps` if it may be the last holder of a generation's mappings.
+  void process_events(std::deque<ClusterMap>& replaced_maps) {
+    ClusterMap map = subscription_->get_map();
     subscription_->process_events();
+    if (&subscription_->get_map().get_state() != &map.get_state()) replaced_maps.push_back(std::move(map));
     const bool is_stale = subscription_->is_stale();
     if (is_stale && state_.is_current && std::exchange(host_.drops_cache, false)) host_.agent->restart_without_cache();
     if (is_stale == state_.is_current) recorder_.record_status(state_, !is_stale, is_stale);
@@ -167,6 +171,7 @@ class AgentDeployment final : public Deployment {
       for (auto& [index, host] : hosts_) host.is_uniform = false;
     }
     poll_hosts();
+    release_replaced_maps();
     const TimeNs now = get_time_ns();
     run_due_lookups(now);
     if (now < next_agent_check_time_) return;
@@ -200,15 +205,22 @@ class AgentDeployment final : public Deployment {
     return UniqueDescriptor(check_system_call(epoll_create1(EPOLL_CLOEXEC), "epoll_create1"));
   }
 
-  static void handle_socket_events(const UniqueDescriptor& epoll) {
+  void handle_socket_events(const UniqueDescriptor& epoll) {
     epoll_event events[kMaxEventsPerPoll];
     const int count = epoll_wait(epoll.get(), events, kMaxEventsPerPoll, 0);
     for (int index = 0; index < count; ++index)
-      static_cast<AttachedSubscriber*>(events[index].data.ptr)->process_events();
+      static_cast<AttachedSubscriber*>(events[index].data.ptr)->process_events(replaced_maps_);
   }
 
   bool is_active(const AttachedSubscriber& subscriber) const {
     return !skips_stalled_subscribers_ || !subscriber.is_stalled();
+  }
+
+  // The subscribers of a real host unmap a generation in parallel. Here that would stop the polls for milliseconds.
+  void release_replaced_maps() {
+    constexpr size_t kReleaseDivisor = 32;
+    const size_t count = (replaced_maps_.size() + kReleaseDivisor - 1) / kReleaseDivisor;
+    replaced_maps_.erase(replaced_maps_.begin(), replaced_maps_.begin() + static_cast<ptrdiff_t>(count));
   }
 
   void poll_hosts() {
@@ -260,6 +272,7 @@ class AgentDeployment final : public Deployment {
   UniqueDescriptor stalled_epoll_ = create_epoll();
   std::map<uint32_t, Host> hosts_;
   std::vector<Host*> polled_hosts_;  // The same, for an iteration without dependent loads.
+  std::deque<ClusterMap> replaced_maps_;
   bool skips_stalled_subscribers_ = false;
   TimeNs next_agent_check_time_ = 0;
   TimeNs next_lookup_time_ = 0;

@@ -69,6 +69,7 @@ void AgentProcess::flush_counts() {
     return std::vector<absl::string_view>(absl::StrSplit(new_lines, text)).size() - 1;
   };
   recorder_.count_feed_starts(count_occurrences("feed_started"), count_occurrences("cause=rebalance"));
+  recorder_.count_generations(count_occurrences("generation_started"), count_occurrences("cause=compaction"));
 }
 
 void AgentProcess::start_process() {

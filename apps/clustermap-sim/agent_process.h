@@ -17,7 +17,7 @@ class AgentProcess {
 
   const std::filesystem::path& get_socket_path() const { return socket_path_; }
   void restart_without_cache();
-  // Counts the feed starts that the log has gained.
+  // Counts the feed starts and the generations that the log has gained.
   void flush_counts();
 
  private:

@@ -58,6 +58,8 @@ void merge_measurements(Measurements& total, const Measurements& part, TimeNs cl
   total.library_subscriber_count += part.library_subscriber_count;
   total.lookup_count += part.lookup_count;
   total.feed_start_count += part.feed_start_count;
+  total.generation_count += part.generation_count;
+  total.compaction_count += part.compaction_count;
   total.violations.insert(total.violations.end(), part.violations.begin(), part.violations.end());
   total.violations.resize(std::min(total.violations.size(), kMaxViolationCount));
 }

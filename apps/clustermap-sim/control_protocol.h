@@ -107,10 +107,13 @@ struct Measurements {
   uint32_t library_subscriber_count = 0;
   uint64_t lookup_count = 0;
   uint64_t feed_start_count = 0;
+  uint64_t generation_count = 0;
+  uint64_t compaction_count = 0;
   std::vector<std::string> violations;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Measurements, host_name, arrivals, hashes, reports, outages, disconnect_counts,
-                                   snapshot_count, library_subscriber_count, lookup_count, feed_start_count, violations)
+                                   snapshot_count, library_subscriber_count, lookup_count, feed_start_count,
+                                   generation_count, compaction_count, violations)
 
 // Records `hash`, and a violation if `epoch` is known with another hash.
 void record_hash(Measurements& measurements, EpochNumber epoch, const std::string& hash);

@@ -293,6 +293,8 @@ Json build_report(const Options& options, const RunRecord& run) {
       {"library_subscriber_count", run.measurements.library_subscriber_count},
       {"agent_count", run.agent_count},
       {"lookup_count", run.measurements.lookup_count},
+      {"generation_count", run.measurements.generation_count},
+      {"compaction_count", run.measurements.compaction_count},
       {"process_count", run.process_count},
       {"clock_error_ms", to_milliseconds(run.clock_error)},
       {"poison_mode", run.supports_injection ? "injected" : "substituted"},

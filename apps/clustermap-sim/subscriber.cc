@@ -164,6 +164,13 @@ uint64_t Recorder::get_failover_count() const {
   return failover_count_;
 }
 
+void Recorder::count_generations(uint64_t count, uint64_t compaction_count) {
+  const std::lock_guard lock(mutex_);
+  if (!is_measuring_) return;
+  measurements_.generation_count += count;
+  measurements_.compaction_count += compaction_count;
+}
+
 void Recorder::count_library_subscriber() {
   const std::lock_guard lock(mutex_);
   ++measurements_.library_subscriber_count;

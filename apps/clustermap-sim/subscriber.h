@@ -52,6 +52,7 @@ class Recorder {
   void count_lookup();
   void count_feed_starts(uint64_t count, uint64_t rebalance_count);
   uint64_t get_failover_count() const;
+  void count_generations(uint64_t count, uint64_t compaction_count);
   void count_library_subscriber();
   // Times and counts are recorded only after this call; violations always are.
   void begin_measurement();

@@ -20,7 +20,7 @@ from reference.host_runs import measure_host
 from reference.measurement import Result, Run
 from reference.output import Results, format_number, format_table, plot_latency
 from reference.packet_loss import enter_network_namespace
-from reference.peers import measure_etcd_commits, measure_etcd_propagation, measure_floor
+from reference.peers import measure_agent_floor, measure_etcd_commits, measure_etcd_propagation, measure_floor
 
 Case = Callable[[Run], Result]
 
@@ -43,6 +43,7 @@ def list_cases(options: argparse.Namespace) -> dict[str, Case]:
             "etcd": lambda run: measure_etcd_propagation(run, options.etcd_batch_ms),
             "floor": partial(measure_floor, batch_ms=options.floor_batch_ms),
             "floor-same-rate": partial(measure_floor, batch_ms=MEAN_WRITE_INTERVAL_MS),
+            "agents-floor": measure_agent_floor,
         },
         "recovery": {name: partial(measure_faults, faults={name: fault}) for name, fault in faults.items()},
         "peering": {"agents": measure_peering},

@@ -50,6 +50,9 @@ def measure_load(run: Run, *arguments: object) -> Result:
         result.figures["fence_p99_ms"] = report["fence_ms"]["p99"]
         result.figures["feed_starts"] = report["reconnection"]["feed_start_count"]
         result.figures["commit_p99_ms"] = report["commit_ms"]["p99"]
+    if report and report["agent_count"]:
+        result.figures["generations"] = report["generation_count"]
+        result.figures["compactions"] = report["compaction_count"]
     if report and report["burst_commands"]["applied"]:
         result.figures["burst_commands_per_s"] = report["burst_commands"]["applied"] / run.duration_s
         result.figures["burst_refused_commands"] = report["burst_commands"]["refused"]

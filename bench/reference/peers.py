@@ -3,18 +3,24 @@
 import contextlib
 import dataclasses
 import http.client
+import math
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
 from harness import BINARY_DIRECTORY, wait_until
 from harness.ports import PortRange
+from reference.clustermap_runs import SUBSCRIBERS_PER_DAEMON
 from reference.measurement import Result, Run, add_latency_figures, run_load
 
 PEER_BENCH = BINARY_DIRECTORY.parent / "bench-bin" / "peer_bench"
 MEMBER_COUNT = 5
 # etcd is several times slower while its heap grows, so its first seconds of fan-out are not counted.
 ETCD_WARMUP_S = 5
+# As in clustermap-sim.
+CLIENTS_PER_HOST = 30
+MAX_DAEMON_HOST_COUNT = 200
+AGENT_FLOOR_BATCH_MS = 10
 
 
 def is_etcd_healthy(port: int) -> bool:
@@ -69,6 +75,13 @@ def measure_etcd_commits(run: Run, writer_count: int) -> Result:
         return add_latency_figures(run, run_load(run, [*command, "--writers", writer_count]), "commit_ms")
 
 
-def measure_floor(run: Run, batch_ms: int) -> Result:
-    result = run_load(run, [PEER_BENCH, *get_fan_out_arguments(run, batch_ms)])
+def measure_floor(run: Run, batch_ms: int, *arguments: object) -> Result:
+    result = run_load(run, [PEER_BENCH, *get_fan_out_arguments(run, batch_ms), *arguments])
     return add_latency_figures(run, result, "propagation_ms")
+
+
+def measure_agent_floor(run: Run) -> Result:
+    daemon_count = run.subscriber_count // SUBSCRIBERS_PER_DAEMON
+    client_host_count = math.ceil((run.subscriber_count - daemon_count) / CLIENTS_PER_HOST)
+    agent_count = min(daemon_count, MAX_DAEMON_HOST_COUNT) + client_host_count
+    return measure_floor(run, AGENT_FLOOR_BATCH_MS, "--agents", agent_count)

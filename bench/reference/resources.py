@@ -18,8 +18,10 @@ def get_role(process: psutil.Process) -> str:
     name = process.name()
     if name.startswith("clustermapd"):
         return next((word for word in process.cmdline()[1:3] if word in CLUSTERMAP_ROLES), "supervisor")
-    if name == "sim-subscribers":
+    if name in ("sim-subscribers", "floor-readers"):
         return READER_ROLE
+    if name == "floor-agent":
+        return AGENT_ROLE
     return name if name in ("etcd", "floor-sender") else LOAD_ROLE
 
 

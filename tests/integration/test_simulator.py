@@ -218,6 +218,7 @@ def test_agents_deployment_survives_a_rack_failure_and_the_loss_of_the_leader(fa
     assert report["propagation_ms"]["count"] == report["commands"]["applied"] > 0
     assert report["rack_failure"]["down_count"] == report["rack_return"]["up_count"] == 1
     assert report["lookup_count"] > 0
+    assert report["generation_count"] > report["compaction_count"]  # The rack's agents restart.
 
 
 def test_daemons_peer_after_a_racks_failure_mark_out_and_return(create_cluster, start_simulator):
