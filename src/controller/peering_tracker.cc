@@ -66,7 +66,7 @@ void PeeringTracker::scan_acting_sets(ServiceTime now) {
     const auto* pool = group ? map::find_decoded<fb::Pool>(records_, map::make_pool_key(group->pool_id())) : nullptr;
     if (pool == nullptr) return true;
     for (const map::ActingSet& set : map::list_acting_sets(*group)) {
-      ++pg_count;
+      pg_count += pool->erasure_k() > 0 ? pool->size() : 1;
       if (!is_needed(*pool, set))
         requests_[{pool->id(), set.pg, map::kNoDaemon}] = {.sequence = set.sequence, .time = now};
     }

@@ -28,7 +28,7 @@ class PeeringTracker {
   // After a rejection, commands of that kind pause for this long.
   static constexpr ServiceTime kRejectionDelay{2000};
   static constexpr ServiceTime kCleanupInterval{250};
-  static constexpr size_t kCleanupPgCount = 4096;  // In each interval.
+  static constexpr size_t kCleanupPgCount = 4096;  // In each interval. An erasure PG counts once for each shard.
 
   // `records` have the topology and the pools.
   explicit PeeringTracker(const RecordReader& records) : records_(records), locator_(records) {}

@@ -10,7 +10,7 @@ _INTRODUCTION = f"""<!-- {NOTICE} -->
 # Command reference
 
 [commands.md](commands.md) explains roles, batches, unsafe changes, errors and pagination. `?` marks an optional field.
-Only the principal `@controller` sends the commands of the role `controller`. A command that is marked *priority* may
+Only the service's own controller sends the commands of the role `controller`. A command that is marked *priority* may
 use the [reserves](limits.md).
 """
 _KIND_NAMES = {"boolean": "`true` or `false`", "string": "A string", "number": "A number"}
