@@ -7,9 +7,6 @@
 namespace clustermap::feed {
 namespace {
 
-// A smaller delta fits in a packet, and is not worth a lookup per write at both ends.
-constexpr size_t kMinSuffixReuseBytes = 1400;
-
 pb::RelayEvent make_delta_event(pb::EpochDelta delta) {
   pb::RelayEvent event;
   *event.mutable_delta() = std::move(delta);
@@ -21,7 +18,6 @@ Frame encode_delta(pb::EpochDelta delta) { return encode_event(make_delta_event(
 
 // Returns nullptr unless that omits a quarter of `plain_size`.
 Frame encode_with_suffix_reuse(const pb::EpochDelta& delta, const RecordSet& parent_records, size_t plain_size) {
-  if (plain_size < kMinSuffixReuseBytes) return nullptr;
   pb::RelayEvent event = make_delta_event(delta);
   return omit_reused_suffixes(event, parent_records) < plain_size / 4 ? nullptr : encode_event(event);
 }

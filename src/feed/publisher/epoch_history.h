@@ -19,7 +19,7 @@ class EpochHistory {
   // Discards all deltas. The next one must follow `epoch`.
   void reset_to_epoch(EpochNumber epoch, const std::string& hash);
   // `digests` are those of the epoch that `delta` produces; without them it serves only receivers of all sections.
-  // With the `parent_records`, a large delta also gets a frame that reuses their suffixes.
+  // With the `parent_records`, a delta may also get a frame that reuses their suffixes.
   // Returns false and does nothing unless `delta` follows the newest epoch and its hash.
   bool append_delta(const pb::EpochDelta& delta, const std::optional<SectionDigests>& digests,
                     const RecordSet* parent_records = nullptr);

@@ -60,7 +60,9 @@ void WriteBudget::charge_slice(const Slice& slice, TimePoint end_time) {
 
 Duration WriteBudget::estimate_own_round_time(size_t write_count) const {
   if (share_ == 0) return Duration::max();
-  return scale_duration(recent_cost_, static_cast<double>(write_count) / std::max(recent_write_count_, 1.0));
+  // One preemption among the first few writes must not count as their usual cost.
+  const double averaged_count = std::max(recent_write_count_, kAveragedWriteCount / 2);
+  return scale_duration(recent_cost_, static_cast<double>(write_count) / averaged_count);
 }
 
 }  // namespace clustermap::feed

@@ -83,7 +83,7 @@ TEST_F(HistoryTest, BatchIsSharedAndGrowsWithEachEpoch) {
   EXPECT_EQ(compressor.get_batch(1, kPublishedSections).last_epoch, 3);
 }
 
-TEST_F(HistoryTest, ALargeDeltaReusesSuffixesOnlyForThoseThatAcceptIt) {
+TEST_F(HistoryTest, ADeltaReusesSuffixesOnlyForThoseThatAcceptIt) {
   publish_value(2000);
   const VerifiedEpoch parent{state};
   const pb::EpochDelta delta = publish_value(2001);
