@@ -167,10 +167,13 @@ class Session::Implementation final : public LinkOwner {
 
   void perform_effect(const feed::SubscriberStatus& status) {
     feed::SubscriberStatus previous_status = std::exchange(status_, status);
+    // is_stale() reads the clock, so the listener may have seen the session stale before any status said so.
+    const bool has_expired_meanwhile =
+        !status.is_stale && feed::is_stale(previous_status.confirmation_time, os::BootClock::now());
     if (std::exchange(previous_status.confirmation_time, status.confirmation_time) != status.confirmation_time) {
       listener_.handle_confirmation();
     }
-    if (previous_status != status) listener_.handle_status_change();
+    if (previous_status != status || has_expired_meanwhile) listener_.handle_status_change();
   }
 
   // The members that every epoch touches come first, to share cache lines.

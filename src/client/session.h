@@ -31,7 +31,7 @@ class SessionListener {
 
   // Epochs strictly increase. One without a delta came from a snapshot, so epochs before it may have been skipped.
   virtual void handle_epoch(const VerifiedEpochPtr& epoch) = 0;
-  // is_connected(), has_caught_up() or is_stale() has changed.
+  // is_connected(), has_caught_up() or is_stale() may have changed.
   virtual void handle_status_change() {}
   // get_confirmation_time() has changed.
   virtual void handle_confirmation() {}
