@@ -6,6 +6,7 @@
 
 #include <system_error>
 
+#include "base/prefetch.h"
 #include "net/local_peer.h"
 #include "protocol/subscriber_handshake.h"
 
@@ -14,6 +15,7 @@ namespace {
 
 // An agent or a relay reports all its subscribers at once on a new connection.
 constexpr size_t kMaxUnsentBytes = 64 << 20;
+constexpr size_t kOwnerPrefetchBytes = 256;
 
 }  // namespace
 
@@ -84,6 +86,9 @@ void RelayLink::send_request(const pb::SubscriberRequest& request) {
 }
 
 void RelayLink::handle_events(uint32_t events) {
+  // Both have left the CPU caches since the last epoch, and the misses overlap with the system call.
+  prefetch_bytes(this, sizeof(*this));
+  prefetch_bytes(&owner_, kOwnerPrefetchBytes);
   const Status status = transfer_data(events);
   if (!socket_) return;
   if (!status) return owner_.handle_close(id_, status.error());
