@@ -14,3 +14,5 @@ target_link_libraries(example-vm-client PRIVATE clustermap::client)
 add_executable(example-event-loop-client event_loop_client.c)
 target_link_libraries(example-event-loop-client PRIVATE clustermap::client)
 set_target_properties(example-event-loop-client PROPERTIES LINKER_LANGUAGE CXX)
+
+add_subdirectory(object_store)

@@ -1,0 +1,68 @@
+// A client of the object store. It prints its instance id, and then answers one request per line of standard input:
+//   put NAME VALUE   ok, denied or timeout. After a timeout the write may or may not take effect.
+//   get NAME         ok VALUE, absent, denied or timeout
+#include <iostream>
+#include <sstream>
+#include <thread>
+
+#include "protocol.h"
+
+namespace object_store {
+namespace {
+
+constexpr Duration kRequestTimeout{60'000};
+constexpr Duration kRetryDelay{10};
+
+// Sends `request` to the primary of the newest map until one answers.
+std::string send_request(const clustermap::Client& client, const std::string& pool_name, Json request) {
+  for (const Duration deadline = get_boot_time() + kRequestTimeout; get_boot_time() < deadline;) {
+    const ClusterMap map = client.get_map();
+    const clustermap::Location location = map.locate_object(pool_name, request.at("name").get<std::string>());
+    request.update({{"epoch", map.get_epoch()}, {"pool_id", location.pool_id}});
+    try {
+      if (!location.primary) throw std::runtime_error("the PG has no daemon that is up");
+      const Json response = call_daemon(map, *location.primary, request);
+      if (response.contains("denied")) return "denied";
+      if (response.contains("value")) return "ok " + response["value"].get<std::string>();
+      return request.at("type") == "put" ? "ok" : "absent";
+    } catch (const std::runtime_error&) {
+      // A fenced client gets no further maps, and could look for the primary forever.
+      if (client.get_status().is_denied) return "denied";
+      std::this_thread::sleep_for(kRetryDelay);
+    }
+  }
+  return "timeout";
+}
+
+}  // namespace
+}  // namespace object_store
+
+int main(int argc, char** argv) try {
+  if (argc != 5) throw std::invalid_argument("usage: object-store-client CONFIG_FILE KEY_FILE CLIENT_NAME POOL");
+  const clustermap::PrivateKey key = clustermap::PrivateKey::load_file(argv[2]);
+  clustermap::Client client({.config_file = argv[1], .client_name = argv[3], .sections = {.access = false}}, key);
+  client.wait_until_fresh();
+  std::cout << client.get_instance_id() << '\n';
+  uint64_t request_number = 0;
+  for (std::string line; std::getline(std::cin, line);) {
+    std::string type;
+    std::string name;
+    std::string value;
+    std::istringstream words(line);
+    if (!(words >> type >> name) || (type != "get" && type != "put")) {
+      throw std::invalid_argument("the line '" + line + "' is neither 'put NAME VALUE' nor 'get NAME'");
+    }
+    std::getline(words >> std::ws, value);
+    const object_store::Json request = {{"type", type},
+                                        {"name", name},
+                                        {"value", value},
+                                        {"request_number", ++request_number},
+                                        {"client_name", argv[3]},
+                                        {"instance_id", client.get_instance_id()},
+                                        {"public_key", key.get_public_key()}};
+    std::cout << object_store::send_request(client, argv[4], request) << '\n';
+  }
+} catch (const std::exception& error) {
+  std::cerr << error.what() << '\n';
+  return 1;
+}

@@ -1,0 +1,151 @@
+// A daemon of the object store. It runs until SIGTERM or SIGINT.
+#include <csignal>
+#include <iostream>
+
+#include "heartbeats.h"
+#include "primary_pg.h"
+
+namespace object_store {
+namespace {
+
+constexpr uint64_t kCapacityBytes = 1 << 30;
+
+// Runs a PrimaryPg for each PG that the daemon is the primary of, and routes requests.
+class Daemon {
+ public:
+  Daemon(const std::filesystem::path& config_file, const std::filesystem::path& key_file,
+         const std::filesystem::path& directory, DaemonId id)
+      : id_(id),
+        directory_(directory),
+        pgs_(id),
+        client_({.config_file = config_file,
+                 .daemon_id = id,
+                 .cache_directory = directory / "map",
+                 .on_epoch = [this](auto&, const clustermap::EpochUpdate& update) { handle_epoch(update); }},
+                clustermap::PrivateKey::load_file(key_file)),
+        local_copies_(client_, id, directory),
+        heartbeats_(client_, id) {
+    is_constructed_ = true;
+    is_constructed_.notify_all();
+  }
+
+  clustermap::Client& get_client() { return client_; }
+
+  Json handle_request(const Json& request, const std::string& peer_ip) {
+    const std::string type = request.at("type");
+    if (type == "heartbeat") return {};
+    if (type != "get" && type != "put") return local_copies_.handle_request(request);
+    // A real store would take the name and the key from a TLS handshake.
+    return find_primary(request)->handle_request(
+        request, {request.at("client_name"), request.at("instance_id"), request.at("public_key"), peer_ip});
+  }
+
+  void report_status() {
+    clustermap::StatusReport report{.used_bytes = std::filesystem::file_size(directory_ / "journal"),
+                                    .capacity_bytes = kCapacityBytes};
+    std::unique_lock lock(mutex_);
+    report.epoch = map_.get_epoch();
+    for (const auto& [id, primary] : primaries_) report.pgs.push_back(primary->get_status());
+    lock.unlock();
+    for (clustermap::PgStatus& pg : report.pgs) pg.byte_count = local_copies_.count_bytes({pg.pool_id, pg.pg});
+    client_.report_status(report);
+  }
+
+ private:
+  void handle_epoch(const clustermap::EpochUpdate& update) {
+    is_constructed_.wait(false);
+    const ClusterMap& map = update.map;
+    if (update.has_gap || !update.changed_daemon_ids.empty()) heartbeats_.update_peers(map);
+    const clustermap::PgChanges changes = pgs_.update_map(map);
+    std::set<PgId> restarted_pgs;
+    for (const auto* ids : {&changes.added, &changes.changed, &changes.removed})
+      restarted_pgs.insert(ids->begin(), ids->end());
+    // A gap may hide intervals, and messages name the pool's pg_count.
+    for (const PgId id : pgs_.list_pgs()) {
+      const auto previous_pool = update.previous_map.find_pool(id.pool_id);
+      if (update.has_gap || !previous_pool || previous_pool->pg_count != map.find_pool(id.pool_id)->pg_count) {
+        restarted_pgs.insert(id);
+      }
+    }
+    const std::lock_guard lock(mutex_);
+    for (const PgId id : restarted_pgs) restart_pg(map, id);
+    for (const auto& [id, primary] : primaries_) primary->extend_interval(map.get_epoch());
+    map_ = map;
+    map_condition_.notify_all();
+  }
+
+  void restart_pg(const ClusterMap& map, PgId id) {
+    if (const auto entry = primaries_.extract(id)) entry.mapped()->stop();
+    const auto pool = map.find_pool(id.pool_id);
+    if (!pool || pool->erasure_k > 0 || map.locate_pg(id.pool_id, id.pg).primary != id_) return;
+    // The map may still show an earlier process of this daemon as up.
+    if (map.find_daemon_details(id_)->instance_id != client_.get_instance_id()) return;
+    (primaries_[id] = std::make_shared<PrimaryPg>(client_, local_copies_, map, id))->start();
+  }
+
+  std::shared_ptr<PrimaryPg> find_primary(const Json& request) {
+    std::unique_lock lock(mutex_);
+    const Epoch epoch = request.at("epoch");
+    if (!map_condition_.wait_for(lock, kCallTimeout / 2, [&] { return map_.get_epoch() >= epoch; })) {
+      throw std::runtime_error("the daemon lacks the client's epoch");
+    }
+    const clustermap::PoolId pool_id = request.at("pool_id");
+    const auto entry =
+        primaries_.find({pool_id, map_.locate_object(pool_id, request.at("name").get<std::string>()).pg});
+    if (entry == primaries_.end()) throw std::runtime_error("the daemon is not the primary");
+    return entry->second;
+  }
+
+  const DaemonId id_;
+  const std::filesystem::path directory_;
+  clustermap::DaemonPgs pgs_;
+  std::atomic<bool> is_constructed_ = false;  // Callbacks start before the constructor ends.
+  std::mutex mutex_;                          // Guards the next three members.
+  std::condition_variable map_condition_;
+  ClusterMap map_;
+  std::map<PgId, std::shared_ptr<PrimaryPg>> primaries_;
+  clustermap::Client client_;
+  LocalCopies local_copies_;
+  Heartbeats heartbeats_;
+};
+
+// Its peers then need not detect its failure.
+void shut_down_and_exit(clustermap::Client& client) try {
+  client.shut_down_daemon(std::chrono::seconds(10));
+  std::_Exit(0);
+} catch (const clustermap::ClientError& error) {
+  std::cerr << error.what() << '\n';
+  std::_Exit(1);
+}
+
+}  // namespace
+}  // namespace object_store
+
+int main(int argc, char** argv) try {
+  if (argc != 6 && argc != 7) {
+    throw std::invalid_argument(
+        "usage: object-store-daemon CONFIG_FILE KEY_FILE DIRECTORY ID IP:PORT [PUBLIC_IP:PORT]");
+  }
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal_number : {SIGTERM, SIGINT}) sigaddset(&signals, signal_number);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+
+  // Detached threads use the daemon, so it is never destroyed.
+  static auto& daemon = *new object_store::Daemon(argv[1], argv[2], argv[3], std::stoul(argv[4]));
+  object_store::start_server(argv[5], std::bind_front(&object_store::Daemon::handle_request, &daemon));
+  std::thread([signals] {
+    int signal_number = 0;
+    sigwait(&signals, &signal_number);
+    object_store::shut_down_and_exit(daemon.get_client());
+  }).detach();
+  daemon.get_client().boot_daemon({argv[argc - 1]}, clustermap::Client::Timeout::max());
+  std::cout << "up\n" << std::flush;
+  while (true) {
+    daemon.report_status();
+    std::this_thread::sleep_for(std::chrono::seconds(1));
+  }
+} catch (const std::exception& error) {
+  std::cerr << error.what() << '\n';
+  std::_Exit(1);
+}

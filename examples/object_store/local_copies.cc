@@ -1,0 +1,112 @@
+#include "local_copies.h"
+
+namespace object_store {
+namespace {
+
+std::string make_key(PgId id) { return std::to_string(id.pool_id) + '.' + std::to_string(id.pg); }
+
+const Json& get_member(const Json& parent, const std::string& key) {
+  static const Json kEmptyObject = Json::object();
+  return parent.contains(key) ? parent[key] : kEmptyObject;
+}
+
+}  // namespace
+
+LocalCopies::LocalCopies(clustermap::Client& client, DaemonId own_id, const std::filesystem::path& directory)
+    : client_(client), own_id_(own_id), journal_(directory) {
+  if (!journal_.get_document().empty()) forgotten_lease_.expiry_time = get_boot_time() + kLeaseDuration;
+}
+
+// An empty disk must not pass for the one that this daemon had in an earlier boot.
+void LocalCopies::format_disk() {
+  const clustermap::DaemonDetails daemon = client_.get_map().find_daemon_details(own_id_).value();
+  if (daemon.instance_id != client_.get_instance_id()) throw std::runtime_error("the daemon has not booted");
+  journal_.apply_patch({{"created_epoch", daemon.up_from_epoch}});
+}
+
+Json LocalCopies::handle_request(const Json& request) {
+  const PgId id{request.at("pool_id"), request.at("pg")};
+  const auto ballot = request.at("ballot").get<Ballot>();
+  const std::string type = request.at("type");
+  const ClusterMap map = client_.wait_for_epoch(ballot.first, kCallTimeout);
+
+  const std::lock_guard lock(mutex_);
+  if (journal_.get_document().empty()) format_disk();
+  if (request.at("pg_count") > get_pg_count(id.pool_id)) split_copies(map, id.pool_id);
+  if (request.at("pg_count") != get_pg_count(id.pool_id)) throw std::runtime_error("the pool has split");
+  const Ballot highest_ballot = get_copy(id).value("ballot", Ballot{});
+  if (ballot.first < highest_ballot.first) throw std::runtime_error("a later primary has peered");
+  if (type == "lease") {
+    leases_[id] = {request.at("sender_id"), get_boot_time() + kLeaseDuration};
+    return {};
+  }
+  if (type == "read") {
+    const Json& stored_objects = get_member(get_copy(id), "objects");
+    Json objects = Json::object();
+    for (const std::string name : request.at("names")) {
+      if (stored_objects.contains(name)) objects[name] = stored_objects[name];
+    }
+    return objects;
+  }
+
+  // A call that timed out may arrive after the next one.
+  if (ballot < highest_ballot) throw std::runtime_error("the message was overtaken");
+  Json change = {{"ballot", ballot}, {"objects", request.value("objects", Json::object())}};
+  if (request.contains("started_epoch")) change["started_epoch"] = request["started_epoch"];
+  if (type == "backfill") change["started_epoch"] = 0;
+  journal_.apply_patch({{"copies", {{make_key(id), change}}}});
+  return type == "query" ? Json(describe_copy(id)) : Json();
+}
+
+uint64_t LocalCopies::count_bytes(PgId id) {
+  const std::lock_guard lock(mutex_);
+  uint64_t byte_count = 0;
+  for (const Json& object : get_member(get_copy(id), "objects")) byte_count += object.get<Object>().value.size();
+  return byte_count;
+}
+
+const Json& LocalCopies::get_copy(PgId id) const {
+  return get_member(get_member(journal_.get_document(), "copies"), make_key(id));
+}
+
+LocalCopies::Lease LocalCopies::get_lease(PgId id) const {
+  return leases_.contains(id) ? leases_.at(id) : forgotten_lease_;
+}
+
+uint32_t LocalCopies::get_pg_count(clustermap::PoolId pool_id) const {
+  return get_member(journal_.get_document(), "pg_counts").value(std::to_string(pool_id), 0U);
+}
+
+// A child inherits the state of its ancestor's copy, and takes its own objects from it. No data leaves the daemon.
+void LocalCopies::split_copies(const ClusterMap& map, clustermap::PoolId pool_id) {
+  const uint32_t previous_pg_count = get_pg_count(pool_id);
+  const uint32_t pg_count = map.find_pool(pool_id).value().pg_count;
+  Json copies = Json::object();
+  for (PgId child{pool_id, previous_pg_count}; child.pg < pg_count; ++child.pg) {
+    const PgId ancestor{pool_id, clustermap::compute_ancestor_pg(child.pg, previous_pg_count)};
+    const Json& copy = get_copy(ancestor);
+    if (copy.empty()) continue;
+    leases_[child] = get_lease(ancestor);
+    copies[make_key(child)] = {{"ballot", copy.at("ballot")}, {"started_epoch", copy.value("started_epoch", Epoch{0})}};
+    for (const auto& [name, object] : get_member(copy, "objects").items()) {
+      if (map.locate_object(pool_id, name).pg != child.pg) continue;
+      copies[make_key(child)]["objects"][name] = object;
+      copies[make_key(ancestor)]["objects"][name] = nullptr;
+    }
+  }
+  journal_.apply_patch({{"pg_counts", {{std::to_string(pool_id), pg_count}}}, {"copies", copies}});
+}
+
+CopyInfo LocalCopies::describe_copy(PgId id) const {
+  const Lease lease = get_lease(id);
+  CopyInfo info{.started_epoch = get_copy(id).value("started_epoch", Epoch{0}),
+                .created_epoch = journal_.get_document().at("created_epoch"),
+                .lease_holder_id = lease.holder_id,
+                .lease_remaining_ms = (lease.expiry_time - get_boot_time()).count()};
+  for (const auto& [name, object] : get_member(get_copy(id), "objects").items()) {
+    info.manifest[name] = object.get<Object>().version;
+  }
+  return info;
+}
+
+}  // namespace object_store

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <mutex>
+
+#include "journal.h"
+#include "protocol.h"
+
+namespace object_store {
+
+// This daemon's copies of PGs. They obey the primary with the highest ballot. Thread-safe.
+class LocalCopies {
+ public:
+  LocalCopies(clustermap::Client& client, DaemonId own_id, const std::filesystem::path& directory);
+
+  // Takes a primary's request. Throws if that primary is outdated.
+  Json handle_request(const Json& request);
+  uint64_t count_bytes(PgId id);
+
+ private:
+  struct Lease {
+    int64_t holder_id = -1;
+    Duration expiry_time{};
+  };
+
+  void format_disk();
+  const Json& get_copy(PgId id) const;
+  Lease get_lease(PgId id) const;
+  uint32_t get_pg_count(clustermap::PoolId pool_id) const;
+  void split_copies(const ClusterMap& map, clustermap::PoolId pool_id);
+  CopyInfo describe_copy(PgId id) const;
+
+  clustermap::Client& client_;
+  const DaemonId own_id_;
+  std::mutex mutex_;
+  // {"created_epoch", "pg_counts": {POOL_ID: N}, "copies": {"POOL_ID.PG": {"ballot", "started_epoch", "objects"}}}
+  Journal journal_;
+  std::map<PgId, Lease> leases_;
+  Lease forgotten_lease_;  // Stands for those that the previous process has granted.
+};
+
+}  // namespace object_store

@@ -1,0 +1,157 @@
+#include "peering.h"
+
+#include <algorithm>
+#include <thread>
+
+namespace object_store {
+namespace {
+
+// A copy that lacks more objects is backfilled while other daemons serve the PG.
+constexpr size_t kMaxRecoveredObjectCount = 8;
+
+}  // namespace
+
+std::vector<std::string> list_differences(const Manifest& left, const Manifest& right) {
+  Manifest differences;
+  std::ranges::set_symmetric_difference(left, right, std::inserter(differences, differences.end()));
+  std::vector<std::string> names;
+  for (const auto& [name, version] : differences) names.push_back(name);
+  return names;
+}
+
+std::set<DaemonId> Peering::activate_pg() {
+  pg_.client.confirm_alive(pg_.map.get_epoch());
+  const std::vector<DaemonId> acting_ids = list_ids(pg_.mapping.acting);
+  query_copies(pg_.mapping.acting);
+  for (const DaemonId id : acting_ids) {
+    if (!copies_.contains(id)) throw std::runtime_error("acting daemon " + std::to_string(id) + " does not answer");
+  }
+  query_copies(pg_.mapping.up);
+  for (const clustermap::PgInterval& interval : query_past_intervals()) check_interval(interval);
+
+  // The map with the new acting set starts another interval, whose primary peers again.
+  if (const std::vector<DaemonId> chosen_ids = choose_acting_set(); chosen_ids != acting_ids) {
+    if (chosen_ids == list_ids(pg_.mapping.up)) {
+      pg_.client.clear_acting_set(pg_.map, pg_.id.pool_id, pg_.id.pg);
+    } else {
+      pg_.client.request_acting_set(pg_.map, pg_.id.pool_id, pg_.id.pg, {chosen_ids.begin(), chosen_ids.end()});
+    }
+    throw std::runtime_error("it has requested the acting set " + Json(chosen_ids).dump());
+  }
+  if (acting_ids.size() < pg_.pool.min_size) throw std::runtime_error("fewer than min_size daemons are up");
+
+  wait_for_leases();
+  wait_for_alive_confirmation();
+  std::map<DaemonId, Json> changes;
+  for (const DaemonId id : acting_ids) changes[id] = pg_.read_changes(find_newest_copy(), list_outdated_objects(id));
+  pg_.call_acting_copies([&](DaemonId id) {
+    return Json{{"type", "write"}, {"objects", changes[id]}, {"started_epoch", pg_.map.get_epoch()}};
+  });
+
+  std::set<DaemonId> stray_ids;
+  for (const auto& [id, copy] : copies_) {
+    if (!changes.contains(id) && !copy.manifest.empty()) stray_ids.insert(id);
+  }
+  return stray_ids;
+}
+
+void Peering::query_copies(const std::vector<std::optional<DaemonId>>& daemons) {
+  std::map<DaemonId, std::future<Json>> calls;
+  for (const DaemonId id : list_ids(daemons)) {
+    if (queried_ids_.insert(id).second) calls[id] = pg_.start_call(id, {{"type", "query"}});
+  }
+  for (auto& [id, call] : calls) {
+    try {
+      copies_.emplace(id, call.get());
+    } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): check_interval() decides if it matters.
+    }
+  }
+}
+
+// Copies of the same interval differ at most in one write, which was not acknowledged.
+DaemonId Peering::find_newest_copy() const {
+  return std::ranges::max_element(copies_, {}, [](const auto& entry) { return entry.second.started_epoch; })->first;
+}
+
+// Returns the intervals since the newest copy was started. If no daemon of the current one has a copy, the search for
+// one goes back ever further, at most to the creation of the pool.
+std::vector<clustermap::PgInterval> Peering::query_past_intervals() {
+  const Epoch last_epoch = pg_.map.get_epoch();
+  const auto get_started_epoch = [this] { return copies_.at(find_newest_copy()).started_epoch; };
+  for (Epoch span = 16;; span *= 2) {
+    const Epoch first_epoch =
+        get_started_epoch() > 0 ? get_started_epoch() : last_epoch - std::min(span, last_epoch - 1);
+    std::vector<clustermap::PgInterval> intervals = pg_.client.fetch_past_intervals(pg_.id, first_epoch, last_epoch);
+    for (const clustermap::PgInterval& interval : intervals) {
+      if (interval.may_have_served_writes) query_copies(interval.mapping.acting);
+    }
+    if (get_started_epoch() >= first_epoch || first_epoch == 1 || intervals.front().first_epoch > first_epoch) {
+      std::erase_if(intervals, [&](const auto& interval) { return interval.last_epoch < get_started_epoch(); });
+      return intervals;
+    }
+  }
+}
+
+// Every acting daemon has every acknowledged write of its interval, so one of them suffices.
+void Peering::check_interval(const clustermap::PgInterval& interval) const {
+  if (!interval.may_have_served_writes) return;
+  const std::vector<DaemonId> ids = list_ids(interval.mapping.acting);
+  const auto has_answered = [&](DaemonId id) {
+    return copies_.contains(id) && copies_.at(id).created_epoch <= interval.first_epoch;
+  };
+  const auto is_lost = [&, newest_map = pg_.client.get_map()](DaemonId id) {
+    const auto daemon = newest_map.find_daemon_details(id);
+    return !daemon || daemon->lost_epoch > interval.last_epoch;
+  };
+  if (std::ranges::any_of(ids, has_answered) || std::ranges::all_of(ids, is_lost)) return;
+  throw std::runtime_error("it needs one of the daemons " + Json(ids).dump() + ", which may have served in epoch " +
+                           std::to_string(interval.last_epoch));
+}
+
+std::vector<std::string> Peering::list_outdated_objects(DaemonId id) const {
+  return list_differences(copies_.at(id).manifest, copies_.at(find_newest_copy()).manifest);
+}
+
+// Returns `up` if all of it is nearly current. Otherwise other daemons that are current stand in.
+std::vector<DaemonId> Peering::choose_acting_set() const {
+  const auto is_current = [this](DaemonId id) {
+    return copies_.contains(id) && list_outdated_objects(id).size() <= kMaxRecoveredObjectCount;
+  };
+  std::vector<DaemonId> up_ids = list_ids(pg_.mapping.up);
+  if (up_ids.size() >= pg_.pool.min_size && std::ranges::all_of(up_ids, is_current)) return up_ids;
+
+  std::vector<DaemonId> chosen_ids;
+  const auto choose_daemon = [&](DaemonId id, size_t max_count) {
+    if (chosen_ids.size() < max_count && std::ranges::count(chosen_ids, id) == 0) chosen_ids.push_back(id);
+  };
+  std::vector<DaemonId> candidate_ids = up_ids;
+  for (const auto& [id, copy] : copies_) candidate_ids.push_back(id);
+  for (const DaemonId id : candidate_ids) {
+    if (is_current(id)) choose_daemon(id, pg_.pool.size);
+  }
+  // Below min_size the PG cannot serve anyway, so it may as well wait for a whole copy.
+  for (const DaemonId id : up_ids) choose_daemon(id, pg_.pool.min_size);
+  return chosen_ids;
+}
+
+// An earlier primary that has answered the query serves no further read. Any other may, until its lease ends.
+void Peering::wait_for_leases() const {
+  int64_t remaining_ms = 0;
+  for (const auto& [id, copy] : copies_) {
+    const bool has_holder_answered = copy.lease_holder_id >= 0 && copies_.contains(copy.lease_holder_id);
+    if (!has_holder_answered) remaining_ms = std::max(remaining_ms, copy.lease_remaining_ms);
+  }
+  std::this_thread::sleep_for(Duration(remaining_ms));
+}
+
+// Later primaries ignore this interval unless one of its own maps shows the confirmation.
+void Peering::wait_for_alive_confirmation() const {
+  ClusterMap map = pg_.client.get_map();
+  while (map.find_daemon_details(*pg_.mapping.primary).value().alive_through_epoch < pg_.map.get_epoch()) {
+    map = pg_.client.wait_for_epoch(map.get_epoch() + 1, 5 * kCallTimeout);
+  }
+  const auto intervals = pg_.client.fetch_past_intervals(pg_.id, pg_.map.get_epoch(), map.get_epoch());
+  if (intervals.size() > 1) throw std::runtime_error("its interval has ended");
+}
+
+}  // namespace object_store

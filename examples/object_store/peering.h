@@ -1,0 +1,36 @@
+#pragma once
+
+#include <set>
+
+#include "pg_connection.h"
+
+// Peering finds a copy with every acknowledged write of a PG, and makes the acting copies equal to it.
+namespace object_store {
+
+// The names in which two copies differ.
+std::vector<std::string> list_differences(const Manifest& left, const Manifest& right);
+
+// One attempt. Each function throws, with the reason, if the PG cannot become active yet.
+class Peering {
+ public:
+  explicit Peering(PgConnection& pg) : pg_(pg) {}
+
+  // Returns the daemons outside the acting set that have objects of the PG.
+  std::set<DaemonId> activate_pg();
+
+ private:
+  void query_copies(const std::vector<std::optional<DaemonId>>& daemons);
+  DaemonId find_newest_copy() const;
+  std::vector<clustermap::PgInterval> query_past_intervals();
+  void check_interval(const clustermap::PgInterval& interval) const;
+  std::vector<std::string> list_outdated_objects(DaemonId id) const;
+  std::vector<DaemonId> choose_acting_set() const;
+  void wait_for_leases() const;
+  void wait_for_alive_confirmation() const;
+
+  PgConnection& pg_;
+  std::set<DaemonId> queried_ids_;
+  std::map<DaemonId, CopyInfo> copies_;  // Of the daemons that have answered.
+};
+
+}  // namespace object_store

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <atomic>
+#include <future>
+
+#include "local_copies.h"
+
+namespace object_store {
+
+// The daemons of a list that are up.
+inline std::vector<DaemonId> list_ids(const std::vector<std::optional<DaemonId>>& daemons) {
+  std::vector<DaemonId> ids;
+  for (const std::optional<DaemonId> id : daemons) {
+    if (id) ids.push_back(*id);
+  }
+  return ids;
+}
+
+// How the primary of one PG in one epoch reaches the copies of that PG. Thread-safe.
+class PgConnection {
+ public:
+  PgConnection(clustermap::Client& client, LocalCopies& local_copies, const ClusterMap& map, PgId id)
+      : client(client),
+        map(map),
+        id(id),
+        pool(map.find_pool(id.pool_id).value()),
+        mapping(map.get_pg_mapping(id.pool_id, id.pg)),
+        local_copies_(local_copies) {}
+
+  Ballot take_ballot() { return {map.get_epoch(), ++message_count_}; }
+
+  // Throws if the daemon does not answer or refuses.
+  Json call_copy(DaemonId daemon_id, Json request) {
+    request.update({{"sender_id", *mapping.primary},
+                    {"pool_id", id.pool_id},
+                    {"pg", id.pg},
+                    {"pg_count", pool.pg_count},
+                    {"ballot", take_ballot()}});
+    if (daemon_id == mapping.primary) return local_copies_.handle_request(request);
+    return call_daemon(client.get_map(), daemon_id, request);
+  }
+
+  std::future<Json> start_call(DaemonId daemon_id, Json request) {
+    return std::async(std::launch::async, &PgConnection::call_copy, this, daemon_id, std::move(request));
+  }
+
+  // Calls the acting daemons in parallel. Throws if any of them fails.
+  void call_acting_copies(const std::function<Json(DaemonId)>& make_request) {
+    std::vector<std::future<Json>> calls;
+    for (const DaemonId daemon_id : list_ids(mapping.acting))
+      calls.push_back(start_call(daemon_id, make_request(daemon_id)));
+    for (std::future<Json>& call : calls) call.get();
+  }
+
+  // Returns the `objects` of a request that makes another copy equal to that of `source_id` in `names`.
+  Json read_changes(DaemonId source_id, const std::vector<std::string>& names) {
+    Json objects = names.empty() ? Json::object() : call_copy(source_id, {{"type", "read"}, {"names", names}});
+    for (const std::string& name : names) objects.emplace(name, nullptr);
+    return objects;
+  }
+
+  clustermap::Client& client;
+  const ClusterMap map;
+  const PgId id;
+  const clustermap::PoolInfo pool;
+  const clustermap::PgMapping mapping;
+
+ private:
+  LocalCopies& local_copies_;
+  std::atomic<uint64_t> message_count_ = 0;
+};
+
+}  // namespace object_store

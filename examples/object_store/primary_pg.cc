@@ -1,0 +1,188 @@
+#include "primary_pg.h"
+
+#include <iostream>
+#include <syncstream>
+#include <thread>
+
+#include "peering.h"
+
+namespace object_store {
+namespace {
+
+constexpr Duration kRetryDelay{200};
+constexpr Duration kCheckpointInterval{3000};
+constexpr size_t kBackfillBatchSize = 64;
+
+}  // namespace
+
+void PrimaryPg::start() { std::thread(&PrimaryPg::run_interval, shared_from_this()).detach(); }
+
+void PrimaryPg::run_interval() {
+  std::set<DaemonId> stray_ids;
+  if (!retry_step("peering", kRetryDelay, [&] { stray_ids = Peering(pg_).activate_pg(); })) return;
+  if (!retry_step("lease", kRetryDelay, [this] { renew_lease(); })) return;
+  const std::jthread lease_thread([this] {
+    while (sleep_unless_stopped(kLeaseDuration / 4)) retry_step("lease", kRetryDelay, [this] { renew_lease(); });
+  });
+  const std::jthread checkpoint_thread([this] {
+    while (sleep_unless_stopped(kCheckpointInterval))
+      retry_step("checkpoint", kRetryDelay, [this] { advance_started_epoch(); });
+  });
+  set_state(State::kActive);
+  if (list_ids(pg_.mapping.acting) != list_ids(pg_.mapping.up)) {
+    retry_step("backfill", kRetryDelay, [this] { backfill_copies(); });
+  } else if (list_ids(pg_.mapping.acting).size() == pg_.pool.size) {
+    set_state(State::kClean);
+    for (const DaemonId id : stray_ids) retry_step("removal", 5 * kRetryDelay, [&] { remove_stray_copy(id); });
+  }
+}
+
+Json PrimaryPg::handle_request(const Json& request, const clustermap::ClientCredentials& credentials) {
+  if (std::unique_lock lock(mutex_);
+      !condition_.wait_for(lock, kCallTimeout / 2, [this] { return state_ != State::kPeering; })) {
+    throw std::runtime_error("the PG is peering");
+  }
+  const std::unique_lock request_lock(request_mutex_, kCallTimeout / 2);
+  if (!request_lock || get_state() == State::kStopped) throw std::runtime_error("the PG is not active");
+
+  // A daemon that is stale or marked down may lack a fence. The check follows the lock, so that no request of a fenced
+  // client is ordered after one that was sent once the fence had reached every daemon.
+  if (pg_.client.is_stale() || pg_.client.get_daemon_status().phase != clustermap::DaemonPhase::kUp) {
+    throw std::runtime_error("the daemon is stale or down");
+  }
+  const ClusterMap map = pg_.client.get_map();
+  if (map.has_flag("pause")) throw std::runtime_error("the flag pause is set");
+  const bool is_write = request.at("type") == "put";
+  const auto decision = map.authorize_client(credentials, pg_.id.pool_id,
+                                             is_write ? clustermap::Access::kWrite : clustermap::Access::kRead);
+  if (decision != clustermap::AccessDecision::kAllowed) return {{"denied", true}};
+
+  const std::string name = request.at("name");
+  const Json stored = pg_.read_changes(*pg_.mapping.primary, {name}).at(name);
+  Object object = stored.is_null() ? Object() : stored.get<Object>();
+  if (!is_write) {
+    if (get_boot_time() >= lease_expiry_time_.load()) throw std::runtime_error("the read lease has expired");
+    return stored.is_null() ? Json::object() : Json{{"value", object.value}};
+  }
+  const uint64_t request_number = request.at("request_number");
+  if (std::exchange(object.request_numbers[credentials.instance_id], request_number) < request_number) {
+    write_object(name, {pg_.take_ballot(), request.at("value"), object.request_numbers});
+  }
+  return Json::object();
+}
+
+// After a failure the copies may differ, so no other request runs until they agree or the interval ends.
+void PrimaryPg::write_object(const std::string& name, const Object& object) {
+  const auto make_request = [&](DaemonId) { return Json{{"type", "write"}, {"objects", {{name, object}}}}; };
+  if (!retry_step("write", kRetryDelay, [&] { pg_.call_acting_copies(make_request); })) {
+    throw std::runtime_error("the interval ended during the write");
+  }
+  const std::lock_guard lock(mutex_);
+  for (auto& [target_id, names] : backfill_queues_) names.insert(name);
+  if (!backfill_queues_.empty()) condition_.notify_all();
+}
+
+void PrimaryPg::renew_lease() {
+  const Duration start_time = get_boot_time();
+  pg_.call_acting_copies([](DaemonId) { return Json{{"type", "lease"}}; });
+  // The margin covers the drift and the resolution of the clocks.
+  lease_expiry_time_ = start_time + kLeaseDuration * 99 / 100;
+}
+
+// The next primary fetches the intervals from started_epoch on, so it must stay among the retained epochs.
+void PrimaryPg::advance_started_epoch() {
+  const Epoch epoch = last_epoch_;
+  if (epoch == started_epoch_) return;
+  const std::lock_guard request_lock(request_mutex_);
+  pg_.call_acting_copies([epoch](DaemonId) { return Json{{"type", "write"}, {"started_epoch", epoch}}; });
+  started_epoch_ = epoch;
+}
+
+// Clients are served meanwhile. Their writes follow through the queues until the map has dropped the acting set.
+void PrimaryPg::backfill_copies() {
+  std::vector<DaemonId> target_ids = list_ids(pg_.mapping.up);
+  for (const DaemonId id : list_ids(pg_.mapping.acting)) std::erase(target_ids, id);
+  for (const DaemonId id : target_ids) {
+    const CopyInfo target = pg_.call_copy(id, {{"type", "query"}});
+    const std::lock_guard request_lock(request_mutex_);
+    const CopyInfo source = pg_.call_copy(*pg_.mapping.primary, {{"type", "query"}});
+    const std::vector<std::string> names = list_differences(source.manifest, target.manifest);
+    const std::lock_guard lock(mutex_);
+    backfill_queues_[id] = {names.begin(), names.end()};
+  }
+  for (const DaemonId id : target_ids) {
+    while (!push_objects(id)) continue;
+  }
+  pg_.client.clear_acting_set(pg_.map, pg_.id.pool_id, pg_.id.pg);
+  const auto has_work = [this] {
+    return state_ == State::kStopped ||
+           std::ranges::any_of(backfill_queues_, [](const auto& entry) { return !entry.second.empty(); });
+  };
+  while (get_state() != State::kStopped) {
+    for (const DaemonId id : target_ids) push_objects(id);
+    std::unique_lock lock(mutex_);
+    condition_.wait(lock, has_work);
+  }
+}
+
+bool PrimaryPg::push_objects(DaemonId target_id) {
+  std::unique_lock lock(mutex_);
+  std::set<std::string>& queue = backfill_queues_.at(target_id);
+  std::vector<std::string> names;
+  while (!queue.empty() && names.size() < kBackfillBatchSize) names.push_back(queue.extract(queue.begin()).value());
+  const bool is_last_batch = queue.empty();
+  lock.unlock();
+  if (!names.empty()) {
+    pg_.call_copy(target_id, {{"type", "backfill"}, {"objects", pg_.read_changes(*pg_.mapping.primary, names)}});
+  }
+  return is_last_batch;
+}
+
+void PrimaryPg::remove_stray_copy(DaemonId id) {
+  const CopyInfo copy = pg_.call_copy(id, {{"type", "query"}});
+  Json deletions = Json::object();
+  for (const auto& [name, version] : copy.manifest) deletions[name] = nullptr;
+  pg_.call_copy(id, {{"type", "backfill"}, {"objects", deletions}});
+}
+
+clustermap::PgStatus PrimaryPg::get_status() {
+  const State state = get_state();
+  if (state != State::kActive && state != State::kClean) return {pg_.id.pool_id, pg_.id.pg};
+  return {.pool_id = pg_.id.pool_id,
+          .pg = pg_.id.pg,
+          .state = state == State::kClean ? clustermap::PgState::kClean : clustermap::PgState::kDegraded,
+          .complete_daemon_ids = list_ids(pg_.mapping.acting),
+          .last_clean_epoch = started_epoch_};
+}
+
+PrimaryPg::State PrimaryPg::get_state() {
+  const std::lock_guard lock(mutex_);
+  return state_;
+}
+
+void PrimaryPg::set_state(State state) {
+  const std::lock_guard lock(mutex_);
+  if (state_ != State::kStopped) state_ = state;
+  condition_.notify_all();
+}
+
+bool PrimaryPg::sleep_unless_stopped(Duration duration) {
+  std::unique_lock lock(mutex_);
+  return !condition_.wait_for(lock, duration, [this] { return state_ == State::kStopped; });
+}
+
+bool PrimaryPg::retry_step(const char* name, Duration delay, const std::function<void()>& step) {
+  for (std::string last_reason; sleep_unless_stopped(last_reason.empty() ? Duration() : delay);) {
+    try {
+      step();
+      return true;
+    } catch (const std::exception& error) {
+      if (std::exchange(last_reason, error.what()) == error.what()) continue;
+      std::osyncstream(std::cerr) << "epoch " << pg_.map.get_epoch() << ": " << name << " of PG " << pg_.id.pool_id
+                                  << '.' << pg_.id.pg << " waits: " << last_reason << '\n';
+    }
+  }
+  return false;
+}
+
+}  // namespace object_store

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <clustermap/client.h>
+
+#include <ctime>
+#include <map>
+
+#include "network.h"
+
+// The messages of the store. Each request is a JSON object whose "type" is a name below.
+namespace object_store {
+
+using clustermap::ClusterMap;
+using clustermap::DaemonId;
+using clustermap::Epoch;
+using clustermap::PgId;
+
+inline constexpr Duration kCallTimeout{1000};
+// A primary answers reads from its own copy for this long after every acting daemon has granted it a lease.
+inline constexpr Duration kLeaseDuration{2000};
+
+// Leases use the clock that also counts suspension.
+inline Duration get_boot_time() {
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  return Duration(time.tv_sec * 1000 + time.tv_nsec / 1'000'000);
+}
+
+// The epoch in which a primary began to peer, and a counter of its messages. An epoch has one primary for each PG, so
+// ballots are unique. A copy refuses a ballot below the highest that it has seen.
+using Ballot = std::pair<Epoch, uint64_t>;
+using Manifest = std::map<std::string, Ballot>;  // The version of each object.
+
+struct Object {
+  Ballot version{};
+  std::string value{};
+  // The last applied request of each client instance, so that a retry does not overwrite a later value.
+  std::map<std::string, uint64_t> request_numbers{};
+};
+
+// An array, because a merge patch replaces that as a whole.
+inline void to_json(Json& json, const Object& object) {
+  json = std::tie(object.version, object.value, object.request_numbers);
+}
+inline void from_json(const Json& json, Object& object) {
+  object = {json.at(0).get<Ballot>(), json.at(1), json.at(2).get<decltype(object.request_numbers)>()};
+}
+
+// The response to "query".
+struct CopyInfo {
+  // An epoch of the last interval in which this copy was complete and acting. 0 for an absent or partial copy.
+  Epoch started_epoch = 0;
+  Manifest manifest;
+  Epoch created_epoch = 0;  // That of the daemon's first boot with this disk.
+  // The read lease that the daemon has granted last. After a restart its holder is unknown.
+  int64_t lease_holder_id = -1;
+  int64_t lease_remaining_ms = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CopyInfo, started_epoch, manifest, created_epoch, lease_holder_id,
+                                   lease_remaining_ms)
+
+// From a primary to a daemon with a copy, with "sender_id", "pool_id", "pg", "pg_count" and "ballot":
+//   query                                  Returns a CopyInfo, and stops every earlier primary.
+//   read      names                        Returns those of the objects that exist, by name.
+//   write     objects, started_epoch?      Atomic. A null object is deleted.
+//   backfill  objects                      As write, and marks the copy as partial.
+//   lease                                  Grants a read lease to the sender.
+// From a client to a primary, with "epoch", "pool_id", "name" and the fields of clustermap::ClientCredentials:
+//   get                                    Returns {"value"}, {} or {"denied"}. After an error the client retries.
+//   put       value, request_number        Returns {} or {"denied"}.
+// Between daemons: heartbeat.
+
+// Throws std::runtime_error.
+inline Json call_daemon(const ClusterMap& map, DaemonId id, const Json& request, Duration timeout = kCallTimeout) {
+  const auto daemon = map.find_daemon(id);
+  if (!daemon || !daemon->is_up) throw std::runtime_error("daemon " + std::to_string(id) + " is down");
+  return call_address(daemon->addresses.at(0), request, timeout);
+}
+
+}  // namespace object_store

@@ -1,0 +1,1 @@
+"""Fault tests of examples/object_store on real processes."""

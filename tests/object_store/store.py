@@ -1,0 +1,232 @@
+"""A running object store, and clients that record their operations."""
+
+import contextlib
+import itertools
+import json
+import math
+import os
+import random
+import signal
+import socket
+import subprocess
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import BINARY_DIRECTORY, wait_until
+from harness.agents import Agent, create_key_file
+from harness.library import LineProcess
+from object_store.linearizability import Operation, find_violations
+from object_store.network import DataNetwork
+
+POOL_NAME = "objects"
+SETTINGS = {"controller": {"flap_delay_seconds": 0}}
+DAEMON_COUNT = 8
+DAEMONS_PER_RACK = 2
+
+
+class Daemon:
+    """It has a host of its own."""
+
+    def __init__(self, store, daemon_id, has_agent):
+        self.id = daemon_id
+        self.store = store
+        cluster = store.cluster
+        self.port = cluster.ports.allocate_ports(2)
+        self.log_file = cluster.directory / f"daemon-{daemon_id}.log"
+        self.directory = cluster.directory / f"daemon-{daemon_id}"
+        self.process = None
+        store.network.add_proxy(daemon_id, self.port + 1, self.port)
+        location = {"host": f"host{daemon_id}", "rack": f"rack{daemon_id // DAEMONS_PER_RACK}"}
+        store.apply_command("daemon.create", id=daemon_id, weight=1, public_key=store.public_key, **location)
+        self.agent = store.enter_context(Agent(cluster, location["host"])) if has_agent else None
+        if self.agent:
+            self.agent.add_to_map()
+            self.agent.start()
+        store.callback(self.kill)
+
+    def start(self):
+        command = [BINARY_DIRECTORY / "object-store-daemon", self.store.cluster.client_config_file, self.store.key_file]
+        command += [self.directory, str(self.id), f"127.0.0.1:{self.port}", f"127.0.0.1:{self.port + 1}"]
+        with self.log_file.open("ab") as log:
+            environment = self.agent.make_environment() if self.agent else os.environ
+            self.process = subprocess.Popen(command, stdout=log, stderr=log, env=environment)
+
+    def kill(self):
+        if self.process is not None:
+            self.process.kill()
+            self.process.wait()
+            self.process = None
+
+    def send_request(self, **fields):
+        """Asks this daemon, as a client with an outdated map would. Returns the response, or {} after a timeout."""
+        request = {"epoch": 0, "pool_id": self.store.pool_id, "client_name": "vm", "public_key": self.store.public_key}
+        try:
+            with socket.create_connection(("127.0.0.1", self.port), timeout=2) as connection:
+                connection.sendall(json.dumps(request | {"instance_id": "outdated"} | fields).encode() + b"\n")
+                return json.loads(connection.makefile().readline() or "{}")
+        except OSError:
+            return {}
+
+    def read_object(self, name):
+        start_time = time.monotonic()
+        response = self.send_request(type="get", name=name)
+        if "result" in response:
+            assert "denied" not in response["result"]
+            value = response["result"].get("value")
+            self.store.operations.append(Operation(False, name, value, start_time, time.monotonic()))
+        return response
+
+
+class Client:
+    def __init__(self, store):
+        self.store = store
+        command = [BINARY_DIRECTORY / "object-store-client", store.cluster.client_config_file, store.key_file]
+        command += ["vm", POOL_NAME]
+        self.process = LineProcess(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        store.enter_context(self.process)
+        store.callback(self.process.kill)
+        self.instance_id = self.process.stdout.readline().strip()
+        assert self.instance_id
+
+    def try_write_object(self, name):
+        """Writes a new value, and returns the answer and that value."""
+        value = f"v{next(self.store.value_numbers)}"
+        start_time = time.monotonic()
+        answer = self.process.exchange_line(f"put {name} {value}")
+        end_time = time.monotonic() if answer == "ok" else math.inf
+        self.store.operations.append(Operation(True, name, value, start_time, end_time))
+        return answer, value
+
+    def write_object(self, name):
+        answer, value = self.try_write_object(name)
+        assert answer == "ok"
+        return value
+
+    def read_object(self, name):
+        start_time = time.monotonic()
+        answer, _, value = self.process.exchange_line(f"get {name}").partition(" ")
+        assert answer in ("ok", "absent")
+        self.store.operations.append(Operation(False, name, value or None, start_time, time.monotonic()))
+        return value or None
+
+
+class Store(contextlib.ExitStack):
+    """One pool with three copies in different racks."""
+
+    def __init__(self, cluster):
+        super().__init__()
+        self.cluster = cluster
+        self.key_file = cluster.directory / "store.pem"
+        self.public_key = create_key_file(self.key_file)
+        self.operations = []
+        self.value_numbers = itertools.count()
+
+    def start(self, pg_count, object_count=1, flags=(), has_only_agents=False):
+        """By default every other daemon has an agent."""
+        self.network = self.enter_context(DataNetwork())
+        for feature in ("acting_sets", "gradual_splits"):
+            self.apply_command("feature.require", feature=feature)
+        for flag in flags:
+            self.apply_command("flag.set", flag=flag, scope="cluster")
+        self.daemons = [Daemon(self, index, has_only_agents or index % 2 == 0) for index in range(DAEMON_COUNT)]
+        self.start_daemons()
+        self.apply_command("pool.create", name=POOL_NAME, pg_count=pg_count, size=3, failure_domain="rack")
+        self.pool_id = self.get_json(f"/v1/pools/{POOL_NAME}")["item"]["id"]
+        self.apply_command("client.grant", name="vm", public_keys=[self.public_key], pools={POOL_NAME: "rw"})
+        self.client = Client(self)
+        self.names = [f"object{index}" for index in range(object_count)]
+        for name in self.names:
+            self.client.write_object(name)
+        return self
+
+    def apply_command(self, command_type, **fields):
+        """Returns the epoch."""
+        return self.cluster.apply_command({"type": command_type} | fields)["epoch"]
+
+    def get_json(self, target):
+        def try_read():
+            response = self.cluster.get_running_members()[0].get(target)
+            return response.status == 200 and not response.json.get("stale") and response.json
+
+        return wait_until(try_read, target)
+
+    def get_placement(self, name):
+        return self.get_json(f"/v1/placement?pool={POOL_NAME}&object={name}")
+
+    def get_primary(self, name):
+        return wait_until(lambda: dict(enumerate(self.daemons)).get(self.get_placement(name)["primary"]), "a primary")
+
+    def list_down_ids(self):
+        return {daemon["id"] for daemon in self.get_json("/v1/daemons")["items"] if not daemon["up"]}
+
+    def start_daemons(self, daemons=None):
+        """Starts those that are not running, and waits until they are up."""
+        daemons = daemons or self.daemons
+        for daemon in daemons:
+            if daemon.process is None:
+                daemon.start()
+        wait_until(lambda: self.list_down_ids().isdisjoint(daemon.id for daemon in daemons), "the boots")
+
+    def list_results(self, **fields):
+        """Sends a request to every daemon, and returns the results of those that serve it."""
+        responses = [daemon.send_request(**fields) for daemon in self.daemons]
+        return [response["result"] for response in responses if "result" in response]
+
+    def wait_until_clean(self):
+        """As the primaries report it for the newest map."""
+
+        def is_clean():
+            pool = self.get_json(f"/v1/pools/{POOL_NAME}")["item"]
+            [usage] = self.get_json("/v1/usage")["pools"]
+            placements = [self.get_json(f"/v1/placement?pool={POOL_NAME}&pg={pg}") for pg in range(pool["pg_count"])]
+            is_placed = all(placement["acting"] == placement["daemons"] for placement in placements)
+            return is_placed and usage["clean_pg_count"] == pool["pg_count"] and "placement_pg_count" not in pool
+
+        wait_until(is_clean, "clean PGs")
+
+    @contextlib.contextmanager
+    def cut_off_daemon(self, daemon, forges_leases=False):
+        """Isolates it from its peers and marks it down. If it has an agent, it learns that only after up to 3 s."""
+        self.network.isolate_daemons({daemon.id})
+        if forges_leases:
+            self.network.is_acknowledged_and_dropped = lambda request: (
+                request["type"] == "lease" and request["sender_id"] == daemon.id
+            )
+        agent = daemon.agent
+        if agent:
+            agent.send_signal(signal.SIGSTOP)
+        self.apply_command("daemon.mark_down", id=daemon.id, force=True)
+        yield
+        if agent:
+            agent.send_signal(signal.SIGCONT)
+        self.network.reset_rules()
+
+    def check_history(self):
+        assert find_violations(self.operations) == []
+
+    @contextlib.contextmanager
+    def run_workload(self, names, client_count=3):
+        """Clients read and write `names`, and one reader for each daemon asks that daemon whatever the map says."""
+        stop_event = threading.Event()
+
+        def run_client(client):
+            while not stop_event.wait(0.02):
+                random.choice([client.read_object, client.write_object])(random.choice(names))
+
+        def run_outdated_reader(daemon):
+            while not stop_event.wait(0.05):
+                daemon.read_object(random.choice(names))
+
+        clients = [Client(self) for _ in range(client_count)]
+        with ThreadPoolExecutor(client_count + len(self.daemons)) as executor:
+            futures = [executor.submit(run_client, client) for client in clients]
+            futures += [executor.submit(run_outdated_reader, daemon) for daemon in self.daemons]
+            try:
+                yield
+            finally:
+                stop_event.set()
+        for future in futures:
+            future.result()
+        for client in clients:
+            client.process.expect_clean_exit()

@@ -1,0 +1,207 @@
+"""Peering decisions, backfill, and that the checker detects a broken store."""
+
+import contextlib
+import itertools
+import math
+import os
+import random
+import re
+import signal
+import subprocess
+
+import pytest
+
+from harness import BINARY_DIRECTORY, REPOSITORY_DIRECTORY, wait_until
+from object_store.linearizability import Operation, find_violations
+from object_store.store import SETTINGS, Client, Store
+
+
+@pytest.fixture
+def start_store(create_cluster):
+    """The pool has one PG. Only the test marks daemons down."""
+    with Store(create_cluster(member_count=1, settings=SETTINGS)) as store:
+        yield lambda **options: store.start(pg_count=1, flags=["nodown"], **options)
+
+
+def get_acting_daemons(store):
+    return [store.daemons[daemon_id] for daemon_id in store.get_placement(store.names[0])["acting"]]
+
+
+def mark_daemons(store, command_type, daemons):
+    """In one epoch."""
+    commands = [{"type": command_type, "id": daemon.id, "force": True} for daemon in daemons]
+    store.apply_command("batch", commands=commands)
+
+
+def test_pg_recovers_from_one_copy_if_the_later_interval_never_served(start_store):
+    store = start_store()
+    value = store.client.write_object("object0")
+    first, *others = get_acting_daemons(store)
+    for daemon in (first, *others):
+        daemon.kill()
+    mark_daemons(store, "daemon.mark_down", [first])
+    mark_daemons(store, "daemon.mark_down", others)
+    mark_daemons(store, "daemon.mark_out", others)
+    store.start_daemons([first])
+    assert store.client.read_object("object0") == value
+    store.client.write_object("object0")
+    store.wait_until_clean()
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_pg_waits_for_an_interval_that_served(start_store, is_lost):
+    store = start_store()
+    old_value = store.client.write_object("object0")
+    first, *others = get_acting_daemons(store)
+    first.kill()
+    mark_daemons(store, "daemon.mark_down", [first])
+    new_value = store.client.write_object("object0")
+    for daemon in others:
+        daemon.kill()
+    mark_daemons(store, "daemon.mark_down", others)
+    mark_daemons(store, "daemon.mark_out", others)
+    store.start_daemons([first])
+    reason = f"it needs one of the daemons [{others[0].id},{others[1].id}]"
+    wait_until(lambda: any(reason in daemon.log_file.read_text() for daemon in store.daemons), "blocked peering")
+    assert store.list_results(type="get", name="object0") == []
+    wait_until(lambda: "pgs_inactive" in str(store.get_json("/v1/health")["warnings"]), "the health warning")
+    assert not store.get_json(f"/v1/safe-to-stop?daemons={first.id}")["is_safe"]
+    if is_lost:
+        mark_daemons(store, "daemon.mark_lost", others)
+    else:
+        store.start_daemons(others[:1])
+    assert store.client.read_object("object0") == (old_value if is_lost else new_value)
+
+
+@pytest.mark.parametrize("index", [0, 2])
+def test_drain_blocks_no_request_on_its_backfill(start_store, index):
+    store = start_store(object_count=30)
+    drained = get_acting_daemons(store)[index]
+    # No copy of more than a few objects gets through, whatever its type.
+    store.network.is_held = lambda request: request["type"] == "backfill" or len(request.get("objects", ())) > 8
+    store.apply_command("daemon.mark_out", id=drained.id)
+    wait_until(lambda: store.network.held_count > 0, "the backfill")
+    for name in store.names:
+        store.client.read_object(name)
+        store.client.write_object(name)
+    placement = store.get_placement("object0")
+    assert drained.id in placement["acting"] and drained.id not in placement["up"]
+
+    store.network.reset_rules()
+    store.wait_until_clean()
+    [target] = [store.daemons[daemon_id] for daemon_id in set(placement["up"]) - set(placement["acting"])]
+    # Only the target of the backfill keeps its data.
+    sources = [store.daemons[daemon_id] for daemon_id in placement["acting"]]
+    for daemon in sources:
+        daemon.kill()
+    mark_daemons(store, "daemon.mark_down", sources)
+    mark_daemons(store, "daemon.mark_out", sources)
+    for name in store.names:
+        store.client.read_object(name)
+    assert target.id in store.get_placement("object0")["acting"]
+    store.check_history()
+
+
+def test_pg_peers_after_the_start_of_its_interval_is_trimmed(create_cluster):
+    with Store(create_cluster(member_count=1, settings={"replica": {"retained_epochs": 40}})) as store:
+        store.start(pg_count=1, flags=["nodown"])
+        primary = store.get_primary("object0")
+        first_epoch = store.get_json("/v1/status")["epoch"]
+        instance_ids = map(str, itertools.count())
+
+        def is_trimmed():
+            store.apply_command("blocklist.add", client="vm", instance_id=next(instance_ids))
+            return store.cluster.members[0].get(f"/v1/epochs/{first_epoch}").status != 200
+
+        wait_until(is_trimmed, "trimming")
+        started_epochs = {}
+
+        def record_started_epoch(request, response):
+            if "started_epoch" in request and "result" in response:
+                started_epochs[request["receiver_id"]] = request["started_epoch"]
+
+        store.network.alter_response = record_started_epoch
+        last_epoch = store.apply_command("blocklist.add", client="vm", instance_id="last")
+        wait_until(lambda: max(started_epochs.values(), default=0) >= last_epoch, "a recent started_epoch")
+        primary.kill()
+        mark_daemons(store, "daemon.mark_down", [primary])
+        assert store.client.read_object("object0")
+
+
+def test_manual_runs_as_written(create_cluster):
+    cluster = create_cluster(member_count=1)
+    [script] = re.findall(r"```sh\n(.*?)```", (REPOSITORY_DIRECTORY / "docs/object-store.md").read_text(), re.DOTALL)
+    environment = {"PATH": f"{BINARY_DIRECTORY.resolve()}:{os.environ['PATH']}", "XDG_STATE_HOME": cluster.directory}
+    environment |= {"CLUSTERMAP_CONFIG": cluster.client_config_file, "port": str(cluster.ports.allocate_ports(4))}
+    options = {"cwd": cluster.directory, "env": environment, "stdout": subprocess.PIPE, "start_new_session": True}
+    with subprocess.Popen(["bash", "-ec", script], text=True, **options) as shell:
+        try:
+            lines = shell.communicate(timeout=180)[0].splitlines()
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(shell.pid, signal.SIGKILL)
+    assert shell.returncode == 0 and [line for line in lines if line.startswith("ok")] == ["ok", "ok hello"]
+
+
+def test_checker_detects_a_primary_that_does_not_wait_for_the_read_lease(start_store):
+    store = start_store(has_only_agents=True)
+
+    def hide_lease(request, response):
+        if request["type"] == "query" and "result" in response:
+            response["result"]["lease_remaining_ms"] = 0
+
+    def read_from_deposed_primary():
+        """The read is stale only while the primary believes its map to be fresh, so it may take several attempts."""
+        store.start_daemons()
+        store.client.write_object("object0")
+        primary = store.get_primary("object0")
+        store.network.alter_response = hide_lease
+        with store.cut_off_daemon(primary, forges_leases=True):
+            # Its first map already has the new primary.
+            Client(store).write_object("object0")
+            primary.read_object("object0")
+        return find_violations(store.operations)
+
+    assert "object0" in wait_until(read_from_deposed_primary, "a stale read", timeout_s=240)[0]
+
+
+def test_checker_detects_a_write_that_is_acknowledged_without_its_replicas(start_store):
+    store = start_store()
+    store.network.is_acknowledged_and_dropped = lambda request: request["type"] == "write"
+    store.client.write_object("object0")
+    primary = store.get_primary("object0")
+    primary.kill()
+    store.network.reset_rules()
+    mark_daemons(store, "daemon.mark_down", [primary])
+    store.check_history()
+    store.client.read_object("object0")
+    assert find_violations(store.operations)
+
+
+def is_linearization(order):
+    value = None
+    for index, operation in enumerate(order):
+        if any(later.end_time < operation.start_time for later in order[index:]):
+            return False
+        if operation.is_write:
+            value = operation.value
+        elif operation.value != value:
+            return False
+    return True
+
+
+def test_checker_agrees_with_an_exhaustive_search():
+    generator = random.Random(1)
+    results = set()
+    for _ in range(1500):
+        operations = []
+        for index in range(generator.randrange(3), 6):
+            is_write = index < 3
+            start_time = generator.uniform(0, 3)
+            duration = math.inf if is_write and generator.random() < 0.1 else generator.uniform(0, 2)
+            value = str(index) if is_write else generator.choice([None, "0", "1", "2", "2"])
+            operations.append(Operation(is_write, "object", value, start_time, start_time + duration))
+        expected = any(map(is_linearization, itertools.permutations(operations)))
+        assert expected == (not find_violations(operations)), operations
+        results.add(expected)
+    assert results == {False, True}
