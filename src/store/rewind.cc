@@ -7,6 +7,8 @@ namespace {
 constexpr size_t kMinSampleBytes = 512;
 // Bounds the replaced values in a cycle by this multiple of the size of the map.
 constexpr size_t kReplacedBytesPerSampleByte = 2;
+// With the largest delta and the sample, a row still fits in one frame.
+constexpr size_t kMaxReplacedBytes = 16 << 20;
 
 }  // namespace
 
@@ -20,7 +22,10 @@ void add_previous_records(pb::StoredEpoch& stored, const Writes& writes, const R
     add_write(*write_sets.at(static_cast<size_t>(get_section(key)))->mutable_writes(), key, value);
     added_bytes += key.size() + value.value_or("").size();
   };
-  for (const pb::Write& write : writes) add_record(write.key(), previous.find_record(write.key()));
+  for (const pb::Write& write : writes) {
+    add_record(write.key(), previous.find_record(write.key()));
+    if (added_bytes > kMaxReplacedBytes) return;
+  }
 
   const size_t max_bytes = added_bytes + kMinSampleBytes + added_bytes / kReplacedBytesPerSampleByte;
   current.scan_records({}, first_sampled_key, [&](std::string_view key, std::string_view value) {

@@ -8,7 +8,8 @@
 // one cycle of rows has every key. No epoch pays for a checkpoint, and trimming an epoch affects no later one.
 namespace clustermap::store {
 
-// Sets `previous_records` and `next_sampled_key` of `stored`. `writes` lead from `previous` to `current`.
+// Sets `previous_records` and `next_sampled_key` of `stored`, unless `writes` replace over 16 MiB. `writes` lead from
+// `previous` to `current`.
 void add_previous_records(pb::StoredEpoch& stored, const Writes& writes, const RecordSet& previous,
                           const RecordSet& current, std::string_view first_sampled_key);
 

@@ -254,8 +254,7 @@ std::vector<PgId> select_pgs(const std::map<PgId, IntervalState>& states, Daemon
 TEST_P(RandomPgHistoryTest, DaemonPgsEqualTheFullComputation) {
   for (DaemonId id = 0; id < daemon_count; ++id) put_daemon(make_daemon(id));
   for (int count = 0; count < 3; ++count) create_pool();
-  std::vector<DaemonPgs> trackers;
-  for (DaemonId id = 0; id < 6; ++id) trackers.emplace_back(id);
+  std::array trackers{DaemonPgs(0), DaemonPgs(1), DaemonPgs(2), DaemonPgs(3), DaemonPgs(4), DaemonPgs(5)};
   std::map<PgId, IntervalState> previous_states;
   size_t change_count = 0;
   for (int step = 0; step < 300; ++step) {

@@ -139,6 +139,17 @@ TEST(HistoryTest, TrimsEpochsByCountAndBySize) {
   EXPECT_EQ(parse_row<pb::EpochDelta>(epochs.deltas(0)).epoch(), 9);
 }
 
+TEST(HistoryTest, StoresNoPreviousRecordsThatWouldExceedAFrame) {
+  TestStore store;
+  for (const auto& value : {std::optional(std::string(1 << 20, 'v')), std::optional<std::string>()}) {
+    for (int index = 0; index < 17; ++index) store.install_write("a/" + std::to_string(index), value);
+    store->seal_writes();
+  }
+  EXPECT_EQ(store->get_history().read_previous_records(1, 1, kPublishedSections).rewound_count(), 1);
+  EXPECT_EQ(store->get_history().read_previous_records(2, 1, kPublishedSections).rewound_count(), 0);
+  EXPECT_EQ(store->get_history().read_epochs(2, 1, kPublishedSections).deltas_size(), 1);
+}
+
 TEST(HistoryTest, RetainsANeededEpochUpToTwiceTheLimits) {
   TestStore store;
   for (int count = 0; count < 20; ++count) {
