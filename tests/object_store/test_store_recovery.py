@@ -102,6 +102,22 @@ def test_drain_blocks_no_request_on_its_backfill(start_store, index):
     store.check_history()
 
 
+def test_retried_write_does_not_overwrite_a_later_one_at_the_next_primary(start_store):
+    store = start_store()
+
+    def send_write():
+        fields = {"type": "put", "name": "object0", "value": "first", "request_number": 1}
+        assert wait_until(lambda: store.list_results(**fields), "an acknowledgement") == [{}]
+
+    send_write()
+    later_value = store.client.write_object("object0")
+    primary = store.get_primary("object0")
+    primary.kill()
+    mark_daemons(store, "daemon.mark_down", [primary])
+    send_write()
+    assert store.client.read_object("object0") == later_value
+
+
 def test_pg_peers_after_the_start_of_its_interval_is_trimmed(create_cluster):
     with Store(create_cluster(member_count=1, settings={"replica": {"retained_epochs": 40}})) as store:
         store.start(pg_count=1, flags=["nodown"])
