@@ -159,26 +159,38 @@ def test_manual_runs_as_written(create_cluster):
     assert shell.returncode == 0 and [line for line in lines if line.startswith("ok")] == ["ok", "ok hello"]
 
 
-def test_checker_detects_a_primary_that_does_not_wait_for_the_read_lease(start_store):
+def read_from_deposed_primary(store, forges_leases=False):
+    """No write is pending at that primary, so only its lease keeps it from answering."""
+    store.start_daemons()
+    store.client.write_object("object0")
+    primary = store.get_primary("object0")
+    with store.cut_off_daemon(primary, forges_leases):
+        # Its first map already has the new primary.
+        Client(store).write_object("object0")
+        primary.read_object("object0")
+
+
+def test_deposed_primary_with_a_fresh_map_serves_no_stale_read(start_store):
+    store = start_store(has_only_agents=True)
+    for _ in range(2):
+        read_from_deposed_primary(store)
+    store.check_history()
+
+
+def test_checker_detects_a_store_without_read_leases(start_store):
     store = start_store(has_only_agents=True)
 
     def hide_lease(request, response):
         if request["type"] == "query" and "result" in response:
             response["result"]["lease_remaining_ms"] = 0
 
-    def read_from_deposed_primary():
-        """The read is stale only while the primary believes its map to be fresh, so it may take several attempts."""
-        store.start_daemons()
-        store.client.write_object("object0")
-        primary = store.get_primary("object0")
+    def find_stale_read():
+        """The primary answers only while it believes its map to be fresh, so it may take several attempts."""
         store.network.alter_response = hide_lease
-        with store.cut_off_daemon(primary, forges_leases=True):
-            # Its first map already has the new primary.
-            Client(store).write_object("object0")
-            primary.read_object("object0")
+        read_from_deposed_primary(store, forges_leases=True)
         return find_violations(store.operations)
 
-    assert "object0" in wait_until(read_from_deposed_primary, "a stale read", timeout_s=240)[0]
+    assert "object0" in wait_until(find_stale_read, "a stale read", timeout_s=240)[0]
 
 
 def test_checker_detects_a_write_that_is_acknowledged_without_its_replicas(start_store):
