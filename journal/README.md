@@ -33,6 +33,8 @@ their time; [docs/](../docs) describes the product.
 - [The record set, the epoch hash and the message format](records-and-messages.md)
 - [Indexes and fuel in the module](module-indexes.md)
 - [Placement](placement.md)
+- [Rebuilding a past map](past-maps.md)
+- [Keeping a daemon's PGs](daemon-pgs.md)
 - [The two slowest reads](slow-reads.md)
 - [Guards against ordinary mistakes](guards.md)
 - [Restartable import](restartable-import.md)
@@ -69,6 +71,7 @@ their time; [docs/](../docs) describes the product.
 - [The fault test](fault-test.md)
 - [Checking freshness, clocks and agents in the fault test](freshness-fault-test.md)
 - [Measuring propagation with 64,000 subscribers on the servers' machine](measurement.md)
+- [The example object store and its tests](object-store.md)
 - [Baseline](baseline.md)
 - [The reference workload after the fan-out work](reference-benchmark.md)
 - [Measuring faults, and waiting for subscribers](fault-benchmark.md)

@@ -1,6 +1,6 @@
 """Times every request of the example object store while a healthy daemon is marked out and its PGs are backfilled.
 
-Usage: scripts/build all && PYTHONPATH=bench:tests /usr/bin/python3 -m drain
+Usage: scripts/build all && PYTHONPATH=bench:tests:clients/python /usr/bin/python3 -m drain
 """
 
 import argparse
@@ -36,7 +36,7 @@ class Benchmark(contextlib.ExitStack):
         """Returns once it has printed its first line."""
         command = [BINARY_DIRECTORY / program, self.cluster.client_config_file, self.key_file, *arguments]
         pipes: dict[str, Any] = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL}
-        process: subprocess.Popen[str] = self.enter_context(subprocess.Popen(map(str, command), text=True, **pipes))
+        process = self.enter_context(subprocess.Popen(list(map(str, command)), text=True, **pipes))
         self.callback(process.kill)
         assert process.stdout is not None and process.stdout.readline()
         return process

@@ -1,6 +1,6 @@
 """Times fetch_past_map and fetch_past_intervals in a new process, on the reference map after the reference load.
 
-Usage: scripts/build all && PYTHONPATH=bench:tests /usr/bin/python3 -m past_maps
+Usage: scripts/build all && PYTHONPATH=bench:tests:clients/python /usr/bin/python3 -m past_maps
 """
 
 import argparse

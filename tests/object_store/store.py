@@ -189,6 +189,8 @@ class Store(contextlib.ExitStack):
     def cut_off_daemon(self, daemon, forges_leases=False):
         """Isolates it from its peers and marks it down. If it has an agent, it learns that only after up to 3 s."""
         self.network.isolate_daemons({daemon.id})
+        flag = {"flag": "noup", "scope": f"host:host{daemon.id}"}
+        self.apply_command("flag.set", **flag)
         if forges_leases:
             self.network.is_acknowledged_and_dropped = lambda request: (
                 request["type"] == "lease" and request["sender_id"] == daemon.id
@@ -201,6 +203,7 @@ class Store(contextlib.ExitStack):
         if agent:
             agent.send_signal(signal.SIGCONT)
         self.network.reset_rules()
+        self.apply_command("flag.unset", **flag)
 
     def check_history(self):
         assert find_violations(self.operations) == []
