@@ -6,6 +6,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <future>
 #include <thread>
 
 #include "net/connection.h"
@@ -15,6 +16,7 @@ namespace clustermap::sim {
 namespace {
 
 constexpr int kClockSampleCount = 20;
+constexpr int kMaxConcurrentClockMeasurements = 8;
 // A process with many more cannot read a frame for each at the rate at which relays serve a small fleet.
 constexpr size_t kMinSubscribersPerProcess = 128;
 
@@ -137,15 +139,16 @@ FleetProgress ProcessPool::get_progress() {
 }
 
 void ProcessPool::begin_measurement() {
-  for (Process& process : processes_) process.initial_offset = measure_clock_offset(process);
+  measure_clock_offsets(&Process::initial_offset);
   call_processes(ControlOperation::kBeginMeasurement);
 }
 
 Measurements ProcessPool::collect_measurements() {
+  measure_clock_offsets(&Process::final_offset);
   Measurements total;
   for (const Process& process : processes_) {
     const ClockOffset initial_offset = process.initial_offset;
-    const ClockOffset final_offset = measure_clock_offset(process);
+    const ClockOffset final_offset = process.final_offset;
     const TimeNs drift = final_offset.value - initial_offset.value;
     clock_error_ = std::max(clock_error_, std::max(initial_offset.error, final_offset.error) + std::abs(drift) / 2);
     send_request(process.channel, ControlOperation::kGetMeasurements, nullptr);
@@ -157,9 +160,19 @@ Measurements ProcessPool::collect_measurements() {
   return total;
 }
 
+void ProcessPool::measure_clock_offsets(ClockOffset Process::* offset) {
+  if (!is_remote_) return;
+  std::vector<std::future<void>> measurements;
+  for (Process& process : processes_) {
+    if (std::ssize(measurements) >= kMaxConcurrentClockMeasurements)
+      measurements.end()[-kMaxConcurrentClockMeasurements].wait();
+    measurements.push_back(std::async(std::launch::async, [&] { process.*offset = measure_clock_offset(process); }));
+  }
+  for (std::future<void>& measurement : measurements) measurement.get();
+}
+
 // Uses the sample with the shortest round trip.
 ProcessPool::ClockOffset ProcessPool::measure_clock_offset(const Process& process) const {
-  if (!is_remote_) return {};
   ClockOffset best{.error = INT64_MAX};
   for (int index = 0; index < kClockSampleCount; ++index) {
     const TimeNs send_time = get_time_ns();

@@ -38,11 +38,13 @@ class ProcessPool {
 
     ControlChannel channel;
     ClockOffset initial_offset;
+    ClockOffset final_offset;
   };
 
   void spawn_processes(const Options& options);
   void accept_processes(const Options& options);
   nlohmann::json receive_answer(const Process& process) const;
+  void measure_clock_offsets(ClockOffset Process::* offset);
   ClockOffset measure_clock_offset(const Process& process) const;
 
   bool is_remote_;
