@@ -17,6 +17,7 @@ struct Connection : feed::Downstream {
   // See feed::PublisherHost.
   std::optional<bool> sample_loss(feed::Duration time_since_write);
   bool has_unacknowledged_bytes() const;
+  feed::Duration measure_queueing_delay() const;
   void end_output() const;
 
   net::TlsSocket socket;

@@ -61,6 +61,10 @@ class Relay final : public feed::PublisherHost {
     return static_cast<const Connection&>(downstream).has_unacknowledged_bytes();
   }
 
+  feed::Duration measure_queueing_delay(const feed::Downstream& downstream) const override {
+    return static_cast<const Connection&>(downstream).measure_queueing_delay();
+  }
+
   void handle_phase_change(feed::Downstream& downstream) override {
     connections_.follow_phase(static_cast<Connection&>(downstream));
   }

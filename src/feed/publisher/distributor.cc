@@ -33,6 +33,12 @@ constexpr auto kIntervalCheckPeriod = 40ms;
 constexpr Duration kMinAcknowledgementPollInterval = 1ms;
 // About ten times the cost of polling one downstream.
 constexpr Duration kAcknowledgementPollIntervalPerDownstream = 5us;
+constexpr uint64_t kWritesPerDelaySample = 7;  // A prime, so that the samples rotate through a round.
+
+// Relays are too few to fill a queue, and direct subscribers of version 1 may delay an acknowledgement by 40 ms.
+bool is_remote_agent(const Downstream& downstream) {
+  return !downstream.is_local && downstream.identity.kind == Identity::Kind::kAgent;
+}
 
 }  // namespace
 
@@ -100,7 +106,7 @@ TimePoint Distributor::Tier::get_due_time() const {
 }
 
 TimePoint Distributor::get_early_write_time() const {
-  return is_budget_useful_ ? budget_.get_ready_time() : TimePoint::max();
+  return is_budget_useful_ ? std::max(budget_.get_ready_time(), queue_pacer_.get_ready_time()) : TimePoint::max();
 }
 
 void Distributor::schedule_slice() {
@@ -128,6 +134,7 @@ void Distributor::run_slice() {
   count += serve_due(clients, kWritesPerSlice - count, now);
   if (get_early_write_time() <= now) count += serve_early(std::min(kEarlyWritesPerSlice, kWritesPerSlice - count), now);
   const size_t round_write_count = count;
+  queue_pacer_.charge_writes(round_write_count, get_active_count(), now);
   count += serve_due(standbys, kStandbyWritesPerSlice, now);
   if (count > 0) {
     const TimePoint end_time = context_.host.get_time();
@@ -179,10 +186,8 @@ Distributor::Tier* Distributor::choose_early_tier() {
   return is_client_older ? &clients : &daemons;
 }
 
-// Relays are too few to fill a queue, and direct subscribers of version 1 may delay an acknowledgement by 40 ms.
 bool Distributor::awaits_acknowledgement(const Downstream& downstream, TimePoint now) {
-  return !downstream.is_local && downstream.identity.kind == Identity::Kind::kAgent &&
-         now < downstream.service_time + get_tier(downstream.tier).interval &&
+  return is_remote_agent(downstream) && now < downstream.service_time + get_tier(downstream.tier).interval &&
          context_.host.has_unacknowledged_bytes(downstream);
 }
 
@@ -279,6 +284,9 @@ void Distributor::write_buffer(Downstream& downstream, TimePoint now) {
   if (downstream.id % kDownstreamsPerLossSampler == 0 && downstream.phase == Phase::kAdmitted) {
     const std::optional<bool> was_lost = context_.host.sample_loss(downstream, now - downstream.write_time);
     if (was_lost && downstream.backlog_time == TimePoint::max()) congestion_control_.add_sample(*was_lost, now);
+  }
+  if (context_.counters.write_count % kWritesPerDelaySample == 0 && is_remote_agent(downstream)) {
+    queue_pacer_.add_sample(context_.host.measure_queueing_delay(downstream));
   }
   downstream.write_time = now;
   ++context_.counters.write_count;

@@ -6,6 +6,7 @@
 #include "base/token_bucket.h"
 #include "feed/publisher/congestion_control.h"
 #include "feed/publisher/frame_source.h"
+#include "feed/publisher/queue_pacer.h"
 #include "feed/publisher/write_budget.h"
 
 namespace clustermap::feed {
@@ -88,6 +89,7 @@ class Distributor {
   MismatchHandler on_hash_mismatch_;
   CongestionControl congestion_control_;
   WriteBudget budget_;
+  QueuePacer queue_pacer_;
   bool is_budget_useful_ = true;
   std::array<Tier, 3> tiers_;
   // Each round makes every idle downstream pending, so one is idle if its `idle_round` has this value.

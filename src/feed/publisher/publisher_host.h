@@ -22,6 +22,8 @@ class PublisherHost {
   virtual std::optional<bool> sample_loss(Downstream& downstream, Duration time_since_write) = 0;
   // Whether the peer's transport has yet to acknowledge an earlier write.
   virtual bool has_unacknowledged_bytes(const Downstream& /*downstream*/) const { return false; }
+  // The connection's smoothed round-trip time, less its minimum.
+  virtual Duration measure_queueing_delay(const Downstream& /*downstream*/) const { return {}; }
   // `phase` has become kAdmitted or kClosing. A closing connection is to be closed when its peer does, or soon.
   virtual void handle_phase_change(Downstream& downstream) = 0;
   // The last frame has been written.

@@ -55,10 +55,15 @@ class AcknowledgementTest : public PublisherFixture {
 
   Duration packet_time{};  // Of the path that all connections share. Its queue has no limit.
   Duration acknowledgement_delay{};
+  bool reports_queueing_delay = false;
+  Duration max_queueing_delay{};
 
  private:
   void write_bytes(Downstream& downstream, std::string_view bytes) override {
     path_idle_time_ = std::max(path_idle_time_, now) + packet_time;
+    max_queueing_delay = std::max(max_queueing_delay, path_idle_time_ - now);
+    Duration& smoothed_delay = smoothed_delays_[downstream.id];
+    smoothed_delay += (path_idle_time_ - now - smoothed_delay) / 8;
     acknowledgement_times_[downstream.id] = path_idle_time_ + acknowledgement_delay;
     for (auto epoch = static_cast<Connection&>(downstream).held_epoch; epoch < downstream.sent_epoch;) {
       receipt_times_[++epoch] = path_idle_time_;
@@ -70,7 +75,13 @@ class AcknowledgementTest : public PublisherFixture {
     return now < acknowledgement_times_.at(downstream.id);
   }
 
+  Duration measure_queueing_delay(const Downstream& downstream) const override {
+    const auto entry = smoothed_delays_.find(downstream.id);
+    return reports_queueing_delay && entry != smoothed_delays_.end() ? entry->second : Duration();
+  }
+
   TimePoint path_idle_time_;
+  std::map<DownstreamId, Duration> smoothed_delays_;  // As TCP smooths its round-trip time.
   std::map<DownstreamId, TimePoint> acknowledgement_times_;
   std::map<EpochNumber, TimePoint> receipt_times_;
 };
@@ -81,9 +92,22 @@ TEST_F(AcknowledgementTest, ASlowPathQueuesOneWriteOfEachAgent) {
   EXPECT_LT(measure_max_latency(), 2 * 300 * packet_time + 2ms);
 }
 
+TEST_F(AcknowledgementTest, PacingShortensThatQueueAndTheLatency) {
+  connect_agents(300, false);
+  packet_time = 50us;
+  const Duration unpaced_latency = measure_max_latency();
+  const Duration unpaced_delay = max_queueing_delay;
+  reports_queueing_delay = true;
+  measure_max_latency();
+  max_queueing_delay = {};
+  EXPECT_LT(measure_max_latency(), unpaced_latency * 0.85);
+  EXPECT_LT(max_queueing_delay, unpaced_delay * 0.6);
+}
+
 TEST_F(AcknowledgementTest, APromptAcknowledgementDelaysNothing) {
   connect_agents(300, false);
   acknowledgement_delay = 2ms;
+  reports_queueing_delay = true;
   EXPECT_EQ(measure_max_latency(), 0ms);
 }
 
