@@ -1,0 +1,37 @@
+"""The selection of daemons by ids, host or rack."""
+
+from typing import Any
+
+from clustermapctl import values
+from clustermapctl.arguments import ExtendAction
+from clustermapctl.operation import Argument, Invocation, UsageError
+
+ARGUMENTS = [
+    Argument(
+        "id", "ids or ranges, such as 7 or 10-19; all or nothing",
+        type=values.parse_ids, nargs="*", action=ExtendAction, default=[],
+    ),
+    Argument("--host", "instead of ids, every daemon of this host", is_field=False),
+    Argument("--rack", "instead of ids, every daemon of this rack", is_field=False),
+]
+
+
+def list_selected_ids(invocation: Invocation) -> list[int]:
+    options = invocation.options
+    if sum(map(bool, (options.id, options.host, options.rack))) != 1:
+        raise UsageError("expected either daemon ids, --host or --rack")
+    if options.id:
+        return list(dict.fromkeys(options.id))
+    ids = [daemon["id"] for daemon in list_location_daemons(invocation, options.host, options.rack)]
+    if len(ids) > values.MAX_BATCH_SIZE:
+        raise UsageError(f"the selection has {len(ids)} daemons, and one request takes {values.MAX_BATCH_SIZE}")
+    return ids
+
+
+def list_location_daemons(invocation: Invocation, host: str | None, rack: str | None) -> list[Any]:
+    """A stale member could list a host's former daemons."""
+    parameters = {"host": host, "rack": rack, "consistency": "linearizable"}
+    daemons: list[Any] = invocation.client.read_list("/v1/daemons", parameters)["items"]
+    if not daemons:
+        raise UsageError(f"host {host!r} has no daemon" if host else f"rack {rack!r} has no daemon")
+    return daemons

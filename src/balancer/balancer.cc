@@ -1,0 +1,159 @@
+#include "balancer/balancer.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+#include <set>
+
+#include "map/record_codec.h"
+
+namespace clustermap::balancer {
+namespace {
+
+// Absorbs the rounding of the targets.
+constexpr double kTolerance = 1 + 1e-6;
+// Ends a plan after a few seconds. The next one continues from there.
+constexpr uint64_t kMaxVisitCount = 200'000'000;
+
+// Repeatedly takes the daemon that is furthest from its target, and moves one copy between it and the daemon that is
+// furthest in the other direction. While daemons are outside the tolerance on both sides, each move then corrects two
+// of them, so no plan has fewer moves. Every move lowers the sum of the squared deviations, so the process ends.
+class Balancer {
+ public:
+  explicit Balancer(PgTable& table) : table_(table) {
+    for (uint32_t index = 0; index < table.daemons.size(); ++index) add_daemon(index);
+    candidates_ = order_;
+  }
+
+  // Returns the index of the PG that it changed, or nullopt if no move helps.
+  std::optional<uint32_t> make_move() {
+    while (visit_count_ < kMaxVisitCount) {
+      if (candidates_.empty() || std::abs(get_worst().first) <= kTolerance) {
+        // The moves of this pass may have unblocked a daemon.
+        if (!std::exchange(has_moved_, false)) break;
+        candidates_ = order_;
+        blocked_locations_.clear();
+        continue;
+      }
+      const Entry worst = get_worst();
+      if (const auto pg_index = worst.first > 0 ? move_from(worst) : move_to(worst)) return pg_index;
+      candidates_.erase(worst);
+    }
+    return std::nullopt;
+  }
+
+ private:
+  using Entry = std::pair<double, uint32_t>;  // A daemon's deviation and index.
+
+  Entry get_worst() const {
+    const Entry& lowest = *candidates_.begin();
+    return -lowest.first > candidates_.rbegin()->first ? lowest : *candidates_.rbegin();
+  }
+
+  void add_daemon(uint32_t index) { candidates_.insert(*order_.emplace(table_.daemons[index].get_deviation(), index).first); }
+
+  bool can_receive(uint32_t index) const {
+    const fb::Daemon& daemon = *table_.daemons[index].record;
+    return !has_failed(daemon) && daemon.fullness() != fb::Fullness::Full;
+  }
+
+  std::optional<uint32_t> move_from(Entry source) {
+    for (const Entry target : order_) {
+      if (source.first - target.first <= kTolerance) break;
+      if (const auto pg_index = can_receive(target.second) ? try_move(source, target) : std::nullopt) return pg_index;
+    }
+    return std::nullopt;
+  }
+
+  std::optional<uint32_t> move_to(Entry target) {
+    // The daemons of one host and device class can receive the same copies, and a search that fails visits them all.
+    const PgTable::Daemon& daemon = table_.daemons[target.second];
+    const std::pair location(daemon.host_hash, map::to_view(daemon.record->device_class()));
+    if (!can_receive(target.second) || blocked_locations_.contains(location)) return std::nullopt;
+    for (const Entry source : std::views::reverse(order_)) {
+      if (source.first - target.first <= kTolerance) break;
+      if (const auto pg_index = try_move(source, target)) return pg_index;
+    }
+    blocked_locations_.insert(location);
+    return std::nullopt;
+  }
+
+  std::optional<uint32_t> try_move(Entry source, Entry target) {
+    const std::optional<uint32_t> pg_index = choose_pg(source.second, target.second);
+    if (!pg_index) return std::nullopt;
+    table_.move_copy(*pg_index, source.second, target.second);
+    for (const Entry& entry : {source, target}) {
+      order_.erase(entry);
+      candidates_.erase(entry);
+    }
+    add_daemon(source.second);
+    add_daemon(target.second);
+    has_moved_ = true;
+    return pg_index;
+  }
+
+  // Prefers a move that returns a copy to its computed daemon, then a PG without an override, and then the pool in which
+  // the two daemons differ most.
+  std::optional<uint32_t> choose_pg(uint32_t source_index, uint32_t target_index) {
+    const PgTable::Daemon& source = table_.daemons[source_index];
+    const PgTable::Daemon& target = table_.daemons[target_index];
+    const auto is_movable = [&](uint32_t index) { return table_.can_move(table_.pgs[index], source_index, target_index); };
+    visit_count_ += source.pg_indexes.size() + 1;
+    if (std::ranges::none_of(source.pg_indexes, is_movable)) return std::nullopt;
+    absl::flat_hash_map<uint32_t, int> differences;  // By pool index.
+    for (const uint32_t index : source.pg_indexes) ++differences[table_.pgs[index].pool_index];
+    for (const uint32_t index : target.pg_indexes) --differences[table_.pgs[index].pool_index];
+    const double weight_difference = static_cast<double>(source.record->weight()) - static_cast<double>(target.record->weight());
+    std::optional<std::tuple<bool, bool, double, uint32_t>> best;
+    for (const uint32_t index : source.pg_indexes) {
+      if (!is_movable(index)) continue;
+      const PgTable::Pg& pg = table_.pgs[index];
+      const bool is_return = std::ranges::count(pg.computed_ids, DaemonId{target.record->id()}) > 0 &&
+                             std::ranges::count(pg.computed_ids, DaemonId{source.record->id()}) == 0;
+      const double difference = differences[pg.pool_index] - table_.pools[pg.pool_index].copies_per_weight * weight_difference;
+      best = std::max(best, std::optional(std::tuple(is_return, pg.override_record == nullptr, difference, index)));
+    }
+    return std::get<3>(*best);
+  }
+
+  PgTable& table_;
+  std::set<Entry> order_;
+  std::set<Entry> candidates_;  // Those of `order_` for which this pass may still find a move.
+  std::set<std::pair<uint64_t, std::string_view>> blocked_locations_;
+  bool has_moved_ = false;
+  uint64_t visit_count_ = 0;
+};
+
+OverrideChange describe_change(const PgTable& table, const PgTable::Pg& pg) {
+  const fb::Pool& pool = *table.pools[pg.pool_index].record;
+  OverrideChange change{pool.name()->str(), pool.id(), pg.number, {}, pg.override_record == nullptr ? 0 : pg.override_record->version()};
+  for (const uint32_t index : pg.daemon_indexes) change.daemons.emplace_back(table.daemons[index].record->id());
+  // The order of replicas decides only the primary, and that of erasure shards their contents.
+  const bool is_computed = pool.erasure_k() == 0 ? std::ranges::is_permutation(change.daemons, pg.computed_ids)
+                                                 : change.daemons == pg.computed_ids;
+  if (is_computed) change.daemons.clear();
+  return change;
+}
+
+}  // namespace
+
+Result<BalancePlan> plan_balance(const RecordReader& records, double step_ratio) {
+  Result<PgTable> table = PgTable::build_table(records);
+  if (!table) return table.error();
+  BalancePlan plan{.copy_count = table->copy_count, .deviation = table->get_max_deviation()};
+  const auto max_step_count = std::max<size_t>(1, static_cast<size_t>(step_ratio * static_cast<double>(plan.copy_count)));
+  Balancer balancer(*table);
+  std::set<uint32_t> changed_indexes;
+  for (std::optional<uint32_t> index; plan.move_count < max_step_count && (index = balancer.make_move()); ++plan.move_count) {
+    changed_indexes.insert(*index);
+  }
+  plan.step_move_count = plan.move_count;
+  for (const uint32_t index : changed_indexes) plan.step_changes.push_back(describe_change(*table, table->pgs[index]));
+  while (balancer.make_move()) ++plan.move_count;
+  plan.final_deviation = table->get_max_deviation();
+  return plan;
+}
+
+}  // namespace clustermap::balancer

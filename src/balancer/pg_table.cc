@@ -1,0 +1,110 @@
+#include "balancer/pg_table.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "map/keys.h"
+#include "map/placement.h"
+#include "map/placement_score.h"
+#include "map/record_codec.h"
+
+namespace clustermap::balancer {
+namespace {
+
+using DaemonIndexes = absl::flat_hash_map<uint32_t, uint32_t>;  // By id.
+
+bool is_eligible(const fb::Daemon& daemon, const fb::Pool& pool) {
+  const std::string_view device_class = map::to_view(pool.device_class());
+  return device_class.empty() || device_class == map::to_view(daemon.device_class());
+}
+
+void add_pg(PgTable& table, const DaemonIndexes& indexes, PgTable::Pg pg, const map::Placement& placement) {
+  const fb::Pool& pool = *table.pools[pg.pool_index].record;
+  pg.is_movable = placement.temporary_acting.empty() && map::get_placement_pg_count(pool) == pool.pg_count();
+  for (const std::optional<DaemonId> id : placement.daemons) {
+    const auto index = id ? indexes.find(*id) : indexes.end();
+    if (index == indexes.end()) continue;
+    PgTable::Daemon& daemon = table.daemons[pg.daemon_indexes.emplace_back(index->second)];
+    daemon.pg_indexes.push_back(table.pgs.size());
+    pg.is_movable = pg.is_movable && !has_failed(*daemon.record);
+  }
+  pg.is_movable = pg.is_movable && pg.daemon_indexes.size() == pool.size();
+  table.copy_count += pg.daemon_indexes.size();
+  table.pgs.push_back(std::move(pg));
+}
+
+void add_pool(PgTable& table, const DaemonIndexes& indexes, const RecordReader& records, uint32_t pool_index) {
+  const fb::Pool& pool = *table.pools[pool_index].record;
+  const map::Topology topology(records, map::to_view(pool.device_class()));
+  const size_t previous_copy_count = table.copy_count;
+  for (uint32_t number = 0; number < pool.pg_count(); ++number) {
+    const auto placement = map::locate_pg(records, topology, pool, number);
+    if (!placement) return;
+    PgTable::Pg pg{pool_index, number, false, {}, map::find_decoded<fb::Override>(records, map::make_override_key(pool.id(), number))};
+    if (pg.override_record != nullptr) {
+      const auto computed_ids = map::select_daemons(topology, pool, number);
+      std::ranges::transform(*computed_ids, std::back_inserter(pg.computed_ids), map::encode_daemon_id);
+    }
+    add_pg(table, indexes, std::move(pg), *placement);
+  }
+  double total_weight = 0;
+  for (const PgTable::Daemon& daemon : table.daemons) {
+    if (is_eligible(*daemon.record, pool)) total_weight += static_cast<double>(daemon.record->weight());
+  }
+  if (total_weight == 0) return;
+  const double ratio = static_cast<double>(table.copy_count - previous_copy_count) / total_weight;
+  table.pools[pool_index].copies_per_weight = ratio;
+  for (PgTable::Daemon& daemon : table.daemons) {
+    if (is_eligible(*daemon.record, pool)) daemon.target_count += ratio * static_cast<double>(daemon.record->weight());
+  }
+}
+
+}  // namespace
+
+Result<PgTable> PgTable::build_table(const RecordReader& records) {
+  PgTable table;
+  DaemonIndexes indexes;
+  records.scan_records(map::kDaemonPrefix, {}, [&](std::string_view, std::string_view value) {
+    const auto* daemon = map::decode_record<fb::Daemon>(value);
+    if (daemon == nullptr || !daemon->is_in() || daemon->weight() == 0) return true;
+    indexes[daemon->id()] = table.daemons.size();
+    table.daemons.push_back({daemon, map::hash_name(map::to_view(daemon->host())), map::hash_name(map::to_view(daemon->rack()))});
+    return true;
+  });
+  uint64_t pg_count = 0;
+  records.scan_records(map::kPoolPrefix, {}, [&](std::string_view, std::string_view value) {
+    if (const auto* pool = map::decode_record<fb::Pool>(value)) pg_count += table.pools.emplace_back(Pool{pool}).record->pg_count();
+    return true;
+  });
+  if (pg_count > kMaxPgCount) {
+    return Error{ErrorCode::kLimitExceeded, "the pools have " + std::to_string(pg_count) + " PGs, and the balancer takes at most " + std::to_string(kMaxPgCount)};
+  }
+  table.pgs.reserve(pg_count);
+  for (uint32_t index = 0; index < table.pools.size(); ++index) add_pool(table, indexes, records, index);
+  return table;
+}
+
+bool PgTable::can_move(const Pg& pg, uint32_t source, uint32_t target) const {
+  const fb::Pool& pool = *pools[pg.pool_index].record;
+  const auto domain = pool.failure_domain() == fb::FailureDomain::Rack ? &Daemon::rack_hash : &Daemon::host_hash;
+  return pg.is_movable && is_eligible(*daemons[target].record, pool) &&
+         std::ranges::none_of(pg.daemon_indexes, [&](uint32_t index) {
+           return index != source && daemons[index].*domain == daemons[target].*domain;
+         });
+}
+
+void PgTable::move_copy(uint32_t pg_index, uint32_t source, uint32_t target) {
+  std::ranges::replace(pgs[pg_index].daemon_indexes, source, target);
+  std::erase(daemons[source].pg_indexes, pg_index);
+  daemons[target].pg_indexes.push_back(pg_index);
+}
+
+double PgTable::get_max_deviation() const {
+  double deviation = 0;
+  for (const Daemon& daemon : daemons) deviation = std::max(deviation, std::abs(daemon.get_deviation()));
+  return deviation;
+}
+
+}  // namespace clustermap::balancer

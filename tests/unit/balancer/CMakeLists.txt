@@ -1,0 +1,1 @@
+add_clustermap_test(balancer clustermap_balancer clustermap_records)

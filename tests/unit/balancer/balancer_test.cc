@@ -1,0 +1,177 @@
+#include "balancer/balancer.h"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <map>
+#include <set>
+
+#include "map/placement.h"
+#include "unit/placement/map_builder.h"
+
+namespace clustermap::balancer {
+namespace {
+
+// Judges plans by the placements that their overrides really give.
+class BalancerTest : public testing::Test {
+ protected:
+  using Placements = std::map<std::pair<PoolId, uint32_t>, map::DaemonList>;
+
+  // Four daemons to a host, and two hosts to a rack.
+  void add_daemons(uint32_t count, const std::function<void(fb::DaemonT&)>& modify = [](auto&) {}) {
+    for (DaemonId id = 0; id < count; ++id) {
+      modify(daemons[id] = test::make_daemon(id, 4, 2));
+      test::put_object(records, daemons[id]);
+    }
+  }
+
+  void add_pool(const fb::PoolT& pool) { test::put_object(records, pools[pool.id] = pool); }
+
+  // Also checks the failure domains and the device class of every PG.
+  Placements list_placements() {
+    Placements placements;
+    for (const auto& [id, object] : pools) {
+      const fb::Pool& pool = *map::find_decoded<fb::Pool>(records, map::make_pool_key(id));
+      const map::Topology topology(records, object.device_class);
+      for (uint32_t pg = 0; pg < object.pg_count; ++pg) {
+        std::set<std::string> racks;
+        for (const auto daemon_id : placements[{id, pg}] = map::locate_pg(records, topology, pool, pg)->daemons) {
+          racks.insert(daemons.at(*daemon_id).rack);
+          EXPECT_TRUE(object.device_class.empty() || daemons.at(*daemon_id).device_class == object.device_class);
+        }
+        EXPECT_EQ(racks.size(), object.size);
+      }
+    }
+    return placements;
+  }
+
+  std::map<DaemonId, double> compute_deviations() {
+    std::map<DaemonId, double> deviations;
+    for (const auto& [key, ids] : list_placements()) {
+      for (const auto id : ids) ++deviations[*id];
+    }
+    for (const auto& [pool_id, pool] : pools) {
+      const auto get_weight = [&](const fb::DaemonT& daemon) {
+        const bool is_used = daemon.is_in && (pool.device_class.empty() || daemon.device_class == pool.device_class);
+        return is_used ? static_cast<double>(daemon.weight) : 0;
+      };
+      double total_weight = 0;
+      for (const auto& [id, daemon] : daemons) total_weight += get_weight(daemon);
+      for (const auto& [id, daemon] : daemons) deviations[id] -= pool.pg_count * pool.size * get_weight(daemon) / total_weight;
+    }
+    return deviations;
+  }
+
+  // Returns the number of copies that changed their daemon, summed over the steps.
+  size_t apply_steps(double step_ratio) {
+    size_t total_count = 0;
+    for (Placements before = list_placements();;) {
+      const BalancePlan plan = *plan_balance(records, step_ratio);
+      if (plan.step_changes.empty()) return total_count;
+      for (const OverrideChange& change : plan.step_changes) {
+        const fb::OverrideT entry{.pool_id = change.pool_id, .pg = change.pg, .daemons = {change.daemons.begin(), change.daemons.end()}};
+        change.daemons.empty() ? records.delete_record(test::make_key(entry)) : test::put_object(records, entry);
+      }
+      size_t count = 0;
+      const Placements after = list_placements();
+      for (const auto& [key, ids] : after) {
+        for (size_t index = 0; index < ids.size(); ++index) {
+          count += pools.at(key.first).erasure_k == 0 ? std::ranges::count(before[key], ids[index]) == 0 : before[key][index] != ids[index];
+        }
+      }
+      EXPECT_LE(count, step_ratio * static_cast<double>(plan.copy_count));
+      total_count += count;
+      before = after;
+    }
+  }
+
+  void expect_balance() {
+    for (const auto& [id, deviation] : compute_deviations()) EXPECT_LE(std::abs(deviation), 1.001) << id;
+  }
+
+  RecordSet records;
+  std::map<DaemonId, fb::DaemonT> daemons;
+  std::map<PoolId, fb::PoolT> pools;
+};
+
+TEST_F(BalancerTest, ReachesTheWeightedMeanWithTheFewestMovesInBoundedSteps) {
+  add_daemons(160, [](fb::DaemonT& daemon) {
+    daemon.weight *= 1 + daemon.id % 3;
+    daemon.is_in = daemon.id != 5;
+  });
+  add_pool(test::make_pool(1, 2048, 3));
+  add_pool(test::make_pool(2, 1024, 6, 4));
+  double excess = 0;
+  double deficit = 0;
+  for (const auto& [id, deviation] : compute_deviations()) {
+    (deviation > 0 ? excess : deficit) += std::max(0.0, std::ceil(std::abs(deviation) - 1));
+  }
+  const BalancePlan plan = *plan_balance(records, 0.01);
+  EXPECT_GT(plan.deviation, 10);
+  EXPECT_LE(plan.final_deviation, 1);
+  EXPECT_EQ(plan.move_count, std::max(excess, deficit));
+  EXPECT_EQ(apply_steps(0.01), plan.move_count);
+  expect_balance();
+}
+
+TEST_F(BalancerTest, KeepsEachPoolOnItsDeviceClass) {
+  add_daemons(80, [](fb::DaemonT& daemon) { daemon.device_class = daemon.id % 4 == 0 ? "ssd" : "hdd"; });
+  for (const auto& [id, device_class] : std::map<PoolId, std::string>{{1, "ssd"}, {2, "hdd"}, {3, ""}}) {
+    fb::PoolT pool = test::make_pool(id, 512, 3);
+    pool.device_class = device_class;
+    add_pool(pool);
+  }
+  apply_steps(0.05);
+  expect_balance();
+}
+
+TEST_F(BalancerTest, EvensOutEachRackWhenTheirWeightsPermitNoMore) {
+  add_daemons(24, [](fb::DaemonT& daemon) { daemon.weight *= daemon.id < 8 ? 3 : 1; });
+  add_pool(test::make_pool(1, 1024, 3));
+  EXPECT_GT(plan_balance(records, 1)->final_deviation, 50);
+  apply_steps(1);
+  std::map<DaemonId, int> counts;
+  for (const auto& [key, ids] : list_placements()) {
+    for (const auto id : ids) ++counts[*id];
+  }
+  for (const auto& [id, count] : counts) EXPECT_EQ(count, 128) << id;
+}
+
+TEST_F(BalancerTest, MovesNothingToAFullOrFailedDaemonAndNoDegradedPg) {
+  add_daemons(40, [](fb::DaemonT& daemon) {
+    daemon.up_from_epoch = 1;
+    daemon.up = daemon.id % 10 != 0;
+    daemon.fullness = daemon.id % 10 == 1 ? fb::Fullness::Full : fb::Fullness::Available;
+  });
+  add_pool(test::make_pool(1, 2048, 3));
+  const Placements before = list_placements();
+  EXPECT_GT(apply_steps(1), 0);
+  for (const auto& [key, ids] : list_placements()) {
+    const map::DaemonList& previous_ids = before.at(key);
+    if (std::ranges::any_of(previous_ids, [](auto id) { return *id % 10 == 0; })) EXPECT_EQ(ids, previous_ids);
+    for (const auto id : ids) EXPECT_TRUE(*id % 10 > 1 || std::ranges::count(previous_ids, id) > 0);
+  }
+}
+
+TEST_F(BalancerTest, RemovesAnOverrideThatCausesTheImbalance) {
+  add_daemons(24);
+  add_pool(test::make_pool(1, 256, 3));
+  for (uint32_t pg = 0; pg < 128; ++pg) {
+    map::DaemonList ids = list_placements().at({1, pg});
+    std::ranges::replace_if(ids, [](auto id) { return *id < 8; }, DaemonId{0});
+    test::put_object(records, test::make_override(1, pg, {*ids[0], *ids[1], *ids[2]}));
+  }
+  const BalancePlan plan = *plan_balance(records, 1);
+  EXPECT_GT(std::ranges::count_if(plan.step_changes, [](const auto& change) { return change.daemons.empty(); }), 64);
+  apply_steps(1);
+  expect_balance();
+}
+
+TEST_F(BalancerTest, HandlesAnEmptyMapAndRefusesTooManyPgs) {
+  EXPECT_EQ(plan_balance(records, 1)->move_count, 0);
+  for (PoolId id = 1; id <= 3; ++id) add_pool(test::make_pool(id, 1 << 20, 3));
+  EXPECT_EQ(plan_balance(records, 1).error().code, ErrorCode::kLimitExceeded);
+}
+
+}  // namespace
+}  // namespace clustermap::balancer
