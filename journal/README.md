@@ -37,6 +37,8 @@ their time; [docs/](../docs) describes the product.
 - [Keeping a daemon's PGs](daemon-pgs.md)
 - [The two slowest reads](slow-reads.md)
 - [Guards against ordinary mistakes](guards.md)
+- [Status reports and required features](status-reports.md)
+- [The balancer](balancer.md)
 - [Restartable import](restartable-import.md)
 - [Batching failure reports, and the controller's clock](controller.md)
 - [Deciding which side of a data-network partition goes down](partitioned-daemons.md)

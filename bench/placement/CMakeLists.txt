@@ -1,3 +1,3 @@
 add_executable(placement-benchmark main.cc)
 target_include_directories(placement-benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(placement-benchmark PRIVATE clustermap_map clustermap_records nlohmann_json::nlohmann_json)
+target_link_libraries(placement-benchmark PRIVATE clustermap_balancer clustermap_records nlohmann_json::nlohmann_json)

@@ -52,7 +52,9 @@ class Balancer {
     return -lowest.first > candidates_.rbegin()->first ? lowest : *candidates_.rbegin();
   }
 
-  void add_daemon(uint32_t index) { candidates_.insert(*order_.emplace(table_.daemons[index].get_deviation(), index).first); }
+  void add_daemon(uint32_t index) {
+    candidates_.insert(*order_.emplace(table_.daemons[index].get_deviation(), index).first);
+  }
 
   bool can_receive(uint32_t index) const {
     const fb::Daemon& daemon = *table_.daemons[index].record;
@@ -94,25 +96,29 @@ class Balancer {
     return pg_index;
   }
 
-  // Prefers a move that returns a copy to its computed daemon, then a PG without an override, and then the pool in which
-  // the two daemons differ most.
+  // Prefers a move that returns a copy to its computed daemon, then a PG without an override, and then the pool in
+  // which the two daemons differ most.
   std::optional<uint32_t> choose_pg(uint32_t source_index, uint32_t target_index) {
     const PgTable::Daemon& source = table_.daemons[source_index];
     const PgTable::Daemon& target = table_.daemons[target_index];
-    const auto is_movable = [&](uint32_t index) { return table_.can_move(table_.pgs[index], source_index, target_index); };
+    const auto is_movable = [&](uint32_t index) {
+      return table_.can_move(table_.pgs[index], source_index, target_index);
+    };
     visit_count_ += source.pg_indexes.size() + 1;
     if (std::ranges::none_of(source.pg_indexes, is_movable)) return std::nullopt;
     absl::flat_hash_map<uint32_t, int> differences;  // By pool index.
     for (const uint32_t index : source.pg_indexes) ++differences[table_.pgs[index].pool_index];
     for (const uint32_t index : target.pg_indexes) --differences[table_.pgs[index].pool_index];
-    const double weight_difference = static_cast<double>(source.record->weight()) - static_cast<double>(target.record->weight());
+    const double weight_difference =
+        static_cast<double>(source.record->weight()) - static_cast<double>(target.record->weight());
     std::optional<std::tuple<bool, bool, double, uint32_t>> best;
     for (const uint32_t index : source.pg_indexes) {
       if (!is_movable(index)) continue;
       const PgTable::Pg& pg = table_.pgs[index];
       const bool is_return = std::ranges::count(pg.computed_ids, DaemonId{target.record->id()}) > 0 &&
                              std::ranges::count(pg.computed_ids, DaemonId{source.record->id()}) == 0;
-      const double difference = differences[pg.pool_index] - table_.pools[pg.pool_index].copies_per_weight * weight_difference;
+      const double difference =
+          differences[pg.pool_index] - table_.pools[pg.pool_index].copies_per_weight * weight_difference;
       best = std::max(best, std::optional(std::tuple(is_return, pg.override_record == nullptr, difference, index)));
     }
     return std::get<3>(*best);
@@ -128,7 +134,8 @@ class Balancer {
 
 OverrideChange describe_change(const PgTable& table, const PgTable::Pg& pg) {
   const fb::Pool& pool = *table.pools[pg.pool_index].record;
-  OverrideChange change{pool.name()->str(), pool.id(), pg.number, {}, pg.override_record == nullptr ? 0 : pg.override_record->version()};
+  OverrideChange change{
+      pool.name()->str(), pool.id(), pg.number, {}, pg.override_record == nullptr ? 0 : pg.override_record->version()};
   for (const uint32_t index : pg.daemon_indexes) change.daemons.emplace_back(table.daemons[index].record->id());
   // The order of replicas decides only the primary, and that of erasure shards their contents.
   const bool is_computed = pool.erasure_k() == 0 ? std::ranges::is_permutation(change.daemons, pg.computed_ids)
@@ -143,10 +150,12 @@ Result<BalancePlan> plan_balance(const RecordReader& records, double step_ratio)
   Result<PgTable> table = PgTable::build_table(records);
   if (!table) return table.error();
   BalancePlan plan{.copy_count = table->copy_count, .deviation = table->get_max_deviation()};
-  const auto max_step_count = std::max<size_t>(1, static_cast<size_t>(step_ratio * static_cast<double>(plan.copy_count)));
+  const auto max_step_count =
+      std::max<size_t>(1, static_cast<size_t>(step_ratio * static_cast<double>(plan.copy_count)));
   Balancer balancer(*table);
   std::set<uint32_t> changed_indexes;
-  for (std::optional<uint32_t> index; plan.move_count < max_step_count && (index = balancer.make_move()); ++plan.move_count) {
+  for (std::optional<uint32_t> index; plan.move_count < max_step_count && (index = balancer.make_move());
+       ++plan.move_count) {
     changed_indexes.insert(*index);
   }
   plan.step_move_count = plan.move_count;

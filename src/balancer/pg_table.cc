@@ -42,7 +42,11 @@ void add_pool(PgTable& table, const DaemonIndexes& indexes, const RecordReader& 
   for (uint32_t number = 0; number < pool.pg_count(); ++number) {
     const auto placement = map::locate_pg(records, topology, pool, number);
     if (!placement) return;
-    PgTable::Pg pg{pool_index, number, false, {}, map::find_decoded<fb::Override>(records, map::make_override_key(pool.id(), number))};
+    PgTable::Pg pg{pool_index,
+                   number,
+                   false,
+                   {},
+                   map::find_decoded<fb::Override>(records, map::make_override_key(pool.id(), number))};
     if (pg.override_record != nullptr) {
       const auto computed_ids = map::select_daemons(topology, pool, number);
       std::ranges::transform(*computed_ids, std::back_inserter(pg.computed_ids), map::encode_daemon_id);
@@ -70,16 +74,19 @@ Result<PgTable> PgTable::build_table(const RecordReader& records) {
     const auto* daemon = map::decode_record<fb::Daemon>(value);
     if (daemon == nullptr || !daemon->is_in() || daemon->weight() == 0) return true;
     indexes[daemon->id()] = table.daemons.size();
-    table.daemons.push_back({daemon, map::hash_name(map::to_view(daemon->host())), map::hash_name(map::to_view(daemon->rack()))});
+    table.daemons.push_back(
+        {daemon, map::hash_name(map::to_view(daemon->host())), map::hash_name(map::to_view(daemon->rack()))});
     return true;
   });
   uint64_t pg_count = 0;
   records.scan_records(map::kPoolPrefix, {}, [&](std::string_view, std::string_view value) {
-    if (const auto* pool = map::decode_record<fb::Pool>(value)) pg_count += table.pools.emplace_back(Pool{pool}).record->pg_count();
+    if (const auto* pool = map::decode_record<fb::Pool>(value))
+      pg_count += table.pools.emplace_back(Pool{pool}).record->pg_count();
     return true;
   });
   if (pg_count > kMaxPgCount) {
-    return Error{ErrorCode::kLimitExceeded, "the pools have " + std::to_string(pg_count) + " PGs, and the balancer takes at most " + std::to_string(kMaxPgCount)};
+    return Error{ErrorCode::kLimitExceeded, "the pools have " + std::to_string(pg_count) +
+                                                " PGs, and the balancer takes at most " + std::to_string(kMaxPgCount)};
   }
   table.pgs.reserve(pg_count);
   for (uint32_t index = 0; index < table.pools.size(); ++index) add_pool(table, indexes, records, index);

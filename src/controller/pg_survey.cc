@@ -56,6 +56,11 @@ class PgScanner {
     return std::ranges::any_of(daemons_, [this](const auto& entry) { return has_failed(entry.first); });
   }
 
+  bool has_reporting_daemon() const {
+    return std::ranges::any_of(daemons_,
+                               [](const auto& entry) { return entry.second->fullness() != fb::Fullness::Unreported; });
+  }
+
   // Whether `id` serves the PG with all its data. A daemon that has booted since the report may have missed writes.
   bool is_complete(const Pg& pg, std::optional<DaemonId> id) const {
     const fb::Daemon* daemon = find_daemon(id);
@@ -142,7 +147,7 @@ PgSurvey survey_pgs(const RecordReader& records, const StatusTable& table) {
   PgScanner scanner(records, table);
   const bool has_reports = !table.get_reports().empty();
   const bool examines_pgs = !scanner.has_too_many_pgs() && (has_reports || scanner.has_failed_daemon());
-  PgSurvey survey;
+  PgSurvey survey{.expects_reports = has_reports || scanner.has_reporting_daemon()};
   for (const fb::Pool* pool : scanner.get_pools()) {
     PoolSurvey& entry = survey.pools[pool->id()];
     if (examines_pgs) entry = survey_pool(scanner, *pool, survey.oldest_needed_epoch);
@@ -152,7 +157,7 @@ PgSurvey survey_pgs(const RecordReader& records, const StatusTable& table) {
     usage.set_is_full(pool->is_full());
     usage.set_unreported_count(pool->pg_count() - usage.clean_count() - usage.degraded_count() -
                                usage.inactive_count());
-    if (has_reports && usage.unreported_count() > 0) survey.oldest_needed_epoch = 1;
+    if (survey.expects_reports && usage.unreported_count() > 0) survey.oldest_needed_epoch = 1;
   }
   return survey;
 }

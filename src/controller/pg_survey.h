@@ -18,8 +18,9 @@ struct PoolSurvey {
 };
 
 struct PgSurvey {
-  std::map<PoolId, PoolSurvey> pools;
-  // The first epoch that a PG may need in order to peer. UINT64_MAX if all are clean, or if no daemon reports.
+  std::map<PoolId, PoolSurvey> pools{};
+  bool expects_reports = false;  // Some daemon has reported, now or to an earlier leader.
+  // The first epoch that a PG may need in order to peer. UINT64_MAX if all are clean, or if no reports are expected.
   EpochNumber oldest_needed_epoch = UINT64_MAX;
 };
 

@@ -19,17 +19,6 @@ constexpr int kSurveyIntervalFactor = 25;
 constexpr size_t kMaxQueryCount = 16;
 constexpr size_t kMaxNamedCount = 5;
 
-// Whether some daemon has ever reported, which outlasts the reports themselves.
-bool expects_reports(const RecordReader& records) {
-  bool has_reported = false;
-  records.scan_records(map::kDaemonPrefix, {}, [&](std::string_view, std::string_view value) {
-    const auto* daemon = map::decode_record<fb::Daemon>(value);
-    has_reported = daemon != nullptr && daemon->fullness() != fb::Fullness::Unreported;
-    return !has_reported;
-  });
-  return has_reported;
-}
-
 std::string join_names(const std::vector<std::string>& names) {
   const size_t count = std::min(names.size(), kMaxNamedCount);
   const std::string text = fmt::format("{}", fmt::join(std::span(names).first(count), ", "));
@@ -54,14 +43,13 @@ void StatusMonitor::scan_reports(ServiceTime now) {
   background_.run_task(
       [records = state_.records, table = table_] {
         const auto start_time = net::Clock::now();
-        const GuardedRecords guarded_records(records);
-        PgSurvey survey = survey_pgs(guarded_records, table);
-        return std::tuple(std::move(survey), expects_reports(guarded_records), net::Clock::now() - start_time);
+        PgSurvey survey = survey_pgs(GuardedRecords(records), table);
+        return std::pair(std::move(survey), net::Clock::now() - start_time);
       },
       [this, now, term = term_](auto result) {
         if (term != term_) return;
         net::Clock::duration duration;
-        std::tie(survey_, survey_expects_reports_, duration) = std::move(result);
+        std::tie(survey_, duration) = std::move(result);
         survey_listening_time_ = now - *listening_start_;
         next_survey_time_ = now + std::chrono::duration_cast<ServiceTime>(kSurveyIntervalFactor * duration);
       });
@@ -73,10 +61,7 @@ bool StatusMonitor::is_pool_clean(PoolId pool_id, EpochNumber min_epoch) const {
 }
 
 std::optional<EpochNumber> StatusMonitor::get_oldest_needed_epoch() const {
-  if (!has_listened_long_enough()) return std::nullopt;
-  const bool has_unreported_pgs =
-      std::ranges::any_of(survey_.pools, [](const auto& entry) { return entry.second.usage.unreported_count() > 0; });
-  return survey_expects_reports_ && has_unreported_pgs ? EpochNumber{1} : survey_.oldest_needed_epoch;
+  return has_listened_long_enough() ? std::optional(survey_.oldest_needed_epoch) : std::nullopt;
 }
 
 // An unreported PG may hold any amount, so it can keep a pool full but never make it so.
@@ -133,7 +118,7 @@ std::vector<pb::ReplicaStatus::Warning> StatusMonitor::list_warnings() const {
               "if this lasts, restart the daemons of `clustermapctl daemon list --down`");
   add_warning("pgs_degraded", "PGs lack a copy or are moving", list_pg_counts(&pb::PoolUsage::degraded_count),
               "wait for their recovery; `clustermapctl usage` shows its progress");
-  if (survey_expects_reports_ && has_listened_long_enough()) {
+  if (survey_.expects_reports && has_listened_long_enough()) {
     add_warning("pgs_unreported", "PGs have no current status report", list_pg_counts(&pb::PoolUsage::unreported_count),
                 "check their primaries; until they report, `clustermapctl safe-to-stop` answers no");
   }

@@ -45,7 +45,6 @@ class StatusMonitor {
   const RecordReader& records_;
   StatusTable table_;
   PgSurvey survey_;
-  bool survey_expects_reports_ = false;
   ServiceTime survey_listening_time_{};
   std::optional<ServiceTime> listening_start_;
   ServiceTime next_survey_time_{};

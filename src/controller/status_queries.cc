@@ -16,7 +16,9 @@ pb::ControllerAnswer answer_status_query(const RecordReader& records, const Stat
     answer.mutable_risks()->Assign(risks.begin(), risks.end());
     return answer;
   }
-  for (auto& [id, pool] : survey_pgs(records, table).pools) *answer.add_pools() = std::move(pool.usage);
+  PgSurvey survey = survey_pgs(records, table);
+  answer.set_expects_reports(survey.expects_reports);
+  for (auto& [id, pool] : survey.pools) *answer.add_pools() = std::move(pool.usage);
   for (const auto& [id, report] : table.get_reports()) {
     const auto* daemon = map::find_decoded<fb::Daemon>(records, map::make_daemon_key(id));
     if (daemon == nullptr || daemon->up_from_epoch() != report->up_from_epoch) continue;

@@ -77,6 +77,7 @@ Services::Services(net::EventLoop& event_loop, const NodeConfig& node_config, st
       epoch_waiters(loop),
       instances(config.file.parent_path() / "instances.table"),
       background(loop),
+      planner(loop),
       history(replica, background),
       server(loop, tls, net::get_https_endpoint(config.listen), settings, make_http_handlers(*this)) {
   capacity_timer.start_periodic(std::chrono::milliseconds(250), [this] {

@@ -41,6 +41,8 @@ struct Services {
   InstanceTable instances;
   size_t queued_instance_count = 0;
   net::BackgroundThread background;
+  net::BackgroundThread planner;  // A plan would delay barriers on the other thread.
+  size_t plan_count = 0;
   HistoryReader history;
   std::unordered_map<std::string, size_t> open_request_counts;  // By principal; never 0.
   HttpServer server;

@@ -93,10 +93,10 @@ def run_balancer(invocation: Invocation) -> Any:
         except RejectedError:
             if (rejection_count := rejection_count + 1) > _MAX_REJECTION_COUNT:
                 raise
-        # A PG that is still moving is left out of a plan, so a plan is complete only after the recovery.
-        if plan["step_move_count"] < plan["move_count"] and step_count != invocation.options.steps:
-            _pause_between_steps(invocation)
         plan = _read_plan(invocation)
+        if plan["commands"] and step_count != invocation.options.steps:
+            _pause_between_steps(invocation)
+            plan = _read_plan(invocation)
     totals = {"move_count": move_count, "step_count": step_count, "final_deviation": plan["deviation"]}
     return summary | totals | {"status": "applied"}
 

@@ -29,14 +29,16 @@ Json describe_plan(const balancer::BalancePlan& plan) {
 }  // namespace
 
 void handle_plan_balance(Services& services, const ExchangePtr& exchange) {
-  const uint64_t step_percent = find_integer(exchange->parameters, "step_percent", 1, 100).value_or(kDefaultStepPercent);
+  const uint64_t step_percent =
+      find_integer(exchange->parameters, "step_percent", 1, 100).value_or(kDefaultStepPercent);
   if (services.plan_count >= kMaxPlanCount) {
     throw Error{ErrorCode::kOverloaded, std::to_string(kMaxPlanCount) + " balance plans are already in progress"};
   }
   ++services.plan_count;
   const EpochState& state = services.replica.get_state();
   services.planner.run_task(
-      [records = state.records, fields = describe_state(state, exchange->is_stale), step_percent]() mutable -> Result<Response> {
+      [records = state.records, fields = describe_state(state, exchange->is_stale),
+       step_percent]() mutable -> Result<Response> {
         const auto plan = balancer::plan_balance(records, static_cast<double>(step_percent) / 100);
         if (!plan) return plan.error();
         fields.update(describe_plan(*plan));

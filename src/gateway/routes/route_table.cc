@@ -27,6 +27,7 @@ std::vector<Route> make_routes() {
       {"GET /v1/instances", kToken, handle_get_instance, {"client", "instance_id"}},
       {"GET /v1/safe-to-stop", kToken, handle_safe_to_stop, {"daemons", "host", "rack", "erase"}},
       {"GET /v1/usage", kToken, handle_get_usage},
+      {"GET /v1/balance", kToken, handle_plan_balance, {"step_percent"}},
       {"GET /v1/barrier", kToken, handle_barrier, {"epoch", "timeout_ms"}},
 
       {"GET /v1/status", kStatus, handle_get_status},

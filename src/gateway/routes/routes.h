@@ -35,6 +35,9 @@ RouteHandler handle_list_sessions, handle_barrier;
 // usage.cc
 RouteHandler handle_safe_to_stop, handle_get_usage;
 
+// balance.cc
+RouteHandler handle_plan_balance;
+
 // instances.cc
 RouteHandler handle_get_instance;
 void record_instances(Services& services, pb::InstanceBatch batch);

@@ -55,7 +55,7 @@ Json describe_usage(const pb::ControllerAnswer& answer) {
                        {"capacity_bytes", daemon.capacity_bytes()},
                        {"full", daemon.is_full()}});
   }
-  return {{"pools", std::move(pools)}, {"daemons", std::move(daemons)}};
+  return {{"has_reports", answer.expects_reports()}, {"pools", std::move(pools)}, {"daemons", std::move(daemons)}};
 }
 
 void respond_from_controller(Services& services, const ExchangePtr& exchange, pb::ControllerQuery query,

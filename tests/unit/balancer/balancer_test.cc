@@ -57,7 +57,8 @@ class BalancerTest : public testing::Test {
       };
       double total_weight = 0;
       for (const auto& [id, daemon] : daemons) total_weight += get_weight(daemon);
-      for (const auto& [id, daemon] : daemons) deviations[id] -= pool.pg_count * pool.size * get_weight(daemon) / total_weight;
+      for (const auto& [id, daemon] : daemons)
+        deviations[id] -= pool.pg_count * pool.size * get_weight(daemon) / total_weight;
     }
     return deviations;
   }
@@ -69,14 +70,16 @@ class BalancerTest : public testing::Test {
       const BalancePlan plan = *plan_balance(records, step_ratio);
       if (plan.step_changes.empty()) return total_count;
       for (const OverrideChange& change : plan.step_changes) {
-        const fb::OverrideT entry{.pool_id = change.pool_id, .pg = change.pg, .daemons = {change.daemons.begin(), change.daemons.end()}};
+        const fb::OverrideT entry{
+            .pool_id = change.pool_id, .pg = change.pg, .daemons = {change.daemons.begin(), change.daemons.end()}};
         change.daemons.empty() ? records.delete_record(test::make_key(entry)) : test::put_object(records, entry);
       }
       size_t count = 0;
       const Placements after = list_placements();
       for (const auto& [key, ids] : after) {
         for (size_t index = 0; index < ids.size(); ++index) {
-          count += pools.at(key.first).erasure_k == 0 ? std::ranges::count(before[key], ids[index]) == 0 : before[key][index] != ids[index];
+          count += pools.at(key.first).erasure_k == 0 ? std::ranges::count(before[key], ids[index]) == 0
+                                                      : before[key][index] != ids[index];
         }
       }
       EXPECT_LE(count, step_ratio * static_cast<double>(plan.copy_count));
