@@ -303,6 +303,28 @@ clustermap_error clustermap_request_acting_set(clustermap_client* client, const 
 clustermap_error clustermap_clear_acting_set(clustermap_client* client, const clustermap_map* map, uint32_t pool_id,
                                              uint32_t pg);
 
+/* See clustermap/status_report.h. */
+typedef enum clustermap_pg_state {
+  CLUSTERMAP_PG_INACTIVE,
+  CLUSTERMAP_PG_DEGRADED,
+  CLUSTERMAP_PG_CLEAN
+} clustermap_pg_state;
+
+typedef struct clustermap_pg_status {
+  uint32_t pool_id;
+  uint32_t pg;
+  clustermap_pg_state state;
+  const uint32_t* complete_daemon_ids; /* The daemons that have every acknowledged write of the PG. */
+  size_t complete_daemon_count;
+  uint64_t byte_count;
+  uint64_t last_clean_epoch;
+} clustermap_pg_status;
+
+/* Reports the daemon's usage, and the PGs whose primary it is in `epoch`. Call it when a PG changes its state, and at
+ * least every 5 s. */
+clustermap_error clustermap_report_status(clustermap_client* client, uint64_t epoch, uint64_t used_bytes,
+                                          uint64_t capacity_bytes, const clustermap_pg_status* pgs, size_t pg_count);
+
 /* NOLINTEND(modernize-use-using,readability-identifier-naming) */
 
 #ifdef __cplusplus

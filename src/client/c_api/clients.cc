@@ -240,3 +240,20 @@ clustermap_error clustermap_clear_acting_set(clustermap_client* client, const cl
                                              uint32_t pg) {
   return request_acting_set(client, map, pool_id, pg, std::nullopt);
 }
+
+clustermap_error clustermap_report_status(clustermap_client* client, uint64_t epoch, uint64_t used_bytes,
+                                          uint64_t capacity_bytes, const clustermap_pg_status* pgs, size_t pg_count) {
+  return call_in_own_process(client, [&] {
+    StatusReport report{epoch, used_bytes, capacity_bytes};
+    static_assert(static_cast<PgState>(CLUSTERMAP_PG_CLEAN) == PgState::kClean);
+    for (const clustermap_pg_status& pg : std::span(pgs, pg_count)) {
+      report.pgs.push_back({pg.pool_id,
+                            pg.pg,
+                            static_cast<PgState>(pg.state),
+                            {pg.complete_daemon_ids, pg.complete_daemon_ids + pg.complete_daemon_count},
+                            pg.byte_count,
+                            pg.last_clean_epoch});
+    }
+    client->subscription->report_status(encode_status_report(report, client->subscription->get_map().get_epoch()));
+  });
+}
