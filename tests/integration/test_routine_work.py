@@ -1,0 +1,178 @@
+"""Selection, draining, filling, balancing and maintenance with clustermapctl, by the commands of their runbooks."""
+
+import collections
+import os
+import re
+import subprocess
+
+import pytest
+
+from clustermapctl.steps import plan_weight_steps
+from harness import BINARY_DIRECTORY, REPOSITORY_DIRECTORY, wait_until
+from harness.clustermapctl import Clustermapctl
+from harness.subscribers import create_daemon, expect_event, grant_client, send_hello
+
+DAEMON_COUNT = 24
+PG_COUNT = 256
+
+
+@pytest.fixture
+def ctl(create_cluster):
+    """Two daemons to a host, and three hosts to a rack."""
+    tool = Clustermapctl(create_cluster(member_count=1))
+    rows = "".join(f"{index},host{index // 2},rack{index // 6},2\n" for index in range(DAEMON_COUNT))
+    tool.run_command("import -", input_text="id,host,rack,weight\n" + rows)
+    tool.run_command(f"daemon mark-in 0-{DAEMON_COUNT - 1}")
+    tool.run_command(f"pool create volumes --pg-count {PG_COUNT} --size 3 --failure-domain rack")
+    return tool
+
+
+def run_runbook(ctl, name, blocks=slice(None), exit_code=0, **variables):
+    text = (REPOSITORY_DIRECTORY / f"docs/runbooks/{name}.md").read_text()
+    assignments, *commands = re.findall(r"```sh\n(.*?)```", text, re.DOTALL)
+    script = "\n".join([assignments, *(f"{name}={value}" for name, value in variables.items()), *commands[blocks]])
+    environment = os.environ | {
+        "PATH": f"{BINARY_DIRECTORY.resolve()}:{os.environ['PATH']}",
+        "CLUSTERMAP_CONFIG": str(ctl.cluster.client_config_file),
+    }
+    directory = ctl.cluster.client_config_file.parent
+    result = subprocess.run(["bash", "-euc", script], cwd=directory, env=environment, capture_output=True, text=True)
+    assert result.returncode == exit_code, result.stderr
+    return result
+
+
+def count_pgs(ctl):
+    member = ctl.cluster.members[0]
+    placements = [member.get(f"/v1/placement?pool=volumes&pg={pg}").json["daemons"] for pg in range(PG_COUNT)]
+    return collections.Counter(daemon_id for daemons in placements for daemon_id in daemons)
+
+
+def list_weights(ctl, selection):
+    return [item["weight"] for item in ctl.get_json(f"daemon list {selection}")["items"]]
+
+
+class ReportingDaemons:
+    """Daemons 0 to 2, each with a copy of the one PG. They report only when the test polls."""
+
+    def __init__(self, cluster):
+        self.member = cluster.members[0]
+        self.connections = []
+        for daemon_id in range(3):
+            self.connections.append(send_hello(cluster, self.member.subscriber_port, create_daemon(cluster, daemon_id)))
+            expect_event(self.connections[-1], "heartbeat")
+        self.boot_daemons()
+        self.pool_id = cluster.apply_command({"type": "pool.create", "name": "a", "pg_count": 1, "size": 3}) and 1
+
+    def boot_daemons(self):
+        def are_up():
+            records = self.member.get("/v1/daemons").json["items"]
+            for record, connection in zip(records, self.connections):
+                boot = {"addresses": ["192.0.2.1:6800"], "previous_up_from_epoch": record["up_from_epoch"]}
+                connection.send_request(notice={"beacon": True} if record["up"] else {"boot": boot})
+            return all(record["up"] for record in records)
+
+        wait_until(are_up, "the boots")
+
+    def report_until(self, state, get_value, description):
+        def report_and_check():
+            pg = {"pool_id": self.pool_id, "state": state, "complete_daemon_ids": [0, 1, 2]}
+            report = {"epoch": self.member.get_status()["epoch"], "pgs": [pg]}
+            for connection in self.connections:
+                connection.send_request(notice={"status_report": report})
+            return get_value()
+
+        wait_until(report_and_check, description)
+
+    def report_state(self, state):
+        field = f"{state.lower()}_pg_count"
+        self.report_until(state, lambda: self.member.get("/v1/usage").json["pools"][0][field] == 1, state)
+
+
+def test_daemons_are_selected_by_host_or_rack(ctl):
+    ctl.run_command("daemon mark-out --host host1")
+    assert [item["id"] for item in ctl.get_json("daemon list --out")["items"]] == [2, 3]
+    ctl.run_command("daemon reweight --rack rack1 3")
+    assert list_weights(ctl, "") == [2] * 6 + [3] * 6 + [2] * 12
+    assert "has no daemon" in ctl.run_command("daemon mark-in --host Host1", 2).stderr
+    for selection in ("", "1 --host host1", "--host host1 --rack rack0"):
+        assert "either" in ctl.run_command(f"daemon mark-in {selection}", 2).stderr
+
+
+def test_balancer_reaches_the_mean_in_bounded_steps(ctl):
+    before = count_pgs(ctl)
+    assert "--yes" in ctl.run_command("balance run", 2).stderr
+    plan = ctl.get_json("balance run --dry-run --step 1%")
+    assert plan["step_count"] > 2 and count_pgs(ctl) == before
+    assert ctl.get_json("balance run --step 1 --steps 1 --yes")["move_count"] == 3 * PG_COUNT // 100
+    assert (count_pgs(ctl) - before).total() == 3 * PG_COUNT // 100
+    run_runbook(ctl, "balance", step_percent=2)
+    after = count_pgs(ctl)
+    assert all(abs(count - 3 * PG_COUNT / DAEMON_COUNT) <= 1 for count in after.values())
+    assert (after - before).total() == plan["move_count"]
+    assert ctl.get_json("balance run")["move_count"] == 0
+
+
+def test_host_is_added_and_drained_in_steps(ctl):
+    run_runbook(ctl, "add-capacity", slice(0, 1), rack="rack0")
+    ctl.run_command("daemon mark-in --host host201")
+    assert count_pgs(ctl)[4000] == 0
+    assert "step 2 of" in run_runbook(ctl, "add-capacity", slice(1, 2), weight=2).stderr
+    assert list_weights(ctl, "--host host201") == [2, 2, 2] and count_pgs(ctl)[4000] > 0
+
+    run_runbook(ctl, "drain", host="host201")
+    assert list_weights(ctl, "--host host201") == []
+    # Each small step would pass the guards.
+    assert "unsafe_change" in ctl.run_command("daemon drain 0-11 --step 1 --yes", 4).stderr
+    assert list_weights(ctl, "") == [2] * DAEMON_COUNT
+
+
+def test_weight_steps_are_bounded_and_take_failed_daemons_first():
+    daemons = [{"id": index, "weight": 4, "up": index != 2, "up_from_epoch": 1} for index in range(3)]
+    assert plan_weight_steps(daemons, 0, 8) == [{0: 0, 1: 0, 2: 0}]
+    assert plan_weight_steps(daemons, 0, 3) == [{0: 1, 2: 0}, {0: 0}, {1: 1}, {1: 0}]
+    assert plan_weight_steps(daemons, 6, 5) == [{0: 6, 1: 6}, {2: 6}]
+    assert plan_weight_steps(daemons, 4, 1) == []
+
+
+def test_next_step_waits_until_every_pg_is_reported_clean(create_cluster):
+    ctl = Clustermapctl(create_cluster(member_count=1))
+    daemons = ReportingDaemons(ctl.cluster)
+    daemons.report_state("DEGRADED")
+    arguments = "daemon fill 0 1 --weight 2 --step 20 --yes"
+    assert "1 PG not clean" in ctl.run_command(f"{arguments} --wait-timeout 2s", 5).stderr
+    assert list_weights(ctl, "") == [2, 1, 1]
+    with ctl.start_process(arguments, stdout=subprocess.PIPE) as process:
+        daemons.report_until("CLEAN", lambda: process.poll() is not None, "the last step")
+        assert process.returncode == 0 and "every PG is clean" in process.stdout.read()
+    assert list_weights(ctl, "") == [2, 2, 1]
+
+
+def test_maintenance_needs_a_safe_stop_and_ends_when_the_daemons_are_up(create_cluster):
+    ctl = Clustermapctl(create_cluster(member_count=1))
+    daemons = ReportingDaemons(ctl.cluster)
+    assert "no current status report" in run_runbook(ctl, "maintenance", slice(0, 1), 9, host="host0").stdout
+    assert ctl.get_json("flag list")["items"] == []
+    daemons.report_state("CLEAN")
+    run_runbook(ctl, "maintenance", slice(0, 1), host="host0")
+    daemons.report_state("CLEAN")
+    assert "host:host0 is in maintenance" in ctl.run_command("maintenance enter --host host1", 9).stdout
+
+    ctl.run_command("daemon mark-down --host host0 --force")
+    assert "daemons 0 are down" in ctl.run_command("maintenance exit --host host0 --wait-timeout 1s", 5).stderr
+    assert [flag["scope"] for flag in ctl.get_json("flag list")["items"]] == ["host:host0"]
+    daemons.boot_daemons()
+    run_runbook(ctl, "maintenance", slice(1, 2), host="host0")
+    assert ctl.get_json("flag list")["items"] == []
+
+
+def test_leaked_credentials_are_replaced(ctl):
+    ctl.run_command("token create orchestrator --role orchestrator")
+    credentials = grant_client(ctl.cluster, "vm-17")
+    ctl.run_command("key generate agent.pem")
+    ctl.run_command("agent add host7 --public-key agent.pem")
+    run_runbook(ctl, "leaked-credentials")
+    assert [token["name"] for token in ctl.get_json("token list")["items"]] == ["admin", "orchestrator-2"]
+    assert ctl.get_json("agent list")["items"] == []
+    connection = send_hello(ctl.cluster, ctl.cluster.members[0].subscriber_port, credentials)
+    assert expect_event(connection, "disconnect").code == "unauthenticated"
+    connection.close()
