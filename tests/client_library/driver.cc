@@ -43,6 +43,13 @@ Json describe_intervals(const std::vector<PgInterval>& intervals) {
   return result;
 }
 
+// Each PG is [pool id, PG, state, complete daemon ids, byte count].
+StatusReport parse_status_report(const Json& request) {
+  StatusReport report{request.at("epoch"), request.at("used_bytes"), request.at("capacity_bytes")};
+  for (const Json& pg : request.at("pgs")) report.pgs.push_back({pg[0], pg[1], pg[2], pg[3], pg[4]});
+  return report;
+}
+
 class Driver {
  public:
   Json handle_request(const Json& request) {
@@ -71,6 +78,7 @@ class Driver {
       return nullptr;
     }
     if (method == "report_clean_pgs") return report_clean_pgs(), nullptr;
+    if (method == "report_status") return client_->report_status(parse_status_report(request)), nullptr;
     if (method == "uses_agent") return client_->uses_agent();
     if (method == "get_daemon_status") return describe_daemon(client_->get_daemon_status());
     if (method == "fork") return fork_children(request.at("child_count"));

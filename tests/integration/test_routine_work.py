@@ -61,7 +61,8 @@ class ReportingDaemons:
             self.connections.append(send_hello(cluster, self.member.subscriber_port, create_daemon(cluster, daemon_id)))
             expect_event(self.connections[-1], "heartbeat")
         self.boot_daemons()
-        self.pool_id = cluster.apply_command({"type": "pool.create", "name": "a", "pg_count": 1, "size": 3}) and 1
+        cluster.apply_command({"type": "pool.create", "name": "a", "pg_count": 1, "size": 3})
+        self.pool_id = self.member.get("/v1/pools/a").json["item"]["id"]
 
     def boot_daemons(self):
         def are_up():

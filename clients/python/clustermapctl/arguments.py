@@ -67,9 +67,10 @@ REQUEST_ID = Argument(
     "--request-id", "a repetition with the same id takes effect at most once (default: random)",
     is_field=False, type=validate_request_id, metavar="ID",
 )
+FORCE = make_switch("--force", "permit a change that is otherwise rejected as unsafe")
 SUBMIT_OPTIONS = [
     make_switch("--dry-run", "show the changes and the number of PGs that would move; commit nothing"),
-    make_switch("--force", "permit a change that is otherwise rejected as unsafe"),
+    FORCE,
     REQUEST_ID,
 ]
 IF_VERSION = make_integer("--if-version", "apply only if the record has this version; 0: only if it does not exist")

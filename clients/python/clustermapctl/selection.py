@@ -2,15 +2,12 @@
 
 from typing import Any
 
-from clustermapctl import values
-from clustermapctl.arguments import ExtendAction
+from clustermapctl import values, writes
+from clustermapctl.arguments import DAEMON_IDS
 from clustermapctl.operation import Argument, Invocation, UsageError
 
 ARGUMENTS = [
-    Argument(
-        "id", "ids or ranges, such as 7 or 10-19; all or nothing",
-        type=values.parse_ids, nargs="*", action=ExtendAction, default=[],
-    ),
+    Argument("id", DAEMON_IDS.description, **DAEMON_IDS.settings | {"nargs": "*", "default": []}),
     Argument("--host", "instead of ids, every daemon of this host", is_field=False),
     Argument("--rack", "instead of ids, every daemon of this rack", is_field=False),
 ]
@@ -26,6 +23,11 @@ def list_selected_ids(invocation: Invocation) -> list[int]:
     if len(ids) > values.MAX_BATCH_SIZE:
         raise UsageError(f"the selection has {len(ids)} daemons, and one request takes {values.MAX_BATCH_SIZE}")
     return ids
+
+
+def run_command(invocation: Invocation) -> Any:
+    invocation.options.id = list_selected_ids(invocation)
+    return writes.run_daemon_command(invocation)
 
 
 def list_location_daemons(invocation: Invocation, host: str | None, rack: str | None) -> list[Any]:
