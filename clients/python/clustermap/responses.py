@@ -341,8 +341,18 @@ class DaemonUsage(TypedDict):
 
 
 class Usage(State):
+    has_reports: bool
     pools: list[PoolUsage]
     daemons: list[DaemonUsage]
+
+
+class BalancePlan(State):
+    copy_count: int
+    move_count: int
+    deviation: float
+    final_deviation: float
+    step_move_count: int
+    commands: list[commands.Command]
 
 
 class MemberStatus(TypedDict):
