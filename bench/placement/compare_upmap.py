@@ -41,7 +41,8 @@ def balance_with_upmap(daemons: list[Daemon], pool: Pool, timeout_s: float) -> d
         run_tool("crushtool -c crush.txt -o crush")
         # The default pool gets the number of daemons times a power of two.
         bits = (pool.pg_count // len(daemons)).bit_length() - 1
-        run_tool(f"osdmaptool osdmap --createsimple {len(daemons)} --with-default-pool --pg-bits {bits} --pgp-bits {bits}")
+        pool_options = f"--with-default-pool --pg-bits {bits} --pgp-bits {bits}"
+        run_tool(f"osdmaptool osdmap --createsimple {len(daemons)} {pool_options}")
         run_tool("osdmaptool osdmap --import-crush crush --mark-up-in --save")
         deviation = read_deviation()
         start_time = time.monotonic()

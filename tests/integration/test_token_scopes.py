@@ -26,6 +26,8 @@ def grant_client(cluster, token, name, public_key=FIRST_KEY, pool="volumes"):
 def test_orchestrator_cannot_replace_the_key_of_another_orchestrators_client(cluster):
     first, second = (create_token(cluster, name, "orchestrator") for name in ("first", "second"))
     assert grant_client(cluster, first, "vm-1").status == 200
+    # On a member that lacks the client, the dry run passes and the log rejects the command instead.
+    assert cluster.members[0].get("/v1/clients/vm-1?consistency=linearizable").status == 200
     response = grant_client(cluster, second, "vm-1", SECOND_KEY)
     assert (response.status, response.json["error"]["code"]) == (403, "forbidden")
     item = cluster.members[0].get("/v1/clients/vm-1?consistency=linearizable").json["item"]

@@ -134,9 +134,10 @@ def reweight_in_steps(invocation: Invocation) -> Any:
     ids = selection.list_selected_ids(invocation)
     # The guards judge the whole change, which small steps would pass unnoticed.
     preview = client.preview_command(_make_batch(invocation, _make_reweights(dict.fromkeys(ids, weight))))
-    all_daemons = {item["id"]: item for item in client.read_list("/v1/daemons", {"consistency": "linearizable"})["items"]}
+    items = client.read_list("/v1/daemons", {"consistency": "linearizable"})["items"]
+    all_daemons = {item["id"]: item for item in items}
     daemons = [all_daemons[daemon_id] for daemon_id in ids]
-    other_weight = sum(item["weight"] for item in all_daemons.values() if item["in"] and item["id"] not in ids)
+    other_weight = sum(item["weight"] for item in items if item["in"] and item["id"] not in ids)
     total_weight = other_weight + max(sum(daemon["weight"] for daemon in daemons), weight * len(daemons))
     steps = plan_weight_steps(daemons, weight, total_weight * options.step_percent / 100)[:options.steps]
     summary = {"daemon_count": len(ids), "moved_pg_count": preview["moved_pg_count"], "step_count": len(steps)}
@@ -161,7 +162,7 @@ def _describe_steps(summary: Any, noun: str, count: int) -> str:
 def render_balance(summary: Any) -> list[str]:
     return [
         _describe_steps(summary, f"of {summary['copy_count']} PG copies", summary["move_count"]),
-        f"largest distance from the weighted mean: {summary['deviation']} PGs before, {summary['final_deviation']} after",
+        f"largest distance from the mean: {summary['deviation']} PGs before, {summary['final_deviation']} after",
     ]
 
 

@@ -9,6 +9,7 @@ from typing import Any
 from clustermapctl import arguments as shared
 from clustermapctl import bulk_import, completion, epochs, faults, keys, readiness, reads, record_history, undo
 from clustermapctl import values, views, writes
+from clustermapctl import maintenance, selection, steps
 from clustermapctl.arguments import make_empty_value, make_integer, make_limit, make_state_filter, make_switch
 from clustermapctl.declared import COMMAND_ROUTE, Customization, define_operations
 from clustermapctl.operation import Argument, Invocation, Operation
@@ -85,7 +86,7 @@ _OVERVIEW = [
     ),
 ]
 
-_FOR_SEVERAL_DAEMONS = Customization([shared.DAEMON_IDS], run=writes.run_daemon_command)
+_FOR_SEVERAL_DAEMONS = Customization(selection.ARGUMENTS, run=selection.run_command)
 _FOR_CLUSTER_BY_DEFAULT = Customization([shared.FLAG_SCOPE])
 _WITH_CONFIRMED_POOL = Customization([shared.POOL_CONFIRMATION], run=writes.run_confirmed_pool_command)
 _WITH_POSITIONAL_ADDRESS = Customization([shared.BLOCKLIST_ADDRESS], run=writes.run_blocklist_command)
@@ -98,7 +99,7 @@ _CUSTOMIZATIONS = {
             make_state_filter("in", "in", True),
             make_state_filter("out", "in", False),
         ],
-        render=views.make_table_renderer("id host rack device_class weight up in version addresses"),
+        render=views.make_table_renderer("id host rack device_class weight up in down_reason version addresses"),
     ),
     "topology show": Customization(
         [*shared.LOCATION_FILTERS, make_switch("--no-daemons", "show only racks and hosts")],
@@ -172,6 +173,8 @@ _CUSTOMIZATIONS = {
     ),
     "revocation list": Customization(render=views.make_table_renderer("subject revoked_at_ms reason")),
 }
+
+_ROUTINE = steps.OPERATIONS + maintenance.OPERATIONS
 
 _ACCESS = [
     _define_read(
@@ -328,7 +331,7 @@ _SERVICE = [
 
 OPERATIONS = {
     operation.name: operation
-    for operation in _OVERVIEW + define_operations(_CUSTOMIZATIONS) + _ACCESS + _HISTORY + _SERVICE
+    for operation in _OVERVIEW + define_operations(_CUSTOMIZATIONS) + _ROUTINE + _ACCESS + _HISTORY + _SERVICE
 }
 _LISTED_NOUNS = [name.removesuffix(" list") for name in OPERATIONS if name.endswith(" list")]
 NOUN_ALIASES = {f"{noun}s": noun for noun in _LISTED_NOUNS} | {"audit": "command", "batch": "command submit"}
