@@ -30,7 +30,8 @@ class SocketListener final : public Listener {
  private:
   void start_watching() {
     watcher_.emplace(loop_, descriptor_, [this, handler = handler_] {
-      if (const int socket = accept4(descriptor_, nullptr, nullptr, SOCK_CLOEXEC); socket >= 0) return handler(socket);
+      if (const int socket = accept4(descriptor_, nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK); socket >= 0)
+        return handler(socket);
       if (errno == EAGAIN || errno == ECONNABORTED) return;
       spdlog::warn("accept_failed error={}", std::generic_category().message(errno));
       watcher_.reset();

@@ -78,6 +78,7 @@ class FrameStream : public std::enable_shared_from_this<FrameStream<Socket>> {
 
  private:
   static constexpr size_t kReadBufferBytes = 128 << 10;
+  static constexpr size_t kMaxWriteBytes = 256 << 10;  // In one iteration of the event loop.
 
   void post_step(auto step) {
     boost::asio::post(socket_.get_executor(), [handler = make_handler(step)] { handler({}); });
@@ -90,10 +91,12 @@ class FrameStream : public std::enable_shared_from_this<FrameStream<Socket>> {
     is_writer_idle_ = active_output_.empty();
     if (is_writer_idle_) return;
     // The pending read reports a broken socket, after it has delivered the frames that arrived before the break.
-    boost::asio::async_write(socket_, boost::asio::buffer(active_output_),
-                             [self = this->shared_from_this()](boost::system::error_code error, size_t) {
-                               if (!error && !self->is_closed_) self->write_output();
-                             });
+    boost::asio::async_write(
+        socket_, boost::asio::buffer(active_output_),
+        [](boost::system::error_code error, size_t) { return error ? 0 : kMaxWriteBytes; },
+        [self = this->shared_from_this()](boost::system::error_code error, size_t) {
+          if (!error && !self->is_closed_) self->write_output();
+        });
   }
 
   void read_input() {

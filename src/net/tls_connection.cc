@@ -1,31 +1,19 @@
+#include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/socket.h>
 
 #include <boost/asio/io_context.hpp>
-#include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/ssl/stream.hpp>
 
 #include "net/connector.h"
 #include "net/stream_connection.h"
+#include "net/tls_stream_socket.h"
 
 namespace clustermap::net {
 namespace {
 
-namespace asio = boost::asio;
-using asio::ip::tcp;
-using SslStream = asio::ssl::stream<tcp::socket>;
-
 constexpr std::chrono::seconds kOpenTimeout{2};
 constexpr int kUnacknowledgedTimeoutMs = 3000;
 constexpr int kKeepaliveIntervalSeconds = 5;
-// Asio uses the address family only to open a socket, so this also serves for an adopted IPv6 socket.
-const tcp kAnyProtocol = tcp::v4();
-
-SslStream wrap_socket(tcp::socket socket, TlsContext& context) {
-  SSL_CTX* handle = context.get_current();
-  SSL_CTX_up_ref(handle);
-  asio::ssl::context owner(handle);
-  return {std::move(socket), owner};
-}
 
 // Without these options, a partitioned connection would retransmit with growing delays for many minutes.
 void set_tcp_options(int descriptor) {
@@ -39,11 +27,17 @@ void set_tcp_options(int descriptor) {
   set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
 }
 
-class TlsStream final : public FrameStream<SslStream> {
+class TlsStream final : public FrameStream<TlsStreamSocket> {
  public:
-  // Without `server`, `socket` is an accepted connection.
-  TlsStream(EventLoop& loop, SslStream socket, std::optional<Endpoint> server)
-      : FrameStream(std::move(socket)), server_(std::move(server)), loop_(loop), open_timer_(loop) {}
+  // Without `server`, `accepted_socket` is the connection.
+  TlsStream(EventLoop& loop, TlsContext& context, std::unique_ptr<TlsSocket> accepted_socket,
+            std::optional<Endpoint> server)
+      : FrameStream(TlsStreamSocket(loop.get_io_context())),
+        accepted_socket_(std::move(accepted_socket)),
+        server_(std::move(server)),
+        loop_(loop),
+        context_(context),
+        open_timer_(loop) {}
 
  private:
   void open_socket() override {
@@ -52,52 +46,50 @@ class TlsStream final : public FrameStream<SslStream> {
       fail_stream(attempt_ && attempt_->is_resolving() ? "timeout while resolving " + server_->host
                                                        : "timeout while connecting");
     });
-    if (!server_) return start_handshake(SslStream::server);
-    require_peer_host(get_socket().native_handle(), server_->host);
+    if (!server_) return start_handshake(std::move(accepted_socket_));
     attempt_ = loop_.get_connector().connect_to(*server_, [this](Result<int> descriptor) {
       const auto self = shared_from_this();
       if (!descriptor) return fail_stream(descriptor.error().message);
-      get_socket().next_layer().assign(kAnyProtocol, *descriptor);
-      start_handshake(SslStream::client);
+      start_handshake(std::make_unique<TlsSocket>(context_.get_current(), *descriptor, server_->host));
     });
   }
 
-  void cancel_opening() noexcept override { attempt_.reset(); }
+  void cancel_opening() noexcept override {
+    attempt_.reset();
+    accepted_socket_.reset();
+  }
 
-  void start_handshake(SslStream::handshake_type side) {
-    set_tcp_options(get_socket().next_layer().native_handle());
+  void start_handshake(std::unique_ptr<TlsSocket> socket) {
+    set_tcp_options(socket->get_descriptor());
     get_socket().async_handshake(
-        side, make_handler([this] {
+        std::move(socket), [this](const std::string& reason) { fail_stream(reason); }, make_handler([this] {
           open_timer_.cancel();
-          finish_opening(get_identity(SSL_get0_peer_certificate(get_socket().native_handle())));
+          finish_opening(get_socket().get_peer());
         }));
   }
 
+  std::unique_ptr<TlsSocket> accepted_socket_;
   std::optional<Endpoint> server_;
   EventLoop& loop_;
+  TlsContext& context_;
   std::unique_ptr<Connector::Attempt> attempt_;
   Timer open_timer_;
 };
 
-ConnectionPtr make_connection(EventLoop& loop, TlsContext& context, tcp::socket socket,
-                              std::optional<Endpoint> server) {
-  return std::make_unique<StreamConnection<TlsStream>>(std::in_place, loop, wrap_socket(std::move(socket), context),
-                                                       std::move(server));
-}
-
 }  // namespace
 
 ConnectionPtr connect_tls(EventLoop& loop, TlsContext& context, const Endpoint& endpoint) {
-  return make_connection(loop, context, tcp::socket(loop.get_io_context()), endpoint);
+  return std::make_unique<StreamConnection<TlsStream>>(std::in_place, loop, context, nullptr, endpoint);
 }
 
 std::unique_ptr<Listener> listen_tls(EventLoop& loop, TlsContext& context, const Endpoint& endpoint,
                                      AcceptHandler handler) {
-  return make_listener(
-      loop, open_tcp_listener(endpoint, false), [&loop, &context, handler = std::move(handler)](int descriptor) {
-        handler(
-            make_connection(loop, context, tcp::socket(loop.get_io_context(), kAnyProtocol, descriptor), std::nullopt));
-      });
+  return make_listener(loop, open_tcp_listener(endpoint, false),
+                       [&loop, &context, handler = std::move(handler)](int descriptor) {
+                         handler(std::make_unique<StreamConnection<TlsStream>>(
+                             std::in_place, loop, context,
+                             std::make_unique<TlsSocket>(context.get_current(), descriptor), std::nullopt));
+                       });
 }
 
 }  // namespace clustermap::net

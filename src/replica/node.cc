@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/revocation.h"
 #include "protocol/past_epoch.h"
 
 namespace clustermap::replica {
@@ -15,6 +16,13 @@ constexpr Duration kNeededEpochLifetime = std::chrono::minutes(10);
 constexpr Duration kMaxPublicationDelay = std::chrono::seconds(2);
 // The time for which the process was stopped must not count against a command or a peer.
 constexpr Duration kMaxTimeStep = std::chrono::milliseconds(250);
+
+bool may_change_access(const Installation& installation) {
+  return std::ranges::any_of(installation.block.results(),
+                             [](const pb::CommandResult& result) { return result.kind() != pb::Command::MAP; }) ||
+         std::ranges::any_of(installation.write_set.writes(),
+                             [](const pb::Write& write) { return write.key().starts_with(kRevocationPrefix); });
+}
 
 }  // namespace
 
@@ -147,6 +155,7 @@ void Node::install_snapshot(store::TransferReceiver::Completion completion) {
   leader_.reset();
   store_.install_snapshot(std::move(completion.snapshot));
   is_state_changed_ = true;
+  ++access_version_;
   sequencer_.reload_state();
   last_accepted_entry_.reset();
   host_.reload_records();
@@ -279,6 +288,7 @@ void Node::apply_chosen_entry(const pb::PaxosEntry& entry, std::vector<paxos::Ou
     if (leader_) leader_->handle_installation(results);
     send_messages(messages);
   });
+  if (entry.has_configuration() || (installation != nullptr && may_change_access(*installation))) ++access_version_;
   if (installation == nullptr) return;
   executor_.handle_installation(*installation);
   for (const pb::CommandResult& result : installation->block.results()) {

@@ -69,6 +69,8 @@ class Node {
   MemberId get_leader_id() const { return storage_failure_ ? 0 : core_->get_leader_id(); }
   bool has_open_submissions() const { return !forwarder_.is_idle(); }
   bool has_unresolved_commands() const { return sequencer_.get_accepted_index() > sequencer_.get_installed_index(); }
+  // Increases whenever the members or the revocation records may have changed.
+  uint64_t get_access_version() const { return access_version_; }
   pb::ReplicaStatus get_status() const;
   const EpochState& get_published_state(Stage stage = Stage::kSynced) const {
     return (stage == Stage::kChosen ? chosen_publisher_ : synced_publisher_).get_state();
@@ -130,6 +132,7 @@ class Node {
   uint64_t synced_sequence_ = 0;
   bool has_deferred_seal_ = false;  // No immediate sync has been requested for the latest seal.
   bool is_state_changed_ = false;
+  uint64_t access_version_ = 0;
   std::optional<std::string> storage_failure_;
   paxos::LogIndex released_index_ = 0;
   paxos::EntryPointer last_accepted_entry_;  // The last one that the sequencer has seen, unless it is chosen.

@@ -10,11 +10,22 @@ constexpr size_t kMaxEntryBytes = 1 << 20;
 constexpr int kMaxEntryResults = 512;
 // This many entries may follow each other without Settings::entry_interval.
 constexpr int kMaxBurstEntries = 8;
+// A large entry counts as up to kMaxEntryCost small ones. The cost of each entry would otherwise take half of the
+// leader's time just when it has none to spare.
+constexpr double kCommandsPerEntryCost = 24;
+constexpr double kMaxEntryCost = 3;
 // Sealed at once, whatever else waits, so that a delta fits in a frame.
 constexpr size_t kMaxUnsealedBytes = 16 << 20;
 
 TokenBucket make_pacer(const Settings& settings) {
   return {std::chrono::duration<double>(1) / std::max(settings.entry_interval, Duration(1)), kMaxBurstEntries};
+}
+
+void charge_entry(TokenBucket& pacer, int command_count, Duration now) {
+  const net::Clock::time_point time(now);
+  if (pacer.try_take_tokens(1, time)) {
+    pacer.take_tokens(std::min(command_count / kCommandsPerEntryCost, kMaxEntryCost - 1), time);
+  }
 }
 
 Duration get_ready_time(const TokenBucket& pacer) {
@@ -133,7 +144,7 @@ bool Proposer::propose_results() {
     has_unsealed_published_writes_ = false;
     unsealed_bytes_ = 0;
   }
-  result_pacer_.try_take_tokens(1, net::Clock::time_point(context_.now));
+  charge_entry(result_pacer_, results.executions_size(), context_.now);
   result_entry_.Clear();
   result_entry_bytes_ = 0;
   return true;
@@ -150,7 +161,7 @@ void Proposer::propose_commands() {
     entry.set_epoch(sealed_epoch_ + 1);
     entry.set_timestamp_ms(*timestamp_ms);
     if (!context_.core.propose(command_entries_.front().SerializeAsString())) return;
-    command_pacer_.try_take_tokens(1, net::Clock::time_point(context_.now));
+    charge_entry(command_pacer_, entry.commands_size(), context_.now);
     if (entry.single_epoch()) last_single_epoch_index_ = entry.first_command_index() + entry.commands_size() - 1;
   }
 }

@@ -17,7 +17,7 @@ namespace clustermap::sandbox {
 namespace {
 
 // While requests are waiting, results leave in one write per interval.
-constexpr auto kFlushInterval = std::chrono::microseconds(200);
+constexpr auto kFlushInterval = std::chrono::milliseconds(1);
 constexpr size_t kSignalStackBytes = 256 << 10;
 
 // The events that are not written yet. It is global because the handler of fatal signals completes it.

@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 constexpr auto kMaxSyncDeferral = 10ms;
 constexpr auto kMaintenanceInterval = 1s;
 constexpr size_t kScrubbedBytesPerInterval = 4 << 20;
+constexpr size_t kFilteredKeysPerInterval = 250'000;
 constexpr auto kScrubPause = 1h;
 // Progress without an fsync only frees memory, so it is reported after this many bytes.
 constexpr size_t kMaxUnreportedBytes = 256 << 10;
@@ -82,6 +83,7 @@ void DiskDatabase::run_writer() {
   };
   while (const auto batches = take_batches(unsynced.sync_deadline)) {
     tables_->write_batches(*batches);
+    request_filter_.add_keys(*batches);
     for (const auto& batch : *batches) record_batch(*batch);
     counters_file_.raise_counters(counters);
     if (unsynced.sync_deadline && Clock::now() >= *unsynced.sync_deadline) {
@@ -129,6 +131,7 @@ void DiskDatabase::run_maintenance() {
     if (!has_failed) {
       run_until_failure([&] {
         for (const auto& [table, mutation] : discards) tables_->discard_range(mutation);
+        request_filter_.continue_rebuild(*tables_, kFilteredKeysPerInterval);
         scrub_next_rows();
       });
     } else if (directory_.accepts_writes()) {

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "store/data_directory.h"
+#include "store/request_filter.h"
 
 namespace clustermap::store {
 
@@ -42,6 +43,7 @@ class DiskDatabase final : public Database {
   Statistics get_statistics() const;
 
   std::optional<std::string> find_row(Table table, std::string_view key) const override {
+    if (table == Table::kRequests && !request_filter_.may_contain_key(key)) return std::nullopt;
     return tables_->find_row(table, key);
   }
   void scan_rows(Table table, std::string_view first_key, Direction direction,
@@ -76,6 +78,7 @@ class DiskDatabase final : public Database {
   CountersFile counters_file_{directory_.get_counters_file()};
   Handlers handlers_;
   std::unique_ptr<RocksTables> tables_;
+  RequestFilter request_filter_;
 
   mutable std::mutex mutex_;
   std::condition_variable writer_condition_;

@@ -272,6 +272,13 @@ void RoleService::send_feed_events() {
   for (auto next = sessions_.begin(); next != sessions_.end();) {
     const auto position = next++;
     Session& session = position->second;
+    // The relay learns the cause when it connects again.
+    if (session.role == pb::ROLE_RELAY && !session.channel->connection->get_peer_name().empty() &&
+        !find_missing_feature(node_.get_published_state(session.get_stage()).records, session.channel->features)
+             .empty()) {
+      sessions_.erase(position);
+      continue;
+    }
     if (!session.feed) continue;
     const bool was_blocked = !session.feed->is_writable();
     try {

@@ -129,7 +129,7 @@ void Server::flush_node() {
   node_time_ += elapsed_time;
   node_.advance_time(elapsed_time);
   node_.flush_effects();
-  if (checked_log_index_ != node_.get_store().get_state().applied_index()) close_revoked_connections();
+  if (checked_access_version_ != node_.get_access_version()) close_revoked_connections();
   const bool expects_input = node_.has_open_submissions() || node_.has_unresolved_commands();
   poll_deadline_ = node_time_ + (expects_input ? busy_poll_time_ : Duration());
   if (!is_polling_) poll_for_input();
@@ -156,7 +156,7 @@ void Server::poll_for_input() {
 }
 
 void Server::close_revoked_connections() {
-  checked_log_index_ = node_.get_store().get_state().applied_index();
+  checked_access_version_ = node_.get_access_version();
   peers_.close_revoked_connections();
   roles_.close_revoked_connections(check_peer_);
 }

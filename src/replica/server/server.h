@@ -71,7 +71,7 @@ class Server final : private Host {
 
   bool is_flush_scheduled_ = false;
   bool is_polling_ = false;
-  uint64_t checked_log_index_ = 0;  // Open connections were checked against the revocations up to here.
+  uint64_t checked_access_version_ = 0;  // Open connections were checked against the revocations up to here.
   net::Clock::time_point poll_deadline_;
   net::Clock::time_point node_time_ = net::Clock::now();
   net::Clock::time_point next_status_time_;
