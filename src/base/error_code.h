@@ -30,6 +30,7 @@
   ROW(kForbidden, "forbidden", 403, false) \
   ROW(kForked, "forked", 500, false) \
   ROW(kFrameTooLarge, "frame_too_large", 413, false) \
+  ROW(kFuelUnderestimated, "fuel_underestimated", 503, true) \
   ROW(kHashMismatch, "hash_mismatch", 409, false) \
   ROW(kHeaderTooLarge, "header_too_large", 431, false) \
   ROW(kHistoryDiverged, "history_diverged", 409, false) \

@@ -60,9 +60,7 @@ class Execution {
     for (const auto& [type, fields] : commands_) {
       if (type->estimate_fuel != nullptr) type->estimate_fuel(transaction_, *fields, estimate);
     }
-    // The leader bounds the sum of the limits of admission, and the map may have more dependent records at apply.
-    const bool is_admission = transaction_.get_header().operation == abi::Operation::kAdmit;
-    return is_admission && estimate.has_dependent_records() ? abi::kMaxFuel : estimate.get_fuel();
+    return estimate.get_fuel();
   }
 
   bool is_priority() const {

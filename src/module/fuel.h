@@ -21,7 +21,6 @@ class FuelEstimate {
   // Gives a batch the maximum, and a single command nothing more.
   void add_unknown_batch_records();
 
-  bool has_dependent_records() const { return seek_count_ > 0; }
   // True once further records cannot raise the result.
   bool is_saturated() const;
   uint64_t get_fuel() const;

@@ -8,6 +8,7 @@ namespace clustermap::replica {
 namespace {
 
 constexpr size_t kMaxIdentifierBytes = 1024;
+constexpr uint64_t kUnboundedFuelLimit = 2'000'000'000;  // No host gives a command more.
 constexpr Duration kBootstrapRetryInterval = std::chrono::seconds(1);
 
 std::string make_request_key(const pb::Command& command) {
@@ -159,13 +160,14 @@ void Leader::handle_forward(MemberId origin_id, pb::Forward forward) {
   // All commands of a single epoch enter the log, or none does.
   const auto overload = commands.empty() ? std::nullopt : queue_.check_exempt_command(commands[0]);
   proposer_.set_single_epoch(is_single_epoch);
+  ++submission->unanswered_count;  // Keeps a refusal from sending the reply before the last command.
   for (pb::Command& command : *forward.mutable_submit()->mutable_commands()) {
     Waiter waiter{submission, reply.answers_size(), std::nullopt};
     handle_command(command, std::move(waiter), overload, is_exempt_command(command, is_single_epoch),
                    *reply.add_answers());
   }
   proposer_.set_single_epoch(false);
-  if (submission->unanswered_count == 0) on_reply_(origin_id, std::move(submission->reply));
+  if (--submission->unanswered_count == 0) on_reply_(origin_id, std::move(submission->reply));
 }
 
 void Leader::handle_command(pb::Command& command, Waiter waiter, const std::optional<pb::CommandError>& overload,
@@ -192,18 +194,30 @@ void Leader::handle_command(pb::Command& command, Waiter waiter, const std::opti
     *answer.mutable_refused() = *overload;
   } else if (is_exempt) {
     activations_.drop_redundant_module(command);
+    command.clear_fuel_limit();  // A second execution could not be in the same epoch.
     add_waiter(propose_exempt_command(std::move(command), std::move(request_key)), std::move(waiter));
   } else {
     std::unique_ptr<OpenCommand> open = open_command(command, std::move(request_key));
-    if (auto refusal = queue_.push_command(command, *open, context_.now)) {
-      open_by_request_key_.erase(open->request_key);
-      *answer.mutable_refused() = std::move(*refusal);
-      return;
-    }
-    open->queued_command = std::move(command);
     add_waiter(*open, std::move(waiter));
-    queued_[open.get()].swap(open);
+    queue_command(std::move(command), std::move(open));
   }
+}
+
+void Leader::queue_command(pb::Command command, std::unique_ptr<OpenCommand> open) {
+  if (const auto refusal = queue_.push_command(command, *open, context_.now)) {
+    return close_command(*open, [&](const Waiter&, pb::SubmitAnswer& answer) { *answer.mutable_refused() = *refusal; });
+  }
+  open->queued_command = std::move(command);
+  queued_[open.get()].swap(open);
+}
+
+void Leader::repeat_command(OpenCommand& previous, pb::Command command) {
+  open_by_request_key_.erase(previous.request_key);
+  if (previous.waiters.empty()) return;
+  command.set_fuel_limit(kUnboundedFuelLimit);
+  std::unique_ptr<OpenCommand> open = open_command(command, previous.request_key);
+  open->waiters = std::move(previous.waiters);
+  queue_command(std::move(command), std::move(open));
 }
 
 void Leader::record_execution(CommandIndex index, uint64_t fuel_used) {
@@ -213,12 +227,17 @@ void Leader::record_execution(CommandIndex index, uint64_t fuel_used) {
 void Leader::handle_installation(const Installation& installation) {
   activations_.handle_installation(installation);
   auto execution = installation.entry.executions().begin();
+  auto underestimated_command = installation.underestimated_commands.begin();
   for (const pb::CommandResult& result : installation.block.results()) {
-    const OpenCommand& admitted = *admitted_.at(0);
-    close_command(admitted, [&](const Waiter& waiter, pb::SubmitAnswer& answer) {
-      set_answer(answer, result, waiter.body_hash);
-    });
+    OpenCommand& admitted = *admitted_.at(0);
     queue_.charge_result(admitted, result, (execution++)->fault_fuel_used(), context_.now);
+    if (result.error().code() == ErrorCode::kFuelUnderestimated) {
+      repeat_command(admitted, *underestimated_command++);
+    } else {
+      close_command(admitted, [&](const Waiter& waiter, pb::SubmitAnswer& answer) {
+        set_answer(answer, result, waiter.body_hash);
+      });
+    }
     if (result.kind() == pb::Command::TRANSFER_LEADER && !result.has_error() &&
         admitted.member_id != context_.member_id) {
       const Status status = context_.core.transfer_leadership(admitted.member_id);

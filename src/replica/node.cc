@@ -292,6 +292,7 @@ void Node::apply_chosen_entry(const pb::PaxosEntry& entry, std::vector<paxos::Ou
   if (installation == nullptr) return;
   executor_.handle_installation(*installation);
   for (const pb::CommandResult& result : installation->block.results()) {
+    if (result.error().code() == ErrorCode::kFuelUnderestimated) continue;
     ++(result.has_error() ? counters_.rejected_commands : counters_.applied_commands);
     if (result.error().has_fault()) ++counters_.faulted_commands;
   }

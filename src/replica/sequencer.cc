@@ -84,6 +84,7 @@ Installation* Sequencer::apply_chosen_entry(const pb::PaxosEntry& entry,
   if (!is_parsed || !continues_installed_results(installation_.entry)) return nullptr;
 
   installation_.block.Clear();
+  installation_.underestimated_commands.clear();
   installation_.write_set.Clear();
   installation_.update.reset();
   const pb::Results& results = installation_.entry;
@@ -134,7 +135,12 @@ void Sequencer::add_result(const pb::Execution& execution, EpochNumber& installe
   installation_.block.add_batch_numbers(batch.row_number);
   result.set_command_index(get_installed_index() + 1);
   result.set_principal(command.principal());
-  result.set_request_id(command.request_id());
+  if (outcome_.error().code() == ErrorCode::kFuelUnderestimated) {
+    // The request id stays free for the next execution.
+    installation_.underestimated_commands.push_back(command);
+  } else {
+    result.set_request_id(command.request_id());
+  }
   result.set_timestamp_ms(batch.entry.timestamp_ms());
   result.set_epoch(installed_epoch);
   result.set_input_epoch(batch.entry.epoch());

@@ -32,8 +32,9 @@ struct UnresolvedCommand {
 struct Installation {
   pb::Results entry;
   pb::ResultBlock block;
-  pb::WriteSet write_set;                         // Of all commands, in order.
-  std::shared_ptr<const pb::StateUpdate> update;  // Present if the entry sealed writes.
+  std::vector<pb::Command> underestimated_commands;  // One for each result `fuel_underestimated`.
+  pb::WriteSet write_set;                            // Of all commands, in order.
+  std::shared_ptr<const pb::StateUpdate> update;     // Present if the entry sealed writes.
 };
 
 // The state machine that the log drives: it queues commands and installs their agreed results. It executes nothing,

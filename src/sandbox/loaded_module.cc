@@ -57,8 +57,10 @@ void take_batch_index(HostCalls& host, pb::CommandError& error) {
 pb::CommandError take_module_error(HostCalls& host) {
   pb::CommandError error;
   error.set_code(host.take_output(Channel::kErrorCode));
-  // The code `fault` promises a Fault.
-  if (error.code().empty() || error.code() == ErrorCode::kFault) error.set_code(get_name(ErrorCode::kModuleError));
+  // Only the host may use these codes.
+  if (error.code().empty() || error.code() == ErrorCode::kFault || error.code() == ErrorCode::kFuelUnderestimated) {
+    error.set_code(get_name(ErrorCode::kModuleError));
+  }
   error.set_message(host.take_output(Channel::kErrorMessage));
   error.set_field(host.take_output(Channel::kErrorField));
   take_batch_index(host, error);
@@ -94,7 +96,12 @@ pb::InvocationResult LoadedModule::run_instance(HostCalls& host) {
   if (std::string text = host.take_output(Channel::kPreconditions); !text.empty())
     result.set_preconditions(std::move(text));
   result.set_fuel_used(host.get_fuel_limit() - std::max<int64_t>(execution.fuel, 0));
-  if (const auto kind = classify_execution(execution, host)) {
+  const auto kind = classify_execution(execution, host);
+  if (kind == FaultKind::kFuelExhausted && host.is_fuel_withheld()) {
+    result.set_verdict(pb::InvocationResult::FAULT);
+    result.mutable_error()->set_code(get_name(ErrorCode::kFuelUnderestimated));
+    result.mutable_error()->set_message("the command affects more records than in its dry run");
+  } else if (kind) {
     set_fault(result, describe_fault(*kind, execution, host), host);
     take_batch_index(host, *result.mutable_error());
   } else if (execution.return_value == pb::InvocationResult::OK) {

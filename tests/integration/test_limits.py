@@ -17,6 +17,7 @@ from harness.floods import (
 )
 from harness.load import list_items
 from harness.poison import make_poison
+from harness.replica_connection import ReplicaConnection, make_local_command
 from harness.stability import restart_cluster
 from harness.subscribers import boot_daemon, connect_daemon, grant_client
 from harness.tokens import create_token
@@ -101,6 +102,24 @@ def test_a_flood_of_the_longest_loops_gets_one_into_the_log(create_cluster, kind
     assert [fault["fault"] for fault in list_items(member, "/v1/faults")] == ["fuel_exhausted"]
     # The flooder's own fences have another allowance.
     cluster.apply_command(FENCE, token=token)
+
+
+def test_a_command_that_outgrows_its_dry_run_is_executed_again_and_has_one_outcome(create_cluster):
+    cluster = create_cluster(member_count=3)
+    member = cluster.members[0]
+    body = create_overrides(cluster)
+    previous_index = cluster.apply_command(FENCE)["log_index"]
+
+    # This is the limit that a gateway reports if it has not seen the overrides yet.
+    command = make_local_command(body, request_id=b"outgrown", fuel_limit=200_000)
+    with ReplicaConnection(member, "ROLE_ADMIN") as connection:
+        for _ in range(2):
+            connection.send_request(tag=1, submit={"commands": [command]})
+            result = connection.receive_event("submit_reply").submit_reply.answers[0].result
+            assert not result.HasField("error") and result.command_index == previous_index + 2
+    entries = [entry for entry in list_items(member, "/v1/audit") if entry["log_index"] > previous_index]
+    assert [(entry["request_id"], entry["status"]) for entry in entries] == [("outgrown", "applied")]
+    assert list_items(member, "/v1/faults") == []
 
 
 def test_a_fault_is_charged_on_every_member_although_nobody_waits_for_it(create_cluster):

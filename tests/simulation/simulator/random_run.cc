@@ -66,7 +66,9 @@ class RandomRun {
     if (scheduler_.draw_chance(0.05)) {
       body = scheduler_.draw_element(poison_commands_);
     }
-    client_.submit_command(machine, make_map_command(body), /*is_single_epoch=*/scheduler_.draw_chance(0.1));
+    pb::Command command = make_map_command(body);
+    if (scheduler_.draw_chance(0.1)) command.set_fuel_limit(kUnderestimatedFuelLimit);
+    client_.submit_command(machine, std::move(command), /*is_single_epoch=*/scheduler_.draw_chance(0.1));
   }
 
   void check_write(Machine& machine) {

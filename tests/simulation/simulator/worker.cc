@@ -58,6 +58,9 @@ std::optional<pb::InvocationResult> Worker::run_invocation() {
     pb::WriteSet write_set;
     write_set.ParseFromString(command.body());
     writes = write_set.writes();
+  } else if (command.fuel_limit() == kUnderestimatedFuelLimit) {
+    result.set_verdict(pb::InvocationResult::FAULT);
+    *result.mutable_error() = replica::make_error(ErrorCode::kFuelUnderestimated, "the command needs more fuel");
   } else if (command.body() == kTrapCommand) {
     result.set_verdict(pb::InvocationResult::FAULT);
     *result.mutable_error() = replica::make_fault("unreachable", "the command trapped", {});

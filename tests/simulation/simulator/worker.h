@@ -13,6 +13,8 @@ namespace clustermap::simulation {
 inline constexpr std::string_view kTrapCommand = "!trap";                // Traps in the module.
 inline constexpr std::string_view kWorkerCrashCommand = "!crash";        // Crashes every worker process.
 inline constexpr std::string_view kNondeterministicCommand = "!random";  // Has another result on every member.
+// A command with this fuel limit needs more.
+inline constexpr uint64_t kUnderestimatedFuelLimit = 1000;
 
 using Records = std::map<std::string, std::string, std::less<>>;
 

@@ -207,12 +207,5 @@ TEST(FuelTest, TokensUpToTheirLimit) {
   EXPECT_EQ(apply_within_margin(map, make_creation(module::kMaxTokenCount)), "limit_exceeded");
 }
 
-// The leader bounds the log by this limit, and the pool may exist with any number of overrides at apply.
-TEST(FuelTest, AdmitsACommandWithDependentRecordsAtTheMaximum) {
-  SandboxedMap map(make_small_map());
-  const std::string body = make_pool_command("pool.delete", "absent").dump();
-  EXPECT_EQ(map.run_operation(pb::Invocation::ADMIT, make_command(body)).fuel_limit(), abi::kMaxCommandFuel);
-}
-
 }  // namespace
 }  // namespace clustermap::module_support

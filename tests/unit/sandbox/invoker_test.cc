@@ -148,6 +148,22 @@ TEST_F(InvokerTest, FuelLimitFollowsBodySizeAndTheFirstAddition) {
   EXPECT_EQ(apply_script("add_fuel 0xffffffffffffffff").fuel_limit(), abi::kMaxCommandFuel);
 }
 
+TEST_F(InvokerTest, NoCommandUsesMoreFuelThanTheLeaderAdmitted) {
+  const auto apply_with_limit = [this](const std::string& script, uint64_t fuel_limit) {
+    pb::Invocation invocation = make_invocation(pb::Invocation::APPLY, script, ++command_index);
+    invocation.mutable_command()->set_fuel_limit(fuel_limit);
+    return run_invocation(invocation);
+  };
+  const std::string script = "add_fuel 5000000\nput t/a new\nloop 400000";
+  const Outcome result = apply_with_limit(script, 300'000);
+  EXPECT_EQ(result.error().code(), "fuel_underestimated");
+  EXPECT_FALSE(result.error().has_fault());
+  EXPECT_EQ(result.fuel_used(), 300'000);
+  EXPECT_EQ(query_script("get t/a"), "old;");
+  EXPECT_EQ(apply_with_limit(script, 500'000).verdict(), Outcome::OK);
+  EXPECT_EQ(apply_with_limit("add_fuel 1000\nloop 400000", 300'000).error().fault().kind(), "fuel_exhausted");
+}
+
 TEST_F(InvokerTest, WritesAreOrderedAndOmitThoseThatChangeNothing) {
   const Outcome result = apply_script("put t/z 1\nput t/z 2\nput t/a old\ndelete t/b\ndelete t/absent\nput t/d 3");
   EXPECT_EQ(format_writes(result.writes()), "t/b;t/d=3;t/z=2;");
