@@ -1,6 +1,7 @@
 """Valid commands can exhaust neither the memory nor the time of the cluster."""
 
 import itertools
+import json
 from concurrent.futures import ThreadPoolExecutor, as_completed
 
 import pytest
@@ -111,13 +112,13 @@ def test_a_command_that_outgrows_its_dry_run_is_executed_again_and_has_one_outco
     previous_index = cluster.apply_command(FENCE)["log_index"]
 
     # This is the limit that a gateway reports if it has not seen the overrides yet.
-    command = make_local_command(body, request_id=b"outgrown", fuel_limit=200_000)
-    with ReplicaConnection(member, "ROLE_ADMIN") as connection:
+    command = make_local_command(json.dumps(body).encode(), request_id=b"outgrown", fuel_limit=200_000)
+    with ReplicaConnection(member, "ADMIN") as connection:
         for _ in range(2):
             connection.send_request(tag=1, submit={"commands": [command]})
-            result = connection.receive_event("submit_reply").submit_reply.answers[0].result
+            result = connection.receive_event("submit_reply").answers[0].result
             assert not result.HasField("error") and result.command_index == previous_index + 2
-    entries = [entry for entry in list_items(member, "/v1/audit") if entry["log_index"] > previous_index]
+    entries = [entry for entry in list_items(member, "/v1/commands") if entry["log_index"] > previous_index]
     assert [(entry["request_id"], entry["status"]) for entry in entries] == [("outgrown", "applied")]
     assert list_items(member, "/v1/faults") == []
 
