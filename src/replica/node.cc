@@ -296,13 +296,15 @@ void Node::apply_chosen_entry(const pb::PaxosEntry& entry, std::vector<paxos::Ou
     ++(result.has_error() ? counters_.rejected_commands : counters_.applied_commands);
     if (result.error().has_fault()) ++counters_.faulted_commands;
   }
+  is_next_seal_urgent_ |= installation->has_urgent_command;
   if (installation->update) add_sealed_state(installation->update);
 }
 
-// Unless a read waits for it, the seal shares the fsync of a later command, which an fsync of its own could delay.
+// Unless it is urgent or a read waits for it, the seal shares the fsync of a later command, which an fsync of its own
+// could delay.
 void Node::add_sealed_state(const std::shared_ptr<const pb::StateUpdate>& update) {
-  buffer_.request_sync(store::Sync::kDeferred);
-  has_deferred_seal_ = true;
+  has_deferred_seal_ = !std::exchange(is_next_seal_urgent_, false);
+  buffer_.request_sync(has_deferred_seal_ ? store::Sync::kDeferred : store::Sync::kImmediate);
   chosen_publisher_.add_sealed_state(buffer_.get_open_sequence(), update);
   synced_publisher_.add_sealed_state(buffer_.get_open_sequence(), update);
 }

@@ -85,6 +85,7 @@ Installation* Sequencer::apply_chosen_entry(const pb::PaxosEntry& entry,
 
   installation_.block.Clear();
   installation_.underestimated_commands.clear();
+  installation_.has_urgent_command = false;
   installation_.write_set.Clear();
   installation_.update.reset();
   const pb::Results& results = installation_.entry;
@@ -129,6 +130,7 @@ void Sequencer::add_result(const pb::Execution& execution, EpochNumber& installe
     if (contains_key(kPublishedSections, write.key())) installed_epoch = store_.get_state().epoch() + 1;
     installation_.write_set.add_writes()->Swap(&write);
   }
+  installation_.has_urgent_command |= command.is_priority() || command.kind() != pb::Command::MAP;
   if (!outcome_.has_error()) record_membership_change(command);
 
   pb::CommandResult& result = *installation_.block.add_results();
