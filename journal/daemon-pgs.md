@@ -31,7 +31,9 @@ leaves its margin costs one new pass of 15 ms. The reference load moves and mark
 | Another | 1 | 0.15 ms | 0.53 ms | 16 ms | 173 ms |
 | Another | 10 | 0.45 ms | 0.70 ms | 17 ms | 183 ms |
 
-A host with a daemon that is out is no witness, so the cost rises when most hosts have one; that was not measured.
+A host with a daemon that is out is no witness, so the cost rises when most hosts have one. With 5%, 10% and 25% of the
+daemons out at random, the mean at 10 commands per epoch is 0.64, 2.2 and 20 ms, against 180 to 310 ms for all PGs. A bound on
+such a host's score is a sum of exponential variates, which is rarely small enough to help, so it was not built.
 
 The random test compares with the full computation. It failed for each of seven planted omissions: either margin, the check
 for out daemons, the pool's parameters, the host's daemons, the children of a split, and acting sets after a gap.

@@ -21,6 +21,7 @@ constexpr uint32_t kOverrideCount = 10'000;
 constexpr uint32_t kRackDaemonCount = 200;
 constexpr uint32_t kCommandCount = 12'000;  // 60 s.
 constexpr uint32_t kCheckCount = 8;
+constexpr DaemonId kOrdinaryDaemonId = 2345;
 
 double measure_ms(const auto& operation) {
   const std::clock_t start_time = std::clock();
@@ -40,11 +41,12 @@ std::vector<PgId> place_all_pgs(const ClusterMap& map, DaemonId daemon_id) {
 
 class Workload {
  public:
-  Workload() {
+  explicit Workload(uint32_t out_percent) {
     for (PoolId id = 1; id <= kPoolCount; ++id) builder_.put_object(test::make_pool(id, 8192, 3));
     for (DaemonId id = 0; id < kDaemonCount; ++id) {
       daemons_.push_back(test::make_daemon(id));
       daemons_.back().weight = 6'820'000;
+      daemons_.back().is_in = id == 0 || id == kOrdinaryDaemonId || random_() % 100 >= out_percent;
       builder_.put_object(daemons_.back());
     }
     for (uint32_t index = 0; index < kOverrideCount; ++index) put_override(index);
@@ -102,8 +104,8 @@ class Workload {
   ClusterMap map_;
 };
 
-void measure_daemon(DaemonId daemon_id, uint32_t commands_per_epoch) {
-  Workload workload;
+void measure_daemon(DaemonId daemon_id, uint32_t commands_per_epoch, uint32_t out_percent) {
+  Workload workload(out_percent);
   DaemonPgs pgs(daemon_id);
   ClusterMap map = workload.seal_epoch();
   const double first_ms = measure_ms([&] { pgs.update_map(map); });
@@ -121,9 +123,10 @@ void measure_daemon(DaemonId daemon_id, uint32_t commands_per_epoch) {
   }
   std::ranges::sort(durations_ms);
   fmt::print(
-      "daemon={} commands_per_epoch={} pg_count={} first_ms={:.1f} mean_ms={:.3f} p99_ms={:.2f} max_ms={:.1f} "
+      "daemon={} commands_per_epoch={} out_percent={} pg_count={} first_ms={:.1f} mean_ms={:.3f} p99_ms={:.2f} "
+      "max_ms={:.1f} "
       "all_pgs_ms={:.0f}\n",
-      daemon_id, commands_per_epoch, pgs.list_pgs().size(), first_ms,
+      daemon_id, commands_per_epoch, out_percent, pgs.list_pgs().size(), first_ms,
       std::reduce(durations_ms.begin(), durations_ms.end()) / static_cast<double>(durations_ms.size()),
       durations_ms[durations_ms.size() * 99 / 100], durations_ms.back(), full_ms / kCheckCount);
 }
@@ -132,9 +135,10 @@ void measure_daemon(DaemonId daemon_id, uint32_t commands_per_epoch) {
 
 int main() try {
   // The host of daemon 0 gets half of the reweights.
-  for (const DaemonId daemon_id : {0, 2345}) {
-    for (const uint32_t commands_per_epoch : {1, 10}) measure_daemon(daemon_id, commands_per_epoch);
+  for (const DaemonId daemon_id : {DaemonId{0}, kOrdinaryDaemonId}) {
+    for (const uint32_t commands_per_epoch : {1, 10}) measure_daemon(daemon_id, commands_per_epoch, 0);
   }
+  for (const uint32_t out_percent : {5, 10, 25}) measure_daemon(kOrdinaryDaemonId, 10, out_percent);
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s\n", error.what());
   return 1;

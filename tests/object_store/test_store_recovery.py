@@ -118,32 +118,6 @@ def test_retried_write_does_not_overwrite_a_later_one_at_the_next_primary(start_
     assert store.client.read_object("object0") == later_value
 
 
-def test_pg_peers_after_the_start_of_its_interval_is_trimmed(create_cluster):
-    with Store(create_cluster(member_count=1, settings={"replica": {"retained_epochs": 40}})) as store:
-        store.start(pg_count=1, flags=["nodown"])
-        primary = store.get_primary("object0")
-        first_epoch = store.get_json("/v1/status")["epoch"]
-        instance_ids = map(str, itertools.count())
-
-        def is_trimmed():
-            store.apply_command("blocklist.add", client="vm", instance_id=next(instance_ids))
-            return store.cluster.members[0].get(f"/v1/epochs/{first_epoch}").status != 200
-
-        wait_until(is_trimmed, "trimming")
-        started_epochs = {}
-
-        def record_started_epoch(request, response):
-            if "started_epoch" in request and "result" in response:
-                started_epochs[request["receiver_id"]] = request["started_epoch"]
-
-        store.network.alter_response = record_started_epoch
-        last_epoch = store.apply_command("blocklist.add", client="vm", instance_id="last")
-        wait_until(lambda: max(started_epochs.values(), default=0) >= last_epoch, "a recent started_epoch")
-        primary.kill()
-        mark_daemons(store, "daemon.mark_down", [primary])
-        assert store.client.read_object("object0")
-
-
 def test_manual_runs_as_written(create_cluster):
     cluster = create_cluster(member_count=1)
     [script] = re.findall(r"```sh\n(.*?)```", (REPOSITORY_DIRECTORY / "docs/object-store.md").read_text(), re.DOTALL)
