@@ -48,6 +48,14 @@ keep its lower bound recent, as the example does.
 The cost is at the seal. On 85,000 records with uniform keys (busy machine, load average 65), the new fields take 2.9 µs and
 836 bytes for an epoch of one write, 12 µs and 2.6 kB for 10 writes, and 1.6 ms and 203 kB for 1,000.
 
+## Many readers
+
+We assumed that one request per relay at a time would protect the replica. With 60 clients that rewind 20,000 epochs in a
+loop, the median commit went from 5 ms to 42 and 47 ms (busy machine, load average 40): every relay had a page of 500 rows
+waiting at each of a commit's turns of the event loop. Pages now have 250 rows, and the replica serves one at a time in a third of
+its time. The median is then 15 and 18 ms (load average 87), and the 60 clients get 45 maps per second instead of 120. The two
+changes were measured only together.
+
 ## Retention
 
 The oldest needed epoch comes from status reports, which are outside the log, and members already trim independently. It is

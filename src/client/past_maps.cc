@@ -122,7 +122,7 @@ Status PastMaps::Reconstruction::handle_rewind_page(const pb::HistoryPage& page)
 
 Status PastMaps::Reconstruction::apply_deltas(const pb::HistoryPage& page) {
   for (const pb::EpochDelta& delta : page.deltas()) {
-    // A relay of protocol version 1 sends all sections, which can be verified only on a map that has them all.
+    // Release 0.1 sends all sections, which can be verified only on a map that has them all.
     const EpochState& base = map_.get_state().contents;
     if (delta.omitted_digests().empty() && get_published_digests(base.records) != base.digests) {
       map_ = select_sections({}, request_.sections);

@@ -19,7 +19,6 @@ constexpr size_t kMaxReplyBytes = 512 << 10;
 constexpr size_t kMaxScannedResults = 5000;
 constexpr uint32_t kMaxListedResults = 1000;
 constexpr uint64_t kMaxListedEpochs = 250;
-constexpr uint64_t kMaxRewoundEpochs = 500;
 constexpr uint64_t kMaxTrimmedBlockCount = 2000;
 constexpr int64_t kResultProtectionMs = 3'600'000;
 
@@ -354,7 +353,7 @@ pb::EncodedEpochsEvent::Epochs History::read_previous_records(EpochNumber first_
   reply.set_oldest_epoch(get_oldest_epoch());
   while (std::cmp_less(reply.previous_records_size(), kPublishedSectionCount)) reply.add_previous_records();
   size_t read_bytes = 0;
-  visit_epochs(first_epoch, std::min(limit, kMaxRewoundEpochs), [&](const pb::StoredEpoch& stored) {
+  visit_epochs(first_epoch, std::min(limit, kMaxListedEpochs), [&](const pb::StoredEpoch& stored) {
     if (stored.previous_records_size() != reply.previous_records_size()) return false;
     for (int index = 0; index < reply.previous_records_size(); ++index) {
       read_bytes += stored.previous_records(index).size();

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from clustermap.subscriber import Subscriber
+from clustermap.subscriber import Sections, Subscriber
 from harness import wait_until
 from harness.agents import Host
 from harness.cluster import LIBRARY_FILE
@@ -305,6 +305,18 @@ def test_new_library_does_not_trust_an_old_member_behind_a_slow_link(create_clus
 
         link.bytes_per_second = 30_000
         log.check_under_load(check_subscriber)
+
+
+def test_new_relay_of_old_members_serves_past_maps_to_a_client_that_omits_a_section(cluster):
+    cluster.relays[0].terminate()
+    start_relay(cluster.relays[0], NEW_PROGRAM)
+    credentials = grant_client(cluster, "reader")
+    epoch = cluster.apply_command({"type": "blocklist.add", "address": "192.0.2.1"})["epoch"]
+    sections, addresses = Sections.TOPOLOGY | Sections.POOLS, [("127.0.0.1", cluster.relays[0].port)]
+    with Subscriber(cluster.client_config_file, credentials, sections, addresses) as subscriber:
+        subscriber.wait_for_epoch(epoch)
+        expected_hash = cluster.members[0].get(f"/v1/epochs/{epoch - 1}?consistency=linearizable").json["hash"]
+        assert subscriber.fetch_past_map(epoch - 1, timeout_s=60).hash.hex() == expected_hash
 
 
 def test_old_program_runs_on_the_new_library_and_uses_an_agent(cluster, start_program, monkeypatch):

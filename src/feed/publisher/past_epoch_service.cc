@@ -93,15 +93,19 @@ Status PastEpochService::send_answer(Downstream& downstream, const Request& requ
     return Error{ErrorCode::kOverloaded, fmt::format("the relay holds {} bytes of unsent past epochs", *unsent_bytes_)};
   }
   const SectionMask sections = restrict_request(request.query, context_.get_records(), downstream).sections();
+  // The deltas of a member of release 0.1 cannot be filtered. An agent would pass them on to any of its subscribers.
+  const bool may_read_all_sections =
+      downstream.identity.kind != Identity::Kind::kAgent &&
+      get_permitted_sections(context_.get_records(), downstream.identity) == kPublishedSections;
   for (pb::EpochDelta& delta : *page->mutable_deltas()) {
     // The member has filtered a delta that has omitted digests.
     if (sections == kPublishedSections || !delta.omitted_digests().empty()) continue;
-    auto filtered = filter_past_delta(delta, sections);
-    if (!filtered) {
+    if (auto filtered = filter_past_delta(delta, sections)) {
+      delta = *std::move(filtered);
+    } else if (!may_read_all_sections) {
       return Error{ErrorCode::kUnavailable,
                    fmt::format("the member that feeds this relay is too old to filter epoch {} by section", epoch)};
     }
-    delta = *std::move(filtered);
   }
   pb::RelayEvent event;
   if (request.is_single_epoch) {

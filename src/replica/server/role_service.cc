@@ -11,6 +11,8 @@ namespace {
 
 using Request = pb::ReplicaRequest;
 
+// Each relay has one or two at a time.
+constexpr size_t kMaxQueuedRelayReads = 4096;
 // A consumer that falls further behind is disconnected, and catches up from the history when it returns.
 constexpr size_t kMaxBacklogBytes = 64 << 20;
 constexpr size_t kMaxQueuedBytesForOptionalEvents = 8 << 20;
@@ -61,7 +63,8 @@ RoleService::RoleService(net::EventLoop& loop, MemberId member_id, Node& node, P
       on_barrier_passed_(std::move(on_barrier_passed)),
       // A message for a connection of an earlier process must reach nobody.
       last_session_id_(SessionId{std::random_device()()} << 20),
-      feed_timer_(loop) {}
+      feed_timer_(loop),
+      relay_reads_(loop) {}
 
 void RoleService::adopt_channel(pb::Role role, std::unique_ptr<Channel> channel, pb::ReplicaStatus status) {
   const std::string& name = channel->connection->get_peer_name();
@@ -119,12 +122,26 @@ void RoleService::handle_request(SessionId id, Session& session, Request& reques
     case Request::kOldestNeededEpoch:
       return node_.set_oldest_needed_epoch(request.oldest_needed_epoch());
     default:
-      if (request.has_get_epochs() && !node_.is_suspect()) return send_epochs(session, request);
+      if (request.has_get_epochs()) return queue_epoch_read(id, session.role, request);
       return send_reply(id, tag, read_history(session, request));
   }
 }
 
-void RoleService::send_epochs(const Session& session, const Request& request) const {
+// Relays ask on behalf of any number of subscribers, which must not slow down commits.
+void RoleService::queue_epoch_read(SessionId id, pb::Role role, const Request& request) {
+  if (role != pb::ROLE_RELAY) return send_epochs(id, request);
+  if (relay_reads_.get_size() >= kMaxQueuedRelayReads) {
+    const std::string message =
+        fmt::format("member {} has {} unanswered reads of epochs", member_id_, kMaxQueuedRelayReads);
+    return send_reply(id, request.tag(), make_error_event(make_error(ErrorCode::kOverloaded, message)));
+  }
+  relay_reads_.add_task([this, id, request] { send_epochs(id, request); });
+}
+
+void RoleService::send_epochs(SessionId id, const Request& request) {
+  if (!sessions_.contains(id)) return;
+  Session& session = sessions_.at(id);
+  if (node_.is_suspect()) return send_reply(id, request.tag(), read_history(session, request));
   pb::EncodedEpochsEvent event;
   event.set_tag(request.tag());
   *event.mutable_epochs() = node_.read_epochs(session.get_stage(), request.get_epochs());

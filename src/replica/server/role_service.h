@@ -1,6 +1,7 @@
 #pragma once
 
 #include "replica/server/feed.h"
+#include "replica/server/paced_queue.h"
 #include "replica/server/peer_network.h"
 
 namespace clustermap::replica {
@@ -35,7 +36,8 @@ class RoleService {
 
   void handle_frame(SessionId id, std::string_view payload);
   void handle_request(SessionId id, Session& session, pb::ReplicaRequest& request);
-  void send_epochs(const Session& session, const pb::ReplicaRequest& request) const;
+  void queue_epoch_read(SessionId id, pb::Role role, const pb::ReplicaRequest& request);
+  void send_epochs(SessionId id, const pb::ReplicaRequest& request);
   pb::ReplicaEvent read_history(Session& session, const pb::ReplicaRequest& request) const;
   void finish_barrier(SessionId id, uint64_t tag, bool is_passed);
   void set_lagging(bool is_lagging);
@@ -55,6 +57,7 @@ class RoleService {
   pb::ReplicaEvent status_event_;
   bool is_lagging_ = false;  // The latest read barrier has failed.
   net::Timer feed_timer_;
+  PacedQueue relay_reads_;
 };
 
 }  // namespace clustermap::replica
