@@ -35,6 +35,7 @@ struct DaemonDetails : DaemonInfo {
   Epoch lost_epoch = 0;
   std::string public_key;   // Base64. Empty if it has none.
   std::string instance_id;  // The process of the latest boot.
+  bool is_full = false;     // Its status reports show it 95% full. Send it no new data.
 };
 
 struct PoolInfo {
@@ -127,6 +128,8 @@ class ClusterMap {
   PgMapping get_pg_mapping(PoolId pool_id, uint32_t pg) const;
   // Less than the pool's `pg_count` during a split. The PGs from this number on are placed like their parent.
   uint32_t get_placement_pg_count(PoolId pool_id) const;
+  // By the status reports, the pool has reached its quota.
+  bool is_pool_full(PoolId pool_id) const;
 
   // Throws `invalid_argument` if `client.address` is malformed.
   [[nodiscard]] AccessDecision authorize_client(const ClientCredentials& client, PoolId pool_id, Access access) const;

@@ -139,9 +139,12 @@ std::optional<DaemonDetails> ClusterMap::find_daemon_details(DaemonId daemon_id)
   const auto* daemon = find_table<fb::Daemon>(*state_, map::make_daemon_key(daemon_id));
   if (daemon == nullptr) return std::nullopt;
   const auto* group = find_table<fb::AliveGroup>(*state_, map::make_alive_group_key(daemon_id));
-  return DaemonDetails{convert_daemon(*daemon), map::get_alive_through_epoch(group, daemon_id), daemon->lost_epoch(),
+  return DaemonDetails{convert_daemon(*daemon),
+                       map::get_alive_through_epoch(group, daemon_id),
+                       daemon->lost_epoch(),
                        encode_base64(map::to_view(daemon->public_key())),
-                       std::string(map::to_view(daemon->instance_id()))};
+                       std::string(map::to_view(daemon->instance_id())),
+                       daemon->fullness() == fb::Fullness::Full};
 }
 
 std::vector<DaemonInfo> ClusterMap::list_daemons() const {
@@ -203,6 +206,8 @@ PgMapping ClusterMap::get_pg_mapping(PoolId pool_id, uint32_t pg) const {
 uint32_t ClusterMap::get_placement_pg_count(PoolId pool_id) const {
   return map::get_placement_pg_count(require_pool(*state_, pool_id));
 }
+
+bool ClusterMap::is_pool_full(PoolId pool_id) const { return require_pool(*state_, pool_id).is_full(); }
 
 AccessDecision ClusterMap::authorize_client(const ClientCredentials& client, PoolId pool_id, Access access) const {
   const RecordSet& records = require_section(*state_, Section::kAccess);

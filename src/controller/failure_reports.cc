@@ -166,6 +166,16 @@ void FailureReports::count_daemons(const std::vector<const fb::Daemon*>& up_daem
   up_host_count_ = hosts.size();
 }
 
+std::vector<DaemonId> FailureReports::list_reporters(DaemonId id, size_t max_count) const {
+  std::vector<DaemonId> reporter_ids;
+  const auto target = targets_.find(id);
+  if (target == targets_.end()) return reporter_ids;
+  for (const auto& [reporter_id, report] : target->second.reports) {
+    if (!report.is_void && reporter_ids.size() < max_count) reporter_ids.push_back(reporter_id);
+  }
+  return reporter_ids;
+}
+
 void FailureReports::judge_reports(ServiceTime now) {
   Judgement judgement(*this);
   for (auto item = targets_.begin(); item != targets_.end();) {

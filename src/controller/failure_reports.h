@@ -36,6 +36,8 @@ class FailureReports {
   const std::vector<DaemonId>& get_failed_ids() const { return failed_ids_; }
   // Some daemons are reported, and each of them has failed, so no further verdict is in sight.
   bool is_conclusive() const { return !failed_ids_.empty() && failed_ids_.size() == reported_ids_.size(); }
+  // Returns up to `max_count` daemons whose reports against `id` count.
+  std::vector<DaemonId> list_reporters(DaemonId id, size_t max_count) const;
   bool is_reported(DaemonId id) const { return reported_ids_.contains(id); }
   // The daemon is marked down, and still reports peers on two hosts that the others can reach.
   bool is_isolated(DaemonId id) const { return isolated_ids_.contains(id); }

@@ -10,6 +10,7 @@
 #include "base/error_code.h"
 #include "base/features.h"
 #include "map/flags.h"
+#include "map/schema.h"
 
 namespace clustermap::controller {
 namespace {
@@ -27,7 +28,7 @@ constexpr std::chrono::seconds kBootNoticeLifetime{10};
 constexpr std::chrono::seconds kBlockedWarningDelay{5};
 constexpr int kMaxFlapDelayFactor = 32;
 // Longer than the wait for the next batch.
-constexpr std::chrono::seconds kFeatureOmissionDuration{3};
+constexpr std::chrono::seconds kNewFieldOmissionDuration{3};
 
 }  // namespace
 
@@ -51,7 +52,7 @@ void LivenessTracker::add_notice(const pb::DaemonNoticeBatch::Entry& entry, Serv
 void LivenessTracker::clear_notices(ServiceTime now) {
   reports_.clear_reports();
   evidence_.clear();
-  failure_times_.clear();
+  due_failures_.clear();
   boot_requests_.clear();
   listening_start_ = now;
 }
@@ -137,11 +138,18 @@ CommandBodies LivenessTracker::list_failures(ServiceTime now) {
   }
 
   CommandBodies bodies;
-  const auto previous_times = std::exchange(failure_times_, {});
+  const auto previous_failures = std::exchange(due_failures_, {});
   for (auto& [id, command] : commands) {
     const fb::Daemon& daemon = *find_daemon(id);
-    const auto previous_time = previous_times.find(id);
-    failure_times_[id] = previous_time == previous_times.end() ? now : previous_time->second;
+    const auto previous = previous_failures.find(id);
+    const DueFailure& failure = due_failures_[id] =
+        previous != previous_failures.end() ? previous->second
+                                            : DueFailure{now, reports_.list_reporters(id, map::kMaxDownReporterCount)};
+    // A module that has recorded the daemon's features accepts the field, so no mark-down waits for a rejection.
+    if (command["reason"] == "reports" && !failure.reporter_ids.empty() && daemon.features() != 0 &&
+        now >= new_field_omission_end_) {
+      command["reporters"] = failure.reporter_ids;
+    }
     get_timers(daemon, now).was_reported = command["reason"] == "reports";
     if (command["reason"] != "shutdown" && is_flag_set("nodown", daemon)) continue;
     command.update({{"type", "daemon.fail"}, {"id", id}, {"up_from_epoch", daemon.up_from_epoch()}});
@@ -180,17 +188,17 @@ CommandBodies LivenessTracker::list_boots(ServiceTime now) {
                  {"public_key", encode_base64(request.entry.public_key())},
                  {"addresses", boot.addresses()},
                  {"previous_up_from_epoch", boot.previous_up_from_epoch()}};
-    if (boot.features() != 0 && now >= feature_omission_end_)
+    if (boot.features() != 0 && now >= new_field_omission_end_)
       command["features"] = boot.features() & kSupportedFeatures;
     bodies.push_back(command.dump(-1, ' ', false, json::error_handler_t::replace));
   }
   return bodies;
 }
 
-// The module of release 0.1 rejects the field, and stays active until the upgrade is finalized.
+// The module of release 0.1 rejects these fields, and stays active until the upgrade is finalized.
 void LivenessTracker::handle_rejection(const pb::CommandError& error, ServiceTime now) {
-  if (error.code() == ErrorCode::kInvalidArgument && error.field() == "features")
-    feature_omission_end_ = now + kFeatureOmissionDuration;
+  if (error.code() == ErrorCode::kInvalidArgument && (error.field() == "features" || error.field() == "reporters"))
+    new_field_omission_end_ = now + kNewFieldOmissionDuration;
 }
 
 bool LivenessTracker::may_be_isolated(const fb::Daemon& daemon, ServiceTime now) {
@@ -235,13 +243,13 @@ std::vector<pb::ReplicaStatus::Warning> LivenessTracker::list_warnings(ServiceTi
               fmt::format("fell silent together and no peer reports them; they stay up for {} s of silence",
                           max_silence_seconds),
               "check the network between the daemons and the relays, or run `clustermapctl daemon mark-down`");
-  add_warning(
-      std::ranges::count_if(failure_times_, [&](auto& item) { return now - item.second >= kBlockedWarningDelay; }),
-      "mark_down_blocked",
-      fmt::format("have failed but stay up, because of the flag nodown or because too few would be up; the "
-                  "latter holds for {} s of silence",
-                  max_silence_seconds),
-      "unset nodown, or run `clustermapctl daemon mark-down --force`");
+  add_warning(std::ranges::count_if(due_failures_,
+                                    [&](auto& item) { return now - item.second.start_time >= kBlockedWarningDelay; }),
+              "mark_down_blocked",
+              fmt::format("have failed but stay up, because of the flag nodown or because too few would be up; the "
+                          "latter holds for {} s of silence",
+                          max_silence_seconds),
+              "unset nodown, or run `clustermapctl daemon mark-down --force`");
   add_warning(held_boot_count_, "daemons_isolated",
               "are kept down because they still report peers that the other daemons can reach",
               "repair their data network; they boot when they withdraw their reports");

@@ -50,6 +50,11 @@ class LivenessTracker {
     bool has_beacon_timed_out = false;
     bool is_past_guards = false;
   };
+  // It keeps its first reporters, so that further reports do not make it a new command.
+  struct DueFailure {
+    ServiceTime start_time;
+    std::vector<DaemonId> reporter_ids;
+  };
   struct BootRequest {
     pb::DaemonNoticeBatch::Entry entry;
     ServiceTime time;
@@ -78,15 +83,14 @@ class LivenessTracker {
   std::map<DaemonId, FailureEvidence> evidence_;
   std::map<DaemonId, BootRequest> boot_requests_;
   std::map<DaemonId, DaemonTimers> timers_;
-  ServiceTime feature_omission_end_{};
+  ServiceTime new_field_omission_end_{};
   ServiceTime listening_start_{};
   std::set<std::string, std::less<>> mostly_down_racks_;
   std::optional<ServiceTime> mass_silence_time_;
   size_t held_silent_count_ = 0;
   size_t held_boot_count_ = 0;
   size_t overdue_out_count_ = 0;
-  // Since when the mark-down of each daemon has been due.
-  std::map<DaemonId, ServiceTime> failure_times_;
+  std::map<DaemonId, DueFailure> due_failures_;
 };
 
 }  // namespace clustermap::controller

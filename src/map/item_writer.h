@@ -12,15 +12,20 @@
 // Writes a record as JSON from the declarations of its fields.
 namespace clustermap::map {
 
+// What a read of one record adds to its item, because it comes from other records.
+struct ItemDetails {
+  std::optional<uint64_t> pg_count;  // Of a daemon.
+};
+
 // Writes one field of an item, or applies its Presence if the value is zero or empty.
 class FieldWriter {
  public:
-  FieldWriter(JsonWriter& writer, const RecordReader& records, const Field& field, bool has_details)
-      : writer_(writer), records_(records), field_(field), has_details_(has_details) {}
+  FieldWriter(JsonWriter& writer, const RecordReader& records, const Field& field, const ItemDetails* details)
+      : writer_(writer), records_(records), field_(field), details_(details) {}
 
   const RecordReader& get_records() const { return records_; }
-  // See write_item().
-  bool has_details() const { return has_details_; }
+  // Null unless the request reads only this record.
+  const ItemDetails* get_details() const { return details_; }
 
   // Returns the writer for the value, or null if the value must not be written.
   JsonWriter* begin_value(bool is_empty = false) {
@@ -70,7 +75,7 @@ class FieldWriter {
   JsonWriter& writer_;
   const RecordReader& records_;
   const Field& field_;
-  bool has_details_;
+  const ItemDetails* details_;
 };
 
 template <typename Table>
@@ -90,7 +95,7 @@ struct ItemType {
   std::string_view kind;
   Documentation schema_name;
   // Returns false, and writes nothing, if `value` is malformed.
-  bool (*write_fields)(JsonWriter&, const RecordReader&, std::string_view value, bool has_details);
+  bool (*write_fields)(JsonWriter&, const RecordReader&, std::string_view value, const ItemDetails*);
   std::vector<Field> (*list_fields)();
 };
 
@@ -100,11 +105,11 @@ inline constexpr Field kVersionField{"version", kUnsigned, "The `log_index` of t
 template <typename Table, const auto& kFields>
 consteval ItemType make_item_type(std::string_view prefix, std::string_view kind, Documentation schema_name) {
   const auto write_fields = [](JsonWriter& writer, const RecordReader& records, std::string_view value,
-                               bool has_details) {
+                               const ItemDetails* details) {
     const auto* record = decode_record<Table>(value);
     if (record == nullptr) return false;
     for (const auto& [field, write_field] : kFields) {
-      FieldWriter field_writer(writer, records, field, has_details);
+      FieldWriter field_writer(writer, records, field, details);
       write_field(field_writer, *record);
     }
     writer.write_field(kVersionField.name, record->version());

@@ -22,6 +22,18 @@ std::string get_pool_name(const RecordReader& records, PoolId pool_id) {
 
 constexpr const ValueType& kInteger32 = kInteger<0, INT32_MAX>;
 
+void write_down_reason(FieldWriter& writer, const fb::Daemon& daemon) {
+  if (daemon.up()) return writer.write_value(std::string_view());
+  const bool is_new = daemon.up_from_epoch() == 0 && daemon.down_reason() == fb::DownReason::Unknown;
+  writer.write_value(FieldWriter::get_choice(
+      kDownReasonChoice, static_cast<size_t>(is_new ? fb::DownReason::NeverBooted : daemon.down_reason())));
+}
+
+void write_pg_count(FieldWriter& writer, const fb::Daemon&) {
+  const ItemDetails* details = writer.get_details();
+  if (details != nullptr && details->pg_count) writer.begin_value()->write_value(*details->pg_count);
+}
+
 constexpr ItemField<fb::Daemon> kDaemonFields[] = {
     {{"id", kInteger32}, write_member<&fb::Daemon::id>},
     {{"host", kString}, write_member<&fb::Daemon::host>},
@@ -40,6 +52,9 @@ constexpr ItemField<fb::Daemon> kDaemonFields[] = {
      [](FieldWriter& writer, const fb::Daemon& daemon) {
        writer.write_value(daemon.up() ? 0 : daemon.down_since_ms());
      }},
+    {{"down_reason", kDownReasonChoice, "Why it is down", kNullable}, write_down_reason},
+    {{"down_reporters", kList<kInteger32>, "Up to 4 of the daemons whose reports marked it down", kOptional},
+     write_member<&fb::Daemon::down_reporters>},
     {{"mark_in_on_boot", kBoolean, "It is new, replaced, or was marked out automatically"},
      write_member<&fb::Daemon::mark_in_on_boot>},
     {{"recent_down_count", kInteger32, "Its failures in quick succession"},
@@ -50,9 +65,12 @@ constexpr ItemField<fb::Daemon> kDaemonFields[] = {
      }},
     {{"lost_epoch", kUnsigned, "The epoch of its last `daemon.mark_lost`", kOptional},
      write_member<&fb::Daemon::lost_epoch>},
+    {{"pg_count", kUnsigned,
+      "The PGs that are placed on it. Only in `/v1/daemons/ID`, unless the map has millions of PGs", kOptional},
+     write_pg_count},
     {{"alive_through_epoch", kUnsigned, "The highest epoch that it has confirmed. Only in `/v1/daemons/ID`", kOptional},
      [](FieldWriter& writer, const fb::Daemon& daemon) {
-       if (writer.has_details())
+       if (writer.get_details() != nullptr)
          writer.write_value(uint64_t{find_alive_through_epoch(writer.get_records(), daemon.id())});
      }},
 };
@@ -267,11 +285,10 @@ const ItemType* find_item_type(std::string_view key) {
 }
 
 void write_item(JsonWriter& writer, const RecordReader& records, std::string_view key, std::string_view value,
-                bool has_details) {
+                const ItemDetails* details) {
   const ItemType* type = find_item_type(key);
   writer.begin_object();
-  if (type == nullptr || !type->write_fields(writer, records, value, has_details))
-    writer.write_field("undecodable", true);
+  if (type == nullptr || !type->write_fields(writer, records, value, details)) writer.write_field("undecodable", true);
   writer.end_object();
 }
 

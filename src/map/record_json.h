@@ -15,9 +15,9 @@ namespace clustermap::map {
 const ItemType* find_item_type(std::string_view key);
 
 // Writes the record's `item`, or {"undecodable": true} if its kind is unknown or its value is malformed.
-// `has_details` adds the fields that come from other records, for a `value` that is itself from `records`.
+// `details` adds the fields that come from other records, for a `value` that is itself from `records`.
 void write_item(JsonWriter& writer, const RecordReader& records, std::string_view key, std::string_view value,
-                bool has_details = false);
+                const ItemDetails* details = nullptr);
 
 // Writes an element of `changes`: {"key", "kind", "operation": "put" or "delete", "item"}. A deletion has no `value`,
 // and its item is null. `key` must be in a published section, because a token's key contains its hash.

@@ -78,6 +78,12 @@ inline constexpr std::array<std::string_view, 3> kAccessNames = {"r", "w", "rw"}
 inline constexpr std::array<std::string_view, 3> kSectionNames = {"topology", "pools", "access"};
 inline constexpr std::array<std::string_view, 5> kFlagNames = {"noout", "nodown", "noup", "noin", "pause"};
 
+// Indexed by fb::DownReason.
+inline constexpr std::array<std::string_view, 7> kDownReasonNames = {
+    "unknown", "reports", "beacon_timeout", "shutdown", "marked_down", "replaced", "never_booted"};
+inline constexpr size_t kMaxDownReporterCount = 4;
+
+inline constexpr ValueType kDownReasonChoice = make_choice_type("DownReason", kDownReasonNames);
 inline constexpr ValueType kRoleChoice = make_choice_type("Role", kRoleNames);
 inline constexpr ValueType kFailureDomainChoice = make_choice_type("FailureDomain", kFailureDomainNames);
 inline constexpr ValueType kAccessChoice = make_choice_type("Access", kAccessNames);

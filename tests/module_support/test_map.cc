@@ -141,7 +141,8 @@ TestMap make_small_map() {
   add_daemons(map, 24, /*daemons_per_host=*/2, /*daemons_per_rack=*/4);
   map.apply_valid_command(make_batch(R"([
       {"type": "pool.create", "name": "volumes", "pg_count": 64, "size": 3, "failure_domain": "rack"},
-      {"type": "pool.create", "name": "archive", "pg_count": 64, "erasure": {"k": 4, "m": 2}},
+      {"type": "pool.create", "name": "archive", "pg_count": 64, "erasure": {"k": 4, "m": 2},
+       "failure_domain": "host"},
       {"type": "override.set", "pool": "volumes", "pg": 0, "daemons": [0, 4, 8]}])"_json));
   map.apply_valid_command({{"type", "client.grant"},
                            {"name", "vm-0"},

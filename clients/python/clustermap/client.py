@@ -64,8 +64,8 @@ class Client(Transport):
         parameters = {"host": host, "rack": rack, "device_class": device_class, "up": up, "in": is_in}
         return cast(Page[responses.Daemon], self.read_list("/v1/daemons", parameters, limit))
 
-    def get_daemon(self, daemon_id: int) -> Item[responses.Daemon]:
-        return cast(Item[responses.Daemon], self.read_json(f"/v1/daemons/{daemon_id}"))
+    def get_daemon(self, daemon_id: int, *, count_pgs: bool | None = None) -> Item[responses.Daemon]:
+        return cast(Item[responses.Daemon], self.read_json(f"/v1/daemons/{daemon_id}", {"count_pgs": count_pgs}))
 
     def list_pools(self) -> Page[responses.Pool]:
         return cast(Page[responses.Pool], self.read_list("/v1/pools"))

@@ -3,11 +3,12 @@
 import struct
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
-from typing import Annotated, Any, TypeVar, get_type_hints
+from typing import Annotated, Any, TypeVar, get_args, get_type_hints
 
 import flatbuffers  # type: ignore[import]
 
 from clustermap.commands import Access, FailureDomain
+from clustermap.responses import DownReason
 
 _PUBLIC_KEY_FORMAT = "32s"
 _FIRST_VTABLE_OFFSET = 4
@@ -54,6 +55,11 @@ def _read_public_keys(table: Any, offset: int) -> tuple[bytes, ...]:
     return tuple(key for (key,) in struct.iter_unpack(_PUBLIC_KEY_FORMAT, _read_bytes(table, offset)))
 
 
+def _get_down_reason(index: int) -> object:
+    names = get_args(DownReason)
+    return names[index] if index < len(names) else "unknown"
+
+
 def _read_grants(table: Any, offset: int) -> dict[int, Access]:
     grants = struct.iter_unpack("<II", _read_bytes(table, offset, 8))
     return {pool_id: _ACCESS_BY_BITS[bits & 3] for pool_id, bits in grants if bits & 3}
@@ -98,6 +104,8 @@ class Daemon(Record):
     lost_epoch: _UInt64 = 0
     features: _UInt64 = 0
     fullness: Annotated[str, _make_scalar_reader("B", convert=_FULLNESS_NAMES.__getitem__)] = "unreported"
+    down_reason: Annotated[DownReason, _make_scalar_reader("B", convert=_get_down_reason)] = "unknown"
+    down_reporters: Annotated[tuple[int, ...], _read_ids] = ()
 
 
 @dataclass(frozen=True)

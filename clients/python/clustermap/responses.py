@@ -25,6 +25,9 @@ class Page(State, Generic[ItemType]):
     next_cursor: str | None
 
 
+DownReason = Literal["unknown", "reports", "beacon_timeout", "shutdown", "marked_down", "replaced", "never_booted"]
+
+
 Daemon = TypedDict(
     "Daemon",
     {
@@ -40,10 +43,13 @@ Daemon = TypedDict(
         "up_from_epoch": int,
         "instance_id": str | None,
         "down_since_ms": int | None,
+        "down_reason": DownReason | None,
+        "down_reporters": NotRequired[list[int]],
         "mark_in_on_boot": bool,
         "recent_down_count": int,
         "full": NotRequired[bool],
         "lost_epoch": NotRequired[int],
+        "pg_count": NotRequired[int],
         "alive_through_epoch": NotRequired[int],
         "version": int,
     },

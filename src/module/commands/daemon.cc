@@ -84,7 +84,7 @@ void require_safety(const Transaction& transaction, const Command& command, cons
 Status replace_daemon(Transaction& transaction, const Command& command, fb::DaemonT& daemon) {
   require_safety(transaction, command, daemon, abi::Precondition::kSafeToErase);
   daemon.fullness = fb::Fullness::Unreported;
-  set_down(daemon, transaction.get_header().timestamp_ms);
+  set_down(daemon, transaction.get_header().timestamp_ms, fb::DownReason::Replaced);
   set_public_key(daemon, command);
   daemon.addresses.clear();
   daemon.instance_id.clear();
@@ -140,7 +140,7 @@ Status mark_daemon_out(Transaction&, const Command&, fb::DaemonT& daemon) {
 
 Status mark_daemon_down(Transaction& transaction, const Command& command, fb::DaemonT& daemon) {
   require_safety(transaction, command, daemon, abi::Precondition::kSafeToStop);
-  set_down(daemon, transaction.get_header().timestamp_ms);
+  set_down(daemon, transaction.get_header().timestamp_ms, fb::DownReason::MarkedDown);
   return {};
 }
 

@@ -36,10 +36,11 @@ Status check_in_ratio(const RecordReader& records) {
                            " would be in and not drained, which is less than ", kMinInPercent, "%");
 }
 
-void set_down(fb::DaemonT& daemon, int64_t timestamp_ms) {
+void set_down(fb::DaemonT& daemon, int64_t timestamp_ms, fb::DownReason reason) {
   if (!daemon.up) return;
   if (daemon.down_since_ms <= timestamp_ms - kFlapWindowMs) daemon.recent_down_count = 0;
   daemon.up = false;
+  daemon.down_reason = reason;
   daemon.down_since_ms = timestamp_ms;
 }
 

@@ -25,6 +25,6 @@ Status check_up_ratio(const RecordReader& records);
 Status check_in_ratio(const RecordReader& records);
 
 // Does nothing if `daemon` is down.
-void set_down(fb::DaemonT& daemon, int64_t timestamp_ms);
+void set_down(fb::DaemonT& daemon, int64_t timestamp_ms, fb::DownReason reason);
 
 }  // namespace clustermap::module

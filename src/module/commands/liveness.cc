@@ -1,6 +1,5 @@
 // The controller's commands. Each names the boot that it concerns, so a delayed or repeated one changes nothing.
 #include <algorithm>
-#include <array>
 
 #include "map/flags.h"
 #include "module/capacity.h"
@@ -9,6 +8,9 @@
 
 namespace clustermap::module {
 namespace {
+
+constexpr auto kFirstFailureReason = static_cast<size_t>(fb::DownReason::Reports);
+constexpr auto kFailureReasons = std::span(map::kDownReasonNames).subspan(kFirstFailureReason, 3);
 
 Status check_flag_unset(const RecordReader& records, std::string_view flag, const fb::DaemonT& daemon) {
   if (!map::is_flag_set(records, flag, daemon.host, daemon.rack)) return {};
@@ -33,6 +35,8 @@ Status boot_daemon(Transaction& transaction, const Command& command, fb::DaemonT
     return make_error(kFailedPrecondition, "features", "daemon ", daemon.id, " lacks the required feature ", name);
   }
   daemon.up = true;
+  daemon.down_reason = fb::DownReason::Unknown;
+  daemon.down_reporters.clear();
   daemon.up_from_epoch = transaction.get_header().epoch;
   daemon.instance_id = command.fields.get_text("instance_id");
   daemon.addresses.clear();
@@ -56,7 +60,11 @@ Status fail_daemon(Transaction& transaction, const Command& command, fb::DaemonT
   if (!daemon.up) return make_error(kFailedPrecondition, "id", "daemon ", daemon.id, " is already down");
   const bool is_failure = command.fields.get_text("reason") != "shutdown";
   if (is_failure) RETURN_IF_ERROR(check_flag_unset(transaction, "nodown", daemon));
-  set_down(daemon, transaction.get_header().timestamp_ms);
+  set_down(daemon, transaction.get_header().timestamp_ms,
+           static_cast<fb::DownReason>(kFirstFailureReason + command.fields.get_number("reason")));
+  if (const JsonValue* reporters = command.fields.find_member("reporters")) {
+    for (const JsonValue& id : reporters->children) daemon.down_reporters.push_back(id.number);
+  }
   if (is_failure) ++daemon.recent_down_count;
   return {};
 }
@@ -118,9 +126,7 @@ Status validate_socket_address(JsonValue& value) {
   return {};
 }
 
-constexpr std::array<std::string_view, 3> kReasons = {"reports", "beacon_timeout", "shutdown"};
-
-constexpr ValueType kReasonChoice = map::make_choice_type({}, kReasons);
+constexpr ValueType kReasonChoice = map::make_choice_type({}, kFailureReasons);
 constexpr ValueType kIpAddress = make_string_type("An IP address", validate_ip_address);
 constexpr ValueType kSocketAddress = make_string_type("IP:PORT", validate_socket_address);
 
@@ -133,7 +139,11 @@ constexpr Field kBootFields[] = {
     {"previous_up_from_epoch", kUnsigned, "Identifies the boot that this one replaces"},
     {"features", kUnsigned, "The bits of the features that it has", kOptional},
 };
-constexpr Field kFailFields[] = {kDaemonIdField, kBootEpochField, {"reason", kReasonChoice, "The evidence"}};
+constexpr Field kFailFields[] = {
+    kDaemonIdField,
+    kBootEpochField,
+    {"reason", kReasonChoice, "The evidence"},
+    {"reporters", kList<kDaemonId, map::kMaxDownReporterCount>, "Some of the daemons that reported it", kOptional}};
 constexpr Field kSourceFields[] = {kDaemonIdField,
                                    {"source_address", kIpAddress, "The address from which it connects"}};
 constexpr Field kFullDaemonFields[] = {kDaemonIdField, kBootEpochField, {"full", kBoolean, "Whether it is full"}};

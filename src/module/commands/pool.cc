@@ -4,6 +4,7 @@
 #include "module/commands/acting_sets.h"
 #include "module/commands/feature.h"
 #include "module/commands/table.h"
+#include "module/host_summary.h"
 #include "module/invariants.h"
 
 namespace clustermap::module {
@@ -89,6 +90,10 @@ Status create_pool(Transaction& transaction, const Command& command) {
   }
   pool.id = command.fields.get_number("id", totals.last_pool_id + 1);
   if (pool.id == 0) return make_error(kLimitExceeded, "name", "every pool id has been used");
+  if (!command.fields.has_member("failure_domain") && pool.size > 1 &&
+      count_racks(transaction, pool.device_class, pool.size) == pool.size) {
+    pool.failure_domain = fb::FailureDomain::Rack;
+  }
   if (command.fields.has_member("id")) RETURN_IF_ERROR(check_reused_id(transaction, command, totals.last_pool_id));
   return transaction.put_record(map::make_pool_key(pool.id), pool);
 }
@@ -210,6 +215,10 @@ Status revoke_pool_grants(Transaction& transaction, const Command& command) {
   return status;
 }
 
+void estimate_creation_fuel(const RecordReader&, const JsonValue& fields, FuelEstimate& estimate) {
+  if (!fields.has_member("failure_domain")) estimate.add_records(kHostSummaryPrefix);
+}
+
 void estimate_pool_fuel(const RecordReader& records, const JsonValue& fields, FuelEstimate& estimate) {
   const bool is_update = !fields.has_member("confirm");
   // After a rename, a later command of the batch can name a pool that this estimate cannot find.
@@ -256,7 +265,8 @@ constexpr Field kPoolCreateFields[] = {
     {"id", kInteger<1, UINT32_MAX>, "The id of a pool that a restore lost (default: one that was never used)",
      kOptional},
     kMinSizeField,
-    {"failure_domain", map::kFailureDomainChoice, "Separates the replicas (default: host)", kOptional},
+    {"failure_domain", map::kFailureDomainChoice,
+     "Separates the replicas (default: rack if the class has daemons in `size` racks, otherwise host)", kOptional},
     {"device_class", kName, "Use only daemons of this class (default: every class)", kOptional},
     kQuotaField,
 #ifdef CLUSTERMAP_NEXT
@@ -290,7 +300,8 @@ constexpr CommandType kPoolTypes[] = {
      .alternatives = "size | erasure",
      .example = R"({"name": "volumes", "pg_count": 4096, "size": 3, "failure_domain": "rack"})",
      .apply_command = create_pool,
-     .validate_command = validate_creation},
+     .validate_command = validate_creation,
+     .estimate_fuel = estimate_creation_fuel},
     {.name = "pool.update",
      .role = Role::kOperator,
      .summary = "Change or rename a pool",

@@ -6,6 +6,7 @@
 #include "module/kinds/record_kind.h"
 #include "module/queries/daemons.h"
 #include "module/queries/lists.h"
+#include "module/queries/pg_count.h"
 #include "module/spelling.h"
 
 namespace clustermap::module {
@@ -99,7 +100,12 @@ void add_to_totals(fb::TotalsT& totals, const fb::Daemon& daemon, int sign) {
 }
 
 Status read_daemon(const Query& query) {
-  return read_record(query, map::make_daemon_key(query.parameters.get_number("id")), "daemon", "id");
+  const std::string key = map::make_daemon_key(query.parameters.get_number("id"));
+  map::ItemDetails details;
+  const auto* daemon = map::find_decoded<fb::Daemon>(query.records, key);
+  if (daemon != nullptr && query.parameters.get_number("count_pgs", 1) != 0)
+    details.pg_count = count_daemon_pgs(query.records, *daemon);
+  return read_record(query, key, "daemon", "id", details);
 }
 
 constexpr Field kDaemonParameters[] = {
@@ -111,7 +117,9 @@ constexpr Field kDaemonParameters[] = {
     {"up", kBoolean, "Only daemons that are up, or down", kOptional},
     {"in", kBoolean, "Only daemons that are in, or out", kOptional},
 };
-constexpr Field kIdParameters[] = {{"id", kDaemonId, "The daemon id"}};
+constexpr Field kIdParameters[] = {
+    {"id", kDaemonId, "The daemon id"},
+    {"count_pgs", kBoolean, "`false` omits `pg_count`, which takes time in proportion to the map's PGs", kOptional}};
 constexpr Route kDaemonRoutes[] = {
     {"/v1/daemons", "List daemons", kDaemonParameters, list_daemons},
     {"/v1/daemons/", "Show a daemon", kIdParameters, read_daemon},

@@ -69,11 +69,12 @@ Status list_selected_records(const Query& query, const std::map<std::string, std
   return page.finish_page();
 }
 
-Status read_record(const Query& query, std::string_view key, std::string_view kind, std::string_view field) {
+Status read_record(const Query& query, std::string_view key, std::string_view kind, std::string_view field,
+                   const map::ItemDetails& details) {
   const auto value = query.records.find_record(key);
   if (!value)
     return make_error(kNotFound, field, kind, " ", truncate_input(query.parameters.get_text(field)), " does not exist");
-  map::write_item(query.writer.write_key("item"), query.records, key, *value, /*has_details=*/true);
+  map::write_item(query.writer.write_key("item"), query.records, key, *value, &details);
   return {};
 }
 

@@ -25,7 +25,8 @@ Status list_records(const Query& query, std::string_view prefix, RecordFilter is
 // Lists the records whose keys are the values of `keys_by_position`.
 Status list_selected_records(const Query& query, const std::map<std::string, std::string>& keys_by_position);
 // Writes the record at `key`, which the parameter `field` names.
-Status read_record(const Query& query, std::string_view key, std::string_view kind, std::string_view field);
+Status read_record(const Query& query, std::string_view key, std::string_view kind, std::string_view field,
+                   const map::ItemDetails& details = {});
 
 template <const std::string_view& kPrefix>
 Status list_all_records(const Query& query) {

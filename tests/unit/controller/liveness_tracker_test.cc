@@ -91,6 +91,21 @@ class Liveness : public testing::Test {
   ServiceTime now{};
 };
 
+TEST_F(Liveness, FailureNamesItsFirstReportersUnlessTheModuleRejectsThem) {
+  daemons[0].features = 1;
+  set_up_state(0, true);
+  send_reports({4, 6});
+  const CommandBodies failures = list_confirmed_failures();
+  EXPECT_THAT(failures, ElementsAre(HasSubstr(R"("reporters":[4,6])")));
+  send_reports({2, 8});
+  EXPECT_EQ(tracker.list_failures(now), failures);
+  pb::CommandError error;
+  error.set_code("invalid_argument");
+  error.set_field("reporters");
+  tracker.handle_rejection(error, now);
+  EXPECT_THAT(tracker.list_failures(now), ElementsAre(testing::Not(HasSubstr("reporters"))));
+}
+
 TEST_F(Liveness, FailureNeedsReportersOnTwoHosts) {
   send_reports({0, 2, 3});
   EXPECT_THAT(list_confirmed_failures(), IsEmpty());

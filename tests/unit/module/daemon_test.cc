@@ -151,5 +151,41 @@ TEST_F(DaemonTest, RecentDownCountCountsFailuresLessThanTenMinutesApart) {
   EXPECT_EQ(count_after_failure(600'000, "reports"), 1);
 }
 
+TEST_F(DaemonTest, DownReasonLastsUntilTheNextBoot) {
+  const auto get_reason = [this](DaemonId id) { return get_item(fmt::format("/v1/daemons/{}", id)).at("down_reason"); };
+  map.apply_valid_command(make_daemon_creation(24, 0, 0));
+  EXPECT_EQ(get_reason(24), "never_booted");
+  DaemonId id = 0;
+  for (const char* reason : {"reports", "beacon_timeout", "shutdown"}) {
+    json failure = {{"type", "daemon.fail"}, {"id", id}, {"up_from_epoch", 1}, {"reason", reason}};
+    if (id == 0) failure["reporters"] = {8, 12};
+    map.apply_valid_command(failure, kControllerPrincipal);
+    EXPECT_EQ(get_reason(id++), reason);
+  }
+  for (const DaemonId marked_id : {0, 3}) map.apply_valid_command({{"type", "daemon.mark_down"}, {"id", marked_id}});
+  EXPECT_THAT(get_item("/v1/daemons/0"), has_members(R"({"down_reason": "reports", "down_reporters": [8, 12]})"));
+  EXPECT_EQ(get_reason(3), "marked_down");
+  map.apply_valid_command({{"type", "daemon.replace"}, {"id", 4}, {"public_key", make_public_key(4)}});
+  EXPECT_EQ(get_reason(4), "replaced");
+  map.apply_valid_command(make_daemon_boot(0, 1), kControllerPrincipal);
+  EXPECT_EQ(get_reason(0), nullptr);
+  EXPECT_FALSE(get_item("/v1/daemons/0").contains("down_reporters"));
+}
+
+TEST_F(DaemonTest, PgCountFollowsAnOverrideWithAnInactiveDaemonAndItsChildren) {
+  map.apply_valid_command(R"({"type": "pool.delete", "name": "archive", "confirm": "archive"})"_json);
+  for (uint32_t pg = 0; pg < 64; ++pg) {
+    map.apply_valid_command({{"type", "override.set"}, {"pool", "volumes"}, {"pg", pg}, {"daemons", {0, 4, 8}}});
+  }
+  map.apply_valid_command(R"({"type": "pool.update", "name": "volumes", "pg_count": 256})"_json);
+  map.apply_valid_command(R"({"type": "daemon.mark_out", "id": 8})"_json);
+  uint64_t total_count = 0;
+  for (DaemonId id = 0; id < 24; ++id)
+    total_count += get_item(fmt::format("/v1/daemons/{}", id)).at("pg_count").get<uint64_t>();
+  EXPECT_EQ(total_count, 3 * 256);
+  EXPECT_EQ(get_item("/v1/daemons/0")["pg_count"], 256);
+  EXPECT_FALSE(get_item("/v1/daemons/0?count_pgs=false").contains("pg_count"));
+}
+
 }  // namespace
 }  // namespace clustermap::module_support

@@ -19,6 +19,30 @@ TEST_F(PoolTest, CreationAppliesDefaults) {
               has_members(R"({"size": 6, "min_size": 5, "erasure": {"k": 4, "m": 2}, "failure_domain": "host"})"));
 }
 
+TEST_F(PoolTest, DefaultFailureDomainIsRackIfTheClassHasEnoughRacks) {
+  // A daemon counts before its first boot.
+  for (const DaemonId id : {30, 31, 32}) {
+    json creation = make_daemon_creation(id, id, id / 2 % 10);
+    creation["device_class"] = "nvme";
+    map.apply_valid_command(creation);
+  }
+  const std::pair<const char*, const char*> cases[] = {
+      {R"("size": 6)", "rack"},
+      {R"("size": 8)", "host"},
+      {R"("erasure": {"k": 4, "m": 2})", "rack"},
+      {R"("erasure": {"k": 5, "m": 2}, "device_class": "ssd")", "host"},
+      {R"("size": 2, "device_class": "nvme")", "rack"},
+      {R"("size": 3, "device_class": "nvme")", "host"},
+      {R"("size": 3, "failure_domain": "host")", "host"},
+  };
+  for (const auto& [fields, expected] : cases) {
+    TestMap copy = map;
+    copy.apply_valid_command(
+        json::parse(fmt::format(R"({{"type": "pool.create", "name": "a", "pg_count": 8, {}}})", fields)));
+    EXPECT_EQ(copy.run_query("/v1/pools/a")["item"]["failure_domain"], expected) << fields;
+  }
+}
+
 TEST_F(PoolTest, CreationChecksFieldsTogether) {
   EXPECT_EQ(apply_text(R"({"type": "pool.create", "name": "a", "pg_count": 1})"), "invalid_argument size");
   EXPECT_EQ(apply_text(R"({"type": "pool.create", "name": "a", "pg_count": 1, "size": 3, "min_size": 4})"),
@@ -97,7 +121,8 @@ TEST_F(PoolTest, OverrideMustSatisfyItsPool) {
   EXPECT_EQ(set_override(1, {0, 4, 4}), "invalid_argument daemons");
   EXPECT_EQ(set_override(1, {0, 4, 99}), "not_found daemons");
   EXPECT_EQ(set_override(1, {0, 4, 8}, "fast"), "not_found pool");
-  ASSERT_EQ(apply_text(R"({"type": "pool.create", "name": "fast", "pg_count": 8, "size": 3, "device_class": "ssd"})"),
+  ASSERT_EQ(apply_text(R"({"type": "pool.create", "name": "fast", "pg_count": 8, "size": 3, "device_class": "ssd",
+                           "failure_domain": "host"})"),
             "applied");
   EXPECT_EQ(set_override(1, {1, 3, 4}, "fast"), "failed_precondition daemons");
   EXPECT_EQ(set_override(1, {1, 3, 5}, "fast"), "applied");

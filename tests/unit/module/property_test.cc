@@ -119,6 +119,25 @@ TEST(PropertyTest, QueriedPlacementEqualsThatOfTheFullTopology) {
   });
 }
 
+TEST(PropertyTest, PgCountOfADaemonEqualsThatOfAllPlacements) {
+  check_property([](const Seeds& seeds) {
+    TestMap map = make_small_map();
+    for (const uint64_t seed : seeds) map.run_operation(abi::Operation::kApply, generate_command(seed));
+    std::map<std::optional<DaemonId>, uint64_t> expected_counts;
+    for (const auto& [name, item] : index_items(map, "/v1/pools", "name")) {
+      const fb::Pool& pool = *module::find_pool(map.records, name.get<std::string>());
+      const map::Topology topology(map.records, map::to_view(pool.device_class()));
+      for (uint32_t pg = 0; pg < pool.pg_count(); ++pg) {
+        const auto placement = map::locate_pg(map.records, topology, pool, pg);
+        for (const auto& id : placement->daemons) ++expected_counts[id];
+      }
+    }
+    for (const auto& [id, item] : index_items(map, "/v1/daemons", "id")) {
+      RC_ASSERT(map.run_query("/v1/daemons/" + id.dump())["item"]["pg_count"] == expected_counts[id.get<DaemonId>()]);
+    }
+  });
+}
+
 TEST(PropertyTest, PreviousMapPlusMergedDeltaEqualsTheFullMap) {
   check_property([](const Seeds& seeds) {
     TestMap map = make_small_map();

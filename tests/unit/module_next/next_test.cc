@@ -23,7 +23,9 @@ TEST_F(NextModuleTest, EachVersionAcceptsItsOwnCommands) {
 }
 
 TEST_F(NextModuleTest, PoolThatOnlyTheCurrentVersionCreatesKeepsWorking) {
-  ASSERT_EQ(apply_text(R"({"type": "pool.create", "name": "pair", "pg_count": 8, "size": 2})"), "applied");
+  ASSERT_EQ(
+      apply_text(R"({"type": "pool.create", "name": "pair", "pg_count": 8, "size": 2, "failure_domain": "host"})"),
+      "applied");
   SandboxedMap next(map);
   EXPECT_EQ(describe_result(next.check_map()), "applied");
   for (const char* body : {R"({"type": "pool.update", "name": "pair", "pg_count": 16})",
