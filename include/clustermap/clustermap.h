@@ -87,6 +87,7 @@ typedef struct clustermap_daemon {
   char addresses[CLUSTERMAP_MAX_ADDRESSES][CLUSTERMAP_ADDRESS_SIZE];
   char instance_id[CLUSTERMAP_NAME_SIZE]; /* The process of the latest boot. */
   char public_key[CLUSTERMAP_NAME_SIZE];  /* Base64. Empty if it has none. */
+  bool is_full;                           /* Its status reports show it 95% full. Send it no new data. */
 } clustermap_daemon;
 
 typedef struct clustermap_pool {
@@ -101,7 +102,16 @@ typedef struct clustermap_pool {
   char name[CLUSTERMAP_NAME_SIZE];
   char failure_domain[CLUSTERMAP_NAME_SIZE]; /* "host" or "rack". */
   char device_class[CLUSTERMAP_NAME_SIZE];   /* Empty for every class. */
+  bool is_full;                              /* By the status reports, it has reached its quota. */
 } clustermap_pool;
+
+/* The pointers are valid while the map is, and each string ends with a NUL. A value may also contain one. */
+typedef struct clustermap_attribute {
+  const char* key;
+  const char* value;
+  size_t value_size;
+  uint64_t version; /* Increases with every write. */
+} clustermap_attribute;
 
 typedef struct clustermap_location {
   uint32_t pool_id;
@@ -154,6 +164,12 @@ clustermap_error clustermap_list_daemon_ids(const clustermap_map* map, uint32_t*
 clustermap_error clustermap_list_pool_ids(const clustermap_map* map, uint32_t* ids, size_t capacity, size_t* count);
 /* `scope` is "cluster", "rack:NAME" or "host:NAME". */
 clustermap_error clustermap_has_flag(const clustermap_map* map, const char* flag, const char* scope, bool* is_set);
+/* `scope` is "cluster", "pool:NAME", "host:NAME" or "daemon:ID". The list is in key order, and sets `*count` also with
+ * CLUSTERMAP_BUFFER_TOO_SMALL. */
+clustermap_error clustermap_find_attribute(const clustermap_map* map, const char* scope, const char* key,
+                                           clustermap_attribute* attribute);
+clustermap_error clustermap_list_attributes(const clustermap_map* map, const char* scope,
+                                            clustermap_attribute* attributes, size_t capacity, size_t* count);
 
 clustermap_error clustermap_locate_object(const clustermap_map* map, uint32_t pool_id, const char* object_name,
                                           size_t name_size, clustermap_location* location);

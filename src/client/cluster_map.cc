@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/encoding.h"
+#include "client/attribute_records.h"
 #include "client/map_state.h"
 #include "map/access.h"
 #include "map/alive_epochs.h"
@@ -99,8 +100,8 @@ PgMapping compute_mapping(const ClusterMap::State& state, const fb::Pool& pool, 
           !placement.temporary_acting.empty()};
 }
 
-Attribute convert_attribute(const fb::Attribute& attribute) {
-  return {attribute.key()->str(), std::string(map::to_view(attribute.value())), attribute.version()};
+Attribute convert_attribute(const fb::Attribute* attribute) {
+  return {attribute->key()->str(), std::string(map::to_view(attribute->value())), attribute->version()};
 }
 
 // Returns nullopt for an unknown pool.
@@ -168,14 +169,15 @@ bool ClusterMap::has_flag(std::string_view flag, std::string_view scope) const {
 }
 
 std::optional<Attribute> ClusterMap::find_attribute(std::string_view scope, std::string_view key) const {
-  auto prefix = make_attribute_prefix(*this, scope);
-  const auto* attribute = prefix ? find_table<fb::Attribute>(*state_, prefix->append(key)) : nullptr;
-  return attribute == nullptr ? std::nullopt : std::optional(convert_attribute(*attribute));
+  const fb::Attribute* attribute = client::find_attribute_record(*this, scope, key);
+  return attribute == nullptr ? std::nullopt : std::optional(convert_attribute(attribute));
 }
 
 std::vector<Attribute> ClusterMap::list_attributes(std::string_view scope) const {
-  const auto prefix = make_attribute_prefix(*this, scope);
-  return prefix ? list_records(*state_, *prefix, convert_attribute) : std::vector<Attribute>();
+  std::vector<Attribute> attributes;
+  std::ranges::transform(client::list_attribute_records(*this, scope), std::back_inserter(attributes),
+                         convert_attribute);
+  return attributes;
 }
 
 Location ClusterMap::locate_object(std::string_view pool_name, std::string_view object_name) const {
@@ -226,3 +228,19 @@ AccessDecision ClusterMap::authorize_client(const ClientCredentials& client, Poo
 }
 
 }  // namespace clustermap::inline v1
+
+namespace clustermap::client {
+
+const fb::Attribute* find_attribute_record(const ClusterMap& cluster_map, std::string_view scope,
+                                           std::string_view key) {
+  auto prefix = make_attribute_prefix(cluster_map, scope);
+  return prefix ? find_table<fb::Attribute>(cluster_map.get_state(), prefix->append(key)) : nullptr;
+}
+
+std::vector<const fb::Attribute*> list_attribute_records(const ClusterMap& cluster_map, std::string_view scope) {
+  const auto prefix = make_attribute_prefix(cluster_map, scope);
+  if (!prefix) return {};
+  return list_records(cluster_map.get_state(), *prefix, +[](const fb::Attribute& attribute) { return &attribute; });
+}
+
+}  // namespace clustermap::client

@@ -1,6 +1,6 @@
 /* Calls every function of clustermap.h as a daemon, and exits with 0 if all results are as expected.
  * Usage: c-driver CLIENT_TOML KEY_FILE PUBLIC_KEY. The map has daemons 0 to 2, the pool "volumes" of size 2, and the
- * client "vm" with that key and read access. */
+ * client "vm" with that key and read access, assigned to instance "1". The pool has the attribute "a". */
 #include <clustermap/clustermap.h>
 #include <poll.h>
 #include <stdio.h>
@@ -58,6 +58,18 @@ static void check_lookups(const clustermap_map* map, const char* public_key) {
   const clustermap_credentials vm = {"vm", "1", public_key, "192.0.2.1"};
   EXPECT(clustermap_authorize_client(map, &vm, pool.id, CLUSTERMAP_ACCESS_READ) == CLUSTERMAP_OK);
   EXPECT(clustermap_authorize_client(map, &vm, pool.id, CLUSTERMAP_ACCESS_WRITE) == CLUSTERMAP_FORBIDDEN);
+  const clustermap_credentials unassigned = {"vm", "2", public_key, "192.0.2.1"};
+  EXPECT(clustermap_authorize_client(map, &unassigned, pool.id, CLUSTERMAP_ACCESS_READ) == CLUSTERMAP_BLOCKLISTED);
+  EXPECT(!daemon.is_full && !pool.is_full);
+  clustermap_attribute attribute;
+  EXPECT(clustermap_find_attribute(map, "pool:volumes", "a", &attribute) == CLUSTERMAP_OK && attribute.version > 0);
+  EXPECT(attribute.value_size == 3 && memcmp(attribute.value, "b\0c", 4) == 0);
+  EXPECT(clustermap_find_attribute(map, "pool:absent", "a", &attribute) == CLUSTERMAP_NOT_FOUND);
+  EXPECT(clustermap_find_attribute(map, "volumes", "a", &attribute) == CLUSTERMAP_INVALID_ARGUMENT);
+  EXPECT(clustermap_list_attributes(map, "cluster", &attribute, 1, &count) == CLUSTERMAP_OK && count == 0);
+  EXPECT(clustermap_list_attributes(map, "pool:volumes", NULL, 0, &count) == CLUSTERMAP_BUFFER_TOO_SMALL && count == 1);
+  EXPECT(clustermap_list_attributes(map, "pool:volumes", &attribute, 1, &count) == CLUSTERMAP_OK);
+  EXPECT(strcmp(attribute.key, "a") == 0);
   EXPECT(clustermap_visit_records(map, "t/daemon/", count_record, &record_count) == CLUSTERMAP_OK && record_count == 3);
 }
 

@@ -23,6 +23,8 @@ def cluster(create_cluster, public_key):
 
 
 def test_every_function(cluster, key_file, public_key):
+    cluster.apply_command({"type": "client.assign", "name": "vm", "instance_ids": ["1"]})
+    cluster.apply_command({"type": "attribute.set", "scope": "pool:volumes", "key": "a", "value": "b\0c"})
     command = [BINARY_DIRECTORY / "c-driver", cluster.client_config_file, key_file, public_key]
     assert subprocess.check_output(command, text=True, timeout=120) == "uses_agent=0\n"
 

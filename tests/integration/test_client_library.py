@@ -73,10 +73,10 @@ def test_placement_matches_rest_api(cluster, open_client):
         create_daemon(cluster, daemon_id, device_class="hdd" if daemon_id % 3 else "ssd", **fields)
         if daemon_id % 5:
             cluster.apply_command({"type": "daemon.mark_in", "id": daemon_id})
-    create_pool(cluster, "fast", size=3, device_class="ssd")
+    create_pool(cluster, "fast", size=3, device_class="ssd", failure_domain="host")
     create_pool(cluster, "erasure", erasure={"k": 4, "m": 2})
     create_pool(cluster, "unsatisfiable", erasure={"k": 4, "m": 2}, failure_domain="rack")
-    create_pool(cluster, "overridden", size=2, pg_count=2)
+    create_pool(cluster, "overridden", size=2, pg_count=2, failure_domain="host")
     cluster.apply_command({"type": "override.set", "pool": "overridden", "pg": 1, "daemons": [1, 2]})
     epoch = cluster.apply_command({"type": "flag.set", "flag": "pause", "scope": "cluster"})["epoch"]
     assert driver.call_method("wait_for_epoch", epoch=epoch) == get_epoch_identity(cluster, epoch)

@@ -105,7 +105,7 @@ class Daemon(Record):
     features: _UInt64 = 0
     fullness: Annotated[str, _make_scalar_reader("B", convert=_FULLNESS_NAMES.__getitem__)] = "unreported"
     down_reason: Annotated[DownReason, _make_scalar_reader("B", convert=_get_down_reason)] = "unknown"
-    down_reporters: Annotated[tuple[int, ...], _read_ids] = ()
+    down_reporters: Annotated[tuple[int, ...], _make_vector_reader("I")] = ()
 
 
 @dataclass(frozen=True)

@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "client/attribute_records.h"
 #include "client/c_api/support.h"
 #include "client/map_state.h"
 #include "map/keys.h"
@@ -34,12 +35,19 @@ clustermap_error find_pool(const clustermap_map* map, const auto& name_or_id, cl
              found->quota_bytes,
              {},
              {},
-             {}};
+             {},
+             get_stored_map(map).is_pool_full(found->id)};
     copy_text(found->name, pool->name);
     copy_text(found->failure_domain, pool->failure_domain);
     copy_text(found->device_class, pool->device_class);
     return CLUSTERMAP_OK;
   });
+}
+
+clustermap_attribute convert_attribute(const fb::Attribute* record) {
+  const flatbuffers::String* value = record->value();
+  return {record->key()->c_str(), value == nullptr ? "" : value->c_str(), map::to_view(value).size(),
+          record->version()};
 }
 
 clustermap_error copy_ids(const auto& items, uint32_t* ids, size_t capacity, size_t* count) {
@@ -116,7 +124,8 @@ clustermap_error clustermap_find_daemon(const clustermap_map* map, uint32_t daem
                0,
                {},
                {},
-               {}};
+               {},
+               found->is_full};
     copy_text(found->instance_id, daemon->instance_id);
     copy_text(found->public_key, daemon->public_key);
     copy_text(found->host, daemon->host);
@@ -149,6 +158,25 @@ clustermap_error clustermap_list_pool_ids(const clustermap_map* map, uint32_t* i
 clustermap_error clustermap_has_flag(const clustermap_map* map, const char* flag, const char* scope, bool* is_set) {
   return call_guarded(
       [&] { *is_set = get_stored_map(map).has_flag(get_text_or_empty(flag), get_text_or_empty(scope)); });
+}
+
+clustermap_error clustermap_find_attribute(const clustermap_map* map, const char* scope, const char* key,
+                                           clustermap_attribute* attribute) {
+  return call_guarded([&] {
+    const fb::Attribute* record =
+        find_attribute_record(get_stored_map(map), get_text_or_empty(scope), get_text_or_empty(key));
+    if (record == nullptr) return report_absence(map, "attribute", get_text_or_empty(key));
+    *attribute = convert_attribute(record);
+    return CLUSTERMAP_OK;
+  });
+}
+
+clustermap_error clustermap_list_attributes(const clustermap_map* map, const char* scope,
+                                            clustermap_attribute* attributes, size_t capacity, size_t* count) {
+  return call_guarded([&] {
+    return copy_items(list_attribute_records(get_stored_map(map), get_text_or_empty(scope)), attributes, capacity,
+                      count, convert_attribute);
+  });
 }
 
 clustermap_error clustermap_locate_object(const clustermap_map* map, uint32_t pool_id, const char* object_name,
@@ -184,7 +212,8 @@ clustermap_error clustermap_authorize_client(const clustermap_map* map, const cl
       case AccessDecision::kUnauthenticated:
         return report_error(CLUSTERMAP_UNAUTHENTICATED, "the map has no such client, or not with this key");
       case AccessDecision::kBlocklisted:
-        return report_error(CLUSTERMAP_BLOCKLISTED, "the client's address or instance is fenced");
+        return report_error(CLUSTERMAP_BLOCKLISTED,
+                            "the client's address or instance is fenced, or the instance is not assigned");
       default:
         return report_error(CLUSTERMAP_FORBIDDEN, "the client's grant does not cover this pool and access");
     }

@@ -54,6 +54,27 @@ TEST(ClusterMapTest, IncrementalIndexesMatchRebuiltOnesAndStayImmutable) {
   }
 }
 
+TEST(ClusterMapTest, FindsTheAttributesOfAPoolByItsName) {
+  EpochBuilder builder;
+  fb::PoolT pool = make_pool(7, 64, 3, 0);
+  pool.name = "volumes";
+  builder.write_record(make_key(pool), map::encode_record(pool));
+  for (const char* key : {"b", "a"}) {
+    fb::AttributeT attribute;
+    attribute.version = 5;
+    attribute.scope = "pool:7";
+    attribute.key = attribute.value = key;
+    builder.write_record("t/attribute/pool:7/" + attribute.key, map::encode_record(attribute));
+  }
+  const ClusterMap map = advance_map({}, builder.seal_delta());
+  EXPECT_EQ(map.find_attribute("pool:volumes", "b").value_or(Attribute()).version, 5);
+  EXPECT_FALSE(map.find_attribute("pool:volumes", "c"));
+  EXPECT_TRUE(map.list_attributes("pool:7").empty());
+  const std::vector<Attribute> attributes = map.list_attributes("pool:volumes");
+  ASSERT_EQ(attributes.size(), 2);
+  EXPECT_EQ(attributes[0].key + attributes[1].value, "ab");
+}
+
 // The expected placement comes from a Topology in private memory, without any index.
 void expect_correct_placement(const ClusterMap& actual, const RecordSet& records) {
   records.scan_records(map::kPoolPrefix, {}, [&](std::string_view, std::string_view value) {
