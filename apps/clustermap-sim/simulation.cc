@@ -219,6 +219,7 @@ class Simulation {
   // Sends the command daemon.`verb` for the failed rack, and later ends the backfills that this starts.
   void move_rack_pgs(const std::string& verb, PeeringWave::Cause cause) {
     std::vector<std::string> bodies;
+    bodies.reserve(run_.rack_daemon_ids.size());
     for (const DaemonId id : run_.rack_daemon_ids) {
       bodies.push_back(fmt::format(R"({{"type":"daemon.{}","id":{},"force":true}})", verb, id));
     }

@@ -159,7 +159,7 @@ std::vector<PeeringTracker::Command> PeeringTracker::take_batch(EpochNumber epoc
 void PeeringTracker::handle_answers(const google::protobuf::RepeatedPtrField<pb::SubmitAnswer>& answers,
                                     ServiceTime now) {
   const std::vector<Kind> kinds = std::exchange(submitted_kinds_, {});
-  for (int index = 0; index < std::min<int>(answers.size(), kinds.size()); ++index) {
+  for (int index = 0; index < answers.size() && index < std::ssize(kinds); ++index) {
     const pb::CommandResult& result = answers[index].result();
     result_epoch_ = std::max<EpochNumber>(result_epoch_, result.epoch());
     // A pool that was deleted meanwhile says nothing about the next command.

@@ -116,7 +116,12 @@ Status split_pool(Transaction& transaction, const Command& command, fb::PoolT& p
                       previous_pg_count, " to ", pool.pg_count,
                       ": the objects of merged PGs would be unreadable; copy them to a new pool instead");
   }
-  const uint32_t placement_count = command.fields.get_number("placement_pg_count", previous_placement_count);
+  // A daemon without the feature computes the placement of an immediate split.
+  const bool is_immediate = pool.pg_count > previous_pg_count &&
+                            !is_feature_required(transaction, Feature::kGradualSplits) &&
+                            find_daemon_without(transaction, Feature::kGradualSplits);
+  const uint32_t placement_count =
+      command.fields.get_number("placement_pg_count", is_immediate ? pool.pg_count : previous_placement_count);
   if (placement_count < previous_placement_count || placement_count > pool.pg_count) {
     return make_error(kFailedPrecondition, "placement_pg_count", "placement_pg_count must be from its current value ",
                       previous_placement_count, " to pg_count ", pool.pg_count);

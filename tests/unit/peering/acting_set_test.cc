@@ -149,7 +149,8 @@ TEST_F(ActingSetTest, LastDecisionWinsUnlessTheMappingChangesForAnotherReason) {
       std::ranges::copy(notices, std::back_inserter(network));
       run_controller({network[network.size() - 1 - engine() % std::min<size_t>(network.size(), 3)]}, 50ms);
     }
-    for (size_t age = 1; age <= std::min<size_t>(network.size(), 8); ++age) run_controller({network.end()[-age]}, 50ms);
+    for (size_t age = 1; age <= std::min<size_t>(network.size(), 8); ++age)
+      run_controller({network[network.size() - age]}, 50ms);
     ASSERT_EQ(get_stored_set(), decision.value_or(DaemonList())) << "round " << round;
   }
 }

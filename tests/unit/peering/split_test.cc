@@ -120,6 +120,17 @@ TEST_F(SplitTest, RollbackWaitsForTheEndOfSplitsAndActingSets) {
   EXPECT_FALSE(map.migrate_records({2, 1})->find_record(map::make_acting_group_key(kVolumes, kPg)));
 }
 
+TEST_F(SplitTest, DaemonOfTheFirstReleasePermitsOnlyAnImmediateSplit) {
+  map = make_small_map();
+  json boot = make_daemon_boot(3, 1);
+  boot.erase("features");
+  map.apply_valid_command(boot, kControllerPrincipal);
+  EXPECT_EQ(apply_json(make_pool_update({{"pg_count", 128}, {"placement_pg_count", 64}})), "failed_precondition");
+  EXPECT_EQ(apply_json(make_pool_update({{"pg_count", 128}})), "applied");
+  EXPECT_EQ(get_map().get_placement_pg_count(kVolumes), 128);
+  EXPECT_FALSE(is_feature_required(map.records, Feature::kGradualSplits));
+}
+
 TEST_F(SplitTest, NeitherCountCanFall) {
   apply_operator_command(make_pool_update({{"pg_count", 128}, {"placement_pg_count", 70}}));
   EXPECT_EQ(apply_json(make_pool_update({{"pg_count", 127}, {"force", true}})), "failed_precondition pg_count");
