@@ -21,7 +21,6 @@ constexpr auto kMinStandbyInterval = 100ms;
 constexpr auto kMaxStandbyInterval = 200ms;
 constexpr int kLimitedRoundsPerAnnouncement = 8;
 constexpr int kEpochsPerRound = 4;
-constexpr int kEpochsPerLimitedRound = 2;
 constexpr auto kMaxSealInterval = 10ms;
 constexpr size_t kDownstreamsPerLossSampler = 16;
 constexpr size_t kBacklogBytesPerSlice = 8 * kMaxWriteBytes;
@@ -68,11 +67,11 @@ Duration Distributor::estimate_write_interval() const {
                             context_.settings.client_interval);
 }
 
-// An agent pays about as much for an epoch as for a wakeup, so a machine that is short of CPU asks for fewer per round.
+// A receiver pays for each epoch, so the interval of a machine that is short of CPU may exceed kMaxSealInterval.
 Duration Distributor::choose_seal_interval() const {
   const Duration interval = std::min<Duration>(estimate_write_interval() / kEpochsPerRound, kMaxSealInterval);
   if (!is_budget_useful_) return interval;
-  return std::max(interval, budget_.get_min_round_time() / kEpochsPerLimitedRound);
+  return std::max(interval, budget_.get_min_round_time() / kEpochsPerRound);
 }
 
 void Distributor::start_round() {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace clustermap::feed {
 namespace {
@@ -18,6 +19,8 @@ constexpr Duration kShortestLimitedRound = 5ms;
 constexpr Duration kLongestLimitedRound = 100ms;
 // A few local receivers cannot be the cause of the load, and remote ones never are.
 constexpr Duration kMaxLimitedTimePerWrite = 1ms;
+// A saturated machine starts from this, which spares it the steps up from kShortestLimitedRound.
+constexpr Duration kSaturatedTimePerWrite = 100us;
 // The relative change of that time for each unit of idle fraction below the minimum. Above 1 it overshoots.
 constexpr double kIdleGain = 0.7;
 // A machine with less than this part of its minimum idle time does not show its whole deficit, so up to
@@ -34,8 +37,12 @@ Duration scale_duration(Duration duration, double factor) {
 void WriteBudget::record_idle_fraction(double idle_fraction) {
   if (share_ == 0 || min_idle_fraction_ == 0) return;
   const double saturation = std::max(0.0, 1 - idle_fraction / (kSaturatedIdlePart * min_idle_fraction_));
+  // One large epoch saturates the machine for one sample. A longer round would outlast it by a second.
+  if (!std::exchange(was_saturated_, saturation > 0) && saturation > 0 && min_round_time_ > Duration()) return;
   const double factor = std::exp(kIdleGain * (min_idle_fraction_ - idle_fraction) + kSaturationStep * saturation);
-  const Duration round_time = scale_duration(std::max(min_round_time_, kShortestLimitedRound), factor);
+  const Duration saturated_time = scale_duration(kSaturatedTimePerWrite * local_receiver_count_, saturation);
+  const Duration round_time =
+      scale_duration(std::max({min_round_time_, saturated_time, kShortestLimitedRound}), factor);
   min_round_time_ = round_time < kShortestLimitedRound ? Duration() : std::min(round_time, kLongestLimitedRound);
 }
 

@@ -39,6 +39,7 @@ class WriteBudget {
   double min_idle_fraction_;
   int64_t local_receiver_count_ = 0;
   Duration min_round_time_{};
+  bool was_saturated_ = false;  // In the last sample.
   TimePoint empty_time_ = TimePoint::min();
   // Sums over the recent writes, with exponentially decaying weights.
   Duration recent_cost_{};

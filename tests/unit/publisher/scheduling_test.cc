@@ -89,7 +89,20 @@ TEST_F(SchedulingTest, ExpensiveReceiversStretchTheRoundBeyondTheShortenedInterv
   EXPECT_NEAR(figures.write_time_share * 300 / 25, 0.75, 0.03);
   EXPECT_LT(figures.p99_ms, 55);
   for (int index = 0; index < 20; ++index) publisher->record_idle_fraction(0);
-  EXPECT_EQ(publisher->choose_seal_interval(), 50ms);
+  EXPECT_EQ(publisher->choose_seal_interval(), 25ms);
+}
+
+TEST_F(SchedulingTest, OneSaturatedSampleLeavesTheRoundUnchanged) {
+  start_publisher({});
+  connect_clients(110);
+  publisher->record_idle_fraction(0);
+  const Duration interval = publisher->choose_seal_interval();
+  EXPECT_GT(interval, 4ms);
+  publisher->record_idle_fraction(static_cast<double>(PublisherSettings().min_idle_percent) / 100);
+  publisher->record_idle_fraction(0);
+  EXPECT_EQ(publisher->choose_seal_interval(), interval);
+  publisher->record_idle_fraction(0);
+  EXPECT_GT(publisher->choose_seal_interval(), interval);
 }
 
 TEST_F(SchedulingTest, BusyMachineDoesNotDelayRemoteReceivers) {
