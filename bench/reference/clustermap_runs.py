@@ -8,12 +8,15 @@ from typing import Any
 
 from harness import BINARY_DIRECTORY, Cluster
 from reference.measurement import LoadDriver, Result, Run, add_latency_figures, run_load
+from reference.resources import touch_memory
 
 SUBSCRIBERS_PER_DAEMON = 16
 
 
 @contextlib.contextmanager
 def start_cluster(run: Run) -> Iterator[Cluster]:
+    if run.uses_agents:
+        touch_memory(run.subscriber_count)
     # This build differs from the production one only in accepting the workload's poison.
     with Cluster(run.directory / "cluster", "clustermapd-faults", settings=run.settings) as cluster:
         cluster.start()

@@ -12,6 +12,7 @@ from harness import BINARY_DIRECTORY, wait_until
 from harness.ports import PortRange
 from reference.clustermap_runs import SUBSCRIBERS_PER_DAEMON
 from reference.measurement import Result, Run, add_latency_figures, run_load
+from reference.resources import touch_memory
 
 PEER_BENCH = BINARY_DIRECTORY.parent / "bench-bin" / "peer_bench"
 MEMBER_COUNT = 5
@@ -84,4 +85,5 @@ def measure_agent_floor(run: Run) -> Result:
     daemon_count = run.subscriber_count // SUBSCRIBERS_PER_DAEMON
     client_host_count = math.ceil((run.subscriber_count - daemon_count) / CLIENTS_PER_HOST)
     agent_count = min(daemon_count, MAX_DAEMON_HOST_COUNT) + client_host_count
+    touch_memory(run.subscriber_count)
     return measure_floor(run, AGENT_FLOOR_BATCH_MS, "--agents", agent_count)

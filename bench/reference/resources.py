@@ -2,7 +2,10 @@
 
 import collections
 import contextlib
+import functools
+import mmap
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 import psutil
@@ -12,6 +15,18 @@ AGENT_ROLE = "agent"
 READER_ROLE = "reader"
 FLEET_ROLES = (LOAD_ROLE, AGENT_ROLE, READER_ROLE)
 CLUSTERMAP_ROLES = ("replica", "gateway", "relay", "controller", "worker", AGENT_ROLE)
+BYTES_PER_ATTACHED_SUBSCRIBER = 1500 << 10
+CHUNK_BYTES = 256 << 20
+
+
+@functools.cache
+def touch_memory(subscriber_count: int) -> None:
+    """Allocates and frees the memory that agents will need. A hypervisor may take 30 us for a page's first use."""
+    byte_count = min(subscriber_count * BYTES_PER_ATTACHED_SUBSCRIBER, psutil.virtual_memory().available * 4 // 5)
+    flags = mmap.MAP_PRIVATE | mmap.MAP_POPULATE
+    with ThreadPoolExecutor(psutil.cpu_count()) as pool:
+        chunks = list(pool.map(lambda _: mmap.mmap(-1, CHUNK_BYTES, flags), range(byte_count // CHUNK_BYTES)))
+        list(pool.map(mmap.mmap.close, chunks))
 
 
 def get_role(process: psutil.Process) -> str:
