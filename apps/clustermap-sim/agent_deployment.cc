@@ -2,7 +2,6 @@
 #include <sys/epoll.h>
 
 #include <deque>
-#include <ranges>
 
 #include "client/subscription.h"
 #include "clustermap-sim/agent_process.h"
@@ -23,11 +22,12 @@ constexpr size_t kCacheLineBytes = 64;
 class AttachedSubscriber;
 
 struct Host {
-  std::optional<AgentProcess> agent;
+  // While all of `polled_subscribers` hold one epoch, only the mapping of one of them is polled.
+  std::optional<EpochNumber> uniform_epoch;
+  std::optional<StoreReader> store;
   std::vector<AttachedSubscriber*> polled_subscribers;
+  std::optional<AgentProcess> agent;
   size_t subscriber_count = 0;
-  // While all of `polled_subscribers` hold one epoch, only the first is polled.
-  bool is_uniform = false;
   bool drops_cache = false;  // When a subscriber first turns stale.
 };
 
@@ -53,12 +53,13 @@ class AttachedSubscriber final : public Subscriber {
     check_system_call(epoll_ctl(epoll_descriptor, EPOLL_CTL_ADD, subscription_->get_descriptor(), &event), "epoll_ctl");
     recorder.count_library_subscriber();
     if (!plan.uses_callbacks) host.polled_subscribers.push_back(this);
-    host.is_uniform = false;
+    host.uniform_epoch.reset();
     ++host.subscriber_count;
   }
   AttachedSubscriber(const AttachedSubscriber&) = delete;
   ~AttachedSubscriber() override {
     std::erase(host_.polled_subscribers, this);
+    host_.uniform_epoch.reset();
     if (--host_.subscriber_count == 0) host_.agent.reset();
   }
 
@@ -91,6 +92,7 @@ class AttachedSubscriber final : public Subscriber {
   }
 
   bool is_stalled() const { return is_stalled_; }
+  const std::optional<StoreReader>& get_store() const { return subscription_->get_store(); }
   EpochNumber get_observed_epoch() const { return state_.epoch; }
 
   // A stale map counts as an outage, because the connection to the agent survives the loss of every relay.
@@ -98,7 +100,10 @@ class AttachedSubscriber final : public Subscriber {
   void process_events(std::deque<ClusterMap>& replaced_maps) {
     ClusterMap map = subscription_->get_map();
     subscription_->process_events();
-    if (&subscription_->get_map().get_state() != &map.get_state()) replaced_maps.push_back(std::move(map));
+    if (&subscription_->get_map().get_state() != &map.get_state()) {
+      replaced_maps.push_back(std::move(map));
+      host_.uniform_epoch.reset();
+    }
     const bool is_stale = subscription_->is_stale();
     if (is_stale && state_.is_current && std::exchange(host_.drops_cache, false)) host_.agent->restart_without_cache();
     if (is_stale == state_.is_current) recorder_.record_status(state_, !is_stale, is_stale);
@@ -118,16 +123,14 @@ class AttachedSubscriber final : public Subscriber {
     __builtin_prefetch(last_parent_hash_address_, 1);
   }
 
-  // Returns whether get_map() has another epoch.
-  bool poll_map(Recorder::Batch& batch) {
+  void poll_map(Recorder::Batch& batch) {
     const ClusterMap map = subscription_->get_map();
     const EpochState& contents = map.get_state().contents;
-    if (contents.epoch == state_.epoch) return false;
+    if (contents.epoch == state_.epoch) return;
     last_state_address_ = reinterpret_cast<const char*>(&map.get_state());
     last_hash_address_ = contents.hash.data();
     last_parent_hash_address_ = contents.parent_hash.data();
     batch.record_epoch(state_, contents.epoch, contents.hash);
-    return true;
   }
 
   void locate_object(uint64_t object_number) try {
@@ -168,7 +171,7 @@ class AgentDeployment final : public Deployment {
     handle_socket_events(epoll_);
     if (!skips_stalled_subscribers) handle_socket_events(stalled_epoll_);
     if (std::exchange(skips_stalled_subscribers_, skips_stalled_subscribers) != skips_stalled_subscribers) {
-      for (auto& [index, host] : hosts_) host.is_uniform = false;
+      for (auto& [index, host] : hosts_) host.uniform_epoch.reset();
     }
     poll_hosts();
     release_replaced_maps();
@@ -223,33 +226,32 @@ class AgentDeployment final : public Deployment {
     replaced_maps_.erase(replaced_maps_.begin(), replaced_maps_.begin() + static_cast<ptrdiff_t>(count));
   }
 
+  // Skipping a host can only make its epoch count later than it arrived.
   void poll_hosts() {
-    constexpr size_t kPrefetchedHostCount = 16;
-    for (size_t start = 0; start < polled_hosts_.size(); start += kPrefetchedHostCount) {
-      const auto hosts = std::span(polled_hosts_).subspan(start) | std::views::take(kPrefetchedHostCount);
-      for (const Host* host : hosts) {
-        if (!host->polled_subscribers.empty()) host->polled_subscribers.front()->prefetch_epoch();
-      }
-      for (Host* host : hosts) poll_host(*host);
+    for (const Host* host : polled_hosts_) {
+      if (host->store) host->store->prefetch_header();
+    }
+    for (Host* host : polled_hosts_) {
+      if (!host->uniform_epoch || (host->store && host->store->get_epoch() != *host->uniform_epoch)) poll_host(*host);
     }
   }
 
-  // Skipping a subscriber can only make its epoch count later than it arrived.
   void poll_host(Host& host) {
+    std::ranges::for_each(host.polled_subscribers, &AttachedSubscriber::prefetch_epoch);
+    std::ranges::for_each(host.polled_subscribers, &AttachedSubscriber::prefetch_state);
     Recorder::Batch batch(recorder_);
-    std::optional<EpochNumber> first_epoch;
+    const AttachedSubscriber* first = nullptr;
+    bool is_uniform = true;
     for (AttachedSubscriber* subscriber : host.polled_subscribers) {
       if (!is_active(*subscriber)) continue;
-      const bool has_changed = subscriber->poll_map(batch);
-      if (!first_epoch) {
-        if (!has_changed && host.is_uniform) return;
-        std::ranges::for_each(host.polled_subscribers, &AttachedSubscriber::prefetch_epoch);
-        std::ranges::for_each(host.polled_subscribers, &AttachedSubscriber::prefetch_state);
-        first_epoch = subscriber->get_observed_epoch();
-        host.is_uniform = true;
-      }
-      host.is_uniform &= subscriber->get_observed_epoch() == *first_epoch;
+      subscriber->poll_map(batch);
+      if (first == nullptr) first = subscriber;
+      is_uniform &= subscriber->get_observed_epoch() == first->get_observed_epoch();
     }
+    // A copy writes reference counts, so it is made only after an event or a difference.
+    if (!host.uniform_epoch) host.store = first == nullptr ? std::nullopt : first->get_store();
+    host.uniform_epoch = first == nullptr ? EpochNumber{} : first->get_observed_epoch();
+    if (!is_uniform) host.uniform_epoch.reset();
   }
 
   // One host at a time, so that each has its turn once per kLookupInterval.

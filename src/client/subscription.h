@@ -50,7 +50,6 @@ class Subscription final : private AttachmentListener {
     return is_forked() ? feed::kNeverConfirmed : source_.get_confirmation_time();
   }
   const std::string& get_instance_id() const { return options_.instance_id; }
-  void prefetch_map() const { source_.prefetch_map(); }
   // True in a child of fork(). It must call nothing else but release_after_fork(), and must not destroy this object.
   bool is_forked() const;
   void release_after_fork();
@@ -58,6 +57,9 @@ class Subscription final : private AttachmentListener {
   void require_own_process() const;
 
   SubscriptionStatus get_status() const;
+  // The agent's store, if attached. While its epoch stays the same, only process_events() can change the map.
+  const std::optional<StoreReader>& get_store() const { return reader_; }
+  void prefetch_map() const { source_.prefetch_map(); }
   const Failure& get_failure() const { return failure_; }
   // True until the agent has either admitted or failed this subscriber for the first time.
   bool is_attaching() const { return attachment_ && !direct_ && !has_tried_agent_; }
