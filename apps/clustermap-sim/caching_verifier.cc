@@ -35,14 +35,15 @@ Result<feed::EpochBatch> CachingVerifier::verify_deltas(const feed::VerifiedEpoc
   return epochs;
 }
 
-CachingVerifier::ChunkVerifier CachingVerifier::start_snapshot(SectionMask sections, std::string_view payload) {
+CachingVerifier::ChunkVerifier CachingVerifier::start_snapshot(SectionMask sections, const RecordSet& held,
+                                                               std::string_view payload) {
   auto match = std::ranges::find_if(snapshots_, [&](const auto& snapshot) {
     return !snapshot->payloads.empty() && snapshot->payloads.front() == payload;
   });
   if (match == snapshots_.end()) {
     if (snapshots_.size() == kCachedSnapshotCount) snapshots_.pop_front();
     match = snapshots_.insert(snapshots_.end(),
-                              std::make_shared<CachedSnapshot>(EpochVerifier::start_snapshot(sections, payload)));
+                              std::make_shared<CachedSnapshot>(EpochVerifier::start_snapshot(sections, held, payload)));
   }
   return [this, snapshot = *match, index = size_t{0}](const pb::SnapshotChunk& chunk,
                                                       std::string_view chunk_payload) mutable {

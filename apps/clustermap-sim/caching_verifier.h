@@ -16,7 +16,7 @@ class CachingVerifier final : public feed::EpochVerifier {
   feed::EpochBatch try_verify_payload(const feed::VerifiedEpoch& parent, std::string_view payload) const override;
   Result<feed::EpochBatch> verify_deltas(const feed::VerifiedEpoch& parent, pb::RelayEvent event,
                                          std::string_view payload) override;
-  ChunkVerifier start_snapshot(SectionMask sections, std::string_view payload) override;
+  ChunkVerifier start_snapshot(SectionMask sections, const RecordSet& held, std::string_view payload) override;
 
  private:
   struct CachedFrame {

@@ -15,6 +15,43 @@ Result<EpochBatch> verify_delta(const VerifiedEpoch& parent, Delta delta) {
   return std::make_shared<const std::vector<VerifiedEpochPtr>>(1, std::move(epoch));
 }
 
+// Decodes against the held records, and starts again without them if that fails for any reason.
+class SnapshotDownload {
+ public:
+  SnapshotDownload(SectionMask sections, const RecordSet& held, RecordSet::Memory memory)
+      : plain_decoder_(sections, {.memory = memory}) {
+    if (held.get_record_count() > 0) sharing_decoder_.emplace(sections, SnapshotDecoder::Options{.base = held});
+  }
+
+  Result<VerifiedEpochPtr> add_chunk(const pb::SnapshotChunk& chunk, std::string_view /*payload*/) {
+    // Growth would touch twice as many pages, and those that stay untouched cost nothing.
+    if (chunk.chunk_index() == 0 && !chunk.is_last()) frames_->reserve(kReservedSnapshotBytes);
+    append_frame(*frames_, chunk);
+    auto state = (sharing_decoder_ ? *sharing_decoder_ : plain_decoder_).add_chunk(chunk);
+    if (!state && sharing_decoder_) {
+      sharing_decoder_.reset();
+      state = decode_frames();
+    }
+    if (!state) return state.error();
+    return *state ? std::make_shared<const VerifiedEpoch>(std::move(**state), std::nullopt, frames_) : nullptr;
+  }
+
+ private:
+  Result<std::optional<EpochState>> decode_frames() {
+    Result<std::optional<EpochState>> state;
+    pb::SnapshotChunk chunk;
+    for (std::string_view frames = *frames_; state && !frames.empty();) {
+      std::ignore = parse_message(**take_frame(frames, SIZE_MAX), chunk);
+      state = plain_decoder_.add_chunk(chunk);
+    }
+    return state;
+  }
+
+  std::optional<SnapshotDecoder> sharing_decoder_;
+  SnapshotDecoder plain_decoder_;
+  std::shared_ptr<std::string> frames_ = std::make_shared<std::string>();
+};
+
 }  // namespace
 
 EpochBatch EpochVerifier::try_verify_payload(const VerifiedEpoch& parent, std::string_view payload) const {
@@ -51,16 +88,10 @@ Result<EpochBatch> EpochVerifier::verify_next_frame(const VerifiedEpoch& parent,
   return Error{ErrorCode::kMalformed, "compressed_deltas is not a compressed series of delta frames"};
 }
 
-EpochVerifier::ChunkVerifier EpochVerifier::start_snapshot(SectionMask sections, std::string_view /*payload*/) {
-  return [decoder = SnapshotDecoder(sections, {.memory = snapshot_memory_}), frames = std::make_shared<std::string>()](
-             const pb::SnapshotChunk& chunk, std::string_view) mutable -> Result<VerifiedEpochPtr> {
-    auto state = decoder.add_chunk(chunk);
-    if (!state) return state.error();
-    // Growth would touch twice as many pages, and those that stay untouched cost nothing.
-    if (chunk.chunk_index() == 0 && !chunk.is_last()) frames->reserve(kReservedSnapshotBytes);
-    append_frame(*frames, chunk);
-    return *state ? std::make_shared<const VerifiedEpoch>(std::move(**state), std::nullopt, frames) : nullptr;
-  };
+EpochVerifier::ChunkVerifier EpochVerifier::start_snapshot(SectionMask sections, const RecordSet& held,
+                                                           std::string_view /*payload*/) {
+  return std::bind_front(&SnapshotDownload::add_chunk,
+                         std::make_shared<SnapshotDownload>(sections, held, snapshot_memory_));
 }
 
 }  // namespace clustermap::feed

@@ -37,8 +37,9 @@ class EpochVerifier {
   virtual EpochBatch try_verify_payload(const VerifiedEpoch& parent, std::string_view payload) const;
   // `event` has `delta` or `compressed_deltas`. Errors are `malformed` and those of apply_delta().
   virtual Result<EpochBatch> verify_deltas(const VerifiedEpoch& parent, pb::RelayEvent event, std::string_view payload);
-  // `payload` is that of the first chunk.
-  virtual ChunkVerifier start_snapshot(SectionMask sections, std::string_view payload);
+  // `payload` is that of the first chunk. `held` are the subscriber's records, which the result shares if most are
+  // equal.
+  virtual ChunkVerifier start_snapshot(SectionMask sections, const RecordSet& held, std::string_view payload);
 
  private:
   // Removes the first frame from `frames`.

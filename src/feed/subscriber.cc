@@ -175,7 +175,8 @@ Status Subscriber::handle_feed_event(pb::RelayEvent& event, std::string_view pay
 }
 
 Status Subscriber::handle_chunk(const pb::SnapshotChunk& chunk, std::string_view payload, TimePoint now) {
-  if (chunk.chunk_index() == 0) verify_chunk_ = context_.verifier->start_snapshot(hello_.sections(), payload);
+  if (chunk.chunk_index() == 0)
+    verify_chunk_ = context_.verifier->start_snapshot(hello_.sections(), get_held().records, payload);
   feeding_->handle_chunk(now);
   if (!verify_chunk_) {
     return Error{ErrorCode::kMalformedSnapshot,

@@ -11,6 +11,8 @@ namespace clustermap {
 namespace {
 
 constexpr size_t kTargetChunkBytes = 256 << 10;
+// Changing a record costs about this many times as much as appending one.
+constexpr size_t kMinBaseToDifferenceRatio = 4;
 
 using DigestList = google::protobuf::RepeatedPtrField<std::string>;
 
@@ -156,7 +158,9 @@ pb::SnapshotChunk SnapshotEncoder::encode_next_chunk() {
 
 Result<std::optional<EpochState>> SnapshotDecoder::add_chunk(const pb::SnapshotChunk& chunk) {
   if (chunk.chunk_index() == 0) {
-    records_ = {};
+    records_ = options_.base.value_or(RecordSet());
+    differences_.Clear();
+    difference_bytes_ = 0;
     last_key_.clear();
     is_ascending_ = true;
     next_chunk_index_ = 0;
@@ -166,9 +170,9 @@ Result<std::optional<EpochState>> SnapshotDecoder::add_chunk(const pb::SnapshotC
                  fmt::format("chunk_index is {}, expected {}", chunk.chunk_index(), next_chunk_index_)};
   }
   const auto encoded = decompress_bytes(chunk.compressed_records());
-  is_ascending_ = is_ascending_ && encoded && try_append_records(*encoded);
+  is_ascending_ = is_ascending_ && encoded && try_append_records(*encoded, chunk.is_last());
   pb::WriteSet write_set;
-  if (!is_ascending_ && (!encoded || !write_set.ParseFromString(*encoded))) {
+  if (!is_ascending_ && (options_.base || !encoded || !write_set.ParseFromString(*encoded))) {
     return Error{ErrorCode::kMalformedSnapshot,
                  fmt::format("chunk {} is not a compressed write set", chunk.chunk_index())};
   }
@@ -177,25 +181,53 @@ Result<std::optional<EpochState>> SnapshotDecoder::add_chunk(const pb::SnapshotC
   if (!chunk.is_last()) return {std::nullopt};
 
   next_chunk_index_ = 0;
+  apply_writes(records_, differences_);
   EpochState state = make_state(chunk, sections_, std::exchange(records_, {}));
   if (const Status status = verify_hash(state); options_.verify_hash && !status) return status.error();
   return {std::move(state)};
 }
 
 // Handles what SnapshotEncoder produces, without an allocation or a search per record: puts of ascending keys.
-// Otherwise it returns false and changes nothing.
-bool SnapshotDecoder::try_append_records(std::string_view encoded_write_set) try {
+// Otherwise it returns false and leaves `records_` unchanged.
+bool SnapshotDecoder::try_append_records(std::string_view encoded_write_set, bool is_last) try {
   std::vector<record_tree::RecordView> records;
   std::string_view last_key = last_key_;
   for (const auto& [key, value] : Delta::Writes(encoded_write_set, pb::WriteSet::kWritesFieldNumber)) {
     if (!value || key <= last_key) return false;
     records.push_back({last_key = key, *value});
   }
-  records_.append_records(records, options_.memory);
+  if (!options_.base) {
+    records_.append_records(records, options_.memory);
+  } else if (!try_compare_records(records, is_last)) {
+    return false;
+  }
   last_key_ = std::string(last_key);
   return true;
 } catch (const protozero::exception&) {
   return false;
+}
+
+// Merges `records` with those of the base that follow `last_key_`.
+bool SnapshotDecoder::try_compare_records(std::span<const record_tree::RecordView> records, bool is_last) {
+  const size_t max_bytes = records_.get_byte_count() / kMinBaseToDifferenceRatio;
+  const auto add_difference = [&](std::string_view key, std::optional<std::string_view> value) {
+    difference_bytes_ += key.size() + value.value_or("").size();
+    if (difference_bytes_ <= max_bytes) add_write(differences_, key, value);
+  };
+  auto record = records.begin();
+  records_.scan_records("", last_key_ + '\0', [&](std::string_view key, std::string_view value) {
+    for (; record != records.end() && record->key < key; ++record) add_difference(record->key, record->value);
+    if (record == records.end() && !is_last) return false;
+    if (record == records.end() || record->key != key) {
+      add_difference(key, std::nullopt);
+      return true;
+    }
+    if (record->value != value) add_difference(key, record->value);
+    ++record;
+    return true;
+  });
+  for (; record != records.end(); ++record) add_difference(record->key, record->value);
+  return difference_bytes_ <= max_bytes;
 }
 
 }  // namespace clustermap

@@ -56,20 +56,26 @@ class SnapshotDecoder {
   struct Options {
     bool verify_hash = true;  // A worker's records include unsealed writes, which no epoch hash covers.
     RecordSet::Memory memory = RecordSet::Memory::kPrivate;
+    // The result shares the records that these have too, which saves their memory and their hashes. The decoder then
+    // also returns `malformed_snapshot` if the keys do not ascend or too many records differ.
+    std::optional<RecordSet> base{};
   };
 
   explicit SnapshotDecoder(SectionMask sections) : sections_(sections) {}
-  SnapshotDecoder(SectionMask sections, Options options) : sections_(sections), options_(options) {}
+  SnapshotDecoder(SectionMask sections, Options options) : sections_(sections), options_(std::move(options)) {}
 
   // Returns the state after the last chunk and nullopt before it. Errors: `malformed_snapshot`, `hash_mismatch`.
   Result<std::optional<EpochState>> add_chunk(const pb::SnapshotChunk& chunk);
 
  private:
-  bool try_append_records(std::string_view encoded_write_set);
+  bool try_append_records(std::string_view encoded_write_set, bool is_last);
+  bool try_compare_records(std::span<const record_tree::RecordView> records, bool is_last);
 
   SectionMask sections_;
   Options options_;
   RecordSet records_;
+  Writes differences_;  // From `options_.base`. They are applied only at the end, because others may read its memory.
+  size_t difference_bytes_ = 0;
   std::string last_key_;
   bool is_ascending_ = true;  // Every chunk so far has passed try_append_records().
   uint32_t next_chunk_index_ = 0;

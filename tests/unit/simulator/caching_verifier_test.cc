@@ -28,7 +28,7 @@ class CachingVerifierTest : public testing::Test {
 
   Result<VerifiedEpochPtr> verify_chunk(ChunkVerifier& download, size_t index) {
     const std::string payload = chunks.at(index).SerializeAsString();
-    if (index == 0 || !download) download = verifier.start_snapshot(kPublishedSections, payload);
+    if (index == 0 || !download) download = verifier.start_snapshot(kPublishedSections, {}, payload);
     return download(chunks.at(index), payload);
   }
 
