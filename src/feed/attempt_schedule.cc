@@ -32,8 +32,8 @@ void AttemptSchedule::set_goal(Goal goal, TimePoint now) {
   if (goal == Goal::kNone || goal == Goal::kFeed) return;
   // A relay that is suspect only at times would otherwise restart the delay for ever.
   if (std::exchange(keeps_attempt_time_, keeps_attempt_time_ || goal == Goal::kFailover)) return;
-  attempt_time_ =
-      std::max(attempt_time_, now + draw_duration(timing_.first_probe_delay / 4, timing_.first_probe_delay));
+  const Duration max_delay = goal == Goal::kStandby ? timing_.standby_delay : timing_.first_probe_delay;
+  attempt_time_ = std::max(attempt_time_, now + draw_duration(max_delay / 4, max_delay));
 }
 
 std::optional<net::Endpoint> AttemptSchedule::start_attempt(const RelayOrder& order,

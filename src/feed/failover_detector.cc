@@ -1,11 +1,13 @@
 #include "feed/failover_detector.h"
 
+#include "protocol/subscriber_handshake.h"
+
 namespace clustermap::feed {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Backoff kBarrierDelay{125ms, 10min};
+constexpr Backoff kBarrierDelay{kOverdueAge, 10min};
 // A barrier that waited for an election passes just when the feeding relay can send the epoch too.
 constexpr Duration kDelayAfterProof = 25ms;
 // A feeding link that is confirmed for this long after a switch shows that the switch has helped.
@@ -18,9 +20,15 @@ void FailoverDetector::observe_links(const SubscriberLink* feeding, const Subscr
   if (feeding == nullptr || standby == nullptr) return discard_evidence();
   if (missing_epoch_ <= held_epoch || feeding->has_backlog(held_epoch)) {
     const bool is_behind = standby->get_announced_epoch() > held_epoch && !feeding->has_backlog(held_epoch);
-    const bool has_kept_up = missing_epoch_ == 0 || now < announcement_time_ + kBarrierDelay.initial;
+    const bool has_kept_up =
+        missing_epoch_ == 0 || now < announcement_time_ - announcement_age_ + kBarrierDelay.initial;
     if (has_kept_up && feeding->get_confirmation_time() >= switch_time_ + kStableDuration) switch_count_ = 0;
-    missing_epoch_ = is_behind ? standby->get_announced_epoch() : EpochNumber{};
+    // A feed that has just started has not had the time to deliver an overdue epoch.
+    const bool is_overdue = is_behind && standby->get_overdue_epoch() > held_epoch && !feeding->is_catching_up();
+    missing_epoch_ = is_overdue  ? standby->get_overdue_epoch()
+                     : is_behind ? standby->get_announced_epoch()
+                                 : EpochNumber{};
+    announcement_age_ = is_overdue ? kOverdueAge : Duration();
     announcement_time_ = now;
     proof_time_ = TimePoint::max();
   } else if (standby->get_relay_confirmation_time() >= announcement_time_) {
@@ -60,7 +68,8 @@ TimePoint FailoverDetector::get_switch_time() const {
 }
 
 TimePoint FailoverDetector::get_barrier_request_time() const {
-  return missing_epoch_ == 0 ? TimePoint::max() : announcement_time_ + kBarrierDelay.get_delay(switch_count_);
+  return missing_epoch_ == 0 ? TimePoint::max()
+                             : announcement_time_ - announcement_age_ + kBarrierDelay.get_delay(switch_count_);
 }
 
 }  // namespace clustermap::feed

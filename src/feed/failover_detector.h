@@ -6,7 +6,8 @@ namespace clustermap::feed {
 
 // Decides when a subscriber leaves its feeding link for its standby. It needs evidence that the standby is better and
 // has quorum, and never acts on age alone, so neither an election nor a loss of quorum moves a subscriber:
-// - The standby has announced an epoch that is still missing after 150 ms, and has passed a read barrier since.
+// - An epoch is still missing 150 ms after the standby had it, and the standby has passed a read barrier since its
+//   announcement.
 // - Or the standby has stayed confirmed for a while during which the feeding link was suspect. This covers a cluster
 //   without new epochs, where the daemons' notices would otherwise be lost.
 // Each switch that does not help doubles these delays, because the slow part may be the subscriber itself.
@@ -35,6 +36,7 @@ class FailoverDetector {
   const SubscriberTiming& timing_;
   EpochNumber missing_epoch_ = 0;
   TimePoint announcement_time_;                   // Of `missing_epoch_`.
+  Duration announcement_age_{};                   // The standby had then held a missing epoch for at least this long.
   TimePoint proof_time_ = TimePoint::max();       // When the standby proved to have had quorum after that announcement.
   TimePoint lead_start_time_ = TimePoint::max();  // Since when only the standby is confirmed.
   TimePoint switch_time_;

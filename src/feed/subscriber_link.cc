@@ -55,6 +55,7 @@ void SubscriberLink::start_hello(pb::SubscriberHello& hello, const pb::RelayEven
 void SubscriberLink::handle_heartbeat(const pb::RelayEvent::Heartbeat& heartbeat, TimePoint now) {
   if (std::exchange(phase_, Phase::kAdmitted) != Phase::kAdmitted) start_catch_up(now);
   announced_epoch_ = heartbeat.epoch();
+  overdue_epoch_ = heartbeat.overdue_epoch();
   if (std::exchange(is_relay_stale_, heartbeat.stale()) && !is_relay_stale_) expedite_request();
 }
 

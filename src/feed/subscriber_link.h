@@ -25,6 +25,7 @@ class SubscriberLink {
   TimePoint get_last_input_time() const { return last_input_time_; }
   // That of the latest heartbeat.
   EpochNumber get_announced_epoch() const { return announced_epoch_; }
+  EpochNumber get_overdue_epoch() const { return overdue_epoch_; }
   // Of the subscriber's epoch, by this relay.
   TimePoint get_confirmation_time() const { return freshness_.get_confirmation_time(); }
   // Of the relay's own epoch, which the subscriber may lack.
@@ -80,6 +81,7 @@ class SubscriberLink {
   MemberId member_id_ = 0;
   const SubscriberTiming& timing_;
   EpochNumber announced_epoch_ = 0;
+  EpochNumber overdue_epoch_ = 0;
   TimePoint relay_confirmation_time_ = kNeverConfirmed;
   TimePoint catch_up_start_time_;
   TimePoint catch_up_confirmation_time_ = kNeverConfirmed;  // The confirmation time at `catch_up_start_time_`.

@@ -16,6 +16,8 @@ struct SubscriberTiming {
   Duration suspect_age;
   // Each delay below is the maximum of a random one.
   Duration first_probe_delay;
+  // Before a missing standby is opened. After the loss of a member, these handshakes would delay the failover.
+  Duration standby_delay;
   // After a relay that was reached has proved to be no better.
   Backoff probe_delay;
   // After a stale relay has declined a probe, as all do without quorum. That costs it no handshake.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -21,6 +22,9 @@ inline constexpr std::string_view kDaemonAlpnList = "\021clustermap-daemon";
 // Is appended to that list by a subscriber that has a relay already. A stale relay closes such a connection before the
 // handshake, so that a fleet without quorum can look for a better relay often.
 inline constexpr std::string_view kProbeAlpnList = "\020clustermap-probe";
+
+// See Heartbeat.overdue_epoch.
+inline constexpr std::chrono::milliseconds kOverdueAge{125};
 
 // The bytes that SubscriberHello.signature covers.
 inline std::string make_signed_message(std::string_view cluster_id, std::string_view challenge) {

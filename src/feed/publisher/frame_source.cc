@@ -100,6 +100,14 @@ Frame FrameSource::take_next_frame(Downstream& downstream, TimePoint now) {
   return downstream.barrier_epoch ? take_held_epoch_request(downstream) : nullptr;
 }
 
+void FrameSource::record_epoch() {
+  const TimePoint now = context_.host.get_time();
+  recent_epochs_.emplace_back(now, history_.get_newest_epoch());
+  for (; recent_epochs_.front().first + kOverdueAge <= now; recent_epochs_.pop_front()) {
+    overdue_epoch_ = recent_epochs_.front().second;
+  }
+}
+
 Frame FrameSource::take_heartbeat(Downstream& downstream) {
   if (std::exchange(heartbeat_epoch_, history_.get_newest_epoch()) != heartbeat_epoch_) heartbeats_ = {};
   if (downstream.is_standby()) downstream.sent_epoch = heartbeat_epoch_;
@@ -112,6 +120,7 @@ Frame FrameSource::take_heartbeat(Downstream& downstream) {
     pb::RelayEvent event;
     event.mutable_heartbeat()->set_epoch(heartbeat_epoch_);
     event.mutable_heartbeat()->set_stale(downstream.was_told_stale);
+    event.mutable_heartbeat()->set_overdue_epoch(overdue_epoch_);
     heartbeat = encode_event(event);
   }
   return heartbeat;
@@ -168,6 +177,8 @@ const Frame* FrameSource::find_next_delta(const Downstream& downstream) {
 void FrameSource::start_history_loading() {
   is_history_loading_ = true;
   snapshots_.clear_snapshots();
+  recent_epochs_.clear();
+  overdue_epoch_ = 0;
 }
 
 bool FrameSource::can_start_snapshot_transfer() const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "feed/publisher/context.h"
 #include "feed/publisher/delta_compressor.h"
 #include "feed/publisher/snapshot_cache.h"
@@ -26,6 +28,8 @@ class FrameSource {
 
   // Appends up to kMaxWriteBytes. Returns true if `buffer` then holds everything that `downstream` lacks.
   bool fill_buffer(Downstream& downstream, TimePoint now, std::string& buffer);
+  // Call it when the history has gained an epoch.
+  void record_epoch();
   Frame take_heartbeat(Downstream& downstream);
   // `request_time` is not before the downstream sent `nonce`.
   Frame make_confirmation(const Downstream& downstream, uint64_t nonce, TimePoint request_time) const;
@@ -58,6 +62,8 @@ class FrameSource {
   bool is_history_loading_ = false;
   SnapshotQueue awaiting_snapshot_;
   SnapshotQueue snapshot_transfers_;
+  std::deque<std::pair<TimePoint, EpochNumber>> recent_epochs_;  // Not yet overdue, with the time of their arrival.
+  EpochNumber overdue_epoch_ = 0;
   EpochNumber heartbeat_epoch_ = 0;
   std::array<Frame, 2> heartbeats_;  // By staleness.
 };

@@ -326,6 +326,7 @@ void Publisher::handle_delta(const pb::EpochDelta& delta) {
   const EpochState& state = context_.upstream.get_state();
   if (!history_.append_delta(delta, state.digests, &newest_records_)) return handle_snapshot();
   newest_records_ = state.records;
+  frames_.record_epoch();
   distributor_.start_round();
   for (const pb::Write& write : delta.writes()) {
     if (write.key().starts_with(kRevocationPrefix)) update_refusal();
