@@ -1,5 +1,5 @@
 // A client of the object store. It prints its instance id, and then answers one request per line of standard input:
-//   put NAME VALUE   ok, denied or timeout. After a timeout the write may or may not take effect.
+//   put NAME VALUE   ok, full, denied or timeout. Unless it is ok, an attempt may still have taken effect.
 //   get NAME         ok VALUE, absent, denied or timeout
 #include <iostream>
 #include <sstream>
@@ -23,6 +23,7 @@ std::string send_request(const clustermap::Client& client, const std::string& po
       if (!location.primary) throw std::runtime_error("the PG has no daemon that is up");
       const Json response = call_daemon(map, *location.primary, request);
       if (response.contains("denied")) return "denied";
+      if (response.contains("full")) return "full";
       if (response.contains("value")) return "ok " + response["value"].get<std::string>();
       return request.at("type") == "put" ? "ok" : "absent";
     } catch (const std::runtime_error&) {

@@ -45,6 +45,7 @@ class Daemon {
                                     .capacity_bytes = kCapacityBytes};
     std::unique_lock lock(mutex_);
     report.epoch = map_.get_epoch();
+    if (report.epoch == 0) return;  // The first callback has not run yet.
     for (const auto& [id, primary] : primaries_) report.pgs.push_back(primary->get_status());
     lock.unlock();
     for (clustermap::PgStatus& pg : report.pgs) pg.byte_count = local_copies_.count_bytes({pg.pool_id, pg.pg});

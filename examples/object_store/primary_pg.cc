@@ -65,9 +65,13 @@ Json PrimaryPg::handle_request(const Json& request, const clustermap::ClientCred
     return stored.is_null() ? Json::object() : Json{{"value", object.value}};
   }
   const uint64_t request_number = request.at("request_number");
-  if (std::exchange(object.request_numbers[credentials.instance_id], request_number) < request_number) {
-    write_object(name, {pg_.take_ballot(), request.at("value"), object.request_numbers});
-  }
+  const bool is_applied =
+      std::exchange(object.request_numbers[credentials.instance_id], request_number) >= request_number;
+  if (is_applied) return Json::object();
+  const auto is_full = [&map](DaemonId id) { return map.find_daemon_details(id).value().is_full; };
+  if (map.is_pool_full(pg_.id.pool_id) || std::ranges::any_of(list_ids(pg_.mapping.acting), is_full))
+    return {{"full", true}};
+  write_object(name, {pg_.take_ballot(), request.at("value"), object.request_numbers});
   return Json::object();
 }
 

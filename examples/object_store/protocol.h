@@ -67,7 +67,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CopyInfo, started_epoch, manifest, created_ep
 //   lease                                  Grants a read lease to the sender.
 // From a client to a primary, with "epoch", "pool_id", "name" and the fields of clustermap::ClientCredentials:
 //   get                                    Returns {"value"}, {} or {"denied"}. After an error the client retries.
-//   put       value, request_number        Returns {} or {"denied"}.
+//   put       value, request_number        Returns {}, {"denied"} or {"full"}.
 // Between daemons: heartbeat.
 
 // Throws std::runtime_error.

@@ -13,7 +13,7 @@ import pytest
 
 from harness import BINARY_DIRECTORY, REPOSITORY_DIRECTORY, wait_until
 from object_store.linearizability import Operation, find_violations
-from object_store.store import SETTINGS, Client, Store
+from object_store.store import POOL_NAME, SETTINGS, Client, Store
 
 
 @pytest.fixture
@@ -116,6 +116,16 @@ def test_retried_write_does_not_overwrite_a_later_one_at_the_next_primary(start_
     mark_daemons(store, "daemon.mark_down", [primary])
     send_write()
     assert store.client.read_object("object0") == later_value
+
+
+def test_pool_at_its_quota_refuses_writes_and_serves_reads(start_store):
+    store = start_store()
+    store.apply_command("pool.update", name=POOL_NAME, quota_bytes=1, force=True)
+    wait_until(lambda: store.client.try_write_object("object0")[0] == "full", "a refusal")
+    store.client.read_object("object0")
+    store.apply_command("pool.update", name=POOL_NAME, quota_bytes=1 << 20)
+    wait_until(lambda: store.client.try_write_object("object0")[0] == "ok", "a write")
+    store.check_history()
 
 
 def test_manual_runs_as_written(create_cluster):

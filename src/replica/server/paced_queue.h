@@ -2,11 +2,12 @@
 
 #include <deque>
 
+#include "base/token_bucket.h"
 #include "net/event_loop.h"
 
 namespace clustermap::replica {
 
-// Runs tasks one at a time, in at most a third of the event loop's time, so that they delay other work by at most one.
+// Runs one task per turn of the event loop, and after a short burst in at most a third of its time.
 class PacedQueue {
  public:
   explicit PacedQueue(net::EventLoop& loop) : timer_(loop) {}
@@ -20,20 +21,24 @@ class PacedQueue {
 
  private:
   void schedule_task() {
-    timer_.start_once(ready_time_ - net::Clock::now(), [this] {
+    const auto now = net::Clock::now();
+    timer_.start_once(std::max(busy_seconds_.get_ready_time(0), now) - now, [this] {
       const auto start_time = net::Clock::now();
       tasks_.front()();
       tasks_.pop_front();
-      ready_time_ = start_time + 3 * std::min<net::Clock::duration>(net::Clock::now() - start_time, kMaxCountedTime);
+      const std::chrono::duration<double> duration = net::Clock::now() - start_time;
+      busy_seconds_.take_tokens(std::min(duration.count(), kMaxCountedSeconds), start_time);
       if (!tasks_.empty()) schedule_task();
     });
   }
 
   // A task during which the process was stopped must not suspend the queue.
-  static constexpr std::chrono::milliseconds kMaxCountedTime{100};
+  static constexpr double kMaxCountedSeconds = 0.1;
+  // Enough for one rewind of the reference map.
+  static constexpr double kBurstSeconds = 0.15;
 
   std::deque<net::Callback> tasks_;
-  net::Clock::time_point ready_time_ = net::Clock::now();
+  TokenBucket busy_seconds_{1.0 / 3, kBurstSeconds};
   net::Timer timer_;
 };
 
