@@ -93,9 +93,11 @@ void SessionGroup::State::watch_descriptor(int descriptor, std::function<void()>
   descriptor_handlers[descriptor] = std::move(handler);
 }
 
-// A timer that moves to a later time costs one early wakeup instead of a system call.
+// A timer that moves to a later time costs a system call, which is a tenth of an early wakeup. Among many sessions the
+// first timer moves too often for that.
 void SessionGroup::State::arm_timer_descriptor() {
-  if (!timer_descriptor || timers.empty() || timers.begin()->first >= timer_descriptor_time) return;
+  if (!timer_descriptor || timers.empty() || timers.begin()->first == timer_descriptor_time) return;
+  if (timers.size() > 1 && timers.begin()->first > timer_descriptor_time) return;
   timer_descriptor_time = timers.begin()->first;
   const std::lldiv_t time = std::lldiv(timer_descriptor_time.time_since_epoch().count(), std::nano::den);
   const itimerspec schedule{.it_value = {time.quot, time.rem}};
