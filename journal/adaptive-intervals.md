@@ -25,13 +25,13 @@ of 200 epochs at once. The relay's own load does not tell these two apart; the m
 - **Writes.** The old intervals remain as upper bounds. Before them, a token bucket permits writes for 45% of the
   process's time. When it is empty, the subscribers are served in turn, so the last one waits one round, not an interval
   and a round.
-- **The machine.** While less than 25% of its CPU time is spare, a minimum round time grows. All relay processes sample
+- **The machine.** While less than `min_idle_percent` of its CPU time is spare, a minimum round time grows. All relay processes sample
   `/proc/stat` at the same moments and so reach the same value. It is at most 1 ms for each subscriber on the same
   machine: without that bound, unrelated load would delay remote subscribers by up to 100 ms and gain nothing.
 - **Seals.** Relays ask for an interval with their read barriers, and members pass it on in their status. It is a quarter
-  of the round, between 2 and 10 ms, with 8 ms of credit. While the machine stretches the round it is half of it, up to
-  25 ms: a profile splits an agent's cost into 52 us per wakeup and 41 per epoch, so for the same CPU time four epochs
-  per round are about a quarter slower than two. That is a calculation, not a measurement. Standby announcements then
+  of the round, between 2 and 10 ms, with 8 ms of credit. While the machine stretches the round it may reach 25 ms. It was
+  half of the round at first, because a profile gave 52 us per wakeup and 41 per epoch, but that counted the cost of the
+  writes, which no interval changes. [Measured](host-agent.md#the-roofline), a further epoch costs 9 us. Standby announcements then
   also slow down, from 100 to at most 200 ms.
 
 ## What each part gains

@@ -18,6 +18,21 @@ agent that only decrypts, hashes and appends costs 41 us per epoch, which gave 1
 
 That run is too short for a snapshot rewrite, which adds at most a quarter at a compaction ratio of 4 to 8.
 
+## A client's start
+
+`strace` of one start, and 30 starts of each version alternately, on a busy machine with an idle cluster.
+
+| Step | Before, ms | Change |
+| --- | --- | --- |
+| OpenSSL's initialization and configuration | 2.0 | None |
+| Decoding the key, which tried every algorithm | 1.3 | The PKCS #8 structure is read directly. Part of the cost moves to the certificates |
+| Seeding OpenSSL's generator for one challenge | 0.8 | `getentropy()` |
+| Two certificates, three signature checks and one signature | 1.9 | None |
+| The admission's read barrier | 2.0 | It starts at the opening, and so overlaps with the previous row |
+| `fsync` of the high-water mark | 1.3 | None: without it, a client could go backwards after a power loss |
+
+The first two changes took the median from 9.7 to 8.2 ms. With the third it was 7.2 and 8.4 ms in two later series.
+
 ## The cost of a wakeup
 
 An agent makes two system calls per epoch. The profile is flat: 42% kernel, 31% our code, and no function above 2.5%
@@ -36,6 +51,27 @@ of 140 on a busy machine, two or three times each.
 
 The wrong guess was that holding a second of epochs for the cache made every allocation cold. A filter before the
 search for fenced keys was added without a measurement of its own; that search was 1.5 to 3% of the profile.
+
+A second pass looked at single instructions. A tenth of the samples are on the first instruction of a function, and the
+others gather behind loads, about 0.3 us each: a wakeup is some 300 cache and TLB misses in a row, and no step is large.
+These variants ran side by side among 300 agents on a busy machine, once each, so a difference below 4% is noise.
+
+| Change | CPU of an agent | Kept |
+| --- | --- | --- |
+| No timeout in `epoll_wait`, but a timer descriptor | -4% | Yes |
+| AES-GCM through the provider's functions, without EVP (commit dc3134e) | -3%, by the profile | No: plumbing for little |
+| AES-GCM from Nettle | -3% | No |
+| Those two, with deltas that stay encoded, two copies of the state fewer, and the tree paths of a delta loaded together | -11%; Protocol Buffers from 6.4 to 0.6% | Yes, but for the cipher |
+| Moving the timer instead of waking early | 4 wakeups per second fewer; CPU unchanged | Yes |
+| Prefetching one address of each 2 MiB after `epoll_wait`, to overlap the page walks | -2% | No |
+| The same for each 32 KiB of our code and data; of all libraries and the heap | -4%; +9% | No |
+| An executable with only the agent, and glibc's allocator; with static libraries | +5%; 0% | No |
+| Huge pages for the heap, again | +5% with jemalloc, -3% with glibc | No |
+
+The wrong guess was that page walks dominate, so that huge pages or prefetches would halve the cost. Two costs hit only
+some hosts, which matters because the last one counts. A grant to one client made its agent authorize all 30 again, with
+about 4,000 lookups, and the hottest clients share a host; now only the named readers are. And in the simulator, a process
+unmapped a replaced generation for 30 subscribers in a row, where a real host does so in parallel.
 
 ## The full fleet
 
