@@ -111,7 +111,7 @@ void Core::dispatch_message(MemberId sender_id, pb::PaxosMessage& message) {
 void Core::dispatch_ballot_message(MemberId sender_id, pb::PaxosMessage& message) {
   if (auto* leader = std::get_if<Leader>(&role_)) {
     if (message.has_accepted()) leader->handle_accepted(sender_id, message);
-    if (message.has_read_request()) leader->handle_read_request(sender_id, message.read_request().ticket());
+    if (message.has_read_request()) leader->handle_read_request(sender_id, message.read_request());
   } else if (auto* candidate = std::get_if<Candidate>(&role_)) {
     if (message.has_promise()) candidate->handle_promise(sender_id, message);
   } else if (auto* follower = std::get_if<Follower>(&role_)) {
@@ -240,12 +240,12 @@ void Core::advance_role() {
 }
 
 void Core::send_read_request() {
-  const std::optional<uint64_t> ticket = read_tracker_.poll_request();
-  if (!ticket) return;
+  const auto request = read_tracker_.poll_request();
+  if (!request) return;
   if (auto* leader = std::get_if<Leader>(&role_)) {
-    leader->handle_read_request(context_.member_id, *ticket);
+    leader->handle_read_request(context_.member_id, *request);
   } else {
-    context_.queue_message(get_leader_id()).mutable_read_request()->set_ticket(*ticket);
+    *context_.queue_message(get_leader_id()).mutable_read_request() = *request;
   }
 }
 

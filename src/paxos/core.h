@@ -49,7 +49,7 @@ class Core {
   Status transfer_leadership(MemberId target_id = 0);
   // Starts a linearizable read on any member. Tickets increase. The core retries until there is a quorum, in constant
   // memory; the host applies its own timeout.
-  ReadTicket request_read() { return read_tracker_.request_read(); }
+  ReadTicket request_read(Urgency urgency = Urgency::kImmediate) { return read_tracker_.request_read(urgency); }
 
   // The host has queued the writes that make the chosen entries up to `index` unnecessary for its restart.
   void release_entries(LogIndex index);

@@ -146,6 +146,11 @@ void Leader::handle_accepted(MemberId sender_id, const pb::PaxosMessage& message
   }
 }
 
+void Leader::handle_read_request(MemberId sender_id, const pb::PaxosMessage::ReadRequest& request) {
+  waiting_reads_[sender_id] = request.ticket();
+  has_immediate_read_ = has_immediate_read_ || !request.is_periodic();
+}
+
 void Leader::handle_partial_message(MemberId peer_id) {
   if (is_responsive(peer_id)) followers_.at(peer_id).reply_time = context_.now;
 }
@@ -177,9 +182,14 @@ void Leader::advance_commit_index() {
 
 void Leader::confirm_reads() {
   while (!confirming_reads_.tickets.empty() || !waiting_reads_.empty()) {
-    if (confirming_reads_.tickets.empty()) {
-      confirming_reads_ = {std::exchange(waiting_reads_, {}),
-                           std::max(first_index_, context_.acceptor.get_commit_index()), ++heartbeat_round_};
+    // A read may join a batch until that batch's heartbeat is sent.
+    if (confirming_reads_.tickets.empty() || confirming_reads_.heartbeat_round > heartbeat_round_) {
+      for (const auto& [reader_id, ticket] : std::exchange(waiting_reads_, {})) {
+        confirming_reads_.tickets[reader_id] = ticket;
+      }
+      confirming_reads_.read_index = std::max(first_index_, context_.acceptor.get_commit_index());
+      confirming_reads_.heartbeat_round = heartbeat_round_ + 1;
+      if (std::exchange(has_immediate_read_, false)) ++heartbeat_round_;
     }
     const bool is_confirmed = has_majority(context_.get_configuration(), [&](MemberId voter_id) {
       return voter_id == context_.member_id ||

@@ -21,7 +21,7 @@ class Leader {
   Status transfer_leadership(MemberId target_id);
 
   void handle_accepted(MemberId sender_id, const pb::PaxosMessage& message);
-  void handle_read_request(MemberId sender_id, uint64_t ticket) { waiting_reads_[sender_id] = ticket; }
+  void handle_read_request(MemberId sender_id, const pb::PaxosMessage::ReadRequest& request);
   void handle_partial_message(MemberId peer_id);
   // Discards the acceptances of an earlier incarnation of `peer_id`.
   void void_votes(MemberId peer_id);
@@ -78,6 +78,7 @@ class Leader {
   uint64_t heartbeat_round_ = 0;
   Duration heartbeat_time_ = kDistantPast;
   std::map<MemberId, uint64_t> waiting_reads_;
+  bool has_immediate_read_ = false;  // Among waiting_reads_.
   ReadBatch confirming_reads_;
   std::optional<Transfer> transfer_;
   LogIndex sampled_commit_index_ = 0;  // Sampled again once the own disk has reached it.

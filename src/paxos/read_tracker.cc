@@ -2,11 +2,20 @@
 
 namespace clustermap::paxos {
 
-std::optional<uint64_t> ReadTracker::poll_request() {
+ReadTicket ReadTracker::request_read(Urgency urgency) {
+  ++last_ticket_;
+  if (urgency == Urgency::kImmediate) last_immediate_ticket_ = last_ticket_;
+  return last_ticket_;
+}
+
+std::optional<pb::PaxosMessage::ReadRequest> ReadTracker::poll_request() {
   if (newest_grant_.ticket == last_ticket_) return std::nullopt;
   if (!context_.poll_heartbeat(request_time_) && requested_ticket_ == last_ticket_) return std::nullopt;
   requested_ticket_ = last_ticket_;
-  return requested_ticket_ + ticket_offset_;
+  pb::PaxosMessage::ReadRequest request;
+  request.set_ticket(requested_ticket_ + ticket_offset_);
+  request.set_is_periodic(last_immediate_ticket_ <= newest_grant_.ticket);
+  return request;
 }
 
 void ReadTracker::handle_reply(const pb::PaxosMessage::ReadReply& reply) {

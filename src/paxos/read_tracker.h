@@ -12,9 +12,9 @@ class ReadTracker {
  public:
   explicit ReadTracker(Context& context) : context_(context), ticket_offset_(context.random()) {}
 
-  ReadTicket request_read() { return ++last_ticket_; }
-  // The ticket to send to the leader, if a request or a retry is due.
-  std::optional<uint64_t> poll_request();
+  ReadTicket request_read(Urgency urgency);
+  // The request to send to the leader, if one or its retry is due.
+  std::optional<pb::PaxosMessage::ReadRequest> poll_request();
   void handle_reply(const pb::PaxosMessage::ReadReply& reply);
   // The highest ticket whose read index has been committed since the last call.
   std::optional<ReadTicket> take_confirmed_ticket();
@@ -28,6 +28,7 @@ class ReadTracker {
   Context& context_;
   uint64_t ticket_offset_;  // Added in messages, so that a reply to an earlier process matches no ticket.
   ReadTicket last_ticket_ = 0;
+  ReadTicket last_immediate_ticket_ = 0;
   ReadTicket requested_ticket_ = 0;
   ReadTicket confirmed_ticket_ = 0;
   Duration request_time_ = kDistantPast;

@@ -102,6 +102,12 @@ struct MembershipChange {
   std::string address{};  // For kAdd and kUpdate.
 };
 
+// Of a linearizable read.
+enum class Urgency : uint8_t {
+  kImmediate,
+  kPeriodic,  // The next regular heartbeat confirms it, which saves two messages for each follower.
+};
+
 enum class Role {
   kRecovering,  // Neither promises nor accepts.
   kFollower,

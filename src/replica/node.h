@@ -47,8 +47,8 @@ class Node {
   void submit_commands(pb::ReplicaRequest::Submit submit, SubmitHandler on_reply) {
     forwarder_.add_submission(std::move(submit), std::move(on_reply));
   }
-  void wait_for_read_barrier(Stage stage, BarrierHandler handler) {
-    (stage == Stage::kChosen ? chosen_publisher_ : synced_publisher_).add_barrier(std::move(handler));
+  void wait_for_read_barrier(Stage stage, paxos::Urgency urgency, BarrierHandler handler) {
+    (stage == Stage::kChosen ? chosen_publisher_ : synced_publisher_).add_barrier(urgency, std::move(handler));
   }
   // See ReplicaRequest.requested_seal_interval_us.
   void record_requested_seal_interval(Duration interval) {
@@ -130,6 +130,7 @@ class Node {
   // Unsynced Paxos writes: the sequence of the write batch, and the core's own.
   std::deque<std::pair<uint64_t, paxos::WriteSequence>> unsynced_writes_;
   uint64_t synced_sequence_ = 0;
+  Duration batch_deadline_{};  // Until then, a batch with only Commands entries stays open for their results.
   bool is_next_seal_urgent_ = false;
   bool has_deferred_seal_ = false;  // No immediate sync has been requested for the latest seal.
   bool is_state_changed_ = false;

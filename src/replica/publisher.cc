@@ -36,9 +36,10 @@ void Publisher::publish_states(uint64_t sequence) {
   }
 }
 
-void Publisher::add_barrier(BarrierHandler handler) {
+void Publisher::add_barrier(paxos::Urgency urgency, BarrierHandler handler) {
   const Duration deadline = context_.now + kBarrierTimeout;
-  barriers_.push_back({context_.core.request_read(), deadline, std::move(handler)});
+  barriers_.push_back({context_.core.request_read(urgency), deadline, std::move(handler)});
+  if (urgency == paxos::Urgency::kImmediate) last_immediate_ticket_ = barriers_.back().ticket;
 }
 
 void Publisher::confirm_barriers(paxos::ReadTicket ticket) {

@@ -17,13 +17,15 @@ class Publisher {
   // Publishes the states up to write batch `sequence`.
   void publish_states(uint64_t sequence);
 
-  void add_barrier(BarrierHandler handler);
+  void add_barrier(paxos::Urgency urgency, BarrierHandler handler);
   void confirm_barriers(paxos::ReadTicket ticket);
   // Calls the handlers of the barriers that have passed or timed out; without `may_wait`, of all barriers.
   void finish_barriers(bool may_wait);
 
-  // A confirmed barrier waits for a state that is sealed and not published.
-  bool is_barrier_blocked() const { return confirmed_barrier_count_ > 0 && !pending_.empty(); }
+  // An immediate barrier may be waiting for a state that is sealed and not published.
+  bool is_barrier_blocked() const {
+    return confirmed_barrier_count_ > 0 && !pending_.empty() && barriers_.front().ticket <= last_immediate_ticket_;
+  }
 
   const EpochState& get_state() const { return state_; }
   uint64_t get_seal_count() const { return seal_count_; }
@@ -52,6 +54,7 @@ class Publisher {
   std::deque<PendingState> pending_;
   std::deque<Barrier> barriers_;
   size_t confirmed_barrier_count_ = 0;
+  paxos::ReadTicket last_immediate_ticket_ = 0;
 };
 
 }  // namespace clustermap::replica

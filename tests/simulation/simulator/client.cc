@@ -84,8 +84,9 @@ void Client::handle_answer(Request& request, const pb::SubmitAnswer& answer) {
 void Client::start_read(Machine& machine) {
   const EpochNumber expected_epoch = std::max(acknowledged_epoch_, cluster_.get_checker().get_published_epoch());
   const auto stage = read_count_ % 2 == 0 ? replica::Stage::kSynced : replica::Stage::kChosen;
-  machine.post_input([this, &machine, expected_epoch, stage](replica::Node& node) {
-    node.wait_for_read_barrier(stage, [this, &machine, expected_epoch, stage](bool is_passed) {
+  const auto urgency = scheduler_.draw_chance(0.5) ? paxos::Urgency::kImmediate : paxos::Urgency::kPeriodic;
+  machine.post_input([this, &machine, expected_epoch, stage, urgency](replica::Node& node) {
+    node.wait_for_read_barrier(stage, urgency, [this, &machine, expected_epoch, stage](bool is_passed) {
       if (!is_passed) return;
       const EpochNumber epoch = machine.get_node()->get_published_state(stage).epoch;
       scheduler_.record_event("read_passed", "member={} epoch={}", machine.get_id(), epoch);
