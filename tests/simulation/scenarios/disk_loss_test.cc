@@ -18,6 +18,8 @@ class DiskLoss : public Scenario {
     ASSERT_TRUE(request.result && !request.result->has_error());
     scheduler.run_for(200ms);
     crash_machines(cluster.get_machines());
+    // A heartbeat that is still in flight would show the restarted victim its rollback.
+    scheduler.run_for(100ms);
   }
 
   void restart_with_lagging_members(Disk::Image image) {

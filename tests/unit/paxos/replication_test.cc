@@ -123,6 +123,22 @@ TEST_F(Replication, ReadOnAFollowerWaitsForEarlierCommits) {
   EXPECT_EQ(members[2].confirmed_ticket, ticket);
 }
 
+TEST_F(Replication, PeriodicReadWaitsForAHeartbeatAndDelaysNoOtherRead) {
+  start_cluster();
+  const ReadTicket first_ticket = get_core(2).request_read(Urgency::kPeriodic);
+  deliver_messages();
+  EXPECT_LT(members[2].confirmed_ticket, first_ticket);
+  run_for(60ms);
+  EXPECT_EQ(members[2].confirmed_ticket, first_ticket);
+
+  const ReadTicket periodic_ticket = get_core(2).request_read(Urgency::kPeriodic);
+  deliver_messages();
+  const ReadTicket immediate_ticket = get_core(3).request_read();
+  deliver_messages();
+  EXPECT_EQ(members[2].confirmed_ticket, periodic_ticket);
+  EXPECT_EQ(members[3].confirmed_ticket, immediate_ticket);
+}
+
 TEST_F(Replication, ReplyToAnEarlierProcessConfirmsNoRead) {
   start_cluster();
   is_delivered = [](const Packet& packet) { return !packet.message.has_read_reply(); };
