@@ -81,10 +81,11 @@ Error make_socket_error() { return {ErrorCode::kConnectionClosed, std::system_ca
 
 Error make_tls_error(const SSL* session) {
   const long verify_result = SSL_get_verify_result(session);
-  const char* reason = verify_result == X509_V_OK ? ERR_reason_error_string(ERR_peek_error())
-                                                  : X509_verify_cert_error_string(verify_result);
+  const char* reason = ERR_reason_error_string(ERR_peek_error());
   ERR_clear_error();
-  return {ErrorCode::kTlsError, std::string("TLS failed: ") + (reason == nullptr ? "unknown reason" : reason)};
+  std::string message = std::string("TLS failed: ") + (reason == nullptr ? "unknown reason" : reason);
+  if (verify_result != X509_V_OK) message.append(": ").append(X509_verify_cert_error_string(verify_result));
+  return {ErrorCode::kTlsError, std::move(message)};
 }
 
 size_t get_max_fragment_length(const SSL* session) {
