@@ -131,6 +131,7 @@ class Reader:
 
     def _exchange_message(self, request: Any) -> Any:
         assert self.process.stdin is not None and self.process.stdout is not None
+        assert self.process.poll() is None, f"the reader ended with status {self.process.returncode}"
         self.process.stdin.write(json.dumps(request, default=str).encode() + b"\n")
         self.process.stdin.flush()
         line = self.process.stdout.readline()
