@@ -51,6 +51,7 @@ their time; [docs/](../docs) describes the product.
 - [Freshness and aggregation in a tree of relays](relay-tree.md)
 - [How a subscriber knows that it is fresh](subscriber-freshness.md)
 - [When a subscriber changes its relay](failover.md)
+- [A whole fleet downloads the map](mass-download.md)
 - [The cost of a reconnection](reconnection.md)
 - [Fan-out across separate machines](separate-machines.md)
 - [Below the TCP floor: shared memory](shared-memory-transport.md)

@@ -30,3 +30,10 @@ leader changes would postpone a mark-out without bound.
 
 A quorum that no daemon can reach still advances this clock. That case is recognized by its size: over a third of the
 daemons silent together, with no report about them.
+
+## Shorter waits when the reports are conclusive
+
+The first batch waits 20 ms and the last 200 ms for further failures. The reports themselves show whether any is in sight:
+if every reported daemon has failed, the waits are 0 and 50 ms. In the schedule's test that moves a single failure from 20 to
+0 ms and a rack's last batch from 200 to 50 ms. No wait at all for the last batch was rejected: daemons that are reported one
+after another would use up the four batches in 1.1 s, and the rest would wait until 2.1 s.

@@ -55,8 +55,48 @@ With 60 agents, from the fault until the last one's new feed, by their logs:
 | All members start after 8 s | 511 ms | All |
 | None, twice 10 s at load 54 and 70 | | No switch for lag |
 
-## After a restore
+## One fault after another
 
-In the simulation, backoff adds under 6 s. The rest is probably bandwidth: the epoch jumps, so every subscriber needs a
-snapshot. The 60,000 keys alone are 1.9 MB that do not compress, which makes at least 120 GB for 64,000 direct subscribers,
-at 256 MiB/s for each relay process. That is the order of the 130 s that were seen. It is derived, not measured.
+The rules above were tested one fault at a time. A full-size run with faults in turn had one agent 2.6 s behind a stale
+follower, and a fault test left 2 or 3 of 2,400 direct subscribers on a throttled member for 14 s. Each cause became a
+scenario of the feed's simulation first. The figures are the worst subscriber, for two seeds.
+
+| Cause | Before | Change | Limit now |
+| --- | --- | --- | --- |
+| A feed counted as catching up until its next confirmation, and was not compared meanwhile. After a fault about 50 agents rebalance each second, so one always is in that state | 1.7 to 2.4 s | Only a real backlog exempts a feed, and a rebalance opens the next standby at once | 400 ms |
+| A backoff ended only at the next rebalance check, up to 40 s later. A client's fault 5 s after a loss of quorum | 12 to 18 s | It ends after 2 s of confirmations | 7 s |
+| Each new suspicion drew a new delay of up to 3 s. A member that is stale for 0.5 s in every 4 s | All 6 or 7 clients stayed | The first delay is kept | All leave |
+| A probe costs a handshake, so clients backed off to 32 s without quorum. Quorum returns, but not on their member | 30 and 53 s | A stale relay closes a probe before the handshake, and the backoff ends at 6 s | 13 s |
+| Confirmations queue behind a snapshot, so a slow one looked like a failed relay and started again elsewhere. A transfer of 11 s | 20 s | Each chunk counts as progress | 15 s |
+
+Keeping a stale standby open would also have ended the wait for quorum, but doubles the connections of a direct fleet, and
+does not help when the standby is in the minority too. The throttled member's 14 s were not reproduced on real processes.
+They equal 3 s of staleness, 3 s of delay and 8 s of backoff, which the second and third rows remove.
+
+## At 64,000 subscribers on agents
+
+`bench/run recovery --agents --one-fleet`, idle machine, one run each at a steal below 2. `subscriber_ms`; without a fault
+it was 97 and 67.
+
+| Fault | Before the table above | After it |
+| --- | --: | --: |
+| A follower is killed; the leader is | 178; 317 | 194; 204 |
+| A follower is paused; turns stale | 455; 2,607 | 423; 478 |
+| The leader loses power | 847 | 653 |
+| Rolling restart | 390 | 313 |
+
+The second run also has cheaper agents, so only the stale follower's gain belongs to this page. Two changes followed it:
+
+- **Overdue epochs.** The wait was up to 200 ms for an announcement, and then 150 ms. More announcements would wake every agent
+  more often, so the heartbeat names an epoch that the standby has had for 125 ms instead. By arithmetic the worst wait falls
+  from 350 to 275 ms.
+- **Standbys are replaced within 1 s instead of 200 ms.** The worst sample of every kill and restart was in its first 250 ms.
+  About 1,500 agents lose a feed or a standby then, and their handshakes are an estimated 3 core-seconds. The price is a longer
+  time in which a second, silent fault finds no standby.
+
+In the first run, no agent moved in 5 s without a fault, and one of 2,200 did under a busy loop on every core, which put the
+fleet 6 s behind. A loss of quorum for 5 s moved none and cost 4,550 handshakes, before stale relays declined probes.
+
+**Not built: repeating a command early.** A command that is sent to a silent gateway waits for its client's timeout, 2 s in the
+simulator and 3 s in Python. A shorter one would turn refusals without quorum into unknown outcomes, and parallel attempts
+would double the load of an overloaded cluster. The benchmark reports both `command_ms` and `live_gateway_ms`.

@@ -21,6 +21,12 @@ subscriber counts from its admission, so one that is still downloading a snapsho
 
 - All faults can share one run, because a full-size fleet takes 45 s to start. Recovery is therefore derived from the
   samples of each interval, and no longer from the end of the run's last outage.
+- Fixed intervals failed: a recovery of 28 s set the figures of the next two cases, and a full set took a quarter of an hour.
+  The benchmark now asks the simulator, and starts each case when the fleet is current.
+- A pause is no power loss: the kernel still accepts connections. An ingress filter in the benchmark's own network namespace
+  drops the member's packets; a queue on the sending side would serialize all loopback traffic.
+- Waiting until every agent has a standby took 16 s after a restart. Nothing was stuck: rebalances continue for 40 s, and
+  each left an agent without a standby for 125 ms.
 - Mass changes come from the simulator: its checks would report another sender's reweights as lost writes.
 - The restore uses a survivor. With an older backup the simulator would, correctly, report the lost commands.
 
