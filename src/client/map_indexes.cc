@@ -153,6 +153,11 @@ bool changes_pool_indexes(const RecordSet& previous, const RecordSet& records, s
          map::to_view(previous_pool->device_class()) != map::to_view(pool->device_class());
 }
 
+// `lengths` is null if no count has changed.
+bool changes_lengths(const map::PrefixLengthIndex* lengths, const map::PrefixLengthIndex& previous) {
+  return lengths != nullptr && !lengths->has_same_lengths(previous);
+}
+
 // Returns the object that `shared` will point to. The first call copies it.
 template <typename T>
 T& make_mutable(std::shared_ptr<const T>& shared, std::shared_ptr<T>& copy) {
@@ -210,7 +215,7 @@ IndexSources update_indexes(EpochState& state, const Delta& delta, const RecordS
   if (needs_index(Section::kPools, has_pool_change)) {
     write_pool_names(records, find_index<PoolNames>(previous, Section::kPools));
   }
-  const bool has_length_change = prefix_lengths && !prefix_lengths->has_same_lengths(*previous_sources.prefix_lengths);
+  const bool has_length_change = changes_lengths(prefix_lengths.get(), *previous_sources.prefix_lengths);
   if (needs_index(Section::kAccess, has_length_change))
     write_prefix_lengths(records, *sources.prefix_lengths, previous);
   return sources;
