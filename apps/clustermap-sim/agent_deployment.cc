@@ -116,6 +116,7 @@ class AttachedSubscriber final : public Subscriber {
   // Real subscribers wait for their cache misses in parallel. These two let one process do the same.
   void prefetch_epoch() const { subscription_->prefetch_map(); }
   void prefetch_state() const {
+    if (last_state_address_ == nullptr) return;
     for (size_t offset = 0; offset < sizeof(ClusterMap::State); offset += kCacheLineBytes) {
       __builtin_prefetch(last_state_address_ + offset, 1);
     }
