@@ -32,6 +32,8 @@ their time; [docs/](../docs) describes the product.
 
 - [The record set, the epoch hash and the message format](records-and-messages.md)
 - [Indexes and fuel in the module](module-indexes.md)
+- [Declaring each schema once](declarations.md)
+- [Assignments, attributes, relocation and undo](assignments-and-undo.md)
 - [Placement](placement.md)
 - [Rebuilding a past map](past-maps.md)
 - [Keeping a daemon's PGs](daemon-pgs.md)

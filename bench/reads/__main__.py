@@ -13,7 +13,8 @@ from reads.support import TimedConnection, start_loaded_cluster
 # Placeholders name the results of find_arguments().
 TARGETS = """
     /livez /readyz /metrics /v1/openapi.json /v1/status /v1/upgrade /v1/health /v1/topology
-    /v1/daemons/7 /v1/daemons /v1/daemons?limit=10000 /v1/daemons?host={host} /v1/daemons?rack={rack}
+    /v1/daemons/7 /v1/daemons/7?count_pgs=false
+    /v1/daemons /v1/daemons?limit=10000 /v1/daemons?host={host} /v1/daemons?rack={rack}
     /v1/daemons?device_class=absent /v1/pools/{pool} /v1/pools /v1/clients/{client} /v1/clients
     /v1/clients?limit=10000 /v1/clients?pool={pool} /v1/blocklist /v1/blocklist?address=198.18.0.1 /v1/overrides
     /v1/overrides?daemon=7 /v1/flags /v1/tokens /v1/relays /v1/members /v1/placement?pool={pool}&object=disk

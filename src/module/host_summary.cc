@@ -68,19 +68,20 @@ uint64_t read_host_version(const RecordReader& records, const fb::Daemon& daemon
   return version;
 }
 
-size_t count_racks(const HostRecords& records, std::string_view device_class, size_t max_count) {
-  size_t rack_count = 0;
-  for (auto key = HostRecords::seek_key(kHostSummaryPrefix); key && rack_count < max_count;) {
-    const HostRecords::ReadScope scope(records);
+RackCount count_racks(const RecordReader& records, std::string_view device_class, size_t max_rack_count,
+                      size_t max_read_count) {
+  RackCount count;
+  for (auto key = HostRecords::seek_key(kHostSummaryPrefix);
+       key && count.rack_count < max_rack_count && count.read_count < max_read_count; ++count.read_count) {
     const HostSummaryKey names = parse_summary_key(*key);
     const bool is_match =
         (device_class.empty() || names.device_class == device_class) && read_summary(records, *key).weight > 0;
-    rack_count += is_match ? 1 : 0;
+    count.rack_count += is_match ? 1 : 0;
     // '0' follows '/', so a match skips the rest of its rack.
     key = HostRecords::seek_key(kHostSummaryPrefix,
                                 is_match ? concatenate_text(kHostSummaryPrefix, names.rack, "0") : *key + '\0');
   }
-  return rack_count;
+  return count;
 }
 
 void update_host_summaries(Transaction& transaction, const fb::Daemon* previous, const fb::Daemon* current) {

@@ -20,9 +20,15 @@ void add_summary(fb::HostSummaryT& sum, const fb::HostSummaryT& summand);
 // Returns the version of the host that `daemon` is on.
 uint64_t read_host_version(const RecordReader& records, const fb::Daemon& daemon);
 
-// Counts, up to `max_count`, the racks with weight of `device_class`, or of any class if it is empty. Daemons count
-// also while they are out, as they are before their first boot.
-size_t count_racks(const HostRecords& records, std::string_view device_class, size_t max_count);
+struct RackCount {
+  size_t rack_count = 0;
+  size_t read_count = 0;
+};
+
+// Counts, up to `max_rack_count`, the racks with weight of `device_class`, or of any class if it is empty. Daemons
+// count also while they are out, as they are before their first boot. Stops after `max_read_count` summaries.
+RackCount count_racks(const RecordReader& records, std::string_view device_class, size_t max_rack_count,
+                      size_t max_read_count = SIZE_MAX);
 
 // Updates the summaries for a write of a daemon. Null means that there is no record.
 void update_host_summaries(Transaction& transaction, const fb::Daemon* previous, const fb::Daemon* current);

@@ -174,6 +174,7 @@ def test_request_id_is_repeated_shown_and_cancelled(ctl):
 def test_epoch_diff_shows_net_changes_with_previous_values(ctl):
     epoch = ctl.get_json("pool create resized --pg-count 8 --size 2")["epoch"]
     for command in ("pool update resized --min-size 2", "flag set noup", "flag unset noup"):
+        ctl.run_command("flag list")  # A read waits for the seal, so each command has an epoch of its own.
         ctl.run_command(command)
     lines = ctl.run_command(f"epoch diff {epoch}").stdout.splitlines()
     assert len(lines) == 2 and lines[1].endswith("name=resized min_size=(1 -> 2)")

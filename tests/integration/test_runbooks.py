@@ -163,6 +163,8 @@ def test_disks_are_replaced(site):
 def test_command_is_found_and_undone(site):
     site.install_cluster()
     site.run_clustermapctl("daemon create 7 --host h --rack r --weight 1")
+    # The read waits for the seal, so the next command has an epoch of its own.
+    assert site.run_clustermapctl("daemon show 7")["item"]["weight"] == 1
     log_index = site.run_clustermapctl("daemon reweight 7 2")["log_index"]
     assert re.search(rf"{log_index} .* admin .*weight=\(1 -> 2\)", site.run_runbook("undo", log_index=log_index))
     assert site.run_clustermapctl("daemon show 7")["item"]["weight"] == 1

@@ -42,6 +42,12 @@ def ctl(open_cluster):
         yield tool
 
 
+def apply_alone(ctl, command, exit_code=0):
+    """Returns the log index. A read waits for the seal of the earlier commands, so the epoch has no other."""
+    ctl.cluster.members[0].get("/v1/flags?consistency=linearizable")
+    return ctl.get_json(command, exit_code)["log_index"]
+
+
 def read_map(ctl):
     """Returns every item without the fields that record when it was written."""
     paths = [kind.path.partition("/{")[0] for kind in RECORD_KINDS.values()]
@@ -79,7 +85,7 @@ def read_map(ctl):
 )
 def test_undo_restores_every_item(ctl, command):
     expected = read_map(ctl)
-    log_index = ctl.get_json(command)["log_index"]
+    log_index = apply_alone(ctl, command)
     assert read_map(ctl) != expected
     # Only a smaller size is unsafe.
     ctl.run_command(f"undo {log_index} --yes" + " --force" * command.endswith("--size 3"))
@@ -87,7 +93,7 @@ def test_undo_restores_every_item(ctl, command):
 
 
 def test_undo_needs_confirmation_and_an_unchanged_record(ctl):
-    first, second = (ctl.get_json(f"daemon reweight 6 {weight}")["log_index"] for weight in (3, 4))
+    first, second = (apply_alone(ctl, f"daemon reweight 6 {weight}") for weight in (3, 4))
     assert "version_mismatch" in ctl.run_command(f"undo {first} --yes", 4).stderr
     assert '"daemon.reweight", "id": 6, "weight": 3' in ctl.run_command(f"undo {second}", 2).stderr
     assert "1 record would change" in ctl.run_command(f"undo {second} --dry-run").stdout
@@ -96,8 +102,8 @@ def test_undo_needs_confirmation_and_an_unchanged_record(ctl):
     ctl.run_command(f"undo {undo_index} --yes")
     assert ctl.get_json("daemon show 6")["item"]["weight"] == 4
 
-    removal = ctl.get_json("attribute remove daemon:12 serial")["log_index"]
-    ctl.run_command("attribute set daemon:12 serial 3")
+    removal = apply_alone(ctl, "attribute remove daemon:12 serial")
+    apply_alone(ctl, "attribute set daemon:12 serial 3")
     ctl.run_command(f"undo {removal} --yes", 4)
 
 
@@ -109,7 +115,7 @@ def test_undo_names_what_it_cannot_revert(ctl):
         ("flag set noout", 0, "changed no record"),
         ("budget set --max-records 1000000", 0, "changed no record"),
     ]:
-        assert message in ctl.run_command(f"undo {ctl.get_json(command, exit_code)['log_index']} --yes", 2).stderr
+        assert message in ctl.run_command(f"undo {apply_alone(ctl, command, exit_code)} --yes", 2).stderr
     ctl.run_command("undo 999999 --yes", 7)
 
 
@@ -117,18 +123,18 @@ def test_undo_keeps_the_owner_of_a_client(ctl):
     environment = {"CLUSTERMAP_TOKEN": create_token(ctl.cluster, "nova", "orchestrator")}
     ctl.run_command("client grant owned --public-key key.pem --pool volumes:rw", env=environment)
     for command in ("client grant owned --public-key key.pem --pool volumes:r", "client revoke owned --yes"):
-        ctl.run_command(f"undo {ctl.get_json(command)['log_index']} --yes")
+        ctl.run_command(f"undo {apply_alone(ctl, command)} --yes")
         item = ctl.get_json("client show owned")["item"]
         assert (item["owner"], item["pools"]) == ("nova", {"volumes": "rw"})
 
 
 def test_history_follows_a_rename_and_finds_a_deleted_record(ctl):
     commands = ["create old --pg-count 8 --size 2", "update old --quota 1024", "update old --new-name new"]
-    log_indexes = [ctl.get_json(f"pool {command}")["log_index"] for command in commands]
+    log_indexes = [apply_alone(ctl, f"pool {command}") for command in commands]
     history = ctl.get_json("history pool new")
     assert [item["log_index"] for item in history["items"]] == log_indexes[::-1] and history["complete"]
     assert not ctl.get_json("history pool new --limit 2")["complete"]
-    log_index = ctl.get_json("pool delete new --yes")["log_index"]
+    log_index = apply_alone(ctl, "pool delete new --yes")
     lines = ctl.run_command("history pool new").stdout.splitlines()
     assert len(lines) == 5 and re.search(rf" {log_index} .* admin +delete pool", lines[1])
     assert "name=(old -> new)" in lines[2] and "create pool" in lines[4]
@@ -155,6 +161,7 @@ def test_undo_separates_the_commands_of_one_epoch(create_cluster):
 
     def make_removals():
         cluster.apply_command({"type": "batch", "commands": [make_attribute(key) for key in range(32)]})
+        cluster.members[0].get("/v1/flags?consistency=linearizable")
         return [{"type": "attribute.remove", "scope": "cluster", "key": str(key)} for key in range(32)]
 
     with Client(cluster.client_config_file) as client:

@@ -179,6 +179,12 @@ void estimate_dependent_fuel(const RecordReader& records, const JsonValue& field
   estimate.add_records(make_override_index_prefix(fields.get_number("id")));
 }
 
+// A new location replaces every index entry of the daemon, and the guard may count a pool's failure domains.
+void estimate_relocation_fuel(const RecordReader& records, const JsonValue& fields, FuelEstimate& estimate) {
+  estimate.add_references(2 * kMaxShardCount);
+  estimate_dependent_fuel(records, fields, estimate);
+}
+
 Status move_host(Transaction& transaction, const Command& command) {
   const std::string_view host = command.fields.get_text("host");
   const fb::Daemon* host_daemon = find_host_daemon(transaction, host);
@@ -257,7 +263,7 @@ constexpr CommandType kDaemonTypes[] = {
      .needs_optional_field = true,
      .example = R"({"id": 7, "device_class": "nvme", "host": "host8"})",
      .apply_command = relocate_daemon,
-     .estimate_fuel = estimate_dependent_fuel,
+     .estimate_fuel = estimate_relocation_fuel,
      .may_empty_domain = [](const JsonValue&) { return true; }},
     {.name = "daemon.reweight",
      .role = Role::kOperator,

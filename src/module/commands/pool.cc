@@ -91,7 +91,7 @@ Status create_pool(Transaction& transaction, const Command& command) {
   pool.id = command.fields.get_number("id", totals.last_pool_id + 1);
   if (pool.id == 0) return make_error(kLimitExceeded, "name", "every pool id has been used");
   if (!command.fields.has_member("failure_domain") && pool.size > 1 &&
-      count_racks(transaction, pool.device_class, pool.size) == pool.size) {
+      count_racks(transaction, pool.device_class, pool.size).rack_count == pool.size) {
     pool.failure_domain = fb::FailureDomain::Rack;
   }
   if (command.fields.has_member("id")) RETURN_IF_ERROR(check_reused_id(transaction, command, totals.last_pool_id));
@@ -220,8 +220,15 @@ Status revoke_pool_grants(Transaction& transaction, const Command& command) {
   return status;
 }
 
-void estimate_creation_fuel(const RecordReader&, const JsonValue& fields, FuelEstimate& estimate) {
-  if (!fields.has_member("failure_domain")) estimate.add_records(kHostSummaryPrefix);
+void estimate_creation_fuel(const RecordReader& records, const JsonValue& fields, FuelEstimate& estimate) {
+  constexpr size_t kMaxEstimatedReadCount = 16;
+  if (fields.has_member("failure_domain")) return;
+  // An earlier command of a batch may add hosts.
+  estimate.add_unknown_batch_records();
+  if (estimate.is_saturated()) return;
+  const fb::PoolT pool = make_pool(fields);
+  const size_t read_count = count_racks(records, pool.device_class, pool.size, kMaxEstimatedReadCount).read_count;
+  read_count < kMaxEstimatedReadCount ? estimate.add_references(2 * read_count) : estimate.add_unknown_records();
 }
 
 void estimate_pool_fuel(const RecordReader& records, const JsonValue& fields, FuelEstimate& estimate) {

@@ -155,6 +155,9 @@ TEST(FuelTest, DaemonsWithTheLongestNamesInTheWidestOverrides) {
       {{"type", "pool.update"}, {"name", "a"}, {"failure_domain", "host"}, {"force", true}},
       {{"type", "pool.update"}, {"name", "a"}, {"device_class", "a"}, {"force", true}},
       {{"type", "daemon.update"}, {"id", 0}, {"device_class", "a"}},
+      {{"type", "daemon.update"}, {"id", 0}, {"host", std::string(128, 'a')}, {"rack", std::string(128, 'a')}},
+      {{"type", "pool.create"}, {"name", "b"}, {"pg_count", 1}, {"size", 10}},
+      {{"type", "pool.create"}, {"name", "b"}, {"pg_count", 1}, {"size", 10}, {"device_class", "absent"}},
       {{"type", "blocklist.add"}, {"address", "::1"}},
       make_pool_command("pool.delete", "a"),
   };
