@@ -7,6 +7,7 @@ import pytest
 from harness import wait_until
 from harness.agents import Host
 from harness.clustermapctl import Clustermapctl
+from harness.replica_connection import ReplicaConnection
 from harness.subscribers import boot_daemon, connect_daemon, create_daemon, expect_event, grant_client, send_hello
 
 REQUIRE = {"type": "feature.require", "feature": "acting_sets"}
@@ -76,3 +77,18 @@ def test_current_libraries_agents_and_relays_have_every_feature(cluster, open_cl
             return connection.receive_event().heartbeat.epoch
 
     wait_until(lambda: get_relay_epoch() >= epoch, "the epoch at the standalone relay")
+
+
+def test_replica_stops_feeding_an_old_standalone_relay_before_the_epoch(cluster):
+    identity_file = cluster.create_relay("old").config_file.with_name("identity.pem")
+    member = cluster.members[0]
+    with ReplicaConnection(member, "RELAY", identity_file) as connection:
+        connection.send_request(subscribe={"sections": 7})
+        connection.receive_event("snapshot_chunk")
+        epoch = cluster.apply_command(REQUIRE | {"force": True})["epoch"]
+        with pytest.raises(ConnectionError):
+            while True:
+                assert connection.receive_event("update").delta.epoch < epoch
+    with ReplicaConnection(member, "RELAY", identity_file) as connection:
+        error = connection.receive_event("error")
+        assert error.code == b"unsupported_version" and b"acting_sets" in error.message
