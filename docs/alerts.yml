@@ -14,28 +14,47 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is down or outside the quorum."
-      - alert: ClustermapDataAtRisk
-        expr: clustermap_health_warnings{code=~"storage_failed|history_diverged|result_diverged|data_lost|record_quarantined"} > 0
+      - alert: ClustermapCritical
+        expr: max by (code) (clustermap_health_warnings{severity="critical", code!~"no_quorum|module_failing|pgs_.*"}) > 0
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} reports {{ $labels.code }}; its /v1/status gives the remedy."
+          summary: "Health shows {{ $labels.code }}; `clustermapctl health` gives the remedy."
+      - alert: ClustermapPgsUnavailable
+        expr: max by (code) (clustermap_health_warnings{code=~"pgs_below_min_size|pgs_inactive"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "PGs serve no writes ({{ $labels.code }}); see `clustermapctl usage`."
+      - alert: ClustermapRackDown
+        expr: >
+          max by (rack) (clustermap_daemons{state="down_in"}) > max by (rack) (clustermap_daemons{state="up_in"})
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Most daemons of rack {{ $labels.rack }} are down."
+      - alert: ClustermapDaemonsDown
+        expr: max by (rack) (clustermap_daemons{state="down_in"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Daemons of rack {{ $labels.rack }} are down and still in; see `clustermapctl daemon list --down`."
       - alert: ClustermapModuleFailing
         expr: clustermap_health_warnings{code="module_failing"} > 0
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "The active module fails on {{ $labels.instance }}; see /v1/faults."
+          summary: "The active module fails on {{ $labels.instance }}; see `clustermapctl fault list`."
       - alert: ClustermapHealthWarning
         expr: max by (code) (clustermap_health_warnings) > 0
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "The warning {{ $labels.code }} persists; /v1/status gives the remedy."
+          summary: "The warning {{ $labels.code }} persists; `clustermapctl health` gives the remedy."
       - alert: ClustermapRequestsFault
         expr: max(clustermap_health_warnings{code="recent_faults"}) > 0
         labels: {severity: warning}
         annotations:
-          summary: A request hit a bug in the module and was contained; see /v1/faults.
+          summary: A request hit a bug in the module and was contained; see `clustermapctl fault list`.
       - alert: ClustermapSlowCommands
         expr: >
           histogram_quantile(0.99, sum by (le) (

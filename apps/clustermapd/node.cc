@@ -45,11 +45,14 @@ void retry_until_released(const std::function<void()>& acquire) {
 }
 
 // Relays bind with SO_REUSEPORT, so without this check they would silently share a port with another node.
+std::vector<net::Endpoint> list_endpoints(const net::Endpoint& listen, bool is_member) {
+  if (!is_member) return {listen};
+  return {listen, net::get_https_endpoint(listen), net::get_subscriber_endpoint(listen)};
+}
+
 void check_ports_unused(const net::Endpoint& listen, bool is_member) {
-  close(net::open_tcp_listener(listen, false));
-  if (!is_member) return;
-  close(net::open_tcp_listener(net::get_https_endpoint(listen), false));
-  close(net::open_tcp_listener(net::get_subscriber_endpoint(listen), false));
+  for (const net::Endpoint& endpoint : list_endpoints(listen, is_member))
+    close(net::open_tcp_listener(endpoint, false));
 }
 
 void raise_open_file_limit() {
@@ -113,7 +116,7 @@ void run_node(const NodeConfig& config) {
   std::filesystem::permissions(config.run_directory, std::filesystem::perms::owner_all);
   raise_open_file_limit();
   spdlog::info("starting listen={} module={}", net::format_endpoint(config.listen), get_embedded_module_hash());
-  supervise_children(children, config.restart_counts_file);
+  supervise_children(children, config.restart_counts_file, list_endpoints(config.listen, config.member_id != 0));
   // Some tools fail to copy a directory that holds a socket.
   std::filesystem::remove(config.replica_socket);
 }

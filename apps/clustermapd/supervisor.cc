@@ -12,6 +12,7 @@
 
 #include "base/backoff.h"
 #include "net/child_process.h"
+#include "net/connection.h"
 #include "os/files.h"
 
 namespace clustermap::server {
@@ -34,7 +35,7 @@ class Supervisor {
   explicit Supervisor(std::filesystem::path restart_counts_file)
       : restart_counts_file_(std::move(restart_counts_file)) {}
 
-  void run_children(const std::vector<ChildSpecification>& specifications) {
+  void run_children(const std::vector<ChildSpecification>& specifications, std::vector<net::Endpoint> endpoints) {
     for (const int signal_number : {SIGINT, SIGTERM}) loop_.handle_signal(signal_number, [this] { begin_shutdown(); });
     for (const ChildSpecification& specification : specifications) {
       restart_counts_[specification.role] = 0;
@@ -42,11 +43,17 @@ class Supervisor {
     }
     write_restart_counts();
     for (Child& child : children_) start_child(child);
-    notify_service_manager();
+    if (std::getenv("NOTIFY_SOCKET") != nullptr) notify_when_listening(std::move(endpoints));
     loop_.run();
   }
 
  private:
+  void notify_when_listening(std::vector<net::Endpoint> endpoints) {
+    std::erase_if(endpoints, net::is_listening);
+    if (endpoints.empty()) return notify_service_manager();
+    readiness_timer_.start_once(20ms, [this, endpoints = std::move(endpoints)] { notify_when_listening(endpoints); });
+  }
+
   struct Child {
     Child(ChildSpecification child_specification, net::EventLoop& loop)
         : specification(std::move(child_specification)), restart_timer(loop) {}
@@ -105,6 +112,7 @@ class Supervisor {
   std::filesystem::path restart_counts_file_;
   net::EventLoop loop_;
   net::Timer shutdown_timer_{loop_};
+  net::Timer readiness_timer_{loop_};
   std::list<Child> children_;
   std::map<std::string, uint64_t> restart_counts_;
 };
@@ -125,8 +133,8 @@ void notify_service_manager() {
 }
 
 void supervise_children(const std::vector<ChildSpecification>& specifications,
-                        const std::filesystem::path& restart_counts_file) {
-  Supervisor(restart_counts_file).run_children(specifications);
+                        const std::filesystem::path& restart_counts_file, std::vector<net::Endpoint> endpoints) {
+  Supervisor(restart_counts_file).run_children(specifications, std::move(endpoints));
 }
 
 }  // namespace clustermap::server

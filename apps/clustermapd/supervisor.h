@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "net/endpoint.h"
+
 namespace clustermap::server {
 
 struct ChildSpecification {
@@ -16,7 +18,8 @@ void notify_service_manager();
 
 // Runs each child, and restarts it with capped backoff whenever it exits, until SIGINT or SIGTERM.
 // Keeps the number of restarts by role in `restart_counts_file`, unless that is empty.
+// Notifies the service manager once all of `endpoints` accept connections.
 void supervise_children(const std::vector<ChildSpecification>& specifications,
-                        const std::filesystem::path& restart_counts_file);
+                        const std::filesystem::path& restart_counts_file, std::vector<net::Endpoint> endpoints = {});
 
 }  // namespace clustermap::server

@@ -32,8 +32,9 @@ struct Exchange {
   std::string method;  // HEAD is reported as GET.
   std::string target;
   std::string authorization;
-  std::string cluster_id;  // The Clustermap-Cluster-Id header, which is optional.
-  std::string request_id;  // The Idempotency-Key header, or a generated id. Empty for a read.
+  std::function<std::string()> get_peer_address;  // Valid until the response is sent.
+  std::string cluster_id;                         // The Clustermap-Cluster-Id header, which is optional.
+  std::string request_id;                         // The Idempotency-Key header, or a generated id. Empty for a read.
   bool has_idempotency_key = false;
   std::string body;
   std::function<void(Response)> send_response;  // Called exactly once, on the event loop.

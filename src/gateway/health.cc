@@ -26,9 +26,9 @@ Warning make_warning(std::string code, std::string message, std::string remedy) 
 std::string get_version(const EpochState& state) { return state.hash + get_active_module(state); }
 
 std::vector<Warning> make_module_failure_warnings(std::string_view cause) {
-  return {
-      make_warning("module_failing", fmt::format("the active module cannot report the map's health: {}", cause),
-                   "see GET /v1/faults; if the module is defective, install a fixed release and finalize the upgrade")};
+  return {make_warning("module_failing", fmt::format("the active module cannot report the map's health: {}", cause),
+                       "see `clustermapctl fault list`; if the module is defective, install a fixed release and run "
+                       "`clustermapctl upgrade finalize`")};
 }
 
 std::vector<Warning> parse_module_warnings(const pb::InvocationResult* result) {
@@ -55,7 +55,8 @@ void check_recent_fault(const pb::CommandResult& latest, std::vector<Warning>& w
       "recent_faults",
       fmt::format("a request of principal '{}' caused the fault {} at stage {} {} s ago; it changed nothing",
                   latest.principal(), fault.kind(), fault.stage(), age / std::chrono::seconds(1)),
-      "see GET /v1/faults, stop the sender from repeating the request, and export its bundle for a bug report"));
+      "see `clustermapctl fault list`, stop the sender from repeating the request, and run `clustermapctl fault "
+      "export` for a bug report"));
 }
 
 void check_budget(const RecordSet& records, std::vector<Warning>& warnings) {
@@ -71,16 +72,25 @@ void check_budget(const RecordSet& records, std::vector<Warning>& warnings) {
       "remove unused clients and blocklist entries, or add memory and run `clustermapctl budget set`"));
 }
 
-void check_certificate(SSL_CTX* context, std::vector<Warning>& warnings) {
+void check_expiry(const X509* certificate, std::string_view description, const char* remedy,
+                  std::vector<Warning>& warnings) {
   int days = 0;
   int seconds = 0;
-  ASN1_TIME_diff(&days, &seconds, nullptr, X509_get0_notAfter(SSL_CTX_get0_certificate(context)));
+  ASN1_TIME_diff(&days, &seconds, nullptr, X509_get0_notAfter(certificate));
   if (days >= kCertificateWarningDays) return;
-  warnings.push_back(make_warning("certificate_expiring",
-                                  days < 0 || seconds < 0
-                                      ? "this member's certificate has expired"
-                                      : fmt::format("this member's certificate expires in {} days", days),
-                                  "issue a new certificate and replace the identity file; no restart is needed"));
+  const std::string state = days < 0 || seconds < 0 ? "has expired" : fmt::format("expires in {} days", days);
+  warnings.push_back(make_warning("certificate_expiring", fmt::format("{} {}", description, state), remedy));
+}
+
+void check_certificates(SSL_CTX* context, std::vector<Warning>& warnings) {
+  check_expiry(SSL_CTX_get0_certificate(context), "this member's certificate",
+               "run `clustermapd certificate issue` and replace the identity file; no restart is needed", warnings);
+  const STACK_OF(X509_OBJECT)* authorities = X509_STORE_get0_objects(SSL_CTX_get_cert_store(context));
+  for (int index = 0; index < sk_X509_OBJECT_num(authorities); ++index) {
+    const X509* authority = X509_OBJECT_get0_X509(sk_X509_OBJECT_value(authorities, index));
+    if (authority != nullptr)
+      check_expiry(authority, "a CA certificate", "rotate the CA, as its runbook describes", warnings);
+  }
 }
 
 pb::Invocation make_health_query() {
@@ -126,13 +136,13 @@ std::vector<Warning> HealthMonitor::get_replica_warnings() const {
   return warnings;
 }
 
-std::vector<Warning> HealthMonitor::get_warnings(const std::vector<Warning>& module_warnings) const {
+std::vector<Warning> HealthMonitor::list_own_warnings() const {
   std::vector<Warning> warnings = get_replica_warnings();
-  if (workers_.is_interpreting()) {
+  if (workers_.is_interpreting() && std::ranges::count(warnings, "module_interpreted", &Warning::code) == 0) {
     warnings.push_back(
         make_warning("module_interpreted",
                      "this member has no native code for the active module and interprets it, which is much slower",
-                     "finalize the upgrade, or install the release that offers the active module"));
+                     "run `clustermapctl upgrade finalize`, or install the release that offers the active module"));
   }
   const pb::CommandResult* latest_fault = &latest_committed_fault_;
   for (const auto& report : faults_.get_list().get_reports()) {
@@ -141,17 +151,24 @@ std::vector<Warning> HealthMonitor::get_warnings(const std::vector<Warning>& mod
   check_recent_fault(*latest_fault, warnings);
   const RecordSet& records = replica_.get_state().records;
   check_budget(records, warnings);
-  for (const QuarantinedInput& input : list_quarantined_inputs(quarantine_file_, records)) {
+  for (const QuarantinedInput& input : list_quarantined_inputs(config_.quarantine_file, records)) {
     warnings.push_back(make_warning("record_quarantined", describe_input(input),
                                     "delete or replace the record, by a command or with `clustermapd repair`, and "
                                     "report the bug"));
   }
   if (records.find_record(kMigrationKey)) {
-    warnings.push_back(
-        make_warning("migrating", "commands and queries wait until a finalization has migrated the records",
-                     "wait; if GET /v1/faults shows that a step fails, finalize a fixed release or roll back"));
+    warnings.push_back(make_warning(
+        "migrating", "commands and queries wait until a finalization has migrated the records",
+        "wait; if `clustermapctl fault list` shows that a step fails, finalize a fixed release or roll back"));
   }
-  check_certificate(tls_.get_current(), warnings);
+  check_certificates(tls_.get_current(), warnings);
+  for (Warning& warning : warnings) SharedWarnings::attribute_warning(warning, config_.member_id);
+  return warnings;
+}
+
+std::vector<Warning> HealthMonitor::get_warnings(const std::vector<Warning>& module_warnings) const {
+  std::vector<Warning> warnings = list_own_warnings();
+  shared_warnings_.append_peer_warnings(warnings);
   if (auto warning = relays_.find_divergence_warning()) warnings.push_back(std::move(*warning));
   warnings.insert(warnings.end(), module_warnings.begin(), module_warnings.end());
   if (net::Clock::now() - controller_warnings_time_ < kControllerWarningLifetime) {
@@ -163,6 +180,10 @@ std::vector<Warning> HealthMonitor::get_warnings(const std::vector<Warning>& mod
 void HealthMonitor::set_controller_warnings(const pb::ControllerWarnings& warnings) {
   controller_warnings_ = warnings;
   controller_warnings_time_ = net::Clock::now();
+}
+
+void HealthMonitor::handle_member_warnings(MemberId member_id, pb::MemberWarnings warnings) {
+  if (member_id != config_.member_id) shared_warnings_.handle_warnings(member_id, std::move(warnings));
 }
 
 void HealthMonitor::query_module() {

@@ -2,27 +2,27 @@
 
 #include "gateway/fault_tracker.h"
 #include "gateway/relay_queries.h"
+#include "gateway/shared_warnings.h"
 #include "gateway/worker_pool.h"
 #include "protocol/relay_control.pb.h"
 
 namespace clustermap::gateway {
 
-using Warning = pb::ReplicaStatus::Warning;
-
 Warning make_no_quorum_warning();
 
-// Collects the health warnings of the replica, the module and the gateway.
+// Collects the health warnings of the replica, the module, the controller, the gateway and the other members.
 class HealthMonitor {
  public:
   HealthMonitor(net::EventLoop& loop, ReplicaClient& replica, WorkerPool& workers, const FaultTracker& faults,
-                const RelayQueries& relays, net::TlsContext& tls, std::filesystem::path quarantine_file)
+                const RelayQueries& relays, net::TlsContext& tls, const NodeConfig& config)
       : replica_(replica),
         workers_(workers),
         faults_(faults),
         relays_(relays),
         tls_(tls),
-        quarantine_file_(std::move(quarantine_file)),
-        wait_timer_(loop) {}
+        config_(config),
+        wait_timer_(loop),
+        shared_warnings_(loop, replica, [this] { return list_own_warnings(); }) {}
 
   // Updates the cached warnings of the module and the latest committed fault. Calls `on_done` when that is complete,
   // or after 250 ms.
@@ -34,8 +34,10 @@ class HealthMonitor {
   std::vector<Warning> get_replica_warnings() const;
   // They expire unless the controller repeats them.
   void set_controller_warnings(const pb::ControllerWarnings& warnings);
+  void handle_member_warnings(MemberId member_id, pb::MemberWarnings warnings);
 
  private:
+  std::vector<Warning> list_own_warnings() const;
   std::vector<Warning> get_warnings(const std::vector<Warning>& module_warnings) const;
   void query_module();
   void query_latest_fault();
@@ -47,9 +49,10 @@ class HealthMonitor {
   const FaultTracker& faults_;
   const RelayQueries& relays_;
   net::TlsContext& tls_;
-  std::filesystem::path quarantine_file_;
+  const NodeConfig& config_;
   std::vector<net::Callback> waiters_;
   net::Timer wait_timer_;
+  SharedWarnings shared_warnings_;
   std::vector<Warning> module_warnings_;
   std::string module_warnings_version_;  // The epoch hash and the module hash.
   pb::ControllerWarnings controller_warnings_;

@@ -202,6 +202,10 @@ class Session : public std::enable_shared_from_this<Session> {
     exchange_->method = request.method() == http::verb::head ? "GET" : request.method_string();
     exchange_->target = request.target();
     exchange_->authorization = request[http::field::authorization];
+    exchange_->get_peer_address = [this] {
+      error_code error;
+      return stream_.next_layer().remote_endpoint(error).address().to_string();
+    };
     exchange_->cluster_id = request["Clustermap-Cluster-Id"];
     if (exchange_->is_write()) {
       const auto key = request.find("Idempotency-Key");

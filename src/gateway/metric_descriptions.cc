@@ -6,9 +6,11 @@ namespace clustermap::gateway {
 
 std::string_view get_metric_description(std::string_view name) {
   static const std::map<std::string_view, std::string_view> descriptions{
+      {"daemons", "Storage daemons by rack and state."},
       {"epoch", "The latest epoch of this member."},
       {"gateway_queued_requests", "Requests that wait for a worker."},
-      {"health_warnings", "Current health warnings by code."},
+      {"health_severity", "0 for ok, 1 for warning and 2 for critical."},
+      {"health_warnings", "Current health warnings by code and severity."},
       {"http_connections", "Open HTTPS connections."},
       {"is_leader", "1 if this member is the leader, otherwise 0."},
       {"quorum", "1 if this member is current and in contact with a majority, otherwise 0."},

@@ -33,7 +33,10 @@ Status RelayQueries::start_query(pb::RelayQuery query, std::unique_ptr<Collector
 
 void RelayQueries::handle_answer(const pb::RoutedMessage::Address& source, const pb::RelayAnswer& answer) {
   const ProcessId process_id{source.member_id(), source.connection_id()};
-  if (answer.query_id() == 0) processes_[process_id] = {answer, net::Clock::now()};
+  if (answer.query_id() == 0) {
+    processes_[process_id] = {answer, net::Clock::now()};
+    add_counter_increases(process_id, answer);
+  }
   const auto entry = queries_.find(answer.query_id());
   if (entry != queries_.end() && entry->second.collector->add_answer(process_id, answer)) queries_.erase(entry);
 }
@@ -49,7 +52,21 @@ std::map<std::string, double> RelayQueries::get_metrics(MemberId member_id) cons
   for (const auto& [id, process] : processes_) {
     if (id.first == member_id) feed::add_metrics(sums, process.metrics_answer.metrics());
   }
+  if (const auto entry = counter_totals_.find(member_id); entry != counter_totals_.end()) {
+    for (const auto& [name, total] : entry->second) sums[name] = total;
+  }
   return sums;
+}
+
+// A sum of the current values would fall whenever a process, or a relay below it, ends or changes its member.
+void RelayQueries::add_counter_increases(const ProcessId& process_id, const pb::RelayAnswer& answer) {
+  // A relay of version 1 has no nonce.
+  Counters& previous = process_counters_[answer.process_nonce() != 0 ? answer.process_nonce() : process_id.second];
+  previous.answer_time = net::Clock::now();
+  for (const auto& [name, value] : answer.metrics()) {
+    if (!name.ends_with("_total")) continue;
+    counter_totals_[process_id.first][name] += std::max(0.0, value - std::exchange(previous.values[name], value));
+  }
 }
 
 double RelayQueries::get_max_subscriber_count() const {
@@ -101,6 +118,8 @@ void RelayQueries::send_query(const pb::RelayQuery& query) {
 
 void RelayQueries::poll_metrics() {
   std::erase_if(processes_, [](const auto& entry) { return net::Clock::now() - entry.second.answer_time > 2500ms; });
+  std::erase_if(process_counters_,
+                [](const auto& entry) { return net::Clock::now() - entry.second.answer_time > 10min; });
   pb::RelayQuery query;
   query.set_metrics(true);
   send_query(query);

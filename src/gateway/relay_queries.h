@@ -31,7 +31,7 @@ class RelayQueries {
 
   // The processes that answered a recent poll.
   std::set<ProcessId> get_processes() const;
-  // Summed over the processes that `member_id` feeds.
+  // Summed over the processes that `member_id` feeds. A counter includes those that it has fed, and never falls.
   std::map<std::string, double> get_metrics(MemberId member_id) const;
   // Of the busiest process.
   double get_max_subscriber_count() const;
@@ -54,6 +54,12 @@ class RelayQueries {
     std::optional<double> find_metric(const std::string& name) const;
   };
 
+  struct Counters {
+    std::map<std::string, double> values;
+    net::Clock::time_point answer_time;
+  };
+
+  void add_counter_increases(const ProcessId& process_id, const pb::RelayAnswer& answer);
   void repeat_query(Query& query, net::Clock::duration interval);
   void send_query(const pb::RelayQuery& query);
   void poll_metrics();
@@ -64,6 +70,8 @@ class RelayQueries {
   std::map<uint64_t, Query> queries_;
   uint64_t next_query_id_ = 1;  // The metrics poll has id 0.
   std::map<ProcessId, Process> processes_;
+  std::map<uint64_t, Counters> process_counters_;
+  std::map<MemberId, std::map<std::string, double>> counter_totals_;
 };
 
 }  // namespace clustermap::gateway

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -109,14 +110,25 @@ bool authenticate_caller(const Services& services, Exchange& exchange) {
   return caller.has_value();
 }
 
-std::optional<Error> check_caller(const Services& services, Exchange& exchange) {
+Error record_failed_authentication(Services& services, const Exchange& exchange, const char* reason) {
+  if (services.authentication_log_bucket.try_take_tokens(1, net::Clock::now())) {
+    spdlog::warn("authentication_failed address={} route={:?} unlogged_count={} reason={}", exchange.get_peer_address(),
+                 exchange.route_name, std::exchange(services.unlogged_authentication_count, 0), reason);
+  } else {
+    ++services.unlogged_authentication_count;
+  }
+  return {ErrorCode::kUnauthorized, reason};
+}
+
+std::optional<Error> check_caller(Services& services, Exchange& exchange) {
   if (exchange.is_write() && exchange.is_stale) return make_no_quorum_error();
   if (!services.has_records()) {
     return Error{ErrorCode::kRecovering, "this member serves no records until it has caught up; use another member"};
   }
   if (authenticate_caller(services, exchange)) return std::nullopt;
-  return Error{ErrorCode::kUnauthorized, exchange.is_stale ? "the bearer token is not in this member's stale records"
-                                                           : "the bearer token is unknown, revoked or expired"};
+  return record_failed_authentication(services, exchange,
+                                      exchange.is_stale ? "the bearer token is not in this member's stale records"
+                                                        : "the bearer token is unknown, revoked or expired");
 }
 
 void authorize_request(Services& services, const ExchangePtr& exchange, const Route& route) {
@@ -124,7 +136,8 @@ void authorize_request(Services& services, const ExchangePtr& exchange, const Ro
     return call_handler(services, exchange, route);
   }
   if (get_bearer_token(exchange->authorization).empty()) {
-    throw Error{ErrorCode::kUnauthorized, "the request needs the header 'Authorization: Bearer TOKEN'"};
+    throw record_failed_authentication(services, *exchange,
+                                       "the request needs the header 'Authorization: Bearer TOKEN'");
   }
   if (route.access == Access::kCommand && authenticate_caller(services, *exchange)) {
     return call_handler(services, exchange, route);

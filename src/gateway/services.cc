@@ -18,6 +18,8 @@ void handle_routed_message(Services& services, const pb::RoutedMessage& routed) 
     if (message.controller_warnings().has_oldest_needed_epoch()) {
       services.replica.defer_trimming(message.controller_warnings().oldest_needed_epoch());
     }
+  } else if (message.has_member_warnings()) {
+    services.health.handle_member_warnings(routed.source().member_id(), std::move(*message.mutable_member_warnings()));
   } else if (message.has_controller_answer()) {
     services.controller.handle_answer(std::move(*message.mutable_controller_answer()));
   } else if (message.has_admitted_instances()) {
@@ -73,7 +75,7 @@ Services::Services(net::EventLoop& event_loop, const NodeConfig& node_config, st
       faults(loop, replica),
       relays(loop, replica),
       controller(loop, replica),
-      health(loop, replica, workers, faults, relays, tls, config.quarantine_file),
+      health(loop, replica, workers, faults, relays, tls, config),
       epoch_waiters(loop),
       instances(config.file.parent_path() / "instances.table"),
       background(loop),

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/token_bucket.h"
 #include "gateway/change_limiter.h"
 #include "gateway/controller_queries.h"
 #include "gateway/epoch_waiters.h"
@@ -40,6 +41,8 @@ struct Services {
   EpochWaiters epoch_waiters;
   InstanceTable instances;
   size_t queued_instance_count = 0;
+  TokenBucket authentication_log_bucket{1, 10};
+  uint64_t unlogged_authentication_count = 0;
   net::BackgroundThread background;
   net::BackgroundThread planner;  // A plan would delay barriers on the other thread.
   size_t plan_count = 0;

@@ -24,8 +24,16 @@ constexpr std::string_view kCriticalCodes[] = {
 
 }  // namespace
 
-Severity get_severity(std::string_view warning_code) {
-  return std::ranges::count(kCriticalCodes, warning_code) == 0 ? Severity::kWarning : Severity::kCritical;
+Severity get_severity(const pb::ReplicaStatus::Warning& warning) {
+  const bool is_pause = warning.code() == "flag_set" && warning.message().starts_with("flag pause ");
+  return is_pause || std::ranges::count(kCriticalCodes, warning.code()) > 0 ? Severity::kCritical : Severity::kWarning;
+}
+
+void sort_warnings(std::vector<pb::ReplicaStatus::Warning>& warnings) {
+  std::ranges::sort(warnings, {}, [](const pb::ReplicaStatus::Warning& warning) {
+    return std::tuple(get_severity(warning) != Severity::kCritical, std::string_view(warning.code()),
+                      std::string_view(warning.message()));
+  });
 }
 
 std::string_view get_name(Severity severity) {

@@ -68,5 +68,7 @@ std::unique_ptr<Listener> listen_tls(EventLoop& loop, TlsContext& context, const
 // Returns a non-blocking listening TCP socket whose connections have TCP_NODELAY. `share_port` sets SO_REUSEPORT.
 // The host "::" stands for every address of both families.
 int open_tcp_listener(const Endpoint& endpoint, bool share_port);
+// Whether `endpoint`, an address of this machine, accepts a TCP connection. Blocks.
+bool is_listening(const Endpoint& endpoint);
 
 }  // namespace clustermap::net

@@ -52,6 +52,17 @@ std::unique_ptr<Listener> make_listener(EventLoop& loop, int descriptor, std::fu
   return std::make_unique<SocketListener>(loop, descriptor, std::move(handler));
 }
 
+bool is_listening(const Endpoint& endpoint) {
+  boost::asio::io_context io_context;
+  boost::system::error_code error;
+  tcp::socket socket(io_context);
+  // A listener on "::" accepts IPv4, also without IPv6 in the kernel.
+  const std::string host = endpoint.host == "::" ? "127.0.0.1" : endpoint.host;
+  const auto addresses = tcp::resolver(io_context).resolve(host, std::to_string(endpoint.port), error);
+  if (!error) socket.connect(*addresses.begin(), error);
+  return !error;
+}
+
 int open_tcp_listener(const Endpoint& endpoint, bool share_port) try {
   boost::asio::io_context io_context;
   tcp::endpoint address = *tcp::resolver(io_context).resolve(endpoint.host, std::to_string(endpoint.port)).begin();

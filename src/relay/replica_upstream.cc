@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <random>
+
 namespace clustermap::relay {
 namespace {
 
@@ -70,12 +72,8 @@ void ReplicaUpstream::forward_notice(const feed::SessionRecord& daemon, const pb
 
 void ReplicaUpstream::flush_notices() {
   notice_timer_.cancel();
-  pb::RoutedMessage message;
-  message.set_scope(pb::RoutedMessage::LEADER);
-  message.set_role(pb::ROLE_CONTROLLER);
-  message.set_payload(notices_.SerializeAsString());
+  replica_.send_routed_message(pb::RoutedMessage::LEADER, pb::ROLE_CONTROLLER, notices_);
   notices_.Clear();
-  replica_.send_routed_message(std::move(message));
 }
 
 void ReplicaUpstream::handle_query(const pb::RoutedMessage& message) {
@@ -112,6 +110,8 @@ pb::RelayAnswer ReplicaUpstream::answer_query(const pb::RelayQuery& query) {
     ++metrics["relay_diverged_subscribers"];
     diverged.push_back(fmt::format("a standalone relay holds epoch {}", get_state().epoch));
   }
+  static const uint64_t process_nonce = uint64_t{std::random_device()()} << 32 | std::random_device()();
+  answer.set_process_nonce(process_nonce);
   answer.mutable_metrics()->insert(metrics.begin(), metrics.end());
   if (!diverged.empty()) answer.set_diverged_subscriber(diverged.back());
   return answer;

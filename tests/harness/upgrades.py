@@ -49,7 +49,8 @@ def finalize_upgrade(member: Member, **fields: Any) -> Any:
 
 
 def get_warning_codes(member: Member) -> set[str]:
-    return {warning["code"] for warning in member.get_status()["health"]}
+    """Leaves out the warnings about other members."""
+    return {item["code"] for item in member.get_status()["health"] if item.get("member_id", member.id) == member.id}
 
 
 def switch_module(member: Member, **fields: Any) -> None:

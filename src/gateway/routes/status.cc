@@ -3,6 +3,8 @@
 
 #include "gateway/routes/routes.h"
 #include "gateway/severity.h"
+#include "map/keys.h"
+#include "map/record_codec.h"
 
 namespace clustermap::gateway {
 namespace {
@@ -37,15 +39,17 @@ Json describe_warnings(const char* list_name, std::vector<Warning> warnings, con
   if (exchange.is_stale && std::ranges::count(warnings, "no_quorum", &Warning::code) == 0) {
     warnings.push_back(make_no_quorum_warning());
   }
+  sort_warnings(warnings);
   Severity max_severity = Severity::kOk;
   Json items = Json::array();
   for (const Warning& warning : warnings) {
-    const Severity severity = get_severity(warning.code());
+    const Severity severity = get_severity(warning);
     max_severity = std::max(max_severity, severity);
     items.push_back({{"code", warning.code()},
                      {"severity", get_name(severity)},
                      {"message", warning.message()},
                      {"remedy", warning.remedy()}});
+    if (warning.member_id() != 0) items.back()["member_id"] = warning.member_id();
   }
   return {{"severity", get_name(max_severity)}, {list_name, std::move(items)}};
 }
@@ -68,6 +72,23 @@ Json describe_status(const Services& services, const Exchange& exchange) {
   return body;
 }
 
+std::vector<Metrics::Sample> count_daemons(const RecordSet& records) {
+  constexpr std::array kStates{"down_out", "down_in", "up_out", "up_in"};
+  std::map<std::string_view, std::array<double, kStates.size()>> counts;
+  records.scan_records(map::kDaemonPrefix, {}, [&](std::string_view, std::string_view value) {
+    const auto* daemon = map::decode_record<fb::Daemon>(value);
+    if (daemon != nullptr) ++counts[map::to_view(daemon->rack())][(daemon->up() ? 2 : 0) + (daemon->is_in() ? 1 : 0)];
+    return true;
+  });
+  std::vector<Metrics::Sample> samples;
+  for (const auto& [rack, rack_counts] : counts) {
+    for (size_t index = 0; index < kStates.size(); ++index) {
+      samples.push_back({"daemons", rack_counts[index], {{"rack", std::string(rack)}, {"state", kStates[index]}}});
+    }
+  }
+  return samples;
+}
+
 std::vector<Metrics::Sample> collect_samples(const Services& services) {
   const pb::ReplicaStatus& status = services.replica.get_status();
   std::map<std::string, double> values = services.relays.get_metrics(services.config.member_id);
@@ -84,9 +105,17 @@ std::vector<Metrics::Sample> collect_samples(const Services& services) {
   for (const auto& [role, count] : get_restart_counts(services)) {
     samples.push_back({"restarts_total", static_cast<double>(count), {{"role", role}}});
   }
-  std::map<std::string, double> warning_counts;
-  for (const Warning& warning : services.health.get_warnings()) ++warning_counts[warning.code()];
-  for (const auto& [code, count] : warning_counts) samples.push_back({"health_warnings", count, {{"code", code}}});
+  std::map<std::pair<std::string, Severity>, double> warning_counts;
+  Severity max_severity = services.replica.is_stale() ? Severity::kCritical : Severity::kOk;
+  for (const Warning& warning : services.health.get_warnings()) {
+    ++warning_counts[{warning.code(), get_severity(warning)}];
+    max_severity = std::max(max_severity, get_severity(warning));
+  }
+  for (const auto& [key, count] : warning_counts) {
+    samples.push_back(
+        {"health_warnings", count, {{"code", key.first}, {"severity", std::string(get_name(key.second))}}});
+  }
+  samples.push_back({"health_severity", static_cast<double>(max_severity)});
   return samples;
 }
 
@@ -128,8 +157,13 @@ void handle_get_upgrade(Services& services, const ExchangePtr& exchange) {
 
 void handle_get_metrics(Services& services, const ExchangePtr& exchange) {
   services.health.refresh_warnings([&services, exchange] {
-    exchange->send_response(
-        {200, services.metrics.serialize_with(collect_samples(services)), "text/plain; version=0.0.4; charset=utf-8"});
+    const RecordSet records = services.has_records() ? services.replica.get_state().records : RecordSet();
+    services.background.run_task(
+        std::bind_front(count_daemons, records), [&services, exchange](std::vector<Metrics::Sample> samples) {
+          std::ranges::move(collect_samples(services), std::back_inserter(samples));
+          exchange->send_response(
+              {200, services.metrics.serialize_with(samples), "text/plain; version=0.0.4; charset=utf-8"});
+        });
   });
 }
 

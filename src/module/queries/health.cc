@@ -20,8 +20,9 @@ Status write_pool_warnings(const Query& query) {
   DomainCounter counter;
   return visit_decoded<fb::Pool>(query.records, map::kPoolPrefix, [&](std::string_view, const fb::Pool& pool) {
     if (const size_t domain_count = counter.count_domains(pool); domain_count < pool.size()) {
-      write_warning(query.writer, "pool_unsatisfiable", describe_shortage(pool, domain_count),
-                    "add or mark in daemons in more failure domains, or lower the pool's size");
+      write_warning(
+          query.writer, "pool_unsatisfiable", describe_shortage(pool, domain_count),
+          "add or mark in daemons in more failure domains, or lower the size with `clustermapctl pool update`");
     }
     return Status();
   });
@@ -33,24 +34,26 @@ void write_daemon_warnings(const Query& query) {
     write_warning(
         query.writer, "daemons_down",
         concatenate_text(totals.active_down_count, " of ", totals.daemon_count, " daemons are down but still in"),
-        "list them with /v1/daemons?up=false&in=true, then restart them or send daemon.mark_out");
+        "see `clustermapctl daemon list --down --in`, and restart them or run `clustermapctl daemon mark-out`");
   }
   if (has_low_in_ratio(totals)) {
     write_warning(
         query.writer, "low_in_ratio",
         concatenate_text("only ", describe_ratio(totals.in_weight, totals.in_weight + totals.withdrawn_weight),
                          " is in and not drained, so no daemon is marked out automatically"),
-        "boot or mark in the other daemons, or send daemon.remove for those that are retired");
+        "boot or mark in the other daemons, or run `clustermapctl daemon remove` for those that are retired");
   }
 }
 
-void write_flag_warnings(const Query& query) {
+// Each flag has its own limit, so that no number of others hides `pause`.
+void write_flag_warnings(const Query& query, std::string_view name) {
   size_t flag_count = 0;
-  query.records.scan_records(map::kFlagPrefix, {}, [&](std::string_view, std::string_view value) {
+  query.records.scan_records(map::make_flag_key(name, ""), {}, [&](std::string_view, std::string_view value) {
     if (const auto* flag = map::decode_record<fb::Flag>(value)) {
-      write_warning(query.writer, "flag_set",
-                    concatenate_text("flag ", map::to_view(flag->flag()), " is set on ", map::to_view(flag->scope())),
-                    "send flag.unset when the maintenance is finished");
+      const std::string_view scope = map::to_view(flag->scope());
+      write_warning(
+          query.writer, "flag_set", concatenate_text("flag ", name, " is set on ", scope),
+          concatenate_text("when the work is finished, run `clustermapctl flag unset ", name, " ", scope, "`"));
     }
     return ++flag_count < kMaxFlagWarningCount;
   });
@@ -60,7 +63,7 @@ Status read_health(const Query& query) {
   query.writer.write_key("warnings").begin_array();
   RETURN_IF_ERROR(write_pool_warnings(query));
   write_daemon_warnings(query);
-  write_flag_warnings(query);
+  for (const std::string_view name : map::kFlagNames) write_flag_warnings(query, name);
   query.writer.end_array();
   return {};
 }

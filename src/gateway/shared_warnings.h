@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/relay_control.pb.h"
+#include "replica_client/replica_client.h"
+
+namespace clustermap::gateway {
+
+using Warning = pb::ReplicaStatus::Warning;
+
+// Exchanges the warnings that only one member can detect, so that every member's health has all of them.
+class SharedWarnings {
+ public:
+  SharedWarnings(net::EventLoop& loop, ReplicaClient& replica, std::function<std::vector<Warning>()> list_own_warnings);
+
+  // Sets `member_id` if the warning is about this member, and names the member in its message.
+  static void attribute_warning(Warning& warning, MemberId member_id);
+
+  void handle_warnings(MemberId member_id, pb::MemberWarnings warnings);
+  void append_peer_warnings(std::vector<Warning>& warnings) const;
+
+ private:
+  struct Entry {
+    pb::MemberWarnings message;
+    net::Clock::time_point time;
+  };
+
+  std::map<MemberId, Entry> entries_;
+  net::Timer timer_;
+};
+
+}  // namespace clustermap::gateway
