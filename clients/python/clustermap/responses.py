@@ -264,6 +264,7 @@ class HealthWarning(TypedDict):
     severity: Severity
     message: str
     remedy: str
+    member_id: NotRequired[int]
 
 
 class Epoch(TypedDict):
