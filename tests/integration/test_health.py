@@ -1,4 +1,4 @@
-"""Health is one check on every member, with its metrics, the log of failed authentications and the readiness message."""
+"""Health on every member, its metrics, the log of failed authentications, and the readiness message."""
 
 import os
 import re
