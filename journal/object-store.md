@@ -26,6 +26,7 @@ The API had to be shown sufficient for a store that stays linearizable and avail
 - The drain test took `acting == up` for the end of the backfill, and killed the sources before the target had been
   activated. The store rightly blocked. The test now waits for the status reports.
 - `sigwaitinfo` returns after `SIGCONT`, so a paused daemon shut down.
+- On two overloaded cores, a daemon reported its status before its first epoch callback had run, and exited.
 
 ## Planted bugs
 

@@ -53,8 +53,10 @@ The cost is at the seal. On 85,000 records with uniform keys (busy machine, load
 We assumed that one request per relay at a time would protect the replica. With 60 clients that rewind 20,000 epochs in a
 loop, the median commit went from 5 ms to 42 and 47 ms (busy machine, load average 40): every relay had a page of 500 rows
 waiting at each of a commit's turns of the event loop. Pages now have 250 rows, and the replica serves one at a time in a third of
-its time. The median is then 15 and 18 ms (load average 87), and the 60 clients get 45 maps per second instead of 120. The two
-changes were measured only together.
+its time. The median is then 15 and 18 ms (load average 87); the two changes were measured only together. That pacing also
+stretched a single rewind, to 1.2 s at a load average of 95, so the first 150 ms now run unpaced. With that, the median commit
+under the 60 clients is 8 and 11 ms against 5 and 7 without them (load average 50), they get 55 maps per second instead of 120,
+and a single rewind took at most 0.8 s at a load average of 117. The table above predates the pacing.
 
 ## Retention
 
