@@ -5,8 +5,8 @@
 
 namespace clustermap::module {
 
-// Returns a daemon that is up and booted without `feature`.
-std::optional<DaemonId> find_daemon_without(const Transaction& transaction, Feature feature);
+// Whether `feature` is required, or daemons are up and all of them booted with it.
+bool is_feature_available(const Transaction& transaction, Feature feature);
 
 // Makes `feature` required, unless it is. Call it first in an operator's handler that uses the feature.
 // Fails, also with `force`, while a daemon is up that booted without it.

@@ -117,9 +117,8 @@ Status split_pool(Transaction& transaction, const Command& command, fb::PoolT& p
                       ": the objects of merged PGs would be unreadable; copy them to a new pool instead");
   }
   // A daemon without the feature computes the placement of an immediate split.
-  const bool is_immediate = pool.pg_count > previous_pg_count &&
-                            !is_feature_required(transaction, Feature::kGradualSplits) &&
-                            find_daemon_without(transaction, Feature::kGradualSplits);
+  const bool is_immediate =
+      pool.pg_count > previous_pg_count && !is_feature_available(transaction, Feature::kGradualSplits);
   const uint32_t placement_count =
       command.fields.get_number("placement_pg_count", is_immediate ? pool.pg_count : previous_placement_count);
   if (placement_count < previous_placement_count || placement_count > pool.pg_count) {

@@ -131,6 +131,13 @@ TEST_F(SplitTest, DaemonOfTheFirstReleasePermitsOnlyAnImmediateSplit) {
   EXPECT_FALSE(is_feature_required(map.records, Feature::kGradualSplits));
 }
 
+TEST_F(SplitTest, StoppedFleetIsNotRequiredToHaveTheFeature) {
+  for (DaemonId id = 0; id < 24; ++id) change_daemon("mark_down", id);
+  apply_operator_command(make_pool_update({{"pg_count", 128}}));
+  EXPECT_EQ(get_map().get_placement_pg_count(kVolumes), 128);
+  EXPECT_FALSE(is_feature_required(map.records, Feature::kGradualSplits));
+}
+
 TEST_F(SplitTest, NeitherCountCanFall) {
   apply_operator_command(make_pool_update({{"pg_count", 128}, {"placement_pg_count", 70}}));
   EXPECT_EQ(apply_json(make_pool_update({{"pg_count", 127}, {"force", true}})), "failed_precondition pg_count");
