@@ -35,6 +35,7 @@ their time; [docs/](../docs) describes the product.
 - [Declaring each schema once](declarations.md)
 - [Assignments, attributes, relocation and undo](assignments-and-undo.md)
 - [Placement](placement.md)
+- [Acting sets, alive confirmations and splits](peering.md)
 - [Rebuilding a past map](past-maps.md)
 - [Keeping a daemon's PGs](daemon-pgs.md)
 - [The two slowest reads](slow-reads.md)

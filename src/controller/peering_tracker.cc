@@ -9,8 +9,13 @@
 namespace clustermap::controller {
 namespace {
 
-// The most that a new group takes besides its sets.
-constexpr size_t kGroupOverheadBytes = map::kActingGroupSize + 128;
+// The most that a group's value takes besides its sets.
+constexpr size_t kEmptyGroupBytes = map::kActingGroupSize + 72;
+
+// The size of a set in its group.
+size_t count_set_bytes(const map::DaemonList& daemons) {
+  return daemons.empty() ? 0 : sizeof(uint8_t) + sizeof(uint16_t) + sizeof(DaemonId) * daemons.size();
+}
 
 // Appends an element to the field `changes` of pg.set_acting.
 void append_change(std::string& text, const map::ActingSet& change) {
@@ -91,7 +96,7 @@ size_t PeeringTracker::add_acting_commands(std::vector<Command>& commands, Epoch
   size_t byte_count = 0;
   std::string group_key;
   auto entry = requests_.lower_bound(next_key_);
-  for (size_t visit_count = std::min(requests_.size(), 4 * kMaxBatchPgCount);
+  for (size_t visit_count = std::min(requests_.size(), 2 * kMaxBatchPgCount);
        visit_count > 0 && changes.size() < kMaxBatchPgCount && byte_count < kMaxBatchBytes; --visit_count) {
     if (entry == requests_.end()) entry = requests_.begin();
     auto& [key, request] = *entry;
@@ -102,11 +107,13 @@ size_t PeeringTracker::add_acting_commands(std::vector<Command>& commands, Epoch
     const map::ActingSet stored = map::find_acting_set(records_, key.pool_id, key.pg);
     if (auto daemons = check_request(key, request, stored)) {
       const Kind kind = daemons->empty() && !stored.daemons.empty() ? kRemoval : kGrowth;
-      byte_count += sizeof(DaemonId) * (daemons->size() + 1);
       if (std::string next_key = map::make_acting_group_key(key.pool_id, key.pg); next_key != group_key) {
         group_key = std::move(next_key);
-        byte_count += records_.find_record(group_key).value_or("").size() + kGroupOverheadBytes;
+        byte_count +=
+            group_key.size() + std::max(records_.find_record(group_key).value_or("").size(), kEmptyGroupBytes);
       }
+      if (!changes.contains({key.pool_id, key.pg}))
+        byte_count += count_set_bytes(*daemons) - count_set_bytes(stored.daemons);
       if (now >= resume_times_[kind]) {
         changes.try_emplace({key.pool_id, key.pg}, kind, map::ActingSet{key.pg, stored.sequence, *std::move(daemons)});
       }

@@ -18,9 +18,10 @@ class PeeringTracker {
     std::string body;
   };
 
-  // These bound an epoch, which delays the fences behind it. The bytes are those of the groups that it rewrites.
-  static constexpr size_t kMaxBatchPgCount = 5000;
-  static constexpr size_t kMaxBatchBytes = 256 << 10;
+  // These bound an epoch, which delays the fences behind it. The bytes are those of the groups that it
+  // writes: about 4,000 sets of three daemons. See journal/peering.md.
+  static constexpr size_t kMaxBatchPgCount = 10'000;
+  static constexpr size_t kMaxBatchBytes = 96 << 10;
   static constexpr size_t kMaxBatchConfirmationCount = 8192;
   static constexpr size_t kMaxPendingRequestCount = 1 << 18;
   // How long a request waits for the controller to receive the epoch on which it was made.

@@ -10,6 +10,7 @@ from clustermap.records import ActingGroup, AliveGroup, select_records
 from clustermap.subscriber import Subscriber, SubscriptionError
 from harness import wait_until
 from harness.agents import Host, create_key_file
+from harness.clustermapctl import Clustermapctl
 from harness.floods import make_fences
 from harness.library import ClientError, start_program  # noqa: F401
 from harness.subscribers import create_daemon
@@ -79,6 +80,8 @@ def test_a_drained_daemon_serves_its_pg_until_the_set_is_cleared_or_redundant(cr
         assert group.get_acting_sets() == {0: (0, 1, 2)}
         (item,) = daemons.read("/v1/acting-sets?daemon=0")["items"]
         Draft202012Validator(daemons.read("/v1/openapi.json")["components"]["schemas"]["ActingGroup"]).validate(item)
+        rows = Clustermapctl(cluster).run_command("acting-set list --pool volumes").stdout.splitlines()
+        assert [row.split() for row in rows] == [["POOL", "PG", "DAEMONS"], ["volumes", "0", "0,1,2"]]
 
         daemons.processes[0].clear_acting_set(POOL_ID, 0)
         daemons.wait_for_acting([3, 1, 2])
@@ -166,7 +169,7 @@ def test_a_daemon_peers_through_its_agent(create_cluster, start_program):  # noq
         wait_until(lambda: count_acting_sets() == 0, "the removal of the sets without an up daemon")
 
     lost = {"type": "daemon.mark_lost", "id": 0}
-    assert member.send_command(lost).json["error"]["code"] == "unsafe_change"
+    assert cluster.resolve_command(lost).json["error"]["code"] == "unsafe_change"
     lost_epoch = cluster.apply_command(lost | {"force": True})["epoch"]
     assert epoch < member.get(f"/v1/daemons/0?min_epoch={lost_epoch}").json["item"]["lost_epoch"] <= lost_epoch
 
@@ -183,7 +186,7 @@ def test_a_split_moves_no_object_and_a_merge_is_refused(create_cluster):
         assert list_locations() == locations
         assert daemons.read("/v1/pools/volumes?consistency=linearizable")["item"]["placement_pg_count"] == 2
         merge = {"type": "pool.update", "name": "volumes", "pg_count": 2, "force": True}
-        assert cluster.members[0].send_command(merge).json["error"]["code"] == "failed_precondition"
+        assert cluster.resolve_command(merge).json["error"]["code"] == "failed_precondition"
 
 
 def test_a_split_advances_by_itself_while_the_pool_is_reported_clean(create_cluster, start_program):  # noqa: F811

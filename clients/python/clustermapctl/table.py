@@ -119,7 +119,7 @@ _CUSTOMIZATIONS = {
     "daemon mark-out": _FOR_SEVERAL_DAEMONS,
     "daemon mark-down": _FOR_SEVERAL_DAEMONS,
     "daemon mark-lost": _FOR_SEVERAL_DAEMONS,
-    "acting-group list": Customization(name="acting-set list"),
+    "acting-group list": Customization(render=views.render_acting_sets, name="acting-set list"),
     "daemon remove": _FOR_SEVERAL_DAEMONS,
     "flag set": _FOR_CLUSTER_BY_DEFAULT,
     "flag unset": _FOR_CLUSTER_BY_DEFAULT,

@@ -43,6 +43,15 @@ def render_import(result: Any) -> list[str]:
     return [summary, *_render_deleted_overrides(result)]
 
 
+def render_acting_sets(document: Any) -> list[str]:
+    rows = [
+        {"pool": group["pool"], "pg": pg, "daemons": [None if item < 0 else item for item in daemons]}
+        for group in document["items"]
+        for pg, daemons in group["acting_sets"].items()
+    ]
+    return format_table(rows, "pool pg daemons")
+
+
 def render_safety(answer: Any) -> list[str]:
     return ["safe" if answer["is_safe"] else "not safe", *answer["reasons"]]
 

@@ -42,8 +42,8 @@ class PeeringFuelTest : public testing::Test {
 };
 
 TEST_F(PeeringFuelTest, FullBatches) {
-  EXPECT_EQ(set_acting_sets(1, 0, 5000, 0, 3), "applied");
-  EXPECT_EQ(set_acting_sets(1, 0, 5000, 1, 0), "applied");
+  EXPECT_EQ(set_acting_sets(1, 0, 8192, 0, 3), "applied");
+  EXPECT_EQ(set_acting_sets(1, 0, 8192, 1, 0), "applied");
   std::string confirmations;
   for (DaemonId id = 0; id < 8192; ++id) confirmations += fmt::format("{}{}=1", id == 0 ? "" : " ", id);
   map.map.epoch = 2;
