@@ -63,7 +63,8 @@ void Distributor::remove_from_tier(const Downstream& downstream) {
 }
 
 Duration Distributor::estimate_write_interval() const {
-  return std::min<Duration>(std::max(budget_.estimate_own_round_time(get_active_count()), budget_.get_min_round_time()),
+  return std::min<Duration>(std::max({budget_.estimate_own_round_time(get_active_count()), budget_.get_min_round_time(),
+                                      queue_pacer_.get_round_time()}),
                             context_.settings.client_interval);
 }
 

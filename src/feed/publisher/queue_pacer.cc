@@ -24,9 +24,11 @@ void QueuePacer::add_sample(Duration delay) {
   median_delay_ = std::min(std::clamp(delay, median_delay_ - step, median_delay_ + step), kMaxMedianDelay);
 }
 
+Duration QueuePacer::get_round_time() const { return kDelaysPerRound * median_delay_; }
+
 void QueuePacer::charge_writes(size_t write_count, size_t round_size, TimePoint now) {
   if (write_count == 0) return;
-  const Duration round_time = kDelaysPerRound * median_delay_;
+  const Duration round_time = get_round_time();
   ready_time_ = std::max(ready_time_, now - kMaxCredit) + round_time * static_cast<int64_t>(write_count) /
                                                               static_cast<int64_t>(std::max(round_size, write_count));
 }

@@ -11,6 +11,7 @@ class QueuePacer {
  public:
   // `delay` is the smoothed round-trip time of one connection, less its minimum.
   void add_sample(Duration delay);
+  Duration get_round_time() const;
   void charge_writes(size_t write_count, size_t round_size, TimePoint now);
   // The time from which an early write is permitted.
   TimePoint get_ready_time() const { return ready_time_; }
