@@ -102,6 +102,7 @@ TEST_F(AcknowledgementTest, PacingShortensThatQueueAndTheLatency) {
   max_queueing_delay = {};
   EXPECT_LT(measure_max_latency(), unpaced_latency * 0.85);
   EXPECT_LT(max_queueing_delay, unpaced_delay * 0.6);
+  EXPECT_GT(publisher->choose_seal_interval(), 0ms);
 }
 
 TEST_F(AcknowledgementTest, APromptAcknowledgementDelaysNothing) {
