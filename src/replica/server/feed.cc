@@ -12,15 +12,19 @@ constexpr uint64_t kMaxGenerationLag = 2;
 
 }  // namespace
 
-void Feed::add_event(EventPointer event, std::optional<SharedState> shared_state) {
+Feed::QueuedEvent& Feed::add_event(EventPointer event) {
   const size_t size_bytes = event->ByteSizeLong() + sizeof(pb::ReplicaEvent);
   backlog_bytes_ += size_bytes;
-  backlog_.push_back({std::move(event), size_bytes, std::move(shared_state)});
+  return backlog_.emplace_back(std::move(event), size_bytes);
 }
 
 void Feed::add_update(EventPointer event) {
   if (!is_started_) return;
-  add_event(std::move(event), share_published_state());
+  std::optional<SharedState> shared_state = share_published_state();
+  QueuedEvent& queued = add_event(std::move(event));
+  queued.epoch = node_.get_published_state(stage_).epoch;
+  queued.hash = node_.get_published_state(stage_).hash;
+  queued.shared_state = std::move(shared_state);
   if (store_.get_generation() && store_.get_generation()->get_number() > oldest_generation_ + kMaxGenerationLag)
     restart_feed();
 }
@@ -33,8 +37,8 @@ void Feed::restart_feed() {
   shared_catch_up_target_.reset();
   encoder_.reset();
   std::erase_if(backlog_, [&](const QueuedEvent& queued) {
-    if (queued.event->has_update()) backlog_bytes_ -= queued.size_bytes;
-    return queued.event->has_update();
+    if (queued.epoch > 0) backlog_bytes_ -= queued.size_bytes;
+    return queued.epoch > 0;
   });
 }
 
@@ -46,9 +50,13 @@ bool Feed::send_events() {
   if (catch_up_target_ && is_writable()) continue_catch_up();
   if (catch_up_target_) return true;
   for (; !backlog_.empty() && is_writable(); backlog_.pop_front()) {
-    if (const auto& state = backlog_.front().shared_state) send_shared_state(*state, /*is_snapshot=*/false);
-    send_event(*backlog_.front().event);
-    backlog_bytes_ -= backlog_.front().size_bytes;
+    const QueuedEvent& queued = backlog_.front();
+    if (queued.shared_state) send_shared_state(*queued.shared_state, /*is_snapshot=*/false);
+    connection_.send_message(*queued.event);
+    backlog_bytes_ -= queued.size_bytes;
+    if (queued.epoch == 0) continue;
+    position_.set_epoch(queued.epoch);
+    position_.set_hash(queued.hash);
   }
   return !backlog_.empty();
 }

@@ -9,7 +9,7 @@ namespace clustermap::replica {
 // consumers, until the connection is writable. A consumer on this machine maps each state from the replica's memory.
 class Feed {
  public:
-  using EventPointer = std::shared_ptr<const pb::ReplicaEvent>;
+  using EventPointer = std::shared_ptr<const google::protobuf::MessageLite>;
 
   Feed(const Node& node, Stage stage, net::Connection& connection, pb::ReplicaRequest::Subscribe subscription)
       : node_(node), stage_(stage), connection_(connection), position_(std::move(subscription)) {}
@@ -34,14 +34,17 @@ class Feed {
   struct QueuedEvent {
     EventPointer event;
     size_t size_bytes;
-    std::optional<SharedState> shared_state;  // The result of an update.
+    // The result of an update. A reply has the epoch 0.
+    EpochNumber epoch = 0;
+    std::string hash{};
+    std::optional<SharedState> shared_state{};
   };
 
   void start_catch_up();
   void continue_catch_up();
   // Returns false if the history does not continue position_.
   bool send_past_deltas();
-  void add_event(EventPointer event, std::optional<SharedState> shared_state = std::nullopt);
+  QueuedEvent& add_event(EventPointer event);
   // Returns nullopt unless the consumer maps the store.
   std::optional<SharedState> share_published_state();
   void send_shared_state(const SharedState& state, bool is_snapshot);

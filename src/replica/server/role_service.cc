@@ -258,21 +258,23 @@ void RoleService::publish_status(pb::ReplicaStatus status) {
 
 void RoleService::publish_update(Stage stage, const pb::StateUpdate& update) {
   const auto make_event = [&](SectionMask sections) {
-    auto event = std::make_shared<pb::ReplicaEvent>();
+    auto event = std::make_shared<pb::EncodedUpdateEvent>();
     if (update.has_delta()) {
-      *event->mutable_update()->mutable_delta() =
-          filter_delta(update.delta(), node_.get_published_state(stage).digests, sections);
+      event->mutable_update()->set_delta(
+          (sections & kPublishedSections) == kPublishedSections
+              ? update.delta().SerializeAsString()
+              : filter_delta(update.delta(), node_.get_published_state(stage).digests, sections).SerializeAsString());
     }
     if ((sections & to_mask(Section::kSystem)) != 0)
       *event->mutable_update()->mutable_system_writes() = update.system_writes();
     return event;
   };
-  std::map<SectionMask, Feed::EventPointer> events;
+  std::map<SectionMask, std::shared_ptr<pb::EncodedUpdateEvent>> events;
   for (auto& [id, session] : sessions_) {
     if (!session.feed || session.get_stage() != stage) continue;
     const SectionMask sections =
         session.feed->get_sections() & (update.system_writes().empty() ? kPublishedSections : kAllSections);
-    Feed::EventPointer& event = events[sections];
+    auto& event = events[sections];
     if (!event) event = make_event(sections);
     if (event->has_update()) session.feed->add_update(event);
   }
