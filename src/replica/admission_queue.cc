@@ -43,8 +43,7 @@ double get_token_cost(const pb::CommandError& error, uint64_t fuel) {
   if (kind == "divergent") return kDivergenceTokens;
   const double fuel_tokens = std::min(static_cast<double>(fuel) / kFuelPerToken, kMaxExhaustionTokens);
   if (kind == "memory_exhausted") return kMemoryExhaustionTokens + fuel_tokens;
-  const bool has_used_its_limit = kind == "fuel_exhausted" || error.code() == ErrorCode::kFuelUnderestimated;
-  return has_used_its_limit || error.code() == ErrorCode::kTimeout ? fuel_tokens : 0;
+  return kind == "fuel_exhausted" || error.code() == ErrorCode::kTimeout ? fuel_tokens : 0;
 }
 
 Duration get_fault_delay(const TokenBucket& tokens, Duration now) {

@@ -79,7 +79,9 @@ std::optional<CommandIndex> Executor::handle_worker_result(pb::InvocationResult 
   } else {
     outcome.mutable_error()->Swap(result.mutable_error());
   }
+  const bool is_underestimated = outcome.error().code() == ErrorCode::kFuelUnderestimated;
   pb::Execution execution = encode_execution(std::move(outcome));
+  if (is_underestimated) execution.set_required_fuel_limit(result.fuel_limit());
   if (result.verdict() == pb::InvocationResult::FAULT) execution.set_fault_fuel_used(result.fuel_used());
   if (expected_outcomes_.empty()) {
     add_result(std::move(execution));

@@ -8,7 +8,6 @@ namespace clustermap::replica {
 namespace {
 
 constexpr size_t kMaxIdentifierBytes = 1024;
-constexpr uint64_t kUnboundedFuelLimit = 2'000'000'000;  // No host gives a command more.
 constexpr Duration kBootstrapRetryInterval = std::chrono::seconds(1);
 
 std::string make_request_key(const pb::Command& command) {
@@ -211,10 +210,11 @@ void Leader::queue_command(pb::Command command, std::unique_ptr<OpenCommand> ope
   queued_[open.get()].swap(open);
 }
 
-void Leader::repeat_command(OpenCommand& previous, pb::Command command) {
+void Leader::repeat_command(OpenCommand& previous, pb::Command command, uint64_t required_fuel_limit) {
   open_by_request_key_.erase(previous.request_key);
   if (previous.waiters.empty()) return;
-  command.set_fuel_limit(kUnboundedFuelLimit);
+  // Result agreement does not cover `required_fuel_limit`, so doubling bounds the number of repetitions.
+  command.set_fuel_limit(std::max(required_fuel_limit, 2 * command.fuel_limit()));
   std::unique_ptr<OpenCommand> open = open_command(command, previous.request_key);
   open->waiters = std::move(previous.waiters);
   queue_command(std::move(command), std::move(open));
@@ -230,9 +230,9 @@ void Leader::handle_installation(const Installation& installation) {
   auto underestimated_command = installation.underestimated_commands.begin();
   for (const pb::CommandResult& result : installation.block.results()) {
     OpenCommand& admitted = *admitted_.at(0);
-    queue_.charge_result(admitted, result, (execution++)->fault_fuel_used(), context_.now);
+    queue_.charge_result(admitted, result, execution->fault_fuel_used(), context_.now);
     if (result.error().code() == ErrorCode::kFuelUnderestimated) {
-      repeat_command(admitted, *underestimated_command++);
+      repeat_command(admitted, *underestimated_command++, execution->required_fuel_limit());
     } else {
       close_command(admitted, [&](const Waiter& waiter, pb::SubmitAnswer& answer) {
         set_answer(answer, result, waiter.body_hash);
@@ -248,6 +248,7 @@ void Leader::handle_installation(const Installation& installation) {
     }
     admitted_.pop_front();
     ++installed_index_;
+    ++execution;
   }
 }
 

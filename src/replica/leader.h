@@ -63,8 +63,8 @@ class Leader {
   void add_waiter(OpenCommand& open, Waiter waiter);
   // Calls `write_answer` with each waiter and its answer.
   void close_command(const OpenCommand& open, const auto& write_answer);
-  // Queues the command again, with the largest fuel limit, for the waiters of `previous`.
-  void repeat_command(OpenCommand& previous, pb::Command command);
+  // Queues the command again for the waiters of `previous`.
+  void repeat_command(OpenCommand& previous, pb::Command command, uint64_t required_fuel_limit);
   // Refuses the command for its waiters if it cannot wait.
   void queue_command(pb::Command command, std::unique_ptr<OpenCommand> open);
   bool is_membership_changing() const;

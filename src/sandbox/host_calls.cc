@@ -213,9 +213,10 @@ void HostCalls::add_fuel(uint64_t fuel) {
   if (std::exchange(has_added_fuel_, true)) return;
   fuel = std::min(fuel, max_fuel_ - fuel_limit_);
   const uint64_t admitted_limit = invocation_.command().fuel_limit();
-  is_fuel_withheld_ = header_.operation == abi::Operation::kApply && interface_.version >= 2 && admitted_limit != 0 &&
-                      admitted_limit < fuel_limit_ + fuel;
-  if (is_fuel_withheld_) fuel = admitted_limit - std::min(admitted_limit, fuel_limit_);
+  if (header_.operation == abi::Operation::kApply && interface_.version >= 2 && admitted_limit != 0) {
+    withheld_fuel_ = fuel - std::min(fuel, admitted_limit - std::min(admitted_limit, fuel_limit_));
+    fuel -= withheld_fuel_;
+  }
   fuel_limit_ += fuel;
   fuel_ += static_cast<int64_t>(fuel);
 }

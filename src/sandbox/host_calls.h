@@ -26,8 +26,8 @@ class HostCalls final : public HostCallHandler {
 
   uint32_t get_input_size() const;
   uint64_t get_fuel_limit() const { return fuel_limit_; }
-  // The limit is lower than the module asked for, because the leader admitted the command with less.
-  bool is_fuel_withheld() const { return is_fuel_withheld_; }
+  // What the limit lacks of the module's request, because the leader admitted the command with less.
+  uint64_t get_withheld_fuel() const { return withheld_fuel_; }
   bool is_priority() const { return is_priority_; }
   abi::Stage get_stage() const { return stage_; }
   // The stage at the latest host call of this process, for a handler of fatal signals.
@@ -68,7 +68,7 @@ class HostCalls final : public HostCallHandler {
   uint64_t fuel_limit_;
   bool is_priority_ = false;
   bool has_added_fuel_ = false;
-  bool is_fuel_withheld_ = false;
+  uint64_t withheld_fuel_ = 0;
   std::optional<abi::FaultKind> fault_kind_;
   WriteLayer writes_;
   size_t write_set_bytes_ = 0;

@@ -91,13 +91,13 @@ pb::InvocationResult LoadedModule::run_instance(HostCalls& host) {
 
   const Execution execution =
       engine_->invoke_module(host, static_cast<int64_t>(host.get_fuel_limit()), host.get_input_size());
-  result.set_fuel_limit(host.get_fuel_limit());
+  result.set_fuel_limit(host.get_fuel_limit() + host.get_withheld_fuel());
   result.set_is_priority(host.is_priority());
   if (std::string text = host.take_output(Channel::kPreconditions); !text.empty())
     result.set_preconditions(std::move(text));
   result.set_fuel_used(host.get_fuel_limit() - std::max<int64_t>(execution.fuel, 0));
   const auto kind = classify_execution(execution, host);
-  if (kind == FaultKind::kFuelExhausted && host.is_fuel_withheld()) {
+  if (kind == FaultKind::kFuelExhausted && host.get_withheld_fuel() > 0) {
     result.set_verdict(pb::InvocationResult::FAULT);
     result.mutable_error()->set_code(get_name(ErrorCode::kFuelUnderestimated));
     result.mutable_error()->set_message("the command affects more records than in its dry run");

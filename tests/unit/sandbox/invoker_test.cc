@@ -159,6 +159,7 @@ TEST_F(InvokerTest, NoCommandUsesMoreFuelThanTheLeaderAdmitted) {
   EXPECT_EQ(result.error().code(), "fuel_underestimated");
   EXPECT_FALSE(result.error().has_fault());
   EXPECT_EQ(result.fuel_used(), 300'000);
+  EXPECT_GT(result.fuel_limit(), 5'000'000);
   EXPECT_EQ(query_script("get t/a"), "old;");
   EXPECT_EQ(apply_with_limit(script, 500'000).verdict(), Outcome::OK);
   EXPECT_EQ(apply_with_limit("add_fuel 1000\nloop 400000", 300'000).error().fault().kind(), "fuel_exhausted");
