@@ -258,7 +258,7 @@ void Node::write_log(const paxos::Write& write) {
   unsynced_writes_.emplace_back(buffer_.get_open_sequence(), write.sequence);
   // Nobody waits for a Commands entry alone: its results follow within a round trip, and one fsync covers both.
   const bool expects_results =
-      options_.settings.apply_at_accept && !write.entries.empty() &&
+      options_.settings.apply_at_accept && core_->has_quorum() && !write.entries.empty() &&
       std::ranges::all_of(write.entries, [](const auto& entry) { return Sequencer::holds_commands(*entry); });
   if (expects_results && buffer_.get_requested_sync() == store::Sync::kNone)
     batch_deadline_ = context_.now + kResultWaitTime;
