@@ -4,8 +4,8 @@ import collections
 import contextlib
 import functools
 import mmap
+import multiprocessing
 import time
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 import psutil
@@ -16,17 +16,26 @@ READER_ROLE = "reader"
 FLEET_ROLES = (LOAD_ROLE, AGENT_ROLE, READER_ROLE)
 CLUSTERMAP_ROLES = ("replica", "gateway", "relay", "controller", "worker", AGENT_ROLE)
 BYTES_PER_ATTACHED_SUBSCRIBER = 1500 << 10
-CHUNK_BYTES = 256 << 20
+TOUCH_TIMEOUT_S = 600
 
 
 @functools.cache
 def touch_memory(subscriber_count: int) -> None:
     """Allocates and frees the memory that agents will need. A hypervisor may take 30 us for a page's first use."""
     byte_count = min(subscriber_count * BYTES_PER_ATTACHED_SUBSCRIBER, psutil.virtual_memory().available * 4 // 5)
-    flags = mmap.MAP_PRIVATE | mmap.MAP_POPULATE
-    with ThreadPoolExecutor(psutil.cpu_count()) as pool:
-        chunks = list(pool.map(lambda _: mmap.mmap(-1, CHUNK_BYTES, flags), range(byte_count // CHUNK_BYTES)))
-        list(pool.map(mmap.mmap.close, chunks))
+    process_count = psutil.cpu_count()
+    barrier = multiprocessing.Barrier(process_count, timeout=TOUCH_TIMEOUT_S)
+
+    def touch_share() -> None:
+        with mmap.mmap(-1, byte_count // process_count, mmap.MAP_PRIVATE | mmap.MAP_POPULATE):
+            barrier.wait()
+
+    # Threads would populate their mappings one at a time.
+    processes = [multiprocessing.Process(target=touch_share) for _ in range(process_count)]
+    for process in processes:
+        process.start()
+    for process in processes:
+        process.join()
 
 
 def get_role(process: psutil.Process) -> str:
