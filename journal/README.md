@@ -51,6 +51,8 @@ their time; [docs/](../docs) describes the product.
 - [Fan-out: how many writes, and when](fan-out.md)
 - [Pacing and packet loss](fan-out-pacing.md)
 - [Fixed or adaptive intervals](adaptive-intervals.md)
+- [The tail latency of direct fleets](direct-fleets.md)
+- [What a directly connected client costs its host](idle-clients.md)
 - [Freshness and aggregation in a tree of relays](relay-tree.md)
 - [How a subscriber knows that it is fresh](subscriber-freshness.md)
 - [When a subscriber changes its relay](failover.md)
