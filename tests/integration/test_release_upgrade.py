@@ -46,14 +46,15 @@ while True:
         input()
         print(subscriber.state.epoch, subscriber.state.hash.hex(), subscriber.is_stale(), flush=True)
 """
+ASSIGNMENT = {"type": "client.assign", "name": "vm", "instance_ids": [], "force": True}
 NEW_REQUESTS = [
     ("/v1/commands", {"type": "agent.add", "host": "host", "public_key": "A" * 42 + "E="}),
     ("/v1/commands", {"type": "token.create", "name": "a", "role": "orchestrator", "token_sha256": "1" * 64,
                       "client_prefix": "a"}),
     ("/v1/commands", {"type": "attribute.set", "scope": "cluster", "key": "a", "value": "b"}),
-    ("/v1/commands", {"type": "client.assign", "name": "vm", "instance_ids": []}),
     ("/v1/commands", {"type": "daemon.update", "id": 0, "device_class": "ssd"}),
     ("/v1/budget", {"max_records": 1_000_000}),
+    ("/v1/commands", ASSIGNMENT),
     ("/v1/members/5", {"address": "127.0.0.1:1"}),
     ("/v1/upgrade/finalize", {"rollback": True}),
 ]
@@ -213,7 +214,10 @@ def test_upgrade_and_rollbacks_under_load_lose_nothing(cluster, deployment):
         load.check_writes(member)
     deployment.check_histories()
     check_equal_results(cluster)
-    assert all(member.send_request("POST", path, body).status == 200 for path, body in NEW_REQUESTS[:3])
+    assert all(member.send_request("POST", path, body).status == 200 for path, body in NEW_REQUESTS[:5])
+    # The old daemon would admit the denied instances. It ignores attributes.
+    assert "daemon 0 is up" in cluster.resolve_command(ASSIGNMENT).json["error"]["message"]
+    deployment.check_service()
 
 
 def test_finalization_and_rollback_change_no_visible_record(cluster):
