@@ -22,8 +22,8 @@ std::optional<AttributeScope> parse_attribute_scope(std::string_view text) {
     const std::string_view prefix = kScopePrefixes[static_cast<size_t>(kind)];
     if (!text.starts_with(prefix)) continue;
     AttributeScope scope{kind, text.substr(prefix.size())};
-    const auto [end, error] = std::from_chars(scope.name.data(), text.data() + text.size(), scope.id);
-    const bool is_number = error == std::errc() && end == text.data() + text.size();
+    const auto [end, error] = std::from_chars(scope.name.data(), scope.name.data() + scope.name.size(), scope.id);
+    const bool is_number = error == std::errc() && end == scope.name.data() + scope.name.size();
     if (kind == Kind::kDaemon ? is_number : is_valid_name(scope.name)) return scope;
   }
   return std::nullopt;

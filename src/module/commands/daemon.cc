@@ -181,7 +181,7 @@ void estimate_dependent_fuel(const RecordReader& records, const JsonValue& field
 
 // A new location replaces every index entry of the daemon, and the guard may count a pool's failure domains.
 void estimate_relocation_fuel(const RecordReader& records, const JsonValue& fields, FuelEstimate& estimate) {
-  estimate.add_references(2 * kMaxShardCount);
+  estimate.add_references(size_t{2} * kMaxShardCount);
   estimate_dependent_fuel(records, fields, estimate);
 }
 
