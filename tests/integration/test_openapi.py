@@ -103,7 +103,8 @@ def list_variants(schema):
 def test_the_document_has_every_route(document):
     directory = REPOSITORY_DIRECTORY / "src/gateway/routes"
     source = (directory / "route_table.cc").read_text() + (directory / "module_routes.inc").read_text()
-    routes = set(re.findall(r'"([A-Z]+ /\S*)"', source)) - {"GET /", "GET /status.js", "GET /status.css"}
+    page_routes = {"GET /", "GET /status.js", "GET /dom.js", "GET /status.css"}
+    routes = set(re.findall(r'"([A-Z]+ /\S*)"', source)) - page_routes
     assert routes == {f"{method.upper()} {path}" for path, methods in document["paths"].items() for method in methods}
 
 

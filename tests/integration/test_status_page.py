@@ -1,12 +1,18 @@
 """The status page in Chromium."""
 
+import base64
+import os
+import signal
+
 import pytest
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
 
 from harness import wait_until
-from harness.subscribers import create_daemon
+from harness.load import BackgroundLoad
+from harness.subscribers import boot_daemon, connect_daemon, create_daemon
 from harness.tokens import create_token
 
 MARKUP = "<img src=x onerror=alert(1)>"
@@ -28,15 +34,32 @@ def wait_for_text(browser, element_id, text):
     wait_until(lambda: text in browser.find_element(By.ID, element_id).text, f"{text!r} in #{element_id}")
 
 
+def open_page(browser, cluster):
+    browser.get(f"https://127.0.0.1:{cluster.members[0].https_port}/")
+    browser.find_element(By.ID, "token").send_keys(create_token(cluster, "viewer", "reader") + "\n")
+    wait_for_text(browser, "members", "127.0.0.1")
+
+
+def press_enter(browser, key):
+    selector = f'[data-key="{key}"] summary'
+    (summary,) = wait_until(lambda: browser.find_elements(By.CSS_SELECTOR, selector), f"the element {key}")
+    summary.send_keys(Keys.ENTER)
+    return summary
+
+
 def test_the_page_follows_the_cluster_and_shows_user_text_as_text(create_cluster, browser):
     cluster = create_cluster("clustermapd-faults", member_count=3)
     member = cluster.members[0]
     token = create_token(cluster, "viewer", "reader")
     create_daemon(cluster, 1, rack="north")
-    poison = {"type": "client.revoke", "name": "vm", "inject": {"kind": "throw", "stage": "validate"}}
-    member.send_command({"type": "batch", "commands": [poison, MARKUP]})
+    poison = {"type": "attribute.set", "scope": "cluster", "key": "note", "value": MARKUP}
+    member.send_command(poison | {"inject": {"kind": "throw", "stage": "validate"}})
 
     browser.get(f"https://127.0.0.1:{member.https_port}/")
+    browser.find_element(By.ID, "token").send_keys(f"\u201c{token}\u201d\n")
+    wait_for_text(browser, "error", "The token is wrong")
+    browser.refresh()
+    wait_for_text(browser, "sign-in", "API token")
     browser.find_element(By.ID, "token").send_keys("wrong\n")
     wait_for_text(browser, "error", "unknown, revoked or expired")
     browser.find_element(By.ID, "token").send_keys(f" {token} \n")
@@ -52,3 +75,72 @@ def test_the_page_follows_the_cluster_and_shows_user_text_as_text(create_cluster
     wait_for_text(browser, "health", "no_quorum")
     member.kill()
     wait_for_text(browser, "error", "does not answer")
+
+
+def test_racks_epochs_and_faults_open_to_their_causes(create_cluster, browser):
+    cluster = create_cluster("clustermapd-faults", member_count=1)
+    (member,) = cluster.members
+    connection = connect_daemon(member, 7)
+    boot_daemon(member, connection, 7)
+    connection.close()
+    cluster.apply_command({"type": "daemon.mark_down", "id": 7, "force": True})
+    fences = [{"type": "blocklist.add", "address": f"192.0.2.{index}"} for index in range(6)]
+    poison = {"type": "client.revoke", "name": "seventh", "inject": {"kind": "abort", "stage": "validate"}}
+    member.send_command({"type": "batch", "commands": [*fences, poison]})
+    assert member.get("/v1/faults").json["items"][0]["command_index"] == 6
+    open_page(browser, cluster)
+    wait_for_text(browser, "faults", 'Command 7 of the batch: {"type":"client.revoke","name":"seventh"')
+    for _ in range(30):
+        member.send_command(fences[0] | {"inject": {"kind": "throw", "stage": "validate"}})
+    wait_for_text(browser, "faults", "192.0.2.0")
+    wait_for_text(browser, "faults", "seventh")
+
+    press_enter(browser, "rack:rack0")
+    since_ms = member.get("/v1/daemons/7").json["item"]["down_since_ms"]
+    wait_for_text(browser, "racks", browser.execute_script("return new Date(arguments[0]).toLocaleString()", since_ms))
+
+    # Together these epochs exceed one page.
+    keys = [base64.b64encode(os.urandom(32)).decode() for _ in range(8)]
+    for number in range(4):
+        grant = {"type": "client.grant", "public_keys": keys, "pools": {}}
+        grants = [grant | {"name": f"{number}-{index}-{'x' * 100}"} for index in range(1000)]
+        epoch = cluster.apply_command({"type": "batch", "commands": grants})["epoch"]
+        assert member.get(f"/v1/status?min_epoch={epoch}").status == 200
+    epoch = cluster.apply_command({"type": "pool.create", "name": "volumes", "pg_count": 8, "size": 3})["epoch"]
+    press_enter(browser, f"epoch:{epoch}")
+    wait_for_text(browser, "epochs", '"name":"volumes"')
+    wait_for_text(browser, "epochs", "admin")
+
+
+def test_narrow_page_is_readable_and_keeps_focus_and_selection_under_load(create_cluster, browser):
+    cluster = create_cluster(member_count=1)
+    create_daemon(cluster, 0)
+    for flag in ("noout", "noin", "pause"):
+        epoch = cluster.apply_command({"type": "flag.set", "flag": flag, "scope": "cluster"})["epoch"]
+    metrics = {"width": 390, "height": 800, "deviceScaleFactor": 1, "mobile": True}
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+    open_page(browser, cluster)
+    code, cause = browser.find_elements(By.CSS_SELECTOR, "#health td")[:2]
+    assert "pause" in cause.text and code.find_element(By.TAG_NAME, "span").get_attribute("class") == "bad"
+    assert cause.size["width"] > 280 and browser.execute_script("return document.documentElement.scrollWidth") <= 390
+
+    summary = press_enter(browser, f"epoch:{epoch}")
+    browser.execute_script("getSelection().selectAllChildren(document.querySelector('#members table'))")
+    selected_text = browser.execute_script("return getSelection().toString()")
+    with BackgroundLoad(cluster, rate=50):
+        script = "return Number(document.querySelector('#epochs details').dataset.key.slice(6))"
+        wait_until(lambda: browser.execute_script(script) > epoch + 20, "later epochs on the page")
+    assert browser.switch_to.active_element == summary
+    assert browser.execute_script("return getSelection().toString()") == selected_text != ""
+    wait_for_text(browser, "epochs", '"flag":"pause"')
+
+
+def test_page_blames_only_the_member_that_serves_it(create_cluster, browser):
+    cluster = create_cluster(member_count=3)
+    open_page(browser, cluster)
+    for role, message in (("replica", "Member 1 has no contact with a majority"), ("gateway", "This member does not answer. ")):
+        (process_id,) = cluster.members[0].find_process_ids(role)
+        os.kill(process_id, signal.SIGSTOP)
+        wait_for_text(browser, "error", message)
+        os.kill(process_id, signal.SIGCONT)
+        wait_until(lambda: not browser.find_element(By.ID, "error").is_displayed(), "the end of the message")

@@ -280,6 +280,7 @@ class Fault(TypedDict):
     id: str
     status: Literal["refused", "rejected"]
     log_index: int | None
+    command_index: NotRequired[int]
     timestamp_ms: int
     principal: str
     request_id: str

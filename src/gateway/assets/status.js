@@ -1,40 +1,94 @@
-"use strict";
+import {createDetails, createElement, createLabel, createTable, getElement, updateContent} from "/dom.js";
 
 const REFRESH_INTERVAL_MS = 2000;
+const SILENCE_WARNING_MS = 2500;
 const REQUEST_TIMEOUT_MS = 10000;
 const TOKEN_KEY = "clustermap-token";
-const MAX_BODY_CHARACTERS = 200;
+const EPOCH_COUNT = 5;
+const MAX_ROW_COUNT = 200;
+const MAX_COMMAND_CHARACTERS = 2000;
 
-const getElement = (selector) => document.querySelector(selector);
+// What was loaded for each open details element, by its key.
+const detailContents = new Map();
+// The newest fault of each cause and principal since the page was opened, so that frequent faults displace no rare one.
+const faultsByCause = new Map();
 let refreshTimer;
+let refreshCount = 0;
 
-// Strings become text nodes, never markup.
-function createElement(tag, className, ...children) {
-  const element = document.createElement(tag);
-  element.className = className;
-  element.append(...children);
-  return element;
-}
-
-const createLabel = (className, text) => createElement("span", className, text);
 const createHash = (hash) => createElement("code", "", hash?.slice(0, 12) ?? "unknown");
-const formatTime = (timestampMs) => new Date(timestampMs).toLocaleString();
+const formatTime = (timestampMs) => timestampMs ? new Date(timestampMs).toLocaleString() : "";
+const createCode = (text) =>
+  createElement("code", "", text.slice(0, MAX_COMMAND_CHARACTERS), text.length > MAX_COMMAND_CHARACTERS ? "…" : "");
 
-function createTable(headings, rows, emptyText) {
-  if (rows.length === 0) return createLabel("muted", emptyText);
-  const createRow = (tag, cells) => createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
-  return createElement("table", "", createRow("th", headings), ...rows.map((cells) => createRow("td", cells)));
+async function fetchJson(target) {
+  const headers = {Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`};
+  return (await fetch(target, {headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS)})).json();
 }
+
+async function fetchOrThrow(target) {
+  const response = await fetchJson(target);
+  if (response.error) throw new Error(response.error.message);
+  return response;
+}
+
+// A page ends early after large epochs.
+async function fetchEpochs() {
+  const page = await fetchJson(`/v1/epochs?limit=${EPOCH_COUNT}`);
+  for (let next = page; next.items?.length > 0 && Number(next.next_cursor) <= page.epoch;) {
+    next = await fetchJson(`/v1/epochs?cursor=${next.next_cursor}&limit=${page.epoch + 1 - next.next_cursor}`);
+    page.items.push(...next.items ?? []);
+  }
+  return page;
+}
+
+// The epochs of applied commands never fall along the log, so this is a binary search.
+async function fetchEpochCommands(epoch) {
+  const fetchApplied = async (query) => (await fetchOrThrow(`/v1/commands?${query}`)).items.filter((item) => item.epoch);
+  let low = 1;
+  let high = (await fetchOrThrow("/v1/commands?order=desc&limit=1")).items[0]?.log_index ?? 1;
+  while (high - low > 20) {
+    const middle = Math.floor((low + high) / 2);
+    const [first] = await fetchApplied(`since=${middle}&order=asc&limit=20`);
+    first?.epoch < epoch ? low = middle : high = middle;
+  }
+  return (await fetchApplied(`since=${low}&order=asc&limit=${MAX_ROW_COUNT}`)).filter((item) => item.epoch === epoch);
+}
+
+function createRemainder(count) {
+  return count > MAX_ROW_COUNT ? createLabel("muted", `The first ${MAX_ROW_COUNT} of ${count} are shown.`) : "";
+}
+
+async function loadEpoch(number) {
+  const [epoch, commands] = await Promise.all([fetchOrThrow(`/v1/epochs/${number}`), fetchEpochCommands(Number(number))]);
+  const commandRows = commands.map((item) => [formatTime(item.timestamp_ms), item.principal, item.log_index]);
+  const changeRows = epoch.changes.slice(0, MAX_ROW_COUNT).map(
+    (change) => [`${change.operation} ${change.kind}`, createCode(change.item ? JSON.stringify(change.item) : change.key)]);
+  return createElement("div", "", createTable(["Time", "Principal", "Log index"], commandRows, "No retained command."),
+    createTable(["Change", "Record"], changeRows, "No changes."), createRemainder(epoch.change_count));
+}
+
+async function loadRack(name) {
+  const page = await fetchOrThrow(`/v1/daemons?rack=${encodeURIComponent(name)}&up=false&limit=${MAX_ROW_COUNT}`);
+  const rows = page.items.map((daemon) => [
+    daemon.id, daemon.host, formatTime(daemon.down_since_ms),
+    `${daemon.down_reason ?? ""}${daemon.down_reporters ? ` from ${daemon.down_reporters.join(", ")}` : ""}`,
+    daemon.in ? "in" : "out",
+  ]);
+  return createElement("div", "", createTable(["Down daemon", "Host", "Since", "Reason", "State"], rows, "No daemon is down."),
+    page.next_cursor ? createLabel("muted", `The first ${MAX_ROW_COUNT} are shown.`) : "");
+}
+
+// A key is "rack:NAME" or "epoch:NUMBER".
+async function loadDetails(key) {
+  const load = key.startsWith("rack:") ? loadRack : loadEpoch;
+  detailContents.set(key, await load(key.slice(key.indexOf(":") + 1)).catch((error) => createLabel("bad", error.message)));
+}
+
+const getDetails = (key) => detailContents.get(key)?.cloneNode(true) ?? createLabel("muted", "Loading…");
 
 function createDaemonCounts(counts) {
   const className = counts.up_count === counts.daemon_count ? "good" : counts.up_count === 0 ? "bad" : "warning";
   return createLabel(className, `${counts.up_count}/${counts.daemon_count} up, ${counts.in_count} in`);
-}
-
-// Leaves unchanged content in the document, which preserves the text selection.
-function updateContent(selector, ...children) {
-  const container = getElement(selector);
-  if (createElement("div", "", ...children).innerHTML !== container.innerHTML) container.replaceChildren(...children);
 }
 
 function renderSection(selector, response, createContent) {
@@ -47,10 +101,13 @@ function describeUpgrade(upgrade) {
   return createLabel("warning", upgrade.can_finalize ? "ready to finalize" : "in progress");
 }
 
+const getSeverityClass = (severity) => ({ok: "good", critical: "bad"})[severity] ?? "warning";
+
 function renderSummary(status, upgrade, topology) {
   const entries = [
-    ["Quorum", status.quorum ? createLabel("good", "yes") : createLabel("bad", "no")],
-    ["Leader", status.leader_id ? `member ${status.leader_id}` : createLabel("bad", "none")],
+    ["Health", createLabel(getSeverityClass(status.severity), status.severity)],
+    ["Quorum", status.quorum ? createLabel("good", "yes") : createLabel("bad", `not seen by member ${status.member_id}`)],
+    ["Leader", status.leader_id ? `member ${status.leader_id}` : createLabel("bad", "unknown")],
     ["Epoch", status.stale ? createLabel("bad", `${status.epoch} (stale)`) : status.epoch],
     ["Daemons", topology.error ? "unknown" : createDaemonCounts(topology)],
     ["Upgrade", describeUpgrade(upgrade)],
@@ -60,7 +117,7 @@ function renderSummary(status, upgrade, topology) {
 }
 
 function createHealth(status) {
-  const rows = status.health.map((warning) => [createLabel("warning", warning.code), warning.message, warning.remedy]);
+  const rows = status.health.map((item) => [createLabel(getSeverityClass(item.severity), item.code), item.message, item.remedy]);
   return [createTable(["Warning", "Cause", "Remedy"], rows, "No warnings.")];
 }
 
@@ -77,39 +134,47 @@ function createMembers(status) {
 }
 
 function createEpochs(epochs) {
-  const rows = epochs.items.map((epoch) => [epoch.epoch, createHash(epoch.hash), epoch.change_count]).reverse();
-  return [createTable(["Epoch", "Hash", "Changes"], rows, "No epochs.")];
-}
-
-function createRacks(topology) {
-  const openNames = new Set([...document.querySelectorAll("#racks [open]")].map((details) => details.dataset.name));
-  if (topology.racks.length === 0) return [createLabel("muted", "No daemons.")];
-  return topology.racks.map((rack) => {
-    const rows = rack.hosts.map((host) => [host.name, createDaemonCounts(host)]);
-    const summary = createElement("summary", "", `${rack.name}: `, createDaemonCounts(rack));
-    const details = createElement("details", "", summary, createTable(["Host", "Daemons"], rows));
-    details.dataset.name = rack.name;
-    details.open = openNames.has(rack.name);
-    return details;
+  return epochs.items.reverse().map((epoch) => {
+    const count = `, ${epoch.change_count} ${epoch.change_count === 1 ? "change" : "changes"}`;
+    return createDetails(`epoch:${epoch.epoch}`, [`Epoch ${epoch.epoch}, `, createHash(epoch.hash), count],
+      getDetails(`epoch:${epoch.epoch}`));
   });
 }
 
+function createRacks(topology) {
+  if (topology.racks.length === 0) return [createLabel("muted", "No daemons.")];
+  return topology.racks.map((rack) => {
+    const hosts = createTable(["Host", "Daemons"], rack.hosts.map((host) => [host.name, createDaemonCounts(host)]));
+    return createDetails(`rack:${rack.name}`, [`${rack.name}: `, createDaemonCounts(rack)],
+      createElement("div", "", getDetails(`rack:${rack.name}`), hosts));
+  });
+}
+
+// The body may be redacted or malformed.
+function describeFaultedCommand(fault) {
+  try {
+    const command = JSON.parse(fault.body).commands[fault.command_index];
+    if (command !== undefined) return `Command ${fault.command_index + 1} of the batch: ${JSON.stringify(command)}`;
+  } catch {}
+  return fault.body;
+}
+
 function createFaults(faults) {
-  const rows = faults.items.map((fault) => [
-    fault.id,
-    formatTime(fault.timestamp_ms),
-    fault.principal,
-    `${fault.fault} at ${fault.stage}`,
-    createElement("code", "", fault.detail),
-    createElement("code", "", fault.body.slice(0, MAX_BODY_CHARACTERS), fault.body.length > MAX_BODY_CHARACTERS ? "…" : ""),
+  for (const fault of faults.items.reverse()) {
+    const cause = JSON.stringify([fault.stage, fault.fault, fault.function, fault.principal]);
+    if (!(faultsByCause.get(cause)?.timestamp_ms > fault.timestamp_ms)) faultsByCause.set(cause, fault);
+  }
+  const rows = [...faultsByCause.values()].reverse().slice(0, MAX_ROW_COUNT).map((fault) => [
+    fault.id, formatTime(fault.timestamp_ms), fault.principal, `${fault.fault} at ${fault.stage}`,
+    createCode(fault.detail), createCode(describeFaultedCommand(fault)),
   ]);
   return [createTable(["Id", "Time", "Principal", "Fault", "Detail", "Request"], rows, "No faults.")];
 }
 
-function showError(message) {
-  getElement("#error").textContent = message;
+function showError(message, isOutdated = true) {
+  if (getElement("#error").textContent !== message) getElement("#error").textContent = message;
   getElement("#error").hidden = !message;
-  getElement("main").classList.toggle("outdated", Boolean(message));
+  getElement("main").classList.toggle("outdated", Boolean(message) && isOutdated);
 }
 
 function showSignIn(isVisible) {
@@ -119,38 +184,54 @@ function showSignIn(isVisible) {
 
 function signOut(message) {
   sessionStorage.removeItem(TOKEN_KEY);
+  ++refreshCount;
+  detailContents.clear();
+  faultsByCause.clear();
   showSignIn(true);
   showError(message);
 }
 
-async function fetchJson(target, token) {
-  const options = {headers: {Authorization: `Bearer ${token}`}, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS)};
-  return (await fetch(target, options)).json();
+function renderPage([status, upgrade, topology, epochs, faults]) {
+  if (status.error?.code === "unauthorized") return signOut(status.error.message);
+  if (status.error) throw new Error(status.error.message);
+  renderSummary(status, upgrade, topology);
+  renderSection("#health", status, createHealth);
+  renderSection("#members", status, createMembers);
+  renderSection("#epochs", epochs, createEpochs);
+  renderSection("#racks", topology, createRacks);
+  renderSection("#faults", faults, createFaults);
+  updateContent("#updated", `Member ${status.member_id}, ${formatTime(Date.now())}`);
+  showSignIn(false);
+  showError(status.quorum ? "" : `Member ${status.member_id} has no contact with a majority, so this page may be out of ` +
+    "date. The service may be working: open the page on another member.", false);
 }
 
 async function refreshPage() {
+  clearTimeout(refreshTimer);
   const token = sessionStorage.getItem(TOKEN_KEY);
   if (token === null) return showSignIn(true);
-  try {
-    const targets = ["/v1/status", "/v1/upgrade", "/v1/topology", "/v1/epochs?limit=5", "/v1/faults?limit=5"];
-    const [status, upgrade, topology, epochs, faults] = await Promise.all(targets.map((target) => fetchJson(target, token)));
-    if (sessionStorage.getItem(TOKEN_KEY) !== token) return;
-    if (status.error?.code === "unauthorized") return signOut(status.error.message);
-    if (status.error) throw new Error(status.error.message);
-    renderSummary(status, upgrade, topology);
-    renderSection("#health", status, createHealth);
-    renderSection("#members", status, createMembers);
-    renderSection("#epochs", epochs, createEpochs);
-    renderSection("#racks", topology, createRacks);
-    renderSection("#faults", faults, createFaults);
-    getElement("#updated").textContent = `Member ${status.member_id}, ${formatTime(Date.now())}`;
-    showSignIn(false);
-    showError("");
-  } catch (error) {
-    showError(`This member does not answer: ${error.message}`);
+  if (!/^[!-~]+$/.test(token)) {
+    return signOut("The token is wrong: it has a character that no token has, such as a curly quote or a space.");
   }
-  clearTimeout(refreshTimer);
-  refreshTimer = setTimeout(refreshPage, REFRESH_INTERVAL_MS);
+  const count = ++refreshCount;
+  const showSilence = (cause) => {
+    if (count !== refreshCount) return;
+    getElement("#sign-out").hidden = false;
+    showError(`This member does not answer${cause}. The service may be working: open the page on another member.`);
+  };
+  const silenceTimer = setTimeout(showSilence, SILENCE_WARNING_MS, "");
+  try {
+    const openKeys = [...document.querySelectorAll("#racks > [open]")].map((details) => details.dataset.key);
+    const responses = await Promise.all([
+      ...["/v1/status", "/v1/upgrade", "/v1/topology"].map(fetchJson), fetchEpochs(),
+      fetchJson(`/v1/faults?limit=${faultsByCause.size === 0 ? MAX_ROW_COUNT : 20}`), ...openKeys.map(loadDetails),
+    ]);
+    if (count === refreshCount) renderPage(responses);
+  } catch (error) {
+    showSilence(` (${error.message})`);
+  }
+  clearTimeout(silenceTimer);
+  if (count === refreshCount) refreshTimer = setTimeout(refreshPage, REFRESH_INTERVAL_MS);
 }
 
 getElement("#sign-in").addEventListener("submit", (event) => {
@@ -160,4 +241,11 @@ getElement("#sign-in").addEventListener("submit", (event) => {
   refreshPage();
 });
 getElement("#sign-out").addEventListener("click", () => signOut(""));
+getElement("#racks").addEventListener("toggle", (event) => event.target.open && refreshPage(), true);
+// An epoch never changes, and may have left the list by the next refresh.
+getElement("#epochs").addEventListener("toggle", async ({target}) => {
+  if (!target.open) return detailContents.delete(target.dataset.key);
+  await loadDetails(target.dataset.key);
+  target.lastChild.replaceChildren(getDetails(target.dataset.key));
+}, true);
 refreshPage();

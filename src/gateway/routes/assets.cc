@@ -12,6 +12,9 @@ constexpr const char* kPage =
 constexpr const char* kScript =
 #include "gateway/status.js.inc"
     ;
+constexpr const char* kDomScript =
+#include "gateway/dom.js.inc"
+    ;
 constexpr const char* kStylesheet =
 #include "gateway/status.css.inc"
     ;
@@ -29,7 +32,8 @@ void handle_get_page(Services& /*services*/, const ExchangePtr& exchange) {
 }
 
 void handle_get_script(Services& /*services*/, const ExchangePtr& exchange) {
-  exchange->send_response({200, kScript, "text/javascript; charset=utf-8"});
+  exchange->send_response(
+      {200, exchange->route_name == "GET /dom.js" ? kDomScript : kScript, "text/javascript; charset=utf-8"});
 }
 
 void handle_get_stylesheet(Services& /*services*/, const ExchangePtr& exchange) {

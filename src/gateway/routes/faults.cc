@@ -29,6 +29,7 @@ Json describe_fault(const std::string& id, const pb::CommandResult& result, cons
             {"principal", result.principal()},
             {"request_id", result.request_id()}};
   item.update(describe_cause(result.error().fault()));
+  if (result.error().has_command_index()) item["command_index"] = result.error().command_index();
   add_command_body(item, result.body(), caller);
   return item;
 }

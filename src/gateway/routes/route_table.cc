@@ -49,6 +49,7 @@ std::vector<Route> make_routes() {
       {"GET /v1/openapi.json", kPublic, handle_get_openapi},
       {"GET /", kPublic, handle_get_page},
       {"GET /status.js", kPublic, handle_get_script},
+      {"GET /dom.js", kPublic, handle_get_script},
       {"GET /status.css", kPublic, handle_get_stylesheet},
   };
   for (const std::string_view name : kModuleRouteNames) routes.push_back({name, kQuery, handle_query});
