@@ -63,9 +63,13 @@ def test_follower_behind_a_slow_link_is_stale(small_cluster, stack):
         epoch = int(re.search(rb"^clustermap_epoch (\d+)", follower.get("/metrics").body, re.MULTILINE)[1])
         assert not is_ready or epoch >= required_epoch
 
+    def is_unready_after_load():
+        """On a busy machine, one round may not send enough to put the follower 3 s behind."""
+        log.check_under_load(check_readiness, partial(check_relay, cluster, follower.subscriber_port, credentials))
+        return follower.get("/readyz").status == 503
+
     link.bytes_per_second = 30_000
-    log.check_under_load(check_readiness, partial(check_relay, cluster, follower.subscriber_port, credentials))
-    assert follower.get("/readyz").status == 503
+    wait_until(is_unready_after_load, "the follower to fall behind")
     link.bytes_per_second = None
     wait_until(lambda: follower.get("/readyz").status == 200, "the follower's readiness")
 

@@ -138,7 +138,8 @@ def test_narrow_page_is_readable_and_keeps_focus_and_selection_under_load(create
 def test_page_blames_only_the_member_that_serves_it(create_cluster, browser):
     cluster = create_cluster(member_count=3)
     open_page(browser, cluster)
-    for role, message in (("replica", "Member 1 has no contact with a majority"), ("gateway", "This member does not answer. ")):
+    messages = {"replica": "Member 1 has no contact with a majority", "gateway": "This member does not answer. "}
+    for role, message in messages.items():
         (process_id,) = cluster.members[0].find_process_ids(role)
         os.kill(process_id, signal.SIGSTOP)
         wait_for_text(browser, "error", message)

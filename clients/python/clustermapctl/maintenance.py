@@ -18,7 +18,8 @@ def _get_scope(invocation: Invocation) -> str:
 
 
 def _list_scope_daemons(invocation: Invocation, scope: str) -> list[Any]:
-    parameters = dict([scope.split(":", 1)], consistency="linearizable")
+    kind, name = scope.split(":", 1)
+    parameters = {kind: name, "consistency": "linearizable"}
     return list(invocation.client.read_list("/v1/daemons", parameters)["items"])
 
 

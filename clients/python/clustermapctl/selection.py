@@ -6,8 +6,9 @@ from clustermapctl import values, writes
 from clustermapctl.arguments import DAEMON_IDS
 from clustermapctl.operation import Argument, Invocation, UsageError
 
+_ID_SETTINGS: dict[str, Any] = DAEMON_IDS.settings | {"nargs": "*", "default": []}
 ARGUMENTS = [
-    Argument("id", DAEMON_IDS.description, **DAEMON_IDS.settings | {"nargs": "*", "default": []}),
+    Argument("id", DAEMON_IDS.description, **_ID_SETTINGS),
     Argument("--host", "instead of ids, every daemon of this host", is_field=False),
     Argument("--rack", "instead of ids, every daemon of this rack", is_field=False),
 ]

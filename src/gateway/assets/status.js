@@ -43,15 +43,20 @@ async function fetchEpochs() {
 
 // The epochs of applied commands never fall along the log, so this is a binary search.
 async function fetchEpochCommands(epoch) {
-  const fetchApplied = async (query) => (await fetchOrThrow(`/v1/commands?${query}`)).items.filter((item) => item.epoch);
   let low = 1;
   let high = (await fetchOrThrow("/v1/commands?order=desc&limit=1")).items[0]?.log_index ?? 1;
-  while (high - low > 20) {
+  while (high - low > 1) {
     const middle = Math.floor((low + high) / 2);
-    const [first] = await fetchApplied(`since=${middle}&order=asc&limit=20`);
+    const first = (await fetchOrThrow(`/v1/commands?since=${middle}&order=asc&limit=5`)).items.find((item) => item.epoch);
     first?.epoch < epoch ? low = middle : high = middle;
   }
-  return (await fetchApplied(`since=${low}&order=asc&limit=${MAX_ROW_COUNT}`)).filter((item) => item.epoch === epoch);
+  const commands = [];
+  for (let start = `since=${low}`; start && commands.length < MAX_ROW_COUNT;) {
+    const page = await fetchOrThrow(`/v1/commands?${start}&order=asc&limit=50`);
+    commands.push(...page.items.filter((item) => item.epoch === epoch));
+    start = page.next_cursor && !page.items.some((item) => item.epoch > epoch) && `cursor=${page.next_cursor}`;
+  }
+  return commands;
 }
 
 function createRemainder(count) {
