@@ -15,8 +15,7 @@ namespace {
 using std::chrono::milliseconds;
 using Clock = os::BootClock;
 
-// The time per batch for expensive links, and again for timers. It bounds the delay that they add to live epochs.
-constexpr milliseconds kTimeSlice{1};
+constexpr milliseconds kMinTimeSlice{1};
 constexpr milliseconds kMaxWait{60'000};
 
 int compute_wait_ms(const SessionGroup::State& state, milliseconds max_wait) {
@@ -32,8 +31,15 @@ RelayLink* find_link(const SessionGroup::State& state, const epoll_event& event)
   return static_cast<size_t>(event.data.fd) < state.links.size() ? state.links[event.data.fd] : nullptr;
 }
 
+// Bounds the delay that expensive links, and again timers, add to live epochs. The slice grows with the batch, or
+// a thread whose live links saturate it would complete only a few handshakes per second.
+Clock::time_point get_slice_deadline(const SessionGroup::State& state) {
+  const auto now = Clock::now();
+  return now + std::max<Clock::duration>(kMinTimeSlice, now - state.now);
+}
+
 void handle_expensive_events(const SessionGroup::State& state) {
-  const auto deadline = Clock::now() + kTimeSlice;
+  const auto deadline = get_slice_deadline(state);
   epoll_event event{};
   while (epoll_wait(state.expensive_epoll_descriptor.get(), &event, 1, 0) == 1) {
     if (RelayLink* link = find_link(state, event)) link->handle_events(event.events);
@@ -59,7 +65,7 @@ void handle_events(const SessionGroup::State& state, std::span<const epoll_event
 void run_timers(SessionGroup::State& state, feed::TimePoint batch_time) {
   const auto is_due = [&] { return !state.timers.empty() && state.timers.begin()->first <= batch_time; };
   if (!is_due()) return;
-  const auto deadline = Clock::now() + kTimeSlice;
+  const auto deadline = get_slice_deadline(state);
   do {
     state.timers.begin()->second->handle_timer();
   } while (is_due() && Clock::now() < deadline);
