@@ -100,3 +100,10 @@ fleet 6 s behind. A loss of quorum for 5 s moved none and cost 4,550 handshakes,
 **Not built: repeating a command early.** A command that is sent to a silent gateway waits for its client's timeout, 2 s in the
 simulator and 3 s in Python. A shorter one would turn refusals without quorum into unknown outcomes, and parallel attempts
 would double the load of an overloaded cluster. The benchmark reports both `command_ms` and `live_gateway_ms`.
+
+## 64,000 direct subscribers
+
+With a stale follower, the last client moved after 41 s (busy machine). The stragglers were in the four simulator processes
+whose threads were saturated: handshakes and timers got 1 ms for each batch of live links, however long that batch took. With
+half as long as the batch, it was 17 s, and the last daemon moved after 1.6 s. A restart of all members still took 70 s there, with no idle
+CPU, so the slice is now as long as the batch. A real process has one session, and never reaches this limit.
