@@ -106,4 +106,4 @@ would double the load of an overloaded cluster. The benchmark reports both `comm
 With a stale follower, the last client moved after 41 s (busy machine). The stragglers were in the four simulator processes
 whose threads were saturated: handshakes and timers got 1 ms for each batch of live links, however long that batch took. With
 half as long as the batch, it was 17 s, and the last daemon moved after 1.6 s. A restart of all members still took 70 s there, with no idle
-CPU, so the slice is now as long as the batch. A real process has one session, and never reaches this limit.
+CPU. A slice as long as the batch was no better (about 21 s, and a restart that had not ended after 80 s, at a higher load). A real process has one session, and never reaches this limit.

@@ -35,7 +35,7 @@ RelayLink* find_link(const SessionGroup::State& state, const epoll_event& event)
 // a thread whose live links saturate it would complete only a few handshakes per second.
 Clock::time_point get_slice_deadline(const SessionGroup::State& state) {
   const auto now = Clock::now();
-  return now + std::max<Clock::duration>(kMinTimeSlice, now - state.now);
+  return now + std::max<Clock::duration>(kMinTimeSlice, (now - state.now) / 2);
 }
 
 void handle_expensive_events(const SessionGroup::State& state) {
