@@ -31,7 +31,7 @@ of 200 epochs at once. The relay's own load does not tell these two apart; the m
 - **Seals.** Relays ask for an interval with their read barriers, and members pass it on in their status. It is a quarter
   of the round, between 2 and 10 ms, with 8 ms of credit. While the machine stretches the round it may reach 25 ms. It was
   half of the round at first, because a profile gave 52 us per wakeup and 41 per epoch, but that counted the cost of the
-  writes, which no interval changes. [Measured](host-agent.md#the-roofline), a further epoch costs 9 us. Standby announcements then
+  writes, which no interval changes. [Measured](host-agent.md#the-cost-of-a-wakeup), a further epoch costs 9 us. Standby announcements then
   also slow down, from 100 to at most 200 ms.
 
 ## What each part gains
