@@ -3,7 +3,8 @@
 ## Problem
 
 The target is a propagation p99 of 30 ms for 64,000 subscribers on 2,200 agent processes, all on 32 cores. A throwaway
-agent that only decrypts, hashes and appends costs 41 us per epoch, which gave 19 to 21 ms. **The target is not met.**
+agent that only decrypts, hashes and appends costs 41 us per epoch, which gave 19 to 25 ms. **The target is not met**;
+[the roofline](#the-roofline) shows why.
 
 ## One host
 
@@ -96,7 +97,57 @@ puts the rack's epoch, which takes 160 to 290 ms, into the p99. The relays' sche
 The first guess was plain saturation, but 6 to 9 cores were idle while agents waited. The simulator now pins its agents
 in turn and keeps them from preempting the members, as separate hosts would.
 
-What remains is arithmetic. One round costs about 2,200 x 105 us for the agents, 85 ms for the readers' 64,000 calls of
-`get_map()` and 60 ms for the relays: 375 core-ms, or 12 ms of the whole machine. A command waits for its commit (5 ms
-on an idle machine), for up to one round before its own, and for that round. That is 29 ms with every core busy, and
-then commits take 25 to 50 ms. A real fleet spends the agents' and the readers' share on 2,200 other machines.
+## The roofline
+
+The floor, a throwaway agent with 10 ms batches, gave a p50 of 13.9 and a p99 of 25.1 ms in one run of 8 s, with 94 rounds
+per second on 18.6 cores. `bench/run --cases agents-floor` runs an equivalent.
+
+A relay serves its agents in turn, so the last one waits a whole round R. A command thus takes its commit, up to one seal
+interval S, R, and 2 ms of polls and queues. With 35% of the machine idle that fits: R = 28 and S = 14 ms gave a p50 of 41 ms
+and a maximum of 55 to 70 ms in most seconds. A p99 of 30 ms needs about R = 15 and S = 4 ms.
+
+One fleet on an otherwise idle machine then had its intervals and scheduling changed every 7 s, by a patch that fixed R and S.
+The steal was 0.4 to 5.4 cores, so the CPU figures are high and single rows say little. It had 32 subscriber processes.
+
+| R, S, ms | Pinned agents | p50, p99, ms | Commit p99 | Agent cores | Subscriber | Relay | Idle | Steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 49, 25 (adaptive) | `SCHED_BATCH` | 73, 131 | 14 | 11.0 | 4.6 | 2.3 | 10.5 | 1.7 |
+| 20, 5 | `SCHED_BATCH` | 73, 181 | 51 | 14.7 | 3.9 | 4.0 | 5.0 | 4.9 |
+| 20, 5 | The same, subscribers on their agents' cores | 43, 186 | 48 | 14.3 | 4.3 | 3.7 | 6.2 | 1.8 |
+| 16, 5 | The same | 78, 273 | 56 | 17.7 | 4.5 | 4.4 | 2.4 | 1.4 |
+| 20, 5 | Nice 10 | 61, 130 | 25 | 14.9 | 5.0 | 3.8 | 4.6 | 2.4 |
+| 20, 5 | `SCHED_BATCH`, six cores reserved for the members | 61, 117 | 64 | 14.9 | 5.4 | 3.2 | 5.6 | 2.5 |
+| 20, 5 | `SCHED_IDLE`, subscribers on their agents' cores | 50, 171 | 24 | 14.6 | 5.3 | 3.7 | 4.3 | 0.4 |
+| 20, 3 | The same | 131, 316 | 17 | 16.6 | 5.7 | 4.0 | 1.8 | 2.1 |
+| 20, 10 | The same | 123, 303 | 38 | 15.2 | 5.7 | 4.1 | 2.4 | 3.5 |
+| 20, 5 | `SCHED_IDLE`, not pinned | 756, 1,309 | 13 | 13.0 | 5.4 | 4.0 | 5.5 | 1.2 |
+
+- **About 14 cores do not depend on R**: 7 in the agents (200 writes per second each with their compactions, the standby,
+  confirmations and the cache), 4 in the subscribers (polls and 32,000 lookups per second), and 3 in the members. The floor
+  has no lookups, key comparisons, indexes, compactions, standby or consensus.
+- **A round costs about 280 core-ms**, against the floor's 200. R = 15 ms would therefore need 33 cores.
+- **The machine cannot be filled.** With 6 cores or fewer idle, an agent waited 1 to 9 ms for a CPU on average, and the last of
+  2,200 far longer, under every policy. Without steal, a `min_idle_percent` of 10 and 3 gave a p99 of 217 and 255 ms while 6.5
+  cores stayed idle. The default of 35 was kept; values between 22 and 35 were not compared on this version.
+- **An epoch costs an agent about 9 us** more than its writes would in another epoch, by the two rows with S = 3 and 10 ms.
+  R + S is then least at S = R / 4, which replaced R / 2. That is a calculation from one pair of noisy rows.
+
+At R = 20 ms an agent's time was 38% kernel, 36% our code, 11% libc, 10% OpenSSL and 4% the allocator. The context switch
+had 7% and no other function more than 3.5%. A real fleet spends the agents' and subscribers' share on 2,200 other machines.
+
+## The tail
+
+The guess was that the rack's epochs rebuild indexes. They do not; the updates are incremental. In a run of 60 s without steal
+(p50 51, p99 160 ms), only a quarter of the slowest 2% of commands were near the rack's failure or return. From the twelfth second
+on, most seconds had a maximum above 100 ms and commits of 20 to 50 ms, and `clear_page_erms` was 12% of the agents' time.
+
+The cause is the virtual machine: touching 112 GiB took 975 CPU-seconds the first time and 63 the second, which is 31 us more
+for a page's first use. Agents append and compact about 1 GB/s in all, into memory that a new machine has never used.
+`bench/run` now touches the memory first, and `clear_page_erms` is then 0.6%. Its first version used Python threads, which
+ran one at a time and took minutes.
+
+A large epoch also saturates the machine for one sample, which made the round 1.7 times as long, with a decay of about a
+second. One such sample is now ignored. This and S = R / 4 have only been tested in virtual time and at a small size.
+
+A burst of 3,000 commands/s costs an agent about 29 ms per second (busy machine; 30 before), so 2,200 of them cannot follow
+it on 32 cores: a quarter of that is the kernel, and the trees, decompression, allocation and hashing follow.
