@@ -29,7 +29,7 @@ if hashes and pages can be saved.
 | The tree is built a leaf at a time from the decompressed bytes, directly in shared memory, and the cache stores the received chunks | A parse into strings, a search for each record, a copy of the store, and a second encoding. Not timed apart. An agent's whole start was over 110 ms, and its download is now about 50 ms (busy machine) |
 | A snapshot is merged with the held records, and only the differences are written. If over a quarter differs, it is decoded again on its own | The hashes, the new pages, and a new generation for every reader. With 450 agents on 8 busy cores, a restore went from 9.8 and 10.1 s to 7.4 s, of which 3 s are the members' start |
 | Subscribers wait on the socket of an agent that has no relay | 64,000 connection attempts each second, and up to 1 s of backoff |
-| A thread keeps decoded certificates | OpenSSL 3.0's decoder, about half of an attachment. The simulator's 4,000 subscribers of one thread gain more from this than a real process with one |
+| A thread keeps decoded certificates | OpenSSL 3.0's decoder, an estimated half of an attachment. The simulator's 4,000 subscribers of one thread gain more from this than a real process with one |
 | The simulator no longer walks the epochs that a restore skips | 2 ms for each host or direct subscriber. At 64,000 that is 128 core-seconds, probably part of the 130 s that a direct restore once took |
 
 The differences are applied only after the last chunk, because a reader that this snapshot fences can see what is appended
