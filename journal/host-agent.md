@@ -138,13 +138,13 @@ had 7% and no other function more than 3.5%. A real fleet spends the agents' and
 ## The tail
 
 The guess was that the rack's epochs rebuild indexes. They do not; the updates are incremental. In a run of 60 s without steal
-(p50 51, p99 160 ms), only a quarter of the slowest 2% of commands were near the rack's failure or return. From the twelfth second
+(p50 51, p99 160 ms), only half of the slowest 2% of commands were near the rack's failure or return. From the twelfth second
 on, most seconds had a maximum above 100 ms and commits of 20 to 50 ms, and `clear_page_erms` was 12% of the agents' time.
 
 The cause is the virtual machine: touching 112 GiB took 975 CPU-seconds the first time and 63 the second, which is 31 us more
 for a page's first use. Agents append and compact about 1 GB/s in all, into memory that a new machine has never used.
-`bench/run` now touches the memory first, and `clear_page_erms` is then 0.6%. Its first version used Python threads, which
-ran one at a time and took minutes.
+With the memory touched first, `clear_page_erms` was 0.6%, though later in a run; steal hid what that gains in latency.
+`bench/run` now does that. Its first version used Python threads, which ran one at a time and took minutes.
 
 A large epoch also saturates the machine for one sample, which made the round 1.7 times as long, with a decay of about a
 second. One such sample is now ignored. This and S = R / 4 have only been tested in virtual time and at a small size.
