@@ -13,66 +13,85 @@ extern "C" CLUSTERMAP_EXPORT("record_format_2") void declare_record_format() {}
 #endif
 
 namespace clustermap::module {
+namespace {
 
-Result<std::optional<std::string>> convert_record(abi::MigrationHeader formats, std::string_view key,
-                                                  std::string_view value) {
-  if (formats.target_format == abi::kFirstRecordFormat && key.starts_with(map::kClientPrefix)) {
-    const auto* client = map::decode_record<fb::Client>(value);
-    if (client != nullptr && client->sections() != 0) {
-      return make_error(kFailedPrecondition, "", "the earlier release would ignore the sections of record ", key,
-                        "; grant that client again without sections, or revoke it");
-    }
-    if (client != nullptr && client->is_assigned()) {
-      return make_error(kFailedPrecondition, "", "the earlier release would admit every instance of client ",
-                        map::to_view(client->name()),
-                        "; fence the others with blocklist.add, and send client.unassign");
-    }
+using Conversion = Result<std::optional<std::string>>;
+
+Conversion keep_record() { return std::optional<std::string>(); }
+Conversion drop_record() { return std::optional<std::string>(std::in_place); }
+
+Error make_rollback_error(const auto&... consequence) {
+  return make_error(kFailedPrecondition, "", "the earlier release would ", consequence...);
+}
+
+// Each overload converts a record to the first format.
+
+Conversion downgrade_record(std::string_view key, const fb::Client& client) {
+  if (client.sections() != 0) {
+    return make_rollback_error("ignore the sections of record ", key,
+                               "; grant that client again without sections, or revoke it");
   }
-  if (formats.target_format == abi::kFirstRecordFormat && key.starts_with(map::kAttributePrefix)) {
-    return make_error(kFailedPrecondition, "", "the earlier release would keep record ", key,
-                      " after the deletion of its scope; send attribute.remove");
+  if (!client.is_assigned()) return keep_record();
+  return make_rollback_error("admit every instance of client ", map::to_view(client.name()),
+                             "; fence the others with blocklist.add, and send client.unassign");
+}
+
+Conversion downgrade_record(std::string_view, const fb::Token& token) {
+  if (token.expires_at_ms() == 0 && token.client_prefix() == nullptr && token.pool_ids() == nullptr)
+    return keep_record();
+  return make_rollback_error("ignore the expiry and the scope of token ", map::to_view(token.name()), "; revoke it");
+}
+
+Conversion downgrade_record(std::string_view key, const fb::ActingGroup& group) {
+  if (flatbuffers::VectorLength(group.daemons()) == 0) return drop_record();
+  return make_rollback_error("ignore the acting sets of record ", key, "; wait until /v1/acting-sets is empty");
+}
+
+// Nothing would ever clear the full flag of a daemon or a pool.
+Conversion downgrade_record(std::string_view, const fb::Daemon& daemon) {
+  if (daemon.lost_epoch() != 0)
+    return make_rollback_error("forget that daemon ", daemon.id(), " is lost; remove that daemon");
+  if (daemon.fullness() != fb::Fullness::Full) return keep_record();
+  fb::DaemonT converted = map::unpack_record(daemon);
+  converted.fullness = fb::Fullness::Available;
+  return std::optional(map::encode_record(converted));
+}
+
+Conversion downgrade_record(std::string_view, const fb::Pool& pool) {
+  if (pool.placement_pg_count() != 0) {
+    return make_rollback_error("ignore the split of pool ", map::to_view(pool.name()),
+                               "; wait for its end, or raise placement_pg_count to pg_count");
   }
-  if (formats.target_format == abi::kFirstRecordFormat && key.starts_with(map::kTokenPrefix)) {
-    const auto* token = map::decode_record<fb::Token>(value);
-    if (token != nullptr &&
-        (token->expires_at_ms() != 0 || token->client_prefix() != nullptr || token->pool_ids() != nullptr)) {
-      return make_error(kFailedPrecondition, "", "the earlier release would ignore the expiry and the scope of token ",
-                        map::to_view(token->name()), "; revoke it");
-    }
+  if (!pool.is_full()) return keep_record();
+  fb::PoolT converted = map::unpack_record(pool);
+  converted.is_full = false;
+  return std::optional(map::encode_record(converted));
+}
+
+template <typename Table>
+Conversion downgrade_table(std::string_view key, std::string_view value) {
+  const auto* record = map::decode_record<Table>(value);
+  return record == nullptr ? keep_record() : downgrade_record(key, *record);
+}
+
+Conversion downgrade_value(std::string_view key, std::string_view value) {
+  if (key.starts_with(map::kClientPrefix)) return downgrade_table<fb::Client>(key, value);
+  if (key.starts_with(map::kTokenPrefix)) return downgrade_table<fb::Token>(key, value);
+  if (key.starts_with(map::kActingGroupPrefix)) return downgrade_table<fb::ActingGroup>(key, value);
+  if (key.starts_with(map::kDaemonPrefix)) return downgrade_table<fb::Daemon>(key, value);
+  if (key.starts_with(map::kPoolPrefix)) return downgrade_table<fb::Pool>(key, value);
+  if (key.starts_with(map::kAttributePrefix)) {
+    return make_rollback_error("keep record ", key, " after the deletion of its scope; send attribute.remove");
   }
-  if (formats.target_format == abi::kFirstRecordFormat && key.starts_with(map::kDaemonPrefix)) {
-    if (const auto* daemon = map::decode_record<fb::Daemon>(value); daemon != nullptr && daemon->lost_epoch() != 0) {
-      return make_error(kFailedPrecondition, "", "the earlier release would forget that daemon ", daemon->id(),
-                        " is lost; remove that daemon");
-    }
-  }
+  // A record that still uses the feature refuses the rollback.
+  return key.starts_with(kFeaturePrefix) ? drop_record() : keep_record();
+}
+
+}  // namespace
+
+Conversion convert_record(abi::MigrationHeader formats, std::string_view key, std::string_view value) {
   if (formats.target_format == abi::kFirstRecordFormat) {
-    // A record that still uses the feature refuses the rollback.
-    if (key.starts_with(kFeaturePrefix)) return std::optional<std::string>(std::in_place);
-    if (const auto* group =
-            key.starts_with(map::kActingGroupPrefix) ? map::decode_record<fb::ActingGroup>(value) : nullptr) {
-      if (flatbuffers::VectorLength(group->daemons()) == 0) return std::optional<std::string>(std::in_place);
-      return make_error(kFailedPrecondition, "", "the earlier release would ignore the acting sets of record ", key,
-                        "; wait until /v1/acting-sets is empty");
-    }
-    if (const auto* pool = key.starts_with(map::kPoolPrefix) ? map::decode_record<fb::Pool>(value) : nullptr;
-        pool != nullptr && pool->placement_pg_count() != 0) {
-      return make_error(kFailedPrecondition, "", "the earlier release would ignore the split of pool ",
-                        map::to_view(pool->name()), "; wait for its end, or raise placement_pg_count to pg_count");
-    }
-    // Nothing would ever clear these flags.
-    if (const auto* daemon = key.starts_with(map::kDaemonPrefix) ? map::decode_record<fb::Daemon>(value) : nullptr;
-        daemon != nullptr && daemon->fullness() == fb::Fullness::Full) {
-      fb::DaemonT converted = map::unpack_record(*daemon);
-      converted.fullness = fb::Fullness::Available;
-      return std::optional(map::encode_record(converted));
-    }
-    if (const auto* pool = key.starts_with(map::kPoolPrefix) ? map::decode_record<fb::Pool>(value) : nullptr;
-        pool != nullptr && pool->is_full()) {
-      fb::PoolT converted = map::unpack_record(*pool);
-      converted.is_full = false;
-      return std::optional(map::encode_record(converted));
-    }
+    if (Conversion conversion = downgrade_value(key, value); !conversion || *conversion) return conversion;
   }
 #ifdef CLUSTERMAP_NEXT
   // Unpacking drops the field that test.next_only adds.
@@ -80,7 +99,7 @@ Result<std::optional<std::string>> convert_record(abi::MigrationHeader formats, 
     return std::optional(map::encode_record(map::unpack_record(*map::decode_record<fb::BlocklistEntry>(value))));
   }
 #endif
-  return std::optional<std::string>();
+  return keep_record();
 }
 
 }  // namespace clustermap::module

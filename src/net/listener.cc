@@ -59,8 +59,7 @@ bool is_listening(const Endpoint& endpoint) {
   // A listener on "::" accepts IPv4, also without IPv6 in the kernel.
   const std::string host = endpoint.host == "::" ? "127.0.0.1" : endpoint.host;
   const auto addresses = tcp::resolver(io_context).resolve(host, std::to_string(endpoint.port), error);
-  if (!error) socket.connect(*addresses.begin(), error);
-  return !error;
+  return !error && !socket.connect(*addresses.begin(), error);
 }
 
 int open_tcp_listener(const Endpoint& endpoint, bool share_port) try {

@@ -72,7 +72,7 @@ pb::StateUpdate StateStore::seal_writes() {
     pb::StoredEpoch stored;
     auto encoded = try_encode_delta(NativeStep::kEpoch, delta,
                                     [](const pb::EpochDelta& message) { return message.SerializeAsString(); });
-    if (encoded) stored.set_delta(*std::move(encoded));
+    if (encoded) stored.mutable_delta()->swap(*encoded);
     for (const Digest& digest : sealed_.digests) stored.add_digests(digest.data(), digest.size());
     pb::StoredEpoch rewind;
     if (encoded) {
