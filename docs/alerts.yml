@@ -38,6 +38,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Daemons of rack {{ $labels.rack }} are down and still in; see `clustermapctl daemon list --down`."
+      - alert: ClustermapRelayUnavailable
+        expr: max by (code) (clustermap_health_warnings{code=~"relay_unreachable|relay_stale"}) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} relays are in the state {{ $labels.code }}; `clustermapctl health` names them."
+      - alert: ClustermapAgentsUnavailable
+        expr: max(clustermap_health_warnings{code="agents_unavailable"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Agents are not connected, silent or stale; `clustermapctl health` names the first hosts.
       - alert: ClustermapModuleFailing
         expr: clustermap_health_warnings{code="module_failing"} > 0
         for: 1m

@@ -71,6 +71,7 @@ their time; [docs/](../docs) describes the product.
 - [TLS state per connection](tls-records.md)
 - [Name resolution](name-resolution.md)
 - [Revocation, CA rotation and token scopes](revocation.md)
+- [Health of relays and agents](fleet-health.md)
 - [Packaging and the member list outside the log](packaging.md)
 
 ## Tests and measurement

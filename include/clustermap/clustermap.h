@@ -265,11 +265,11 @@ typedef struct clustermap_status {
   bool is_connected;
   bool uses_agent;
   bool is_stale;
-  bool is_denied;         /* The cluster refused this identity, and has not accepted it since. */
-  clustermap_error error; /* Why the client is disconnected. */
-  uint64_t error_count;   /* Increases with every failed connection or attempt. */
-  uint64_t error_epoch;   /* The relay's newest epoch when it refused the client, or 0. */
-  char error_message[CLUSTERMAP_MESSAGE_SIZE];
+  bool is_denied;                              /* The cluster refused this identity, and has not accepted it since. */
+  clustermap_error error;                      /* Why the client is disconnected. */
+  uint64_t error_count;                        /* Increases with every failed connection or attempt. */
+  uint64_t error_epoch;                        /* The relay's newest epoch when it refused the client, or 0. */
+  char error_message[CLUSTERMAP_MESSAGE_SIZE]; /* Also says why a connected client is stale. */
   char cache_error[CLUSTERMAP_MESSAGE_SIZE];
   clustermap_daemon_phase daemon_phase;
   char daemon_message[CLUSTERMAP_MESSAGE_SIZE]; /* What blocks the boot, or which process has the id. */

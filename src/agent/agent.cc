@@ -139,7 +139,12 @@ class Agent final : Environment, client::SessionListener {
     if (!server_->is_serving()) start_service_if_ready();
   }
 
-  void handle_confirmation() override { dispatcher_.handle_confirmation(session_->get_confirmation_time()); }
+  void handle_confirmation() override {
+    dispatcher_.handle_confirmation(session_->get_confirmation_time());
+    if (!was_sampled_stale_ || session_->is_stale()) return;
+    was_sampled_stale_ = false;
+    report_metrics();
+  }
 
   void handle_feed_start(const feed::FeedStart& start) override {
     spdlog::info("feed_started epoch={} relay={} cause={}", store_.get_state().epoch, net::format_endpoint(start.relay),
@@ -191,6 +196,7 @@ class Agent final : Environment, client::SessionListener {
     std::map<std::string, double> metrics{
         {"agent_attached_subscribers", static_cast<double>(dispatcher_.get_subscriber_count())},
         {"agent_cache_write_errors", state_directory_.has_write_error() ? 1 : 0}};
+    if (was_sampled_stale_) metrics["agent_stale"] = 1;
     if (metrics == reported_metrics_) return;
     pb::SubscriberRequest request;
     request.mutable_report()->mutable_metrics()->insert(metrics.begin(), metrics.end());
@@ -200,6 +206,7 @@ class Agent final : Environment, client::SessionListener {
 
   void report_metrics_periodically() {
     metrics_timer_.start_at(net::Clock::now() + kMetricsInterval, [this] {
+      was_sampled_stale_ = session_->is_connected() && session_->is_stale();
       report_metrics();
       report_metrics_periodically();
     });
@@ -217,6 +224,7 @@ class Agent final : Environment, client::SessionListener {
   feed::TimePoint timer_time_ = feed::TimePoint::max();
   net::Poller::Timer metrics_timer_{poller_};
   std::map<std::string, double> reported_metrics_;
+  bool was_sampled_stale_ = false;  // At the last periodic report, and ever since.
   std::optional<ErrorCode> last_error_code_;
   std::optional<feed::TimePoint> disconnect_time_;
   Dispatcher dispatcher_;

@@ -82,6 +82,7 @@ class Subscription::DirectConnection final : private SessionListener {
             std::bind_front(&Subscription::check_idleness, &owner)) {}
 
   Session& get_session() { return session_; }
+  const net::Endpoint& get_relay() const { return relay_; }
   void resume_reads() { reads_.start_watching(); }
 
  private:
@@ -92,6 +93,10 @@ class Subscription::DirectConnection final : private SessionListener {
   }
   void handle_status_change() override { owner_.publish_state(); }
   void handle_confirmation() override { owner_.publish_state(); }
+  void handle_feed_start(const feed::FeedStart& start) override {
+    relay_ = start.relay;
+    owner_.on_change_();
+  }
   void handle_disconnect(const Error& error) override {
     if (!owner_.is_fallback_pending_) owner_.record_failure(error, std::exchange(relay_epoch_, 0));
     owner_.publish_state();
@@ -107,6 +112,7 @@ class Subscription::DirectConnection final : private SessionListener {
   }
 
   Subscription& owner_;
+  net::Endpoint relay_;  // The last one that has fed the session.
   EpochNumber relay_epoch_ = 0;
   SessionGroup group_;
   Session session_;
@@ -174,6 +180,16 @@ SubscriptionStatus Subscription::get_status() const {
   } else if (direct_ && direct_->get_session().has_version_1_relay()) {
     status.error_code = get_name(ErrorCode::kUnsupportedVersion);
     status.error_message = "the relay has protocol version 1, which cannot confirm an epoch; upgrade the cluster";
+  } else if (status.is_connected && status.is_stale) {
+    status.error_message =
+        direct_ ? fmt::format(
+                      "relay {}: no epoch was confirmed in the last 3 s; the relay has no quorum, or it or the "
+                      "network is slow",
+                      net::format_endpoint(direct_->get_relay()))
+                : fmt::format(
+                      "agent {}: no epoch was confirmed in the last 3 s; the agent has no relay with quorum, or "
+                      "it is slow",
+                      options_.agent_socket->string());
   }
   return status;
 }

@@ -11,6 +11,12 @@ struct SubscriptionStatus : ClientStatus {
   // The only error of a connected subscription.
   bool has_version_1_relay() const { return is_connected && !error_code.empty(); }
 
+  // For a status that was published earlier. Drops the cause of a staleness that has ended.
+  void update_staleness(bool is_stale_now) {
+    is_stale = is_stale_now;
+    if (!is_stale && error_code.empty()) error_message.clear();
+  }
+
   bool operator==(const SubscriptionStatus&) const = default;
 };
 

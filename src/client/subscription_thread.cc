@@ -17,6 +17,8 @@ constexpr auto kFirstAttachmentTimeout = 250ms;
 std::string describe_status(const SubscriptionStatus& status) {
   if (!status.daemon.message.empty()) return status.daemon.message;
   if (status.has_version_1_relay()) return status.error_message;
+  if (status.is_connected && !status.error_message.empty())
+    return fmt::format("its map is stale ({})", status.error_message);
   if (status.is_connected) return status.is_stale ? "its map is stale" : "it is connected";
   if (status.error_code.empty()) return "it is connecting";
   return fmt::format("it is disconnected ({}: {})", status.error_code, status.error_message);
@@ -73,7 +75,7 @@ SubscriptionStatus SubscriptionThread::get_status() const {
   if (subscription_.is_forked()) return {{.error_code = get_name(ErrorCode::kForked), .error_message = kForkedMessage}};
   const std::lock_guard lock(mutex_);
   SubscriptionStatus status = status_;
-  status.is_stale = subscription_.is_stale();
+  status.update_staleness(subscription_.is_stale());
   return status;
 }
 
@@ -98,7 +100,7 @@ ClusterMap SubscriptionThread::wait_until(
   ClusterMap map;
   const auto check_condition = [&] {
     status = status_;
-    status.is_stale = subscription_.is_stale();
+    status.update_staleness(subscription_.is_stale());
     map = subscription_.get_map();
     return finished_task_count_ >= task_count && is_satisfied(status, map);
   };

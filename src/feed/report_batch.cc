@@ -1,5 +1,7 @@
 #include "feed/report_batch.h"
 
+#include <span>
+
 #include "protocol/subscriber_handshake.h"
 
 namespace clustermap::feed {
@@ -35,6 +37,21 @@ void ReportBatch::add_metrics(const Metrics& metrics) {
   auto& reported = *reserve_entry(size_bytes).mutable_metrics();
   reported.clear();
   reported.insert(metrics.begin(), metrics.end());
+}
+
+void ReportBatch::add_fleet_status(pb::FleetStatus status) {
+  pb::DownstreamReport& report = reserve_entry(status.ByteSizeLong());
+  *report.mutable_fleet_status() = std::move(status);
+}
+
+void ReportBatch::add_agent_list(const std::vector<uint64_t>& hashes) {
+  constexpr size_t kHashesPerEntry = 1024;
+  for (std::span rest = hashes; !rest.empty();) {
+    const auto part = rest.first(std::min(rest.size(), kHashesPerEntry));
+    reserve_entry(part.size_bytes()).mutable_agent_hashes()->Add(part.begin(), part.end());
+    rest = rest.subspan(part.size());
+  }
+  reserve_entry(0).set_ends_agent_list(true);
 }
 
 pb::DownstreamReport& ReportBatch::reserve_entry(size_t entry_bytes) {

@@ -16,6 +16,8 @@ class ReportBatch {
   void add_notice(uint64_t id, const pb::DaemonNotice& notice);
   void add_detachment(uint64_t id);
   void add_metrics(const Metrics& metrics);
+  void add_fleet_status(pb::FleetStatus status);
+  void add_agent_list(const std::vector<uint64_t>& hashes);
 
   bool is_empty() const { return requests_.empty(); }
   std::vector<pb::SubscriberRequest> take_requests() { return std::exchange(requests_, {}); }

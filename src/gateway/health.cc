@@ -4,6 +4,7 @@
 #include <openssl/ssl.h>
 
 #include "gateway/responses.h"
+#include "net/certificate_expiry.h"
 #include "protocol/map_budget.h"
 #include "protocol/quarantine.h"
 
@@ -13,15 +14,6 @@ namespace {
 constexpr std::chrono::milliseconds kRefreshTimeout{250};
 constexpr std::chrono::minutes kRecentFaultAge{10};
 constexpr std::chrono::seconds kControllerWarningLifetime{5};
-constexpr int kCertificateWarningDays = 30;
-
-Warning make_warning(std::string code, std::string message, std::string remedy) {
-  Warning warning;
-  warning.set_code(std::move(code));
-  warning.set_message(std::move(message));
-  warning.set_remedy(std::move(remedy));
-  return warning;
-}
 
 std::string get_version(const EpochState& state) { return state.hash + get_active_module(state); }
 
@@ -72,24 +64,15 @@ void check_budget(const RecordSet& records, std::vector<Warning>& warnings) {
       "remove unused clients and blocklist entries, or add memory and run `clustermapctl budget set`"));
 }
 
-void check_expiry(const X509* certificate, std::string_view description, const char* remedy,
-                  std::vector<Warning>& warnings) {
-  int days = 0;
-  int seconds = 0;
-  ASN1_TIME_diff(&days, &seconds, nullptr, X509_get0_notAfter(certificate));
-  if (days >= kCertificateWarningDays) return;
-  const std::string state = days < 0 || seconds < 0 ? "has expired" : fmt::format("expires in {} days", days);
-  warnings.push_back(make_warning("certificate_expiring", fmt::format("{} {}", description, state), remedy));
-}
-
 void check_certificates(SSL_CTX* context, std::vector<Warning>& warnings) {
-  check_expiry(SSL_CTX_get0_certificate(context), "this member's certificate",
+  check_expiry(net::count_remaining_days(SSL_CTX_get0_certificate(context)), "this member's certificate",
                "run `clustermapd certificate issue` and replace the identity file; no restart is needed", warnings);
   const STACK_OF(X509_OBJECT)* authorities = X509_STORE_get0_objects(SSL_CTX_get_cert_store(context));
   for (int index = 0; index < sk_X509_OBJECT_num(authorities); ++index) {
     const X509* authority = X509_OBJECT_get0_X509(sk_X509_OBJECT_value(authorities, index));
     if (authority != nullptr)
-      check_expiry(authority, "a CA certificate", "rotate the CA, as its runbook describes", warnings);
+      check_expiry(net::count_remaining_days(authority), "a CA certificate", "rotate the CA, as its runbook describes",
+                   warnings);
   }
 }
 
@@ -169,7 +152,7 @@ std::vector<Warning> HealthMonitor::list_own_warnings() const {
 std::vector<Warning> HealthMonitor::get_warnings(const std::vector<Warning>& module_warnings) const {
   std::vector<Warning> warnings = list_own_warnings();
   shared_warnings_.append_peer_warnings(warnings);
-  if (auto warning = relays_.find_divergence_warning()) warnings.push_back(std::move(*warning));
+  relays_.append_warnings(warnings);
   warnings.insert(warnings.end(), module_warnings.begin(), module_warnings.end());
   if (net::Clock::now() - controller_warnings_time_ < kControllerWarningLifetime) {
     warnings.insert(warnings.end(), controller_warnings_.warnings().begin(), controller_warnings_.warnings().end());

@@ -79,7 +79,14 @@ double RelayQueries::get_max_subscriber_count() const {
   return count;
 }
 
-std::optional<pb::ReplicaStatus::Warning> RelayQueries::find_divergence_warning() const {
+void RelayQueries::append_warnings(std::vector<Warning>& warnings) const {
+  if (auto warning = find_divergence_warning()) warnings.push_back(std::move(*warning));
+  if (!replica_.get_status().quorum()) return;
+  warnings.insert(warnings.end(), fleet_.get_relay_warnings().begin(), fleet_.get_relay_warnings().end());
+  if (const std::optional<Warning>& warning = fleet_.get_agent_warning()) warnings.push_back(*warning);
+}
+
+std::optional<Warning> RelayQueries::find_divergence_warning() const {
   double count = 0;
   std::string example = "see the log of the relays below the members";
   for (const auto& [id, process] : processes_) {
@@ -87,14 +94,11 @@ std::optional<pb::ReplicaStatus::Warning> RelayQueries::find_divergence_warning(
     if (!process.metrics_answer.diverged_subscriber().empty()) example = process.metrics_answer.diverged_subscriber();
   }
   if (count == 0) return std::nullopt;
-  pb::ReplicaStatus::Warning warning;
-  warning.set_code("subscriber_diverged");
-  warning.set_message(
-      fmt::format("subscribers hold an epoch that is not in this cluster's history, and stay stale: {}", example));
-  warning.set_remedy(
+  return make_warning(
+      "subscriber_diverged",
+      fmt::format("subscribers hold an epoch that is not in this cluster's history, and stay stale: {}", example),
       "after a restore, restore again with --cache or --min-epoch above that epoch; otherwise delete the cache of each "
       "such subscriber and restart it");
-  return warning;
 }
 
 std::optional<double> RelayQueries::Process::find_metric(const std::string& name) const {
@@ -122,6 +126,15 @@ void RelayQueries::poll_metrics() {
                 [](const auto& entry) { return net::Clock::now() - entry.second.answer_time > 10min; });
   pb::RelayQuery query;
   query.set_metrics(true);
+  if (replica_.get_status().quorum()) {
+    std::vector<const pb::RelayAnswer*> answers;
+    answers.reserve(processes_.size());
+    for (const auto& [id, process] : processes_) answers.push_back(&process.metrics_answer);
+    query.set_lists_agents(fleet_.update_warnings(replica_.get_state().records, answers));
+  } else {
+    // Every relay and agent is stale without quorum, and needs time to recover afterwards.
+    fleet_ = {};
+  }
   send_query(query);
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "gateway/fleet_monitor.h"
 #include "protocol/relay_control.pb.h"
 #include "replica_client/replica_client.h"
 
@@ -35,8 +36,8 @@ class RelayQueries {
   std::map<std::string, double> get_metrics(MemberId member_id) const;
   // Of the busiest process.
   double get_max_subscriber_count() const;
-  // Present if any relay of the cluster has a subscriber of another history.
-  std::optional<pb::ReplicaStatus::Warning> find_divergence_warning() const;
+  // Those about relays, agents and diverged subscribers.
+  void append_warnings(std::vector<Warning>& warnings) const;
 
  private:
   struct Query {
@@ -59,6 +60,7 @@ class RelayQueries {
     net::Clock::time_point answer_time;
   };
 
+  std::optional<Warning> find_divergence_warning() const;
   void add_counter_increases(const ProcessId& process_id, const pb::RelayAnswer& answer);
   void repeat_query(Query& query, net::Clock::duration interval);
   void send_query(const pb::RelayQuery& query);
@@ -72,6 +74,7 @@ class RelayQueries {
   std::map<ProcessId, Process> processes_;
   std::map<uint64_t, Counters> process_counters_;
   std::map<MemberId, std::map<std::string, double>> counter_totals_;
+  FleetMonitor fleet_;
 };
 
 }  // namespace clustermap::gateway

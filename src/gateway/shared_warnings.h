@@ -2,12 +2,11 @@
 
 #include <map>
 
+#include "gateway/warning.h"
 #include "protocol/relay_control.pb.h"
 #include "replica_client/replica_client.h"
 
 namespace clustermap::gateway {
-
-using Warning = pb::ReplicaStatus::Warning;
 
 // Exchanges the warnings that only one member can detect, so that every member's health has all of them.
 class SharedWarnings {

@@ -1,10 +1,12 @@
 #include "relay/relay.h"
 
 #include <fmt/format.h>
+#include <openssl/ssl.h>
 
 #include <csignal>
 
 #include "net/agent_credential.h"
+#include "net/certificate_expiry.h"
 #include "net/ed25519.h"
 #include "os/idle_meter.h"
 #include "relay/connection_table.h"
@@ -88,6 +90,10 @@ class Relay final : public feed::PublisherHost {
 
   Status check_own_certificate() override {
     return tls_context_.check_peer(net::PeerIdentity(tls_context_.get_own_identity()), &upstream_->get_state().records);
+  }
+
+  int count_certificate_days() override {
+    return net::count_remaining_days(SSL_CTX_get0_certificate(tls_context_.get_current()));
   }
 
   std::string issue_agent_credential(const feed::Identity& agent) override {

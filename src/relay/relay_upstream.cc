@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <numeric>
 #include <ranges>
 
 #include "protocol/past_epoch.h"
@@ -17,6 +18,7 @@ constexpr auto kBarrierTimeout = 1500ms;
 constexpr auto kEpochReadTimeout = 5s;
 constexpr auto kTimeoutCheckInterval = 100ms;
 constexpr auto kMetricsInterval = 1s;
+constexpr auto kAgentListDuration = 5s;
 constexpr auto kReportDelay = 1ms;
 
 ClientConfig make_client_config(const NodeConfig& config) {
@@ -41,7 +43,10 @@ RelayUpstream::RelayUpstream(net::EventLoop& loop, const NodeConfig& config, std
     finish_barriers();
     finish_epoch_reads();
   });
-  metrics_timer_.start_periodic(kMetricsInterval, [this] { report_metrics(); });
+  metrics_timer_.start_periodic(kMetricsInterval, [this] {
+    report_metrics();
+    if (os::BootClock::now() < agent_list_end_time_) report_changed_agents();
+  });
 }
 
 bool RelayUpstream::is_stale() const {
@@ -64,6 +69,7 @@ void RelayUpstream::handle_feed_start(const feed::FeedStart& start) {
   last_disconnect_reason_.clear();
   publisher_.set_revocation(std::nullopt);
   reports_ = {};
+  listed_agent_hash_sum_ = 0;
   publisher_.get_sessions().visit_sessions(std::bind_front(&RelayUpstream::report_attachment, this));
   report_metrics();
 }
@@ -79,6 +85,10 @@ void RelayUpstream::handle_disconnect(const Error& error) {
 void RelayUpstream::handle_relay_event(const pb::RelayEvent& event) {
   if (event.has_barrier_epoch()) {
     publisher_.poll_barrier(event.barrier_epoch(), std::bind_front(&RelayUpstream::report_held_epoch, this));
+  }
+  if (event.has_report_agents()) {
+    agent_list_end_time_ = os::BootClock::now() + kAgentListDuration;
+    publisher_.request_agent_lists();
   }
   if (event.has_feed_path()) {
     member_id_ = event.feed_path().member_id();
@@ -145,7 +155,16 @@ void RelayUpstream::forward_notice(const feed::SessionRecord& daemon, const pb::
   open_batch().add_notice(daemon.id, notice);
 }
 
-void RelayUpstream::report_metrics() { open_batch().add_metrics(publisher_.collect_metrics()); }
+void RelayUpstream::report_metrics() {
+  open_batch().add_metrics(publisher_.collect_metrics());
+  open_batch().add_fleet_status(publisher_.collect_fleet_status());
+}
+
+void RelayUpstream::report_changed_agents() {
+  const std::vector<uint64_t> hashes = publisher_.list_fresh_agents();
+  const uint64_t hash_sum = std::reduce(hashes.begin(), hashes.end());
+  if (std::exchange(listed_agent_hash_sum_, hash_sum) != hash_sum) open_batch().add_agent_list(hashes);
+}
 
 feed::ReportBatch& RelayUpstream::open_batch() {
   if (reports_.is_empty()) {

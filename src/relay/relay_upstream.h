@@ -52,6 +52,7 @@ class RelayUpstream final : public feed::Upstream, private client::SessionListen
   // Returns the batch to extend, which is then sent soon.
   feed::ReportBatch& open_batch();
   void report_metrics();
+  void report_changed_agents();
 
   std::string relay_name_;
   feed::Publisher& publisher_;
@@ -63,6 +64,8 @@ class RelayUpstream final : public feed::Upstream, private client::SessionListen
   std::deque<Barrier> barriers_;
   std::list<EpochRead> epoch_reads_;
   feed::ReportBatch reports_;
+  feed::TimePoint agent_list_end_time_;  // Until then, the upstream wants to know the agents.
+  uint64_t listed_agent_hash_sum_ = 0;   // Of the list that the upstream has.
   net::ReadWatcher group_watcher_;
   net::Timer report_timer_;
   net::Timer timeout_timer_;

@@ -113,6 +113,12 @@ pb::RelayAnswer ReplicaUpstream::answer_query(const pb::RelayQuery& query) {
   static const uint64_t process_nonce = uint64_t{std::random_device()()} << 32 | std::random_device()();
   answer.set_process_nonce(process_nonce);
   answer.mutable_metrics()->insert(metrics.begin(), metrics.end());
+  *answer.mutable_fleet_status() = publisher_.collect_fleet_status();
+  if (query.lists_agents()) {
+    publisher_.request_agent_lists();
+    const std::vector<uint64_t> hashes = publisher_.list_fresh_agents();
+    answer.mutable_agent_hashes()->Add(hashes.begin(), hashes.end());
+  }
   if (!diverged.empty()) answer.set_diverged_subscriber(diverged.back());
   return answer;
 }

@@ -166,6 +166,43 @@ def test_maintenance_needs_a_safe_stop_and_ends_when_the_daemons_are_up(create_c
     assert ctl.get_json("flag list")["items"] == []
 
 
+def test_down_daemon_is_explained_and_marked_out(create_cluster):
+    ctl = Clustermapctl(create_cluster(member_count=1))
+    daemons = ReportingDaemons(ctl.cluster)
+    create_daemon(ctl.cluster, 3)
+    ctl.run_command("daemon mark-in 3")
+
+    def report_and_check():
+        target = ctl.get_json("daemon get 0")["item"]
+        report = {"target_id": 0, "target_up_from_epoch": target["up_from_epoch"]}
+        for connection in daemons.connections[1:]:
+            connection.send_request(notice={"failure_report": report})
+        return not target["up"]
+
+    wait_until(report_and_check, "the failure of daemon 0")
+    output = run_runbook(ctl, "down-daemon", id=0).stdout
+    for pattern in (r"down_reason\W+reports", r"down_reporters\W+1\W+2", "down_since", "never_booted", "daemons_down"):
+        assert re.search(pattern, output), output
+    assert not ctl.get_json("daemon get 0")["item"]["in"]
+
+
+def test_stale_client_is_traced_to_its_relay_and_its_fence(ctl):
+    relay = ctl.cluster.create_relay("edge")
+    relay.start()
+    credentials = grant_client(ctl.cluster, "vm-42")
+    ctl.run_command("blocklist add --client vm-42 --instance-id previous")
+
+    def connect_client():
+        connection = send_hello(ctl.cluster, relay.port, credentials)
+        return connection if connection.receive_event().HasField("heartbeat") else connection.close()
+
+    connection = wait_until(connect_client, "the admission")
+    wait_until(lambda: ctl.get_json("session list --client vm-42")["items"], "the session")
+    output = run_runbook(ctl, "stale-client").stdout
+    assert re.search(rf"vm-42 .*{credentials.instance_id} .* edge ", output) and "previous" in output, output
+    connection.close()
+
+
 def test_leaked_credentials_are_replaced(ctl):
     ctl.run_command("token create orchestrator --role orchestrator")
     credentials = grant_client(ctl.cluster, "vm-17")

@@ -312,6 +312,7 @@ class Session(TypedDict):
     epoch: int
     connected_at_ms: int
     agent: NotRequired[str]
+    relay: NotRequired[str]
     member_id: int
 
 

@@ -180,7 +180,9 @@ _ACCESS = [
     _define_read(
         "session list", "List connected clients and daemons", "/v1/sessions", shared.CLIENT_FILTER,
         run=reads.list_sessions,
-        render=views.make_table_renderer("client daemon_id instance_id address agent epoch member_id connected_at_ms"),
+        render=views.make_table_renderer(
+            "client daemon_id instance_id address agent relay epoch member_id connected_at_ms"
+        ),
     ),
     _define_read(
         "session find", "Show whether a member has seen a client instance, now or earlier", "/v1/instances",

@@ -8,6 +8,7 @@
 #include "feed/freshness.h"
 #include "feed/metrics.h"
 #include "feed/publisher/frame.h"
+#include "feed/subtree_report.h"
 
 namespace clustermap::feed {
 
@@ -23,6 +24,7 @@ struct SessionRecord {
   uint64_t id = 0;  // Unique within the publisher.
   Identity identity{};
   std::string agent_host{};  // Empty unless it is attached to an agent.
+  std::string relay_name{};  // Of the standalone relay that feeds it or its agent. Empty for a member's.
   int64_t connected_at_ms = 0;
   EpochNumber held_epoch = 0;  // As confirmed by a daemon.
   Downstream* downstream = nullptr;
@@ -45,7 +47,8 @@ struct Downstream {
   EpochNumber first_verified_epoch = 0;  // From this epoch on, what it holds is known to be the publisher's.
   size_t pending_past_epoch_count = 0;
   size_t pending_barrier_count = 0;
-  TimePoint cursor_time;  // When it named its cached epoch.
+  TimePoint cursor_time;   // When it named its cached epoch.
+  TimePoint request_time;  // Of its latest request of any kind.
   TimePoint confirmation_request_time;
   TimePoint credential_time;
   size_t snapshot_chunk_index = 0;
@@ -53,6 +56,7 @@ struct Downstream {
   std::map<uint64_t, SessionRecord> sessions;  // By the sender's id.
   size_t daemon_session_count = 0;
   Metrics metrics;
+  std::unique_ptr<SubtreeReport> subtree;  // Of a relay that has sent a report.
 
   // Every write reads the remaining fields, so they are adjacent, and next to the host's.
   QueueHook send_hook;

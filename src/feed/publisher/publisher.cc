@@ -67,6 +67,7 @@ void Publisher::add_downstream(Downstream& downstream) {
 
 void Publisher::handle_request(Downstream& downstream, const pb::SubscriberRequest& request) {
   if (downstream.phase >= Phase::kClosing) return;
+  downstream.request_time = context_.host.get_time();
   if (const Status status = dispatch_request(downstream, request); !status) {
     disconnect_downstream(downstream, status.error());
   }
@@ -191,6 +192,10 @@ Status Publisher::handle_report(Downstream& downstream, const pb::DownstreamRepo
     return Error{ErrorCode::kForbidden, "only an agent or a relay may send a report"};
   }
   if (downstream.is_standby()) return {};
+  if (downstream.identity.kind == Kind::kRelay) {
+    if (!downstream.subtree) downstream.subtree = std::make_unique<SubtreeReport>();
+    downstream.subtree->apply_report(report);
+  }
   Status status = sessions_.apply_report(downstream, report);
   update_tier(downstream);
   return status;

@@ -52,6 +52,10 @@ class Publisher {
   const SessionTable& get_sessions() const { return sessions_; }
   // Of the whole subtree.
   Metrics collect_metrics() const;
+  pb::FleetStatus collect_fleet_status() const;
+  // The terms of `agent_hash_sum`. Those of the relays below are current only while request_agent_lists() is repeated.
+  std::vector<uint64_t> list_fresh_agents() const;
+  void request_agent_lists();
   // Describes each downstream that holds an epoch of another history, or was recently refused for that.
   std::vector<std::string> list_diverged_downstreams() const;
   // See Distributor::choose_seal_interval(). The maximum of the subtree.
@@ -83,6 +87,8 @@ class Publisher {
   static std::string describe_divergence(const Downstream& downstream);
   void end_feed(Downstream& downstream, Downstream::Phase phase);
   void run_periodic_checks(TimePoint now);
+  std::vector<Downstream*> list_responsive_downstreams(std::string_view key_prefix) const;
+  std::vector<uint64_t> list_direct_agents() const;
 
   PublisherContext context_;
   EpochHistory history_;

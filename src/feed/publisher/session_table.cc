@@ -58,6 +58,7 @@ void encode_identity(const SessionRecord& session, auto& message) {
   message.set_address(format_address(session.identity.address));
   message.set_connected_at_ms(session.connected_at_ms);
   message.set_agent_host(session.agent_host);
+  message.set_relay_name(session.relay_name);
 }
 
 }  // namespace
@@ -79,7 +80,10 @@ bool SessionTable::Order::operator()(const SessionRecord* left, const SessionRec
 }
 
 void SessionTable::add_direct_session(Downstream& downstream) {
-  add_session(downstream, 0, {.identity = downstream.identity, .connected_at_ms = downstream.connected_at_ms});
+  add_session(downstream, 0,
+              {.identity = downstream.identity,
+               .relay_name = context_.settings.relay_name,
+               .connected_at_ms = downstream.connected_at_ms});
 }
 
 Status SessionTable::apply_report(Downstream& forwarder, const pb::DownstreamReport& report) {
@@ -117,10 +121,12 @@ Status SessionTable::add_attached_session(Downstream& forwarder, const pb::Downs
                     .public_key = attached.public_key().substr(0, map::kPublicKeySize),
                     .address = *address,
                     .features = attached.features()};
-  add_session(forwarder, attached.id(),
-              {.identity = std::move(identity),
-               .agent_host = is_agent ? forwarder.identity.name : attached.agent_host().substr(0, map::kMaxNameBytes),
-               .connected_at_ms = attached.connected_at_ms()});
+  add_session(
+      forwarder, attached.id(),
+      {.identity = std::move(identity),
+       .agent_host = is_agent ? forwarder.identity.name : attached.agent_host().substr(0, map::kMaxNameBytes),
+       .relay_name = is_agent ? context_.settings.relay_name : attached.relay_name().substr(0, map::kMaxNameBytes),
+       .connected_at_ms = attached.connected_at_ms()});
   return {};
 }
 

@@ -51,6 +51,7 @@ class SessionCollector final : public RelayQueries::Collector {
              {"connected_at_ms", session.connected_at_ms()},
              {"member_id", process_id.first}});
         if (!session.agent_host().empty()) items.back()["agent"] = session.agent_host();
+        if (!session.relay_name().empty()) items.back()["relay"] = session.relay_name();
       }
     }
     return make_json_response(make_page(std::move(fields), std::move(items), 0));

@@ -1,0 +1,71 @@
+// The methods of Publisher that tell which relays and agents of its subtree work. See docs/monitoring.md.
+#include "feed/name_hash.h"
+#include "feed/publisher/publisher.h"
+#include "map/keys.h"
+
+namespace clustermap::feed {
+namespace {
+
+// A relay reports every second, and an agent requests a confirmation before its last one is kMaxFreshAge old.
+constexpr std::chrono::seconds kSilenceTimeout{5};
+
+}  // namespace
+
+std::vector<Downstream*> Publisher::list_responsive_downstreams(std::string_view key_prefix) const {
+  std::vector<Downstream*> downstreams = index_.find_by_key_prefix(key_prefix);
+  std::erase_if(downstreams, [now = context_.host.get_time()](const Downstream* downstream) {
+    return downstream->is_standby() || now - downstream->request_time >= kSilenceTimeout;
+  });
+  return downstreams;
+}
+
+std::vector<uint64_t> Publisher::list_direct_agents() const {
+  static const std::string stale_metric = "agent_stale";
+  std::vector<uint64_t> hashes;
+  if (is_stale()) return hashes;
+  for (const Downstream* agent : list_responsive_downstreams(map::kAgentPrefix)) {
+    if (!agent->metrics.contains(stale_metric)) hashes.push_back(hash_name(agent->identity.name));
+  }
+  return hashes;
+}
+
+pb::FleetStatus Publisher::collect_fleet_status() const {
+  std::map<uint64_t, pb::FleetStatus::Relay> relays;
+  uint64_t agent_hash_sum = 0;
+  for (const uint64_t hash : list_direct_agents()) agent_hash_sum += hash;
+  if (!context_.settings.relay_name.empty()) {
+    pb::FleetStatus::Relay relay;
+    relay.set_name_hash(hash_name(context_.settings.relay_name));
+    relay.set_stale(is_stale());
+    relay.set_certificate_day_count(context_.host.count_certificate_days());
+    merge_relay_status(relays, relay);
+  }
+  for (const Downstream* child : list_responsive_downstreams(map::kRelayPrefix)) {
+    if (!child->subtree) continue;
+    agent_hash_sum += child->subtree->status.agent_hash_sum();
+    for (const pb::FleetStatus::Relay& relay : child->subtree->status.relays()) merge_relay_status(relays, relay);
+  }
+  pb::FleetStatus status;
+  status.set_agent_hash_sum(agent_hash_sum);
+  for (auto& [hash, relay] : relays) *status.add_relays() = std::move(relay);
+  return status;
+}
+
+std::vector<uint64_t> Publisher::list_fresh_agents() const {
+  std::vector<uint64_t> hashes = list_direct_agents();
+  for (const Downstream* child : list_responsive_downstreams(map::kRelayPrefix)) {
+    if (!child->subtree) continue;
+    hashes.insert(hashes.end(), child->subtree->agent_hashes.begin(), child->subtree->agent_hashes.end());
+  }
+  return hashes;
+}
+
+void Publisher::request_agent_lists() {
+  pb::RelayEvent event;
+  event.set_report_agents(true);
+  for (Downstream* child : list_responsive_downstreams(map::kRelayPrefix)) {
+    if (!child->is_blocked) distributor_.send_frame(*child, encode_event(event));
+  }
+}
+
+}  // namespace clustermap::feed

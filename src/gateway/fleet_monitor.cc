@@ -1,0 +1,135 @@
+#include "gateway/fleet_monitor.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <fmt/ranges.h>
+
+#include "feed/name_hash.h"
+#include "feed/subtree_report.h"
+#include "map/keys.h"
+
+namespace clustermap::gateway {
+namespace {
+
+// A failover or a restart takes less.
+constexpr uint64_t kMinFailedPollCount = 9;
+constexpr uint64_t kPollsPerAgentCheck = 3;
+constexpr size_t kMaxListedNames = 5;
+
+// Counts names, and keeps the first few.
+class NameSample {
+ public:
+  void add_name(std::string_view name) {
+    if (++count_ <= kMaxListedNames) names_.push_back(name);
+  }
+  size_t get_count() const { return count_; }
+  std::string format_names() const {
+    return fmt::format("{}{}", fmt::join(names_, ", "), count_ > names_.size() ? ", ..." : "");
+  }
+
+ private:
+  size_t count_ = 0;
+  std::vector<std::string_view> names_;
+};
+
+void visit_names(const RecordReader& records, std::string_view prefix, const auto& visitor) {
+  records.scan_records(prefix, prefix, [&](std::string_view key, std::string_view /*value*/) {
+    const std::string_view name = key.substr(prefix.size());
+    visitor(name, feed::hash_name(name));
+    return true;
+  });
+}
+
+// Unlike a count, the sum does not let an agent with two connections hide an absent one.
+bool are_all_agents_fresh(const RecordReader& records, FleetMonitor::Answers answers) {
+  uint64_t difference = 0;
+  visit_names(records, map::kAgentPrefix, [&](std::string_view /*host*/, uint64_t hash) { difference += hash; });
+  for (const pb::RelayAnswer* answer : answers) difference -= answer->fleet_status().agent_hash_sum();
+  return difference == 0;
+}
+
+Warning make_unreachable_warning(std::string_view name, bool has_version_1_process) {
+  return make_warning(
+      "relay_unreachable",
+      fmt::format("relay {} is not connected or is silent{}", name,
+                  has_version_1_process ? ", unless it runs release 0.1, whose relays do not report their names" : ""),
+      fmt::format("start or upgrade it, read its log, and check that its certificate has this name; if it is retired, "
+                  "run `clustermapctl relay remove {}`",
+                  name));
+}
+
+Warning make_stale_warning(std::string_view name) {
+  return make_warning("relay_stale", fmt::format("relay {} is connected, but stale", name),
+                      "check its load, its log and the network to its upstream; `clustermapctl session list` shows "
+                      "the subscribers that it still feeds");
+}
+
+}  // namespace
+
+bool FleetMonitor::update_warnings(const RecordReader& records, Answers answers) {
+  ++poll_count_;
+  check_relays(records, answers);
+  if (std::exchange(awaits_agent_lists_, false)) check_agents(records, answers);
+  if (poll_count_ % kPollsPerAgentCheck != 0) return false;
+  awaits_agent_lists_ = !are_all_agents_fresh(records, answers);
+  if (!awaits_agent_lists_) {
+    agent_failures_.clear();
+    agent_warning_.reset();
+  }
+  return awaits_agent_lists_;
+}
+
+bool FleetMonitor::record_failure(uint64_t name_hash, const FailurePolls& previous, FailurePolls& current) const {
+  const auto entry = previous.find(name_hash);
+  const uint64_t first_poll = current[name_hash] = entry == previous.end() ? poll_count_ : entry->second;
+  return poll_count_ - first_poll >= kMinFailedPollCount;
+}
+
+void FleetMonitor::check_relays(const RecordReader& records, Answers answers) {
+  std::map<uint64_t, pb::FleetStatus::Relay> relays;
+  bool has_version_1_process = false;
+  for (const pb::RelayAnswer* answer : answers) {
+    has_version_1_process |= !answer->has_fleet_status();
+    for (const pb::FleetStatus::Relay& relay : answer->fleet_status().relays()) feed::merge_relay_status(relays, relay);
+  }
+  const FailurePolls previous_failures = std::exchange(relay_failures_, {});
+  relay_warnings_.clear();
+  visit_names(records, map::kRelayPrefix, [&](std::string_view name, uint64_t hash) {
+    const auto entry = relays.find(hash);
+    const bool is_connected = entry != relays.end();
+    if (is_connected) {
+      check_expiry(entry->second.certificate_day_count(), fmt::format("the certificate of relay {}", name),
+                   "run `clustermapd certificate issue` and replace its identity file; no restart is needed",
+                   relay_warnings_);
+      if (!entry->second.stale()) return;
+    }
+    if (!record_failure(hash, previous_failures, relay_failures_)) return;
+    relay_warnings_.push_back(is_connected ? make_stale_warning(name)
+                                           : make_unreachable_warning(name, has_version_1_process));
+  });
+}
+
+void FleetMonitor::check_agents(const RecordReader& records, Answers answers) {
+  absl::flat_hash_set<uint64_t> fresh_hashes;
+  for (const pb::RelayAnswer* answer : answers) {
+    fresh_hashes.insert(answer->agent_hashes().begin(), answer->agent_hashes().end());
+  }
+  const FailurePolls previous_failures = std::exchange(agent_failures_, {});
+  NameSample failed_hosts;
+  size_t agent_count = 0;
+  visit_names(records, map::kAgentPrefix, [&](std::string_view host, uint64_t hash) {
+    ++agent_count;
+    if (!fresh_hashes.contains(hash) && record_failure(hash, previous_failures, agent_failures_)) {
+      failed_hosts.add_name(host);
+    }
+  });
+  agent_warning_.reset();
+  if (failed_hosts.get_count() == 0) return;
+  agent_warning_ = make_warning(
+      "agents_unavailable",
+      fmt::format("{} of {} agents are not connected, silent or stale: {}", failed_hosts.get_count(), agent_count,
+                  failed_hosts.format_names()),
+      "start clustermap-agent on those hosts, and read its log; for a retired host, run `clustermapctl agent remove "
+      "HOST`");
+}
+
+}  // namespace clustermap::gateway

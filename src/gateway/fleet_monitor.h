@@ -1,0 +1,40 @@
+#pragma once
+
+#include <span>
+#include <unordered_map>
+
+#include "base/record_reader.h"
+#include "gateway/warning.h"
+#include "protocol/relay_control.pb.h"
+
+namespace clustermap::gateway {
+
+// Compares the relays and the agents of the map with those that the relay processes report as working.
+class FleetMonitor {
+ public:
+  using Answers = std::span<const pb::RelayAnswer* const>;
+
+  // Call it before each metrics poll, once per second, with the latest answer of each process. Returns whether that
+  // poll must set `lists_agents`.
+  bool update_warnings(const RecordReader& records, Answers answers);
+  const std::vector<Warning>& get_relay_warnings() const { return relay_warnings_; }
+  const std::optional<Warning>& get_agent_warning() const { return agent_warning_; }
+
+ private:
+  // By the hash of the name: the first of the consecutive polls in which it was not working.
+  using FailurePolls = std::unordered_map<uint64_t, uint64_t>;
+
+  void check_relays(const RecordReader& records, Answers answers);
+  void check_agents(const RecordReader& records, Answers answers);
+  // Copies the entry of `name_hash` from `previous` to `current`, or starts one. Returns whether it is old enough.
+  bool record_failure(uint64_t name_hash, const FailurePolls& previous, FailurePolls& current) const;
+
+  uint64_t poll_count_ = 0;
+  bool awaits_agent_lists_ = false;
+  FailurePolls relay_failures_;
+  FailurePolls agent_failures_;
+  std::vector<Warning> relay_warnings_;
+  std::optional<Warning> agent_warning_;
+};
+
+}  // namespace clustermap::gateway

@@ -1,0 +1,121 @@
+"""Health about relays and agents, and the cause that a stale subscriber gives."""
+
+import contextlib
+import ctypes
+import signal
+
+from harness import wait_until
+from harness.agents import Agent, Host
+from harness.signed_hello import SignedConnection, add_agent
+from harness.subscribers import expect_event, grant_client, send_hello
+
+FLEET_CODES = {"agents_unavailable", "certificate_expiring", "relay_stale", "relay_unreachable"}
+
+
+def hash_name(name):
+    function = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
+    function.restype = ctypes.c_uint64
+    return function(name.encode(), ctypes.c_size_t(len(name)))
+
+
+def list_fleet_messages(member):
+    return [item["message"] for item in member.get("/v1/health").json["warnings"] if item["code"] in FLEET_CODES]
+
+
+def wait_for_messages(cluster, expected_messages, before_poll=lambda: None):
+    def are_shown_everywhere():
+        before_poll()
+        return all(list_fleet_messages(member) == expected_messages for member in cluster.members)
+
+    wait_until(are_shown_everywhere, f"{expected_messages} on every member")
+
+
+def add_relay(cluster, name, *options):
+    relay = cluster.create_relay(name, *options)
+    cluster.apply_command({"type": "relay.add", "name": name, "address": relay.address})
+    return relay
+
+
+def test_failed_relays_and_agents_are_named_at_any_depth(create_cluster):
+    cluster = create_cluster(member_count=3)
+    top = add_relay(cluster, "top")
+    middle = add_relay(cluster, "middle", "--upstream", top.address)
+    leaf = add_relay(cluster, "leaf", "--upstream", middle.address)
+    cluster.run_program("certificate", "issue", "--dir", cluster.directory, "--node", "relay-leaf", "--days", "5")
+    expiry = "the certificate of relay leaf expires in 4 days"
+    for relay in (top, middle, leaf):
+        relay.start()
+    with contextlib.ExitStack() as stack:
+        agents = [stack.enter_context(Agent(cluster, f"host{index}")) for index in range(8)]
+        for agent in agents:
+            agent.add_to_map()
+        for agent in agents[1:]:
+            agent.start()
+        wait_for_messages(cluster, ["1 of 8 agents are not connected, silent or stale: host0", expiry])
+
+        client = grant_client(cluster, "vm")
+        with contextlib.closing(send_hello(cluster, leaf.port, client)) as connection:
+            expect_event(connection, "heartbeat")
+            sessions = wait_until(lambda: cluster.members[1].get("/v1/sessions?client=vm").json["items"], "the session")
+            assert sessions[0]["relay"] == "leaf"
+
+        agents[0].start()
+        agents[3].send_signal(signal.SIGSTOP)
+        agents[5].stop(signal.SIGKILL)
+        leaf.send_signal(signal.SIGSTOP)
+        failures = ["2 of 8 agents are not connected, silent or stale: host3, host5"]
+        wait_for_messages(cluster, [*failures, "relay leaf is not connected or is silent"])
+
+        agents[3].send_signal(signal.SIGCONT)
+        cluster.apply_command({"type": "agent.remove", "host": "host5"})
+        leaf.send_signal(signal.SIGCONT)
+        wait_for_messages(cluster, [expiry])
+
+
+def test_stale_relay_and_a_long_agent_list_pass_through_a_relay(create_cluster):
+    cluster = create_cluster(member_count=1)
+    parent = add_relay(cluster, "parent", "--upstream", f"127.0.0.1:{cluster.members[0].subscriber_port}")
+    child = add_relay(cluster, "child", "--upstream", parent.address)
+    for host in ("absent", "first", "last"):
+        add_agent(cluster, host)
+    hashes = [hash_name("first"), *range(1, 22_000), hash_name("last")]
+    status = {
+        "relays": [{"name_hash": hash_name("child"), "stale": True, "certificate_day_count": 100}],
+        "agent_hash_sum": sum(hashes) % 2**64,
+    }
+    parent.start()
+
+    def connect_child():
+        connection = SignedConnection(cluster, parent.port, None, child.directory / "identity.pem")
+        connection.send_request(signed_hello=connection.sign_hello(bytes(32), relay_name="child"))
+        return connection if connection.receive_event().HasField("heartbeat") else connection.close()
+
+    with contextlib.closing(wait_until(connect_child, "the admission of the child")) as connection:
+        for start in range(0, len(hashes), 5000):
+            connection.send_request(report={"agent_hashes": hashes[start:][:5000]})
+        connection.send_request(report={"ends_agent_list": True})
+        expected = ["1 of 3 agents are not connected, silent or stale: absent", "relay child is connected, but stale"]
+        wait_for_messages(cluster, expected, lambda: connection.send_request(report={"fleet_status": status}))
+
+
+def test_stale_subscribers_name_their_relay_or_agent_and_health_only_the_quorum(create_cluster, tmp_path):
+    cluster = create_cluster(member_count=3)
+    add_relay(cluster, "stopped")
+    with Host(cluster, "host") as host:
+        attached = host.attach_client("vm")
+        direct = host.start_reader(client_name="vm", instance_id="direct", socket_path=tmp_path / "absent.sock")
+        direct.wait_for_status(is_stale=False, error_message="")
+        wait_for_messages(cluster, ["relay stopped is not connected or is silent"])
+        survivor = cluster.members[0]
+        relay_address = f"127.0.0.1:{survivor.subscriber_port}"
+        cluster.kill_nodes(cluster.members[1:])
+        for reader, source, cause in (
+            (attached, f"agent {host.agent.socket_path}", "the agent has no relay with quorum, or it is slow"),
+            (direct, f"relay {relay_address}", "the relay has no quorum, or it or the network is slow"),
+        ):
+            message = f"{source}: no epoch was confirmed in the last 3 s; {cause}"
+            reader.wait_for_status(is_connected=True, is_stale=True, error="ok", error_message=message)
+        wait_until(lambda: not list_fleet_messages(survivor), "no warning about relays without quorum")
+        cluster.members[1].start()
+        for reader in (attached, direct):
+            reader.wait_for_status(is_stale=False, error_message="")
