@@ -72,12 +72,11 @@ def test_failed_relays_and_agents_are_named_at_any_depth(create_cluster):
         wait_for_messages(cluster, [expiry])
 
 
-def test_stale_relay_and_a_long_agent_list_pass_through_a_relay(create_cluster):
+def test_stale_relay_and_stale_agent_are_named_among_22000_listed_agents(create_cluster):
     cluster = create_cluster(member_count=1)
     parent = add_relay(cluster, "parent", "--upstream", f"127.0.0.1:{cluster.members[0].subscriber_port}")
     child = add_relay(cluster, "child", "--upstream", parent.address)
-    for host in ("absent", "first", "last"):
-        add_agent(cluster, host)
+    keys = {host: add_agent(cluster, host) for host in ("absent", "first", "last", "stale")}
     hashes = [hash_name("first"), *range(1, 22_000), hash_name("last")]
     status = {
         "relays": [{"name_hash": hash_name("child"), "stale": True, "certificate_day_count": 100}],
@@ -90,12 +89,22 @@ def test_stale_relay_and_a_long_agent_list_pass_through_a_relay(create_cluster):
         connection.send_request(signed_hello=connection.sign_hello(bytes(32), relay_name="child"))
         return connection if connection.receive_event().HasField("heartbeat") else connection.close()
 
-    with contextlib.closing(wait_until(connect_child, "the admission of the child")) as connection:
+    with (
+        contextlib.closing(wait_until(connect_child, "the admission of the child")) as connection,
+        contextlib.closing(SignedConnection(cluster, cluster.members[0].subscriber_port)) as agent,
+    ):
+        agent.send_request(signed_hello=agent.sign_hello(keys["stale"], agent_host="stale"))
+        agent.wait_for_event("heartbeat")
         for start in range(0, len(hashes), 5000):
             connection.send_request(report={"agent_hashes": hashes[start:][:5000]})
         connection.send_request(report={"ends_agent_list": True})
-        expected = ["1 of 3 agents are not connected, silent or stale: absent", "relay child is connected, but stale"]
-        wait_for_messages(cluster, expected, lambda: connection.send_request(report={"fleet_status": status}))
+
+        def send_reports():
+            connection.send_request(report={"fleet_status": status})
+            agent.send_request(report={"metrics": {"agent_stale": 1}})
+
+        agent_message = "2 of 4 agents are not connected, silent or stale: absent, stale"
+        wait_for_messages(cluster, [agent_message, "relay child is connected, but stale"], send_reports)
 
 
 def test_stale_subscribers_name_their_relay_or_agent_and_health_only_the_quorum(create_cluster, tmp_path):
@@ -116,6 +125,8 @@ def test_stale_subscribers_name_their_relay_or_agent_and_health_only_the_quorum(
             message = f"{source}: no epoch was confirmed in the last 3 s; {cause}"
             reader.wait_for_status(is_connected=True, is_stale=True, error="ok", error_message=message)
         wait_until(lambda: not list_fleet_messages(survivor), "no warning about relays without quorum")
+        wait_until(lambda: cluster.sum_metric("agent_stale") == 1, "the report of the stale agent")
         cluster.members[1].start()
         for reader in (attached, direct):
             reader.wait_for_status(is_stale=False, error_message="")
+        wait_until(lambda: cluster.sum_metric("agent_stale") == 0, "the withdrawal of that report")

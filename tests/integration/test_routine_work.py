@@ -54,8 +54,9 @@ def list_weights(ctl, selection):
 class ReportingDaemons:
     """Daemons 0 to 2, each with a copy of the one PG. They report only when the test polls."""
 
-    def __init__(self, cluster):
+    def __init__(self, cluster, features=0):
         self.member = cluster.members[0]
+        self.features = features
         self.connections = []
         for daemon_id in range(3):
             self.connections.append(send_hello(cluster, self.member.subscriber_port, create_daemon(cluster, daemon_id)))
@@ -69,6 +70,7 @@ class ReportingDaemons:
             records = self.member.get("/v1/daemons").json["items"]
             for record, connection in zip(records, self.connections):
                 boot = {"addresses": ["192.0.2.1:6800"], "previous_up_from_epoch": record["up_from_epoch"]}
+                boot["features"] = self.features
                 connection.send_request(notice={"beacon": True} if record["up"] else {"boot": boot})
             return all(record["up"] for record in records)
 
@@ -168,7 +170,7 @@ def test_maintenance_needs_a_safe_stop_and_ends_when_the_daemons_are_up(create_c
 
 def test_down_daemon_is_explained_and_marked_out(create_cluster):
     ctl = Clustermapctl(create_cluster(member_count=1))
-    daemons = ReportingDaemons(ctl.cluster)
+    daemons = ReportingDaemons(ctl.cluster, features=0b111)  # The record of an older daemon names no reporters.
     create_daemon(ctl.cluster, 3)
     ctl.run_command("daemon mark-in 3")
 
