@@ -1,12 +1,9 @@
 """A backup and a later subscriber cache that release 0.1.0 wrote. Never regenerate them."""
 
-import json
-import tarfile
-
 import pytest
 
 from clustermap.subscriber import Subscriber
-from harness import REPOSITORY_DIRECTORY
+from harness.fixtures import extract_fixture, replace_cluster_id
 from harness.load import BackgroundLoad
 from harness.subscribers import grant_client
 from harness.upgrades import (
@@ -24,18 +21,14 @@ from harness.upgrades import (
 
 @pytest.fixture
 def expected(tmp_path):
-    with tarfile.open(REPOSITORY_DIRECTORY / "tests/fixtures/backup-and-cache-v1.tar.xz") as archive:
-        archive.extractall(tmp_path)
-    return json.loads((tmp_path / "expected.json").read_text())
+    return extract_fixture("backup-and-cache-v1.tar.xz", tmp_path)
 
 
 @pytest.fixture
 def cluster(create_cluster, expected):
     """Five stopped members with the fixture's cluster id."""
     cluster = create_cluster(start=False)
-    for config_file in (cluster.client_config_file, *(member.config_file for member in cluster.members)):
-        config_file.write_text(config_file.read_text().replace(cluster.cluster_id, expected["cluster_id"]))
-    cluster.cluster_id = expected["cluster_id"]
+    replace_cluster_id(cluster, expected["cluster_id"])
     return cluster
 
 
