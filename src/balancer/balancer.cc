@@ -96,8 +96,9 @@ class Balancer {
     return pg_index;
   }
 
-  // Prefers a move that returns a copy to its computed daemon, then a PG without an override, and then the pool in
-  // which the two daemons differ most.
+  // Prefers a move that returns a copy to its computed daemon, then a PG without an override, then one that this plan
+  // has not changed, because a PG needs its other copies while one moves, and then the pool in which the two daemons
+  // differ most.
   std::optional<uint32_t> choose_pg(uint32_t source_index, uint32_t target_index) {
     const PgTable::Daemon& source = table_.daemons[source_index];
     const PgTable::Daemon& target = table_.daemons[target_index];
@@ -111,7 +112,7 @@ class Balancer {
     for (const uint32_t index : target.pg_indexes) --differences[table_.pgs[index].pool_index];
     const double weight_difference =
         static_cast<double>(source.record->weight()) - static_cast<double>(target.record->weight());
-    std::optional<std::tuple<bool, bool, double, uint32_t>> best;
+    std::optional<std::tuple<bool, bool, bool, double, uint32_t>> best;
     for (const uint32_t index : source.pg_indexes) {
       if (!is_movable(index)) continue;
       const PgTable::Pg& pg = table_.pgs[index];
@@ -119,9 +120,10 @@ class Balancer {
                              std::ranges::count(pg.computed_ids, DaemonId{source.record->id()}) == 0;
       const double difference =
           differences[pg.pool_index] - table_.pools[pg.pool_index].copies_per_weight * weight_difference;
-      best = std::max(best, std::optional(std::tuple(is_return, pg.override_record == nullptr, difference, index)));
+      best = std::max(
+          best, std::optional(std::tuple(is_return, pg.override_record == nullptr, !pg.has_moved, difference, index)));
     }
-    return std::get<3>(*best);
+    return std::get<4>(*best);
   }
 
   PgTable& table_;

@@ -104,6 +104,7 @@ bool PgTable::can_move(const Pg& pg, uint32_t source, uint32_t target) const {
 
 void PgTable::move_copy(uint32_t pg_index, uint32_t source, uint32_t target) {
   std::ranges::replace(pgs[pg_index].daemon_indexes, source, target);
+  pgs[pg_index].has_moved = true;
   std::erase(daemons[source].pg_indexes, pg_index);
   daemons[target].pg_indexes.push_back(pg_index);
 }

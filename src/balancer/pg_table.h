@@ -37,6 +37,7 @@ struct PgTable {
     std::vector<uint32_t> daemon_indexes;  // In the order of its placement.
     const fb::Override* override_record;   // Null if it has none.
     std::vector<DaemonId> computed_ids{};  // Its placement without the override, if it has one.
+    bool has_moved = false;
   };
 
   // Returns `limit_exceeded` for more than kMaxPgCount PGs.

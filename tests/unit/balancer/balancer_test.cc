@@ -117,6 +117,14 @@ TEST_F(BalancerTest, ReachesTheWeightedMeanWithTheFewestMovesInBoundedSteps) {
   expect_balance();
 }
 
+TEST_F(BalancerTest, MovesOneCopyOfAPgWhileOtherPgsCanMove) {
+  add_daemons(160);
+  add_pool(test::make_pool(1, 4096, 3));
+  const BalancePlan plan = *plan_balance(records, 0.05);
+  EXPECT_GT(plan.step_move_count, 100);
+  EXPECT_EQ(plan.step_changes.size(), plan.step_move_count);
+}
+
 TEST_F(BalancerTest, KeepsEachPoolOnItsDeviceClass) {
   add_daemons(80, [](fb::DaemonT& daemon) { daemon.device_class = daemon.id % 4 == 0 ? "ssd" : "hdd"; });
   for (const auto& [id, device_class] : std::map<PoolId, std::string>{{1, "ssd"}, {2, "hdd"}, {3, ""}}) {
