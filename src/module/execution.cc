@@ -67,6 +67,14 @@ class Execution {
     return std::ranges::all_of(commands_, [](const ValidCommand& command) { return command.type->is_priority; });
   }
 
+  void add_preconditions() const {
+    for (const auto& [type, fields] : commands_) {
+      const HostRecords::ReadScope scope(transaction_);
+      if (type->add_preconditions != nullptr)
+        type->add_preconditions(transaction_, {*fields, is_forced(*fields), caller_});
+    }
+  }
+
   Status apply_commands() {
     ChangeGuard guard(transaction_, is_batch_);
     for (size_t index = 0; index < commands_.size(); ++index) {
@@ -166,6 +174,7 @@ Status run_command(const Request& request) {
   const bool is_preview = request.header.operation == abi::Operation::kPreview;
   if (request.header.operation != abi::Operation::kApply) host_enter_stage(static_cast<uint32_t>(abi::Stage::kDryRun));
   host_add_fuel(is_preview ? abi::kMaxFuel : execution.compute_fuel());
+  if (request.header.operation != abi::Operation::kApply) execution.add_preconditions();
   RETURN_IF_ERROR(execution.apply_commands());
   if (is_preview) return write_preview(transaction);
   report_deleted_overrides(transaction);

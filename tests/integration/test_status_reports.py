@@ -59,6 +59,14 @@ class Storage:
 
         self.report_until(has_counts, f"the PG counts {counts}")
 
+    def start_guards(self):
+        """The guard starts with a daemon's first report, which the map records with its full flag."""
+        self.used_bytes = dict.fromkeys(DAEMON_IDS, CAPACITY_BYTES)
+        self.report_until(lambda: all(self.is_full(f"daemons/{daemon_id}") for daemon_id in DAEMON_IDS), "full flags")
+        for member in self.cluster.members:
+            member.get("/v1/flags?consistency=linearizable")
+        self.report_until_counts(clean=self.pg_count)
+
     def check_safety(self, query):
         return self.member.get(f"/v1/safe-to-stop?{query}").json
 
@@ -167,3 +175,16 @@ def test_largest_report_arrives_and_an_invalid_one_is_an_error(storage):
     for fields, name in (({"epoch": 1 << 60}, "report.epoch"), ({"pgs": [[1, 0, CLEAN, [], 0]] * 16385}, "report.pgs")):
         with pytest.raises(ClientError, match=f"invalid_argument.*{name}"):
             storage.drivers[0].call_method("report_status", **report | fields)
+
+
+def test_guard_checks_a_request_that_only_the_log_can_reject(storage, public_key):
+    """On a member that lags, these are requests that the log applies."""
+    storage.create_pool(8)
+    storage.start_guards()
+    storage.exceptions[5] = (DEGRADED, [0, 1])
+    storage.report_until_counts(clean=7, degraded=1)
+    replacement = {"type": "daemon.replace", "id": 0, "public_key": public_key}
+    batch = {"type": "batch", "commands": [{"type": "daemon.mark_in", "id": 9}, replacement]}
+    for command in (replacement | {"if_version": 1 << 40}, batch):
+        answer = storage.member.send_command(command).json
+        assert (answer["status"], answer["error"]["code"]) == ("refused", "unsafe_change")

@@ -41,6 +41,8 @@ struct CommandType {
   bool (*may_empty_domain)(const JsonValue& fields) = nullptr;
   // True if the command can stop a daemon or discard its data, so that the guard reads the temporary acting sets.
   bool may_stop_daemon = false;
+  // Runs in a dry run before any command of the request, because the log may apply a request that the dry run rejects.
+  void (*add_preconditions)(const Transaction&, const Command&) = nullptr;
 };
 
 struct CommandFamily {

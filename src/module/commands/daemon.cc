@@ -76,13 +76,16 @@ Status relocate_daemon(Transaction& transaction, const Command& command) {
 }
 
 // The status reports can judge only a daemon that sends them.
-void require_safety(const Transaction& transaction, const Command& command, const fb::DaemonT& daemon,
-                    abi::Precondition precondition) {
-  if (daemon.fullness != fb::Fullness::Unreported) add_precondition(transaction, command, precondition, daemon.id);
+template <abi::Precondition kPrecondition>
+void require_safety(const Transaction& transaction, const Command& command) {
+  const auto* daemon =
+      map::find_decoded<fb::Daemon>(transaction, map::make_daemon_key(command.fields.get_number("id")));
+  if (daemon != nullptr && daemon->fullness() != fb::Fullness::Unreported) {
+    add_precondition(transaction, command, kPrecondition, daemon->id());
+  }
 }
 
 Status replace_daemon(Transaction& transaction, const Command& command, fb::DaemonT& daemon) {
-  require_safety(transaction, command, daemon, abi::Precondition::kSafeToErase);
   daemon.fullness = fb::Fullness::Unreported;
   set_down(daemon, transaction.get_header().timestamp_ms, fb::DownReason::Replaced);
   set_public_key(daemon, command);
@@ -138,8 +141,7 @@ Status mark_daemon_out(Transaction&, const Command&, fb::DaemonT& daemon) {
   return {};
 }
 
-Status mark_daemon_down(Transaction& transaction, const Command& command, fb::DaemonT& daemon) {
-  require_safety(transaction, command, daemon, abi::Precondition::kSafeToStop);
+Status mark_daemon_down(Transaction& transaction, const Command&, fb::DaemonT& daemon) {
   set_down(daemon, transaction.get_header().timestamp_ms, fb::DownReason::MarkedDown);
   return {};
 }
@@ -155,7 +157,6 @@ Status mark_daemon_lost(Transaction& transaction, const Command& command, fb::Da
 Status remove_daemon(Transaction& transaction, const Command& command) {
   const auto daemon = load_daemon(transaction, command);
   RETURN_IF_ERROR(daemon);
-  require_safety(transaction, command, *daemon, abi::Precondition::kSafeToErase);
   if (daemon->up || daemon->is_in) {
     RETURN_IF_ERROR(require_force(command, "id", "daemon ", daemon->id, " is still ", daemon->up ? "up" : "in"));
   }
@@ -253,7 +254,8 @@ constexpr CommandType kDaemonTypes[] = {
      .fields = kReplaceFields,
      .example = R"({"id": 7, "public_key": "11qYAYKxCrfVS/7TyWQHOg7hcvPapiMlrwIaaPcHURo="})",
      .apply_command = update_daemon<replace_daemon>,
-     .may_stop_daemon = true},
+     .may_stop_daemon = true,
+     .add_preconditions = require_safety<abi::Precondition::kSafeToErase>},
     {.name = "daemon.update",
      .role = Role::kOperator,
      .summary = "Change a daemon's device class or host",
@@ -294,7 +296,8 @@ constexpr CommandType kDaemonTypes[] = {
      .example = R"({"id": 7})",
      .apply_command = update_daemon<mark_daemon_down>,
      .is_priority = true,
-     .may_stop_daemon = true},
+     .may_stop_daemon = true,
+     .add_preconditions = require_safety<abi::Precondition::kSafeToStop>},
     {.name = "daemon.mark_lost",
      .role = Role::kOperator,
      .summary = "Declare the data of a down daemon lost, so that PGs stop waiting for it",
@@ -311,7 +314,8 @@ constexpr CommandType kDaemonTypes[] = {
      .example = R"({"id": 7})",
      .apply_command = remove_daemon,
      .estimate_fuel = estimate_dependent_fuel,
-     .may_stop_daemon = true},
+     .may_stop_daemon = true,
+     .add_preconditions = require_safety<abi::Precondition::kSafeToErase>},
     {.name = "host.move",
      .role = Role::kOperator,
      .summary = "Move a host to another rack",
