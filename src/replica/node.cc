@@ -10,7 +10,6 @@ namespace {
 
 // This row exists while the stored state is at least as new as every epoch that this member has served.
 constexpr const char* kCaughtUpKey = "caught_up";
-constexpr Duration kResultWaitTime = std::chrono::milliseconds(2);
 constexpr Duration kTrimInterval = std::chrono::seconds(1);
 constexpr Duration kNeededEpochLifetime = std::chrono::minutes(10);
 // A member whose disk delays a seal for longer reports that its data is stale.
@@ -260,8 +259,6 @@ void Node::write_log(const paxos::Write& write) {
   const bool expects_results =
       options_.settings.apply_at_accept && core_->has_quorum() && !write.entries.empty() &&
       std::ranges::all_of(write.entries, [](const auto& entry) { return Sequencer::holds_commands(*entry); });
-  if (expects_results && buffer_.get_requested_sync() == store::Sync::kNone)
-    batch_deadline_ = context_.now + kResultWaitTime;
   buffer_.request_sync(expects_results ? store::Sync::kDeferred : store::Sync::kImmediate);
 }
 
@@ -368,8 +365,6 @@ void Node::send_member_status() {
 }
 
 void Node::submit_writes() {
-  if (!is_state_changed_ && buffer_.get_requested_sync() == store::Sync::kDeferred && context_.now < batch_deadline_)
-    return;
   if (std::exchange(is_state_changed_, false)) {
     if (context_.now >= next_trim_time_) {
       next_trim_time_ = context_.now + kTrimInterval;

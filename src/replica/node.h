@@ -130,7 +130,6 @@ class Node {
   // Unsynced Paxos writes: the sequence of the write batch, and the core's own.
   std::deque<std::pair<uint64_t, paxos::WriteSequence>> unsynced_writes_;
   uint64_t synced_sequence_ = 0;
-  Duration batch_deadline_{};  // Until then, a batch with only Commands entries stays open for their results.
   bool is_next_seal_urgent_ = false;
   bool has_deferred_seal_ = false;  // No immediate sync has been requested for the latest seal.
   bool is_state_changed_ = false;

@@ -25,7 +25,6 @@ class WriteBuffer {
   void set_counters(const HistoryCounters& counters) { open_batch_.counters = counters; }
   // The sequence number of the batch that collects mutations now.
   uint64_t get_open_sequence() const { return open_batch_.sequence; }
-  Sync get_requested_sync() const { return open_batch_.sync; }
   // Passes the open batch to the database, unless it is empty and needs no sync.
   void submit_batch();
   void release_batches(uint64_t written_sequence);
