@@ -15,6 +15,8 @@ their time; [docs/](../docs) describes the product.
 - [Result agreement](result-agreement.md)
 - [The commit path: admission, wakeups, and what is left](commit-path.md)
 - [Command throughput through HTTPS](command-throughput.md)
+- [Commit latency: hop by hop](commit-latency.md)
+- [Commit throughput: batches, the fuel bound and the leader's loop](commit-throughput.md)
 
 ## Containing commands
 

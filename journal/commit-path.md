@@ -1,5 +1,8 @@
 # The commit path: admission, wakeups, and what is left
 
+[commit-latency.md](commit-latency.md) and [commit-throughput.md](commit-throughput.md) continue this entry, and replace its
+fuel bound and its conclusions.
+
 ## Problem
 
 On an idle machine, version 1 had a commit p99 of 5.0 to 5.5 ms and 20,000 commands/s, against etcd's 3.2 to 4.1 ms and

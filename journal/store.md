@@ -15,7 +15,7 @@ both and no recovery has to reconcile two files.
 unwritten rows to reads. Only Paxos writes and seals are synced; the rest is recomputed from the log.
 
 **An epoch is published after its local sync.** Otherwise a member could serve epoch N, lose power, and serve N-1
-without quorum. The price is one `fsync` per epoch, 0.3 ms here.
+without quorum. The price is one `fsync` per epoch, 0.3 ms here. Relays [no longer wait for it](commit-latency.md).
 
 **History is numbered, immutable rows that are equal on all members.** The first design copied whole tables from a
 RocksDB snapshot into a second key space and switched over. But the log covers only minutes at 200 commands/s, so a
