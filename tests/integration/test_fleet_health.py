@@ -4,6 +4,9 @@ import contextlib
 import ctypes
 import signal
 
+import pytest
+
+from clustermap.subscriber import Subscriber
 from harness import wait_until
 from harness.agents import Agent, Host
 from harness.signed_hello import SignedConnection, add_agent
@@ -130,3 +133,20 @@ def test_stale_subscribers_name_their_relay_or_agent_and_health_only_the_quorum(
         for reader in (attached, direct):
             reader.wait_for_status(is_stale=False, error_message="")
         wait_until(lambda: cluster.sum_metric("agent_stale") == 0, "the withdrawal of that report")
+
+
+def test_timeout_of_a_stale_python_subscriber_names_its_relay(create_cluster):
+    cluster = create_cluster(member_count=3)
+    credentials = grant_client(cluster, "vm")
+    epoch, _ = cluster.wait_for_convergence()
+    port = cluster.members[0].subscriber_port
+    with Subscriber(cluster.client_config_file, credentials, addresses=[("127.0.0.1", port)]) as subscriber:
+        subscriber.wait_for_epoch(epoch)
+        cluster.kill_nodes(cluster.members[1:])
+
+        def is_cause_given():
+            with pytest.raises(TimeoutError) as failure:
+                subscriber.wait_for_epoch(epoch + 1000, 0.2)
+            return f"(relay 127.0.0.1:{port}: no epoch was confirmed" in str(failure.value)
+
+        wait_until(is_cause_given, "the cause in the timeout")

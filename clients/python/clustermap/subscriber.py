@@ -130,6 +130,7 @@ class Subscriber:
         self._updates: collections.deque[Update] = collections.deque()
         self._returned_epoch = 0
         self._error_count = 0
+        self._timeout_suffix = ""  # Why the subscriber is stale or disconnected.
         self._refusal: SubscriptionError | None = None
         relays = [(f"[{host}]:{port}" if ":" in host else f"{host}:{port}").encode() for host, port in addresses or ()]
         options = native.Options(
@@ -204,9 +205,8 @@ class Subscriber:
         updates = []
         while self._returned_epoch < epoch:
             if (update := self.receive_update(deadline - time.monotonic())) is None:
-                raise TimeoutError(
-                    f"epoch {epoch} not received in {timeout_s} s; holding epoch {self.state.epoch}"
-                ) from self.last_error
+                message = f"epoch {epoch} not received in {timeout_s} s; holding epoch {self.state.epoch}"
+                raise TimeoutError(message + self._timeout_suffix) from self.last_error
             updates.append(update)
         return updates
 
@@ -239,7 +239,8 @@ class Subscriber:
         while self.state.epoch < epoch or (error := poll_result(self._client)) == native.PENDING:
             self._raise_refusal()
             if (remaining_s := deadline - time.monotonic()) <= 0:
-                raise TimeoutError(f"no result for epoch {epoch} in {timeout_s} s") from self.last_error
+                message = f"no result for epoch {epoch} in {timeout_s} s"
+                raise TimeoutError(message + self._timeout_suffix) from self.last_error
             self._process_events(min(remaining_s, 60))
         check_result(error)
 
@@ -270,6 +271,7 @@ class Subscriber:
             if code in _FINAL_CODES or (code in _FINAL_REFUSAL_CODES and status.error_epoch != 0):
                 self._refusal = self.last_error
         self._error_count = status.error_count
+        self._timeout_suffix = f" ({status.error_message.decode(errors='replace')})" if status.error_message else ""
 
     def _install_map(self, new_map: native.Map) -> None:
         """Takes ownership of `new_map`, applies it to `state` and queues its update."""
