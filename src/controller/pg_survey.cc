@@ -141,6 +141,37 @@ struct Risk {
   }
 };
 
+struct RiskCounter {
+  const PgScanner& scanner;
+  const std::set<DaemonId>& stopped_ids;
+  const std::set<DaemonId>& destroyed_ids;
+  const std::set<DaemonId>& reserved_ids;
+  Risk unreported{"no current status report"};
+  Risk inactive{"not active"};
+  Risk below_min_size{"fewer than min_size complete copies on the other daemons"};
+  Risk reserved{"fewer than min_size complete copies after another command that is in progress"};
+
+  void judge_pg(const Pg& pg) {
+    // Stopping a daemon that is down changes nothing.
+    const auto is_withdrawn = [&](std::optional<DaemonId> id) {
+      const fb::Daemon* daemon = scanner.find_daemon(id);
+      return daemon != nullptr && (destroyed_ids.contains(*id) || (daemon->up() && stopped_ids.contains(*id)));
+    };
+    const map::DaemonList& acting = pg.placement.get_acting();
+    const bool is_affected = std::ranges::any_of(acting, is_withdrawn) ||
+                             std::ranges::any_of(pg.placement.daemons, is_withdrawn) ||
+                             (pg.report != nullptr && std::ranges::any_of(pg.report->complete_ids, is_withdrawn));
+    if (!pg.is_active()) {
+      if (is_affected || !destroyed_ids.empty()) (pg.report == nullptr ? unreported : inactive).add_pg(pg);
+      return;
+    }
+    const auto remains = [&](auto id) { return scanner.is_complete(pg, id) && !is_withdrawn(id); };
+    const auto remains_unreserved = [&](auto id) { return remains(id) && !reserved_ids.contains(*id); };
+    if (!is_affected || std::ranges::count_if(acting, remains_unreserved) >= pg.pool.min_size()) return;
+    (std::ranges::count_if(acting, remains) < pg.pool.min_size() ? below_min_size : reserved).add_pg(pg);
+  }
+};
+
 }  // namespace
 
 PgSurvey survey_pgs(const RecordReader& records, const StatusTable& table) {
@@ -163,33 +194,15 @@ PgSurvey survey_pgs(const RecordReader& records, const StatusTable& table) {
 }
 
 std::vector<std::string> list_risks(const RecordReader& records, const StatusTable& table,
-                                    const std::set<DaemonId>& stopped_ids, const std::set<DaemonId>& destroyed_ids) {
+                                    const std::set<DaemonId>& stopped_ids, const std::set<DaemonId>& destroyed_ids,
+                                    const std::set<DaemonId>& reserved_ids) {
   PgScanner scanner(records, table);
   if (scanner.has_too_many_pgs()) return {fmt::format("the pools have more than {} PGs", kMaxSurveyedPgCount)};
-  // Stopping a daemon that is down changes nothing.
-  const auto is_withdrawn = [&](std::optional<DaemonId> id) {
-    const fb::Daemon* daemon = scanner.find_daemon(id);
-    return daemon != nullptr && (destroyed_ids.contains(*id) || (daemon->up() && stopped_ids.contains(*id)));
-  };
-  Risk unreported{"no current status report"};
-  Risk inactive{"not active"};
-  Risk below_min_size{"fewer than min_size complete copies on the other daemons"};
-  for (const fb::Pool* pool : scanner.get_pools()) {
-    scanner.visit_pgs(*pool, [&](const Pg& pg) {
-      const map::DaemonList& acting = pg.placement.get_acting();
-      const bool is_affected = std::ranges::any_of(acting, is_withdrawn) ||
-                               std::ranges::any_of(pg.placement.daemons, is_withdrawn) ||
-                               (pg.report != nullptr && std::ranges::any_of(pg.report->complete_ids, is_withdrawn));
-      if (!pg.is_active()) {
-        if (is_affected || !destroyed_ids.empty()) (pg.report == nullptr ? unreported : inactive).add_pg(pg);
-        return;
-      }
-      const auto remains = [&](auto id) { return scanner.is_complete(pg, id) && !is_withdrawn(id); };
-      if (is_affected && std::ranges::count_if(acting, remains) < pool->min_size()) below_min_size.add_pg(pg);
-    });
-  }
+  RiskCounter counter{scanner, stopped_ids, destroyed_ids, reserved_ids};
+  for (const fb::Pool* pool : scanner.get_pools())
+    scanner.visit_pgs(*pool, [&](const Pg& pg) { counter.judge_pg(pg); });
   std::vector<std::string> reasons;
-  for (const Risk& risk : {below_min_size, inactive, unreported}) {
+  for (const Risk& risk : {counter.below_min_size, counter.reserved, counter.inactive, counter.unreported}) {
     if (risk.pg_count == 0) continue;
     reasons.push_back(risk.pg_count == 1
                           ? fmt::format("{}: {}", risk.example, risk.description)

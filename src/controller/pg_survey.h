@@ -29,7 +29,9 @@ PgSurvey survey_pgs(const RecordReader& records, const StatusTable& table);
 // Returns why it is not safe to stop `stopped_ids` and to erase `destroyed_ids`, or nothing if it is.
 // Every PG that one of them serves or holds must be active, and keep `min_size` complete copies on other up daemons.
 // An erasure also needs every other PG to be active, because an inactive one may be waiting for any daemon.
+// The copies on `reserved_ids`, which other commands are about to withdraw, do not count.
 std::vector<std::string> list_risks(const RecordReader& records, const StatusTable& table,
-                                    const std::set<DaemonId>& stopped_ids, const std::set<DaemonId>& destroyed_ids);
+                                    const std::set<DaemonId>& stopped_ids, const std::set<DaemonId>& destroyed_ids,
+                                    const std::set<DaemonId>& reserved_ids);
 
 }  // namespace clustermap::controller

@@ -5,7 +5,6 @@
 #include <nlohmann/json.hpp>
 
 #include "controller/guarded_records.h"
-#include "controller/status_queries.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
 
@@ -143,12 +142,12 @@ std::vector<pb::ReplicaStatus::Warning> StatusMonitor::list_warnings() const {
 
 void StatusMonitor::answer_query(const pb::ControllerQuery& query,
                                  std::function<void(pb::ControllerAnswer)> on_answer) {
-  if (state_.epoch < query.min_epoch() || query_count_ >= kMaxQueryCount) return;
-  ++query_count_;
-  background_.run_task([query, records = state_.records,
-                        table = table_] { return answer_status_query(GuardedRecords(records), table, query); },
+  if (state_.epoch < query.min_epoch() || waiting_query_ids_.size() >= kMaxQueryCount) return;
+  if (!waiting_query_ids_.insert(query.query_id()).second) return;
+  background_.run_task([this, query, records = state_.records,
+                        table = table_] { return queries_.answer_query(GuardedRecords(records), table, query); },
                        [this, on_answer = std::move(on_answer)](pb::ControllerAnswer answer) {
-                         --query_count_;
+                         waiting_query_ids_.erase(answer.query_id());
                          on_answer(std::move(answer));
                        });
 }

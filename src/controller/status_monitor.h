@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/pg_survey.h"
+#include "controller/status_queries.h"
 #include "map/records_generated.h"
 #include "net/background_thread.h"
 #include "records/epoch_state.h"
@@ -33,7 +34,8 @@ class StatusMonitor {
   std::optional<EpochNumber> get_oldest_needed_epoch() const;
   CommandBodies list_fullness_changes() const;
   std::vector<pb::ReplicaStatus::Warning> list_warnings() const;
-  // Does not call `on_answer` while the map is before the query's epoch, or too many queries are waiting.
+  // Does not call `on_answer` while the map is before the query's epoch, or too many queries are waiting, nor for the
+  // repetition of one that is waiting.
   void answer_query(const pb::ControllerQuery& query, std::function<void(pb::ControllerAnswer)> on_answer);
 
  private:
@@ -49,7 +51,8 @@ class StatusMonitor {
   std::optional<ServiceTime> listening_start_;
   ServiceTime next_survey_time_{};
   uint64_t term_ = 0;  // Increases when the reports are cleared.
-  size_t query_count_ = 0;
+  std::set<uint64_t> waiting_query_ids_;
+  StatusQueries queries_;  // Used only by the thread of `background_`.
   net::BackgroundThread background_;
 };
 

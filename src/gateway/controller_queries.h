@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <random>
 
 #include "protocol/relay_control.pb.h"
 #include "replica_client/replica_client.h"
@@ -34,7 +35,8 @@ class ControllerQueries {
   net::EventLoop& loop_;
   ReplicaClient& replica_;
   std::map<uint64_t, Query> queries_;
-  uint64_t next_query_id_ = 1;
+  // The controller tells queries apart by their ids alone, also those of other and earlier gateways.
+  uint64_t next_query_id_ = uint64_t{std::random_device()()} << 32 | std::random_device()();
 };
 
 }  // namespace clustermap::gateway

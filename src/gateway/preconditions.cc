@@ -49,7 +49,7 @@ class FeatureCollector final : public RelayQueries::Collector {
   StatusHandler on_done_;
 };
 
-void check_features(Services& services, FeatureMask features, StatusHandler on_done) {
+void check_features(Services& services, FeatureMask features, const StatusHandler& on_done) {
   if (features == 0) return on_done({});
   pb::RelayQuery query;
   query.set_required_features(features);
@@ -75,9 +75,10 @@ void check_risks(Services& services, pb::ControllerQuery query, StatusHandler on
 
 }  // namespace
 
-void check_preconditions(Services& services, std::string_view text, StatusHandler on_done) {
+void check_preconditions(Services& services, std::string_view text, bool reserves_daemons, StatusHandler on_done) {
   FeatureMask features = 0;
   pb::ControllerQuery query;
+  query.set_reserves_daemons(reserves_daemons);
   std::istringstream stream{std::string(text)};
   char kind = 0;
   for (uint32_t number = 0; stream >> kind >> number;) {

@@ -7,6 +7,8 @@ namespace clustermap::gateway {
 // Checks what a command requires of state that is in no log: the connected subscribers' features, and the daemons'
 // status reports. `text` is the dry run's abi::Channel::kPreconditions. Calls `on_done`, possibly at once, with
 // `unsafe_change` if a precondition does not hold, and with a retryable error if it cannot be checked.
-void check_preconditions(Services& services, std::string_view text, std::function<void(Status)> on_done);
+// With `reserves_daemons`, later checks assume that the command has withdrawn its daemons.
+void check_preconditions(Services& services, std::string_view text, bool reserves_daemons,
+                         std::function<void(Status)> on_done);
 
 }  // namespace clustermap::gateway

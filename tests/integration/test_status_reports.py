@@ -1,5 +1,7 @@
 """Daemons' status reports give safe-to-stop, the guard of destructive commands, full flags and PG health."""
 
+import concurrent.futures
+
 import pytest
 
 from harness import wait_until
@@ -175,6 +177,23 @@ def test_largest_report_arrives_and_an_invalid_one_is_an_error(storage):
     for fields, name in (({"epoch": 1 << 60}, "report.epoch"), ({"pgs": [[1, 0, CLEAN, [], 0]] * 16385}, "report.pgs")):
         with pytest.raises(ClientError, match=f"invalid_argument.*{name}"):
             storage.drivers[0].call_method("report_status", **report | fields)
+
+
+@pytest.mark.parametrize("command_type", ["daemon.replace", "daemon.mark_down"])
+def test_concurrent_commands_withdraw_only_one_of_three_copies(storage, public_key, command_type):
+    storage.create_pool(8)
+    storage.start_guards()
+    fields = {"public_key": public_key} if command_type == "daemon.replace" else {}
+
+    def send_command(daemon_id):
+        storage.cluster.members[daemon_id].send_command({"type": command_type, "id": daemon_id} | fields)
+
+    def send_commands():
+        with concurrent.futures.ThreadPoolExecutor(len(DAEMON_IDS)) as executor:
+            list(executor.map(send_command, DAEMON_IDS))
+        return storage.member.get("/v1/daemons?up=false").json.get("items")
+
+    assert len(storage.report_until(send_commands, "a daemon that is down")) == 1
 
 
 def test_guard_checks_a_request_that_only_the_log_can_reject(storage, public_key):

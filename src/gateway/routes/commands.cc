@@ -104,7 +104,7 @@ void submit_if_safe(Services& services, const ExchangePtr& exchange, pb::Command
   if (result.preconditions().empty())
     return submit_unless_limited(services, exchange, std::move(command), published_bytes);
   check_preconditions(
-      services, result.preconditions(),
+      services, result.preconditions(), /*reserves_daemons=*/result.verdict() == Verdict::OK,
       [&services, exchange, command = std::move(command), published_bytes](const Status& status) {
         if (status) return submit_unless_limited(services, exchange, command, published_bytes);
         // 409 is for a command that was committed.
@@ -140,7 +140,8 @@ void admit_command(Services& services, const ExchangePtr& exchange, pb::Invocati
       });
 }
 
-void send_preview(Services& services, const ExchangePtr& exchange, Json fields, const pb::InvocationResult& result) {
+void send_preview(Services& services, const ExchangePtr& exchange, const Json& fields,
+                  const pb::InvocationResult& result) {
   const auto send_conflict = [exchange, fields](const pb::CommandError& error) {
     Json body = fields;
     body["error"] = describe_error(error);
@@ -148,7 +149,7 @@ void send_preview(Services& services, const ExchangePtr& exchange, Json fields, 
   };
   if (result.verdict() != Verdict::OK) return send_conflict(result.error());
   check_preconditions(
-      services, result.preconditions(),
+      services, result.preconditions(), /*reserves_daemons=*/false,
       [exchange, send_conflict, response = merge_json_response(fields, result.response())](const Status& status) {
         if (status) return exchange->send_response(response);
         if (status.error().code != ErrorCode::kUnsafeChange) return send_error(*exchange, status.error());
@@ -168,7 +169,7 @@ void preview_command(Services& services, const ExchangePtr& exchange) {
                             }
                             Json fields{{"status", "dry_run"}, {"request_id", exchange->request_id}};
                             fields.update(describe_state(state, false));
-                            send_preview(services, exchange, std::move(fields), *result);
+                            send_preview(services, exchange, fields, *result);
                           });
 }
 
