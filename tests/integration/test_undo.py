@@ -206,3 +206,8 @@ def test_search_for_a_previous_value_stops_at_the_oldest_retained_epoch(create_c
 )
 def test_spellings_name_the_same_record(kind, fields, other_fields):
     assert format_record_name(kind, fields) == format_record_name(kind, other_fields)
+
+
+def test_alive_confirmation_in_the_same_epoch_does_not_prevent_an_undo():
+    commands = [{"type": "daemon.confirm_alive", "confirmations": "7=5"}, {"type": "daemon.mark_out", "id": 8}]
+    assert undo._list_targets(commands) == {"daemon 8"}

@@ -21,6 +21,8 @@ _AFFECTED_KINDS = {
     "pool.delete": {"client", "override", "attribute"},
     "pool.revoke_grants": {"client"},
 }
+# These write no daemon's record, despite their names.
+_UNRELATED_TYPES = ("daemon.confirm_alive", "daemon.set_source")
 _IRREVERSIBLE_TYPES = {
     "daemon.mark_down": "only its next boot marks a daemon up",
     "daemon.mark_lost": "its peers have already given up its data",
@@ -58,6 +60,8 @@ def _list_targets(commands: list[Any] | None) -> set[str]:
         return set(RECORD_KINDS)
     targets: set[str] = set()
     for command in commands:
+        if command["type"] in _UNRELATED_TYPES:
+            continue
         kind = command["type"].partition(".")[0]
         targets |= {format_record_name(kind, command)} if kind in RECORD_KINDS else set()
         targets |= _AFFECTED_KINDS.get(command["type"], set())
