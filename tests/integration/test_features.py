@@ -31,6 +31,9 @@ def test_connected_old_subscriber_needs_force_and_is_disconnected_before_the_epo
             answer = member.send_request("POST", target, REQUIRE).json
             assert (answer["status"], answer["error"]["code"]) == (status, "unsafe_change")
             assert "old-vm" in answer["error"]["message"] and "acting_sets" in answer["error"]["message"]
+        # A member that lags does not know the client yet, and the log would apply this.
+        answer = member.send_command({"type": "client.assign", "name": "new-vm", "instance_ids": []}).json
+        assert (answer["status"], answer["error"]["code"]) == ("refused", "unsafe_change")
         assert list_features(member) == []
 
         epoch = cluster.apply_command(REQUIRE | {"force": True})["epoch"]

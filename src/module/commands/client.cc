@@ -66,6 +66,15 @@ Status grant_client(Transaction& transaction, const Command& command) {
   return transaction.put_record(key, client);
 }
 
+// Forcing the feature disconnects the subscribers that lack it, also those outside an orchestrator's scope.
+Command restrict_force(const Command& command) {
+  return {command.fields, command.is_forced && command.caller.role != Role::kOrchestrator, command.caller};
+}
+
+void add_assignment_precondition(const Transaction& transaction, const Command& command) {
+  add_feature_precondition(transaction, restrict_force(command), Feature::kClientAssignment);
+}
+
 // Without `instance_ids`, permits every instance.
 Status assign_client(Transaction& transaction, const Command& command) {
   const std::string_view name = command.fields.get_text("name");
@@ -77,10 +86,7 @@ Status assign_client(Transaction& transaction, const Command& command) {
   client.is_assigned = command.fields.has_member("instance_ids");
   client.instance_ids.clear();
   if (client.is_assigned) {
-    // Forcing the feature disconnects the subscribers that lack it, also those outside an orchestrator's scope.
-    const bool is_forced = command.is_forced && command.caller.role != Role::kOrchestrator;
-    RETURN_IF_ERROR(
-        require_feature(transaction, {command.fields, is_forced, command.caller}, Feature::kClientAssignment));
+    RETURN_IF_ERROR(require_feature(transaction, restrict_force(command), Feature::kClientAssignment));
     for (const JsonValue& id : command.fields.get_member("instance_ids").children)
       client.instance_ids.push_back(id.text);
   }
@@ -139,7 +145,8 @@ constexpr CommandType kClientTypes[] = {
      .example = R"({"name": "vm-1", "instance_ids": ["a1", "b2"]})",
      .apply_command = assign_client,
      .estimate_fuel = estimate_client_fuel,
-     .is_priority = true},
+     .is_priority = true,
+     .add_preconditions = add_assignment_precondition},
     {.name = "client.unassign",
      .role = Role::kOrchestrator,
      .summary = "Permit every instance of a client again",

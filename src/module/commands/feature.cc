@@ -43,13 +43,18 @@ bool is_feature_available(const Transaction& transaction, Feature feature) {
          (read_totals(transaction).up_count > 0 && !find_daemon_without(transaction, feature));
 }
 
+void add_feature_precondition(const Transaction& transaction, const Command& command, Feature feature) {
+  if (is_feature_required(transaction, feature) || find_daemon_without(transaction, feature)) return;
+  add_precondition(transaction, command, abi::Precondition::kFeatureSupported, static_cast<uint32_t>(feature));
+}
+
 Status require_feature(Transaction& transaction, const Command& command, Feature feature) {
   if (is_feature_required(transaction, feature)) return {};
   if (const auto id = find_daemon_without(transaction, feature)) {
     return make_error(kFailedPrecondition, "", "daemon ", *id, " is up, and booted without the feature ",
                       get_name(feature), "; upgrade its library and restart it");
   }
-  add_precondition(transaction, command, abi::Precondition::kFeatureSupported, static_cast<uint32_t>(feature));
+  add_feature_precondition(transaction, command, feature);
   fb::RequiredFeatureT record;
   record.feature = get_name(feature);
   return transaction.put_record(make_feature_key(feature), record);
