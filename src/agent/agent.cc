@@ -140,7 +140,9 @@ class Agent final : Environment, client::SessionListener {
   }
 
   void handle_confirmation() override {
-    dispatcher_.handle_confirmation(session_->get_confirmation_time());
+    // An earlier confirmation does not show that this process holds all that its predecessor published.
+    const feed::TimePoint time = session_->get_confirmation_time();
+    dispatcher_.handle_confirmation(time < start_time_ ? feed::kNeverConfirmed : time);
     if (!was_sampled_stale_ || session_->is_stale()) return;
     was_sampled_stale_ = false;
     report_metrics();
@@ -212,6 +214,7 @@ class Agent final : Environment, client::SessionListener {
     });
   }
 
+  const feed::TimePoint start_time_ = os::BootClock::now();
   UniqueDescriptor termination_descriptor_;
   bool is_stopping_ = false;
   StateDirectory state_directory_;

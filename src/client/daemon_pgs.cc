@@ -40,7 +40,12 @@ class DaemonPgs::Implementation {
     const auto& state = map_.get_state();
     if (client::is_successor(previous_map, map_) &&
         state.contents.parent_hash == previous_map.get_state().contents.hash) {
-      for (const auto& [key, value] : state.delta->get_writes()) index_record(key, value);
+      // The delta's own copy of a value is not aligned.
+      for (const auto& [key, value] : state.delta->get_writes()) {
+        if (key.starts_with(map::kOverridePrefix) || key.starts_with(map::kActingGroupPrefix)) {
+          index_record(key, get_records().find_record(key));
+        }
+      }
       return;
     }
     named_pgs_.clear();

@@ -92,10 +92,11 @@ bool MapCache::try_raise_mark(EpochNumber epoch, bool is_stale) {
   return true;
 }
 
-bool MapCache::try_defer_mark_to_agent(EpochNumber epoch, bool is_stale) {
+bool MapCache::try_defer_mark_to_agent(EpochNumber epoch, bool is_stale, bool was_confirmed) {
   // An empty mark is unknown if the constructor has distrusted it.
   const bool is_known = minimum_epoch_ || get_mark_lower_bound() > 0;
   if (is_known ? epoch < get_mark_lower_bound() : is_stale) return false;
+  if (!minimum_epoch_ && !was_confirmed) return false;
   minimum_epoch_.reset();
   try {
     mark_.defer_to_agent(epoch);

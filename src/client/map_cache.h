@@ -28,7 +28,9 @@ class MapCache {
   // higher epoch, or if that is unknown and `epoch` is stale.
   bool try_raise_mark(EpochNumber epoch, bool is_stale);
   // The same before the application follows an agent that holds `epoch`. The mark is then unknown until it is raised.
-  bool try_defer_mark_to_agent(EpochNumber epoch, bool is_stale);
+  // An agent's cache lags what it has published, so after such a deferral only an agent that `was_confirmed` since its
+  // own start is trusted.
+  bool try_defer_mark_to_agent(EpochNumber epoch, bool is_stale, bool was_confirmed);
   bool is_mark_known() const { return minimum_epoch_.has_value(); }
   EpochNumber get_mark_lower_bound() const { return mark_.get_epoch_before_agent().value_or(0); }
   void release_after_fork() const { mark_.release_after_fork(); }

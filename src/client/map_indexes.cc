@@ -194,7 +194,8 @@ IndexSources update_indexes(EpochState& state, const Delta& delta, const RecordS
       make_mutable(sources.prefix_lengths, prefix_lengths).count_record(key, value ? 1 : -1);
     } else if (key.starts_with(map::kDaemonPrefix)) {
       const auto* previous_daemon = map::find_decoded<fb::Daemon>(previous, key);
-      const auto* daemon = value ? map::decode_record<fb::Daemon>(*value) : nullptr;
+      // The delta's own copy of the value is not aligned.
+      const auto* daemon = map::find_decoded<fb::Daemon>(records, key);
       for (auto& [device_class, topology] : make_mutable(sources.topologies, topologies)) {
         topology.update_daemon(previous_daemon, daemon);
       }

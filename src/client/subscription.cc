@@ -260,7 +260,8 @@ Status Subscription::handle_generation(std::vector<UniqueDescriptor> descriptors
   if (!reader) return reader.error();
   if (!reader_) {
     const bool may_be_older = reader->get_confirmation_time() < start_time_ - attachment_->get_clock_offset();
-    if (cache_ && !cache_->try_defer_mark_to_agent(reader->get_epoch(), may_be_older)) {
+    const bool was_confirmed = reader->get_confirmation_time() != feed::kNeverConfirmed;
+    if (cache_ && !cache_->try_defer_mark_to_agent(reader->get_epoch(), may_be_older, was_confirmed)) {
       return Error{ErrorCode::kUnavailable,
                    "its map is unconfirmed, and may be older than one that this client has seen"};
     }

@@ -19,7 +19,10 @@ constexpr uint64_t kMaxCommandsPerMs = 1000;
 constexpr int64_t kPoolIdOriginMs = 1'767'225'600'000;
 constexpr int64_t kMsPerPoolId = 250;
 constexpr int64_t kMaxClockPoolId = 0xE000'0000;
-constexpr int64_t kPoolIdMargin = 1 << 16;
+constexpr int64_t kPoolIdMargin = store::kMaxUnsyncedCounters.pool_id;
+// Covers what a power loss has removed from a member's counters, even if the clock is behind.
+constexpr int64_t kMinElapsedMs = store::kMaxUnsyncedCounters.epoch / kMaxEpochsPerMs;
+static_assert(kMinElapsedMs * kMaxCommandsPerMs >= store::kMaxUnsyncedCounters.command_index);
 
 int64_t compute_clock_pool_id(int64_t time_ms) {
   return std::min((time_ms - kPoolIdOriginMs) / kMsPerPoolId, kMaxClockPoolId);
@@ -28,7 +31,7 @@ int64_t compute_clock_pool_id(int64_t time_ms) {
 }  // namespace
 
 int64_t read_change_time_ms(const fs::path& path) {
-  struct stat status{};
+  struct stat status {};
   // A running subscriber may delete a file at any time.
   if (stat(path.c_str(), &status) != 0) return 0;
   int64_t time_ms = status.st_ctim.tv_sec * 1000 + status.st_ctim.tv_nsec / 1'000'000;
@@ -50,7 +53,7 @@ store::HistoryCounters compute_first_counters(std::span<const CounterObservation
   int64_t pool_id = compute_clock_pool_id(now_ms);
   for (const auto& [counters, time_ms, is_source] : observations) {
     // This exceeds the clock only for counters that were ahead of it, and by no more than they were.
-    const uint64_t elapsed_ms = std::max<int64_t>(now_ms - time_ms, 1);
+    const uint64_t elapsed_ms = std::max<int64_t>(now_ms - time_ms, kMinElapsedMs);
     epoch = std::max<uint64_t>(epoch, counters.epoch + elapsed_ms * kMaxEpochsPerMs);
     command_index = std::max<uint64_t>(command_index, counters.command_index + elapsed_ms * kMaxCommandsPerMs);
     // A source may be restored repeatedly, so its result must grow with the time. While the clock bounds its pool ids,
@@ -128,6 +131,7 @@ void MemberRestore::finish_restore(NewHistory history) {
   rewriter_.reset();
   database_.reset();
 
+  store::CountersFile(directory_.get_counters_file()).raise_counters(history.counters);
   record_members(config_, history.members);
   if (fs::exists(directory_.get_store_path())) directory_.archive_store("before-restore");
   fs::rename(staging_.path, directory_.get_store_path());

@@ -16,6 +16,13 @@ std::string encode_counters(const HistoryCounters& counters) {
   return bytes.append(to_view(compute_sha256({bytes})));
 }
 
+// The other half of the margin covers the epochs that are published while this one is written.
+bool needs_sync(const HistoryCounters& counters, const HistoryCounters& synced) {
+  return counters.epoch >= synced.epoch + kMaxUnsyncedCounters.epoch / 2 ||
+         counters.command_index >= synced.command_index + kMaxUnsyncedCounters.command_index / 2 ||
+         counters.pool_id >= synced.pool_id + kMaxUnsyncedCounters.pool_id / 2;
+}
+
 }  // namespace
 
 std::optional<HistoryCounters> read_counters(const std::filesystem::path& file) try {
@@ -37,6 +44,10 @@ void CountersFile::raise_counters(const HistoryCounters& counters) try {
   if (!output_) output_.emplace(path_, O_WRONLY | O_CREAT, 0600);
   const std::string bytes = encode_counters(counters);
   output_->check_result(pwrite(output_->get_descriptor(), bytes.data(), bytes.size(), 0), "cannot write ");
+  if (synced_counters_ && !needs_sync(counters, *synced_counters_)) return;
+  output_->sync_to_disk();
+  if (!synced_counters_) os::sync_parent_directory(path_);
+  synced_counters_ = counters;
 } catch (const std::system_error& error) {
   if (!std::exchange(has_logged_failure_, true)) spdlog::error("counters_not_recorded error={}", error.what());
 }

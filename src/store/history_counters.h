@@ -15,6 +15,9 @@ struct HistoryCounters {
   PoolId pool_id = 0;
 };
 
+// After a power loss, the file's counters are less than this far below those that the member has used.
+inline constexpr HistoryCounters kMaxUnsyncedCounters{.epoch = 100, .command_index = 100'000, .pool_id = 1 << 16};
+
 // Returns nullopt if `file` is absent, unreadable or damaged.
 std::optional<HistoryCounters> read_counters(const std::filesystem::path& file);
 
@@ -23,13 +26,14 @@ class CountersFile {
  public:
   explicit CountersFile(std::filesystem::path path);
 
-  // Does nothing unless the epoch exceeds the recorded one. Leaves syncing to the kernel. Only a restore reads the
-  // file, so a failure is logged and does not stop the member.
+  // Does nothing unless the epoch exceeds the recorded one. Syncs as kMaxUnsyncedCounters requires. Only a restore
+  // reads the file, so a failure is logged and does not stop the member.
   void raise_counters(const HistoryCounters& counters);
 
  private:
   std::filesystem::path path_;
   EpochNumber epoch_;
+  std::optional<HistoryCounters> synced_counters_;
   std::optional<os::File> output_;
   bool has_logged_failure_ = false;
 };
