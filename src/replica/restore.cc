@@ -44,16 +44,17 @@ std::optional<CounterObservation> read_counter_observation(const fs::path& membe
   const fs::path file = member_directory / store::kCountersFileName;
   const auto counters = store::read_counters(file);
   if (!counters) return std::nullopt;
-  return CounterObservation{*counters, read_change_time_ms(file)};
+  return CounterObservation{
+      .counters = *counters, .time_ms = read_change_time_ms(file), .min_elapsed_ms = kMinElapsedMs};
 }
 
 store::HistoryCounters compute_first_counters(std::span<const CounterObservation> observations, int64_t now_ms) {
   uint64_t epoch = now_ms * kMaxEpochsPerMs;
   uint64_t command_index = now_ms * kMaxCommandsPerMs;
   int64_t pool_id = compute_clock_pool_id(now_ms);
-  for (const auto& [counters, time_ms, is_source] : observations) {
+  for (const auto& [counters, time_ms, is_source, min_elapsed_ms] : observations) {
     // This exceeds the clock only for counters that were ahead of it, and by no more than they were.
-    const uint64_t elapsed_ms = std::max<int64_t>(now_ms - time_ms, kMinElapsedMs);
+    const uint64_t elapsed_ms = std::max<int64_t>(now_ms - time_ms, min_elapsed_ms);
     epoch = std::max<uint64_t>(epoch, counters.epoch + elapsed_ms * kMaxEpochsPerMs);
     command_index = std::max<uint64_t>(command_index, counters.command_index + elapsed_ms * kMaxCommandsPerMs);
     // A source may be restored repeatedly, so its result must grow with the time. While the clock bounds its pool ids,

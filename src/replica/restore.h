@@ -12,6 +12,7 @@ struct CounterObservation {
   store::HistoryCounters counters;
   int64_t time_ms = 0;
   bool is_source = false;
+  int64_t min_elapsed_ms = 1;  // The counters may have advanced for this long, whatever the clock shows.
 };
 
 // The time of the last change to `path` or, if it is a directory, to a file in it. Copying cannot set it to the past.

@@ -97,6 +97,15 @@ TEST_F(MapCacheTest, WithholdsStaleEpochsAfterMachineCrash) {
   EXPECT_TRUE(cache->try_raise_mark(6, /*is_stale=*/false));
 }
 
+TEST_F(MapCacheTest, DeferredMarkRequiresAnAgentThatWasConfirmed) {
+  publish_deltas(2);
+  ASSERT_TRUE(cache->try_defer_mark_to_agent(3, /*is_stale=*/true, /*was_confirmed=*/false));
+  reopen_cache("next boot");
+  EXPECT_FALSE(cache->try_defer_mark_to_agent(4, /*is_stale=*/true, /*was_confirmed=*/false));
+  EXPECT_FALSE(cache->try_defer_mark_to_agent(2, /*is_stale=*/true, /*was_confirmed=*/true));
+  EXPECT_TRUE(cache->try_defer_mark_to_agent(4, /*is_stale=*/true, /*was_confirmed=*/true));
+}
+
 TEST_F(MapCacheTest, CorruptionNeverYieldsWrongOrOlderEpoch) {
   publish_deltas(3);
   cache.reset();
