@@ -31,7 +31,7 @@ int64_t compute_clock_pool_id(int64_t time_ms) {
 }  // namespace
 
 int64_t read_change_time_ms(const fs::path& path) {
-  struct stat status {};
+  struct stat status{};
   // A running subscriber may delete a file at any time.
   if (stat(path.c_str(), &status) != 0) return 0;
   int64_t time_ms = status.st_ctim.tv_sec * 1000 + status.st_ctim.tv_nsec / 1'000'000;
