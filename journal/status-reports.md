@@ -25,8 +25,19 @@ then have reported "clean" for ever.
 ## The guard is in the gateway
 
 Apply must be a function of the log, so it cannot read reports or sessions. The gateway does not parse bodies. The dry
-run therefore names its preconditions on a new output channel, and the gateway checks those before it submits. Two
-requests that are each safe can pass together; the guards in the log still bound the share of daemons that are down.
+run therefore names its preconditions on a new output channel, and the gateway checks those before it submits.
+
+At first, two requests that were each safe could pass together. The controller now reserves the daemons of a request that
+passes for 30 s, which exceeds the time for which a gateway submits it. That left two gaps, each reproduced by a test:
+
+- A request that the dry run rejected reserved nothing, but a member that lags submits it and the log may apply it. It now
+  reserves too. The cost is that a mistaken request can block a correct one for another daemon for 30 s.
+- A new leader has no reservations, and having no reports does not cover that: they arrive within 5 s, while a command that
+  the old leader passed can still be on its way. It now passes nothing for 30 s, unless no daemon had reported when it began
+  to lead. Binding a command to the leader that passed it would avoid the wait, but needs a change of the replica; not built.
+
+A member still chooses the preconditions from its own records. If it lags behind a daemon's first report, or behind the
+boot or failure that makes a feature available, it skips that check.
 
 "Missing reports mean not safe" would have made every `daemon.replace` of a storage system without reports need `force`,
 which also switches off every other guard. So a daemon's first report is recorded in the map, and from then on silence

@@ -27,6 +27,7 @@ std::string join_names(const std::vector<std::string>& names) {
 }  // namespace
 
 void StatusMonitor::clear_notices() {
+  reservation_wait_end_.reset();
   if (!std::exchange(listening_start_, std::nullopt) && table_.get_reports().empty()) return;
   table_ = {};
   survey_ = {};
@@ -34,7 +35,21 @@ void StatusMonitor::clear_notices() {
   ++term_;
 }
 
+// Only a daemon that has reported can have been reserved, so the first leader of a cluster does not wait.
+void StatusMonitor::start_reservation_wait() {
+  if (reservation_wait_end_) return;
+  bool has_reporting_daemon = false;
+  records_.scan_records(map::kDaemonPrefix, {}, [&](std::string_view, std::string_view value) {
+    const auto* daemon = map::decode_record<fb::Daemon>(value);
+    has_reporting_daemon = daemon != nullptr && daemon->fullness() != fb::Fullness::Unreported;
+    return !has_reporting_daemon;
+  });
+  reservation_wait_end_ =
+      net::Clock::now() + (has_reporting_daemon ? StatusQueries::kReservationLifetime : std::chrono::seconds{0});
+}
+
 void StatusMonitor::scan_reports(ServiceTime now) {
+  start_reservation_wait();
   if (!listening_start_) listening_start_ = now;
   table_.remove_expired_reports(now);
   if (now < next_survey_time_) return;
@@ -143,6 +158,8 @@ std::vector<pb::ReplicaStatus::Warning> StatusMonitor::list_warnings() const {
 void StatusMonitor::answer_query(const pb::ControllerQuery& query,
                                  std::function<void(pb::ControllerAnswer)> on_answer) {
   if (state_.epoch < query.min_epoch() || waiting_query_ids_.size() >= kMaxQueryCount) return;
+  start_reservation_wait();
+  if (query.reserves_daemons() && net::Clock::now() < reservation_wait_end_) return;
   if (!waiting_query_ids_.insert(query.query_id()).second) return;
   background_.run_task([this, query, records = state_.records,
                         table = table_] { return queries_.answer_query(GuardedRecords(records), table, query); },

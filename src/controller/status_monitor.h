@@ -35,12 +35,14 @@ class StatusMonitor {
   CommandBodies list_fullness_changes() const;
   std::vector<pb::ReplicaStatus::Warning> list_warnings() const;
   // Does not call `on_answer` while the map is before the query's epoch, or too many queries are waiting, nor for the
-  // repetition of one that is waiting.
+  // repetition of one that is waiting, nor for one that reserves daemons while an earlier leader's reservations last.
   void answer_query(const pb::ControllerQuery& query, std::function<void(pb::ControllerAnswer)> on_answer);
 
  private:
   // Until then, a missing report may only be on its way.
   bool has_listened_long_enough() const { return survey_listening_time_ >= StatusTable::kReportLifetime; }
+  // The first call after clear_notices() starts the interval in which an earlier controller's reservations may last.
+  void start_reservation_wait();
   std::optional<bool> judge_pool_fullness(const fb::Pool& pool, const pb::PoolUsage& usage) const;
 
   const EpochState& state_;
@@ -50,6 +52,7 @@ class StatusMonitor {
   ServiceTime survey_listening_time_{};
   std::optional<ServiceTime> listening_start_;
   ServiceTime next_survey_time_{};
+  std::optional<net::Clock::time_point> reservation_wait_end_;
   uint64_t term_ = 0;  // Increases when the reports are cleared.
   std::set<uint64_t> waiting_query_ids_;
   StatusQueries queries_;  // Used only by the thread of `background_`.

@@ -40,7 +40,8 @@ void ControllerQueries::repeat_query(uint64_t id, net::Clock::duration interval)
   if (net::Clock::now() >= query.deadline) {
     return finish_query(id, Error{ErrorCode::kUnavailable,
                                   "the leader's controller, which has the daemons' status "
-                                  "reports, did not answer within 10 s"});
+                                  "reports, did not answer within 10 s; for 30 s after a leader change it "
+                                  "passes no command that stops or erases a daemon"});
   }
   replica_.send_routed_message(pb::RoutedMessage::LEADER, pb::ROLE_CONTROLLER, query.message);
   query.timer.start_once(interval, [this, id, interval] { repeat_query(id, kRepeatBackoff.get_next_delay(interval)); });

@@ -47,6 +47,23 @@ def test_connected_old_subscriber_needs_force_and_is_disconnected_before_the_epo
     assert list_features(member) == ["acting_sets"]
 
 
+@pytest.mark.parametrize(
+    "command",
+    [
+        REQUIRE | {"if_version": 1 << 40},
+        {"type": "batch", "commands": [{"type": "daemon.mark_in", "id": 9}, REQUIRE]},
+        {"type": "pool.update", "name": "new-pool", "pg_count": 16, "placement_pg_count": 8},
+    ],
+)
+def test_subscribers_are_checked_for_a_request_that_only_the_log_can_reject(cluster, command):
+    """A member that lags cannot tell these from requests that the log applies."""
+    member = cluster.members[0]
+    with contextlib.closing(send_hello(cluster, member.subscriber_port, grant_client(cluster, "old-vm"))) as connection:
+        expect_event(connection, "heartbeat")
+        answer = member.send_command(command).json
+        assert (answer["status"], answer["error"]["code"]) == ("refused", "unsafe_change")
+
+
 def test_up_daemon_that_booted_without_the_feature_blocks_it_even_with_force(cluster):
     member = cluster.members[0]
     with contextlib.closing(connect_daemon(member, 7)) as connection:

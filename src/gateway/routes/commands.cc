@@ -103,8 +103,9 @@ void submit_if_safe(Services& services, const ExchangePtr& exchange, pb::Command
   const size_t published_bytes = result.published_bytes();
   if (result.preconditions().empty())
     return submit_unless_limited(services, exchange, std::move(command), published_bytes);
+  // The log may apply a request that the dry run rejected, so that one reserves its daemons too.
   check_preconditions(
-      services, result.preconditions(), /*reserves_daemons=*/result.verdict() == Verdict::OK,
+      services, result.preconditions(), /*reserves_daemons=*/true,
       [&services, exchange, command = std::move(command), published_bytes](const Status& status) {
         if (status) return submit_unless_limited(services, exchange, command, published_bytes);
         // 409 is for a command that was committed.

@@ -22,6 +22,10 @@ Status require_named_feature(Transaction& transaction, const Command& command) {
   return require_feature(transaction, command, feature);
 }
 
+void add_named_precondition(const Transaction& transaction, const Command& command) {
+  add_feature_precondition(transaction, command, static_cast<Feature>(command.fields.get_number("feature")));
+}
+
 constexpr ValueType kFeatureChoice = map::make_choice_type("Feature", kFeatureNames);
 constexpr Field kFeatureFields[] = {{"feature", kFeatureChoice, "The feature"}};
 
@@ -33,7 +37,8 @@ constexpr CommandType kFeatureTypes[] = {
          "Fails while a daemon is up that booted without it. `force` disconnects the other subscribers that lack it",
      .fields = kFeatureFields,
      .example = R"({"feature": "acting_sets"})",
-     .apply_command = require_named_feature},
+     .apply_command = require_named_feature,
+     .add_preconditions = add_named_precondition},
 };
 
 }  // namespace
