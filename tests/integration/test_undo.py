@@ -119,6 +119,22 @@ def test_undo_names_what_it_cannot_revert(ctl):
     ctl.run_command("undo 999999 --yes", 7)
 
 
+def test_undo_refuses_to_recreate_a_lost_daemon(ctl):
+    ctl.run_command("daemon create 30 --host spare --rack rack3 --weight 2")
+    ctl.cluster.apply_command({"type": "daemon.mark_lost", "id": 30, "force": True})
+    log_index = apply_alone(ctl, "daemon remove 30 --yes")
+    assert "lost_epoch of daemon 30" in ctl.run_command(f"undo {log_index} --yes", 2).stderr
+
+
+def test_undo_refuses_a_batch_that_recreates_a_daemon(ctl, public_key):
+    creation = {"type": "daemon.create", "id": 31, "host": "spare", "rack": "rack3", "weight": 2}
+    ctl.cluster.apply_command(creation | {"public_key": public_key})
+    ctl.cluster.members[0].get("/v1/flags?consistency=linearizable")
+    commands = [{"type": "daemon.remove", "id": 31}, creation | {"weight": 3}]
+    log_index = ctl.cluster.apply_command({"type": "batch", "commands": commands})["log_index"]
+    assert "removes and recreates daemon 31" in ctl.run_command(f"undo {log_index} --yes", 2).stderr
+
+
 def test_undo_keeps_the_owner_of_a_client(ctl):
     environment = {"CLUSTERMAP_TOKEN": create_token(ctl.cluster, "nova", "orchestrator")}
     ctl.run_command("client grant owned --public-key key.pem --pool volumes:rw", env=environment)

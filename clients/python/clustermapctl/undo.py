@@ -164,6 +164,25 @@ def _get_order(change: Any) -> int:
     return (3 if is_deleted else 1) if is_container else (0 if is_deleted else 2)
 
 
+def _check_daemons_restorable(commands: list[Any], changes: list[Any]) -> None:
+    """No command restores `lost_epoch`, or the key of an existing daemon without declaring its disk empty."""
+    removed_ids = {command["id"] for command in commands if command["type"] == "daemon.remove"}
+    for change in changes:
+        previous = change["previous_item"]
+        if change["kind"] != "daemon" or previous is None or previous["id"] not in removed_ids:
+            continue
+        if change["item"] is not None:
+            raise UsageError(
+                f"a batch that removes and recreates daemon {previous['id']} cannot be undone: the old disk may be "
+                "gone; to use it again, replace the daemon with the old key"
+            )
+        if previous.get("lost_epoch"):
+            raise UsageError(
+                f"daemon.remove cannot be undone: no command restores the lost_epoch of daemon {previous['id']} "
+                f"({previous['lost_epoch']}), and its peers have already given up its data"
+            )
+
+
 def plan_undo(client: Client, log_index: int) -> list[Any]:
     if (result := epochs.find_result(client, log_index)) is None:
         message = f"the audit trail has no command with log index {log_index}"
@@ -177,6 +196,7 @@ def plan_undo(client: Client, log_index: int) -> list[Any]:
             raise UsageError(f"{command['type']} cannot be undone: {reason}")
     changes = _read_own_changes(client, result, _list_targets(commands))
     changes = sorted((change for change in changes if not epochs.is_unchanged(change)), key=_get_order)
+    _check_daemons_restorable(commands, changes)
     moved_hosts = {command["host"] for command in commands if command["type"] == "host.move"}
     if moved_hosts and any(command["type"].startswith("daemon.") for command in commands):
         raise UsageError(f"command {log_index} combines host.move with other changes of daemons")
