@@ -7,23 +7,23 @@ import signal
 import sys
 from pathlib import Path
 
-from faults.checker import CHECKS
+from faults.checker import ALL_CHECKS, CHECKS, RESTORE_CHECKS
 from faults.checker.history import History, load_events
 from faults.checker.report import print_report
 from faults.injection.network import UNSHARE_COMMAND
 from faults.injection.subscriber_faults import fence_clients
-from faults.local_run import ALL_FAULTS, record_local_run
+from faults.local_run import ALL_FAULTS, create_workload, record_local_run
 from faults.recorder import Recorder
 from faults.workload.context import Context
 from faults.workload.subscriber_host import SubscriberHost
-from faults.workload.workload import Workload
 
 SIMULATOR_REPORT_LINE_COUNT = 14
 STOP_SIGNALS = {signal.SIGINT, signal.SIGTERM}
 
 
 def check_history(options):
-    return 0 if print_report(History(load_events(options.directory)), options.skip) else 1
+    check_names = RESTORE_CHECKS if options.restores else CHECKS
+    return 0 if print_report(History(load_events(options.directory)), check_names, options.skip) else 1
 
 
 def run_locally(options):
@@ -44,7 +44,7 @@ def run_locally(options):
 def record_workload(options):
     signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)
     options.directory.mkdir(parents=True, exist_ok=True)
-    with Workload(options.config, options.directory) as workload:
+    with create_workload(options, options.config) as workload:
         workload.start_clients()
         for name, address in options.relay:
             workload.add_relay(name, address)
@@ -94,7 +94,7 @@ def parse_options():
         default="namespaces",
         help="loopback needs no user namespaces, and omits network faults and the full disk",
     )
-    run.add_argument("--without-agents", action="store_true", help="start no agent, as for a release without them")
+    run.add_argument("--without-agents", action="store_true", help="start no agent")
     run.add_argument("--unshared", action="store_true", help=argparse.SUPPRESS)
     record = add_command("record", record_workload, "record the workload on a new cluster of clustermapd-faults")
     record.add_argument(
@@ -108,7 +108,9 @@ def parse_options():
         command.add_argument("--config", type=Path, required=True, help="the cluster's client.toml")
     check = add_command("check", check_history, "check a recorded history")
     for command in (run, check):
-        command.add_argument("--skip", nargs="+", default=(), choices=CHECKS, metavar="CHECK", help="checks to omit")
+        command.add_argument("--skip", nargs="+", default=(), choices=ALL_CHECKS, metavar="CHECK", help="omit these")
+    for command in (run, record, check):
+        command.add_argument("--restores", action="store_true", help="the scenario whose faults are restores")
     return parser.parse_args()
 
 

@@ -7,14 +7,22 @@ from faults.checker.availability_checks import ANSWER_TIMEOUT_S, DETECTION_TIMEO
 from faults.checker.freshness_checks import MAX_AGE_S
 from faults.checker.history import find_value
 from faults.checker.library_checks import group_samples
-from faults.checker.records import DAEMON_PREFIX, DAEMON_UP_FIELD, FENCED_ADDRESSES, REGISTER_PREFIX, find_field
+from faults.checker.records import (
+    ACTING_GROUP_PREFIX,
+    ALIVE_GROUP_PREFIX,
+    DAEMON_PREFIX,
+    DAEMON_UP_FIELD,
+    FENCED_ADDRESSES,
+    REGISTER_PREFIX,
+    find_field,
+)
 
 CORRUPTIONS = []
 
 
-def register_corruption(check_name):
+def register_corruption(check_name, registry=CORRUPTIONS):
     def register_function(function):
-        CORRUPTIONS.append((check_name, function))
+        registry.append((check_name, function))
         return function
 
     return register_function
@@ -184,6 +192,46 @@ def mark_running_daemon_down(history):
 def send_fence_epoch_to_fenced_subscriber(history):
     fence = find_event(history, "fence")
     fence.held_epoch = fence.epoch
+
+
+@register_corruption("fences_hold")
+def keep_feeding_unassigned_instance(history):
+    find_event(history, "fence", command_type="client.assign").codes[0] = None
+
+
+@register_corruption("required_features_hold")
+def send_epoch_to_subscriber_without_its_feature(history):
+    requirement = find_event(history, "required_feature")
+    requirement.held_epoch = requirement.epoch
+
+
+def find_first_write(history, key_prefix):
+    """Returns the list of writes that has the first write of a key with `key_prefix`, and that write."""
+    epoch, key = next(
+        (epoch, key)
+        for epoch, delta in history.deltas.items()
+        for key, _ in history.contents[delta.contents_id]
+        if key.startswith(key_prefix)
+    )
+    writes = get_writes(history, epoch)
+    return writes, next(write for write in writes if write[0] == key)
+
+
+@register_corruption("acting_sets_follow_decisions")
+def apply_acting_request_twice(history):
+    writes, write = find_first_write(history, ACTING_GROUP_PREFIX)
+    writes.append(write)
+
+
+@register_corruption("acting_sets_follow_decisions")
+def apply_acting_set_that_was_not_decided(history):
+    history.get_events("acting_decision")[0].daemons.append(0)
+
+
+@register_corruption("alive_epochs_never_fall")
+def forget_alive_confirmation(history):
+    writes, (key, _) = find_first_write(history, ALIVE_GROUP_PREFIX)
+    writes.append([key, None])
 
 
 @register_corruption("barriers_hold")

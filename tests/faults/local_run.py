@@ -8,10 +8,11 @@ from faults.injection.injector import Injector
 from faults.injection.local_cluster import RELAY_NAME, LocalCluster
 from faults.injection.network import LoopbackNetwork, NamespaceNetwork
 from faults.injection.overlapping_faults import overlap_random_faults
+from faults.injection.restore_faults import restore_repeatedly
 from faults.injection.subscriber_faults import AGENT_FAULTS, READER_FAULTS, restart_isolated_hosts
 from faults.recorder import get_time
 from faults.workload.subscriber_host import SubscriberHost
-from faults.workload.workload import Workload
+from faults.workload.workload import RestoreWorkload, Workload
 from harness import BINARY_DIRECTORY, wait_until
 
 LOOPBACK_FAULTS = process_faults.FAULTS + disk_faults.FAULTS + READER_FAULTS + AGENT_FAULTS
@@ -62,17 +63,23 @@ def start_hosts(workload, network, options):
     return hosts
 
 
+def create_workload(options, config_file):
+    return (RestoreWorkload if options.restores else Workload)(config_file, options.directory)
+
+
 def record_local_run(options):
     """Returns the exit status of the simulator, or 0 without one."""
     has_namespaces = options.network == "namespaces"
     faults = ALL_FAULTS if has_namespaces else LOOPBACK_FAULTS
     faults = [fault for fault in faults if not options.faults or fault.__name__ in options.faults]
     faults = [fault for fault in faults if not (options.without_agents and fault in AGENT_FAULTS)]
+    if options.restores:
+        faults = [restore_repeatedly]
     network = NamespaceNetwork() if has_namespaces else LoopbackNetwork()
     with LocalCluster(options.directory / "cluster", network, has_namespaces) as cluster:
         cluster.start_members(cluster.members)
         config_file = cluster.directory / "client.toml"
-        with Workload(config_file, options.directory) as workload:
+        with create_workload(options, config_file) as workload:
             workload.start_clients()
             workload.add_relay(RELAY_NAME, cluster.relay.address)
             cluster.relay.start()

@@ -5,14 +5,47 @@ A check is a generator that yields one (holds, subject) pair for each piece of e
 
 from dataclasses import dataclass, field
 
-from faults.checker import availability_checks, command_checks, epoch_checks, freshness_checks, library_checks
+from faults.checker import (
+    availability_checks,
+    command_checks,
+    epoch_checks,
+    freshness_checks,
+    library_checks,
+    peering_checks,
+    restore_checks,
+)
 
-CHECKS = {
-    name.removeprefix("check_"): function
-    for module in (command_checks, epoch_checks, freshness_checks, library_checks, availability_checks)
-    for name, function in vars(module).items()
-    if name.startswith("check_")
+
+def collect_checks(*modules):
+    return {
+        name.removeprefix("check_"): function
+        for module in modules
+        for name, function in vars(module).items()
+        if name.startswith("check_")
+    }
+
+
+CHECKS = collect_checks(
+    command_checks, epoch_checks, freshness_checks, library_checks, peering_checks, availability_checks
+)
+# For a run with restores. The other checks assume that no acknowledged command is discarded.
+RESTORE_CHECKS = collect_checks(restore_checks) | {
+    name: CHECKS[name]
+    for name in (
+        "reads_are_current",
+        "epochs_increase",
+        "members_never_regress",
+        "subscribers_catch_up",
+        "ready_members_are_fresh",
+        "relay_claims_are_fresh",
+        "library_claims_are_fresh",
+        "library_epochs_increase",
+        "library_subscribers_catch_up",
+        "agents_and_readers_never_crash",
+        "roles_never_crash",
+    )
 }
+ALL_CHECKS = CHECKS | RESTORE_CHECKS
 NO_EVIDENCE = "the history has no evidence for this check"
 
 
@@ -24,7 +57,7 @@ class Verdict:
 
 def run_check(name, history):
     verdict = Verdict()
-    for holds, subject in CHECKS[name](history):
+    for holds, subject in ALL_CHECKS[name](history):
         verdict.evidence_count += 1
         if not holds:
             verdict.violations.append(" ".join(map(str, subject)))

@@ -9,9 +9,13 @@ from functools import cached_property
 from types import SimpleNamespace
 
 from faults.checker.records import (
+    ACTING_GROUP_PREFIX,
     ADDRESS_FENCE_PREFIX,
+    ALIVE_GROUP_PREFIX,
     DAEMON_PREFIX,
     REGISTER_PREFIX,
+    decode_acting_set,
+    decode_alive_epochs,
     decode_daemon_up,
     decode_daemon_weight,
     decode_register,
@@ -134,13 +138,24 @@ class History:
         return self._collect_changes(ADDRESS_FENCE_PREFIX, str, bool)
 
     @cached_property
+    def acting_changes(self):
+        """For each pool id, every (epoch, (sequence, daemons)) that subscribers received."""
+        return self._collect_changes(ACTING_GROUP_PREFIX, lambda name: int(name.partition("/")[0]), decode_acting_set)
+
+    @cached_property
+    def alive_changes(self):
+        """For the first daemon id of each group, every (epoch, alive epochs) that subscribers received."""
+        return self._collect_changes(ALIVE_GROUP_PREFIX, int, decode_alive_epochs)
+
+    @cached_property
     def published_request_ids(self):
         return {value.request_id for changes in self.register_changes.values() for _, value in changes if value}
 
     def _collect_changes(self, key_prefix, parse_name, decode_value):
         changes = collections.defaultdict(list)
+        name_offset = key_prefix.rindex("/") + 1
         for epoch, delta in self.deltas.items():
             for key, value in self.contents[delta.contents_id]:
                 if key.startswith(key_prefix):
-                    changes[parse_name(key.rpartition("/")[2])].append((epoch, value and decode_value(value)))
+                    changes[parse_name(key[name_offset:])].append((epoch, value and decode_value(value)))
         return changes

@@ -4,13 +4,20 @@ import collections
 import hashlib
 import struct
 
-REGISTER_PREFIX = "a/client/register-"
+CLIENT_PREFIX = "a/client/"
+REGISTER_PREFIX = CLIENT_PREFIX + "register-"
 DAEMON_PREFIX = "t/daemon/"
 ADDRESS_FENCE_PREFIX = "a/block/ip/"
+ACTING_GROUP_PREFIX = "p/acting/"
+ALIVE_GROUP_PREFIX = "t/alive/"
 CLIENT_VERSION_FIELD = 0
 CLIENT_PUBLIC_KEYS_FIELD = 2
 DAEMON_WEIGHT_FIELD = 4
 DAEMON_UP_FIELD = 7
+ACTING_SEQUENCES_FIELD = 3
+ACTING_DAEMONS_FIELD = 6
+ALIVE_EPOCHS_FIELD = 2
+ACTING_SEQUENCE_COUNT = 256
 WEIGHT_UNITS_PER_TIB = 10**6
 # The records that library subscribers look up.
 MARKER_DAEMON_ID = 800_200
@@ -32,6 +39,22 @@ def find_field(value, field_index):
         return None
     field_offset = read_integer("H", value, vtable_offset + entry_offset)
     return table_offset + field_offset if field_offset else None
+
+
+def read_vector(integer_format, value, field_index):
+    if (reference_offset := find_field(value, field_index)) is None:
+        return []
+    offset = reference_offset + read_integer("I", value, reference_offset)
+    return list(struct.unpack_from(f"<{read_integer('I', value, offset)}{integer_format}", value, offset + 4))
+
+
+def decode_acting_set(value):
+    """Returns the sequence and the daemons in the record of a pool with one PG."""
+    return read_vector("B", value, ACTING_SEQUENCES_FIELD)[0], read_vector("I", value, ACTING_DAEMONS_FIELD)
+
+
+def decode_alive_epochs(value):
+    return read_vector("Q", value, ALIVE_EPOCHS_FIELD)
 
 
 def decode_register(value):

@@ -4,7 +4,7 @@ import collections
 import itertools
 import statistics
 
-from faults.checker import CHECKS, run_check
+from faults.checker import run_check
 from faults.checker.availability_checks import measure_restart, select_events
 
 MAX_PRINTED_VIOLATIONS = 4
@@ -41,13 +41,13 @@ def print_counts(history):
         print(f"slowest of {len(durations_s)} restarts, until a new command is applied: {max(durations_s):.2f} s")
 
 
-def print_report(history, skipped_checks=()):
+def print_report(history, check_names, skipped_checks=()):
     """Returns whether every check passes."""
     print_write_gaps(history)
     print_counts(history)
     print(f"\n{'check':36}{'evidence':>10}{'violations':>12}")
     violation_count = 0
-    for name in CHECKS:
+    for name in check_names:
         if name in skipped_checks:
             print(f"{name:36}{'skipped':>10}")
             continue

@@ -7,6 +7,7 @@ import time
 
 from faults.injection.disk_faults import corrupt_file
 from faults.injection.local_cluster import NEW_PROGRAM, OLD_PROGRAM
+from faults.workload.subscribers import make_fences
 
 # Longer than the 3 s for which a confirmation holds.
 PAUSE_DURATION_S = 4
@@ -18,12 +19,10 @@ OVERLAPPING_STEP_COUNT = 30
 ACTION_WEIGHTS = {"kill": 2, "pause": 2, "kill_node": 1, "pause_node": 1, "recover": 2}
 
 
-def fence_client(host, reader, is_revocation, delay_s=0):
+def fence_client(host, reader, fence_index, delay_s):
     time.sleep(delay_s)
-    name = reader.identity["client_name"]
-    revocation = {"type": "client.revoke", "name": name}
-    instance_fence = {"type": "blocklist.add", "client": name, "instance_id": reader.instance_id}
-    epoch = host.context.apply_command(revocation if is_revocation else instance_fence)["epoch"]
+    command, _ = make_fences(reader.identity["client_name"], reader.instance_id)[fence_index]
+    epoch = host.context.apply_command(command)["epoch"]
     is_stopped = reader.process is None
     host.context.record_event("library_fence", instance_id=reader.instance_id, epoch=epoch, precedes_start=is_stopped)
     if is_stopped:
@@ -42,7 +41,7 @@ def fence_clients(generator, host):
     for reader in (paused_reader, *other_readers):
         reader.wait_for_sample(stale=False, uses_agent=bool(host.agent))
     paused_reader.send_signal(signal.SIGSTOP)
-    fences = [(host, reader, generator.random() < 0.5, generator.uniform(0, MAX_FENCE_DELAY_S)) for reader in readers]
+    fences = [(host, reader, generator.randrange(3), generator.uniform(0, MAX_FENCE_DELAY_S)) for reader in readers]
     with concurrent.futures.ThreadPoolExecutor(len(fences)) as executor:
         list(executor.map(fence_client, *zip(*fences)))
     time.sleep(generator.uniform(0.3, 0.6))

@@ -7,9 +7,14 @@ from faults.recorder import Recorder, get_time
 from faults.workload import markers, probes
 from faults.workload.context import Context
 from faults.workload.daemons import Fleet
+from faults.workload.features import FEATURE_BITS, OutdatedSubscriber
 from faults.workload.subscribers import EpochLog, RecordingSubscriber, Subscription, grant_client
 from faults.workload.threads import ThreadGroup
 from harness import wait_until
+
+# The other features are required at the start, and this one during the faults.
+LATE_FEATURE = "gradual_splits"
+LATE_FEATURE_DELAY_S = 40
 
 
 class ClientGroup(contextlib.ExitStack):
@@ -27,11 +32,40 @@ class ClientGroup(contextlib.ExitStack):
 
 
 class DaemonGroup(ClientGroup):
+    """The daemons, and the subscribers that lack a feature."""
+
+    def __init__(self, config_file, history_file):
+        super().__init__(config_file, history_file)
+        self._outdated_subscribers = {}
+        self._operator_threads = self.enter_context(ThreadGroup())
+
     def start_clients(self):
+        self._start_outdated_subscribers()
         fleet = Fleet(self.context)
         fleet.start_reporters(self._background_threads)
         fleet.fail_rack()
+        fleet.start_peering(self._operator_threads)
         self._background_threads.start_loop(fleet.request_barrier, 0.3)
+
+    def record_final_state(self):
+        self._operator_threads.stop_threads()
+        for subscriber in self._outdated_subscribers.values():
+            subscriber.record_final_state()
+
+    def _start_outdated_subscribers(self):
+        for feature in FEATURE_BITS:
+            subscriber = self._outdated_subscribers[feature] = OutdatedSubscriber(self.context, feature)
+            self._background_threads.start_loop(subscriber.process_event)
+            subscriber.wait_for_epoch()
+        for feature in FEATURE_BITS.keys() - {LATE_FEATURE}:
+            self._outdated_subscribers[feature].require_feature()
+        requirement_time = get_time() + LATE_FEATURE_DELAY_S
+
+        def require_late_feature():
+            if get_time() > requirement_time:
+                self._outdated_subscribers[LATE_FEATURE].require_feature()
+
+        self._operator_threads.start_loop(require_late_feature, 0.5)
 
 
 class ProbeGroup(ClientGroup):
@@ -110,7 +144,7 @@ class SubscriberGroup(ClientGroup):
         subscriptions = [self._roaming_subscriber.subscription, *self._subscriptions.values()]
         wait_until(lambda: not any(item.is_accepted for item in subscriptions), "every subscriber to disconnect")
 
-    def record_final_state(self):
+    def record_final_state(self, fetches_past_epochs=True):
         epoch = self.context.read_current("/v1/status")["epoch"]
         subscriptions = self._subscriptions.values()
         # The checker reports a subscriber that stays behind.
@@ -120,7 +154,7 @@ class SubscriberGroup(ClientGroup):
         for threads in (self._background_threads, *self._member_threads.values()):
             threads.stop_threads()
         for member_id in self.context.member_ids:
-            self._record_snapshot(member_id)
+            self._record_snapshot(member_id, fetches_past_epochs)
 
     def _create_subscriber(self, member_id=None, **options):
         subscription = Subscription(self.context, self._credentials, member_id)
@@ -132,10 +166,12 @@ class SubscriberGroup(ClientGroup):
         self._member_threads[member_id] = self.enter_context(ThreadGroup())
         self._member_threads[member_id].start_loop(subscriber.process_event)
 
-    def _record_snapshot(self, member_id):
+    def _record_snapshot(self, member_id, fetches_past_epochs):
         """A new subscriber gets the member's records, and then the deltas that all other subscribers skipped."""
         subscriber = self._create_subscriber(member_id)
         self._process_events_until(subscriber, lambda: subscriber.subscription.epoch, "a snapshot")
+        if not fetches_past_epochs:
+            return
         for epoch in set(range(1, subscriber.subscription.epoch + 1)) - self._epoch_log.delta_epochs:
             subscriber.subscription.send_request(get_past_epoch=epoch)
             self._process_events_until(subscriber, lambda: epoch in self._epoch_log.delta_epochs, f"epoch {epoch}")

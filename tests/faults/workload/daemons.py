@@ -1,4 +1,4 @@
-"""Storage daemons that boot, report failures and answer barriers."""
+"""Storage daemons that boot, report failures, peer and answer barriers."""
 
 import contextlib
 import os
@@ -8,7 +8,8 @@ import time
 
 from harness.relay_connection import Credentials
 from faults.recorder import get_time
-from faults.workload.subscribers import POOLS_SECTION, Subscription
+from faults.workload.peering import PeeringDaemons
+from faults.workload.subscribers import ALL_FEATURES, POOLS_SECTION, Subscription
 from faults.workload.threads import ThreadGroup
 from harness import wait_until
 from harness.subscribers import encode_public_key
@@ -89,6 +90,15 @@ class Fleet:
             [target["id"], target["up_from_epoch"]] for target in targets
         ])
 
+    def start_peering(self, threads):
+        """Returns once the map has the first acting set and the first alive confirmation."""
+        daemon_ids = REPORTER_IDS[:3]
+        peering = PeeringDaemons(self._context, {daemon_id: self._daemons[daemon_id] for daemon_id in daemon_ids})
+        threads.start_loop(peering.send_notices, 0.2)
+        wait_until(lambda: peering.decision_count > 1, "the first acting set")
+        target = f"/v1/daemons/{daemon_ids[0]}"
+        wait_until(lambda: self._context.read_current(target)["item"].get("alive_through_epoch"), "a confirmation")
+
     def request_barrier(self):
         """Stalls one daemon, so that a barrier that does not wait for it returns too early."""
         self._daemons[random.choice(REPORTER_IDS)].stall_end_time = get_time() + STALL_DURATION_S
@@ -114,7 +124,7 @@ class Fleet:
             down_daemons = self._list_daemons(rack, is_up=False)
             for item in down_daemons:
                 boot = {"addresses": ["192.0.2.1:6800"], "previous_up_from_epoch": item["up_from_epoch"]}
-                self._daemons[item["id"]].notices.put({"boot": boot})
+                self._daemons[item["id"]].notices.put({"boot": boot | {"features": ALL_FEATURES}})
             time.sleep(0.5)
             return not down_daemons
 

@@ -6,7 +6,7 @@ import re
 import secrets
 
 from faults.recorder import get_time
-from faults.workload.subscribers import POOLS_SECTION, Subscription
+from faults.workload.subscribers import ALL_FEATURES, POOLS_SECTION, Subscription
 
 ROUND_TRIP_INTERVAL_S = 0.2
 ADMISSION_TIMEOUT_S = 5
@@ -30,7 +30,8 @@ def probe_readiness(context, member_id):
 
 def request_admission(context, relay, credentials):
     """Returns the greeting and the answer to the hello. Raises OSError if the connection fails."""
-    with contextlib.closing(context.open_subscription(relay, credentials, sections=POOLS_SECTION)) as connection:
+    connection = context.open_subscription(relay, credentials, sections=POOLS_SECTION, features=ALL_FEATURES)
+    with contextlib.closing(connection):
         return connection.greeting, connection.receive_event(ADMISSION_TIMEOUT_S)
 
 

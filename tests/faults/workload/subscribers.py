@@ -16,6 +16,7 @@ from faults.recorder import get_time
 from harness.subscribers import encode_public_key
 
 POOLS_SECTION = 2
+ALL_FEATURES = 7
 SILENCE_TIMEOUT_S = 5
 RECONNECT_DELAY_S = 0.2
 DENIAL_TIMEOUT_S = 90
@@ -28,6 +29,15 @@ def grant_client(context, name):
     return credentials
 
 
+def make_fences(name, instance_id):
+    """Returns each kind of command that fences the instance, with the code of the denial."""
+    return [
+        ({"type": "client.assign", "name": name, "instance_ids": ["replacement"]}, "blocklisted"),
+        ({"type": "blocklist.add", "client": name, "instance_id": instance_id}, "blocklisted"),
+        ({"type": "client.revoke", "name": name}, "revoked"),
+    ]
+
+
 def get_epoch_header(event):
     """Returns the message with `epoch` and `hash` if `event` completes an epoch."""
     if event.HasField("delta"):
@@ -38,7 +48,7 @@ def get_epoch_header(event):
 class Subscription:
     """A cursor that outlives connections. Without `member_id`, each connection is to a random member."""
 
-    def __init__(self, context, credentials, member_id=None, sections=0):
+    def __init__(self, context, credentials, member_id=None, sections=0, features=ALL_FEATURES):
         self.credentials = credentials
         self.member_id = member_id
         self.epoch = 0
@@ -46,7 +56,7 @@ class Subscription:
         self.event_time = 0
         self._context = context
         self._fixed_member_id = member_id
-        self._sections = sections
+        self._hello_fields = {"sections": sections, "features": features}
         self._hash = b""
         self._connection = None
         self._input_time = 0
@@ -83,7 +93,7 @@ class Subscription:
     def _open_connection(self):
         self.member_id = self._fixed_member_id or self._context.choose_member()
         self._connection = self._context.open_subscription(
-            self.member_id, self.credentials, sections=self._sections, epoch=self.epoch, hash=self._hash
+            self.member_id, self.credentials, epoch=self.epoch, hash=self._hash, **self._hello_fields
         )
         self._input_time = get_time()
 
@@ -164,19 +174,18 @@ class RecordingSubscriber:
 
 
 class FencedSubscribers:
-    """Grants a new key, connects with it at once, and then blocklists the instance or revokes the client."""
+    """Grants a new key, connects with it at once, and then fences the instance with each kind of command in turn."""
 
     def __init__(self, context):
         self._context = context
         self._indexes = itertools.count()
 
     def fence_subscriber(self):
-        name = f"fenced-{next(self._indexes)}"
+        index = next(self._indexes)
+        name = f"fenced-{index}"
         credentials = grant_client(self._context, name)
-        expected_code, command = random.choice([
-            ("blocklisted", {"type": "blocklist.add", "client": name, "instance_id": credentials.instance_id}),
-            ("revoked", {"type": "client.revoke", "name": name}),
-        ])
+        fences = make_fences(name, credentials.instance_id)
+        command, expected_code = fences[index % len(fences)]
         with contextlib.closing(Subscription(self._context, credentials, sections=POOLS_SECTION)) as subscription:
             admission_code = self._wait_for_denial(subscription, lambda: subscription.epoch > 0)
             epoch = self._context.apply_command(command)["epoch"]
@@ -185,6 +194,7 @@ class FencedSubscribers:
         self._context.record_event(
             "fence",
             name=name,
+            command_type=command["type"],
             admission_code=admission_code,
             epoch=epoch,
             held_epoch=subscription.epoch,

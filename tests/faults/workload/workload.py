@@ -2,11 +2,12 @@
 
 import contextlib
 import functools
+import itertools
 import multiprocessing.managers
 import secrets
 
 from faults.workload.client_groups import ClientGroup, DaemonGroup, ProbeGroup, SubscriberGroup
-from faults.workload.commands import RegisterClients, summarize_register, summarize_result
+from faults.workload.commands import RegisterClients, make_grant, summarize_register, summarize_result
 from faults.workload.context import PRINCIPAL
 from faults.workload.subscribers import FencedSubscribers
 from faults.workload.threads import ThreadGroup
@@ -38,7 +39,7 @@ class Workload(ClientGroup):
         self.callback(self.subscribers.close)
         self.callback(self._daemons.close)
         self._registers = RegisterClients(self.context)
-        self._fence_threads = self.enter_context(ThreadGroup())
+        self._scenario_threads = self.enter_context(ThreadGroup())
         self._member_threads = {}
 
     def start_clients(self):
@@ -52,8 +53,7 @@ class Workload(ClientGroup):
             self._start_member_clients(member_id)
         for _ in range(RESOLVER_COUNT):
             self._background_threads.start_loop(self._registers.resolve_command, 0.05)
-        self._daemons.start_clients()
-        self._fence_threads.start_loop(FencedSubscribers(self.context).fence_subscriber, 0.3)
+        self._start_scenario_clients()
         self._probes.start_clients()
 
     def add_relay(self, name, address):
@@ -76,9 +76,8 @@ class Workload(ClientGroup):
 
     def record_final_state(self):
         """Requires that every fault has ended."""
-        self._probes.stop_clients()
-        for threads in (self._fence_threads, *self._member_threads.values()):
-            threads.stop_threads()
+        self._daemons.record_final_state()
+        self._stop_writers()
         # The checker reports a command that stays unresolved.
         with contextlib.suppress(AssertionError):
             wait_until(lambda: not self._registers.unresolved_commands.unfinished_tasks, "every outcome")
@@ -86,6 +85,15 @@ class Workload(ClientGroup):
         self.subscribers.record_final_state()
         for member_id in self.context.member_ids:
             self._record_member_state(member_id)
+
+    def _start_scenario_clients(self):
+        self._daemons.start_clients()
+        self._scenario_threads.start_loop(FencedSubscribers(self.context).fence_subscriber, 0.3)
+
+    def _stop_writers(self):
+        self._probes.stop_clients()
+        for threads in (self._scenario_threads, *self._member_threads.values()):
+            threads.stop_threads()
 
     def _start_process(self):
         # With fork, the child inherits the offset of get_time().
@@ -113,3 +121,23 @@ class Workload(ClientGroup):
             results=[[item["request_id"], *summarize_result(item).values()] for item in results],
             registers={item["name"]: summarize_register(item) for item in registers},
         )
+
+
+class RestoreWorkload(Workload):
+    """Omits the clients that depend on their earlier commands, and adds records that no command overwrites."""
+
+    def record_final_state(self):
+        self._stop_writers()
+        self._background_threads.stop_threads()
+        self.subscribers.record_final_state(fetches_past_epochs=False)
+
+    def _start_scenario_clients(self):
+        names = (f"permanent-{index}" for index in itertools.count())
+
+        def add_permanent_record():
+            name = next(names)
+            epoch = self.context.apply_command(make_grant(name, name))["epoch"]
+            self.context.record_event("permanent_record", name=name, epoch=epoch)
+
+        add_permanent_record()
+        self._scenario_threads.start_loop(add_permanent_record, 0.02)

@@ -1,0 +1,76 @@
+"""Repeated restores under load. The standalone relay, the agents and the subscribers keep running across each."""
+
+import json
+import shutil
+import signal
+import subprocess
+
+from faults.recorder import get_time
+from harness import BINARY_DIRECTORY
+
+COMMANDS_PER_HISTORY = 50
+
+
+def run_backup_command(member, verb, *arguments):
+    command = [BINARY_DIRECTORY / member.program, "backup", verb, "--config", member.config_file, *arguments]
+    return json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout)
+
+
+def save_backup(injector, name):
+    """Returns the file and a time before the backup began. Later commands are acknowledged before this returns."""
+    member, file, start_time = injector.choose_member(), injector.cluster.directory / name, get_time()
+    run_backup_command(member, "save", file)
+    injector.workload.wait_for_applied_commands(COMMANDS_PER_HISTORY)
+    return file, start_time
+
+
+def restore_cluster(injector, backup=None, cache_directory=None, erased_names=()):
+    """Kills every member, and restores on one: from `backup`, or else from its own store."""
+    cluster = injector.cluster
+    restoring_member = injector.choose_member()
+    cluster.kill_members(cluster.members)
+    stop_time = get_time()
+    for member in cluster.members:
+        if backup or member is not restoring_member:
+            shutil.rmtree(member.data_directory)
+        for name in erased_names:
+            (member.directory / name).unlink(missing_ok=True)
+    backup_file, backup_start_time = backup or (None, 0)
+    arguments = ["--file", backup_file] if backup else ["--from-survivor"]
+    arguments += ["--cache", cache_directory] if cache_directory else []
+    summary = run_backup_command(restoring_member, "restore", *arguments)
+    injector.context.record_event(
+        "restore",
+        stop_time=stop_time,
+        epoch=summary["epoch"],
+        source_epoch=summary.get("cache_epoch") or summary["source_epoch"],
+        backup_start_time=0 if summary.get("cache_epoch") else backup_start_time,
+        survivor_id=None if backup else restoring_member.id,
+    )
+    cluster.start_members(cluster.members)
+    injector.wait_for_members(cluster.members)
+    injector.workload.wait_for_applied_commands(COMMANDS_PER_HISTORY)
+
+
+def restore_repeatedly(injector):
+    direct_host, paused_host, *_, agent_host = injector.hosts
+    first_backup = save_backup(injector, "first.backup")
+    restore_cluster(injector, first_backup)
+    second_backup = save_backup(injector, "second.backup")
+
+    # The paused processes miss two histories, and only the clock separates the numbers of the second from the first.
+    for process in paused_host.processes + agent_host.processes:
+        process.send_signal(signal.SIGSTOP)
+    restore_cluster(injector, first_backup)
+    restore_cluster(injector, second_backup, erased_names=("counters.bin", "progress.bin", "members.bin"))
+    injector.start_processes()
+    restore_cluster(injector)
+
+    for process, directory in [
+        (direct_host.daemon, direct_host.directory / direct_host.daemon.name),
+        (agent_host.agent, agent_host.agent.state_directory),
+    ]:
+        injector.wait_for_hosts()
+        process.stop()
+        restore_cluster(injector, first_backup, directory)
+        injector.start_processes()
