@@ -81,6 +81,7 @@ their time; [docs/](../docs) describes the product.
 - [Making the simulation find bugs](simulation.md)
 - [The fault test](fault-test.md)
 - [Checking freshness, clocks and agents in the fault test](freshness-fault-test.md)
+- [Restores, features and peering in the fault test](restore-fault-test.md)
 - [Measuring propagation with 64,000 subscribers on the servers' machine](measurement.md)
 - [The example object store and its tests](object-store.md)
 - [Baseline](baseline.md)
