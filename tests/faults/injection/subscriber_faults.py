@@ -74,10 +74,13 @@ def kill_readers(injector):
 
 
 def restart_isolated_hosts(injector):
-    """Agents and readers are killed together, and then have only their caches."""
+    """Agents and readers are killed together, and then have only their caches.
+
+    The last host's readers end before their agent, as in a power loss, so they cannot record their last epoch.
+    """
     hosts = injector.wait_for_hosts()
     for host in hosts:
-        for process in host.processes:
+        for process in reversed(host.processes) if host is hosts[-1] else host.processes:
             process.stop()
     network = injector.cluster.network
     network.drop_packets(itertools.product(network.subscriber_addresses, network.addresses))
