@@ -30,3 +30,6 @@ scenario on one machine had passed, because SIGKILL keeps the page cache.
 - **An attached client went back by 623 epochs** after a power loss. Its mark named only the epoch of its attachment and
   relied on the agent's mark, which the agent never read. The main run had missed this by killing each agent before its
   readers, which then recorded their last epoch. With the opposite order it fails on one machine within 12 s.
+
+`counters.bin` is now synced every 50 epochs, with a margin in the restore, and such a client trusts only an agent that was
+confirmed since its own start. The same seven restores then passed all 16 checks.
