@@ -36,8 +36,9 @@ passes for 30 s, which exceeds the time for which a gateway submits it. That lef
   the old leader passed can still be on its way. It now passes nothing for 30 s, unless no daemon had reported when it began
   to lead. Binding a command to the leader that passed it would avoid the wait, but needs a change of the replica; not built.
 
-A member still chooses the preconditions from its own records. If it lags behind a daemon's first report, or behind the
-boot or failure that makes a feature available, it skips that check.
+A member chooses the preconditions from its own records, which may lag behind a daemon's first report, or behind the
+boot or failure that makes a feature available. A dry run that omits a check for such a reason now says so, and the gateway
+repeats it after a read barrier.
 
 "Missing reports mean not safe" would have made every `daemon.replace` of a storage system without reports need `force`,
 which also switches off every other guard. So a daemon's first report is recorded in the map, and from then on silence

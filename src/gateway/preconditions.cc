@@ -75,6 +75,10 @@ void check_risks(Services& services, pb::ControllerQuery query, StatusHandler on
 
 }  // namespace
 
+bool needs_current_records(std::string_view text) {
+  return text.find(static_cast<char>(abi::Precondition::kCurrentRecords)) != std::string_view::npos;
+}
+
 void check_preconditions(Services& services, std::string_view text, bool reserves_daemons, StatusHandler on_done) {
   FeatureMask features = 0;
   pb::ControllerQuery query;
@@ -91,6 +95,8 @@ void check_preconditions(Services& services, std::string_view text, bool reserve
         break;
       case abi::Precondition::kSafeToErase:
         query.add_destroyed_ids(number);
+        break;
+      case abi::Precondition::kCurrentRecords:
         break;
     }
   }

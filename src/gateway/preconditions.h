@@ -11,4 +11,7 @@ namespace clustermap::gateway {
 void check_preconditions(Services& services, std::string_view text, bool reserves_daemons,
                          std::function<void(Status)> on_done);
 
+// Returns true if the preconditions in `text` are complete only for a dry run that followed a read barrier.
+bool needs_current_records(std::string_view text);
+
 }  // namespace clustermap::gateway

@@ -66,6 +66,7 @@ enum class Precondition : char {
   kFeatureSupported = 'f',  // Every connected subscriber and relay has this Feature.
   kSafeToStop = 's',        // By the status reports, for this daemon together with the others that are named.
   kSafeToErase = 'e',
+  kCurrentRecords = 'c',  // The dry run omitted one of the others because of a record, so it must not have lagged.
 };
 
 // Why an invocation trapped.

@@ -1,6 +1,8 @@
 """Daemons' status reports give safe-to-stop, the guard of destructive commands, full flags and PG health."""
 
 import concurrent.futures
+import os
+import signal
 import time
 
 import pytest
@@ -148,6 +150,28 @@ def test_only_copy_of_a_blocked_pg_is_not_erased_without_force(storage, public_k
     storage.cluster.apply_command(replacement)
     storage.drivers.pop(1).call_method("shut_down_daemon")
     storage.report_until(lambda: "pgs_below_min_size" in get_warning_codes(storage.member), "the warning")
+
+
+def test_member_that_lags_behind_the_first_report_does_not_skip_the_guard(storage, public_key):
+    storage.create_pool(8)
+    storage.exceptions[3] = (DEGRADED, [2])
+    storage.cluster.wait_for_convergence()
+    leader = storage.cluster.wait_for_leader()
+    lagging_member = next(member for member in storage.cluster.members[1:] if member is not leader)
+    (replica_pid,) = lagging_member.find_process_ids("replica")
+    storage.used_bytes[2] = CAPACITY_BYTES
+    os.kill(replica_pid, signal.SIGSTOP)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        try:
+            storage.report_until(lambda: storage.is_full("daemons/2"), "the full flag")
+            replacement = {"type": "daemon.replace", "id": 2, "public_key": public_key}
+            response = executor.submit(lagging_member.send_command, replacement)
+            # Lets the dry run see the old records. A slower one only makes the test less sensitive.
+            time.sleep(0.2)
+        finally:
+            os.kill(replica_pid, signal.SIGCONT)
+    assert response.result().json["status"] == "refused"
+    assert storage.member.get("/v1/daemons/2").json["item"]["up"]
 
 
 def test_full_flags_follow_the_usage_and_the_quota(storage):

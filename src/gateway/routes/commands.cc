@@ -123,7 +123,9 @@ void admit_command(Services& services, const ExchangePtr& exchange, pb::Invocati
         if (result == nullptr) return send_error(*exchange, make_worker_timeout_error());
         const int status = get_http_status(*result);
         // This member's records may lag, so the log decides a conflict.
-        if (status == 200 || status == 409) {
+        const bool may_lack_preconditions = exchange->is_stale && needs_current_records(result->preconditions()) &&
+                                            !services.quorum_gate.is_quorum_lost();
+        if ((status == 200 || status == 409) && !may_lack_preconditions) {
           invocation.mutable_command()->set_is_priority(result->is_priority());
           invocation.mutable_command()->set_fuel_limit(result->fuel_limit());
           return submit_if_safe(services, exchange, std::move(*invocation.mutable_command()), *result);

@@ -82,6 +82,8 @@ void require_safety(const Transaction& transaction, const Command& command) {
       map::find_decoded<fb::Daemon>(transaction, map::make_daemon_key(command.fields.get_number("id")));
   if (daemon != nullptr && daemon->fullness() != fb::Fullness::Unreported) {
     add_precondition(transaction, command, kPrecondition, daemon->id());
+  } else {
+    add_precondition(transaction, command, abi::Precondition::kCurrentRecords, 0);
   }
 }
 

@@ -49,8 +49,11 @@ bool is_feature_available(const Transaction& transaction, Feature feature) {
 }
 
 void add_feature_precondition(const Transaction& transaction, const Command& command, Feature feature) {
-  if (is_feature_required(transaction, feature) || find_daemon_without(transaction, feature)) return;
-  add_precondition(transaction, command, abi::Precondition::kFeatureSupported, static_cast<uint32_t>(feature));
+  if (is_feature_required(transaction, feature)) return;
+  using enum abi::Precondition;
+  add_precondition(transaction, command,
+                   find_daemon_without(transaction, feature) ? kCurrentRecords : kFeatureSupported,
+                   static_cast<uint32_t>(feature));
 }
 
 Status require_feature(Transaction& transaction, const Command& command, Feature feature) {
