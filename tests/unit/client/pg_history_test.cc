@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "client/map_state.h"
 #include "client/past_intervals.h"
 #include "map/placement.h"
 #include "unit/client/epoch_builder.h"
@@ -241,6 +242,13 @@ class RandomPgHistoryTest : public PgHistoryTest, public testing::WithParamInter
   PoolId last_pool_id = 0;
 };
 
+// Returns `map` as an attached subscriber holds it: its delta has only keys.
+ClusterMap remove_delta_values(const ClusterMap& map) {
+  pb::EpochDelta delta = map.get_state().delta->to_message();
+  for (auto& write : *delta.mutable_writes()) write.clear_value();
+  return make_map(map.get_state().contents, Delta(delta));
+}
+
 std::vector<PgId> select_pgs(const std::map<PgId, IntervalState>& states, DaemonId id) {
   std::vector<PgId> pgs;
   for (const auto& [pg, state] : states) {
@@ -273,7 +281,9 @@ TEST_P(RandomPgHistoryTest, DaemonPgsEqualTheFullComputation) {
       std::ranges::set_difference(previous_pgs, pgs, std::back_inserter(expected.removed));
       std::ranges::set_intersection(previous_pgs, pgs, std::back_inserter(expected.changed));
       std::erase_if(expected.changed, [&](PgId pg) { return states.at(pg).is_same_interval(previous_states.at(pg)); });
-      ASSERT_THAT(trackers[id].update_map(map), testing::FieldsAre(expected.added, expected.removed, expected.changed))
+      const ClusterMap tracked_map = id % 2 == 0 ? map : remove_delta_values(map);
+      ASSERT_THAT(trackers[id].update_map(tracked_map),
+                  testing::FieldsAre(expected.added, expected.removed, expected.changed))
           << "daemon " << id << ", epoch " << map.get_epoch();
       ASSERT_EQ(trackers[id].list_pgs(), pgs);
       change_count += std::min({expected.added.size(), expected.removed.size(), expected.changed.size()});
