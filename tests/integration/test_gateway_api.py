@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import wait_until
-from harness.subscribers import create_daemon, grant_client, send_hello
+from harness.subscribers import boot_daemon, create_daemon, grant_client, send_hello
 from harness.tokens import create_token, hash_token
 
 
@@ -275,10 +275,9 @@ def test_sessions_include_other_members(cluster, member):
 
 def test_a_barrier_waits_for_every_up_daemon(cluster, member):
     connections = [send_hello(cluster, cluster.members[n].subscriber_port, create_daemon(cluster, n)) for n in (1, 2)]
-    for connection in connections:
+    for daemon_id, connection in enumerate(connections, 1):
         receive_until(connection, "snapshot_chunk")
-        connection.send_request(notice={"boot": {"addresses": ["127.0.0.1:6800"]}})
-    wait_until(lambda: member.get("/v1/topology").json["up_count"] == 2, "both boots")
+        boot_daemon(member, connection, daemon_id)
     epoch = cluster.apply_command({"type": "blocklist.add", "address": "192.0.2.1"})["epoch"]
     timeout = member.get(f"/v1/barrier?epoch={epoch}&timeout_ms=100")
     assert (timeout.status, timeout.json["pending_daemons"]) == (504, [1, 2])
