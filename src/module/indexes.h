@@ -19,7 +19,7 @@ inline constexpr std::string_view kIndexPrefix = "s/i/";
 // The indexes that record format 1 lacks. Its module rejects a map with an unknown entry under kIndexPrefix.
 inline constexpr std::string_view kAddedIndexPrefix = "s/x/";
 #ifdef CLUSTERMAP_NEXT
-// The clients by name. Record format 3 adds this index.
+// The clients by name. Record format 4 adds this index.
 inline constexpr std::string_view kNextIndexPrefix = "s/x/next/";
 #endif
 // Active daemons, as CLASS/RACK/HOST/ID.

@@ -23,7 +23,7 @@ struct Step {
 
   bool is_index_kept(std::string_view key) const {
 #ifdef CLUSTERMAP_NEXT
-    if (key.starts_with(kNextIndexPrefix)) return formats.target_format >= 3;
+    if (key.starts_with(kNextIndexPrefix)) return formats.target_format >= 4;
 #endif
     return formats.target_format > abi::kFirstRecordFormat || key.starts_with(kIndexPrefix);
   }

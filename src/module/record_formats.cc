@@ -7,9 +7,9 @@
 
 // The host reads the name of this export.
 #ifdef CLUSTERMAP_NEXT
-extern "C" CLUSTERMAP_EXPORT("record_format_3") void declare_record_format() {}
+extern "C" CLUSTERMAP_EXPORT("record_format_4") void declare_record_format() {}
 #else
-extern "C" CLUSTERMAP_EXPORT("record_format_2") void declare_record_format() {}
+extern "C" CLUSTERMAP_EXPORT("record_format_3") void declare_record_format() {}
 #endif
 
 namespace clustermap::module {
@@ -24,7 +24,24 @@ Error make_rollback_error(const auto&... consequence) {
   return make_error(kFailedPrecondition, "", "the earlier release would ", consequence...);
 }
 
-// Each overload converts a record to the first format.
+template <typename Table>
+Conversion downgrade_table(std::string_view key, std::string_view value,
+                           Conversion (*downgrade)(std::string_view, const Table&)) {
+  const auto* record = map::decode_record<Table>(value);
+  return record == nullptr ? keep_record() : downgrade(key, *record);
+}
+
+// Each namespace converts the records of the next format to its own.
+
+namespace format_2 {
+
+Conversion downgrade_value([[maybe_unused]] std::string_view key, [[maybe_unused]] std::string_view value) {
+  return keep_record();
+}
+
+}  // namespace format_2
+
+namespace format_1 {
 
 Conversion downgrade_record(std::string_view key, const fb::Client& client) {
   if (client.sections() != 0) {
@@ -68,18 +85,12 @@ Conversion downgrade_record(std::string_view, const fb::Pool& pool) {
   return std::optional(map::encode_record(converted));
 }
 
-template <typename Table>
-Conversion downgrade_table(std::string_view key, std::string_view value) {
-  const auto* record = map::decode_record<Table>(value);
-  return record == nullptr ? keep_record() : downgrade_record(key, *record);
-}
-
 Conversion downgrade_value(std::string_view key, std::string_view value) {
-  if (key.starts_with(map::kClientPrefix)) return downgrade_table<fb::Client>(key, value);
-  if (key.starts_with(map::kTokenPrefix)) return downgrade_table<fb::Token>(key, value);
-  if (key.starts_with(map::kActingGroupPrefix)) return downgrade_table<fb::ActingGroup>(key, value);
-  if (key.starts_with(map::kDaemonPrefix)) return downgrade_table<fb::Daemon>(key, value);
-  if (key.starts_with(map::kPoolPrefix)) return downgrade_table<fb::Pool>(key, value);
+  if (key.starts_with(map::kClientPrefix)) return downgrade_table<fb::Client>(key, value, downgrade_record);
+  if (key.starts_with(map::kTokenPrefix)) return downgrade_table<fb::Token>(key, value, downgrade_record);
+  if (key.starts_with(map::kActingGroupPrefix)) return downgrade_table<fb::ActingGroup>(key, value, downgrade_record);
+  if (key.starts_with(map::kDaemonPrefix)) return downgrade_table<fb::Daemon>(key, value, downgrade_record);
+  if (key.starts_with(map::kPoolPrefix)) return downgrade_table<fb::Pool>(key, value, downgrade_record);
   if (key.starts_with(map::kAttributePrefix)) {
     return make_rollback_error("keep record ", key, " after the deletion of its scope; send attribute.remove");
   }
@@ -87,19 +98,28 @@ Conversion downgrade_value(std::string_view key, std::string_view value) {
   return key.starts_with(kFeaturePrefix) ? drop_record() : keep_record();
 }
 
+}  // namespace format_1
+
+// Element N - 1 converts to format N.
+constexpr Conversion (*kDowngrades[])(std::string_view, std::string_view) = {format_1::downgrade_value,
+                                                                             format_2::downgrade_value};
+
 }  // namespace
 
 Conversion convert_record(abi::MigrationHeader formats, std::string_view key, std::string_view value) {
-  if (formats.target_format == abi::kFirstRecordFormat) {
-    if (Conversion conversion = downgrade_value(key, value); !conversion || *conversion) return conversion;
-  }
 #ifdef CLUSTERMAP_NEXT
   // Unpacking drops the field that test.next_only adds.
-  if (formats.target_format < 3 && key.starts_with(map::make_instance_blocklist_key("test.next_only", ""))) {
+  if (formats.target_format < 4 && key.starts_with(map::make_instance_blocklist_key("test.next_only", ""))) {
     return std::optional(map::encode_record(map::unpack_record(*map::decode_record<fb::BlocklistEntry>(value))));
   }
 #endif
-  return keep_record();
+  std::optional<std::string> converted_value;
+  for (uint32_t format = std::size(kDowngrades); format >= formats.target_format && converted_value != ""; --format) {
+    Conversion conversion = kDowngrades[format - 1](key, converted_value ? *converted_value : value);
+    RETURN_IF_ERROR(conversion);
+    if (*conversion) converted_value = std::move(*conversion);
+  }
+  return converted_value;
 }
 
 }  // namespace clustermap::module

@@ -80,9 +80,9 @@ TEST_F(AssignmentTest, IsRefusedWhileAnUpDaemonWouldIgnoreIt) {
 
 TEST_F(AssignmentTest, BlocksARollbackToTheFirstFormat) {
   ASSERT_EQ(assign_client(R"(["a"])"), "applied");
-  EXPECT_THAT(map.migrate_records({2, 1}).error().message, testing::HasSubstr("client.unassign"));
+  EXPECT_THAT(map.migrate_records({3, 1}).error().message, testing::HasSubstr("client.unassign"));
   ASSERT_EQ(apply_text(R"({"type": "client.unassign", "name": "vm-0"})"), "applied");
-  EXPECT_TRUE(map.migrate_records({2, 1}));
+  EXPECT_TRUE(map.migrate_records({3, 1}));
 }
 
 }  // namespace

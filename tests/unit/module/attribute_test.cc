@@ -81,9 +81,9 @@ TEST_F(AttributeTest, SurvivesARenameAndIsDeletedWithItsScope) {
 
 TEST_F(AttributeTest, BlocksARollbackToTheFirstFormat) {
   map.apply_valid_command(make_attribute("cluster"));
-  EXPECT_THAT(map.migrate_records({2, 1}).error().message, HasSubstr("attribute.remove"));
+  EXPECT_THAT(map.migrate_records({3, 1}).error().message, HasSubstr("attribute.remove"));
   ASSERT_EQ(apply_text(R"({"type": "attribute.remove", "scope": "cluster", "key": "a"})"), "applied");
-  EXPECT_TRUE(map.migrate_records({2, 1}));
+  EXPECT_TRUE(map.migrate_records({3, 1}));
 }
 
 }  // namespace

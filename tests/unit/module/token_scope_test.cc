@@ -104,7 +104,7 @@ TEST_F(TokenScopeTest, ATokenExpiresAtApplyAndCannotReplaceTheLastAdmin) {
 
 TEST_F(TokenScopeTest, ARestrictedTokenBlocksTheRollbackToAModuleThatWouldIgnoreIt) {
   ASSERT_EQ(create_token("tenant", {{"client_prefix", "t1-"}}), "applied");
-  EXPECT_THAT(map.migrate_records({2, 1}).error().message, testing::HasSubstr("scope of token tenant"));
+  EXPECT_THAT(map.migrate_records({3, 1}).error().message, testing::HasSubstr("scope of token tenant"));
 }
 
 }  // namespace

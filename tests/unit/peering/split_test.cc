@@ -112,12 +112,12 @@ TEST_F(SplitTest, OverrideOfAParentMovesItsChildren) {
 
 TEST_F(SplitTest, RollbackWaitsForTheEndOfSplitsAndActingSets) {
   run_controller(request_acting_set(0, DaemonList{4, 8}));
-  EXPECT_THAT(map.migrate_records({2, 1}).error().message, testing::HasSubstr("acting sets"));
+  EXPECT_THAT(map.migrate_records({3, 1}).error().message, testing::HasSubstr("acting sets"));
   run_controller(request_acting_set(0, std::nullopt));
   apply_operator_command(make_pool_update({{"pg_count", 128}}));
-  EXPECT_THAT(map.migrate_records({2, 1}).error().message, testing::HasSubstr("split of pool volumes"));
+  EXPECT_THAT(map.migrate_records({3, 1}).error().message, testing::HasSubstr("split of pool volumes"));
   apply_operator_command(make_pool_update({{"placement_pg_count", 128}}));
-  EXPECT_FALSE(map.migrate_records({2, 1})->find_record(map::make_acting_group_key(kVolumes, kPg)));
+  EXPECT_FALSE(map.migrate_records({3, 1})->find_record(map::make_acting_group_key(kVolumes, kPg)));
 }
 
 TEST_F(SplitTest, DaemonOfTheFirstReleasePermitsOnlyAnImmediateSplit) {
