@@ -32,7 +32,12 @@ int main(int argument_count, char** arguments) try {
   std::string samples_file;
   CLI::App app("Runs the reference load against etcd, or against plain TCP writes. bench/run calls it.");
   app.option_defaults()->always_capture_default();
-  app.add_option("--samples", samples_file, "CSV file for the latencies of each command")->required();
+  app.add_option("--samples", samples_file, "CSV file for the latencies of each command");
+  CLI::Option* role = app.add_option("--role", "Of this process in a run on several machines")
+                          ->check(CLI::IsMember({"publish", "forward", "receive"}));
+  app.add_option("--upstreams", options.upstreams, "HOST:PORT,...")->delimiter(',')->needs(role);
+  app.add_flag("--etcd", options.is_etcd, "The upstreams are etcd's members or proxies")->needs(role);
+  app.add_option("--listen-port", options.listen_port, "For the floor's downstreams")->needs(role);
   CLI::Option* ports = app.add_option("--etcd-ports", options.ports, "Client ports on 127.0.0.1")->delimiter(',');
   app.add_option("--subscribers", options.subscriber_count, "0 measures only etcd's commits");
   app.add_option("--agents", options.agent_count, "Agent processes of the floor")->excludes(ports);
@@ -44,6 +49,11 @@ int main(int argument_count, char** arguments) try {
   app.add_option("--batch-ms", options.batch_ms, "Interval between batches")->check(CLI::Range(0.1, 1e6));
   app.add_option("--seed", options.seed, "Seed of the schedule and the payloads");
   CLI11_PARSE(app, argument_count, arguments);
+  if (*role) {
+    run_machine_role(role->as<std::string>(), options);
+    return 0;
+  }
+  if (samples_file.empty()) throw std::invalid_argument("--samples or --role is required");
   if (options.subscriber_count == 0 && options.ports.empty()) {
     throw std::invalid_argument("--subscribers or --etcd-ports is required");
   }

@@ -20,6 +20,10 @@ struct Options {
   double duration_seconds = 60;
   double batch_ms = 50;
   uint64_t seed = 1;
+  // The rest is for run_machine_role().
+  std::vector<std::string> upstreams;  // HOST:PORT
+  bool is_etcd = false;
+  uint16_t listen_port = 0;
 };
 
 // The latencies of one command, from its scheduled send.
@@ -38,5 +42,11 @@ TimeNs announce_load(const Options& options);
 std::vector<Sample> measure_propagation(const Options& options);
 // Writes each command to etcd by itself.
 std::vector<Sample> measure_commits(const Options& options);
+
+// One process of a run on several machines. Each prints a JSON line when it is ready, and runs until its input ends.
+// - "publish" starts the load after a line of input, and prints each command's scheduled time, commit time and batch.
+// - "forward" copies its upstream's bytes to `subscriber_count` connections.
+// - "receive" holds `subscriber_count` subscribers, and prints when the last of them had each batch.
+void run_machine_role(const std::string& role, const Options& options);
 
 }  // namespace clustermap::bench

@@ -8,58 +8,20 @@
 
 #include <atomic>
 #include <deque>
-#include <random>
 #include <span>
 
 #include "etcd_connection.h"
 #include "floor_store.h"
 #include "net/connection.h"
 #include "net/tls_record_layer.h"
-#include "peer_bench.h"
+#include "receiver.h"
 
 namespace clustermap::bench {
 namespace {
 
-constexpr std::string_view kMapKey = "map";
-// Receivers poll like the simulator's subscriber processes, so that a sender pays for no wakeup.
-constexpr TimeNs kPollInterval = 1'000'000;
-constexpr uint32_t kMaxStartingSubscribers = 64;
 constexpr double kConnectTimeoutSeconds = 120;
 constexpr double kDrainTimeoutSeconds = 15;
 constexpr net::TlsRecordLayer::Secret kFloorSecret{};
-
-struct Batch {
-  TimeNs due_offset;
-  size_t end_position;  // In Plan::stream.
-};
-
-struct Plan {
-  std::vector<TimeNs> command_offsets;
-  std::vector<Batch> batches;  // None is empty.
-  std::string stream;          // The random bytes of all commands.
-
-  // The bytes of the batches from `first_index` up to, but excluding, `end_index`.
-  std::string_view get_bytes(size_t first_index, size_t end_index) const {
-    const size_t start_position = first_index == 0 ? 0 : batches[first_index - 1].end_position;
-    return std::string_view(stream).substr(start_position, batches[end_index - 1].end_position - start_position);
-  }
-};
-
-Plan create_plan(const Options& options) {
-  Plan plan{.command_offsets = schedule_commands(options)};
-  std::mt19937_64 engine(options.seed);
-  const TimeNs interval = sim::to_nanoseconds(options.batch_ms / 1000);
-  for (const TimeNs offset : plan.command_offsets) {
-    std::generate_n(std::back_inserter(plan.stream), kCommandBytes, [&] { return static_cast<char>(engine()); });
-    const TimeNs due_offset = (offset / interval + 1) * interval;
-    if (plan.batches.empty() || plan.batches.back().due_offset != due_offset) plan.batches.push_back({due_offset, 0});
-    plan.batches.back().end_position = plan.stream.size();
-  }
-  if (plan.batches.empty()) throw std::invalid_argument("--rate and --duration schedule no command");
-  return plan;
-}
-
-using SharedTimes = std::span<std::atomic<TimeNs>>;
 
 // Zeroed memory that forked processes share.
 SharedTimes allocate_shared_times(size_t count) {
@@ -67,99 +29,6 @@ SharedTimes allocate_shared_times(size_t count) {
   if (memory == MAP_FAILED) throw std::bad_alloc();
   return {static_cast<std::atomic<TimeNs>*>(memory), count};
 }
-
-// What one receiver process publishes.
-struct ReceiverTimes {
-  std::atomic<TimeNs>& ready_time;
-  SharedTimes arrival_times;  // For each batch, when the process's last subscriber had it.
-};
-
-// The subscribers of one process.
-class Receiver {
- public:
-  Receiver(const Plan& plan, ReceiverTimes times, uint32_t subscriber_count)
-      : plan_(plan), times_(times), cursors_(subscriber_count), holder_counts_(plan.batches.size()) {}
-
-  void add_subscriber(int descriptor, bool is_etcd) {
-    Cursor& cursor = cursors_[handlers_.size()];
-    if (is_etcd) {
-      auto connection = std::make_unique<EtcdConnection>(descriptor);
-      ++starting_count_;
-      connection->watch_key(kMapKey, [this, &cursor](const etcd::WatchResponse& response) {
-        if (response.created()) --starting_count_;
-        for (const auto& event : response.events()) consume_batch(cursor, event.kv().value());
-      });
-      handlers_.push_back(std::move(connection));
-    } else {
-      handlers_.push_back(std::make_unique<PlainSubscriber>(descriptor, *this, cursor));
-    }
-    poller_.add_handler(*handlers_.back());
-    while (starting_count_ >= kMaxStartingSubscribers) poller_.dispatch_input(kPollInterval);
-  }
-
-  [[noreturn]] void receive_batches() {
-    while (starting_count_ > 0) poller_.dispatch_input(kPollInterval);
-    times_.ready_time = get_time_ns();
-    while (true) {
-      const TimeNs next_poll_time = get_time_ns() + kPollInterval;
-      poller_.dispatch_input(0);
-      sleep_until(next_poll_time);
-    }
-  }
-
- private:
-  struct Cursor {
-    size_t position = 0;
-    size_t batch_index = 0;
-    std::vector<bool> has_batch;
-  };
-
-  class PlainSubscriber final : public InputHandler {
-   public:
-    PlainSubscriber(int descriptor, Receiver& receiver, Cursor& cursor)
-        : InputHandler(descriptor), receiver_(receiver), cursor_(cursor) {}
-    void handle_input(std::string_view bytes) override { receiver_.consume_bytes(cursor_, bytes); }
-
-   private:
-    Receiver& receiver_;
-    Cursor& cursor_;
-  };
-
-  void consume_bytes(Cursor& cursor, std::string_view bytes) {
-    if (plan_.stream.compare(cursor.position, bytes.size(), bytes) != 0) {
-      throw std::runtime_error(fmt::format("a subscriber received wrong bytes at position {}", cursor.position));
-    }
-    cursor.position += bytes.size();
-    for (size_t& index = cursor.batch_index;
-         index < plan_.batches.size() && plan_.batches[index].end_position <= cursor.position; ++index) {
-      count_holder(index);
-    }
-  }
-
-  // Batches that are written to different members may commit in either order.
-  void consume_batch(Cursor& cursor, std::string_view bytes) {
-    const size_t batch_count = plan_.batches.size();
-    cursor.has_batch.resize(batch_count);
-    size_t index = cursor.batch_index;
-    while (index < batch_count && (cursor.has_batch[index] || plan_.get_bytes(index, index + 1) != bytes)) ++index;
-    if (index == batch_count) throw std::runtime_error("a subscriber received a wrong or repeated batch");
-    cursor.has_batch[index] = true;
-    while (cursor.batch_index < batch_count && cursor.has_batch[cursor.batch_index]) ++cursor.batch_index;
-    count_holder(index);
-  }
-
-  void count_holder(size_t batch_index) {
-    if (++holder_counts_[batch_index] == cursors_.size()) times_.arrival_times[batch_index] = get_time_ns();
-  }
-
-  const Plan& plan_;
-  ReceiverTimes times_;
-  Poller poller_;
-  std::vector<Cursor> cursors_;
-  std::vector<size_t> holder_counts_;
-  std::vector<std::unique_ptr<InputHandler>> handlers_;
-  uint32_t starting_count_ = 0;
-};
 
 // Decrypts, applies and verifies each batch, and publishes the number of batches as the epoch.
 [[noreturn]] void run_floor_agent(const Plan& plan, std::span<const FloorStore::Digest> digests, FloorStore& store,
@@ -208,7 +77,7 @@ uint32_t count_share(uint32_t count, uint32_t part_index, uint32_t part_count) {
 class PropagationRun {
  public:
   explicit PropagationRun(const Options& options)
-      : options_(options), ports_(options.ports), plan_(create_plan(options)), commit_times_(plan_.batches.size()) {}
+      : options_(options), ports_(options.ports), plan_(create_plan(options)) {}
   PropagationRun(const PropagationRun&) = delete;
 
   ~PropagationRun() {
@@ -233,14 +102,7 @@ class PropagationRun {
     std::deque<EtcdConnection> writers;
     for (const uint16_t port : options_.ports) poller_.add_handler(writers.emplace_back(connect_to_port(port, 0)));
     start_time_ = announce_load(options_);
-    for (size_t index = 0; index < plan_.batches.size(); ++index) {
-      const TimeNs due_time = start_time_ + plan_.batches[index].due_offset;
-      for (TimeNs delay = 0; delay >= 0; delay = due_time - get_time_ns()) poller_.dispatch_input(delay);
-      commit_times_[index] = due_time;
-      if (!is_etcd()) continue;
-      writers[index % writers.size()].put_value(kMapKey, plan_.get_bytes(index, index + 1),
-                                                [this, index] { commit_times_[index] = get_time_ns(); });
-    }
+    commit_times_ = publish_batches(plan_, start_time_, poller_, writers);
     for (const ReceiverTimes& times : receivers_) {
       for (const auto& time : times.arrival_times) wait_until_set(time, kDrainTimeoutSeconds, "receive every command");
     }
@@ -294,9 +156,7 @@ class PropagationRun {
     while (start_time_ == 0) sleep_until(get_time_ns() + kPollInterval);
     for (size_t first_index = 0; first_index < plan_.batches.size();) {
       sleep_until(start_time_ + plan_.batches[first_index].due_offset);
-      const size_t end_index =
-          std::ranges::upper_bound(plan_.batches, get_time_ns() - start_time_, {}, &Batch::due_offset) -
-          plan_.batches.begin();
+      const size_t end_index = plan_.count_due_batches(get_time_ns() - start_time_);
       const std::string_view bytes = plan_.get_bytes(std::exchange(first_index, end_index), end_index);
       for (size_t index = 0; index < sockets.size(); ++index) {
         ciphertext.clear();
@@ -351,7 +211,9 @@ class PropagationRun {
       for (uint32_t index = first_index; index < first_index + count; ++index) {
         receiver.add_subscriber(connect_to_port(ports_[index % ports_.size()], receiver_index + 1), is_etcd());
       }
+      receiver.wait_until_watching();
       receiver.receive_batches();
+      pause();
     });
   }
 
@@ -370,9 +232,8 @@ class PropagationRun {
 
   std::vector<Sample> collect_samples() const {
     std::vector<Sample> samples;
-    size_t batch_index = 0;
     for (const TimeNs offset : plan_.command_offsets) {
-      if (offset >= plan_.batches[batch_index].due_offset) ++batch_index;
+      const size_t batch_index = plan_.count_due_batches(offset);
       TimeNs arrival_time = 0;
       for (const ReceiverTimes& times : receivers_) {
         arrival_time = std::max<TimeNs>(arrival_time, times.arrival_times[batch_index]);

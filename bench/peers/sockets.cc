@@ -5,8 +5,13 @@
 #include <unistd.h>
 
 #include <array>
+#include <boost/asio/connect.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
 #include <system_error>
 #include <thread>
+
+#include "net/endpoint.h"
 
 namespace clustermap::bench {
 
@@ -27,6 +32,17 @@ int connect_to_port(uint16_t port, uint32_t source_index) {
   check_result(bind(descriptor, reinterpret_cast<const sockaddr*>(&source), sizeof source), "bind");
   check_result(connect(descriptor, reinterpret_cast<const sockaddr*>(&target), sizeof target), "connect");
   return descriptor;
+}
+
+int connect_to_address(const std::string& address) {
+  using boost::asio::ip::tcp;
+  const Result<net::Endpoint> endpoint = net::parse_endpoint(address);
+  if (!endpoint) throw std::invalid_argument(endpoint.error().message);
+  boost::asio::io_context io_context;
+  tcp::socket socket(io_context);
+  boost::asio::connect(socket, tcp::resolver(io_context).resolve(endpoint->host, std::to_string(endpoint->port)));
+  socket.set_option(tcp::no_delay(true));
+  return socket.release();
 }
 
 void send_all(int descriptor, std::string_view bytes) {

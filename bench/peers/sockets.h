@@ -2,12 +2,13 @@
 
 #include <sys/epoll.h>
 
+#include <functional>
 #include <string_view>
 #include <vector>
 
 #include "clustermap-sim/options.h"
 
-// Blocking loopback sockets. Every failure throws std::runtime_error.
+// Blocking sockets. Every failure throws std::runtime_error.
 namespace clustermap::bench {
 
 using sim::get_time_ns;
@@ -17,6 +18,7 @@ using sim::TimeNs;
 ssize_t check_result(ssize_t result, const char* call);
 // Each `source_index` has a source address, and so a port range, of its own.
 int connect_to_port(uint16_t port, uint32_t source_index);
+int connect_to_address(const std::string& address);
 void send_all(int descriptor, std::string_view bytes);
 void sleep_until(TimeNs time);
 
@@ -31,6 +33,16 @@ class InputHandler {
 
  private:
   int descriptor_;
+};
+
+class PlainConnection final : public InputHandler {
+ public:
+  PlainConnection(int descriptor, std::function<void(std::string_view)> on_input)
+      : InputHandler(descriptor), on_input_(std::move(on_input)) {}
+  void handle_input(std::string_view bytes) override { on_input_(bytes); }
+
+ private:
+  std::function<void(std::string_view)> on_input_;
 };
 
 class Poller {

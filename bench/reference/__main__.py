@@ -4,7 +4,6 @@ import argparse
 import dataclasses
 import json
 import math
-import re
 import signal
 import sys
 import tempfile
@@ -13,11 +12,11 @@ from functools import partial
 from pathlib import Path
 
 from harness import REPOSITORY_DIRECTORY
-from reference.clustermap_runs import measure_load, measure_peering, measure_reference
+from reference.clustermap_runs import VALID_LOAD_ONLY, measure_load, measure_peering, measure_reference
 from reference.fault_runs import measure_faults
 from reference.faults import list_faults
 from reference.host_runs import measure_host
-from reference.measurement import Result, Run
+from reference.measurement import Result, Run, parse_settings
 from reference.output import Results, format_number, format_table, plot_latency
 from reference.packet_loss import enter_network_namespace
 from reference.peers import measure_agent_floor, measure_etcd_commits, measure_etcd_propagation, measure_floor
@@ -28,7 +27,6 @@ ETCD_BATCH_INTERVALS_MS = (10, 25, 50, 100, 150, 200, 250, 300, 400, 500, 750, 1
 SEARCH_DURATION_S = 10
 # A member's relay writes to one subscriber in 16 every 25 ms, and to the others every 100 ms.
 MEAN_WRITE_INTERVAL_MS = 84
-VALID_LOAD_ONLY = ("--load-only", "--malformed-percent", 0, "--poison-percent", 0)
 DEFAULT_DURATIONS_S = {
     "propagation": 60, "recovery": 10, "peering": 35, "isolation": 20, "commit": 20, "throughput": 10, "host": 60
 }
@@ -74,9 +72,7 @@ def list_cases(options: argparse.Namespace) -> dict[str, Case]:
 
 def run_case(options: argparse.Namespace, label: str, case: Case, seed: int, duration_s: int) -> Result:
     print(f"{label}: ", end="", flush=True)
-    settings: dict[str, dict[str, int]] = {}
-    for role, name, value in options.setting:
-        settings.setdefault(role, {})[name] = value
+    settings = parse_settings(options.setting)
     # The output directory is on a real disk, which the system's temporary directory may not be.
     with tempfile.TemporaryDirectory(dir=options.output_directory) as directory:
         result = case(Run(Path(directory), seed, options.subscribers, duration_s, settings, options.agents))
@@ -109,12 +105,6 @@ def find_best_etcd_interval(options: argparse.Namespace) -> int:
         best_index = next_index
 
 
-def parse_setting(text: str) -> tuple[str, str, int]:
-    if not (match := re.fullmatch(r"(\w+)\.(\w+)=(\d+)", text)):
-        raise argparse.ArgumentTypeError(f"{text!r} is not ROLE.NAME=INTEGER")
-    return match[1], match[2], int(match[3])
-
-
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser("bench/run", description=__doc__)
     parser.add_argument("scenario", nargs="?", default="propagation", choices=DEFAULT_DURATIONS_S)
@@ -128,7 +118,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1, help="of the first round; default: %(default)s")
     parser.add_argument("--etcd-batch-ms", type=int, help="by default the best, which is searched first")
     parser.add_argument("--floor-batch-ms", type=int, default=50, help="default: %(default)s")
-    parser.add_argument("--setting", type=parse_setting, action="append", default=[], metavar="ROLE.NAME=INTEGER")
+    parser.add_argument("--setting", action="append", default=[], metavar="ROLE.NAME=INTEGER")
     parser.add_argument("--output-directory", type=Path, default=REPOSITORY_DIRECTORY / "build/bench")
     options = parser.parse_args()
     if options.one_fleet and options.scenario != "recovery":

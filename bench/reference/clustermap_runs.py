@@ -11,6 +11,8 @@ from reference.measurement import LoadDriver, Result, Run, add_latency_figures, 
 from reference.resources import touch_memory
 
 SUBSCRIBERS_PER_DAEMON = 16
+MAX_DAEMON_COUNT = 4000
+VALID_LOAD_ONLY = ("--load-only", "--malformed-percent", 0, "--poison-percent", 0)
 
 
 @contextlib.contextmanager
@@ -27,7 +29,7 @@ def run_simulator(
     run: Run, cluster: Cluster, arguments: list[object], drive_load: LoadDriver | None = None
 ) -> tuple[Result, Any]:
     """Returns the result and the simulator's report, which is None if the result has violations."""
-    daemon_count = run.subscriber_count // SUBSCRIBERS_PER_DAEMON
+    daemon_count = min(MAX_DAEMON_COUNT, run.subscriber_count // SUBSCRIBERS_PER_DAEMON)
     report_file = run.directory / "report.json"
     command = [
         *(BINARY_DIRECTORY / "clustermap-sim", "--config", cluster.client_config_file, "--report", report_file),
@@ -39,34 +41,40 @@ def run_simulator(
     if result.violations:
         return result, None
     report = json.loads(report_file.read_text())
-    add_latency_figures(run, result, "propagation_ms" if report["subscriber_count"] else "commit_ms")
-    result.figures["unavailable_commands"] = sum(report["unavailable"].values())
+    add_report_figures(run, result, report)
     return result, report
 
 
-def measure_load(run: Run, *arguments: object) -> Result:
-    with start_cluster(run) as cluster:
-        result, report = run_simulator(run, cluster, list(arguments))
-    if unavailable_count := result.figures.get("unavailable_commands"):
-        result.violations.append(f"{unavailable_count} commands met no quorum or an overload, although nothing failed")
-    if report and report["subscriber_count"]:
+def add_report_figures(run: Run, result: Result, report: Any) -> None:
+    add_latency_figures(run, result, "propagation_ms" if report["subscriber_count"] else "commit_ms")
+    result.figures["unavailable_commands"] = sum(report["unavailable"].values())
+    if report["subscriber_count"]:
         result.figures["fence_p99_ms"] = report["fence_ms"]["p99"]
+        result.figures["fence_max_ms"] = report["fence_ms"]["max"]
         result.figures["feed_starts"] = report["reconnection"]["feed_start_count"]
+        result.figures["commit_p50_ms"] = report["commit_ms"]["p50"]
         result.figures["commit_p99_ms"] = report["commit_ms"]["p99"]
-    if report and report["agent_count"]:
+    if report["agent_count"]:
         result.figures["generations"] = report["generation_count"]
         result.figures["compactions"] = report["compaction_count"]
-    if report and report["burst_commands"]["applied"]:
+    if report["burst_commands"]["applied"]:
         result.figures["burst_commands_per_s"] = report["burst_commands"]["applied"] / run.duration_s
         result.figures["burst_refused_commands"] = report["burst_commands"]["refused"]
-    if report and report["rack_failure"]["report_count"]:
+    if report["rack_failure"]["report_count"]:
         result.figures["rack_down_epochs"] = report["rack_failure"]["epoch_count"]
         result.figures["rack_down_ms"] = report["rack_failure"]["latency_ms"]
         result.figures["rack_up_epochs"] = report["rack_return"]["epoch_count"]
         result.figures["single_failure_ms"] = report["single_failure_ms"]["max"]
-    for name, wave in report["peering"].items() if report else ():
+    for name, wave in report["peering"].items():
         result.figures |= {f"{name}_{figure}": wave[figure] for figure in ("pg_count", "epoch_count", "latency_ms")}
         result.figures[f"{name}_fence_max_ms"] = wave["fence_ms"]["max"]
+
+
+def measure_load(run: Run, *arguments: object) -> Result:
+    with start_cluster(run) as cluster:
+        result, _ = run_simulator(run, cluster, list(arguments))
+    if unavailable_count := result.figures.get("unavailable_commands"):
+        result.violations.append(f"{unavailable_count} commands met no quorum or an overload, although nothing failed")
     return result
 
 

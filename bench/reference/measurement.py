@@ -3,7 +3,9 @@
 import csv
 import math
 import os
+import re
 import subprocess
+import sys
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -40,9 +42,19 @@ class Result:
     figures: dict[str, float] = field(default_factory=dict)
     timeline_ms: list[int | None] = field(default_factory=list)  # The highest latency of each second.
     violations: list[str] = field(default_factory=list)
+    notes: list[str] = field(default_factory=list)
 
 
 LoadDriver = Callable[["subprocess.Popen[str]"], None]
+
+
+def parse_settings(texts: list[str]) -> dict[str, dict[str, int]]:
+    settings: dict[str, dict[str, int]] = {}
+    for text in texts:
+        if not (match := re.fullmatch(r"(\w+)\.(\w+)=(\d+)", text)):
+            sys.exit(f"--setting: {text!r} is not ROLE.NAME=INTEGER")
+        settings.setdefault(match[1], {})[match[2]] = int(match[3])
+    return settings
 
 
 def run_load(run: Run, command: list[object], drive_load: LoadDriver | None = None) -> Result:

@@ -10,12 +10,13 @@ from pathlib import Path
 
 from harness import BINARY_DIRECTORY, wait_until
 from harness.ports import PortRange
-from reference.clustermap_runs import SUBSCRIBERS_PER_DAEMON
+from reference.clustermap_runs import MAX_DAEMON_COUNT, SUBSCRIBERS_PER_DAEMON
 from reference.measurement import Result, Run, add_latency_figures, run_load
 from reference.resources import touch_memory
 
 PEER_BENCH = BINARY_DIRECTORY.parent / "bench-bin" / "peer_bench"
 MEMBER_COUNT = 5
+LOOPBACK_HOST = "127.0.0.1"
 # etcd is several times slower while its heap grows, so its first seconds of fan-out are not counted.
 ETCD_WARMUP_S = 5
 # As in clustermap-sim.
@@ -25,23 +26,29 @@ AGENT_FLOOR_BATCH_MS = 10
 
 
 def is_etcd_healthy(port: int) -> bool:
-    with contextlib.closing(http.client.HTTPConnection("127.0.0.1", port, timeout=5)) as connection:
+    with contextlib.closing(http.client.HTTPConnection(LOOPBACK_HOST, port, timeout=5)) as connection:
         connection.request("GET", "/health")
         return connection.getresponse().status == 200
 
 
 def get_etcd_command(directory: Path, port: int, ports: list[int]) -> list[str]:
-    """`port` is the member's client port, and the next one is for its peers."""
-    client_url, peer_url = f"http://127.0.0.1:{port}", f"http://127.0.0.1:{port + 1}"
+    return get_etcd_member_command(directory, (LOOPBACK_HOST, port), [(LOOPBACK_HOST, other) for other in ports])
+
+
+def get_etcd_member_command(directory: Path, endpoint: tuple[str, int], endpoints: list[tuple[str, int]]) -> list[str]:
+    """An endpoint has a member's client port, and the next port is for its peers."""
+    host, port = endpoint
+    listen_host = host if host == LOOPBACK_HOST else "0.0.0.0"
+    peer_urls = {f"{name}-{number}": f"http://{name}:{number + 1}" for name, number in endpoints}
     return [
         "etcd",
-        f"--name={port}",
+        f"--name={host}-{port}",
         f"--data-dir={directory / str(port)}",
-        f"--listen-client-urls={client_url}",
-        f"--advertise-client-urls={client_url}",
-        f"--listen-peer-urls={peer_url}",
-        f"--initial-advertise-peer-urls={peer_url}",
-        "--initial-cluster=" + ",".join(f"{other}=http://127.0.0.1:{other + 1}" for other in ports),
+        f"--listen-client-urls=http://{listen_host}:{port}",
+        f"--advertise-client-urls=http://{host}:{port}",
+        f"--listen-peer-urls=http://{listen_host}:{port + 1}",
+        f"--initial-advertise-peer-urls=http://{host}:{port + 1}",
+        "--initial-cluster=" + ",".join(map("=".join, peer_urls.items())),
         "--logger=zap",
         "--log-level=error",
     ]
@@ -81,9 +88,11 @@ def measure_floor(run: Run, batch_ms: int, *arguments: object) -> Result:
     return add_latency_figures(run, result, "propagation_ms")
 
 
+def count_hosts(subscriber_count: int) -> int:
+    daemon_count = min(MAX_DAEMON_COUNT, subscriber_count // SUBSCRIBERS_PER_DAEMON)
+    return min(daemon_count, MAX_DAEMON_HOST_COUNT) + math.ceil((subscriber_count - daemon_count) / CLIENTS_PER_HOST)
+
+
 def measure_agent_floor(run: Run) -> Result:
-    daemon_count = run.subscriber_count // SUBSCRIBERS_PER_DAEMON
-    client_host_count = math.ceil((run.subscriber_count - daemon_count) / CLIENTS_PER_HOST)
-    agent_count = min(daemon_count, MAX_DAEMON_HOST_COUNT) + client_host_count
     touch_memory(run.subscriber_count)
-    return measure_floor(run, AGENT_FLOOR_BATCH_MS, "--agents", agent_count)
+    return measure_floor(run, AGENT_FLOOR_BATCH_MS, "--agents", count_hosts(run.subscriber_count))

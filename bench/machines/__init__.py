@@ -1,0 +1,1 @@
+"""The reference workload on several machines, next to etcd and plain TCP."""

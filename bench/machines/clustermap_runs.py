@@ -1,0 +1,107 @@
+"""Runs of clustermap-sim against five new members."""
+
+import json
+import math
+import socket
+import ssl
+import subprocess
+import urllib.request
+from pathlib import Path
+from typing import Any
+
+from harness import wait_until
+from machines.machine_run import MachineRun
+from reference.clustermap_runs import MAX_DAEMON_COUNT, SUBSCRIBERS_PER_DAEMON, add_report_figures
+from reference.measurement import LOAD_START_LINE, Result
+
+# This build differs from the production one only in accepting the workload's poison.
+PROGRAM = "clustermapd-faults"
+MAX_IDENTITY_COUNT = 60000
+SUBSCRIBERS_PER_PROCESS = 2500
+SIMULATOR_PORT_OFFSET = 10
+TIMEOUT_S = 180
+
+
+def start_members(machine: MachineRun, binary_directory: Path) -> Path:
+    """Returns client.toml once the first member leads, so that every run has its leader on the same machine."""
+    group, directory = machine.group, machine.run.directory
+    if group.is_coordinator:
+        addresses = ",".join(f"{host}:{machine.base_port}" for host in group.member_hosts)
+        command = [str(binary_directory / PROGRAM), "init", "--dir", str(directory), "--members", addresses]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+    files = {str(file.relative_to(directory)): file.read_text() for file in directory.rglob("*") if file.is_file()}
+    for name, text in group.broadcast_value(files).items():
+        (directory / name).parent.mkdir(exist_ok=True)
+        (directory / name).touch(0o600)
+        (directory / name).write_text(text)
+    if group.is_member:
+        config_file = directory / f"member-{group.index}/config.toml"
+        tables = machine.run.settings.items()
+        lines = [f"{role}.{name} = {value}\n" for role, table in tables for name, value in table.items()]
+        config_file.write_text("".join(lines) + config_file.read_text())
+        machine.start_process(binary_directory / PROGRAM, "run", "--config", config_file)
+    if group.is_coordinator:
+        wait_until(lambda: request_leadership(machine), "the leadership of member 1")
+    group.wait_for_all()
+    return directory / "client.toml"
+
+
+def request_leadership(machine: MachineRun) -> bool:
+    directory = machine.run.directory
+
+    def send_request(path: str, body: bytes | None = None) -> Any:
+        request = urllib.request.Request(f"https://{machine.group.member_hosts[0]}:{machine.base_port + 1}{path}", body)
+        request.add_header("Authorization", "Bearer " + (directory / "admin.token").read_text().strip())
+        request.add_header("Content-Type", "application/json")
+        with urllib.request.urlopen(request, context=ssl.create_default_context(cafile=directory / "ca.pem")) as answer:
+            return json.load(answer)
+
+    if send_request("/v1/status").get("leader_id") == 1:
+        return True
+    send_request("/v1/leader/transfer", b'{"member_id": 1}')
+    return False
+
+
+def measure_clustermap(machine: MachineRun, binary_directory: Path, arguments: list[object]) -> Result:
+    """`arguments` are those of the simulator's coordinator."""
+    group, run = machine.group, machine.run
+    config_file = start_members(machine, binary_directory)
+    simulator = [binary_directory / "clustermap-sim", "--config", config_file, "--timeout", TIMEOUT_S]
+    port = machine.base_port + SIMULATOR_PORT_OFFSET
+    report_file = run.directory / "report.json"
+    if "--load-only" not in arguments:
+        process_count = math.ceil(run.subscriber_count / len(group.rack_hosts) / SUBSCRIBERS_PER_PROCESS)
+        arguments = [*arguments, "--listen", f"0.0.0.0:{port}", "--processes", process_count * len(group.rack_hosts)]
+        if group.rack_index is not None:
+            machine.start_process(*simulator, "--join", f"{group.hosts[0]}:{port}", "--processes", process_count)
+
+    result = Result()
+    lines = iter([""])
+    if group.is_coordinator:
+        daemon_count = min(MAX_DAEMON_COUNT, run.subscriber_count // SUBSCRIBERS_PER_DAEMON)
+        process = machine.start_process(
+            *simulator,
+            *("--daemons", daemon_count, "--clients", run.subscriber_count - daemon_count),
+            *("--identities", MAX_IDENTITY_COUNT, "--seed", run.seed, "--duration", run.duration_s),
+            *("--report", report_file, "--samples", run.samples_file, *arguments),
+            is_piped=True,
+        )
+        assert process.stdout is not None
+        lines = process.stdout
+    has_started = group.broadcast_value(any(line.startswith(LOAD_START_LINE) for line in lines))
+    if group.is_coordinator and has_started:
+        print("load started, ", end="", flush=True)
+    usage = machine.measure_usage() if has_started else {}
+    if group.is_coordinator:
+        result.violations = [line.strip() for line in lines if line.startswith("VIOLATION")]
+        if exit_status := process.wait():
+            result.violations.append(f"clustermap-sim exited with status {exit_status}; see {machine.log_file}")
+    machine.usages = group.gather_values(usage)
+    hosts_by_name = dict(zip(group.gather_values(socket.gethostname()), group.hosts))
+    if group.is_coordinator and not result.violations:
+        report = json.loads(report_file.read_text())
+        machine.log_file.with_suffix(".json").write_text(json.dumps(report))
+        add_report_figures(run, result, report)
+        machines = report.get("machines", {}).items()
+        machine.add_machine_figures(result, {hosts_by_name[name]: figures["p99"] for name, figures in machines})
+    return result
