@@ -57,7 +57,6 @@ struct ClientStatus {
   // The cluster refused this identity, and has not accepted it since. The client keeps retrying.
   bool is_denied = false;
   // Why the client is disconnected. With `is_denied`, the code is `revoked`, `blocklisted` or `unauthenticated`.
-  // While it is connected to a relay of release 0.1, and therefore stale, the code is `unsupported_version`.
   std::string error_code{};
   // Names the relay or the agent. While the client is connected and stale, it gives the cause, also without a code.
   std::string error_message{};

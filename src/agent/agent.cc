@@ -162,7 +162,7 @@ class Agent final : Environment, client::SessionListener {
     if (std::exchange(last_error_code_, error.code) != error.code) {
       spdlog::warn("relay_disconnected code={} reason={}", get_name(error.code), error.message);
     }
-    // One diverged or older relay must not detach the subscribers.
+    // One diverged relay must not detach the subscribers.
     if (!disconnect_time_) disconnect_time_ = get_time();
     const bool is_persistent = get_time() - *disconnect_time_ >= feed::kMaxFreshAge;
     if (admission_ && (error.code == ErrorCode::kRevoked || (is_refusal(error.code) && is_persistent))) {

@@ -205,8 +205,7 @@ ClusterMap Client::boot_daemon(const std::vector<std::string>& addresses, Timeou
   ClusterMap map = implementation_->runner.wait_until(
       [&](const SubscriptionStatus& status, const ClusterMap&) {
         if (status.daemon.phase == DaemonPhase::kReplaced) replacement_message = status.daemon.message;
-        const bool is_current = !status.is_stale || status.has_version_1_relay();
-        return !replacement_message.empty() || (status.daemon.phase == DaemonPhase::kUp && is_current);
+        return !replacement_message.empty() || (status.daemon.phase == DaemonPhase::kUp && !status.is_stale);
       },
       make_deadline(timeout), "the daemon to be marked up");
   if (!replacement_message.empty()) throw ClientError("replaced", replacement_message);

@@ -108,7 +108,7 @@ Status PastMaps::Reconstruction::handle_rewind_page(const pb::HistoryPage& page)
     rewinder_.emplace(page.deltas(0), request_.sections, later_map_);
     return {};
   }
-  // Release 0.1 has no previous records, so its epochs are reached by deltas alone.
+  // The epochs that release 0.1 stored have no previous records, and are reached by deltas alone.
   if (page.rewound_count() > 0) {
     Result<std::optional<ClusterMap>> map = rewinder_->add_page(page);
     if (!map) return map.error();
@@ -122,13 +122,7 @@ Status PastMaps::Reconstruction::handle_rewind_page(const pb::HistoryPage& page)
 
 Status PastMaps::Reconstruction::apply_deltas(const pb::HistoryPage& page) {
   for (const pb::EpochDelta& delta : page.deltas()) {
-    // Release 0.1 sends all sections, which can be verified only on a map that has them all.
-    const EpochState& base = map_.get_state().contents;
-    if (delta.omitted_digests().empty() && get_published_digests(base.records) != base.digests) {
-      map_ = select_sections({}, request_.sections);
-      return {};
-    }
-    VerifiedEpoch next{base, delta};
+    VerifiedEpoch next{map_.get_state().contents, delta};
     if (Status status = apply_delta(next.state, delta); !status) return status;
     set_map(advance_map(map_, std::make_shared<VerifiedEpoch>(std::move(next))));
     if (is_done()) break;

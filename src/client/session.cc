@@ -132,16 +132,11 @@ class Session::Implementation final : public LinkOwner {
     RelayLink& link = **find_link(effect.link_id);
     pb::SubscriberRequest request;
     if (key_) effect.hello.set_public_key(key_->get_public_key());
-    if (effect.hello.protocol_version() < kSignedHelloProtocolVersion) {
-      effect.hello.set_signature(key_->sign_message(make_signed_message(group_.cluster_id, effect.challenge)));
-      *request.mutable_hello() = std::move(effect.hello);
-    } else {
-      pb::SignedHello& signed_hello = *request.mutable_signed_hello();
-      signed_hello.set_hello(effect.hello.SerializeAsString());
-      if (key_) {
-        signed_hello.set_signature(
-            key_->sign_message(make_signed_hello_message(link.get_channel_binding(), signed_hello.hello())));
-      }
+    pb::SignedHello& signed_hello = *request.mutable_signed_hello();
+    signed_hello.set_hello(effect.hello.SerializeAsString());
+    if (key_) {
+      signed_hello.set_signature(
+          key_->sign_message(make_signed_hello_message(link.get_channel_binding(), signed_hello.hello())));
     }
     link.send_request(request);
   }
@@ -202,8 +197,6 @@ Session::~Session() = default;
 const VerifiedEpochPtr& Session::get_epoch() const { return implementation_->epoch_; }
 
 bool Session::is_connected() const { return implementation_->status_.is_connected; }
-
-bool Session::has_version_1_relay() const { return implementation_->status_.has_version_1_relay; }
 
 bool Session::has_caught_up() const { return implementation_->status_.has_caught_up; }
 

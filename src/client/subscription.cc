@@ -177,9 +177,6 @@ SubscriptionStatus Subscription::get_status() const {
     status.is_denied = is_denial(failure_.error->code);
     status.error_code = get_name(failure_.error->code);
     status.error_message = failure_.error->message;
-  } else if (direct_ && direct_->get_session().has_version_1_relay()) {
-    status.error_code = get_name(ErrorCode::kUnsupportedVersion);
-    status.error_message = "the relay has protocol version 1, which cannot confirm an epoch; upgrade the cluster";
   } else if (status.is_connected && status.is_stale) {
     status.error_message =
         direct_ ? fmt::format(

@@ -8,9 +8,6 @@ struct SubscriptionStatus : ClientStatus {
   bool uses_agent = false;
   DaemonStatus daemon{};
 
-  // The only error of a connected subscription.
-  bool has_version_1_relay() const { return is_connected && !error_code.empty(); }
-
   // For a status that was published earlier. Drops the cause of a staleness that has ended.
   void update_staleness(bool is_stale_now) {
     is_stale = is_stale_now;

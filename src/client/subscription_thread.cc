@@ -16,7 +16,6 @@ constexpr auto kFirstAttachmentTimeout = 250ms;
 
 std::string describe_status(const SubscriptionStatus& status) {
   if (!status.daemon.message.empty()) return status.daemon.message;
-  if (status.has_version_1_relay()) return status.error_message;
   if (status.is_connected && !status.error_message.empty())
     return fmt::format("its map is stale ({})", status.error_message);
   if (status.is_connected) return status.is_stale ? "its map is stale" : "it is connected";

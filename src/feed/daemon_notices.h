@@ -45,7 +45,7 @@ class DaemonNotices {
   static constexpr int kRepeatsPerBeacon = 10;
   // A withdrawal has no effect on the map that could end its repetition.
   static constexpr int kWithdrawalSendCount = 3;
-  // A cluster of version 0.1 cannot cancel a boot, but acts on its notice for only 10 s.
+  // The controller acts on a boot notice for only 10 s, which also ends a boot that cannot be cancelled.
   static constexpr Duration kBootNoticeLifetime = std::chrono::seconds(13);
 
   DaemonNotices(DaemonId daemon_id, std::string instance_id, Sender sender);

@@ -8,7 +8,7 @@
 namespace clustermap::feed {
 namespace {
 
-// A relay permits 64, and version 1 counts its other unsent answers.
+// A relay permits 64, and counts its other unsent answers too.
 constexpr size_t kMaxPastEpochRequests = 60;
 // A request that is due this soon goes with one that is due now, which saves a wakeup.
 constexpr std::chrono::milliseconds kRequestSlack{20};
@@ -162,10 +162,6 @@ Status Subscriber::handle_feed_event(pb::RelayEvent& event, std::string_view pay
     send_request(std::move(request));
     return {};
   }
-  if (event.has_past_epoch()) {
-    convert_past_epoch(event.past_epoch());
-    return {};
-  }
   if (event.has_history_page()) {
     deliver_history_page(std::move(event));
     return {};
@@ -225,24 +221,10 @@ void Subscriber::deliver_history_page(pb::RelayEvent event) {
   effects_.emplace_back(effect::DeliverEvent{std::move(event)});
 }
 
-// A relay of version 1 answers each query with one delta.
-void Subscriber::convert_past_epoch(const pb::RelayEvent::PastEpoch& answer) {
-  const auto query = requested_queries_.lower_bound(make_history_query(answer.epoch(), 0));
-  if (query == requested_queries_.end() || query->first_epoch() != answer.epoch()) return;
-  pb::RelayEvent event;
-  *event.mutable_history_page()->mutable_query() = *query;
-  if (answer.has_delta()) *event.mutable_history_page()->add_deltas() = answer.delta();
-  deliver_history_page(std::move(event));
-}
-
 void Subscriber::send_history_queries() {
   while (is_connected() && !unsent_queries_.empty() && requested_queries_.size() < kMaxPastEpochRequests) {
     pb::SubscriberRequest request;
-    if (feeding_->is_version_1()) {
-      request.set_get_past_epoch(unsent_queries_.begin()->first_epoch());
-    } else {
-      *request.mutable_get_history() = *unsent_queries_.begin();
-    }
+    *request.mutable_get_history() = *unsent_queries_.begin();
     requested_queries_.insert(unsent_queries_.extract(unsent_queries_.begin()));
     send_request(std::move(request));
   }
@@ -279,7 +261,6 @@ void Subscriber::update_status(TimePoint now) {
   const SubscriberStatus status{
       .is_connected = is_connected(),
       .has_caught_up = is_connected() && epoch_ && epoch_->state.epoch >= feeding_->get_announced_epoch(),
-      .has_version_1_relay = is_connected() && feeding_->is_version_1(),
       .is_stale = is_stale(confirmation_time_, now),
       .confirmation_time = confirmation_time_};
   if (status == status_) return;

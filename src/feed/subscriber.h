@@ -61,7 +61,6 @@ class Subscriber {
   void start_feed(std::string_view cause, TimePoint now);
   void send_history_queries();
   void deliver_history_page(pb::RelayEvent event);
-  void convert_past_epoch(const pb::RelayEvent::PastEpoch& answer);
   // Sends those that are due by `due_time`.
   void send_confirmation_requests(TimePoint now, TimePoint due_time);
   // Derives the status, the goal and the deadline from the state. Every public function that changes it ends here.
@@ -112,7 +111,6 @@ class Subscriber {
   std::optional<Rebalance> rebalance_;
   LinkId next_link_id_ = 1;
   int same_member_rejection_count_ = 0;
-  int version_1_rejection_count_ = 0;
   TimePoint confirmation_time_ = kNeverConfirmed;  // By any link since the last disconnect or snapshot.
   TimePoint barrier_time_ = kNeverConfirmed;       // Of the latest request_confirmation().
   EpochVerifier::ChunkVerifier verify_chunk_;      // During a snapshot.

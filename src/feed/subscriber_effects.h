@@ -14,7 +14,6 @@ using LinkId = uint64_t;
 struct SubscriberStatus {
   bool is_connected = false;
   bool has_caught_up = false;
-  bool has_version_1_relay = false;
   bool is_stale = true;  // When the status was made.
   TimePoint confirmation_time = kNeverConfirmed;
 
@@ -39,11 +38,10 @@ struct OpenLink {
 struct CloseLink {
   LinkId link_id;
 };
-// The driver adds the key and the signature that `hello.protocol_version` requires.
+// The driver adds the key and the signature.
 struct SendHello {
   LinkId link_id;
   pb::SubscriberHello hello;
-  std::string challenge;
 };
 struct SendRequest {
   LinkId link_id;

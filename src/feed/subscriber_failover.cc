@@ -21,8 +21,6 @@ constexpr Duration kSilenceTimeout = 15s;
 constexpr Duration kRebalanceTimeout = 6s;
 // After this many rejections, a standby that shares the feeding relay's member is better than none.
 constexpr int kMaxSameMemberRejections = 4;
-// Likewise, epochs that are never confirmed are better than none.
-constexpr int kMaxVersion1Rejections = 4;
 
 // Every relay would answer the same.
 bool is_denial(const Error& error) {
@@ -46,17 +44,11 @@ Status Subscriber::handle_greeting(SubscriberLink& link, const pb::RelayEvent::G
     schedule_.restart_order(now);
     return {};
   }
-  const bool is_version_1 = greeting.protocol_version() < kSignedHelloProtocolVersion;
-  if (is_version_1 && timing_.keeps_standby) {
-    return Error{ErrorCode::kUnsupportedVersion, "an agent or a relay needs a relay of protocol version 2"};
+  if (greeting.protocol_version() < kSubscriberProtocolVersion) {
+    return Error{ErrorCode::kUnsupportedVersion, "it has protocol version 1; upgrade it to release 0.2 or later"};
   }
-  const Error version_error{ErrorCode::kUnsupportedVersion, "the relay has version 1"};
-  if (is_version_1 && !feeding_ && version_1_rejection_count_++ < kMaxVersion1Rejections) return version_error;
-  version_1_rejection_count_ = 0;
   if (feeding_) {
     if (greeting.stale()) return Error{ErrorCode::kUnavailable, "the relay is stale"};
-    // Version 1 has no standby mode in which to compare the relays.
-    if (is_version_1 && (!status_.is_stale || feeding_->is_live_version_1(now))) return version_error;
     if (schedule_.get_goal() == Goal::kStandby && greeting.member_id() != 0 &&
         greeting.member_id() == feeding_->get_member_id() &&
         same_member_rejection_count_++ < kMaxSameMemberRejections) {
@@ -65,7 +57,6 @@ Status Subscriber::handle_greeting(SubscriberLink& link, const pb::RelayEvent::G
     same_member_rejection_count_ = 0;
     close_link(standby_);
     failover_detector_.discard_evidence();
-    if (is_version_1) close_link(feeding_);
   }
   (feeding_ ? standby_ : feeding_) = std::move(*std::ranges::find(attempts_, &link, &LinkPtr::get));
   close_attempts();
@@ -77,7 +68,7 @@ void Subscriber::send_hello(SubscriberLink& link, const pb::RelayEvent::Greeting
   pb::SubscriberHello hello = hello_;
   hello.set_standby(&link == standby_.get());
   link.start_hello(hello, greeting, get_held(), now);
-  effects_.emplace_back(effect::SendHello{link.get_id(), std::move(hello), greeting.challenge()});
+  effects_.emplace_back(effect::SendHello{link.get_id(), std::move(hello)});
 }
 
 void Subscriber::maintain_links(TimePoint now) {
@@ -175,8 +166,7 @@ void Subscriber::fail_link(SubscriberLink& link, const Error& cause, TimePoint n
   } else {
     close_link(*std::ranges::find(attempts_, &link, &LinkPtr::get));
     std::erase(attempts_, nullptr);
-    // A search for a later version is no failure that the application could act on.
-    if (feeding_ || (version_1_rejection_count_ > 0 && cause.code == ErrorCode::kUnsupportedVersion)) return;
+    if (feeding_) return;
   }
   effects_.emplace_back(effect::ReportDisconnect{
       {cause.code, fmt::format("relay {}: {}", net::format_endpoint(endpoint), cause.message)}});

@@ -14,24 +14,16 @@ constexpr Duration kMaxCatchUpDuration = 30s;
 // Bounds the load of a fleet that has lost quorum. A heartbeat announces its return.
 constexpr Duration kStaleRequestInterval = 1s;
 constexpr Duration kBarrierTimeout = 1s;
-// A relay of version 1 sends a frame at least every 2 s.
-constexpr Duration kVersion1Silence = 5s;
 
 }  // namespace
 
 TimePoint SubscriberLink::get_suspect_time(bool is_feeding) const {
-  // A relay of version 1 confirms nothing, so any later one is better.
-  if (is_version_1_) return catch_up_start_time_;
   const Duration age = is_feeding ? timing_.suspect_age : kMaxFreshAge;
   if (is_feeding && !is_catching_up()) return get_confirmation_time() + age;
   const TimePoint time = std::max(relay_confirmation_time_, catch_up_start_time_);
   if (!is_feeding) return time + age;
   // Confirmations queue behind the chunks, and another relay would start the snapshot again.
   return std::min(std::max(time + age, chunk_time_ + kMaxFreshAge), catch_up_start_time_ + kMaxCatchUpDuration);
-}
-
-bool SubscriberLink::is_live_version_1(TimePoint now) const {
-  return is_version_1_ && !is_relay_stale_ && now < last_input_time_ + kVersion1Silence;
 }
 
 void SubscriberLink::mark_connected(TimePoint now) {
@@ -43,20 +35,19 @@ void SubscriberLink::start_hello(pb::SubscriberHello& hello, const pb::RelayEven
                                  const EpochState& held, TimePoint now) {
   phase_ = Phase::kAwaitingAdmission;
   member_id_ = greeting.member_id();
-  is_version_1_ = greeting.protocol_version() < kSignedHelloProtocolVersion;
   is_request_urgent_ = false;
   request_epoch_ = held.epoch;
-  hello.set_protocol_version(is_version_1_ ? kSubscriberProtocolVersion : kSignedHelloProtocolVersion);
+  hello.set_protocol_version(kSubscriberProtocolVersion);
   hello.set_epoch(held.epoch);
   hello.set_hash(held.hash);
-  if (!is_version_1_) hello.set_nonce(record_request(held, now));
+  hello.set_nonce(record_request(held, now));
 }
 
 void SubscriberLink::handle_heartbeat(const pb::RelayEvent::Heartbeat& heartbeat, TimePoint now) {
   if (std::exchange(phase_, Phase::kAdmitted) != Phase::kAdmitted) start_catch_up(now);
   announced_epoch_ = heartbeat.epoch();
   overdue_epoch_ = heartbeat.overdue_epoch();
-  if (std::exchange(is_relay_stale_, heartbeat.stale()) && !is_relay_stale_) expedite_request();
+  if (std::exchange(is_relay_stale_, heartbeat.cannot_confirm()) && !is_relay_stale_) expedite_request();
 }
 
 void SubscriberLink::start_catch_up(TimePoint now) {
@@ -84,7 +75,7 @@ Status SubscriberLink::handle_confirmation(const pb::Confirmation& confirmation,
 }
 
 TimePoint SubscriberLink::get_next_request_time(bool is_feeding, TimePoint barrier_time) const {
-  if (!is_admitted() || is_version_1_) return TimePoint::max();
+  if (!is_admitted()) return TimePoint::max();
   if (is_request_urgent_) return request_time_;
   const Duration interval = is_relay_stale_ ? kStaleRequestInterval : timing_.request_interval;
   const TimePoint confirmation_time =

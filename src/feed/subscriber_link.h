@@ -18,9 +18,6 @@ class SubscriberLink {
   const net::Endpoint& get_endpoint() const { return endpoint_; }
   Phase get_phase() const { return phase_; }
   bool is_admitted() const { return phase_ == Phase::kAdmitted; }
-  bool is_version_1() const { return is_version_1_; }
-  // A relay of version 1 that still answers and claims quorum. Another of its version would be no better.
-  bool is_live_version_1(TimePoint now) const;
   MemberId get_member_id() const { return member_id_; }
   TimePoint get_last_input_time() const { return last_input_time_; }
   // That of the latest heartbeat.
@@ -75,7 +72,6 @@ class SubscriberLink {
   TimePoint last_input_time_;
   Freshness freshness_;
   Phase phase_ = Phase::kConnecting;
-  bool is_version_1_ = false;
   bool is_relay_stale_ = false;
   bool is_request_urgent_ = false;
   MemberId member_id_ = 0;

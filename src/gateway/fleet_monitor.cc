@@ -47,12 +47,10 @@ bool are_all_agents_fresh(const RecordReader& records, FleetMonitor::Answers ans
   return difference == 0;
 }
 
-Warning make_unreachable_warning(std::string_view name, bool has_version_1_process) {
+Warning make_unreachable_warning(std::string_view name) {
   return make_warning(
-      "relay_unreachable",
-      fmt::format("relay {} is not connected or is silent{}", name,
-                  has_version_1_process ? ", unless it runs release 0.1, whose relays do not report their names" : ""),
-      fmt::format("start or upgrade it, read its log, and check that its certificate has this name; if it is retired, "
+      "relay_unreachable", fmt::format("relay {} is not connected or is silent", name),
+      fmt::format("start it, read its log, and check that its certificate has this name; if it is retired, "
                   "run `clustermapctl relay remove {}`",
                   name));
 }
@@ -86,9 +84,7 @@ bool FleetMonitor::record_failure(uint64_t name_hash, const FailurePolls& previo
 
 void FleetMonitor::check_relays(const RecordReader& records, Answers answers) {
   std::map<uint64_t, pb::FleetStatus::Relay> relays;
-  bool has_version_1_process = false;
   for (const pb::RelayAnswer* answer : answers) {
-    has_version_1_process |= !answer->has_fleet_status();
     for (const pb::FleetStatus::Relay& relay : answer->fleet_status().relays()) feed::merge_relay_status(relays, relay);
   }
   const FailurePolls previous_failures = std::exchange(relay_failures_, {});
@@ -103,8 +99,7 @@ void FleetMonitor::check_relays(const RecordReader& records, Answers answers) {
       if (!entry->second.stale()) return;
     }
     if (!record_failure(hash, previous_failures, relay_failures_)) return;
-    relay_warnings_.push_back(is_connected ? make_stale_warning(name)
-                                           : make_unreachable_warning(name, has_version_1_process));
+    relay_warnings_.push_back(is_connected ? make_stale_warning(name) : make_unreachable_warning(name));
   });
 }
 

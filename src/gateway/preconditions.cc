@@ -26,12 +26,8 @@ class FeatureCollector final : public RelayQueries::Collector {
 
   bool add_answer(const RelayQueries::ProcessId& process_id, const pb::RelayAnswer& answer) override {
     awaited_processes_.erase(process_id);
-    if (answer.has_feature_gap() && answer.feature_gap().empty()) return false;
-    // A relay of version 1 does not understand the query.
-    const std::string gap = answer.has_feature_gap()
-                                ? answer.feature_gap()
-                                : fmt::format("a relay of release 0.1 on member {} has no features", process_id.first);
-    on_done_(make_unsafe_error(gap + ", and would be disconnected until it is upgraded"));
+    if (answer.feature_gap().empty()) return false;
+    on_done_(make_unsafe_error(answer.feature_gap() + ", and would be disconnected until it is upgraded"));
     return true;
   }
 

@@ -60,8 +60,7 @@ std::map<std::string, double> RelayQueries::get_metrics(MemberId member_id) cons
 
 // A sum of the current values would fall whenever a process, or a relay below it, ends or changes its member.
 void RelayQueries::add_counter_increases(const ProcessId& process_id, const pb::RelayAnswer& answer) {
-  // A relay of version 1 has no nonce.
-  Counters& previous = process_counters_[answer.process_nonce() != 0 ? answer.process_nonce() : process_id.second];
+  Counters& previous = process_counters_[answer.process_nonce()];
   previous.answer_time = net::Clock::now();
   for (const auto& [name, value] : answer.metrics()) {
     if (!name.ends_with("_total")) continue;
@@ -72,9 +71,7 @@ void RelayQueries::add_counter_increases(const ProcessId& process_id, const pb::
 double RelayQueries::get_max_subscriber_count() const {
   double count = 0;
   for (const auto& [id, process] : processes_) {
-    // A version 1 relay reports only the second, and has no relays below it.
-    count = std::max(count, process.find_metric("relay_process_subscribers_max")
-                                .value_or(process.find_metric("relay_subscribers").value_or(0)));
+    count = std::max(count, process.find_metric("relay_process_subscribers_max").value_or(0));
   }
   return count;
 }

@@ -11,13 +11,6 @@ std::optional<SectionDigests> get_section_digests(const pb::EpochDelta& delta) {
   return digests;
 }
 
-std::optional<pb::EpochDelta> filter_past_delta(const pb::EpochDelta& delta, SectionMask sections) {
-  if (sections == kPublishedSections) return delta;
-  const std::optional<SectionDigests> digests = get_section_digests(delta);
-  if (!digests) return std::nullopt;
-  return filter_delta(delta, *digests, sections);
-}
-
 pb::HistoryQuery make_history_query(EpochNumber first_epoch, uint64_t limit, SectionMask sections) {
   pb::HistoryQuery query;
   query.set_first_epoch(first_epoch);

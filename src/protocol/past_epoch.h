@@ -11,9 +11,6 @@ namespace clustermap {
 // Returns nullopt if the sender did not supply them.
 std::optional<SectionDigests> get_section_digests(const pb::EpochDelta& delta);
 
-// Returns the part of `delta` for a receiver of `sections`, or nullopt if that needs digests which `delta` lacks.
-std::optional<pb::EpochDelta> filter_past_delta(const pb::EpochDelta& delta, SectionMask sections);
-
 struct HistoryQueryOrder {
   static auto get_key(const pb::HistoryQuery& query) {
     return std::tuple(query.first_epoch(), query.limit(), query.sections(), query.rewinds());

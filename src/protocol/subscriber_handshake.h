@@ -7,9 +7,7 @@
 
 namespace clustermap {
 
-inline constexpr uint32_t kSubscriberProtocolVersion = 1;
-// The version of a SignedHello.
-inline constexpr uint32_t kSignedHelloProtocolVersion = 2;
+inline constexpr uint32_t kSubscriberProtocolVersion = 2;
 // The size limits of a SubscriberRequest, and of one from an admitted agent or relay.
 inline constexpr size_t kMaxSubscriberRequestBytes = 4 << 10;
 inline constexpr size_t kMaxDownstreamReportBytes = 64 << 10;
@@ -25,11 +23,6 @@ inline constexpr std::string_view kProbeAlpnList = "\020clustermap-probe";
 
 // See Heartbeat.overdue_epoch.
 inline constexpr std::chrono::milliseconds kOverdueAge{125};
-
-// The bytes that SubscriberHello.signature covers.
-inline std::string make_signed_message(std::string_view cluster_id, std::string_view challenge) {
-  return std::string("clustermap subscriber v1").append(cluster_id).append(challenge);
-}
 
 // The bytes that SignedHello.signature covers. `channel_binding` has 32 bytes.
 inline std::string make_signed_hello_message(std::string_view channel_binding, std::string_view encoded_hello) {

@@ -7,7 +7,6 @@
 
 #include "net/agent_credential.h"
 #include "net/certificate_expiry.h"
-#include "net/ed25519.h"
 #include "os/idle_meter.h"
 #include "relay/connection_table.h"
 #include "relay/relay_upstream.h"
@@ -72,8 +71,6 @@ class Relay final : public feed::PublisherHost {
   }
 
   void end_output(feed::Downstream& downstream) override { static_cast<Connection&>(downstream).end_output(); }
-
-  std::string create_challenge() override { return net::generate_challenge(); }
 
   std::string_view get_channel_binding(const feed::Downstream& downstream) const override {
     return static_cast<const Connection&>(downstream).socket.get_channel_binding();

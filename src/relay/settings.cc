@@ -41,7 +41,8 @@ Settings load_settings(const NodeConfig& config) {
   feed::PublisherSettings& publisher = settings.publisher;
   const bool is_standalone = config.member_id == 0;
   publisher.cluster_id = config.cluster_id;
-  publisher.min_protocol_version = table.take_integer("min_protocol_version", 1, 1, kSignedHelloProtocolVersion);
+  // A configuration of release 0.2 may set it, and must still load. It has no effect.
+  table.take_integer("min_protocol_version", 1, 1, kSubscriberProtocolVersion);
   publisher.max_subscribers = table.take_integer("max_subscribers", subscriber_limit, 1, subscriber_limit);
   publisher.history_bytes = table.take_integer("history_kib", 8 << 10, 1, 1 << 20) << 10;
   publisher.daemon_interval = take_duration("daemon_interval_ms", publisher.daemon_interval.count(), 0, 1000);

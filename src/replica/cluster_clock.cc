@@ -27,16 +27,16 @@ pb::ClockReading ClusterClock::make_reading() const {
   reading.set_unix_time_ms(host_.get_unix_time_ms());
   reading.set_uptime_ms(now_ / 1ms);
   for (const auto& [id, sample] : samples_) {
-    if (!sample.reading || now_ - sample.receive_time > kMaxSampleAge) continue;
+    if (now_ - sample.receive_time > kMaxSampleAge) continue;
     pb::ClockReading::Echo& echo = *reading.add_echoes();
     echo.set_member_id(id);
-    echo.set_uptime_ms(sample.reading->uptime_ms() + (now_ - sample.receive_time) / 1ms);
+    echo.set_uptime_ms(sample.reading.uptime_ms() + (now_ - sample.receive_time) / 1ms);
   }
   return reading;
 }
 
 void ClusterClock::record_status(MemberId sender_id, const pb::MemberStatus& status) {
-  samples_[sender_id] = {now_, status.has_clock() ? std::optional(status.clock()) : std::nullopt};
+  samples_[sender_id] = {now_, status.clock()};
 }
 
 std::vector<ClusterClock::Interval> ClusterClock::list_intervals(const pb::PaxosConfiguration& configuration) const {
@@ -45,20 +45,20 @@ std::vector<ClusterClock::Interval> ClusterClock::list_intervals(const pb::Paxos
   for (const pb::PaxosMember& member : configuration.members()) {
     if (member.learner()) continue;
     const auto sample = samples_.find(member.id());
-    if (member.id() == member_id_ || (sample != samples_.end() && !sample->second.reading)) {
+    if (member.id() == member_id_) {
       intervals.push_back({member.id(), own_time_ms, own_time_ms});
       continue;
     }
     if (sample == samples_.end() || now_ - sample->second.receive_time > kMaxSampleAge) continue;
     // The peer read its clock after the echoed uptime and before the reading arrived.
     const auto& [receive_time, reading] = sample->second;
-    const auto echo = std::ranges::find(reading->echoes(), member_id_, &pb::ClockReading::Echo::member_id);
-    if (echo == reading->echoes().end()) continue;
+    const auto echo = std::ranges::find(reading.echoes(), member_id_, &pb::ClockReading::Echo::member_id);
+    if (echo == reading.echoes().end()) continue;
     // The peer's timer advances in steps, so an echo may slightly exceed the time of its arrival. A large excess
     // answers an earlier process of this member.
     if (echo->uptime_ms() > receive_time / 1ms + kToleranceMs) continue;
-    intervals.push_back({member.id(), reading->unix_time_ms() + (now_ - receive_time) / 1ms,
-                         reading->unix_time_ms() + now_ / 1ms - echo->uptime_ms()});
+    intervals.push_back({member.id(), reading.unix_time_ms() + (now_ - receive_time) / 1ms,
+                         reading.unix_time_ms() + now_ / 1ms - echo->uptime_ms()});
   }
   if (intervals.size() < get_majority_size(configuration)) intervals.clear();
   return intervals;

@@ -39,7 +39,7 @@ class ClusterClock {
  private:
   struct Sample {
     Duration receive_time{};
-    std::optional<pb::ClockReading> reading;  // Absent for a member of version 0.1.
+    pb::ClockReading reading;
   };
   // What one member's clock can show now.
   struct Interval {

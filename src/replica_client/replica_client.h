@@ -33,7 +33,7 @@ class ReplicaClient {
   using ReplyHandler = std::function<void(pb::ReplicaEvent& reply)>;
   using BarrierHandler = std::function<void(bool is_current)>;
 
-  // The rest of feed::kMaxFreshAge is for the heartbeat that tells a version 1 subscriber.
+  // Less than feed::kMaxFreshAge, so that a relay accepts no failover shortly before its subscribers turn stale.
   static constexpr std::chrono::seconds kMaxConfirmationAge{2};
 
   // With `sections` 0 there is no feed.

@@ -286,8 +286,8 @@ def admit_to_lagging_relay_as_fresh(history):
 
 
 @register_corruption("relay_claims_are_fresh")
-def omit_heartbeat_of_lagging_relay(history):
-    make_claim_too_old(history, "relay_claim", kind="heartbeat")
+def confirm_epoch_of_lagging_relay(history):
+    make_claim_too_old(history, "relay_claim", kind="confirmation")
 
 
 @register_corruption("library_claims_are_fresh")

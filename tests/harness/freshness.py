@@ -6,11 +6,10 @@ import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness.relay_connection import Credentials
+from harness.relay_connection import MAX_FRESH_AGE_S, Credentials
 from harness.slow_link import SlowLink
 from harness.subscribers import encode_public_key
 
-MAX_FRESH_AGE_S = 3
 SLOW_DURATION_S = 8
 
 

@@ -1,20 +1,27 @@
 """One TLS connection to a relay, written from docs/subscriber-protocol.md and independent of the library."""
 
+import hashlib
 import socket
 import ssl
 import struct
+import tempfile
 import time
 from dataclasses import dataclass
 from importlib import resources
+from pathlib import Path
 from typing import Any
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.hazmat.primitives.kdf.hkdf import HKDFExpand
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 from google.protobuf import descriptor_pb2, message, message_factory  # type: ignore[import]
 
 from clustermap import subscriber
 from clustermap.subscriber import SubscriptionError
 
 MAX_FRAME_BYTES = 64 << 20
+MAX_FRESH_AGE_S = 3
 _FRAME_HEADER = struct.Struct("<I")
 _SCHEMA = descriptor_pb2.FileDescriptorSet.FromString((resources.files(__package__) / "subscriber.binpb").read_bytes())
 _MESSAGE_TYPES = message_factory.GetMessages(_SCHEMA.file)
@@ -22,18 +29,25 @@ _MESSAGE_TYPES = message_factory.GetMessages(_SCHEMA.file)
 
 @dataclass(frozen=True)
 class Credentials(subscriber.Credentials):
-    def make_hello(self, cluster_id: str, challenge: bytes) -> dict[str, Any]:
-        """Returns the fields of a SubscriberHello that authenticate this identity."""
-        key = Ed25519PrivateKey.from_private_bytes(self.private_key)
-        return {
-            "protocol_version": 1,
-            "cluster_id": cluster_id,
-            "client_name": self.client_name,
-            "daemon_id": self.daemon_id,
-            "instance_id": self.instance_id,
-            "public_key": self.get_public_key(),
-            "signature": key.sign(b"clustermap subscriber v1" + cluster_id.encode() + challenge),
-        }
+    def get_identity(self) -> dict[str, Any]:
+        """Returns the fields of a SubscriberHello that name this identity."""
+        return {"client_name": self.client_name, "daemon_id": self.daemon_id, "instance_id": self.instance_id}
+
+
+def get_public_key(private_key: bytes) -> bytes:
+    return Ed25519PrivateKey.from_private_bytes(private_key).public_key().public_bytes(Encoding.Raw, PublicFormat.Raw)
+
+
+def expand_label(secret: bytes, label: bytes) -> bytes:
+    """HKDF-Expand-Label of RFC 8446 with the hash of an empty context."""
+    label = b"tls13 " + label
+    info = bytes([0, 32, len(label)]) + label + b"\x20" + hashlib.sha256().digest()
+    return HKDFExpand(SHA256(), 32, info).derive(secret)
+
+
+def is_stale(confirmation: Any) -> bool:
+    """Whether the epoch of `confirmation` was stale at the time of the request."""
+    return not confirmation.HasField("age_us") or confirmation.age_us >= MAX_FRESH_AGE_S * 10**6
 
 
 def parse_message(type_name: str, payload: bytes) -> Any:
@@ -78,19 +92,50 @@ class FrameStream:
 
 
 class RelayConnection(FrameStream):
-    """Connects to `address` (host, port) and receives the greeting."""
+    """Connects to `address` (host, port) and receives the greeting. `identity_file` holds a relay's certificate.
+
+    The ssl module has no exporter, so the channel binding is derived from this connection's key log.
+    """
 
     def __init__(
-        self, address: tuple[str, int], context: ssl.SSLContext, timeout_s: float, source_host: str | None = None
+        self,
+        address: tuple[str, int],
+        ca_file: Path,
+        cluster_id: str,
+        timeout_s: float = 60,
+        source_host: str | None = None,
+        identity_file: Path | None = None,
     ) -> None:
-        with socket.create_connection(address, timeout_s, (source_host, 0) if source_host else None) as plain_socket:
+        self._cluster_id = cluster_id
+        context = ssl.create_default_context(cafile=ca_file)
+        if identity_file:
+            context.load_cert_chain(identity_file)
+        with (
+            tempfile.NamedTemporaryFile("r") as key_log,
+            socket.create_connection(address, timeout_s, (source_host, 0) if source_host else None) as plain_socket,
+        ):
+            context.keylog_filename = key_log.name
             plain_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             super().__init__(context.wrap_socket(plain_socket, server_hostname=address[0]))
+            secret = next(line.split()[2] for line in key_log if line.startswith("EXPORTER_SECRET"))
+        derived_secret = expand_label(bytes.fromhex(secret), b"EXPORTER-Channel-Binding")
+        self._channel_binding = expand_label(derived_secret, b"exporter")
         try:
             self.greeting = self.receive_event(timeout_s).greeting
         except BaseException:
             self.close()
             raise
+
+    def sign_hello(self, private_key: bytes, **fields: Any) -> dict[str, bytes]:
+        """Returns the fields of a SignedHello. `fields` are those of the SubscriberHello."""
+        defaults = {"protocol_version": 2, "cluster_id": self._cluster_id, "instance_id": "boot1"}
+        defaults |= {"public_key": get_public_key(private_key)}
+        hello = _MESSAGE_TYPES["clustermap.pb.SubscriberHello"](**defaults | fields).SerializeToString()
+        key = Ed25519PrivateKey.from_private_bytes(private_key)
+        return {"hello": hello, "signature": key.sign(b"clustermap subscriber v2" + self._channel_binding + hello)}
+
+    def send_hello(self, credentials: Credentials, **fields: Any) -> None:
+        self.send_request(signed_hello=self.sign_hello(credentials.private_key, **credentials.get_identity() | fields))
 
     def send_request(self, **fields: Any) -> None:
         """Sends the SubscriberRequest with `fields`."""
@@ -98,3 +143,14 @@ class RelayConnection(FrameStream):
 
     def receive_event(self, timeout_s: float = 60) -> Any:
         return parse_message("RelayEvent", self.receive_frame(timeout_s))
+
+    def wait_for_event(self, kind: str) -> Any:
+        """Returns the body of the next event of `kind`. Fails on an earlier disconnect."""
+        while not (event := self.receive_event()).HasField(kind):
+            assert not event.HasField("disconnect"), event
+        return getattr(event, kind)
+
+    def request_confirmation(self) -> Any:
+        """Discards the events that precede the answer."""
+        self.send_request(confirmation_request={"nonce": 1})
+        return self.wait_for_event("confirmation")

@@ -10,6 +10,7 @@ from typing import Any
 
 from harness.cluster import BINARY_DIRECTORY, Cluster, Member
 from harness.relay_connection import Credentials, RelayConnection
+from harness.signed_hello import SignedConnection
 from harness.waiting import wait_until
 
 
@@ -53,9 +54,8 @@ def send_hello(
     cluster: Cluster, port: int, credentials: Credentials, source_host: str | None = None, **hello_fields: Any
 ) -> RelayConnection:
     """Connects to the relay at `port`. `hello_fields` replace those of the hello."""
-    connection = RelayConnection(("127.0.0.1", port), cluster.tls_context, 60, source_host)
-    hello = credentials.make_hello(cluster.cluster_id, connection.greeting.challenge)
-    connection.send_request(hello=hello | hello_fields)
+    connection = SignedConnection(cluster, port, source_host)
+    connection.send_hello(credentials, **hello_fields)
     return connection
 
 

@@ -78,10 +78,12 @@ def test_signature_covers_the_tls_session_and_the_whole_hello(cluster, connect):
     second.send_request(signed_hello=first.sign_hello(key, client_name="signed"))
     altered_hello = third.sign_hello(key, client_name="signed", instance_id="other")["hello"]
     third.send_request(signed_hello=third.sign_hello(key, client_name="signed") | {"hello": altered_hello})
-    for connection in (second, third):
+    fourth = connect()
+    fourth.send_request(signed_hello=fourth.sign_hello(key, client_name="signed") | {"signature": b""})
+    for connection in (second, third, fourth):
         assert expect_event(connection, "disconnect").code == "unauthenticated"
     first.send_request(signed_hello=first.sign_hello(key, client_name="signed"))
-    assert not expect_event(first, "heartbeat").stale
+    expect_event(first, "heartbeat")
 
 
 def test_confirmations_name_an_epoch_and_its_age(cluster, connect):
@@ -206,12 +208,11 @@ def test_grant_restricts_the_sections_of_the_feed_and_of_past_epochs(cluster, co
         disconnect = connection.wait_for_event("disconnect")
         assert (disconnect.code, disconnect.permitted_sections) == ("forbidden", POOLS_SECTION)
     options = {"sections": POOLS_SECTION, **get_cursor(cluster)}
-    with contextlib.closing(send_hello(cluster, cluster.members[0].subscriber_port, credentials, **options)) as old:
-        for connection in (old, connect(credentials.private_key, client_name="restricted", **options)):
-            expect_event(connection, "heartbeat")
-            connection.send_request(get_past_epoch=epoch)
-            delta = expect_event(connection, "past_epoch").delta
-            assert (delta.epoch, list(delta.writes), len(delta.omitted_digests)) == (epoch, [], 2)
+    connection = connect(credentials.private_key, client_name="restricted", **options)
+    expect_event(connection, "heartbeat")
+    connection.send_request(get_past_epoch=epoch)
+    delta = expect_event(connection, "past_epoch").delta
+    assert (delta.epoch, list(delta.writes), len(delta.omitted_digests)) == (epoch, [], 2)
 
 
 def test_relay_identity_needs_its_certificate(cluster, connect):
@@ -233,8 +234,11 @@ def test_daemon_of_another_history_is_stale_uncounted_and_critical(create_cluste
     epoch = advance_epoch(cluster)
     cursor = {"epoch": get_cursor(cluster)["epoch"] + epoch_offset, "hash": os.urandom(32)}
     with contextlib.closing(send_hello(cluster, member.subscriber_port, daemon, **cursor)) as connection:
-        event = connection.receive_event()
-        assert event.heartbeat.stale if epoch_offset else event.disconnect.code == "hash_mismatch"
+        if epoch_offset:
+            expect_event(connection, "heartbeat")
+            assert connection.request_confirmation().epoch < cursor["epoch"]
+        else:
+            assert connection.receive_event().disconnect.code == "hash_mismatch"
         connection.send_request(held_epoch=cursor["epoch"])
         assert member.get(f"/v1/barrier?epoch={epoch}&timeout_ms=500").json["pending_daemons"] == [1]
 

@@ -11,15 +11,16 @@ import pytest
 
 from harness import wait_until
 from harness.freshness import MAX_FRESH_AGE_S, EpochLog, restart_behind_link
+from harness.relay_connection import is_stale
 from harness.slow_link import SlowLink
-from harness.subscribers import expect_event, grant_client, send_hello
+from harness.subscribers import grant_client, send_hello
 
 
 def check_relay(cluster, port, credentials, required_epoch):
-    with contextlib.closing(send_hello(cluster, port, credentials)) as connection:
-        heartbeat = expect_event(connection, "heartbeat")
-    assert (connection.greeting.stale and heartbeat.stale) or heartbeat.epoch >= required_epoch
-    return heartbeat
+    with contextlib.closing(send_hello(cluster, port, credentials, nonce=1)) as connection:
+        confirmation = connection.wait_for_event("confirmation")
+    assert (connection.greeting.stale and is_stale(confirmation)) or confirmation.epoch >= required_epoch
+    return confirmation
 
 
 def route_through_link(cluster, relay, member, stack):
@@ -35,7 +36,7 @@ def start_relay_behind_links(cluster, stack):
     relay = cluster.create_relay("edge")
     links = [route_through_link(cluster, relay, member, stack) for member in cluster.members]
     relay.start()
-    wait_until(lambda: not check_relay(cluster, relay.port, credentials, 0).stale, "a fresh relay")
+    wait_until(lambda: not is_stale(check_relay(cluster, relay.port, credentials, 0)), "a fresh relay")
     return relay, links, partial(check_relay, cluster, relay.port, credentials)
 
 
@@ -87,7 +88,7 @@ def test_standalone_relay_receives_a_delta_that_outlasts_its_timeouts(create_clu
     link = restart_behind_link(cluster, cluster.members[0], stack)
     relay = cluster.create_relay("edge")
     relay.start()
-    wait_until(lambda: not check_relay(cluster, relay.port, credentials, 0).stale, "a fresh relay")
+    wait_until(lambda: not is_stale(check_relay(cluster, relay.port, credentials, 0)), "a fresh relay")
     link.bytes_per_second = 20_000
     fences = [{"type": "blocklist.add", "client": "vm", "instance_id": os.urandom(60).hex()} for _ in range(300)]
     epoch = cluster.apply_command({"type": "batch", "commands": fences})["epoch"]

@@ -15,10 +15,11 @@ import pytest
 import zstandard
 
 from harness.map_state import MapState, Sections
-from harness.relay_connection import Credentials, RelayConnection, parse_message
+from harness.relay_connection import Credentials, is_stale, parse_message
 from clustermap.subscriber import Subscriber, SubscriptionError
 from harness import REPOSITORY_DIRECTORY, wait_until
 from harness.scripted_replica import ScriptedReplica, get_message_type, make_identity_record
+from harness.signed_hello import SignedConnection
 from harness.subscribers import expect_event
 
 CLIENT = Credentials(os.urandom(32), client_name="vm")
@@ -91,8 +92,7 @@ def expect_disconnect(connection, code):
 
 
 def connect_without_hello(replica):
-    address = ("127.0.0.1", replica.member.subscriber_port)
-    return contextlib.closing(RelayConnection(address, replica.cluster.tls_context, 60))
+    return contextlib.closing(SignedConnection(replica.cluster, replica.member.subscriber_port))
 
 
 def get_resident_bytes(process):
@@ -191,12 +191,14 @@ def test_gap_in_the_feed_is_filled_and_access_is_checked_again(replica):
 def test_stale_relay_says_so_and_serves_its_epoch(replica):
     session = open_current_session(replica)
     replica.has_quorum = False
-    wait_until(lambda: expect_event(session.connection, "heartbeat").stale, "a stale heartbeat")
+    wait_until(lambda: expect_event(session.connection, "heartbeat").cannot_confirm, "a stale heartbeat")
     new_session = open_current_session(replica)
-    assert new_session.connection.greeting.stale and new_session.first_heartbeat.stale
+    assert new_session.connection.greeting.stale and new_session.first_heartbeat.cannot_confirm
+    assert is_stale(new_session.connection.request_confirmation())
     expect_disconnect(replica.send_hello(Credentials(os.urandom(32), client_name="new")), "unavailable")
     replica.has_quorum = True
-    wait_until(lambda: not expect_event(session.connection, "heartbeat").stale, "a fresh heartbeat")
+    wait_until(lambda: not expect_event(session.connection, "heartbeat").cannot_confirm, "a fresh heartbeat")
+    wait_until(lambda: not is_stale(new_session.connection.request_confirmation()), "a confirmation")
 
 
 def test_idle_connection_gets_heartbeats(replica):
@@ -212,12 +214,9 @@ def test_unknown_key_is_checked_again_after_a_read_barrier(replica):
 def test_invalid_hellos_are_refused_with_their_cause(replica):
     replica.add_identity(client_name="other")
     replica.add_identity(daemon_id=0)
-    replayed_signature = CLIENT.make_hello(replica.cluster.cluster_id, bytes(32))["signature"]
     for fields, code in [
-        ({"protocol_version": 2}, "unsupported_version"),
+        ({"protocol_version": 1}, "unsupported_version"),
         ({"cluster_id": "other"}, "wrong_cluster"),
-        ({"signature": replayed_signature}, "unauthenticated"),
-        ({"signature": b""}, "unauthenticated"),
         ({"public_key": b"short"}, "unauthenticated"),
         ({"client_name": "other"}, "unauthenticated"),
         ({"client_name": "absent\n\0é"}, "unauthenticated"),
@@ -272,9 +271,11 @@ def test_daemon_handshake_passes_waiting_clients(create_replica):
         assert select.select(sockets, [], [], 60)[0] == [sockets[5]]
 
 
-def test_min_protocol_version_refuses_version_1(create_replica):
-    connection = create_replica(min_protocol_version=2).send_hello(CLIENT)
-    assert "min_protocol_version" in expect_disconnect(connection, "unsupported_version").message
+def test_version_1_hello_is_refused_whatever_the_configuration(create_replica):
+    hello = get_message_type("SubscriberHello")(protocol_version=1, client_name="vm")
+    with connect_without_hello(create_replica(min_protocol_version=1)) as connection:
+        connection.send_request(version_1_hello=hello.SerializeToString())
+        assert "libclustermap 0.2" in expect_disconnect(connection, "unsupported_version").message
 
 
 def test_subscriber_limit(create_replica):

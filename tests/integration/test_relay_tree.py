@@ -42,7 +42,7 @@ def connect(cluster):
                 connection = send_hello(cluster, relay.port, credentials, **fields)
                 stack.callback(connection.close)
                 event = connection.receive_event()
-                return connection if event.HasField("heartbeat") and not event.heartbeat.stale else None
+                return connection if event.HasField("heartbeat") and not event.heartbeat.cannot_confirm else None
 
             return wait_until(try_connection, f"a fresh connection to {relay.directory.name}")
 
@@ -93,7 +93,7 @@ def test_epochs_descend_and_reports_ascend_three_levels(cluster, connect):
     assert member.get(f"/v1/barrier?epoch={epoch}").json["reached"]
 
     cluster.kill_nodes(cluster.members[1:])
-    wait_for_event(daemon_connection, lambda event: event.heartbeat.stale)
+    wait_for_event(daemon_connection, lambda event: event.heartbeat.cannot_confirm)
 
 
 def test_relays_that_list_each_other_form_no_cycle(cluster, connect):

@@ -225,7 +225,7 @@ def test_subscriber_answers_the_certificate_of_a_member_only_until_its_removal(c
     with socket.create_server(("127.0.0.1", member.subscriber_port)) as listener:
         listener.settimeout(60)
         with context.wrap_socket(listener.accept()[0], server_side=True) as connection:
-            greeting = get_message_type("RelayEvent")(greeting={"protocol_version": 2, "challenge": bytes(32)})
+            greeting = get_message_type("RelayEvent")(greeting={"protocol_version": 2})
             stream = FrameStream(connection)
             with pytest.raises(CONNECTION_ERRORS) if is_removed else contextlib.nullcontext():
                 stream.send_frame(greeting.SerializeToString())

@@ -13,7 +13,7 @@ _PROBED_RESULT_COUNT = 10
 
 
 def read_epochs(client: Client, first_epoch: int, last_epoch: int) -> list[Any]:
-    """Returns the inclusive range. A change has `previous_item` unless release 0.1 stored its epoch or answers."""
+    """Returns the inclusive range. A change has `previous_item` unless release 0.1 stored its epoch."""
     parameters = {"since": first_epoch, "changes": True, "min_epoch": last_epoch}
     count = last_epoch + 1 - first_epoch
     try:

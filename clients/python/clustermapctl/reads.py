@@ -56,12 +56,6 @@ def get_status(invocation: Invocation) -> Any:
 
 def get_health(invocation: Invocation) -> Any:
     health = read_document(invocation)
-    if "severity" not in health:
-        # A member of version 0.1 has no severity, and reports the warnings about the service only in its status.
-        status = invocation.client.get_status()
-        health["warnings"] += [warning for warning in status["health"] if warning not in health["warnings"]]
-        has_quorum = status["quorum"] and not health["stale"]
-        health["severity"] = ("warning" if health["warnings"] else "ok") if has_quorum else "critical"
     invocation.exit_code = 0 if health["severity"] == "ok" else EXIT_UNHEALTHY
     return health
 

@@ -12,8 +12,6 @@ namespace clustermap::feed {
 struct PublisherSettings {
   std::string cluster_id;
   std::string relay_name;  // Empty on a member.
-  // 2 stops another relay from replaying a signature of version 1. It is 1 because that refuses version 1 libraries.
-  uint32_t min_protocol_version = 1;
   size_t max_subscribers = SIZE_MAX;
   size_t history_bytes = 8 << 20;
   std::chrono::milliseconds daemon_interval{25};

@@ -34,7 +34,7 @@ constexpr Duration kMinAcknowledgementPollInterval = 1ms;
 constexpr Duration kAcknowledgementPollIntervalPerDownstream = 5us;
 constexpr uint64_t kWritesPerDelaySample = 7;  // A prime, so that the samples rotate through a round.
 
-// Relays are too few to fill a queue, and direct subscribers of version 1 may delay an acknowledgement by 40 ms.
+// Relays are too few to fill a queue, and direct subscribers may delay an acknowledgement by 40 ms.
 bool is_remote_agent(const Downstream& downstream) {
   return !downstream.is_local && downstream.identity.kind == Identity::Kind::kAgent;
 }
@@ -260,14 +260,13 @@ void Distributor::serve_downstream(Downstream& downstream, TimePoint now) {
       return on_hash_mismatch_(downstream, status.error());
     }
   }
-  const bool is_complete = frames_.fill_buffer(downstream, now, buffer_);
+  const bool is_complete = frames_.fill_buffer(downstream, buffer_);
   if (buffer_.empty() && downstream.phase == Phase::kAdmitted && now - downstream.write_time >= kMaxHeartbeatDelay) {
     buffer_ = *frames_.take_heartbeat(downstream);
   }
   downstream.service_time = now;
   if (!buffer_.empty()) write_buffer(downstream, now);
-  const bool has_backlog = !is_complete || downstream.is_blocked;
-  downstream.backlog_time = has_backlog ? std::min(downstream.backlog_time, now) : TimePoint::max();
+  downstream.has_backlog = !is_complete || downstream.is_blocked;
   if (downstream.is_blocked || downstream.phase == Phase::kClosed) return;
   if (!is_complete) {
     add_backlog(downstream);
@@ -283,7 +282,7 @@ void Distributor::write_buffer(Downstream& downstream, TimePoint now) {
   // Longer intervals would not prevent the retransmissions of a handshake or a snapshot.
   if (downstream.id % kDownstreamsPerLossSampler == 0 && downstream.phase == Phase::kAdmitted) {
     const std::optional<bool> was_lost = context_.host.sample_loss(downstream, now - downstream.write_time);
-    if (was_lost && downstream.backlog_time == TimePoint::max()) congestion_control_.add_sample(*was_lost, now);
+    if (was_lost && !downstream.has_backlog) congestion_control_.add_sample(*was_lost, now);
   }
   if (context_.counters.write_count % kWritesPerDelaySample == 0 && is_remote_agent(downstream)) {
     queue_pacer_.add_sample(context_.host.measure_queueing_delay(downstream));

@@ -40,9 +40,7 @@ struct Downstream {
   DownstreamId id = 0;
   Identity identity;      // The host sets `address`.
   bool is_local = false;  // Set by the host if the peer runs on this machine.
-  uint32_t protocol_version = 0;
   int64_t connected_at_ms = 0;
-  std::string challenge;
   std::string cached_hash;
   EpochNumber first_verified_epoch = 0;  // From this epoch on, what it holds is known to be the publisher's.
   size_t pending_past_epoch_count = 0;
@@ -66,7 +64,7 @@ struct Downstream {
   bool accepts_compression = false;
   bool accepts_suffix_reuse = false;
   bool is_blocked = false;  // Set by the host while the transport has not accepted all of the last write.
-  bool was_told_stale = false;
+  bool was_told_cannot_confirm = false;
   bool needs_hash_check = false;
   SectionMask sections = kPublishedSections;
   EpochNumber sent_epoch = 0;  // The newest epoch that it cached or was sent; in standby mode, was told of.
@@ -76,7 +74,7 @@ struct Downstream {
   TimePoint hello_time;
   TimePoint service_time;
   TimePoint write_time;
-  TimePoint backlog_time = TimePoint::max();  // Since when it has lacked epochs without being told so.
+  bool has_backlog = false;  // The last write did not bring it up to date.
   Frame partial_frame;
   size_t partial_frame_offset = 0;
   std::vector<Frame> control_frames;  // Sent before anything else.

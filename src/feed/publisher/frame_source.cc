@@ -12,8 +12,6 @@ using namespace std::chrono_literals;
 constexpr size_t kMaxSnapshotTransfers = 16;
 // A transfer that takes longer continues without counting towards the limit, so slow readers cannot block others.
 constexpr auto kSnapshotSlotDuration = 250ms;
-// A version 1 subscriber learns only from a heartbeat that it is behind.
-constexpr auto kBacklogHeartbeatInterval = 500ms;
 
 Frame take_held_epoch_request(Downstream& downstream) {
   pb::RelayEvent event;
@@ -30,19 +28,13 @@ Frame take_held_epoch_request(Downstream& downstream) {
 }  // namespace
 
 bool FrameSource::update_freshness() {
-  const bool had_unconfirmed_hello = confirmation_time_ < unconfirmed_hello_time_;
   confirmation_time_ = context_.upstream.get_confirmation_time();
   const bool was_stale = std::exchange(is_stale_, context_.upstream.is_stale());
-  return is_stale_ != was_stale || (had_unconfirmed_hello && confirmation_time_ >= unconfirmed_hello_time_);
+  return is_stale_ != was_stale;
 }
 
 bool FrameSource::is_ahead(const Downstream& downstream) const {
   return downstream.sent_epoch > history_.get_newest_epoch() && confirmation_time_ >= downstream.cursor_time;
-}
-
-// Without a confirmation after its hello, a downstream may have been fenced before it connected.
-bool FrameSource::is_stale_for(const Downstream& downstream) const {
-  return is_stale_ || confirmation_time_ < downstream.hello_time || is_ahead(downstream);
 }
 
 Status FrameSource::check_cached_hash(Downstream& downstream) const {
@@ -58,10 +50,10 @@ Status FrameSource::check_cached_hash(Downstream& downstream) const {
   return {};
 }
 
-bool FrameSource::fill_buffer(Downstream& downstream, TimePoint now, std::string& buffer) {
+bool FrameSource::fill_buffer(Downstream& downstream, std::string& buffer) {
   while (buffer.size() < kMaxWriteBytes) {
     if (!downstream.partial_frame) {
-      downstream.partial_frame = take_next_frame(downstream, now);
+      downstream.partial_frame = take_next_frame(downstream);
       downstream.partial_frame_offset = 0;
       if (!downstream.partial_frame) return true;
     }
@@ -74,29 +66,21 @@ bool FrameSource::fill_buffer(Downstream& downstream, TimePoint now, std::string
   return false;
 }
 
-// A downstream learns that it is stale before its backlog, and that it is no longer stale after it.
-Frame FrameSource::take_next_frame(Downstream& downstream, TimePoint now) {
+Frame FrameSource::take_next_frame(Downstream& downstream) {
   if (!downstream.control_frames.empty()) {
     Frame frame = std::move(downstream.control_frames.front());
     downstream.control_frames.erase(downstream.control_frames.begin());
     return frame;
   }
   if (downstream.phase != Downstream::Phase::kAdmitted) return nullptr;
-  const bool is_stale = is_stale_for(downstream);
-  if (is_stale && !downstream.was_told_stale) return take_heartbeat(downstream);
+  if (downstream.was_told_cannot_confirm != is_stale_) return take_heartbeat(downstream);
   if (downstream.nonce != 0) {
     return make_confirmation(downstream, std::exchange(downstream.nonce, 0), downstream.confirmation_request_time);
-  }
-  if (downstream.backlog_time <= now - kBacklogHeartbeatInterval &&
-      downstream.protocol_version == kSubscriberProtocolVersion) {
-    downstream.backlog_time = now;
-    return take_heartbeat(downstream);
   }
   if (downstream.snapshot) return take_snapshot_chunk(downstream);
   if (downstream.sent_epoch < history_.get_newest_epoch()) {
     return downstream.is_standby() ? take_heartbeat(downstream) : take_delta(downstream);
   }
-  if (downstream.was_told_stale != is_stale) return take_heartbeat(downstream);
   return downstream.barrier_epoch ? take_held_epoch_request(downstream) : nullptr;
 }
 
@@ -111,15 +95,12 @@ void FrameSource::record_epoch() {
 Frame FrameSource::take_heartbeat(Downstream& downstream) {
   if (std::exchange(heartbeat_epoch_, history_.get_newest_epoch()) != heartbeat_epoch_) heartbeats_ = {};
   if (downstream.is_standby()) downstream.sent_epoch = heartbeat_epoch_;
-  if (confirmation_time_ < downstream.hello_time) {
-    unconfirmed_hello_time_ = std::max(unconfirmed_hello_time_, downstream.hello_time);
-  }
-  downstream.was_told_stale = is_stale_for(downstream);
-  Frame& heartbeat = heartbeats_[downstream.was_told_stale ? 1 : 0];
+  downstream.was_told_cannot_confirm = is_stale_;
+  Frame& heartbeat = heartbeats_[is_stale_ ? 1 : 0];
   if (!heartbeat) {
     pb::RelayEvent event;
     event.mutable_heartbeat()->set_epoch(heartbeat_epoch_);
-    event.mutable_heartbeat()->set_stale(downstream.was_told_stale);
+    event.mutable_heartbeat()->set_cannot_confirm(is_stale_);
     event.mutable_heartbeat()->set_overdue_epoch(overdue_epoch_);
     heartbeat = encode_event(event);
   }
@@ -133,6 +114,7 @@ Frame FrameSource::make_confirmation(const Downstream& downstream, uint64_t nonc
   confirmation.set_nonce(nonce);
   confirmation.set_epoch(history_.get_newest_epoch());
   confirmation.set_hash(*history_.find_hash(history_.get_newest_epoch()));
+  // Without a confirmation after its hello, a downstream may have been fenced before it connected.
   if (confirmation_time_ >= downstream.hello_time) {
     const Duration age = request_time - std::min(request_time, confirmation_time_);
     confirmation.set_age_us(std::chrono::ceil<std::chrono::microseconds>(age).count());

@@ -16,8 +16,7 @@ class FrameSource {
   FrameSource(PublisherContext& context, EpochHistory& history)
       : context_(context), history_(history), snapshots_(history, context.counters), compressor_(history) {}
 
-  // Reads the upstream's freshness, which the following frames report. Returns true if is_stale() has changed, or if a
-  // downstream that was admitted without a confirmation now has one.
+  // Reads the upstream's freshness, which the following frames report. Returns true if is_stale() has changed.
   bool update_freshness();
   bool is_stale() const { return is_stale_; }
   // Whether `downstream` holds an epoch that the cluster, by a later confirmation, does not have.
@@ -27,7 +26,7 @@ class FrameSource {
   Status check_cached_hash(Downstream& downstream) const;
 
   // Appends up to kMaxWriteBytes. Returns true if `buffer` then holds everything that `downstream` lacks.
-  bool fill_buffer(Downstream& downstream, TimePoint now, std::string& buffer);
+  bool fill_buffer(Downstream& downstream, std::string& buffer);
   // Call it when the history has gained an epoch.
   void record_epoch();
   Frame take_heartbeat(Downstream& downstream);
@@ -46,8 +45,7 @@ class FrameSource {
  private:
   using SnapshotQueue = DownstreamQueue<&Downstream::snapshot_hook>;
 
-  bool is_stale_for(const Downstream& downstream) const;
-  Frame take_next_frame(Downstream& downstream, TimePoint now);
+  Frame take_next_frame(Downstream& downstream);
   Frame take_snapshot_chunk(Downstream& downstream);
   Frame take_delta(Downstream& downstream);
   const Frame* find_next_delta(const Downstream& downstream);
@@ -58,7 +56,6 @@ class FrameSource {
   DeltaCompressor compressor_;
   bool is_stale_ = true;
   TimePoint confirmation_time_ = kNeverConfirmed;
-  TimePoint unconfirmed_hello_time_ = kNeverConfirmed;  // The latest hello that was accepted without a confirmation.
   bool is_history_loading_ = false;
   SnapshotQueue awaiting_snapshot_;
   SnapshotQueue snapshot_transfers_;

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "protocol/past_epoch.h"
-#include "protocol/subscriber_handshake.h"
 
 namespace clustermap::feed {
 namespace {
@@ -12,13 +11,6 @@ constexpr size_t kMaxRequestsPerDownstream = 64;
 constexpr size_t kMaxRequests = 1 << 16;
 constexpr size_t kMaxUnsentBytes = 64 << 20;
 constexpr size_t kMaxCachedPageBytes = 512 << 10;
-
-pb::HistoryQuery restrict_request(const pb::HistoryQuery& query, const RecordReader& records,
-                                  const Downstream& downstream) {
-  const bool gets_all_sections = downstream.protocol_version == kSubscriberProtocolVersion &&
-                                 get_permitted_sections(records, downstream.identity) == kPublishedSections;
-  return restrict_query(query, gets_all_sections ? kPublishedSections : downstream.sections);
-}
 
 pb::HistoryPage read_cached_page(const EpochHistory& history, const pb::HistoryQuery& query) {
   pb::HistoryPage page;
@@ -48,7 +40,8 @@ Status PastEpochService::add_request(Downstream& downstream, const Request& requ
         fmt::format("a connection may have at most {} unanswered requests for past epochs", kMaxRequestsPerDownstream)};
   }
   // A relay asks for thousands of recent epochs when it starts.
-  if (downstream.identity.kind == Identity::Kind::kRelay && !request.query.rewinds()) {
+  const bool has_all_sections = restrict_query(request.query, downstream.sections).sections() == kPublishedSections;
+  if (downstream.identity.kind == Identity::Kind::kRelay && has_all_sections && !request.query.rewinds()) {
     pb::HistoryPage page = read_cached_page(history_, request.query);
     if (!page.deltas().empty()) return send_answer(downstream, request, std::move(page));
   }
@@ -66,7 +59,7 @@ void PastEpochService::fetch_next_page() {
   while (!requests_.empty() && find_requester(requests_.front()) == nullptr) requests_.pop_front();
   if (requests_.empty()) return;
   const Downstream& requester = *find_requester(requests_.front());
-  pb::HistoryQuery query = restrict_request(requests_.front().query, context_.get_records(), requester);
+  pb::HistoryQuery query = restrict_query(requests_.front().query, requester.sections);
   // Subscribers that do not read their pages must not exhaust the memory that all share.
   if (requester.is_blocked || *unsent_bytes_ >= kMaxUnsentBytes / 2) query.set_limit(std::min(query.limit(), 1U));
   context_.upstream.read_history(query, [this](Result<pb::HistoryPage> page) {
@@ -91,21 +84,6 @@ Status PastEpochService::send_answer(Downstream& downstream, const Request& requ
   }
   if (*unsent_bytes_ >= kMaxUnsentBytes) {
     return Error{ErrorCode::kOverloaded, fmt::format("the relay holds {} bytes of unsent past epochs", *unsent_bytes_)};
-  }
-  const SectionMask sections = restrict_request(request.query, context_.get_records(), downstream).sections();
-  // The deltas of a member of release 0.1 cannot be filtered. An agent would pass them on to any of its subscribers.
-  const bool may_read_all_sections =
-      downstream.identity.kind != Identity::Kind::kAgent &&
-      get_permitted_sections(context_.get_records(), downstream.identity) == kPublishedSections;
-  for (pb::EpochDelta& delta : *page->mutable_deltas()) {
-    // The member has filtered a delta that has omitted digests.
-    if (sections == kPublishedSections || !delta.omitted_digests().empty()) continue;
-    if (auto filtered = filter_past_delta(delta, sections)) {
-      delta = *std::move(filtered);
-    } else if (!may_read_all_sections) {
-      return Error{ErrorCode::kUnavailable,
-                   fmt::format("the member that feeds this relay is too old to filter epoch {} by section", epoch)};
-    }
   }
   pb::RelayEvent event;
   if (request.is_single_epoch) {

@@ -48,14 +48,12 @@ Publisher::Publisher(PublisherSettings settings, PublisherHost& host, Upstream& 
 void Publisher::add_downstream(Downstream& downstream) {
   downstream.id = ++last_id_;
   downstream.connected_at_ms = context_.host.get_unix_time_ms();
-  downstream.challenge = context_.host.create_challenge();
   context_.downstreams.emplace(downstream.id, &downstream);
 
   pb::RelayEvent event;
   pb::RelayEvent::Greeting& greeting = *event.mutable_greeting();
-  greeting.set_challenge(downstream.challenge);
   greeting.set_stale(is_stale());
-  greeting.set_protocol_version(kSignedHelloProtocolVersion);
+  greeting.set_protocol_version(kSubscriberProtocolVersion);
   greeting.set_member_id(context_.upstream.get_member_id());
   greeting.set_epoch(history_.get_newest_epoch());
   if (const TimePoint time = context_.upstream.get_confirmation_time(); time != kNeverConfirmed) {
@@ -74,7 +72,7 @@ void Publisher::handle_request(Downstream& downstream, const pb::SubscriberReque
 }
 
 Status Publisher::dispatch_request(Downstream& downstream, const pb::SubscriberRequest& request) {
-  const bool is_hello = request.has_hello() || request.has_signed_hello();
+  const bool is_hello = request.has_version_1_hello() || request.has_signed_hello();
   if (is_hello != (downstream.phase == Phase::kAwaitingHello)) {
     return Error{ErrorCode::kMalformed, "the first request, and no other, must be a hello"};
   }

@@ -31,8 +31,6 @@ class PublisherHost {
   // The last frame has been written.
   virtual void end_output(Downstream& downstream) = 0;
 
-  // 32 unpredictable bytes.
-  virtual std::string create_challenge() = 0;
   virtual std::string_view get_channel_binding(const Downstream& downstream) const = 0;
   // Succeeds if the peer has a certificate for the relay `identity.name` that is not revoked.
   virtual Status check_relay_certificate(const Downstream& relay) = 0;

@@ -25,7 +25,7 @@ class Upstream {
   virtual MemberId get_member_id() const = 0;
   // Calls `on_done` once get_confirmation_time() has reached the time of this call, or that has failed.
   virtual void wait_for_read_barrier(std::function<void()> on_done) = 0;
-  // Calls `on_done` exactly once. A member of release 0.1 answers every query with deltas of all sections.
+  // Calls `on_done` exactly once.
   virtual void read_history(const pb::HistoryQuery& query, HistoryHandler on_done) = 0;
 
   virtual void report_attachment(const SessionRecord& session) = 0;

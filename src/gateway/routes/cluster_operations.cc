@@ -85,15 +85,6 @@ std::string encode_revocation_write(const std::string& subject, const std::strin
   return write_set.SerializeAsString();
 }
 
-// A member of release 0.1 neither enforces the deny list nor, as the leader, protects the quorum from it.
-void check_members_support_denial(const pb::ReplicaStatus& status) {
-  for (const pb::ReplicaStatus::Member& member : status.members()) {
-    if (!member.reachable() || !member.key_sha256().empty()) continue;
-    throw Error{ErrorCode::kUpgradeBlocked,
-                fmt::format("member {} runs a release without the deny list; upgrade it first", member.id())};
-  }
-}
-
 void check_revocation_count(const RecordReader& records) {
   size_t count = 0;
   records.scan_records(kRevocationPrefix, {}, [&](std::string_view key, std::string_view) {
@@ -199,7 +190,6 @@ void handle_add_revocation(Services& services, const ExchangePtr& exchange) {
   if (!reason.is_string() || reason.get<std::string>().size() > kMaxReasonBytes) {
     throw_invalid_field("reason", fmt::format("must be a string of at most {} bytes", kMaxReasonBytes));
   }
-  check_members_support_denial(services.replica.get_status());
   const RecordReader& records = services.replica.get_state().records;
   if (!records.find_record(make_revocation_key(*key))) check_revocation_count(records);
 

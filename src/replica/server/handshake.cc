@@ -94,6 +94,10 @@ Status HandshakeListener::check_hello(const pb::Hello& hello, const net::PeerIde
     return Error{ErrorCode::kUnsupportedVersion,
                  fmt::format("protocol_version is {}, expected {}", hello.protocol_version(), kReplicaProtocolVersion)};
   }
+  if (!is_local && hello.features() == 0) {
+    return Error{ErrorCode::kUnsupportedVersion,
+                 "the node runs release 0.1; upgrade through 0.2, or stop all nodes before the upgrade"};
+  }
   if (hello.cluster_id() != config_.cluster_id) {
     return Error{ErrorCode::kWrongCluster,
                  fmt::format("cluster_id is '{:.64}', expected '{}'", hello.cluster_id(), config_.cluster_id)};

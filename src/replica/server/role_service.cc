@@ -182,7 +182,6 @@ pb::ReplicaEvent RoleService::read_history(Session& session, const Request& requ
 }
 
 void RoleService::finish_barrier(SessionId id, uint64_t tag, bool is_passed) {
-  set_lagging(!is_passed);
   // The feed of a suspect member has not started, so its consumer may hold any older state.
   if (!is_passed || node_.is_suspect()) return send_reply(id, tag, make_error_event(make_no_quorum_error(member_id_)));
   on_barrier_passed_();
@@ -195,25 +194,13 @@ void RoleService::finish_barrier(SessionId id, uint64_t tag, bool is_passed) {
   send_feed_events();
 }
 
-void RoleService::set_lagging(bool is_lagging) {
-  if (std::exchange(is_lagging_, is_lagging) == is_lagging) return;
-  for (const auto& [id, session] : sessions_) {
-    if (session.role == pb::ROLE_RELAY) send_status(session);
-  }
-}
-
-// A follower behind a slow link has quorum, because the commit index reaches it as late as the entries. A version 1
-// relay sends no periodic barriers and takes quorum for freshness, so it is told of those of the member's own roles.
 void RoleService::send_status(const Session& session) {
-  const bool has_quorum = status_event_.status().quorum();
-  status_event_.mutable_status()->set_quorum(has_quorum && !(is_lagging_ && session.role == pb::ROLE_RELAY));
   if (!status_event_.status().suspect()) {
     const EpochState& state = node_.get_published_state(session.get_stage());
     status_event_.mutable_status()->set_epoch(state.epoch);
     status_event_.mutable_status()->set_hash(state.hash);
   }
   send_optional_event(*session.channel, status_event_);
-  status_event_.mutable_status()->set_quorum(has_quorum);
 }
 
 void RoleService::send_reply(SessionId id, uint64_t tag, pb::ReplicaEvent event) {

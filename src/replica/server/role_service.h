@@ -40,7 +40,6 @@ class RoleService {
   void send_epochs(SessionId id, const pb::ReplicaRequest& request);
   pb::ReplicaEvent read_history(Session& session, const pb::ReplicaRequest& request) const;
   void finish_barrier(SessionId id, uint64_t tag, bool is_passed);
-  void set_lagging(bool is_lagging);
   void send_status(const Session& session);
   void route_message(SessionId id, pb::RoutedMessage message);
   // Does nothing if the session has ended.
@@ -55,7 +54,6 @@ class RoleService {
   std::map<SessionId, Session> sessions_;
   SessionId last_session_id_;
   pb::ReplicaEvent status_event_;
-  bool is_lagging_ = false;  // The latest read barrier has failed.
   net::Timer feed_timer_;
   PacedQueue relay_reads_;
 };

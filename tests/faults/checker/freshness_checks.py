@@ -23,7 +23,7 @@ def check_ready_members_are_fresh(history):
 
 
 def check_relay_claims_are_fresh(history):
-    """For greetings, the heartbeats that admit a subscriber, and later heartbeats until the next one."""
+    """For greetings, and for confirmations at the admission and later."""
     return compare_with_acknowledgements(history, "relay_claim")
 
 

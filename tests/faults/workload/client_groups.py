@@ -98,7 +98,7 @@ class ProbeGroup(ClientGroup):
     def start_relay_probes(self, relay):
         threads = self._relay_threads[relay] = self.enter_context(ThreadGroup())
         arguments = (self.context, relay, self._credentials)
-        threads.start_loop(probes.HeartbeatProbe(*arguments).process_event)
+        threads.start_loop(probes.ConfirmationProbe(*arguments).process_event)
         threads.start_loop(functools.partial(probes.probe_admission, *arguments), 0.4)
         threads.start_loop(functools.partial(probes.probe_fenced_admission, *arguments), 1)
 

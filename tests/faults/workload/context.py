@@ -41,7 +41,8 @@ class Context:
         self.addresses = dict(enumerate(config["members"], 1))
         self.member_ids = tuple(self.addresses)
         self._cluster_id = config["cluster_id"]
-        self._tls_context = ssl.create_default_context(cafile=config_file.parent / config["ca_file"])
+        self._ca_file = config_file.parent / config["ca_file"]
+        self._tls_context = ssl.create_default_context(cafile=self._ca_file)
         self._thread_state = threading.local()
 
     def choose_member(self):
@@ -107,9 +108,8 @@ class Context:
     def open_subscription(self, relay, credentials, **hello_fields):
         """`relay` is a member's id, or the address of a standalone relay."""
         endpoint = parse_endpoint(relay) if isinstance(relay, str) else parse_endpoint(self.addresses[relay], 2)
-        connection = RelayConnection(endpoint, self._tls_context, HANDSHAKE_TIMEOUT_S)
-        hello = credentials.make_hello(self._cluster_id, connection.greeting.challenge)
-        connection.send_request(hello=hello | hello_fields)
+        connection = RelayConnection(endpoint, self._ca_file, self._cluster_id, HANDSHAKE_TIMEOUT_S)
+        connection.send_hello(credentials, **hello_fields)
         return connection
 
     def _get_connection(self, member_id):

@@ -7,6 +7,7 @@ import secrets
 
 from faults.recorder import get_time
 from faults.workload.subscribers import ALL_FEATURES, POOLS_SECTION, Subscription
+from harness.relay_connection import is_stale
 
 ROUND_TRIP_INTERVAL_S = 0.2
 ADMISSION_TIMEOUT_S = 5
@@ -29,10 +30,17 @@ def probe_readiness(context, member_id):
 
 
 def request_admission(context, relay, credentials):
-    """Returns the greeting and the answer to the hello. Raises OSError if the connection fails."""
-    connection = context.open_subscription(relay, credentials, sections=POOLS_SECTION, features=ALL_FEATURES)
+    """Returns the greeting, and the disconnect or the confirmation that answers the hello. May raise OSError."""
+    connection = context.open_subscription(relay, credentials, sections=POOLS_SECTION, features=ALL_FEATURES, nonce=1)
     with contextlib.closing(connection):
-        return connection.greeting, connection.receive_event(ADMISSION_TIMEOUT_S)
+        answer = connection.receive_event(ADMISSION_TIMEOUT_S)
+        while answer.HasField("heartbeat"):
+            answer = connection.receive_event(ADMISSION_TIMEOUT_S)
+        return connection.greeting, answer
+
+
+def record_confirmation(context, kind, confirmation, **fields):
+    context.record_event("relay_claim", kind=kind, stale=is_stale(confirmation), epoch=confirmation.epoch, **fields)
 
 
 def probe_admission(context, relay, credentials):
@@ -40,12 +48,9 @@ def probe_admission(context, relay, credentials):
     with contextlib.suppress(OSError):
         greeting, answer = request_admission(context, relay, credentials)
         fields = {"source": relay, "start_time": start_time}
-        # A greeting of version 1 names no epoch.
-        if epoch := greeting.epoch or answer.heartbeat.epoch:
-            context.record_event("relay_claim", kind="greeting", stale=greeting.stale, epoch=epoch, **fields)
-        if answer.HasField("heartbeat"):
-            fields |= {"stale": answer.heartbeat.stale, "epoch": answer.heartbeat.epoch}
-            context.record_event("relay_claim", kind="admission", **fields)
+        context.record_event("relay_claim", kind="greeting", stale=greeting.stale, epoch=greeting.epoch, **fields)
+        if answer.HasField("confirmation"):
+            record_confirmation(context, "admission", answer.confirmation, **fields)
 
 
 def probe_fenced_admission(context, relay, credentials):
@@ -55,51 +60,30 @@ def probe_fenced_admission(context, relay, credentials):
     fence_epoch = context.apply_command({"type": "blocklist.add", "ttl_seconds": FENCE_TTL_S} | target)["epoch"]
     with contextlib.suppress(OSError):
         answer = request_admission(context, relay, credentials)[1]
-        heartbeat = answer.heartbeat
         context.record_event(
             "fenced_admission",
             source=relay,
             fence_epoch=fence_epoch,
             code=answer.disconnect.code or None,
-            stale=heartbeat.stale,
-            epoch=heartbeat.epoch,
+            stale=is_stale(answer.confirmation),
+            epoch=answer.confirmation.epoch,
         )
 
 
-class HeartbeatProbe:
-    """A subscriber of version 1, for which a heartbeat holds until the next one.
-
-    A frame has no timestamp. The answer to a request shows that the relay wrote all later frames after that request.
-    """
+class ConfirmationProbe:
+    """Requests confirmations on a lasting connection. A nonce is the time of its request, in microseconds."""
 
     def __init__(self, context, relay, credentials):
         self._context = context
         self._subscription = Subscription(context, credentials, relay, POOLS_SECTION)
-        self._reset_connection_state()
+        self._next_request_time = 0
 
     def process_event(self):
         subscription = self._subscription
-        if not subscription.is_accepted:
-            self._reset_connection_state()
-        elif self._request_time is None and subscription.epoch and get_time() > self._next_request_time:
-            self._request_time = get_time()
-            subscription.send_request(get_past_epoch=subscription.epoch)
+        if (now := get_time()) > self._next_request_time:
+            self._next_request_time = now + ROUND_TRIP_INTERVAL_S
+            subscription.send_request(confirmation_request={"nonce": int(now * 1e6)})
         event = subscription.receive_event(0.05)
-        match event and event.WhichOneof("body"):
-            case "heartbeat":
-                self._heartbeat = event.heartbeat
-                self._record_claim(event.heartbeat.stale, event.heartbeat.epoch)
-            case "past_epoch":
-                is_stale = self._heartbeat.stale or self._heartbeat.epoch > subscription.epoch
-                self._record_claim(is_stale, subscription.epoch)
-                self._answered_request_time, self._request_time = self._request_time, None
-                self._next_request_time = get_time() + ROUND_TRIP_INTERVAL_S
-
-    def _reset_connection_state(self):
-        self._heartbeat = self._request_time = self._answered_request_time = None
-        self._next_request_time = 0
-
-    def _record_claim(self, is_stale, epoch):
-        if start_time := self._answered_request_time:
-            fields = {"source": self._subscription.member_id, "start_time": start_time}
-            self._context.record_event("relay_claim", kind="heartbeat", stale=is_stale, epoch=epoch, **fields)
+        if event and event.HasField("confirmation"):
+            fields = {"source": subscription.member_id, "start_time": event.confirmation.nonce / 1e6}
+            record_confirmation(self._context, "confirmation", event.confirmation, **fields)

@@ -151,7 +151,7 @@ class RecordingSubscriber:
         source = {"subscriber": self._name, "member_id": self.subscription.member_id}
         match event and event.WhichOneof("body"):
             case "heartbeat":
-                self._context.record_event("heartbeat", stale=event.heartbeat.stale, **source)
+                self._context.record_event("heartbeat", stale=event.heartbeat.cannot_confirm, **source)
             case "disconnect":
                 self._context.record_event("disconnect", code=event.disconnect.code, **source)
             case "delta":
@@ -208,7 +208,7 @@ class FencedSubscribers:
         deadline = get_time() + DENIAL_TIMEOUT_S
         while not should_stop() and get_time() < deadline:
             event = subscription.receive_event(0.2)
-            if event and (event.HasField("disconnect") or event.heartbeat.stale):
+            if event and (event.HasField("disconnect") or event.heartbeat.cannot_confirm):
                 subscription.close()
                 if event.disconnect.code not in ("", "unavailable", "overloaded"):
                     return event.disconnect.code

@@ -41,7 +41,6 @@ class RelayHost : public ListeningHost, public feed::Upstream, feed::PublisherHo
   std::optional<bool> sample_loss(feed::Downstream& /*downstream*/, feed::Duration /*time*/) override { return false; }
   void handle_phase_change(feed::Downstream& /*downstream*/) override {}
   void end_output(feed::Downstream& /*downstream*/) override {}
-  std::string create_challenge() override { return kChannelBinding; }
   std::string_view get_channel_binding(const feed::Downstream& /*downstream*/) const override {
     return kChannelBinding;
   }

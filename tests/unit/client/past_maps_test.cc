@@ -55,12 +55,13 @@ class PastMapsTest : public testing::Test {
       const pb::HistoryQuery query = queries.back();
       queries.pop_back();
       const store::History& history = store->get_history();
-      const auto encoded = is_version_1 ? history.read_epochs(query.first_epoch(), 1, kPublishedSections)
-                           : query.rewinds()
+      const auto encoded = query.rewinds()
                                ? history.read_previous_records(query.first_epoch(), query.limit(), query.sections())
                                : history.read_epochs(query.first_epoch(), query.limit(), query.sections());
       auto page = store::parse_row<pb::HistoryPage>(encoded.SerializeAsString());
+      if (query.rewinds() && !has_previous_records) page.Clear();
       *page.mutable_query() = query;
+      ++query_count;
       epoch_count += page.deltas_size() + page.rewound_count();
       alter_page(page);
       past_maps->handle_page(page);
@@ -76,7 +77,8 @@ class PastMapsTest : public testing::Test {
   }
 
   store::TestStore store;
-  bool is_version_1 = false;
+  bool has_previous_records = true;
+  uint64_t query_count = 0;
   std::map<EpochNumber, std::string> hashes;
   std::map<EpochNumber, Result<ClusterMap>> results;
   std::vector<pb::HistoryQuery> queries;
@@ -106,8 +108,8 @@ TEST_F(PastMapsTest, ServesConcurrentRequestsAndReplaysFromANearbyBase) {
 }
 
 TEST_F(PastMapsTest, VisitsEachEpochOfARangeOnce) {
-  for (const bool has_version_1_relay : {false, true}) {
-    is_version_1 = has_version_1_relay;
+  for (const bool can_rewind : {true, false}) {
+    has_previous_records = can_rewind;
     EpochNumber next_epoch = 4000;
     add_request(
         {.epoch = 4700,
@@ -119,16 +121,6 @@ TEST_F(PastMapsTest, VisitsEachEpochOfARangeOnce) {
     EXPECT_EQ(next_epoch, 4701);
     expect_map(4700);
   }
-}
-
-TEST_F(PastMapsTest, StartsAtEpochZeroIfABaseOmitsASectionThatTheDeltasHave) {
-  start_client(kPlacementSections);
-  add_request({.epoch = 20});
-  answer_queries();
-  is_version_1 = true;
-  add_request({.epoch = 21, .base_map = *results.at(20)});
-  EXPECT_EQ(answer_queries(), 1 + 21);
-  expect_map(21);
 }
 
 TEST_F(PastMapsTest, ReportsTrimmedCorruptAndUnreplicatedEpochs) {

@@ -1,4 +1,4 @@
-// What the feed's simulation does not reach: relays of version 1, and relays that break the protocol.
+// What the feed's simulation does not reach: relays that break the protocol.
 #include "feed/subscriber.h"
 
 #include <gtest/gtest.h>
@@ -27,7 +27,6 @@ class SubscriberTest : public testing::Test {
     for (const SubscriberEffect& effect : subscriber->take_effects()) {
       if (const auto* value = std::get_if<effect::OpenLink>(&effect)) newest_link_id = value->link_id;
       if (const auto* value = std::get_if<effect::SendHello>(&effect)) sent_hello = value->hello;
-      if (const auto* value = std::get_if<effect::SendRequest>(&effect)) requests.push_back(value->request);
       if (const auto* value = std::get_if<effect::ReportDisconnect>(&effect)) error = value->error;
       if (const auto* value = std::get_if<SubscriberStatus>(&effect)) status = *value;
     }
@@ -52,11 +51,8 @@ class SubscriberTest : public testing::Test {
     receive_event([&](auto& event) { event.mutable_greeting()->set_protocol_version(protocol_version); });
   }
 
-  void receive_heartbeat(EpochNumber epoch, bool is_stale = false) {
-    receive_event([&](auto& event) {
-      event.mutable_heartbeat()->set_epoch(epoch);
-      event.mutable_heartbeat()->set_stale(is_stale);
-    });
+  void receive_heartbeat(EpochNumber epoch) {
+    receive_event([&](auto& event) { event.mutable_heartbeat()->set_epoch(epoch); });
   }
 
   void receive_deltas(int count) {
@@ -73,16 +69,6 @@ class SubscriberTest : public testing::Test {
     });
   }
 
-  // Returns the number of connections up to the one on which the subscriber sends its hello.
-  int connect_to_version_1() {
-    for (int count = 1;; ++count) {
-      receive_greeting(0);
-      if (sent_hello.protocol_version() != 0) return count;
-      while (newest_link_id == link_id) advance_time(10ms);
-      subscriber->handle_connect(link_id = newest_link_id, now);
-    }
-  }
-
   TimePoint now{100s};
   test::EpochBuilder builder;
   SubscriberContext context{RelayDirectory({{"member", 1}}), std::make_unique<EpochVerifier>(), std::mt19937_64()};
@@ -91,42 +77,14 @@ class SubscriberTest : public testing::Test {
   LinkId link_id = 0;  // The link on which events are received.
   LinkId newest_link_id = 0;
   pb::SubscriberHello sent_hello;
-  std::vector<pb::SubscriberRequest> requests;
   SubscriberStatus status;
   Error error;
 };
 
-TEST_F(SubscriberTest, Version1IsALastResortThatFeedsButConfirmsNothing) {
-  EXPECT_EQ(connect_to_version_1(), 5);
-  EXPECT_EQ(sent_hello.protocol_version(), 1);
-  receive_heartbeat(2);
-  for (EpochNumber epoch = 3; epoch < 10; ++epoch) {
-    receive_deltas(1);
-    receive_heartbeat(epoch);
-    advance_time(1s);
-    EXPECT_TRUE(status.has_caught_up && status.has_version_1_relay && status.is_stale);
-  }
-  EXPECT_TRUE(requests.empty());
-}
-
-TEST_F(SubscriberTest, LeavesALiveRelayOfVersion1OnlyForALaterVersion) {
-  context.relays = RelayDirectory({{"member", 1}, {"other", 1}});
-  connect_to_version_1();
-  const LinkId feeding_link_id = link_id;
-  for (const uint32_t version : {0, 0, 2}) {
-    for (const LinkId previous_id = newest_link_id; newest_link_id == previous_id; advance_time(500ms)) {
-      link_id = feeding_link_id;
-      receive_heartbeat(2);
-    }
-    subscriber->handle_connect(link_id = newest_link_id, now);
-    sent_hello.Clear();
-    receive_greeting(version);
-    EXPECT_EQ(sent_hello.protocol_version(), version);
-  }
-  receive_heartbeat(2);
-  confirm_epoch(cached_epoch->state.hash);
-  advance_time(2s);
-  EXPECT_FALSE(status.is_stale || status.has_version_1_relay);
+TEST_F(SubscriberTest, SendsNoHelloToARelayOfVersion1) {
+  receive_greeting(0);
+  EXPECT_EQ(error.code, ErrorCode::kUnsupportedVersion);
+  EXPECT_FALSE(sent_hello.has_client_name());
 }
 
 TEST_F(SubscriberTest, LeavesARelayThatConfirmsAnotherHash) {

@@ -19,7 +19,7 @@ class AcknowledgementTest : public PublisherFixture {
     start_publisher();
     records_events = false;
     pb::SubscriberHello hello;
-    hello.set_protocol_version(kSignedHelloProtocolVersion);
+    hello.set_protocol_version(kSubscriberProtocolVersion);
     hello.set_agent_host(agent.host);
     hello.set_instance_id("boot");
     hello.set_public_key(public_key);

@@ -2,7 +2,6 @@
 
 #include "map/keys.h"
 #include "map/record_codec.h"
-#include "net/ed25519.h"
 #include "unit/protocol/seal_epoch.h"
 
 namespace clustermap::feed {
@@ -10,14 +9,11 @@ namespace clustermap::feed {
 using namespace std::chrono_literals;
 
 void PublisherFixture::start_publisher(PublisherSettings settings) {
-  const net::SigningKey key(std::string(32, 'k'));
-  const std::string public_key = key.get_public_key();
-  pb::SubscriberHello& hello = *hello_.mutable_hello();
-  hello.set_protocol_version(kSubscriberProtocolVersion);
-  hello.set_client_name("vm");
-  hello.set_instance_id("boot");
-  hello.set_public_key(public_key);
-  hello.set_signature(key.sign_message(make_signed_message("", create_challenge())));
+  const std::string public_key = key_.get_public_key();
+  hello_.set_protocol_version(kSubscriberProtocolVersion);
+  hello_.set_client_name("vm");
+  hello_.set_instance_id("boot");
+  hello_.set_public_key(public_key);
 
   fb::ClientT client;
   client.name = "vm";
@@ -32,10 +28,15 @@ PublisherFixture::Connection& PublisherFixture::send_hello() {
   Connection& connection = connections.emplace_back();
   connection.held_epoch = state.epoch;
   connection.is_local = has_local_clients;
-  hello_.mutable_hello()->set_epoch(state.epoch);
-  hello_.mutable_hello()->set_hash(state.hash);
+  if (hello_.hash() != state.hash) {
+    hello_.set_epoch(state.epoch);
+    hello_.set_hash(state.hash);
+    pb::SignedHello& signed_hello = *hello_request_.mutable_signed_hello();
+    signed_hello.set_hello(hello_.SerializeAsString());
+    signed_hello.set_signature(key_.sign_message(make_signed_hello_message({}, signed_hello.hello())));
+  }
   publisher->add_downstream(connection);
-  publisher->handle_request(connection, hello_);
+  publisher->handle_request(connection, hello_request_);
   return connection;
 }
 

@@ -5,6 +5,7 @@
 #include <list>
 
 #include "feed/publisher/publisher.h"
+#include "net/ed25519.h"
 #include "protocol/subscriber_handshake.h"
 
 namespace clustermap::feed {
@@ -20,7 +21,7 @@ class PublisherFixture : public testing::Test, public PublisherHost, public Upst
   };
 
   void start_publisher(PublisherSettings settings = {});
-  // Sends a version 1 hello with the newest epoch.
+  // Sends a hello with the newest epoch.
   Connection& send_hello();
   void connect_clients(int count);
   void publish_epoch(size_t value_bytes = 8);
@@ -47,7 +48,6 @@ class PublisherFixture : public testing::Test, public PublisherHost, public Upst
   std::optional<bool> sample_loss(Downstream& /*downstream*/, Duration /*time*/) override { return loses_packets; }
   void handle_phase_change(Downstream& /*downstream*/) override {}
   void end_output(Downstream& /*downstream*/) override {}
-  std::string create_challenge() override { return "challenge"; }
   std::string_view get_channel_binding(const Downstream& /*downstream*/) const override { return {}; }
   Status check_relay_certificate(const Downstream& /*relay*/) override { return {}; }
   Status check_own_certificate() override { return {}; }
@@ -72,7 +72,9 @@ class PublisherFixture : public testing::Test, public PublisherHost, public Upst
   std::optional<Publisher> publisher;
 
  private:
-  pb::SubscriberRequest hello_;
+  const net::SigningKey key_{std::string(32, 'k')};
+  pb::SubscriberHello hello_;
+  pb::SubscriberRequest hello_request_;
   TimePoint sample_time_ = now;
   uint64_t sampled_write_count_ = 0;
 };
