@@ -120,6 +120,7 @@ def test_peer_port_limits_a_relay_to_the_published_sections(shared_cluster):
         ("GATEWAY", {}, "forbidden"),
         ("RELAY", {"cluster_id": "other"}, "wrong_cluster"),
         ("RELAY", {"protocol_version": 2}, "unsupported_version"),
+        ("RELAY", {"features": 0}, "unsupported_version"),
     ]:
         with ReplicaConnection(member, role, identity_file, **fields) as connection:
             assert connection.receive_event("error").code == code.encode()
