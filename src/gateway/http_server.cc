@@ -64,13 +64,15 @@ struct HttpServer::State {
 namespace {
 
 // One buffer, so that a small response is one TLS record and one system call.
-std::string serialize_response(const Response& response, bool keep_alive, bool omit_body) {
+std::string serialize_response(const Response& response, std::string_view common_headers, bool keep_alive,
+                               bool omit_body) {
   const auto reason = http::obsolete_reason(http::int_to_status(response.status));
   return fmt::format(
       "HTTP/1.1 {} {}\r\nContent-Type: {}\r\nContent-Length: {}\r\nConnection: {}\r\nCache-Control: no-store\r\n"
-      "X-Content-Type-Options: nosniff\r\n{}\r\n{}",
+      "X-Content-Type-Options: nosniff\r\n{}{}\r\n{}",
       response.status, std::string_view(reason), response.content_type, response.body.size(),
-      keep_alive ? "keep-alive" : "close", response.extra_headers, omit_body ? std::string_view() : response.body);
+      keep_alive ? "keep-alive" : "close", common_headers, response.extra_headers,
+      omit_body ? std::string_view() : response.body);
 }
 
 Error make_buffer_error() {
@@ -160,7 +162,7 @@ class Session : public std::enable_shared_from_this<Session> {
   void check_protocol() {
     if (first_byte_ == kTlsHandshakeRecordType) return start_handshake();
     const Error error{ErrorCode::kTlsRequired, "this port serves HTTPS; use an https:// URL"};
-    output_ = serialize_response(make_error_response({}, error), false, false);
+    output_ = serialize_response(make_error_response({}, error), server_->handlers.get_common_headers(), false, false);
     asio::async_write(stream_.next_layer(), asio::buffer(output_), continue_with(&Session::start_lingering));
   }
 
@@ -266,7 +268,8 @@ class Session : public std::enable_shared_from_this<Session> {
   void write_response(const Response& response, bool keep_alive, Clock::duration duration) {
     enter_phase(Phase::kWriting, server_->settings.request_timeout * (1 + response.body.size() / kMaxBodyBytes));
     keep_alive_ = keep_alive;
-    output_ = serialize_response(response, keep_alive, parser_->get().method() == http::verb::head);
+    output_ = serialize_response(response, server_->handlers.get_common_headers(), keep_alive,
+                                 parser_->get().method() == http::verb::head);
     asio::async_write(stream_, asio::buffer(output_), continue_with(&Session::finish_response));
     server_->handlers.on_response(*exchange_, response.status, duration);
   }

@@ -13,6 +13,8 @@ class HttpServer {
     std::function<void(const ExchangePtr&)> on_request;
     // Returns the principal that is charged for a large body; empty for an unauthenticated request.
     std::function<std::string(const Exchange&)> get_principal;
+    // Returns complete header lines for every response.
+    std::function<std::string()> get_common_headers;
     // `duration` starts when the request is complete, and is zero if it never was.
     std::function<void(const Exchange&, int status, net::Clock::duration duration)> on_response;
   };

@@ -53,6 +53,10 @@ HttpServer::Handlers make_http_handlers(Services& services) {
   handlers.get_principal = [&services](const Exchange& exchange) {
     return find_caller(services.replica, exchange.authorization).value_or(Caller()).principal;
   };
+  handlers.get_common_headers = [&services] {
+    return fmt::format("Clustermap-Member: {}\r\nClustermap-Leader: {}\r\n", services.config.member_id,
+                       services.replica.get_status().leader_id());
+  };
   handlers.on_response = std::bind_front(&Metrics::record_response, &services.metrics);
   return handlers;
 }

@@ -191,3 +191,15 @@ def test_a_new_certificate_is_used_without_a_restart(member):
             assert new_connection.getpeercert() != old_connection.getpeercert()
         old_connection.sendall(make_header(member, b"GET /v1/status"))
         assert read_response(old_connection)[1]["restart_counts"]["gateway"] == 0
+
+
+def test_every_response_names_its_member_and_the_leader(member):
+    def get_member_ids(target):
+        headers = member.get(target).headers
+        return int(headers["Clustermap-Member"]), int(headers["Clustermap-Leader"])
+
+    for target in ("/v1/status", "/livez", "/no-such-route"):
+        wait_until(
+            lambda: get_member_ids(target) == (member.member_id, member.cluster.wait_for_leader().member_id),
+            f"the ids in the headers of {target}",
+        )
