@@ -50,17 +50,13 @@ class Node {
   void wait_for_read_barrier(Stage stage, paxos::Urgency urgency, BarrierHandler handler) {
     (stage == Stage::kChosen ? chosen_publisher_ : synced_publisher_).add_barrier(urgency, std::move(handler));
   }
-  // See ReplicaRequest.requested_seal_interval_us.
-  void record_requested_seal_interval(Duration interval) {
-    members_.record_requested_seal_interval(interval, context_.now);
-  }
   Status transfer_leadership() { return core_->transfer_leadership(); }
 
   void flush_effects();
   // Calls the handlers of the submissions that the leader has answered, which flush_effects() does too.
   void deliver_replies() { forwarder_.deliver_replies(); }
 
-  // The time until a seal or a paced entry is due on this leader.
+  // The time until a paced entry is due on this leader.
   std::optional<Duration> get_proposal_delay() const;
   // True until a member whose disk was suspect has caught up. Such a member must serve no records and no history.
   bool is_suspect() const { return needs_catch_up_ || core_->is_suspect(); }

@@ -45,7 +45,6 @@ pb::MemberStatus Node::make_member_status() const {
   status.set_offered_module(options_.offered_module_hash);
   status.set_epoch(is_suspect() ? EpochNumber{} : get_published_state().epoch);
   status.set_key_sha256(host_.get_key_sha256());
-  status.set_requested_seal_interval_us(members_.get_own_seal_interval(context_.now) / std::chrono::microseconds(1));
   status.set_executes_commands(quorum_seal_count_.has_value());
   if (storage_failure_ || role == paxos::Role::kHalted) {
     status.set_state("failed");

@@ -48,10 +48,8 @@ Proposer::Proposer(const Context& context)
       last_command_index_(context.sequencer.get_accepted_index()),
       result_pacer_(make_pacer(context.settings)),
       sealed_epoch_(context.sequencer.get_store().get_state().epoch()),
-      sealed_command_index_(tally_.get_decided_index()),
       unsealed_bytes_(context.sequencer.get_store().get_unsealed_bytes()),
-      has_unsealed_published_writes_(context.sequencer.get_store().get_installed_epoch() > sealed_epoch_),
-      seal_schedule_(context.settings.seal_interval) {
+      has_unsealed_published_writes_(context.sequencer.get_store().get_installed_epoch() > sealed_epoch_) {
   for (CommandIndex index = tally_.get_decided_index() + 1; index <= last_command_index_; ++index) {
     if (context.sequencer.get_command(index).batch->entry.single_epoch()) last_single_epoch_index_ = index;
   }
@@ -64,6 +62,7 @@ void Proposer::set_single_epoch(bool is_single_epoch) {
 
 void Proposer::add_command(pb::Command command) {
   ++last_command_index_;
+  if (command.is_priority()) priority_indexes_.push_back(last_command_index_);
   if (command_entries_.empty() || !is_last_entry_open_) {
     pb::Commands& entry = *command_entries_.emplace_back().mutable_commands();
     entry.set_first_command_index(last_command_index_);
@@ -78,8 +77,7 @@ void Proposer::add_command(pb::Command command) {
 std::optional<Duration> Proposer::get_next_proposal_time() const {
   std::optional<Duration> next_time;
   for (const auto& [is_waiting, time] :
-       {std::pair(unsealed_bytes_ > 0, seal_schedule_.get_next_seal_time()),
-        std::pair(!command_entries_.empty(), get_ready_time(command_pacer_)),
+       {std::pair(!command_entries_.empty(), get_ready_time(command_pacer_)),
         std::pair(!result_entry_.results().executions().empty(), get_ready_time(result_pacer_))}) {
     if (is_waiting && time > context_.now) next_time = std::min(time, next_time.value_or(time));
   }
@@ -126,24 +124,21 @@ void Proposer::collect_results() {
 bool Proposer::propose_results() {
   pb::Results& results = *result_entry_.mutable_results();
   results.set_seal((is_seal_due() && !is_seal_blocked()) || unsealed_bytes_ >= kMaxUnsealedBytes);
-  const bool are_results_due =
-      !results.executions().empty() && (context_.now >= get_ready_time(result_pacer_) || is_result_entry_full());
-  if (!are_results_due && !results.seal()) return false;
+  const bool has_priority = !priority_indexes_.empty() && priority_indexes_.front() <= tally_.get_decided_index();
+  const bool is_due = results.executions().empty()
+                          ? results.seal()
+                          : has_priority || context_.now >= get_ready_time(result_pacer_) || is_result_entry_full();
+  if (!is_due) return false;
   results.set_first_command_index(tally_.get_decided_index() + 1 - results.executions_size());
   results.set_sealed_epoch(sealed_epoch_);
   results.mutable_chain_hash()->assign(to_view(tally_.get_chain_hash()));
   if (!context_.core.propose(result_entry_.SerializeAsString())) return false;
   if (results.seal()) {
-    if (has_unsealed_published_writes_) {
-      ++sealed_epoch_;
-      const CommandIndex decided_index = tally_.get_decided_index();
-      const auto command_count =
-          static_cast<int64_t>(decided_index - std::exchange(sealed_command_index_, decided_index));
-      seal_schedule_.record_seal(context_.now, command_count, context_.members.get_max_seal_interval(context_.now));
-    }
+    if (has_unsealed_published_writes_) ++sealed_epoch_;
     has_unsealed_published_writes_ = false;
     unsealed_bytes_ = 0;
   }
+  std::erase_if(priority_indexes_, [&](CommandIndex index) { return index <= tally_.get_decided_index(); });
   charge_entry(result_pacer_, results.executions_size(), context_.now);
   result_entry_.Clear();
   result_entry_bytes_ = 0;
@@ -153,7 +148,8 @@ bool Proposer::propose_results() {
 void Proposer::propose_commands() {
   for (; !command_entries_.empty(); command_entries_.pop_front()) {
     pb::Commands& entry = *command_entries_.front().mutable_commands();
-    if (command_entries_.size() == 1 && context_.now < get_ready_time(command_pacer_)) return;
+    const bool has_priority = !priority_indexes_.empty() && priority_indexes_.back() >= entry.first_command_index();
+    if (command_entries_.size() == 1 && !has_priority && context_.now < get_ready_time(command_pacer_)) return;
     // Otherwise overlapping single-epoch entries could postpone the seal indefinitely.
     if (entry.single_epoch() && is_seal_due()) return;
     const auto timestamp_ms = context_.clock.get_timestamp_ms(context_.core.get_configuration());

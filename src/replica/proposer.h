@@ -2,11 +2,11 @@
 
 #include "base/token_bucket.h"
 #include "replica/result_tally.h"
-#include "replica/seal_schedule.h"
 
 namespace clustermap::replica {
 
-// Turns a leader's admitted commands and decided results into log entries, and decides when to seal.
+// Turns a leader's admitted commands and decided results into log entries, and seals each entry of
+// results into an epoch unless a single-epoch entry is unfinished.
 // It lives for one ballot, from the moment at which all entries of earlier ballots are applied.
 class Proposer {
  public:
@@ -19,7 +19,7 @@ class Proposer {
   void add_report(MemberId member_id, pb::ResultReport report) { tally_.add_report(member_id, std::move(report)); }
   // Whatever the core does not take stays queued for the next call.
   void propose_entries();
-  // The earliest future time for which a seal or a paced entry waits.
+  // The earliest future time for which a paced entry waits.
   std::optional<Duration> get_next_proposal_time() const;
 
  private:
@@ -29,7 +29,7 @@ class Proposer {
   void propose_commands();
   void propose_membership_change();
   bool is_result_entry_full() const;
-  bool is_seal_due() const { return unsealed_bytes_ > 0 && context_.now >= seal_schedule_.get_next_seal_time(); }
+  bool is_seal_due() const { return unsealed_bytes_ > 0; }
   bool is_seal_blocked() const { return tally_.get_decided_index() < last_single_epoch_index_; }
 
   const Context& context_;
@@ -41,17 +41,16 @@ class Proposer {
   size_t last_entry_bytes_ = 0;
   TokenBucket command_pacer_;
   CommandIndex last_command_index_;
-  CommandIndex last_single_epoch_index_ = 0;  // Among the proposed commands.
+  std::deque<CommandIndex> priority_indexes_;  // Of the fences and revocations without a proposed result.
+  CommandIndex last_single_epoch_index_ = 0;   // Among the proposed commands.
 
   pb::LogPayload result_entry_;  // Decided and not proposed yet.
   size_t result_entry_bytes_ = 0;
   TokenBucket result_pacer_;
   // The state after all decided results and proposed seals.
   EpochNumber sealed_epoch_;
-  CommandIndex sealed_command_index_;
   size_t unsealed_bytes_;
   bool has_unsealed_published_writes_;
-  SealSchedule seal_schedule_;
 };
 
 paxos::MembershipChange to_membership_change(const pb::Command& command);

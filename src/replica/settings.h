@@ -9,11 +9,9 @@ namespace clustermap::replica {
 struct Settings {
   paxos::Settings paxos;
   store::Retention retention;
-  // 0 makes it follow the load. A fixed interval makes fewer epochs of a light load, and adds up to its length to each
-  // command's propagation; set one if epochs are costly to the application. See journal/adaptive-intervals.md.
-  paxos::Duration seal_interval{};
   // Under sustained load, the leader proposes one Commands and one Results entry per interval: every entry costs each
-  // member several system calls and thread wakeups, whatever its size.
+  // member several system calls and thread wakeups, whatever its size. Each Results entry makes an epoch. Fences and
+  // revocations do not wait.
   paxos::Duration entry_interval = std::chrono::milliseconds(1);
   // While a command is in progress, the server polls for this long after each input instead of sleeping. 1 ms saves
   // about 0.3 ms per commit. It is off because it costs 0.14 cores per member at 200 commands per second; turn it on if

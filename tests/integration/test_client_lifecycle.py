@@ -17,7 +17,7 @@ ADDRESSES = ["10.0.0.1:6800"]
 
 @pytest.fixture
 def cluster(create_cluster):
-    return create_cluster(member_count=3, settings={"replica": {"seal_interval_ms": 1}})
+    return create_cluster(member_count=3)
 
 
 @pytest.fixture

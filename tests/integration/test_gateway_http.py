@@ -200,6 +200,6 @@ def test_every_response_names_its_member_and_the_leader(member):
 
     for target in ("/v1/status", "/livez", "/no-such-route"):
         wait_until(
-            lambda: get_member_ids(target) == (member.member_id, member.cluster.wait_for_leader().member_id),
+            lambda: get_member_ids(target) == (member.id, member.cluster.wait_for_leader().id),
             f"the ids in the headers of {target}",
         )

@@ -109,7 +109,7 @@ def test_relay_is_stale_when_it_resumes_from_a_pause(small_cluster, stack):
 
 
 def test_client_is_refused_as_soon_as_its_fence_is_acknowledged(create_cluster):
-    cluster = create_cluster(member_count=3, settings={"replica": {"seal_interval_ms": 250}})
+    cluster = create_cluster(member_count=3, settings={"replica": {"entry_interval_ms": 100}})
     client = grant_client(cluster, "vm")
     for index, member in enumerate(cluster.members * 3):
         cluster.apply_command({"type": "flag.set", "flag": "noout", "scope": "cluster"})

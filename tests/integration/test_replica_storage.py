@@ -179,7 +179,7 @@ def test_cluster_that_lost_every_disk_does_not_start_again_at_epoch_one(create_c
 
 
 def test_history_is_trimmed_and_a_trimmed_request_id_is_free(create_cluster):
-    retention = {"retained_results": 5, "retained_epochs": 5, "seal_interval_ms": 1}
+    retention = {"retained_results": 5, "retained_epochs": 5}
     cluster = create_cluster(member_count=3, settings={"replica": retention})
     daemon_ids = iter(range(10_000))
 

@@ -116,7 +116,6 @@ void RoleService::handle_request(SessionId id, Session& session, Request& reques
       });
       return on_node_input_();
     case Request::kReadBarrier:
-      node_.record_requested_seal_interval(std::chrono::microseconds(request.requested_seal_interval_us()));
       node_.wait_for_read_barrier(session.get_stage(),
                                   request.is_periodic() ? paxos::Urgency::kPeriodic : paxos::Urgency::kImmediate,
                                   std::bind_front(&RoleService::finish_barrier, this, id, tag));

@@ -146,6 +146,25 @@ TEST_P(Availability, AddressUpdateSurvivesTheCrashOfItsLeader) {
   }
 }
 
+TEST_P(Availability, FenceIsPublishedWithoutWaitingForTheEntryInterval) {
+  ClusterOptions options;
+  options.settings.entry_interval = 100ms;
+  Cluster paced_cluster(scheduler, options);
+  Client paced_client(paced_cluster);
+  ASSERT_TRUE(paced_client.wait_for_write(paced_cluster.get_machines(), 2s));
+  Machine& machine = *paced_cluster.find_leader();
+  for (int i = 0; i < 40; ++i) {
+    paced_client.submit_command(machine, make_map_command("t/0"));
+    scheduler.run_for(5ms);
+  }
+  pb::Command fence = make_map_command("t/1");
+  fence.set_is_priority(true);
+  const auto& request = paced_client.submit_command(machine, fence);
+  EXPECT_TRUE(scheduler.run_until(
+      [&] { return request.result && paced_cluster.get_checker().get_published_epoch() >= request.result->epoch(); },
+      10ms));
+}
+
 TEST(RandomSimulation, SeedDeterminesTheRun) {
   spdlog::set_level(spdlog::level::off);
   for (uint64_t seed = 1; seed <= 10; ++seed) EXPECT_EQ(run_random_simulation(seed), run_random_simulation(seed));
