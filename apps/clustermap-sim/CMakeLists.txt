@@ -1,6 +1,6 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
-add_library(clustermap_sim STATIC ${sources})
+add_library(clustermap_sim STATIC ${sources} ../clustermapd/certificates.cc)
 target_include_directories(clustermap_sim PUBLIC ${PROJECT_SOURCE_DIR}/apps)
 target_link_libraries(clustermap_sim PUBLIC clustermap_client nlohmann_json::nlohmann_json absl::random_distributions
                                             absl::strings)

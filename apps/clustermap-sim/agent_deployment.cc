@@ -14,7 +14,6 @@ namespace {
 
 constexpr size_t kMaxStartingSubscribers = 120;
 constexpr TimeNs kLookupInterval = 2'000'000'000;
-constexpr TimeNs kAgentCheckInterval = 50'000'000;
 // Bounds the delay that a burst of socket events adds to the observation of an epoch.
 constexpr int kMaxEventsPerPoll = 64;
 constexpr size_t kCacheLineBytes = 64;
@@ -179,7 +178,7 @@ class AgentDeployment final : public Deployment {
     const TimeNs now = get_time_ns();
     run_due_lookups(now);
     if (now < next_agent_check_time_) return;
-    next_agent_check_time_ = now + kAgentCheckInterval;
+    next_agent_check_time_ = now + ServerProcess::kCheckInterval;
     loop_.post([this] { loop_.stop(); });
     loop_.run();
   }
@@ -188,6 +187,13 @@ class AgentDeployment final : public Deployment {
     for (auto& [index, host] : hosts_) {
       if (host.agent) host.agent->flush_counts();
     }
+  }
+
+  size_t count_rack_fed_agents(const RackRelayAddresses& addresses) const override {
+    return std::ranges::count_if(hosts_, [&](const auto& entry) {
+      const auto& [index, host] = entry;
+      return host.agent && std::ranges::count(addresses.at(get_host_rack(index)), host.agent->read_feeding_relay()) > 0;
+    });
   }
 
   size_t get_start_limit() const override { return kMaxStartingSubscribers; }

@@ -1,24 +1,13 @@
 #include "clustermap-sim/agent_process.h"
 
 #include <absl/strings/str_split.h>
-#include <fcntl.h>
-#include <fmt/format.h>
 #include <sched.h>
-#include <sys/wait.h>
 
 #include "clustermap/private_key.h"
 #include "os/files.h"
 
 namespace clustermap::sim {
 namespace {
-
-constexpr auto kRestartDelay = std::chrono::milliseconds(100);
-
-std::filesystem::path find_server_program() {
-  std::filesystem::path program = std::filesystem::read_symlink("/proc/self/exe").replace_filename("clustermapd");
-  if (!exists(program)) throw std::runtime_error(fmt::format("--agents needs {}", program.string()));
-  return program;
-}
 
 // The kernel queues a burst of woken agents on the few cores of their relays while others idle, and lets them preempt
 // those relays. Neither happens between real hosts. See journal/host-agent.md.
@@ -39,27 +28,28 @@ void assign_core(pid_t process_id, uint32_t host_index) {
 
 AgentProcess::AgentProcess(net::EventLoop& loop, Recorder& recorder, const Options& options,
                            const ClusterAccess& access, uint32_t host_index)
-    : loop_(loop),
-      recorder_(recorder),
-      host_index_(host_index),
-      is_pinned_(!options.has_joined),
+    : recorder_(recorder),
       host_(make_agent_host_name(host_index)),
       directory_(options.scratch_directory / host_),
       socket_path_(directory_ / "agent.sock"),
-      log_file_(directory_ / "log"),
-      cache_directory_(directory_ / access.config.cluster_id),
-      restart_timer_(loop) {
+      log_file_(directory_ / "log") {
   const std::filesystem::path key_file = directory_ / "key.pem";
   if (create_directories(directory_)) PrivateKey(access.derive_secret(make_agent_name(host_))).save_file(key_file);
   if (exists(log_file_)) counted_log_bytes_ = file_size(log_file_);
-  arguments_ = {"agent",  "--config",    options.config_file, "--host",   host_,       "--key",
-                key_file, "--state-dir", directory_,          "--socket", socket_path_};
-  start_process();
+  ServerProcess::Plan plan{.arguments = {"agent", "--config", options.config_file, "--host", host_, "--key", key_file,
+                                         "--state-dir", directory_, "--socket", socket_path_},
+                           .log_file = log_file_,
+                           .description = "the agent of " + host_};
+  plan.before_start = [this, cache_directory = directory_ / access.config.cluster_id] {
+    if (std::exchange(drops_cache_, false)) remove_all(cache_directory);
+  };
+  if (!options.has_joined) plan.after_start = [host_index](pid_t process_id) { assign_core(process_id, host_index); };
+  process_.emplace(loop, recorder, std::move(plan));
 }
 
 void AgentProcess::restart_without_cache() {
   drops_cache_ = true;
-  process_->send_signal(SIGKILL);
+  process_->kill_process();
 }
 
 void AgentProcess::flush_counts() {
@@ -72,22 +62,13 @@ void AgentProcess::flush_counts() {
   recorder_.count_generations(count_occurrences("generation_started"), count_occurrences("cause=compaction"));
 }
 
-void AgentProcess::start_process() {
-  if (std::exchange(drops_cache_, false)) remove_all(cache_directory_);
-  const os::File log(log_file_, O_WRONLY | O_CREAT | O_APPEND, 0600);
-  process_.emplace(
-      loop_, arguments_, -1, [this](int wait_status) { handle_exit(wait_status); },
-      net::ChildProcess::Options{find_server_program(), log.get_descriptor()});
-  if (is_pinned_) assign_core(process_->get_process_id(), host_index_);
-}
-
-void AgentProcess::handle_exit(int wait_status) {
-  if (wait_status != 0 && !(WIFSIGNALED(wait_status) && WTERMSIG(wait_status) == SIGKILL)) {
-    const std::vector<std::string> lines = absl::StrSplit(os::read_file(log_file_), '\n', absl::SkipEmpty());
-    recorder_.record_violation("agent_runs", fmt::format("the agent of {} ended with wait status {}: {}", host_,
-                                                         wait_status, lines.empty() ? "" : lines.back()));
-  }
-  restart_timer_.start_once(kRestartDelay, [this] { start_process(); });
+std::string AgentProcess::read_feeding_relay() const {
+  constexpr std::string_view kField = " relay=";
+  const std::string log = os::read_file(log_file_);
+  const size_t position = log.find(kField, log.rfind("feed_started"));
+  if (position == std::string::npos) return "";
+  const size_t start = position + kField.size();
+  return log.substr(start, log.find(' ', start) - start);
 }
 
 }  // namespace clustermap::sim

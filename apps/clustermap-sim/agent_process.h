@@ -1,13 +1,10 @@
 #pragma once
 
-#include "clustermap-sim/fleet.h"
-#include "clustermap-sim/subscriber.h"
-#include "net/child_process.h"
+#include "clustermap-sim/server_process.h"
 
 namespace clustermap::sim {
 
-// Runs `clustermapd agent`, from the simulator's own directory, until it is destroyed. As a service manager would, it
-// restarts an agent that is killed; any other end is a violation.
+// Runs `clustermapd agent` until it is destroyed.
 class AgentProcess {
  public:
   // A subdirectory of `options.scratch_directory` receives the key, the socket, the log and the state. Throws
@@ -19,25 +16,18 @@ class AgentProcess {
   void restart_without_cache();
   // Counts the feed starts and the generations that the log has gained.
   void flush_counts();
+  // HOST:PORT of the relay that has last started to feed it, or an empty string.
+  std::string read_feeding_relay() const;
 
  private:
-  void start_process();
-  void handle_exit(int wait_status);
-
-  net::EventLoop& loop_;
   Recorder& recorder_;
-  uint32_t host_index_;
-  bool is_pinned_;
   std::string host_;
   std::filesystem::path directory_;
   std::filesystem::path socket_path_;
   std::filesystem::path log_file_;
-  std::filesystem::path cache_directory_;
   bool drops_cache_ = false;
   size_t counted_log_bytes_ = 0;
-  std::vector<std::string> arguments_;
-  std::optional<net::ChildProcess> process_;
-  net::Timer restart_timer_;
+  std::optional<ServerProcess> process_;
 };
 
 }  // namespace clustermap::sim

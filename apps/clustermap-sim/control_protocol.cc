@@ -7,6 +7,8 @@
 #include <unistd.h>
 
 #include "base/encoding.h"
+#include "net/socket_address.h"
+#include "os/system_call.h"
 #include "protocol/framing.h"
 
 namespace clustermap::sim {
@@ -97,6 +99,14 @@ bool ControlChannel::wait_until_readable(TimeNs timeout) const {
 bool ControlChannel::is_closed() const {
   char byte = 0;
   return recv(descriptor_, &byte, 1, MSG_PEEK) <= 0;
+}
+
+std::string ControlChannel::get_local_host() const {
+  sockaddr_storage address{};
+  socklen_t size = sizeof address;
+  check_system_call(getsockname(descriptor_, reinterpret_cast<sockaddr*>(&address), &size), "getsockname");
+  return address.ss_family == AF_UNIX ? "127.0.0.1"
+                                      : net::SocketAddress(reinterpret_cast<sockaddr&>(address)).format_host();
 }
 
 }  // namespace clustermap::sim

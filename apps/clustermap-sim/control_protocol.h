@@ -16,7 +16,12 @@ namespace clustermap::sim {
 
 enum class ControlOperation {
   kGetTime,       // Returns TimeNs.
-  kStartDaemons,  // Takes Assignment.
+  kGetMachineId,  // Returns a string that the processes of one machine share.
+  kCreateRelays,  // Takes their names, and returns their addresses.
+  kStartRelays,
+  kCountReadyRelays,
+  kCountRackFedAgents,  // Takes RackRelayAddresses.
+  kStartDaemons,        // Takes Assignment.
   kStartClients,
   kGetProgress,       // Returns FleetProgress.
   kCountFailovers,    // Returns the feed starts that no rebalance caused.
@@ -30,12 +35,18 @@ enum class ControlOperation {
   kStopSubscribers,  // Closes the clients and shuts the daemons down.
 };
 
+// By the index of the rack.
+using RackRelayAddresses = std::map<uint32_t, std::vector<std::string>>;
+
 // A subscriber process runs each subscriber whose index, modulo `process_count`, is `process_index`; with agents, each
-// host.
+// host. With rack relays, a machine runs each rack whose index, modulo `machine_count`, is `machine_index`, and its
+// `process_count` processes divide the hosts of those racks.
 struct Assignment {
   std::string cluster_id;
   uint32_t process_index = 0;
   uint32_t process_count = 0;
+  uint32_t machine_index = 0;
+  uint32_t machine_count = 0;  // 0 without rack relays.
   uint32_t daemon_count = 0;
   uint32_t client_count = 0;
   uint32_t max_identity_count = 0;
@@ -43,8 +54,9 @@ struct Assignment {
   uint32_t cacheless_count = 0;
   bool uses_agents = false;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Assignment, cluster_id, process_index, process_count, daemon_count, client_count,
-                                   max_identity_count, stalled_count, cacheless_count, uses_agents)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Assignment, cluster_id, process_index, process_count, machine_index, machine_count,
+                                   daemon_count, client_count, max_identity_count, stalled_count, cacheless_count,
+                                   uses_agents)
 
 // Excludes failed daemons and suspended subscribers.
 struct FleetProgress {
@@ -137,6 +149,8 @@ class ControlChannel {
   bool wait_until_readable(TimeNs timeout) const;
   // Blocks until the channel is readable.
   bool is_closed() const;
+  // The IP address at which the peer reaches this machine.
+  std::string get_local_host() const;
 
  private:
   int descriptor_;

@@ -23,6 +23,8 @@ class Deployment {
   virtual void process_events(bool skips_stalled_subscribers) = 0;
   // Gives the recorder the counts that it has not received yet.
   virtual void flush_counts() {}
+  // The agents that a relay of their own rack feeds.
+  virtual size_t count_rack_fed_agents(const RackRelayAddresses& /*addresses*/) const { return 0; }
   // How many subscribers may be starting at once; 0 while the deployment itself starts.
   virtual size_t get_start_limit() const = 0;
   virtual std::unique_ptr<Subscriber> create_subscriber(SubscriberPlan plan) = 0;

@@ -13,6 +13,15 @@ namespace {
 
 uint32_t get_host_index(DaemonId id) { return id / kRackCount % kHostsPerRack; }
 
+// Numbers the hosts rack by rack.
+uint32_t get_slot(uint32_t host_index) {
+  constexpr uint32_t kClientHostsPerRack = kMaxHostsPerRack - kHostsPerRack;
+  if (host_index < kDaemonHostCount) return get_rack_index(host_index) * kMaxHostsPerRack + get_host_index(host_index);
+  if (host_index >= kRackCount * kMaxHostsPerRack) return host_index;
+  const uint32_t number = host_index - kDaemonHostCount;
+  return number / kClientHostsPerRack * kMaxHostsPerRack + kHostsPerRack + number % kClientHostsPerRack;
+}
+
 }  // namespace
 
 std::string make_rack_name(uint32_t rack_index) { return fmt::format("sim-r{:02}", rack_index); }
@@ -47,12 +56,24 @@ std::string make_agent_host_name(uint32_t host_index) {
 
 std::string make_agent_name(std::string_view host) { return fmt::format("agent {}", host); }
 
+uint32_t get_host_rack(uint32_t host_index) { return get_slot(host_index) / kMaxHostsPerRack; }
+
+uint32_t get_index_in_rack(uint32_t host_index) { return get_slot(host_index) % kMaxHostsPerRack; }
+
+std::string make_rack_relay_name(uint32_t rack_index, uint32_t relay_index) {
+  return fmt::format("{}{}-{}", kRackRelayNamePrefix, rack_index, relay_index);
+}
+
 std::string ClusterAccess::derive_secret(std::string_view name) const {
   return std::string(to_view(compute_sha256({"clustermap-sim\n", name, "\n", token})));
 }
 
 std::string ClusterAccess::derive_public_key(std::string_view name) const {
   return encode_base64(net::SigningKey(derive_secret(name)).get_public_key());
+}
+
+std::filesystem::path get_authority_key_file(const ClientConfig& config) {
+  return config.ca_file.parent_path() / "ca.key";
 }
 
 ClusterAccess load_cluster_access(const std::filesystem::path& config_file) {

@@ -32,6 +32,15 @@ std::vector<uint32_t> list_hosts(uint32_t daemon_count, uint32_t client_count);
 std::string make_agent_host_name(uint32_t host_index);
 std::string make_agent_name(std::string_view host);
 
+// The hosts of the clients fill the racks of the daemons, and then further ones.
+inline constexpr uint32_t kMaxHostsPerRack = 40;
+inline constexpr uint32_t kRelaysPerRack = 2;
+uint32_t get_host_rack(uint32_t host_index);
+// Below kMaxHostsPerRack.
+uint32_t get_index_in_rack(uint32_t host_index);
+inline constexpr std::string_view kRackRelayNamePrefix = "sim-rack-";
+std::string make_rack_relay_name(uint32_t rack_index, uint32_t relay_index);
+
 // Access to one cluster. Every secret derives from the API token, so only its holder can act as the fleet.
 struct ClusterAccess {
   ClientConfig config;
@@ -43,6 +52,7 @@ struct ClusterAccess {
   std::string derive_public_key(std::string_view name) const;
 };
 
+std::filesystem::path get_authority_key_file(const ClientConfig& config);
 // Throws std::runtime_error if a file cannot be loaded.
 ClusterAccess load_cluster_access(const std::filesystem::path& config_file);
 

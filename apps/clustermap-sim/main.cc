@@ -36,6 +36,12 @@ void add_fleet_options(CLI::App& app, Options& options) {
   app.add_option("--drop-cache", options.cacheless_count,
                  "Subscribers, clients first, that download the whole map after a disconnect");
   app.add_flag("--agents", options.uses_agents, "Run an agent process for each host, and attach the subscribers to it");
+  app.add_flag("--rack-relays", options.uses_rack_relays,
+               "Run two relays for each rack of 40 hosts; needs ca.key beside the CA certificate")
+      ->needs("--agents");
+  app.add_flag("--relays-beside-agents", options.has_relays_beside_agents,
+               "With --listen: run a rack's relays on the machine of its agents, instead of two others")
+      ->needs("--rack-relays");
   app.add_flag("--peering", options.has_peering, "Mark the failed rack out and in again, while its PGs' daemons peer")
       ->needs("--fail-rack-at", "--agents");
   app.add_flag("--load-only", options.is_load_only, "Connect no fleet; --daemons and --clients only size the map")

@@ -40,6 +40,8 @@ struct Options {
   uint32_t stalled_count = 0;
   uint32_t cacheless_count = 0;
   bool uses_agents = false;
+  bool uses_rack_relays = false;
+  bool has_relays_beside_agents = false;
   bool has_peering = false;
   bool is_load_only = false;
   double rate = 200;
@@ -55,7 +57,7 @@ struct Options {
   uint32_t process_count = 0;  // 0 derives it from the subscriber count and the core count.
   std::string listen_address;
   bool has_joined = false;                  // Of a subscriber process on a machine of its own.
-  std::filesystem::path scratch_directory;  // Of a subscriber process, for its agents.
+  std::filesystem::path scratch_directory;  // Of a subscriber process, for its agents and relays.
 };
 
 }  // namespace clustermap::sim

@@ -7,8 +7,10 @@
 #include <unistd.h>
 
 #include <future>
+#include <ranges>
 #include <thread>
 
+#include "clustermap-sim/fleet.h"
 #include "net/connection.h"
 #include "net/connector.h"
 
@@ -102,13 +104,59 @@ void ProcessPool::accept_processes(const Options& options) {
   }
 }
 
-void ProcessPool::start_daemons(Assignment assignment) {
-  assignment.process_count = processes_.size();
-  for (const Process& process : processes_) {
-    send_request(process.channel, ControlOperation::kStartDaemons, assignment);
-    receive_answer(process);
-    ++assignment.process_index;
+RackRelayAddresses ProcessPool::create_rack_relays(const std::set<uint32_t>& racks, bool are_beside_agents) {
+  std::map<std::string, std::vector<const Process*>> processes_by_machine;
+  const std::vector<nlohmann::json> machine_ids = call_processes(ControlOperation::kGetMachineId);
+  for (size_t index = 0; const Process& process : processes_)
+    processes_by_machine[machine_ids[index++]].push_back(&process);
+  std::ranges::copy(std::views::values(processes_by_machine), std::back_inserter(machines_));
+
+  std::vector<std::vector<std::string>> names(machines_.size());
+  for (const uint32_t rack_index : racks) {
+    for (uint32_t relay_index = 0; relay_index < kRelaysPerRack; ++relay_index) {
+      const size_t machine_index = (rack_index + (are_beside_agents ? 0 : 1 + relay_index)) % machines_.size();
+      names[machine_index].push_back(make_rack_relay_name(rack_index, relay_index));
+    }
   }
+  for (size_t index = 0; index < machines_.size(); ++index) {
+    send_request(machines_[index].front()->channel, ControlOperation::kCreateRelays, names[index]);
+  }
+  std::map<std::string, std::string> addresses_by_name;
+  for (size_t index = 0; index < machines_.size(); ++index) {
+    const nlohmann::json answer = receive_answer(*machines_[index].front());
+    for (size_t count = 0; const std::string& name : names[index]) addresses_by_name[name] = answer.at(count++);
+  }
+  RackRelayAddresses addresses;
+  for (const uint32_t rack_index : racks) {
+    for (uint32_t relay_index = 0; relay_index < kRelaysPerRack; ++relay_index) {
+      addresses[rack_index].push_back(addresses_by_name[make_rack_relay_name(rack_index, relay_index)]);
+    }
+  }
+  return addresses;
+}
+
+void ProcessPool::start_daemons(Assignment assignment) {
+  const auto assign_processes = [&](const std::vector<const Process*>& processes) {
+    assignment.process_count = processes.size();
+    for (assignment.process_index = 0; const Process* process : processes) {
+      send_request(process->channel, ControlOperation::kStartDaemons, assignment);
+      receive_answer(*process);
+      ++assignment.process_index;
+    }
+  };
+  assignment.machine_count = machines_.size();
+  for (; assignment.machine_index < machines_.size(); ++assignment.machine_index)
+    assign_processes(machines_[assignment.machine_index]);
+  if (!machines_.empty()) return;
+  std::vector<const Process*> processes;
+  for (const Process& process : processes_) processes.push_back(&process);
+  assign_processes(processes);
+}
+
+uint64_t ProcessPool::sum_answers(ControlOperation operation, const nlohmann::json& argument) {
+  uint64_t sum = 0;
+  for (const uint64_t count : call_processes(operation, argument)) sum += count;
+  return sum;
 }
 
 std::vector<nlohmann::json> ProcessPool::call_processes(ControlOperation operation, const nlohmann::json& argument) {

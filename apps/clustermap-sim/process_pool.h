@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 
 #include "clustermap-sim/control_protocol.h"
 #include "clustermap-sim/scratch_directory.h"
@@ -16,7 +17,12 @@ class ProcessPool {
   explicit ProcessPool(const Options& options);
 
   size_t get_process_count() const { return processes_.size(); }
+  // Creates the relays of the racks with these indexes, without starting them.
+  RackRelayAddresses create_rack_relays(const std::set<uint32_t>& racks, bool are_beside_agents);
+  // After create_rack_relays(), all agents of a rack run on one machine.
   void start_daemons(Assignment assignment);
+  // Returns the sum of the processes' answers.
+  uint64_t sum_answers(ControlOperation operation, const nlohmann::json& argument = nullptr);
   // Returns the answer of each process.
   std::vector<nlohmann::json> call_processes(ControlOperation operation, const nlohmann::json& argument = nullptr);
   FleetProgress get_progress();
@@ -54,6 +60,7 @@ class ProcessPool {
   ScratchDirectory scratch_directory_;
   net::EventLoop loop_;
   std::list<Process> processes_;
+  std::vector<std::vector<const Process*>> machines_;  // Empty without rack relays.
   std::list<net::ChildProcess> children_;
 };
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <set>
 
 #include "map/keys.h"
 #include "map/record_codec.h"
@@ -12,12 +13,16 @@ namespace clustermap::sim {
 namespace {
 
 constexpr size_t kBatchSize = 500;
+// Each relay.add counts the relays.
+constexpr size_t kRelayBatchSize = 20;
 
 class BatchPlan {
  public:
+  explicit BatchPlan(size_t batch_size = kBatchSize) : batch_size_(batch_size) {}
+
   void add_command(std::string body) {
     pending_bodies_.push_back(std::move(body));
-    if (pending_bodies_.size() >= kBatchSize) close_batch();
+    if (pending_bodies_.size() >= batch_size_) close_batch();
   }
 
   std::vector<std::string> take_batches() {
@@ -28,6 +33,7 @@ class BatchPlan {
  private:
   void close_batch() { batches_.push_back(format_batch(std::exchange(pending_bodies_, {}))); }
 
+  size_t batch_size_;
   std::vector<std::string> pending_bodies_;
   std::vector<std::string> batches_;
 };
@@ -160,15 +166,37 @@ std::vector<std::string> plan_contents(const ClusterAccess& access, const MapSiz
   return plan.take_batches();
 }
 
-std::vector<std::string> plan_agents(const ClusterAccess& access, const std::vector<uint32_t>& hosts,
+std::vector<std::string> plan_agents(const ClusterAccess& access, const std::vector<uint32_t>& hosts, bool uses_racks,
                                      const RecordReader& records) {
   BatchPlan plan;
   for (const uint32_t index : hosts) {
     const std::string host = make_agent_host_name(index);
-    if (records.find_record(map::make_agent_key(host))) continue;
-    plan.add_command(fmt::format(R"({{"type":"agent.add","host":"{}","public_key":"{}"}})", host,
-                                 access.derive_public_key(make_agent_name(host))));
+    const std::string rack = uses_racks && index >= kDaemonHostCount ? make_rack_name(get_host_rack(index)) : "";
+    const auto* agent = map::find_decoded<fb::Agent>(records, map::make_agent_key(host));
+    if (agent != nullptr && (rack.empty() || map::to_view(agent->rack()) == rack)) continue;
+    plan.add_command(fmt::format(R"({{"type":"agent.add","host":"{}","public_key":"{}"{}}})", host,
+                                 access.derive_public_key(make_agent_name(host)),
+                                 rack.empty() ? "" : fmt::format(R"(,"rack":"{}")", rack)));
   }
+  return plan.take_batches();
+}
+
+std::vector<std::string> plan_rack_relays(const RackRelayAddresses& addresses, const RecordReader& records) {
+  BatchPlan plan(kRelayBatchSize);
+  std::set<std::string, std::less<>> keys;
+  for (const auto& [rack_index, rack_addresses] : addresses) {
+    for (uint32_t index = 0; const std::string& address : rack_addresses) {
+      const std::string name = make_rack_relay_name(rack_index, index++);
+      keys.insert(map::make_relay_key(name));
+      plan.add_command(fmt::format(R"({{"type":"relay.add","name":"{}","address":"{}","rack":"{}"}})", name, address,
+                                   make_rack_name(rack_index)));
+    }
+  }
+  records.scan_records(map::make_relay_key(kRackRelayNamePrefix), {}, [&](std::string_view key, std::string_view) {
+    if (!keys.contains(key))
+      plan.add_command(fmt::format(R"({{"type":"relay.remove","name":"{}"}})", key.substr(map::kRelayPrefix.size())));
+    return true;
+  });
   return plan.take_batches();
 }
 

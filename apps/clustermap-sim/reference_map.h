@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/record_reader.h"
+#include "clustermap-sim/control_protocol.h"
 #include "clustermap-sim/fleet.h"
 #include "clustermap-sim/options.h"
 
@@ -53,7 +54,9 @@ std::string format_batch(const std::vector<std::string>& bodies);
 // of an earlier, larger run. The second needs the result of the first.
 std::vector<std::string> plan_topology(const ClusterAccess& access, const MapSize& size, const RecordReader& records);
 std::vector<std::string> plan_contents(const ClusterAccess& access, const MapSize& size, const RecordReader& records);
-std::vector<std::string> plan_agents(const ClusterAccess& access, const std::vector<uint32_t>& hosts,
+std::vector<std::string> plan_agents(const ClusterAccess& access, const std::vector<uint32_t>& hosts, bool uses_racks,
                                      const RecordReader& records);
+// Also removes every other relay that a simulator has added.
+std::vector<std::string> plan_rack_relays(const RackRelayAddresses& addresses, const RecordReader& records);
 
 }  // namespace clustermap::sim

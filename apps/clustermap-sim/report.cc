@@ -322,6 +322,7 @@ Json build_report(const Options& options, const RunRecord& run) {
       {"reconnection", describe_reconnection(run)},
       {"epochs", describe_epochs(run.history)},
       {"violations", find_violations(run, changes)},
+      {"rack_relays", {{"relay_count", run.relay_count}, {"rack_fed_agent_count", run.rack_fed_agent_count}}},
       {"machines", summarize_machines(run)},
       {"timeline", build_timeline(samples)},
   };

@@ -22,6 +22,8 @@ struct WaveRecord {
 struct RunRecord {
   uint32_t subscriber_count = 0;
   size_t agent_count = 0;
+  size_t relay_count = 0;
+  size_t rack_fed_agent_count = 0;  // At the end of the load.
   size_t process_count = 0;
   bool supports_injection = false;
   TimeNs start_time = 0;  // Of the load.

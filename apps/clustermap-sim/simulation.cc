@@ -67,13 +67,38 @@ class Simulation {
       const std::vector<uint32_t> hosts =
           list_hosts(options_.daemon_count, std::max(options_.client_count, std::min(options_.stalled_count, 1U)));
       run_.agent_count = hosts.size();
-      apply_setup_commands(plan_agents(access_, hosts, observer_->get_state().records));
+      apply_setup_commands(plan_agents(access_, hosts, options_.uses_rack_relays, observer_->get_state().records));
+      if (options_.uses_rack_relays) create_rack_relays(hosts);
+      apply_setup_commands(plan_rack_relays(relay_addresses_, observer_->get_state().records));
     }
     if (options_.has_peering) apply_setup_commands({R"({"type":"feature.require","feature":"acting_sets"})"});
     remove_temporary_records();
     run_.supports_injection =
         options_.mix.poison_percent > 0 &&
         submit_commands(access_, {Workload::format_injection_probe()}, timeout_).front().outcome.error_code == "fault";
+  }
+
+  void create_rack_relays(const std::vector<uint32_t>& hosts) {
+    if (const std::filesystem::path file = get_authority_key_file(access_.config);
+        options_.listen_address.empty() && !exists(file)) {
+      throw std::runtime_error("--rack-relays needs " + file.string());
+    }
+    std::set<uint32_t> racks;
+    std::ranges::transform(hosts, std::inserter(racks, racks.end()), get_host_rack);
+    relay_addresses_ = processes_.create_rack_relays(racks, options_.has_relays_beside_agents);
+    run_.relay_count = racks.size() * kRelaysPerRack;
+  }
+
+  // Repeats `operation` until its answers add up to `expected_count`. The timeout restarts whenever their sum grows.
+  void wait_for_count(std::string_view description, size_t expected_count, ControlOperation operation,
+                      const nlohmann::json& argument = nullptr) {
+    for (size_t count = 0; count < expected_count;) {
+      const size_t previous_count = count;
+      if (!wait_until([&] { return (count = processes_.sum_answers(operation, argument)) > previous_count; },
+                      timeout_)) {
+        throw std::runtime_error(fmt::format("the fleet did not start: {}/{} {}", count, expected_count, description));
+      }
+    }
   }
 
   // Returns when the observer's map holds the effects of `bodies`.
@@ -94,6 +119,11 @@ class Simulation {
   // The daemons boot first, so that their records are not sent to every client.
   void start_fleet() {
     if (options_.is_load_only) return;
+    if (options_.uses_rack_relays) {
+      fmt::print("Starting {} relays in {} racks\n", run_.relay_count, relay_addresses_.size());
+      processes_.call_processes(ControlOperation::kStartRelays);
+      wait_for_count("relays have the map", run_.relay_count, ControlOperation::kCountReadyRelays);
+    }
     run_.subscriber_count = options_.daemon_count + options_.client_count;
     run_.process_count = processes_.get_process_count();
     fmt::print("Connecting {} subscribers from {} processes{}\n", run_.subscriber_count, run_.process_count,
@@ -108,6 +138,9 @@ class Simulation {
     wait_for_fleet();
     processes_.call_processes(ControlOperation::kStartClients);
     wait_for_fleet();
+    if (!options_.uses_rack_relays) return;
+    wait_for_count("agents are fed by their rack's relays", run_.agent_count, ControlOperation::kCountRackFedAgents,
+                   relay_addresses_);
   }
 
   // The timeout restarts whenever more subscribers are ready than before.
@@ -175,9 +208,7 @@ class Simulation {
         restart_single_daemons();
       } else if (command == "wait") {
         expect_progress("every mass change is answered", [&] { return !load_->has_open_mass_change(); });
-        failover_count = 0;
-        for (const uint64_t count : processes_.call_processes(ControlOperation::kCountFailovers))
-          failover_count += count;
+        failover_count = processes_.sum_answers(ControlOperation::kCountFailovers);
       } else if (command != "status") {
         throw std::invalid_argument(
             fmt::format("{:?} is not mass-fence, mass-reweight, restart-daemons, wait or status", command));
@@ -363,6 +394,8 @@ class Simulation {
     wait_for_convergence("live", last_epoch);
     processes_.call_processes(ControlOperation::kResumeStalled);
     if (options_.stalled_count > 0) wait_for_convergence("stalled", last_epoch);
+    if (options_.uses_rack_relays)
+      run_.rack_fed_agent_count = processes_.sum_answers(ControlOperation::kCountRackFedAgents, relay_addresses_);
     run_.measurements = processes_.collect_measurements();
     run_.machine_arrivals = processes_.get_machine_arrivals();
     run_.clock_error = processes_.get_clock_error();
@@ -380,6 +413,7 @@ class Simulation {
     remove_temporary_records();
     processes_.call_processes(ControlOperation::kStopSubscribers);
     expect_progress("every daemon has shut down", [&] { return processes_.get_progress().up_count == 0; });
+    submit_commands(access_, plan_rack_relays({}, observer_->get_state().records), timeout_);
   }
 
   void wait_for_load_time(double seconds) {
@@ -429,6 +463,7 @@ class Simulation {
   std::mt19937_64 random_engine_;
   std::vector<DaemonId> survivor_ids_;  // Daemons that have not failed. The last one fails next.
   ProcessPool processes_;
+  RackRelayAddresses relay_addresses_;
   std::optional<Observer> observer_;
   std::optional<BackgroundLoad> load_;
   std::vector<PeeringWave::RackPg> rack_pgs_;

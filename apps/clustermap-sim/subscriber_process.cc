@@ -7,6 +7,7 @@
 #include <deque>
 
 #include "clustermap-sim/deployment.h"
+#include "clustermap-sim/rack_relays.h"
 
 namespace clustermap::sim {
 namespace {
@@ -18,10 +19,14 @@ constexpr TimeNs kPollInterval = 1'000'000;
 
 class SubscriberProcess {
  public:
-  explicit SubscriberProcess(const Options& options)
-      : options_(options), access_(load_cluster_access(options.config_file)) {}
+  SubscriberProcess(const Options& options, const std::string& host)
+      : options_(options),
+        access_(load_cluster_access(options.config_file)),
+        relays_(recorder_, options, access_, host),
+        machine_id_(fmt::format("{} {}", host, options.scratch_directory.string())) {}
 
   void process_events() {
+    relays_.restart_exited_relays();
     if (!deployment_) return;
     deployment_->process_events(is_stalled_);
     start_pending_subscribers();
@@ -33,6 +38,17 @@ class SubscriberProcess {
     switch (operation) {
       case ControlOperation::kGetTime:
         return get_time_ns();
+      case ControlOperation::kGetMachineId:
+        return machine_id_;
+      case ControlOperation::kCreateRelays:
+        return create_relays(argument);
+      case ControlOperation::kStartRelays:
+        relays_.start_relays();
+        break;
+      case ControlOperation::kCountReadyRelays:
+        return relays_.count_ready_relays();
+      case ControlOperation::kCountRackFedAgents:
+        return deployment_->count_rack_fed_agents(argument);
       case ControlOperation::kGetProgress:
         return get_progress();
       case ControlOperation::kCountFailovers:
@@ -74,6 +90,12 @@ class SubscriberProcess {
   }
 
  private:
+  nlohmann::json create_relays(const nlohmann::json& names) {
+    nlohmann::json addresses = nlohmann::json::array();
+    for (const std::string name : names) addresses.push_back(relays_.create_relay(name));
+    return addresses;
+  }
+
   void accept_assignment(const Assignment& assignment) {
     if (assignment.cluster_id != access_.config.cluster_id) {
       throw std::invalid_argument(fmt::format("the coordinator uses cluster_id '{}', but {} has '{}'",
@@ -89,9 +111,18 @@ class SubscriberProcess {
 
   void enqueue_subscribers(uint32_t end_index) {
     for (; next_index_ < end_index; ++next_index_) {
-      const uint32_t unit_index = assignment_.uses_agents ? get_host(next_index_) : next_index_;
-      if (unit_index % assignment_.process_count == assignment_.process_index) pending_indexes_.push_back(next_index_);
+      if (is_assigned(next_index_)) pending_indexes_.push_back(next_index_);
     }
+  }
+
+  bool is_assigned(uint32_t index) const {
+    uint32_t unit_index = assignment_.uses_agents ? get_host(index) : index;
+    if (assignment_.machine_count > 0) {
+      const uint32_t rack_index = get_host_rack(unit_index);
+      if (rack_index % assignment_.machine_count != assignment_.machine_index) return false;
+      unit_index = get_index_in_rack(unit_index) + rack_index / assignment_.machine_count;
+    }
+    return unit_index % assignment_.process_count == assignment_.process_index;
   }
 
   // Indexes enumerate the daemons, then the clients, then the stalled subscribers, which are instances of one client.
@@ -208,6 +239,8 @@ class SubscriberProcess {
   ClusterAccess access_;
   Assignment assignment_;
   Recorder recorder_;
+  RackRelays relays_;
+  std::string machine_id_;
   std::unique_ptr<Deployment> deployment_;
   bool is_stalled_ = false;
   std::map<uint32_t, std::unique_ptr<Subscriber>> subscribers_;
@@ -223,7 +256,7 @@ class SubscriberProcess {
 
 void run_subscriber_process(const Options& options, int control_descriptor) {
   const ControlChannel channel(control_descriptor);
-  SubscriberProcess process(options);
+  SubscriberProcess process(options, channel.get_local_host());
   while (true) {
     const TimeNs next_poll_time = get_time_ns() + kPollInterval;
     process.process_events();

@@ -1,6 +1,7 @@
 #include "feed/attempt_schedule.h"
 
 #include <algorithm>
+#include <functional>
 
 namespace clustermap::feed {
 namespace {
@@ -12,6 +13,8 @@ constexpr Duration kStableDuration = 2s;
 // After a relay has refused the subscriber, or has ended its feed at once. That may never change.
 constexpr Backoff kRefusalDelay{25ms, 2s};
 constexpr Duration kMaxRebalanceDelay = 40s;
+// Such an attempt costs nobody outside the rack anything.
+constexpr Duration kMaxRackReturnDelay = 2s;
 // This many standalone relays are tried for a standby before any member.
 constexpr size_t kStandaloneStandbyCandidates = 6;
 
@@ -42,23 +45,25 @@ std::optional<net::Endpoint> AttemptSchedule::start_attempt(const RelayOrder& or
                                                             TimePoint now) {
   last_start_time_ = now;
   if (goal_ == Goal::kRebalance) return std::exchange(rebalance_endpoint_, std::nullopt);
-  const auto is_standalone = [&](const net::Endpoint& endpoint) {
-    return std::ranges::count(order.get_standalone_relays(), endpoint) > 0;
+  const auto is_tier_full = [&](RelayTier tier) {
+    const size_t count = std::ranges::count(attempts, tier, std::bind_front(&RelayOrder::get_tier, &order));
+    return count >= (tier == RelayTier::kMember ? timing_.max_member_attempts : kMaxStandaloneAttempts);
   };
-  const size_t standalone_count = std::ranges::count_if(attempts, is_standalone);
   // A standby is not urgent, and a member that holds it would have to feed it after a failure.
   const size_t first_member_index =
-      goal_ == Goal::kStandby ? 2 * std::min(order.get_standalone_relays().size(), kStandaloneStandbyCandidates) : 0;
+      goal_ == Goal::kStandby ? order.get_rack_relays().size() +
+                                    2 * std::min(order.get_standalone_relays().size(), kStandaloneStandbyCandidates)
+                              : 0;
   std::optional<net::Endpoint> choice;
   for (size_t count = 0; count < first_member_index + order.get_period(); ++count) {
     const net::Endpoint& endpoint = order.get_endpoint(order_index_ + count);
-    if (!is_standalone(endpoint) && order_index_ + count < first_member_index) continue;
-    const bool is_tier_full = is_standalone(endpoint)
-                                  ? standalone_count >= kMaxStandaloneAttempts
-                                  : attempts.size() - standalone_count >= timing_.max_member_attempts;
-    if (is_tier_full || std::ranges::count(attempts, endpoint) + std::ranges::count(connected, endpoint) > 0) continue;
+    const RelayTier tier = order.get_tier(endpoint);
+    if (tier == RelayTier::kMember && order_index_ + count < first_member_index) continue;
+    if (is_tier_full(tier) || std::ranges::count(attempts, endpoint) + std::ranges::count(connected, endpoint) > 0)
+      continue;
     choice = endpoint;
-    if (endpoint == failed_endpoint_) continue;
+    // A relay of the rack that was left for being slow is still the best standby.
+    if (endpoint == failed_endpoint_ && (tier != RelayTier::kRack || goal_ != Goal::kStandby)) continue;
     order_index_ += count + 1;
     break;
   }
@@ -117,19 +122,29 @@ void AttemptSchedule::restart_order(TimePoint now) {
   attempt_time_ = now;
 }
 
-std::optional<net::Endpoint> AttemptSchedule::start_rebalance(const RelayOrder& order, const net::Endpoint& current,
-                                                              TimePoint now) {
+std::optional<net::Endpoint> AttemptSchedule::start_rebalance(const RelayOrder& order, const net::Endpoint& feed,
+                                                              const net::Endpoint* standby, TimePoint now) {
   schedule_rebalance(now);
-  const std::vector<net::Endpoint>& relays = order.get_standalone_relays();
-  rebalance_endpoint_ = order.get_endpoint(0);
-  // From a member, any standalone relay is an improvement, and the preferred one may be down.
-  if (relays.empty() || std::ranges::count(relays, current) > 0) {
+  const RelayTier tier = order.get_tier(feed);
+  // Any relay of a better tier is an improvement, and the preferred one may be down.
+  std::vector<net::Endpoint> candidates = order.get_rack_relays();
+  if (tier == RelayTier::kMember) std::ranges::copy(order.get_standalone_relays(), std::back_inserter(candidates));
+  if (tier == RelayTier::kRack && standby != nullptr && order.get_tier(*standby) == RelayTier::kRack)
+    candidates.clear();
+  if (candidates.empty() && tier != RelayTier::kRack) {
     rebalance_count_ = 0;
-  } else {
-    rebalance_endpoint_ = relays[rebalance_count_++ % relays.size()];
+    rebalance_endpoint_ = order.get_endpoint(0);
+    if (rebalance_endpoint_ == feed) rebalance_endpoint_.reset();
+    return rebalance_endpoint_;
   }
-  if (rebalance_endpoint_ == current) rebalance_endpoint_.reset();
+  std::erase(candidates, feed);
+  rebalance_endpoint_ =
+      candidates.empty() ? std::nullopt : std::optional(candidates[rebalance_count_++ % candidates.size()]);
   return rebalance_endpoint_;
+}
+
+void AttemptSchedule::set_outside_rack(bool is_outside_rack, TimePoint now) {
+  if (std::exchange(is_outside_rack_, is_outside_rack) != is_outside_rack) schedule_rebalance(now);
 }
 
 Duration AttemptSchedule::draw_duration(Duration minimum, Duration maximum) {
@@ -142,7 +157,8 @@ Duration AttemptSchedule::draw_probe_delay(const Backoff& backoff) {
 }
 
 void AttemptSchedule::schedule_rebalance(TimePoint now) {
-  rebalance_time_ = now + draw_duration(kMaxRebalanceDelay / 4, kMaxRebalanceDelay);
+  const Duration max_delay = is_outside_rack_ ? kMaxRackReturnDelay : kMaxRebalanceDelay;
+  rebalance_time_ = now + draw_duration(max_delay / 4, max_delay);
 }
 
 }  // namespace clustermap::feed

@@ -48,14 +48,18 @@ class AttemptSchedule {
   void record_confirmation(TimePoint confirmation_time);
   // The next goal's first attempt is due at once.
   void expedite_attempt(TimePoint now);
-  // Returns the relay to move to from `current`, if any, and schedules the next check.
-  std::optional<net::Endpoint> start_rebalance(const RelayOrder& order, const net::Endpoint& current, TimePoint now);
+  // Returns the relay that should replace `feed` or, if that is in the subscriber's rack, `standby`, which may be null.
+  // Schedules the next check.
+  std::optional<net::Endpoint> start_rebalance(const RelayOrder& order, const net::Endpoint& feed,
+                                               const net::Endpoint* standby, TimePoint now);
+  void schedule_rebalance(TimePoint now);
+  // Rebalances are frequent while a link leaves the rack although a relay of the rack is unused.
+  void set_outside_rack(bool is_outside_rack, TimePoint now);
 
  private:
   Duration draw_duration(Duration minimum, Duration maximum);
   Duration draw_probe_delay(const Backoff& backoff);
   void record_success();
-  void schedule_rebalance(TimePoint now);
 
   const SubscriberTiming& timing_;
   std::mt19937_64& random_engine_;
@@ -64,6 +68,7 @@ class AttemptSchedule {
   TimePoint goal_time_;  // Of the latest change of `goal_`, or start of a feed.
   TimePoint attempt_time_;
   bool keeps_attempt_time_ = false;  // A new goal adds no delay to it.
+  bool is_outside_rack_ = false;
   TimePoint last_start_time_;
   TimePoint feed_start_time_;
   TimePoint probe_time_;  // No attempt beside a feeding link starts earlier.

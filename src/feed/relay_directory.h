@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -9,20 +10,31 @@
 
 namespace clustermap::feed {
 
-// The order in which one subscriber tries the relays: two standalone ones, and then members and standalone ones
-// alternately, so that no number of failed standalone relays hides the members. It never ends.
+// From the most preferred. A standalone relay has no rack.
+enum class RelayTier : uint8_t { kRack, kStandalone, kMember };
+
+// The order in which one subscriber tries the relays: those of its rack, two standalone ones, and then members and
+// standalone ones alternately, so that no number of failed standalone relays hides the members. It never ends.
 class RelayOrder {
  public:
   // Each list is in the order of preference. `members` is not empty unless `standalone_relays` has an element.
-  RelayOrder(std::vector<net::Endpoint> standalone_relays, std::vector<net::Endpoint> members)
-      : standalone_relays_(std::move(standalone_relays)), members_(std::move(members)) {}
+  RelayOrder(std::vector<net::Endpoint> standalone_relays, std::vector<net::Endpoint> members,
+             std::vector<net::Endpoint> rack_relays = {})
+      : rack_relays_(std::move(rack_relays)),
+        standalone_relays_(std::move(standalone_relays)),
+        members_(std::move(members)) {}
 
   const net::Endpoint& get_endpoint(size_t index) const;
   // This many consecutive indexes cover every relay.
-  size_t get_period() const { return 2 * std::max(standalone_relays_.size(), members_.size()) + 2; }
+  size_t get_period() const {
+    return rack_relays_.size() + 2 * std::max(standalone_relays_.size(), members_.size()) + 2;
+  }
+  RelayTier get_tier(const net::Endpoint& endpoint) const;
+  const std::vector<net::Endpoint>& get_rack_relays() const { return rack_relays_; }
   const std::vector<net::Endpoint>& get_standalone_relays() const { return standalone_relays_; }
 
  private:
+  std::vector<net::Endpoint> rack_relays_;
   std::vector<net::Endpoint> standalone_relays_;
   std::vector<net::Endpoint> members_;
 };
@@ -39,14 +51,26 @@ class RelayDirectory {
   // Knows `relays` and learns nothing from a map.
   static RelayDirectory make_fixed(std::vector<net::Endpoint> relays);
 
+  // For the directory of one agent or one relay, whose identity `hello` has. An agent prefers the relays of its rack.
+  // The relay of a rack prefers the standalone relays, and a standalone relay knows only the members.
+  void set_owner(const pb::SubscriberHello& hello);
   // Takes the member and relay records of `state`, unless those of a newer epoch are known.
   void update_from_map(const EpochState& state);
   // Takes the standalone relays that a member names, unless some are known. Returns whether it has taken any.
   bool update_from_greeting(const pb::RelayEvent::Greeting& greeting);
   // Rendezvous hashing gives each seed a stable order, so the load evens out again after a relay returns or is added.
   RelayOrder get_order(uint64_t seed) const;
+  size_t get_rack_relay_count() const { return rack_relays_.size(); }
+  bool is_rack_relay(const net::Endpoint& endpoint) const { return std::ranges::count(rack_relays_, endpoint) > 0; }
 
  private:
+  void read_relays(const RecordReader& records);
+
+  std::string agent_host_;
+  std::string relay_name_;
+  std::string rack_;                        // Of the owner.
+  size_t index_in_rack_ = 0;                // Of an owner that is a relay.
+  std::vector<net::Endpoint> rack_relays_;  // Empty unless the owner is an agent.
   std::vector<net::Endpoint> configured_members_;
   std::vector<net::Endpoint> members_;
   bool has_preferred_relays_;

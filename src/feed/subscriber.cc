@@ -30,6 +30,7 @@ Subscriber::Subscriber(SubscriberContext& context, pb::SubscriberHello hello, Ve
   hello_.set_accepts_compression(true);
   // It costs a lookup per write, and saves bytes that matter only in a fleet of direct subscribers.
   hello_.set_accepts_suffix_reuse(hello_.has_daemon_id() || hello_.has_client_name());
+  if (timing_.keeps_standby) context_.relays.set_owner(hello_);
   if (!hello_.has_daemon_id()) return;
   notices_ = std::make_unique<DaemonNotices>(hello_.daemon_id(), hello_.instance_id(), [this](const auto& notice) {
     pb::SubscriberRequest request;
@@ -187,6 +188,7 @@ Status Subscriber::handle_chunk(const pb::SnapshotChunk& chunk, std::string_view
     return Error{ErrorCode::kEpochRegression, fmt::format("received epoch {} after epoch {}",
                                                           uint64_t{(*epoch)->state.epoch}, uint64_t{get_held().epoch})};
   }
+  if (timing_.keeps_standby) context_.relays.update_from_map((*epoch)->state);
   feeding_->handle_snapshot();
   if (standby_) standby_->handle_snapshot();
   confirmation_time_ = kNeverConfirmed;
@@ -246,6 +248,7 @@ void Subscriber::update_state(TimePoint now) {
   update_status(now);
   failover_detector_.observe_links(feeding_.get(), has_standby() ? standby_.get() : nullptr, get_held().epoch, now);
   schedule_.set_goal(find_goal(now), now);
+  schedule_.set_outside_rack(is_outside_rack(), now);
   if (is_connected() && !is_feed_suspect(now)) schedule_.record_confirmation(feeding_->get_confirmation_time());
   update_deadline(now);
 }

@@ -79,6 +79,7 @@ class Subscriber {
   void maintain_links(TimePoint now);
   void expire_links(TimePoint now);
   void update_rebalance(TimePoint now);
+  void end_rebalance(TimePoint now);
   void start_attempt(TimePoint now);
   void switch_to_standby(std::string_view cause, TimePoint now);
   void fail_link(SubscriberLink& link, const Error& cause, TimePoint now);
@@ -86,6 +87,7 @@ class Subscriber {
   void close_attempts();
   Goal find_goal(TimePoint now) const;
   bool is_feed_suspect(TimePoint now) const { return is_connected() && now >= feeding_->get_suspect_time(true); }
+  bool is_outside_rack() const;
   bool is_standby_obsolete(TimePoint now) const;
   bool can_complete_rebalance(TimePoint now) const;
   TimePoint get_timeout_time(const SubscriberLink& link) const;
@@ -107,6 +109,7 @@ class Subscriber {
   struct Rebalance {
     net::Endpoint endpoint;
     TimePoint end_time;
+    bool moves_feed;  // Otherwise it only replaces the standby.
   };
   std::optional<Rebalance> rebalance_;
   LinkId next_link_id_ = 1;

@@ -50,7 +50,7 @@ Status Subscriber::handle_greeting(SubscriberLink& link, const pb::RelayEvent::G
   if (feeding_) {
     if (greeting.stale()) return Error{ErrorCode::kUnavailable, "the relay is stale"};
     if (schedule_.get_goal() == Goal::kStandby && greeting.member_id() != 0 &&
-        greeting.member_id() == feeding_->get_member_id() &&
+        !context_.relays.is_rack_relay(link.get_endpoint()) && greeting.member_id() == feeding_->get_member_id() &&
         same_member_rejection_count_++ < kMaxSameMemberRejections) {
       return Error{ErrorCode::kConnectionFailed, "the relay is fed by the same member"};
     }
@@ -106,11 +106,18 @@ void Subscriber::expire_links(TimePoint now) {
 }
 
 void Subscriber::update_rebalance(TimePoint now) {
-  if (rebalance_ && now >= rebalance_->end_time) rebalance_.reset();
+  if (rebalance_ && now >= rebalance_->end_time) end_rebalance(now);
   if (!is_connected() || rebalance_ || now < schedule_.get_rebalance_time()) return;
-  const auto endpoint = schedule_.start_rebalance(get_relay_order(), feeding_->get_endpoint(), now);
+  const auto endpoint = schedule_.start_rebalance(get_relay_order(), feeding_->get_endpoint(),
+                                                  standby_ ? &standby_->get_endpoint() : nullptr, now);
   if (is_feed_suspect(now) || feeding_->is_catching_up()) return;
-  if (endpoint) rebalance_ = {*endpoint, now + kRebalanceTimeout};
+  if (endpoint)
+    rebalance_ = {*endpoint, now + kRebalanceTimeout, !context_.relays.is_rack_relay(feeding_->get_endpoint())};
+}
+
+void Subscriber::end_rebalance(TimePoint now) {
+  rebalance_.reset();
+  schedule_.schedule_rebalance(now);
 }
 
 void Subscriber::start_attempt(TimePoint now) {
@@ -157,6 +164,7 @@ void Subscriber::fail_link(SubscriberLink& link, const Error& cause, TimePoint n
                          (cause.code == ErrorCode::kTimeout && link.get_phase() != Phase::kAwaitingAdmission);
     schedule_.record_failure(endpoint, !is_lost, now);
   }
+  if (rebalance_ && rebalance_->endpoint == endpoint) end_rebalance(now);
   if (&link == standby_.get()) return close_link(standby_);
   if (&link == feeding_.get()) {
     close_link(feeding_);
@@ -193,12 +201,19 @@ AttemptSchedule::Goal Subscriber::find_goal(TimePoint now) const {
                                                                                             : Goal::kNone;
 }
 
+bool Subscriber::is_outside_rack() const {
+  const RelayDirectory& relays = context_.relays;
+  if (relays.get_rack_relay_count() == 0 || !feeding_) return false;
+  return !relays.is_rack_relay(feeding_->get_endpoint()) ||
+         (standby_ && relays.get_rack_relay_count() > 1 && !relays.is_rack_relay(standby_->get_endpoint()));
+}
+
 bool Subscriber::is_standby_obsolete(TimePoint now) const {
   return standby_ && !timing_.keeps_standby && !rebalance_ && !is_feed_suspect(now);
 }
 
 bool Subscriber::can_complete_rebalance(TimePoint now) const {
-  return rebalance_ && has_standby() && standby_->get_endpoint() == rebalance_->endpoint &&
+  return rebalance_ && rebalance_->moves_feed && has_standby() && standby_->get_endpoint() == rebalance_->endpoint &&
          standby_->get_announced_epoch() <= get_held().epoch &&
          standby_->get_relay_confirmation_time() + timing_.suspect_age / 2 > now;
 }

@@ -10,6 +10,7 @@
 #include "map/alive_epochs.h"
 #include "map/attributes.h"
 #include "map/keys.h"
+#include "map/racks.h"
 #include "map/record_codec.h"
 
 namespace clustermap::map {
@@ -82,12 +83,16 @@ constexpr ItemField<fb::Member> kMemberFields[] = {
 
 constexpr ItemField<fb::Relay> kRelayFields[] = {
     {{"name", kString}, write_member<&fb::Relay::name>},
-    {{"address", kString, "HOST:PORT for subscribers"}, write_member<&fb::Relay::address>},
+    {{"address", kString, "HOST:PORT for subscribers"},
+     [](FieldWriter& writer, const fb::Relay& relay) { writer.write_value(get_relay_address(relay)); }},
+    {{"rack", kString, "The only rack that it serves", kNullable}, write_member<&fb::Relay::rack>},
 };
 
 constexpr ItemField<fb::Agent> kAgentFields[] = {
     {{"host", kString}, write_member<&fb::Agent::host>},
     {{"public_key", kString, "In base64"}, write_member<&fb::Agent::public_key>},
+    {{"rack", kString, "As given to agent.add. A host with daemons is in their rack", kNullable},
+     write_member<&fb::Agent::rack>},
 };
 
 constexpr ItemField<fb::RequiredFeature> kRequiredFeatureFields[] = {

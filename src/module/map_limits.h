@@ -32,9 +32,9 @@ inline constexpr size_t kMaxClientKeyCount = 8;
 inline constexpr size_t kMaxAssignedInstanceCount = 8;
 inline constexpr size_t kMaxAttributeCount = 256;  // Of one scope.
 inline constexpr size_t kMaxGrantCount = 256;
-inline constexpr size_t kMaxRemovedRelayCount = 1000;
+inline constexpr size_t kMaxRemovedRelayCount = 4000;
 inline constexpr uint64_t kMaxTtlSeconds = 10ULL * 365 * 24 * 3600;
-inline constexpr size_t kMaxRelayCount = 1000;
+inline constexpr size_t kMaxRelayCount = 4000;
 inline constexpr size_t kMaxTokenCount = 500;
 inline constexpr size_t kTokenHashBytes = 32;
 

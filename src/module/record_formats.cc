@@ -35,7 +35,23 @@ Conversion downgrade_table(std::string_view key, std::string_view value,
 
 namespace format_2 {
 
-Conversion downgrade_value([[maybe_unused]] std::string_view key, [[maybe_unused]] std::string_view value) {
+Conversion downgrade_relay(std::string_view, const fb::Relay& relay) {
+  if (map::to_view(relay.rack()).empty()) return keep_record();
+  return make_rollback_error("let relay ", map::to_view(relay.name()),
+                             " speak for every rack; remove it, or add it again without its rack");
+}
+
+// Without a relay in a rack, an agent's rack has no effect.
+Conversion downgrade_agent(std::string_view, const fb::Agent& agent) {
+  if (map::to_view(agent.rack()).empty()) return keep_record();
+  fb::AgentT converted = map::unpack_record(agent);
+  converted.rack.clear();
+  return std::optional(map::encode_record(converted));
+}
+
+Conversion downgrade_value(std::string_view key, std::string_view value) {
+  if (key.starts_with(map::kRelayPrefix)) return downgrade_table<fb::Relay>(key, value, downgrade_relay);
+  if (key.starts_with(map::kAgentPrefix)) return downgrade_table<fb::Agent>(key, value, downgrade_agent);
   return keep_record();
 }
 

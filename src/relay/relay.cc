@@ -120,7 +120,7 @@ class Relay final : public feed::PublisherHost {
   }
 
   std::unique_ptr<feed::Upstream> create_upstream(net::EventLoop& loop, const NodeConfig& config) {
-    if (config.upstream_relays.empty()) return std::make_unique<ReplicaUpstream>(loop, config, publisher_);
+    if (config.member_id != 0) return std::make_unique<ReplicaUpstream>(loop, config, publisher_);
     return std::make_unique<RelayUpstream>(loop, config, get_relay_name(), publisher_);
   }
 

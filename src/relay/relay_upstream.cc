@@ -6,6 +6,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "map/racks.h"
 #include "protocol/past_epoch.h"
 #include "replica_client/replica_client.h"
 
@@ -32,8 +33,10 @@ RelayUpstream::RelayUpstream(net::EventLoop& loop, const NodeConfig& config, std
                              feed::Publisher& publisher)
     : relay_name_(std::move(relay_name)),
       publisher_(publisher),
-      group_(make_client_config(config), kPublishedSections,
-             {.identity_file = config.tls.identity_file, .preferred_relays = config.upstream_relays}),
+      group_(
+          make_client_config(config), kPublishedSections,
+          {.identity_file = config.tls.identity_file,
+           .preferred_relays = config.upstream_relays.empty() ? std::nullopt : std::optional(config.upstream_relays)}),
       session_(group_, {.relay_name = relay_name_, .instance_id = std::to_string(::getpid())}, *this),
       group_watcher_(loop, group_.get_descriptor(), [this] { group_.process_events({}); }),
       report_timer_(loop),
@@ -55,8 +58,11 @@ bool RelayUpstream::is_stale() const {
 
 void RelayUpstream::handle_epoch(const feed::VerifiedEpochPtr& epoch) {
   epoch_ = epoch;
-  if (!epoch->delta) return publisher_.handle_snapshot();
-  publisher_.handle_delta(epoch->delta->to_message());
+  if (epoch->delta) return publisher_.handle_delta(epoch->delta->to_message());
+  const fb::Relay* record = map::find_relay(epoch->state.records, relay_name_);
+  const std::string_view rack = record == nullptr ? "" : map::to_view(record->rack());
+  spdlog::info("map_received epoch={} rack={}", epoch->state.epoch, rack);
+  publisher_.handle_snapshot();
 }
 
 void RelayUpstream::handle_confirmation() {

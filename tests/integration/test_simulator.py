@@ -148,6 +148,19 @@ def test_subscriber_processes_join_over_tcp(cluster, start_simulator):
         process.wait_for_exit()
 
 
+def test_rack_relays_feed_every_agent_of_joined_machines(cluster, start_simulator):
+    address = f"127.0.0.1:{cluster.ports.allocate_ports()}"
+    machines = [start_simulator(cluster, "--join", address, "--processes", count) for count in (1, 2, 1)]
+    arguments = ("--agents", "--rack-relays", "--daemons", 4, "--clients", 60, "--rate", 50, "--duration", 2)
+    coordinator = start_simulator(cluster, *arguments, "--listen", address, "--processes", 4)
+    report = coordinator.read_report()
+    assert report["rack_relays"]["relay_count"] == 8 and report["rack_relays"]["rack_fed_agent_count"] > 0
+    assert report["propagation_ms"]["count"] == report["commands"]["applied"] > 0
+    assert cluster.members[0].get("/v1/relays?consistency=linearizable").json["items"] == []
+    for machine in machines:
+        machine.wait_for_exit()
+
+
 def test_only_a_partitioned_rack_goes_down_in_a_fleet_with_shared_identities(cluster, start_simulator):
     arguments = ("--agents", "--identities", 7, "--duration", 4, "--partition-rack-at", 0)
     report = start_simulator(cluster, *SMALL_FLEET, *arguments).read_report()

@@ -158,6 +158,7 @@ std::vector<SampleCommand> make_sample_commands() {
        {{"type", "token.create"}, {"name", "ci"}, {"role", "reader"}, {"token_sha256", make_token_hash("ci")}}},
       {"admin", R"({"type": "token.revoke", "name": "ci"})"_json},
       {"operator", R"({"type": "relay.add", "name": "relay-1", "address": "relay-1.example.com:7102"})"_json},
+      {"operator", R"({"type": "relay.add", "name": "relay-2", "address": "10.0.0.2:7102", "rack": "rack-0"})"_json},
       {"operator", R"({"type": "relay.remove", "name": "relay-1"})"_json},
       {"admin", {{"type", "agent.add"}, {"host", "host-0"}, {"public_key", key}}},
       {"admin", R"({"type": "agent.remove", "host": "host-0"})"_json},

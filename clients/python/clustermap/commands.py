@@ -278,6 +278,7 @@ class RelayAdd(TypedDict):
     type: Literal["relay.add"]
     name: str
     address: str
+    rack: NotRequired[str]
     if_version: NotRequired[int]
     force: NotRequired[bool]
 
@@ -293,6 +294,7 @@ class AgentAdd(TypedDict):
     type: Literal["agent.add"]
     host: str
     public_key: str
+    rack: NotRequired[str]
     if_version: NotRequired[int]
     force: NotRequired[bool]
 

@@ -12,6 +12,7 @@ from clustermap.responses import DownReason
 
 _PUBLIC_KEY_FORMAT = "32s"
 _FIRST_VTABLE_OFFSET = 4
+_RACK_ADDRESS_VTABLE_OFFSET = 12
 _NO_DAEMON = 2**32 - 1
 _FULLNESS_NAMES = ("unreported", "available", "full")
 _ACCESS_BY_BITS: dict[int, Access] = {1: "r", 2: "w", 3: "rw"}
@@ -34,6 +35,10 @@ def _read_bytes(table: Any, offset: int, element_size: int = 1) -> bytes:
 
 def _read_string(table: Any, offset: int) -> str | None:
     return _read_bytes(table, offset).decode() or None
+
+
+def _read_relay_address(table: Any, offset: int) -> str | None:
+    return _read_string(table, offset) or _read_string(table, table.Offset(_RACK_ADDRESS_VTABLE_OFFSET))
 
 
 def _read_strings(table: Any, offset: int) -> tuple[str, ...]:
@@ -125,13 +130,15 @@ class Member(Record):
 @dataclass(frozen=True)
 class Relay(Record):
     name: _String
-    address: _String
+    address: Annotated[str, _read_relay_address]
+    rack: _OptionalString = None
 
 
 @dataclass(frozen=True)
 class Agent(Record):
     host: _String
     public_key: Annotated[bytes, _read_bytes]
+    rack: _OptionalString = None
 
 
 @dataclass(frozen=True)

@@ -119,12 +119,14 @@ class Member(TypedDict):
 class Relay(TypedDict):
     name: str
     address: str
+    rack: str | None
     version: int
 
 
 class Agent(TypedDict):
     host: str
     public_key: str
+    rack: str | None
     version: int
 
 

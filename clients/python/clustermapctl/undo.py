@@ -34,14 +34,14 @@ _IRREVERSIBLE_TYPES = {
 }
 # The command that writes a whole record, and the fields of the item that it takes besides the identity.
 _WRITE_COMMANDS = {
-    "agent": ("agent.add", "public_key"),
+    "agent": ("agent.add", "public_key rack"),
     "attribute": ("attribute.set", "value"),
     "blocklist": ("blocklist.add", ""),
     "client": ("client.grant", "public_keys pools sections"),
     "daemon": ("daemon.create", "host rack weight device_class public_key"),
     "flag": ("flag.set", ""),
     "override": ("override.set", "daemons"),
-    "relay": ("relay.add", "address"),
+    "relay": ("relay.add", "address rack"),
 }
 _CONTAINER_KINDS = ("daemon", "pool")
 

@@ -23,9 +23,11 @@ std::string make_relay_revocation_key(std::string_view name) { return make_revoc
 Status add_relay(Transaction& transaction, const Command& command) {
   fb::RelayT relay;
   relay.name = command.fields.get_text("name");
-  relay.address = command.fields.get_text("address");
+  relay.rack = command.fields.get_text("rack");
+  (relay.rack.empty() ? relay.address : relay.rack_address) = command.fields.get_text("address");
   const std::string key = map::make_relay_key(relay.name);
   RETURN_IF_ERROR(check_record_version<fb::Relay>(transaction, command, key));
+  RETURN_IF_ERROR(check_spelling(command, "rack"));
   if (!transaction.find_record(key) && HostRecords::count_keys(map::kRelayPrefix, kMaxRelayCount) == kMaxRelayCount) {
     return make_error(kLimitExceeded, "name", "the map already has the maximum of ", kMaxRelayCount, " relays");
   }
@@ -59,13 +61,15 @@ void estimate_relay_fuel(const RecordReader&, const JsonValue&, FuelEstimate& es
 
 constexpr ValueType kEndpoint{
     .kind = ValueType::Kind::kString, .name = "Endpoint", .syntax = "HOST:PORT", .validate_value = validate_endpoint};
-constexpr Field kRelayFields[] = {{"name", kName, "The relay name"},
-                                  {"address", kEndpoint, "Its address for subscribers"}};
+constexpr Field kRelayFields[] = {
+    {"name", kName, "The relay name"},
+    {"address", kEndpoint, "Its address for subscribers"},
+    {"rack", kName, "The only rack that it serves and may speak for (default: all racks)", kOptional}};
 
 constexpr CommandType kRelayTypes[] = {
     {.name = "relay.add",
      .role = Role::kOperator,
-     .summary = "Publish a standalone relay, or change its address",
+     .summary = "Admit and publish a relay, or replace its address and rack",
      .fields = kRelayFields,
      .example = R"({"name": "edge-1", "address": "127.0.0.1:7502"})",
      .apply_command = add_relay,

@@ -1,6 +1,7 @@
 // The records that configure the service itself.
 #include "base/revocation.h"
 #include "map/access.h"
+#include "map/racks.h"
 #include "module/kinds/record_kind.h"
 #include "module/queries/lists.h"
 
@@ -27,7 +28,8 @@ constexpr RecordRules<fb::Member> kMemberRules{
     .prefix = map::kMemberPrefix, .check_record = check_record, .routes = kMemberRoutes};
 
 Status check_record(const HostRecords&, std::string_view key, const fb::Relay& relay, const fb::Relay*) {
-  REQUIRE(key == map::make_relay_key(to_view(relay.name())) && relay.address()->size() > 0);
+  REQUIRE(key == map::make_relay_key(to_view(relay.name())) && !map::get_relay_address(relay).empty());
+  REQUIRE(to_view(relay.rack()).empty() || relay.address()->size() == 0);
   return {};
 }
 

@@ -1,0 +1,87 @@
+#include "clustermap-sim/rack_relays.h"
+
+#include <fmt/format.h>
+
+#include "base/revocation.h"
+#include "clustermapd/certificates.h"
+#include "net/connection.h"
+#include "os/files.h"
+
+namespace clustermap::sim {
+namespace {
+
+// Below every usual range of ephemeral ports.
+constexpr uint16_t kFirstPort = 10'000;
+constexpr uint16_t kEndPort = 16'300;
+// Whoever listens at the first port of such a range owns all of it. The tests' clusters follow the same rule.
+constexpr uint16_t kPortRangeSize = 100;
+constexpr int kCertificateDays = 30;
+
+std::optional<UniqueDescriptor> try_listen(const net::Endpoint& endpoint) try {
+  return UniqueDescriptor(net::open_tcp_listener(endpoint, false));
+} catch (const std::runtime_error&) {
+  return std::nullopt;
+}
+
+}  // namespace
+
+uint16_t RackRelays::allocate_port() {
+  for (uint16_t port = std::max<uint16_t>(last_port_ + 1, kFirstPort); port < kEndPort; ++port) {
+    std::optional<UniqueDescriptor> listener = try_listen({host_, port});
+    if (port % kPortRangeSize != 0) {
+      if (listener) return last_port_ = port;
+    } else if (listener) {
+      port_reservations_.push_back(*std::move(listener));
+    } else {
+      port += kPortRangeSize - 1;
+    }
+  }
+  throw std::runtime_error(fmt::format("{} has no free port from {} to {} for a relay", host_, kFirstPort, kEndPort));
+}
+
+std::string RackRelays::create_relay(const std::string& name) {
+  const ClientConfig& config = access_.config;
+  const server::CertifiedKey authority =
+      server::find_authority(os::read_file(config.ca_file), os::read_file(get_authority_key_file(config)));
+  const server::CertifiedKey identity =
+      server::issue_certificate(authority, make_relay_name(name), host_, kCertificateDays);
+  std::string address = net::format_endpoint({host_, allocate_port()});
+  const std::filesystem::path& directory =
+      directories_.emplace_back(options_.scratch_directory / make_relay_name(name));
+  create_directory(directory);
+  copy_file(config.ca_file, directory / "ca.pem");
+  os::write_file(directory / "identity.pem", identity.certificate + identity.private_key);
+  std::string text = fmt::format(
+      "cluster_id = {:?}\nlisten = {:?}\nca_file = \"ca.pem\"\nidentity_file = \"identity.pem\"\nrelay.process_count = "
+      "1\n[members]\n",
+      config.cluster_id, address);
+  for (size_t index = 0; index < config.members.size(); ++index) {
+    text += fmt::format("{} = {:?}\n", index + 1, net::format_endpoint(config.members[index]));
+  }
+  os::write_file(directory / "config.toml", text);
+  return address;
+}
+
+void RackRelays::start_relays() {
+  for (const std::filesystem::path& directory : directories_) {
+    processes_.emplace_back(loop_, recorder_,
+                            ServerProcess::Plan{.arguments = {"relay", "--config", directory / "config.toml"},
+                                                .log_file = directory / "log",
+                                                .description = directory.filename()});
+  }
+}
+
+size_t RackRelays::count_ready_relays() const {
+  return std::ranges::count_if(directories_, [](const std::filesystem::path& directory) {
+    return os::read_file(directory / "log").find("map_received") != std::string::npos;
+  });
+}
+
+void RackRelays::restart_exited_relays() {
+  if (processes_.empty() || get_time_ns() < next_check_time_) return;
+  next_check_time_ = get_time_ns() + ServerProcess::kCheckInterval;
+  loop_.post([this] { loop_.stop(); });
+  loop_.run();
+}
+
+}  // namespace clustermap::sim

@@ -1,0 +1,28 @@
+#include "map/racks.h"
+
+#include "map/keys.h"
+
+namespace clustermap::map {
+
+std::string_view get_relay_address(const fb::Relay& relay) {
+  return to_view(to_view(relay.rack()).empty() ? relay.address() : relay.rack_address());
+}
+
+const fb::Relay* find_relay(const RecordReader& records, std::string_view name) {
+  return find_decoded<fb::Relay>(records, make_relay_key(name));
+}
+
+std::string_view find_host_rack(const RecordReader& records, std::string_view host) {
+  const auto* agent = find_decoded<fb::Agent>(records, make_agent_key(host));
+  std::string_view rack = agent == nullptr ? std::string_view() : to_view(agent->rack());
+  records.scan_records(kDaemonPrefix, {}, [&](std::string_view, std::string_view value) {
+    // The search for the name costs a fraction of the record's verification.
+    const auto* daemon = value.find(host) == std::string_view::npos ? nullptr : decode_record<fb::Daemon>(value);
+    if (daemon == nullptr || to_view(daemon->host()) != host) return true;
+    rack = to_view(daemon->rack());
+    return false;
+  });
+  return rack;
+}
+
+}  // namespace clustermap::map
