@@ -37,3 +37,14 @@ The first batch waits 20 ms and the last 200 ms for further failures. The report
 if every reported daemon has failed, the waits are 0 and 50 ms. In the schedule's test that moves a single failure from 20 to
 0 ms and a rack's last batch from 200 to 50 ms. No wait at all for the last batch was rejected: daemons that are reported one
 after another would use up the four batches in 1.1 s, and the rest would wait until 2.1 s.
+
+## One batch in each interval
+
+Daemons that failed 80 ms apart waited up to 1.2 s, because the schedule looked for a gap in the arrivals. Its seven
+constants are now one: each interval of 700 ms has at most one batch. Three intervals exceed 2 s, so four batches hold any
+2 s of reports, and nothing waits longer than 700 ms.
+
+Counting the intervals from the first batch was rejected by arithmetic: of 200 daemons with three reports each in 2 s, the
+first has all three after about 340 ms, so the last batch would follow the last report by 440 ms, against a target of 350.
+The intervals therefore start at the first report against a daemon of the first batch. A rack's failure now takes four
+epochs in place of three.

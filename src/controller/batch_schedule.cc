@@ -5,7 +5,7 @@
 
 namespace clustermap::controller {
 
-CommandBodies BatchSchedule::select_batch(const CommandBodies& pending, ServiceTime now, bool is_complete) {
+CommandBodies BatchSchedule::select_batch(const CommandBodies& pending, ServiceTime now, const Evidence& evidence) {
   CommandBodies new_bodies;
   CommandBodies due_retries;
   std::unordered_map<std::string, Retry> pending_retries;
@@ -17,8 +17,7 @@ CommandBodies BatchSchedule::select_batch(const CommandBodies& pending, ServiceT
   }
   retries_ = std::move(pending_retries);
 
-  CommandBodies batch =
-      is_batch_due(new_bodies.size(), now, is_complete) ? std::move(new_bodies) : std::move(due_retries);
+  CommandBodies batch = is_batch_due(new_bodies.size(), now, evidence) ? std::move(new_bodies) : std::move(due_retries);
   batch.resize(std::min(batch.size(), kMaxBatchSize));
   for (const std::string& body : batch) {
     Retry& retry = retries_[body];
@@ -28,26 +27,23 @@ CommandBodies BatchSchedule::select_batch(const CommandBodies& pending, ServiceT
   return batch;
 }
 
-bool BatchSchedule::is_batch_due(size_t new_count, ServiceTime now, bool is_complete) {
-  if (new_count > std::exchange(waiting_count_, new_count)) {
-    if (now - std::exchange(last_arrival_time_, now) >= kQuietPeriod) gather_end_time_ = now + kGatherDelay;
+bool BatchSchedule::is_batch_due(size_t new_count, ServiceTime now, const Evidence& evidence) {
+  if (new_count == 0) {
+    first_pending_time_.reset();
+    has_oversized_batch_ = false;
+    return false;
   }
-  const bool is_remainder = std::exchange(has_oversized_batch_, false);
-  if (new_count == 0) return false;
-  if (!is_remainder) {
-    const ServiceTime last_batch_time = batch_times_.back();
-    if (is_complete && gather_end_time_) gather_end_time_ = now;
-    const ServiceTime gap = is_complete ? kCompleteBurstGap : kBurstGap;
-    const ServiceTime due_time =
-        gather_end_time_.value_or(std::min(last_arrival_time_ + gap, last_batch_time + kMaxBatchInterval));
-    if (now < std::max({due_time, last_batch_time + kMinBatchInterval, batch_times_.front() + kFourBatchSpan})) {
-      return false;
-    }
-    batch_times_ = {batch_times_[1], batch_times_[2], now};
-    gather_end_time_.reset();
+  if (!has_oversized_batch_) {
+    first_pending_time_ = first_pending_time_.value_or(now);
+    const ServiceTime gather_end_time = *first_pending_time_ + (evidence.is_conclusive ? ServiceTime() : kGatherDelay);
+    if (now < std::max(gather_end_time, interval_end_time_)) return false;
+    // An older report was held back by a delay of its own, which shifts the whole burst.
+    const bool has_recent_report = evidence.first_report_time && *evidence.first_report_time > now - kBatchInterval;
+    const ServiceTime cause_time = has_recent_report ? *evidence.first_report_time : *first_pending_time_;
+    interval_end_time_ = std::max({interval_end_time_, cause_time, now - kBatchInterval}) + kBatchInterval;
+    first_pending_time_.reset();
   }
-  waiting_count_ -= std::min(new_count, kMaxBatchSize);
-  has_oversized_batch_ = waiting_count_ > 0;
+  has_oversized_batch_ = new_count > kMaxBatchSize;
   return true;
 }
 

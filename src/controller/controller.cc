@@ -123,7 +123,7 @@ class Controller {
     if (!is_leader) return;
     submit_sources(now);
     const CommandBodies failures = tracker_.list_failures(now);
-    submit_due_commands(failures_, failures, tracker_.has_conclusive_reports());
+    submit_due_commands(failures_, failures, tracker_.get_failure_evidence());
     submit_due_commands(boots_, tracker_.list_boots(now));
     submit_peering_batch(now);
     if (!is_scan_due) return;
@@ -179,10 +179,11 @@ class Controller {
     });
   }
 
-  void submit_due_commands(Pipeline& pipeline, const CommandBodies& pending, bool is_complete = false) {
+  void submit_due_commands(Pipeline& pipeline, const CommandBodies& pending,
+                           const BatchSchedule::Evidence& evidence = {}) {
     if (pipeline.is_waiting_for_reply) return;
     pb::ReplicaRequest request;
-    for (std::string& body : pipeline.schedule.select_batch(pending, get_service_time(), is_complete)) {
+    for (std::string& body : pipeline.schedule.select_batch(pending, get_service_time(), evidence)) {
       add_command(request, std::move(body));
     }
     if (!request.has_submit()) return;

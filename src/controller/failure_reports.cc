@@ -176,6 +176,16 @@ std::vector<DaemonId> FailureReports::list_reporters(DaemonId id, size_t max_cou
   return reporter_ids;
 }
 
+BatchSchedule::Evidence FailureReports::get_evidence() const {
+  BatchSchedule::Evidence evidence{.is_conclusive = !failed_ids_.empty() && failed_ids_.size() == reported_ids_.size()};
+  for (const DaemonId id : failed_ids_) {
+    for (const auto& [reporter_id, report] : targets_.at(id).reports) {
+      evidence.first_report_time = std::min(report.first_time, evidence.first_report_time.value_or(report.first_time));
+    }
+  }
+  return evidence;
+}
+
 void FailureReports::judge_reports(ServiceTime now) {
   Judgement judgement(*this);
   for (auto item = targets_.begin(); item != targets_.end();) {

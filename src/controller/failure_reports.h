@@ -4,7 +4,7 @@
 #include <set>
 #include <vector>
 
-#include "controller/types.h"
+#include "controller/batch_schedule.h"
 #include "map/record_codec.h"
 #include "protocol/subscriber.pb.h"
 
@@ -34,8 +34,8 @@ class FailureReports {
   // Drops obsolete reports, and updates the answers of the functions below.
   void judge_reports(ServiceTime now);
   const std::vector<DaemonId>& get_failed_ids() const { return failed_ids_; }
-  // Some daemons are reported, and each of them has failed, so no further verdict is in sight.
-  bool is_conclusive() const { return !failed_ids_.empty() && failed_ids_.size() == reported_ids_.size(); }
+  // It is conclusive if some daemons are reported and each of them has failed.
+  BatchSchedule::Evidence get_evidence() const;
   // Returns up to `max_count` daemons whose reports against `id` count.
   std::vector<DaemonId> list_reporters(DaemonId id, size_t max_count) const;
   bool is_reported(DaemonId id) const { return reported_ids_.contains(id); }

@@ -34,8 +34,8 @@ class LivenessTracker {
   void scan_daemons(ServiceTime now);
 
   CommandBodies list_failures(ServiceTime now);
-  // As of list_failures().
-  bool has_conclusive_reports() const { return reports_.is_conclusive(); }
+  // Call right after list_failures().
+  BatchSchedule::Evidence get_failure_evidence() const { return reports_.get_evidence(); }
   // Call after list_failures().
   CommandBodies list_boots(ServiceTime now);
   CommandBodies list_mark_outs(ServiceTime now) const;

@@ -17,14 +17,15 @@ struct Submission {
 };
 
 // Each body becomes pending at its time, and stays pending until it is submitted; "faulty" stays pending forever.
-std::vector<Submission> run_schedule(std::multimap<ServiceTime, std::string> arrivals, bool is_complete = false) {
+std::vector<Submission> run_schedule(std::multimap<ServiceTime, std::string> arrivals,
+                                     const BatchSchedule::Evidence& evidence = {}) {
   BatchSchedule schedule;
   std::vector<Submission> submissions;
   CommandBodies pending;
   for (ServiceTime now = 0ms; now < 20s; now += 10ms) {
     while (!arrivals.empty() && arrivals.begin()->first <= now)
       pending.push_back(arrivals.extract(arrivals.begin()).mapped());
-    const CommandBodies batch = schedule.select_batch(pending, now, is_complete);
+    const CommandBodies batch = schedule.select_batch(pending, now, evidence);
     std::erase_if(pending,
                   [&](const std::string& body) { return body != "faulty" && std::ranges::count(batch, body) > 0; });
     if (!batch.empty()) submissions.push_back({now, batch});
@@ -40,30 +41,41 @@ std::multimap<ServiceTime, std::string> make_arrivals(int count, ServiceTime int
 
 TEST(BatchSchedule, SendsTheFirstAndTheLastOfABurstPromptly) {
   const auto submissions = run_schedule(make_arrivals(201, 10ms));
-  ASSERT_EQ(submissions.size(), 3);
+  ASSERT_EQ(submissions.size(), 4);
   EXPECT_EQ(submissions.front().time, 20ms);
-  EXPECT_EQ(submissions.back().time, 2200ms);
+  EXPECT_EQ(submissions.back().time, 2100ms);
   EXPECT_EQ(submissions.back().bodies.back(), "200");
 }
 
-TEST(BatchSchedule, WaitsLessWhenNothingAnnouncesFurtherCommands) {
-  const auto submissions = run_schedule(make_arrivals(201, 10ms), true);
-  ASSERT_EQ(submissions.size(), 3);
-  EXPECT_EQ(submissions.front().time, 0ms);
-  EXPECT_EQ(submissions.back().time, 2050ms);
+TEST(BatchSchedule, SendsAConclusiveFailureAtOnce) {
+  EXPECT_EQ(run_schedule(make_arrivals(1, 0ms), {.is_conclusive = true}).front().time, 0ms);
 }
 
-TEST(BatchSchedule, GroupsAnyTwoSecondsOfCommandsIntoFourBatchesTheLastWithinASecond) {
+TEST(BatchSchedule, CountsTheIntervalsOfABurstFromItsFirstReport) {
+  auto arrivals = make_arrivals(201, 10ms);
+  arrivals.erase(arrivals.begin(), arrivals.find(400ms));
+  const auto submissions = run_schedule(arrivals, {.first_report_time = 0ms});
+  ASSERT_EQ(submissions.size(), 4);
+  EXPECT_EQ(submissions.back().time, 2100ms);
+}
+
+TEST(BatchSchedule, GroupsAnyTwoSecondsOfCommandsIntoFourBatchesAndDelaysNoneByOver700Ms) {
   for (uint32_t seed = 0; seed < 2000; ++seed) {
     std::mt19937 random_engine(seed);
+    // The reports arrive from 3 s to 5 s. In half of the runs, each counts only after 2 s.
+    const ServiceTime delay = seed / 2 % 2 * 2s;
     std::multimap<ServiceTime, std::string> arrivals;
-    for (uint32_t index = 0; index <= seed % 40; ++index) {
-      arrivals.emplace(random_engine() % 201 * 10ms, std::to_string(index));
+    while (arrivals.size() <= seed % 40) {
+      const ServiceTime time = 3s + delay + random_engine() % 201 * 10ms;
+      arrivals.emplace(time, std::to_string(time.count()) + " " + std::to_string(arrivals.size()));
     }
-    for (const bool is_complete : {false, true}) {
-      const auto submissions = run_schedule(arrivals, is_complete);
+    for (const std::optional<ServiceTime> report_time :
+         {std::optional<ServiceTime>(), std::optional<ServiceTime>(3s)}) {
+      const auto submissions = run_schedule(arrivals, {report_time, seed % 2 == 0});
       ASSERT_LE(submissions.size(), 4) << seed;
-      ASSERT_LE(submissions.back().time - arrivals.rbegin()->first, 1s) << seed;
+      for (const auto& [time, bodies] : submissions) {
+        for (const std::string& body : bodies) ASSERT_LE(time - ServiceTime(std::stoi(body)), 700ms) << seed;
+      }
     }
   }
 }
