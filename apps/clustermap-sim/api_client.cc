@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/detached.hpp>
 #include <boost/asio/ssl/stream.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/use_awaitable.hpp>
@@ -10,6 +12,7 @@
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/string_body.hpp>
+#include <charconv>
 #include <nlohmann/json.hpp>
 
 namespace clustermap::sim {
@@ -24,7 +27,21 @@ constexpr TimeNs kMinAttemptTimeout = 2000 * kMillisecond;
 constexpr TimeNs kFailoverTimeout = 3000 * kMillisecond;
 constexpr TimeNs kMinAvoidanceInterval = 200 * kMillisecond;
 constexpr TimeNs kMaxRetryDelay = 500 * kMillisecond;
+constexpr TimeNs kProbeInterval = 100 * kMillisecond;
+constexpr TimeNs kMinProbeTimeout = 150 * kMillisecond;
+constexpr int kProbeTimeoutHandshakes = 3;
+constexpr TimeNs kSilenceAvoidanceInterval = 5000 * kMillisecond;
+constexpr size_t kMaxLeaderRequestCount = 32;
+constexpr double kMaxRetryTokens = 100;
+constexpr double kRetryTokensPerResponse = 0.1;
 constexpr std::string_view kThrottledCode = "throttled";
+
+// Returns 0 if the header is absent.
+uint32_t parse_member_id(std::string_view text) {
+  uint32_t id = 0;
+  std::from_chars(text.begin(), text.end(), id);
+  return id;
+}
 
 Outcome parse_outcome(const http::response<http::string_body>& response) {
   const auto answer = nlohmann::json::parse(response.body());
@@ -50,22 +67,28 @@ struct ApiClient::Connection {
 
   asio::ssl::stream<boost::beast::tcp_stream> stream;
   boost::beast::flat_buffer input;
+  bool is_connected = false;
+  bool is_abandoned = false;
 };
 
 ApiClient::ApiClient(asio::io_context& io_context, const ClusterAccess& access, TimeNs resolution_timeout)
     : io_context_(io_context),
       tls_context_({.ca_file = access.config.ca_file}, net::TlsContext::Mode::kVerifyPeer),
       token_(access.token),
-      resolution_timeout_(resolution_timeout) {
-  for (const net::Endpoint& member : access.config.members) members_.push_back({net::get_https_endpoint(member), {}});
+      resolution_timeout_(resolution_timeout),
+      retry_tokens_(kMaxRetryTokens) {
+  for (const net::Endpoint& member : access.config.members)
+    members_.push_back({.endpoint = net::get_https_endpoint(member)});
 }
 
 ApiClient::~ApiClient() = default;
 
 asio::awaitable<void> ApiClient::open_idle_connection() {
-  Member& member = choose_member();
+  Member& member = choose_next_member();
   try {
-    member.idle_connections.push_back(co_await open_connection(member, kMinAttemptTimeout));
+    auto connection = std::make_unique<Connection>(io_context_, SSL_new(tls_context_.get_current()));
+    co_await open_connection(member, *connection, kMinAttemptTimeout);
+    member.idle_connections.push_back(std::move(connection));
   } catch (const boost::system::system_error&) {
     member.avoided_until = get_time_ns() + kMinAvoidanceInterval;
   }
@@ -92,7 +115,7 @@ asio::awaitable<Outcome> ApiClient::submit_command(const Command& command) {
   }
 }
 
-ApiClient::Member& ApiClient::choose_member() {
+ApiClient::Member& ApiClient::choose_next_member() {
   const TimeNs now = get_time_ns();
   for (size_t skipped_count = 0;; ++skipped_count) {
     Member& member = members_[next_member_index_++ % members_.size()];
@@ -100,53 +123,113 @@ ApiClient::Member& ApiClient::choose_member() {
   }
 }
 
-asio::awaitable<std::unique_ptr<ApiClient::Connection>> ApiClient::open_connection(const Member& member,
-                                                                                   TimeNs timeout) {
+ApiClient::Member& ApiClient::choose_member() {
+  const auto leader = std::ranges::find(members_, leader_id_, &Member::id);
+  const bool is_usable = leader_id_ != 0 && leader != members_.end() && leader->avoided_until <= get_time_ns();
+  return is_usable && leader->busy_connections.size() < kMaxLeaderRequestCount ? *leader : choose_next_member();
+}
+
+std::unique_ptr<ApiClient::Connection> ApiClient::take_connection(Member& member) {
+  if (member.idle_connections.empty()) {
+    return std::make_unique<Connection>(io_context_, SSL_new(tls_context_.get_current()));
+  }
+  std::unique_ptr<Connection> connection = std::move(member.idle_connections.back());
+  member.idle_connections.pop_back();
+  return connection;
+}
+
+asio::awaitable<void> ApiClient::open_connection(Member& member, Connection& connection, TimeNs timeout) {
   asio::ip::tcp::resolver resolver(io_context_);
   const auto addresses =
       co_await resolver.async_resolve(member.endpoint.host, std::to_string(member.endpoint.port), use_awaitable);
-  auto connection = std::make_unique<Connection>(io_context_, SSL_new(tls_context_.get_current()));
-  net::require_peer_host(connection->stream.native_handle(), member.endpoint.host);
-  auto& transport = connection->stream.next_layer();
+  net::require_peer_host(connection.stream.native_handle(), member.endpoint.host);
+  auto& transport = connection.stream.next_layer();
   transport.expires_after(std::chrono::nanoseconds(timeout));
   co_await transport.async_connect(addresses, use_awaitable);
   transport.socket().set_option(asio::ip::tcp::no_delay(true));
-  co_await connection->stream.async_handshake(asio::ssl::stream_base::client, use_awaitable);
-  co_return connection;
+  const TimeNs start_time = get_time_ns();
+  co_await connection.stream.async_handshake(asio::ssl::stream_base::client, use_awaitable);
+  member.handshake_duration = get_time_ns() - start_time;
+  connection.is_connected = true;
+}
+
+asio::awaitable<ApiClient::Response> ApiClient::send_request(Member& member, Connection& connection,
+                                                             std::string request, TimeNs timeout) {
+  if (!connection.is_connected) co_await open_connection(member, connection, timeout);
+  connection.stream.next_layer().expires_after(std::chrono::nanoseconds(timeout));
+  co_await asio::async_write(connection.stream, asio::buffer(request), use_awaitable);
+  Response response;
+  co_await http::async_read(connection.stream, connection.input, response, use_awaitable);
+  member.last_response_time = get_time_ns();
+  member.id = parse_member_id(response["Clustermap-Member"]);
+  leader_id_ = parse_member_id(response["Clustermap-Leader"]);
+  co_return response;
 }
 
 asio::awaitable<Outcome> ApiClient::send_attempt(Member& member, const Command& command, TimeNs timeout) {
   const TimeNs start_time = get_time_ns();
-  Outcome outcome{.status = CommandStatus::kRefused, .is_unavailable = true, .error_code = "unreachable"};
+  Outcome outcome{.is_unavailable = true, .error_code = "unreachable"};
+  std::unique_ptr<Connection> connection = take_connection(member);
+  member.busy_connections.push_back(connection.get());
+  if (!std::exchange(member.is_watched, true)) asio::co_spawn(io_context_, watch_member(member), asio::detached);
+  bool is_reusable = false;
   try {
-    std::unique_ptr<Connection> connection;
-    if (member.idle_connections.empty()) {
-      connection = co_await open_connection(member, timeout);
-    } else {
-      connection = std::move(member.idle_connections.back());
-      member.idle_connections.pop_back();
-    }
     // One buffer, so that the request is one TLS record and one system call.
-    const std::string request = fmt::format(
+    std::string request = fmt::format(
         "POST /v1/commands HTTP/1.1\r\nHost: {}\r\nAuthorization: Bearer {}\r\nIdempotency-Key: {}\r\n"
         "Content-Type: application/json\r\nContent-Length: {}\r\n\r\n{}",
         net::format_endpoint(member.endpoint), token_, command.request_id, command.body.size(), command.body);
-    outcome.status = CommandStatus::kUnknown;
-    connection->stream.next_layer().expires_after(std::chrono::nanoseconds(timeout));
-    co_await asio::async_write(connection->stream, asio::buffer(request), use_awaitable);
-    http::response<http::string_body> response;
-    co_await http::async_read(connection->stream, connection->input, response, use_awaitable);
+    const Response response = co_await send_request(member, *connection, std::move(request), timeout);
     outcome = parse_outcome(response);
-    if (response.keep_alive()) member.idle_connections.push_back(std::move(connection));
+    is_reusable = response.keep_alive() && !connection->is_abandoned;
+    retry_tokens_ = std::min(kMaxRetryTokens, retry_tokens_ + kRetryTokensPerResponse);
   } catch (const boost::system::system_error& error) {
+    outcome.status = connection->is_connected ? CommandStatus::kUnknown : CommandStatus::kRefused;
     outcome.error_message = fmt::format("{}: {}", net::format_endpoint(member.endpoint), error.code().message());
     member.idle_connections.clear();
   }
+  std::erase(member.busy_connections, connection.get());
+  if (is_reusable) member.idle_connections.push_back(std::move(connection));
   if (outcome.is_unavailable && outcome.error_code != kThrottledCode) {
     const TimeNs now = get_time_ns();
-    member.avoided_until = now + std::max(kMinAvoidanceInterval, 2 * (now - start_time));
+    member.avoided_until = std::max({member.avoided_until, now + kMinAvoidanceInterval, now + 2 * (now - start_time)});
   }
   co_return outcome;
+}
+
+asio::awaitable<void> ApiClient::watch_member(Member& member) {
+  asio::steady_timer timer(io_context_);
+  for (TimeNs check_time = get_time_ns(); !member.busy_connections.empty();) {
+    timer.expires_after(std::chrono::nanoseconds(check_time + kProbeInterval - get_time_ns()));
+    co_await timer.async_wait(use_awaitable);
+    const bool has_responded = member.last_response_time > check_time;
+    check_time = has_responded ? member.last_response_time : get_time_ns();
+    if (!has_responded && !member.busy_connections.empty() && co_await is_silent(member)) {
+      member.avoided_until = get_time_ns() + kSilenceAvoidanceInterval;
+      for (Connection* connection : member.busy_connections) {
+        if (retry_tokens_ < 1 || std::exchange(connection->is_abandoned, true)) continue;
+        --retry_tokens_;
+        connection->stream.next_layer().close();
+      }
+    }
+  }
+  member.is_watched = false;
+}
+
+asio::awaitable<bool> ApiClient::is_silent(Member& member) {
+  const TimeNs start_time = get_time_ns();
+  bool has_timed_out = false;
+  try {
+    std::unique_ptr<Connection> connection = take_connection(member);
+    const Response response = co_await send_request(
+        member, *connection,
+        fmt::format("GET /livez HTTP/1.1\r\nHost: {}\r\n\r\n", net::format_endpoint(member.endpoint)),
+        std::max(kMinProbeTimeout, kProbeTimeoutHandshakes * member.handshake_duration));
+    if (response.keep_alive()) member.idle_connections.push_back(std::move(connection));
+  } catch (const boost::system::system_error& error) {
+    has_timed_out = error.code() == boost::beast::error::timeout;
+  }
+  co_return has_timed_out&& member.last_response_time < start_time;
 }
 
 }  // namespace clustermap::sim

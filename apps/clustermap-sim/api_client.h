@@ -2,6 +2,8 @@
 
 #include <boost/asio/awaitable.hpp>
 #include <boost/asio/io_context.hpp>
+#include <boost/beast/http/message.hpp>
+#include <boost/beast/http/string_body.hpp>
 #include <memory>
 #include <vector>
 
@@ -10,7 +12,8 @@
 
 namespace clustermap::sim {
 
-// Submits commands to all members in turn over persistent HTTPS connections. Not thread-safe.
+// Submits commands over persistent HTTPS connections. It chooses and leaves members as the Python client does; see
+// "Failover" in docs/python-client.md. Not thread-safe.
 class ApiClient {
  public:
   ApiClient(boost::asio::io_context& io_context, const ClusterAccess& access, TimeNs resolution_timeout);
@@ -27,12 +30,25 @@ class ApiClient {
   struct Member {
     net::Endpoint endpoint;
     std::vector<std::unique_ptr<Connection>> idle_connections;
+    std::vector<Connection*> busy_connections;
+    uint32_t id = 0;  // 0 until it has answered.
     TimeNs avoided_until = 0;
+    TimeNs last_response_time = 0;
+    TimeNs handshake_duration = 0;
+    bool is_watched = false;
   };
+  using Response = boost::beast::http::response<boost::beast::http::string_body>;
 
+  Member& choose_next_member();
   Member& choose_member();
-  boost::asio::awaitable<std::unique_ptr<Connection>> open_connection(const Member& member, TimeNs timeout);
+  std::unique_ptr<Connection> take_connection(Member& member);
+  boost::asio::awaitable<void> open_connection(Member& member, Connection& connection, TimeNs timeout);
+  boost::asio::awaitable<Response> send_request(Member& member, Connection& connection, std::string request,
+                                                TimeNs timeout);
   boost::asio::awaitable<Outcome> send_attempt(Member& member, const Command& command, TimeNs timeout);
+  // Ends the attempts at `member` when it is silent. Runs while there are any.
+  boost::asio::awaitable<void> watch_member(Member& member);
+  boost::asio::awaitable<bool> is_silent(Member& member);
 
   boost::asio::io_context& io_context_;
   net::TlsContext tls_context_;
@@ -40,6 +56,8 @@ class ApiClient {
   TimeNs resolution_timeout_;
   std::vector<Member> members_;
   size_t next_member_index_ = 0;
+  uint32_t leader_id_ = 0;
+  double retry_tokens_;
 };
 
 }  // namespace clustermap::sim

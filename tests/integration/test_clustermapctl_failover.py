@@ -3,14 +3,17 @@
 import contextlib
 import http.server
 import json
+import os
 import signal
 import ssl
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from clustermap import Client, UnavailableError, UnknownOutcomeError
+from clustermap.member_choice import MemberChoice
 from harness import wait_until
 from harness.clustermapctl import Clustermapctl
 from harness.subscribers import connect_daemon
@@ -18,6 +21,7 @@ from harness.subscribers import connect_daemon
 COMMAND = {"type": "pool.create", "name": "volumes", "pg_count": 8, "size": 3}
 NO_QUORUM = (503, {"status": "refused", "error": {"code": "no_quorum", "message": "no majority"}})
 UNAUTHORIZED = (401, {"status": "refused", "error": {"code": "unauthorized", "message": "revoked"}})
+APPLIED = (200, {"status": "applied", "epoch": 2, "log_index": 2, "request_id": "a"})
 UNKNOWN = (504, {"status": "unknown", "error": {"code": "unknown", "message": "lost contact"}})
 
 
@@ -186,3 +190,65 @@ def test_member_wait_spans_a_first_start_and_names_a_stopped_member(stopped_clus
     stopped_cluster.members[2].kill()
     stopped_cluster.wait_for_leader()
     assert "member 3: connection refused" in ctl.get_json("member wait --wait-timeout 2", 5)["error"]["message"]
+
+
+def test_long_poll_leaves_a_silent_member(ctl):
+    """The barrier may take 60 s, so without the probes the client would still wait when `future` times out."""
+    cluster = ctl.cluster
+    silent_member = next(member for member in cluster.members if member is not cluster.wait_for_leader())
+    epoch = cluster.apply_command(COMMAND)["epoch"]
+    with Client(cluster.client_config_file) as client, ThreadPoolExecutor() as executor:
+
+        def is_connected():
+            client._members.record_response(client._members.gateways[cluster.members.index(silent_member)])
+            return client.get_status()["member_id"] == silent_member.id
+
+        wait_until(is_connected, "an open connection to that member")
+        silent_member.send_signal(signal.SIGSTOP)
+        future = executor.submit(client.wait_for_barrier, epoch, 60)
+        assert future.result(timeout=30)["epoch"] >= epoch
+        assert client.get_status()["member_id"] != silent_member.id
+
+
+def test_writes_go_to_the_leader_whatever_the_order_of_the_members(ctl):
+    cluster = ctl.cluster
+    with Client(cluster.client_config_file, members=[member.address for member in cluster.members[::-1]]) as client:
+
+        def is_leader_preferred():
+            client.submit_command(COMMAND | {"name": f"pool{os.urandom(4).hex()}"})
+            status = client.get_status()
+            return status["member_id"] == status["leader_id"]
+
+        for member in cluster.members[:2]:
+            client.transfer_leader(member.id)
+            wait_until(lambda: cluster.wait_for_leader() is member, "the transfer")
+            wait_until(is_leader_preferred, "a write at the leader")
+
+
+@pytest.mark.parametrize("late_response, exit_code", [(NO_QUORUM, 3), (APPLIED, 0)])
+def test_refusal_waits_for_the_attempt_at_a_member_that_seemed_silent(stopped_cluster, late_response, exit_code):
+    """Whichever server gets the request first answers nothing, probes included, until the other has refused it."""
+    request_ids = []
+    has_refused = threading.Event()
+
+    def respond(request_id, body):
+        if request_id is None:
+            return 200, {"live": True}
+        request_ids.append(request_id)
+        if len(request_ids) > 1:
+            has_refused.set()
+            return 400, {"status": "refused", "error": {"code": "invalid_argument", "message": "bad"}}
+        has_refused.wait(60)
+        return late_response
+
+    with serve_responses(stopped_cluster, respond) as first, serve_responses(stopped_cluster, respond) as second:
+        Clustermapctl(stopped_cluster).run_command(f"flag set noout --member {first} --member {second}", exit_code)
+    assert len(request_ids) >= 2 and len(set(request_ids)) == 1
+
+
+def test_retry_budget_limits_repeated_requests_to_a_tenth():
+    members = MemberChoice([object()])
+    assert sum(members.take_retry_token() for _ in range(1000)) == 100
+    for _ in range(55):
+        members.record_response(members.gateways[0])
+    assert sum(members.take_retry_token() for _ in range(1000)) == 5

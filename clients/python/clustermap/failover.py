@@ -1,14 +1,17 @@
 """Retries a request across members and classifies its outcome."""
 
+import http.client
+import queue
+import threading
 import time
-from collections.abc import Sequence
 from typing import Any
 
 from clustermap import errors
-from clustermap.gateway_connection import AttemptError, Gateway, Request
+from clustermap.gateway_connection import PROBE_INTERVAL_S, AttemptError, Gateway, Request
+from clustermap.member_choice import MemberChoice
 
 # Both timeouts grow when they expire, so a hung member costs little and a slow network still works.
-_INITIAL_CONNECT_TIMEOUT_S = 0.5
+_INITIAL_CONNECT_TIMEOUT_S = 0.25
 _INITIAL_RESPONSE_TIMEOUT_S = 3.0
 # An attempt that is cut short by the deadline would turn a certain refusal into an unknown outcome.
 _MIN_RESPONSE_TIMEOUT_S = 2.0
@@ -18,34 +21,58 @@ _RETRYABLE_STATUSES = {408, 429, 502, 503, 504}
 _FINAL_ERRORS_BY_CODE = {"barrier_timeout": errors.BarrierTimeoutError, "fault_rate_limited": errors.RefusedError}
 _ERRORS_BY_STATUS = {404: errors.NotFoundError, 409: errors.RejectedError, 410: errors.NotFoundError}
 
+Response = tuple[int, Any]
+
+
+def _is_recorded(response: Response) -> bool:
+    return response[0] == 200 or response[1].get("status") == "rejected"
+
 
 class Failover:
-    """The attempts of one request. `may_be_committed` says that an earlier attempt has an unknown outcome."""
+    """The attempts of one request. `may_be_committed` says that an earlier attempt has an unknown outcome.
 
-    def __init__(self, request: Request, timeout_s: float, may_be_committed: bool) -> None:
+    The attempt at a silent member stays open while the others are tried, so a wrong suspicion changes no outcome.
+    """
+
+    def __init__(self, request: Request, members: MemberChoice, timeout_s: float, may_be_committed: bool) -> None:
         self._request = request
+        self._members = members
+        self._is_write = request.request_id is not None
         self._deadline = time.monotonic() + timeout_s + request.wait_s
         self._may_be_committed = may_be_committed
         self._connect_timeout_s = _INITIAL_CONNECT_TIMEOUT_S
         self._response_timeout_s = _INITIAL_RESPONSE_TIMEOUT_S
         self._causes: dict[Gateway, str] = {}
         self._error_code = "unreachable"
-        self._stale_responses: list[tuple[Gateway, int, Any]] = []
+        self._stale_responses: list[Response] = []
         self._is_retryable = may_be_committed
+        self._open_attempts: set[Gateway] = set()
+        self._outcomes: queue.SimpleQueue[tuple[Gateway, Response | Exception]] = queue.SimpleQueue()
 
-    def find_response(self, gateways: Sequence[Gateway]) -> tuple[Gateway, int, Any]:
+    def find_response(self) -> Response:
         """Returns a final response: a stale one only if no member has a current one, and then the newest."""
+        response = self._try_members()
+        # Only a recorded result makes the open attempts of a write irrelevant.
+        while self._open_attempts and not (response and (not self._is_write or _is_recorded(response))):
+            response = self._receive_outcome(None) or response
+        if response is None:
+            raise self._make_error(self._error_code, self._describe_causes())
+        return response
+
+    def _try_members(self) -> Response | None:
+        gateways = self._members.order_gateways(self._is_write)
         retry_delay_s = _INITIAL_RETRY_DELAY_S
         while True:
             for gateway in gateways:
-                if response := self._send_attempt(gateway):
+                if response := self._run_attempt(gateway):
                     return response
+                self._members.avoid_gateway(gateway)
                 if time.monotonic() >= self._deadline:
                     break
             if self._stale_responses:
-                return max(self._stale_responses, key=lambda stale: (stale[2].get("epoch", 0), stale[1] == 200))
-            if not self._is_retryable or time.monotonic() + retry_delay_s >= self._deadline:
-                raise self._make_error(self._error_code, self._describe_causes())
+                return max(self._stale_responses, key=lambda stale: (stale[1].get("epoch", 0), stale[0] == 200))
+            if not (self._is_retryable or self._open_attempts) or time.monotonic() + retry_delay_s >= self._deadline:
+                return None
             time.sleep(retry_delay_s)
             retry_delay_s = min(2 * retry_delay_s, _MAX_RETRY_DELAY_S)
             self._connect_timeout_s = min(2 * self._connect_timeout_s, self._response_timeout_s)
@@ -61,31 +88,69 @@ class Failover:
             raise errors.RefusedError(body)
         raise _FINAL_ERRORS_BY_CODE.get(code, _ERRORS_BY_STATUS.get(status, errors.RefusedError))(body)
 
-    def _send_attempt(self, gateway: Gateway) -> tuple[Gateway, int, Any] | None:
-        is_write = self._request.request_id is not None
+    def _run_attempt(self, gateway: Gateway) -> Response | None:
+        """Returns None once the attempt has failed, or `gateway` is silent."""
+        is_repeated = gateway in self._open_attempts
+        if not is_repeated:
+            self._start_attempt(gateway)
+        while gateway in self._open_attempts:
+            if response := self._receive_outcome(PROBE_INTERVAL_S):
+                return response
+            may_leave = gateway in self._open_attempts and len(self._members.gateways) > 1
+            if may_leave and gateway.is_silent() and (is_repeated or self._members.take_retry_token()):
+                self._causes[gateway] = "timeout waiting for the response"
+                break
+        return None
+
+    def _start_attempt(self, gateway: Gateway) -> None:
         remaining_s = max(self._deadline - time.monotonic(), _MIN_RESPONSE_TIMEOUT_S)
         response_timeout_s = min(self._response_timeout_s, remaining_s) + self._request.wait_s
+
+        def send_request(connection: http.client.HTTPSConnection) -> None:
+            try:
+                self._outcomes.put((gateway, gateway.send_request(connection, self._request, response_timeout_s)))
+            except Exception as error:
+                self._outcomes.put((gateway, error))
+
         try:
-            status, body = gateway.send_request(
-                self._request, min(self._connect_timeout_s, remaining_s), response_timeout_s
-            )
+            connection = gateway.take_connection(min(self._connect_timeout_s, remaining_s))
         except AttemptError as error:
-            self._causes[gateway] = str(error)
-            self._may_be_committed |= is_write and error.may_be_sent
-            self._is_retryable |= error.may_be_sent or error.is_timeout
-            if error.may_be_sent and error.is_timeout:
-                self._response_timeout_s *= 2
+            self._record_failure(gateway, error)
+        else:
+            self._open_attempts.add(gateway)
+            threading.Thread(target=send_request, args=(connection,), daemon=True).start()
+
+    def _record_failure(self, gateway: Gateway, error: AttemptError) -> None:
+        self._causes[gateway] = str(error)
+        self._may_be_committed |= self._is_write and error.may_be_sent
+        self._is_retryable |= error.may_be_sent or error.is_timeout
+        if error.may_be_sent and error.is_timeout:
+            self._response_timeout_s *= 2
+
+    def _receive_outcome(self, timeout_s: float | None) -> Response | None:
+        """Waits for the end of any open attempt, and returns its response if that is final."""
+        try:
+            gateway, outcome = self._outcomes.get(timeout=timeout_s)
+        except queue.Empty:
             return None
-        if is_write and status != 200 and body.get("status") not in ("refused", "rejected"):
+        self._open_attempts.remove(gateway)
+        if isinstance(outcome, AttemptError):
+            self._record_failure(gateway, outcome)
+            return None
+        if isinstance(outcome, Exception):
+            raise outcome
+        status, body = outcome
+        if self._is_write and status != 200 and body.get("status") not in ("refused", "rejected"):
             self._may_be_committed |= status >= 500 and status != 503
         if status in _RETRYABLE_STATUSES and body["error"]["code"] not in _FINAL_ERRORS_BY_CODE:
             self._error_code, self._causes[gateway] = body["error"]["code"], body["error"]["message"]
             self._is_retryable = True
             return None
-        if isinstance(body, dict) and body.get("stale") and not is_write:
-            self._stale_responses.append((gateway, status, body))
+        if isinstance(body, dict) and body.get("stale") and not self._is_write:
+            self._stale_responses.append(outcome)
             return None
-        return gateway, status, body
+        self._members.record_response(gateway)
+        return outcome
 
     def _describe_causes(self) -> str:
         addresses_by_cause: dict[str, list[str]] = {}

@@ -5,6 +5,7 @@ import json
 import selectors
 import socket
 import ssl
+import time
 import urllib.parse
 from typing import Any, NamedTuple
 
@@ -12,6 +13,10 @@ from clustermap.config import Address
 from clustermap.connector import Connector, LookupTimeoutError
 from clustermap.trust import DeniedKeyError, Trust
 
+PROBE_INTERVAL_S = 0.1
+_MIN_PROBE_TIMEOUT_S = 0.15
+# A probe may need a handshake before its own round trip.
+_PROBE_TIMEOUT_HANDSHAKES = 3
 _HTTPS_PORT_OFFSET = 1
 _PORT_HINT = "check that the member address has the peer port, which is the HTTPS port minus 1"
 
@@ -82,6 +87,16 @@ class Gateway:
             "Content-Type": "application/json",
         }
         self._idle_connections: list[http.client.HTTPSConnection] = []
+        self._busy_connections: set[http.client.HTTPSConnection] = set()
+        self._handshake_duration_s = 0.0
+        self._last_response_time = 0.0
+        # As of the last response.
+        self.member_id: int | None = None
+        self.leader_id: int | None = None
+
+    @property
+    def request_count(self) -> int:
+        return len(self._busy_connections)
 
     def __str__(self) -> str:
         return f"[{self._host}]:{self._port}" if ":" in self._host else f"{self._host}:{self._port}"
@@ -90,12 +105,30 @@ class Gateway:
         while connection := self._take_idle_connection():
             connection.close()
 
-    def send_request(self, request: Request, connect_timeout_s: float, response_timeout_s: float) -> tuple[int, Any]:
+    def is_silent(self) -> bool:
+        """A slow request is no evidence, so this sends one that a live gateway answers at once."""
+        start_time = time.monotonic()
+        if start_time - self._last_response_time < PROBE_INTERVAL_S:
+            return False
+        timeout_s = max(_MIN_PROBE_TIMEOUT_S, _PROBE_TIMEOUT_HANDSHAKES * self._handshake_duration_s)
+        try:
+            self.send_request(self.take_connection(timeout_s), Request("GET", "/livez"), timeout_s)
+        except AttemptError as error:
+            return error.is_timeout and self._last_response_time < start_time
+        return False
+
+    def take_connection(self, timeout_s: float) -> http.client.HTTPSConnection:
+        """Returns a connection for `send_request`, or raises AttemptError."""
+        return self._take_idle_connection() or self._open_connection(timeout_s)
+
+    def send_request(
+        self, connection: http.client.HTTPSConnection, request: Request, response_timeout_s: float
+    ) -> tuple[int, Any]:
         """Returns the HTTP status and the decoded body, or raises AttemptError."""
         headers = dict(self._headers)
         if request.request_id is not None:
             headers["Idempotency-Key"] = request.request_id
-        connection = self._take_idle_connection() or self._open_connection(connect_timeout_s)
+        self._busy_connections.add(connection)
         is_reusable = False
         try:
             self._trust.check_server(connection.sock)
@@ -104,6 +137,9 @@ class Gateway:
             response = connection.getresponse()
             data = response.read()
             body = _decode_body(response.status, data) if request.expects_json or response.status != 200 else data
+            self._last_response_time = time.monotonic()
+            self.member_id = int(response.getheader("Clustermap-Member", 0)) or None
+            self.leader_id = int(response.getheader("Clustermap-Leader", 0)) or None
             is_reusable = connection.sock is not None
             return response.status, body
         except DeniedKeyError as error:
@@ -111,6 +147,7 @@ class Gateway:
         except (OSError, ValueError, http.client.HTTPException) as error:
             raise AttemptError(error, may_be_sent=True) from error
         finally:
+            self._busy_connections.remove(connection)
             if is_reusable:
                 self._idle_connections.append(connection)
             else:
@@ -121,7 +158,9 @@ class Gateway:
         connection = http.client.HTTPSConnection(self._host, self._port, context=context)
         try:
             with self._connector.open_socket(timeout_s) as tcp_socket:
+                start_time = time.monotonic()
                 connection.sock = context.wrap_socket(tcp_socket, server_hostname=self._host)
+                self._handshake_duration_s = time.monotonic() - start_time
         except OSError as error:
             raise AttemptError(error, may_be_sent=False) from error
         return connection

@@ -11,6 +11,7 @@ from clustermap.config import FilePath, load_config, load_token, parse_address
 from clustermap.errors import ConfigError, RequestError, UnknownOutcomeError
 from clustermap.failover import Failover
 from clustermap.gateway_connection import Gateway, Request
+from clustermap.member_choice import MemberChoice
 from clustermap.trust import Trust
 
 DEFAULT_TIMEOUT_S = 15.0
@@ -62,8 +63,7 @@ class Transport:
             raise ConfigError("the token must be one nonempty line of printable ASCII characters")
         trust = Trust(self.config)
         addresses = [parse_address(member) for member in members] if members else self.config.members
-        self._gateways = [Gateway(address, trust, token, self.config.cluster_id) for address in addresses]
-        self._preferred_index = os.urandom(1)[0] % len(addresses)
+        self._members = MemberChoice([Gateway(address, trust, token, self.config.cluster_id) for address in addresses])
         self._unresolved_request_ids: set[str] = set()
 
     def __enter__(self) -> Self:
@@ -73,15 +73,13 @@ class Transport:
         self.close()
 
     def close(self) -> None:
-        for gateway in self._gateways:
+        for gateway in self._members.gateways:
             gateway.close()
 
     def send_request(self, request: Request, may_be_committed: bool = False) -> Any:
-        """Starts at the member that answered last. Returns the decoded body, or raises a RequestError."""
-        failover = Failover(request, self.timeout_s, may_be_committed)
-        index = self._preferred_index
-        gateway, status, body = failover.find_response(self._gateways[index:] + self._gateways[:index])
-        self._preferred_index = self._gateways.index(gateway)
+        """Returns the decoded body, or raises a RequestError."""
+        failover = Failover(request, self._members, self.timeout_s, may_be_committed)
+        status, body = failover.find_response()
         failover.check_response(status, body)
         return body
 
