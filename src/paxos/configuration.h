@@ -30,4 +30,18 @@ bool has_majority(const pb::PaxosConfiguration& configuration, const Predicate& 
   return match_count * 2 > voter_count;
 }
 
+// The highest index that `get_index(member_id)` reaches for more than half of the voters.
+template <typename IndexGetter>
+LogIndex find_majority_index(const pb::PaxosConfiguration& configuration, const IndexGetter& get_index) {
+  LogIndex majority_index = 0;
+  for (const pb::PaxosMember& member : configuration.members()) {
+    const LogIndex index = get_index(member.id());
+    if (index > majority_index &&
+        has_majority(configuration, [&](MemberId voter_id) { return get_index(voter_id) >= index; })) {
+      majority_index = index;
+    }
+  }
+  return majority_index;
+}
+
 }  // namespace clustermap::paxos

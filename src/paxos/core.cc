@@ -66,6 +66,7 @@ bool Core::merge_marks(MemberId sender_id, pb::PaxosMessage& message) {
 
 void Core::void_votes(MemberId peer_id) {
   if (auto* leader = std::get_if<Leader>(&role_)) leader->void_votes(peer_id);
+  if (auto* follower = std::get_if<Follower>(&role_)) follower->void_votes(peer_id);
   if (auto* candidate = std::get_if<Candidate>(&role_)) candidate->void_votes(peer_id);
   if (auto* recovery = std::get_if<Recovery>(&role_)) recovery->void_votes(peer_id);
 }
@@ -115,6 +116,7 @@ void Core::dispatch_ballot_message(MemberId sender_id, pb::PaxosMessage& message
   } else if (auto* candidate = std::get_if<Candidate>(&role_)) {
     if (message.has_promise()) candidate->handle_promise(sender_id, message);
   } else if (auto* follower = std::get_if<Follower>(&role_)) {
+    if (message.has_accepted()) follower->handle_accepted(sender_id, message.accepted());
     if (message.has_prepare()) follower->handle_prepare();
     if (message.has_accept() && !follower->handle_accept(message)) halt(sender_id);
     if (message.has_transfer()) start_phase_one();

@@ -51,6 +51,7 @@ bool Follower::handle_accept(pb::PaxosMessage& message) {
   record_proposer_contact();
   has_leader_ = true;
   pb::PaxosMessage::Accept& accept = *message.mutable_accept();
+  shares_votes_ = accept.shares_votes();
   pb::PaxosMessage::Segment& segment = *accept.mutable_segment();
   // Rewinds and leader changes reopen the leader's window, so it alone does not bound the queue of a stalled disk.
   if (context_.acceptor.get_unsynced_bytes() >= context_.settings.max_unsynced_bytes) segment.clear_entries();
@@ -71,6 +72,33 @@ bool Follower::handle_accept(pb::PaxosMessage& message) {
   return true;
 }
 
+void Follower::handle_accepted(MemberId sender_id, const pb::PaxosMessage::Accepted& accepted) {
+  LogIndex& durable_index = durable_indexes_[sender_id];
+  durable_index = std::max<LogIndex>(durable_index, accepted.durable_index());
+}
+
+// Only the leader commits the first entry of its ballot. A shorter log has not been accepted in this ballot.
+bool Follower::can_learn_from_followers() const {
+  const pb::PaxosPosition commit_position = context_.get_log().get_position(context_.acceptor.get_commit_index());
+  return shares_votes_ && commit_position.ballot() == context_.acceptor.get_promised_ballot();
+}
+
+void Follower::share_vote(LogIndex durable_index) {
+  durable_indexes_[context_.member_id] = durable_index;
+  if (!can_learn_from_followers() || durable_index <= context_.acceptor.get_commit_index()) return;
+  for (const pb::PaxosMember& peer : context_.get_peers()) {
+    if (peer.id() == get_proposer_id()) continue;
+    context_.queue_message(peer.id()).mutable_accepted()->set_durable_index(durable_index);
+  }
+}
+
+void Follower::advance_commit_index() {
+  if (!can_learn_from_followers()) return;
+  const LogIndex chosen_index =
+      find_majority_index(context_.get_configuration(), [&](MemberId voter_id) { return durable_indexes_[voter_id]; });
+  context_.acceptor.advance_commit_index(std::min(chosen_index, match_index_));
+}
+
 void Follower::handle_pre_vote_reply(MemberId sender_id, const pb::PaxosMessage& message) {
   if (pre_vote_) pre_vote_->handle_reply(sender_id, message);
 }
@@ -83,12 +111,15 @@ void Follower::send_messages() {
   const LogIndex durable_index = std::min(match_index_, context_.acceptor.get_durable_index());
   // The next heartbeat may be queued behind entries.
   const bool is_heartbeat_late = has_leader_ && contact_time_ - reply_time_ >= 2 * context_.settings.heartbeat_interval;
-  if (is_reply_due_ || is_heartbeat_late || durable_index > reply_.durable_index()) {
+  const bool has_new_vote = durable_index > reply_.durable_index();
+  if (is_reply_due_ || is_heartbeat_late || has_new_vote) {
     reply_time_ = context_.now;
     is_reply_due_ = false;
     reply_.set_durable_index(durable_index);
     *context_.queue_message(get_proposer_id()).mutable_accepted() = reply_;
   }
+  if (has_new_vote) share_vote(durable_index);
+  advance_commit_index();
   if (!pre_vote_ && context_.now >= pre_vote_time_) pre_vote_.emplace(context_);
   if (pre_vote_) pre_vote_->send_requests();
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "paxos/election.h"
@@ -21,6 +22,9 @@ class Follower {
   void handle_prepare();
   // Returns false if the leader tried to replace a chosen entry.
   [[nodiscard]] bool handle_accept(pb::PaxosMessage& message);
+  void handle_accepted(MemberId sender_id, const pb::PaxosMessage::Accepted& accepted);
+  // Discards the acceptances of an earlier incarnation of `peer_id`.
+  void void_votes(MemberId peer_id) { durable_indexes_.erase(peer_id); }
   void handle_pre_vote_reply(MemberId sender_id, const pb::PaxosMessage& message);
   void handle_partial_message(MemberId peer_id);
   // Skips the election timeout if `peer_id` is the proposer.
@@ -33,6 +37,10 @@ class Follower {
   MemberId get_proposer_id() const;
   void schedule_pre_vote(Duration timeout);
   void record_proposer_contact();
+  // Whether the votes of the followers may choose entries without the leader's notice.
+  bool can_learn_from_followers() const;
+  void share_vote(LogIndex durable_index);
+  void advance_commit_index();
 
   Context& context_;
   Duration contact_time_ = kDistantPast;
@@ -46,6 +54,8 @@ class Follower {
   bool is_reply_due_ = false;
   Duration reply_time_ = kDistantPast;
   pb::PaxosMessage::Accepted reply_;
+  bool shares_votes_ = false;
+  std::map<MemberId, LogIndex> durable_indexes_;  // Of the followers, this one included.
 };
 
 }  // namespace clustermap::paxos

@@ -46,7 +46,8 @@ Leader::Leader(Context& context, ReadTracker& read_tracker)
     : context_(context),
       read_tracker_(read_tracker),
       start_time_(context.now),
-      first_index_(context.get_log().get_last_index() + 1) {
+      first_index_(context.get_log().get_last_index() + 1),
+      min_read_index_(first_index_) {
   const bool has_logged_configuration = !context_.get_log().get_configuration(first_index_ - 1).members().empty();
   context_.acceptor.append_entry({}, has_logged_configuration ? nullptr : &context_.seed_configuration);
   update_followers();
@@ -138,6 +139,7 @@ void Leader::handle_accepted(MemberId sender_id, const pb::PaxosMessage& message
   progress.reply_time = context_.now;
   progress.acknowledged_round = std::max(progress.acknowledged_round, accepted.heartbeat_round());
   progress.durable_index = std::max<LogIndex>(progress.durable_index, accepted.durable_index());
+  min_read_index_ = std::max(min_read_index_, progress.durable_index);
   progress.window_index = std::max<LogIndex>(progress.window_index, accepted.durable_index());
   progress.sent_index = std::max<LogIndex>(progress.sent_index, accepted.durable_index());
   if (accepted.mismatch() && accepted.generation() == progress.generation) {
@@ -158,6 +160,8 @@ void Leader::handle_partial_message(MemberId peer_id) {
 void Leader::void_votes(MemberId peer_id) {
   const auto follower = followers_.find(peer_id);
   if (follower == followers_.end()) return;
+  // The earlier incarnation may have sent the other followers a vote that did not arrive here.
+  min_read_index_ = context_.get_log().get_last_index();
   follower->second.durable_index = 0;
   follower->second.acknowledged_round = 0;
 }
@@ -167,17 +171,15 @@ void Leader::advance_commit_index() {
     return member_id == context_.member_id ? context_.acceptor.get_durable_index()
                                            : followers_.at(member_id).durable_index;
   };
-  const bool was_change_in_progress = is_change_in_progress();
-  const pb::PaxosConfiguration& configuration = context_.get_configuration();
-  for (const pb::PaxosMember& member : configuration.members()) {
-    const LogIndex index = get_durable_index(member.id());
-    // A log that ends before first_index_ has not been accepted in this ballot.
-    if (index >= first_index_ && index > context_.acceptor.get_commit_index() &&
-        has_majority(configuration, [&](MemberId voter_id) { return get_durable_index(voter_id) >= index; })) {
-      context_.acceptor.advance_commit_index(index);
-    }
-  }
-  if (was_change_in_progress && !is_change_in_progress()) update_followers();
+  const LogIndex chosen_index = find_majority_index(context_.get_configuration(), get_durable_index);
+  // A log that ends before first_index_ has not been accepted in this ballot.
+  if (chosen_index >= first_index_) context_.acceptor.advance_commit_index(chosen_index);
+}
+
+// A follower's message may have changed the configuration or the commit index.
+void Leader::track_configuration() {
+  const std::pair state(context_.get_log().get_last_configuration_index(), is_change_in_progress());
+  if (std::exchange(configuration_state_, state) != state) update_followers();
 }
 
 void Leader::confirm_reads() {
@@ -187,7 +189,6 @@ void Leader::confirm_reads() {
       for (const auto& [reader_id, ticket] : std::exchange(waiting_reads_, {})) {
         confirming_reads_.tickets[reader_id] = ticket;
       }
-      confirming_reads_.read_index = std::max(first_index_, context_.acceptor.get_commit_index());
       confirming_reads_.heartbeat_round = heartbeat_round_ + 1;
       if (std::exchange(has_immediate_read_, false)) ++heartbeat_round_;
     }
@@ -199,7 +200,7 @@ void Leader::confirm_reads() {
     for (const auto& [reader_id, ticket] : std::exchange(confirming_reads_.tickets, {})) {
       pb::PaxosMessage::ReadReply reply;
       reply.set_ticket(ticket);
-      reply.set_read_index(confirming_reads_.read_index);
+      reply.set_read_index(std::max(min_read_index_, context_.acceptor.get_commit_index()));
       if (reader_id == context_.member_id) {
         read_tracker_.handle_reply(reply);
       } else {
@@ -222,6 +223,7 @@ void Leader::send_accepts(MemberId follower_id, Progress& progress) {
     pb::PaxosMessage::Accept& accept = *context_.queue_message(follower_id).mutable_accept();
     *accept.mutable_segment() =
         log.make_segment(progress.sent_index, can_send_entries() ? context_.settings.max_message_bytes : 0);
+    accept.set_shares_votes(true);
     accept.set_generation(progress.generation);
     accept.set_heartbeat_round(heartbeat_round_);
     progress.sent_index += accept.segment().entries_size();
@@ -280,7 +282,9 @@ void Leader::advance_transfer() {
 }
 
 void Leader::send_messages() {
+  track_configuration();
   advance_commit_index();
+  track_configuration();
   promote_learner();
   confirm_reads();
   if (context_.poll_heartbeat(heartbeat_time_)) ++heartbeat_round_;

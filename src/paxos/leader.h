@@ -43,7 +43,6 @@ class Leader {
 
   struct ReadBatch {
     std::map<MemberId, uint64_t> tickets;
-    LogIndex read_index = 0;
     uint64_t heartbeat_round = 0;
   };
 
@@ -55,6 +54,7 @@ class Leader {
 
   LogIndex append_configuration(std::string payload, const pb::PaxosConfiguration& configuration);
   void update_followers();
+  void track_configuration();
   // Whether `member_id` is this member or has recently answered an Accept.
   bool is_responsive(MemberId member_id) const;
   bool is_change_in_progress() const;
@@ -74,7 +74,11 @@ class Leader {
   ReadTracker& read_tracker_;
   Duration start_time_;
   LogIndex first_index_;  // Of this ballot.
+  // A follower may know that an entry is chosen before this member does, so a read waits for every entry that a
+  // follower has voted for. The majority that confirms the read includes one of the voters.
+  LogIndex min_read_index_;
   std::map<MemberId, Progress> followers_;
+  std::pair<LogIndex, bool> configuration_state_;  // That followers_ reflects.
   uint64_t heartbeat_round_ = 0;
   Duration heartbeat_time_ = kDistantPast;
   std::map<MemberId, uint64_t> waiting_reads_;

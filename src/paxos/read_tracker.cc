@@ -1,5 +1,7 @@
 #include "paxos/read_tracker.h"
 
+#include <utility>
+
 namespace clustermap::paxos {
 
 ReadTicket ReadTracker::request_read(Urgency urgency) {
@@ -9,6 +11,12 @@ ReadTicket ReadTracker::request_read(Urgency urgency) {
 }
 
 std::optional<pb::PaxosMessage::ReadRequest> ReadTracker::poll_request() {
+  // The log of the next ballot may end before a granted index.
+  const Ballot ballot = context_.acceptor.get_promised_ballot();
+  if (std::exchange(ballot_, ballot) != ballot) {
+    oldest_grant_ = newest_grant_ = {confirmed_ticket_, 0};
+    request_time_ = kDistantPast;
+  }
   if (newest_grant_.ticket == last_ticket_) return std::nullopt;
   if (!context_.poll_heartbeat(request_time_) && requested_ticket_ == last_ticket_) return std::nullopt;
   requested_ticket_ = last_ticket_;

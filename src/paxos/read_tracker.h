@@ -27,6 +27,7 @@ class ReadTracker {
 
   Context& context_;
   uint64_t ticket_offset_;  // Added in messages, so that a reply to an earlier process matches no ticket.
+  Ballot ballot_ = 0;
   ReadTicket last_ticket_ = 0;
   ReadTicket last_immediate_ticket_ = 0;
   ReadTicket requested_ticket_ = 0;

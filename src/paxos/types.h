@@ -117,7 +117,7 @@ enum class Role {
 };
 
 struct PeerStatus {
-  bool is_reachable = false;  // Sent a message within the election timeout. Followers hear only from the leader.
+  bool is_reachable = false;  // Sent a message within the election timeout. Idle followers send each other none.
   bool is_recovering = false;
   bool has_conflicting_history = false;  // It has chosen other entries; its messages are ignored.
   LogIndex last_index = 0;

@@ -1,0 +1,56 @@
+// Followers count each other's votes.
+#include "test_cluster.h"
+
+namespace clustermap::paxos {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Learning = TestCluster;
+
+TEST_F(Learning, FollowersLearnWithoutTheLeader) {
+  start_cluster();
+  is_delivered = [](const Packet& packet) { return packet.receiver_id != 1; };
+  propose(1, "a");
+  EXPECT_THAT(members[1].chosen_payloads, IsEmpty());
+  for (const MemberId id : {2, 3, 4, 5}) EXPECT_THAT(members[id].chosen_payloads, ElementsAre("a"));
+}
+
+TEST_F(Learning, TwoOfFourFollowersLearnNothing) {
+  start_cluster();
+  for (const MemberId id : {1, 4, 5}) members[id].is_disk_stalled = true;
+  propose(1, "a");
+  for (const auto& [id, member] : members) EXPECT_THAT(member.chosen_payloads, IsEmpty());
+}
+
+TEST_F(Learning, FollowersOfAnEarlierReleasesLeaderWaitForItsNotice) {
+  start_cluster();
+  partition_network({{2, 3, 4, 5}});
+  propose(1, "a");
+  for (Packet& packet : withheld_packets) packet.message.mutable_accept()->clear_shares_votes();
+  for (const MemberId id : {2, 3, 4, 5}) deliver_withheld_messages(1, id);
+  for (const auto& [id, member] : members) EXPECT_THAT(member.chosen_payloads, IsEmpty());
+}
+
+TEST_F(Learning, ReadWaitsForAnEntryThatOnlyFollowersKnowToBeChosen) {
+  start_cluster();
+  members[1].is_disk_stalled = true;
+  // Member 5 lacks the entry, and member 4 has voted without learning.
+  is_delivered = [](const Packet& packet) {
+    return packet.receiver_id == 2 || packet.receiver_id == 3 || (packet.receiver_id == 4 && packet.sender_id == 1);
+  };
+  propose(1, "a");
+  ASSERT_THAT(members[2].chosen_payloads, ElementsAre("a"));
+  partition_network({{1, 4}, {1, 5}});
+  members[5].is_disk_stalled = true;
+  const ReadTicket ticket = get_core(1).request_read();
+  deliver_messages();
+  ASSERT_THAT(members[1].chosen_payloads, IsEmpty());
+  EXPECT_LT(members[1].confirmed_ticket, ticket);
+  members[5].is_disk_stalled = members[1].is_disk_stalled = false;
+  deliver_messages();
+  EXPECT_EQ(members[1].confirmed_ticket, ticket);
+}
+
+}  // namespace
+}  // namespace clustermap::paxos
