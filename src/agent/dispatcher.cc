@@ -183,7 +183,8 @@ void Dispatcher::decide_applications() {
       start_generation();
       send_all_pending_events();
     }
-    Subscriber& subscriber = subscribers_[id] = {application.reader, application.connected_at_ms, *sections};
+    Subscriber& subscriber = subscribers_[id] = {application.reader, application.connected_at_ms,
+                                                 std::min(application.opening_time, hello_time), *sections};
     reporter_.report_attached(id, subscriber.reader, subscriber.connected_at_ms);
     send_pending_events(id, subscriber);
   }
@@ -223,9 +224,9 @@ void Dispatcher::reauthorize_subscribers(const SubscriberIds& ids, const RecordR
     Subscriber& subscriber = entry->second;
     const Result<SectionMask> sections = authorize_reader(records, subscriber.reader, host_);
     if (!sections) {
-      Error reason = sections.error();
-      if (reason.code == ErrorCode::kUnauthenticated) reason.code = ErrorCode::kRevoked;
-      disconnect_subscriber(id, reason);
+      const bool is_current =
+          confirmation_time_ >= subscriber.opening_time && !feed::is_stale(confirmation_time_, environment_.get_time());
+      disconnect_subscriber(id, feed::make_access_loss_error(sections.error(), is_current));
     } else if (*sections != subscriber.sections) {
       if (subscriber.is_on_current_generation()) subscriber.mapped_epoch = epoch_->state.epoch;
       subscriber.sections = *sections;

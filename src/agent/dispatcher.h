@@ -59,6 +59,7 @@ class Dispatcher {
   struct Subscriber {
     Reader reader;
     int64_t connected_at_ms = 0;
+    feed::TimePoint opening_time{};
     SectionMask sections = 0;
     bool needs_generation = true;
     // While a generation is unanswered: the newest epoch at the time at which it was sent.

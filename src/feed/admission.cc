@@ -94,6 +94,12 @@ Status authorize_identity(const RecordReader& records, const Identity& identity,
   return {};
 }
 
+Error make_access_loss_error(Error error, bool is_current) {
+  if (!is_current) return {ErrorCode::kUnavailable, "in an epoch that may be outdated, " + error.message};
+  if (error.code == ErrorCode::kUnauthenticated) error.code = ErrorCode::kRevoked;
+  return error;
+}
+
 bool is_daemon_of_host(const RecordReader& records, const Identity& daemon, std::string_view host) {
   const auto* record = map::find_decoded<fb::Daemon>(records, map::make_daemon_key(daemon.daemon_id));
   return record != nullptr && map::to_view(record->host()) == host && is_listed_key(records, daemon);

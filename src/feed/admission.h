@@ -45,6 +45,10 @@ SectionMask get_permitted_sections(const RecordReader& records, const Identity& 
 // excludes one of `sections`. A relay has a certificate instead of a record. Any identity gets `unsupported_version`
 // if it lacks a required feature.
 Status authorize_identity(const RecordReader& records, const Identity& identity, SectionMask sections);
+// Returns the reason with which to end a session for which authorize_identity() has returned `error`.
+// `is_current` means that the owner is fresh, and was confirmed since the session began. Otherwise it may be replaying
+// an epoch that a later one has reversed, so the reason is `unavailable` and the next admission decides.
+Error make_access_loss_error(Error error, bool is_current);
 // Whether `records` place `daemon` on `host` and list its key, so that the agent of `host` may speak for it.
 bool is_daemon_of_host(const RecordReader& records, const Identity& daemon, std::string_view host);
 

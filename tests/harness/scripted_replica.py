@@ -27,20 +27,32 @@ def get_message_type(name):
     return message_factory.GetMessages(files)[f"clustermap.pb.{name}"]
 
 
-def make_identity_record(credentials):
-    """Returns {key: value} of the Client or Daemon table of records.fbs that lists the key of `credentials`."""
+def encode_table(fields):
+    """`fields` maps the index of each field to a string or to bytes."""
     builder = flatbuffers.Builder(128)
-    text = builder.CreateString(credentials.client_name or "location")
-    public_key = builder.CreateByteVector(credentials.get_public_key())
-    if credentials.client_name:
-        key, fields = f"a/client/{credentials.client_name}", {1: text, 2: public_key}
-    else:
-        key, fields = f"t/daemon/{credentials.daemon_id:010}", {2: text, 3: text, 6: public_key}
+    offsets = {
+        index: builder.CreateString(value) if isinstance(value, str) else builder.CreateByteVector(value)
+        for index, value in fields.items()
+    }
     builder.StartObject(max(fields) + 1)
-    for field_index, offset in fields.items():
+    for field_index, offset in offsets.items():
         builder.PrependUOffsetTRelativeSlot(field_index, offset, 0)
     builder.Finish(builder.EndObject())
-    return {key.encode(): bytes(builder.Output())}
+    return bytes(builder.Output())
+
+
+def make_agent_record(host, public_key):
+    return {f"t/agent/{host}".encode(): encode_table({1: host, 2: public_key})}
+
+
+def make_identity_record(credentials):
+    """Returns {key: value} of the Client or Daemon table of records.fbs that lists the key of `credentials`."""
+    public_key = credentials.get_public_key()
+    if credentials.client_name:
+        key, fields = f"a/client/{credentials.client_name}", {1: credentials.client_name, 2: public_key}
+    else:
+        key, fields = f"t/daemon/{credentials.daemon_id:010}", {2: "location", 3: "location", 6: public_key}
+    return {key.encode(): encode_table(fields)}
 
 
 def encode_writes(writes):
@@ -56,6 +68,7 @@ class ScriptedReplica:
         self.hash = b""
         self.deltas = {}
         self.has_quorum = True
+        self.history_error_count = 0  # This many of the next reads of epochs fail.
         self.routed_messages = queue.Queue()
         self.on_read_barrier = lambda: None
         self.relay_process = None
@@ -153,6 +166,9 @@ class ScriptedReplica:
     def _handle_request(self, request):
         if request.HasField("routed_message"):
             self.routed_messages.put(request.routed_message)
+        elif request.HasField("get_epochs") and self.history_error_count > 0:
+            self.history_error_count -= 1
+            self.send_event(tag=request.tag, error={"code": b"recovering"})
         elif request.HasField("get_epochs"):
             # Short replies make the relay ask repeatedly.
             first_epoch, limit = request.get_epochs.first_epoch, min(request.get_epochs.limit, 3)

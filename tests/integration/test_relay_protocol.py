@@ -15,10 +15,10 @@ import pytest
 import zstandard
 
 from harness.map_state import MapState, Sections
-from harness.relay_connection import Credentials, is_stale, parse_message
+from harness.relay_connection import Credentials, get_public_key, is_stale, parse_message
 from clustermap.subscriber import Subscriber, SubscriptionError
 from harness import REPOSITORY_DIRECTORY, wait_until
-from harness.scripted_replica import ScriptedReplica, get_message_type, make_identity_record
+from harness.scripted_replica import ScriptedReplica, get_message_type, make_agent_record, make_identity_record
 from harness.signed_hello import SignedConnection
 from harness.subscribers import expect_event
 
@@ -153,6 +153,15 @@ def test_resuming_needs_no_snapshot(replica, restarts_relay):
     if restarts_relay:
         replica.stop_relay()
         replica.start_relay()
+    assert Session(replica, state=state).catch_up() == 0
+
+
+def test_interrupted_history_load_is_repeated(replica):
+    state = open_current_session(replica).state
+    replica.stop_relay()
+    publish_random_epochs(replica, 10)
+    replica.history_error_count = 3
+    replica.start_relay()
     assert Session(replica, state=state).catch_up() == 0
 
 
@@ -312,6 +321,20 @@ def test_loss_of_access_disconnects_only_its_subject_in_that_epoch(replica, writ
     assert [session.catch_up() for session in other_sessions] == [0, 0]
 
 
+@pytest.mark.parametrize("is_admitted_while_stale", [False, True])
+def test_stale_relay_denies_nobody_for_a_fence_that_it_replays(replica, is_admitted_while_stale):
+    session = open_current_session(replica)
+    replica.has_quorum = False
+    wait_until(lambda: expect_event(session.connection, "heartbeat").cannot_confirm, "a stale relay")
+    if is_admitted_while_stale:
+        session = open_current_session(replica)
+    for value in (b"", None):
+        replica.publish_epoch({b"a/block/ip/127.0.0.1": value})
+    expect_disconnect(session.connection, "unavailable")
+    replica.has_quorum = True
+    open_current_session(replica, state=session.state)
+
+
 def test_other_instance_and_rewritten_grant_keep_their_connection(replica):
     session = open_current_session(replica, dataclasses.replace(CLIENT, instance_id="boot10"))
     replica.publish_epoch({b"a/block/instance/vm/boot1": b""} | make_identity_record(CLIENT))
@@ -349,6 +372,31 @@ def test_barrier_lists_a_daemon_only_after_it_confirms_the_epoch(replica):
     sessions = wait_until(lambda: replica.query_relay(barrier_epoch=replica.epoch).sessions, "the confirmation")
     assert [(entry.daemon_id, entry.epoch) for entry in sessions] == [(0, replica.epoch)]
     assert not replica.query_relay(barrier_epoch=replica.epoch + 1).sessions
+
+
+@pytest.mark.parametrize("cause", ["lagging_member", "late_daemon_record", "relay_snapshot"])
+def test_barrier_counts_the_single_confirmation_of_an_agent(replica, cause):
+    agent_key, daemon = os.urandom(32), Credentials(os.urandom(32), daemon_id=0)
+    daemon_record = make_identity_record(daemon)
+    late_writes = daemon_record if cause == "late_daemon_record" else {b"p/y": b""}
+    replica.publish_epoch(make_agent_record("location", get_public_key(agent_key)))
+    replica.publish_epoch({} if late_writes is daemon_record else daemon_record)
+    other_replica = ScriptedReplica(replica.cluster)
+    for delta in replica.deltas.values():
+        other_replica.publish_epoch({write["key"]: write["value"] for write in delta["writes"]})
+    if cause == "lagging_member":
+        other_replica.publish_epoch(late_writes)
+    epoch = other_replica.epoch
+    with connect_without_hello(replica) as agent:
+        hello = agent.sign_hello(agent_key, agent_host="location", epoch=epoch, hash=other_replica.hash)
+        agent.send_request(signed_hello=hello)
+        agent.wait_for_event("heartbeat")
+        attached = {"id": 1, "daemon_id": 0, "instance_id": "boot1", "public_key": daemon.get_public_key()}
+        agent.send_request(report={"attached": [attached], "held_epochs": [{"id": 1, "epoch": epoch}]})
+        agent.request_confirmation()
+        assert bool(replica.query_relay(barrier_epoch=epoch).sessions) == (cause == "relay_snapshot")
+        replica.publish_epoch(late_writes, as_snapshot=cause == "relay_snapshot")
+        wait_until(lambda: replica.query_relay(barrier_epoch=epoch).sessions, "the confirmation", 20)
 
 
 def test_past_epochs(replica):

@@ -26,7 +26,8 @@ struct SessionRecord {
   std::string agent_host{};  // Empty unless it is attached to an agent.
   std::string relay_name{};  // Of the standalone relay that feeds it or its agent. Empty for a member's.
   int64_t connected_at_ms = 0;
-  EpochNumber held_epoch = 0;  // As confirmed by a daemon.
+  EpochNumber claimed_epoch = 0;  // The newest that a daemon has said it holds.
+  EpochNumber held_epoch = 0;     // The part of that claim which is known to be of the publisher's history.
   Downstream* downstream = nullptr;
 };
 

@@ -8,36 +8,59 @@ namespace clustermap::feed {
 namespace {
 
 constexpr EpochNumber kMaxLoadedEpochCount = 4096;
+constexpr std::chrono::milliseconds kRetryDelay{100};
+// Long enough for the upstream's failover or restart. Afterwards a snapshot is better than no epoch.
+constexpr std::chrono::seconds kMaxSnapshotDelay{8};
 
 }  // namespace
 
 void HistoryLoader::start_loading() {
   ++load_number_;
   loaded_.reset();
+  retry_time_ = TimePoint::max();
+  progress_time_ = context_.host.get_time();
   last_epoch_ = history_.get_base_epoch();
   if (last_epoch_ == 0) return on_done_();
-  request_deltas(last_epoch_ - std::min(last_epoch_, kMaxLoadedEpochCount) + 1);
+  next_epoch_ = last_epoch_ - std::min(last_epoch_, kMaxLoadedEpochCount) + 1;
+  request_deltas();
 }
 
-void HistoryLoader::request_deltas(EpochNumber first_epoch) {
-  const pb::HistoryQuery query = make_history_query(first_epoch, last_epoch_ - first_epoch + 1);
-  context_.upstream.read_history(query, [this, first_epoch, load_number = load_number_](const auto& reply) {
+void HistoryLoader::resume_loading(TimePoint now) {
+  if (now < retry_time_) return;
+  retry_time_ = TimePoint::max();
+  request_deltas();
+}
+
+void HistoryLoader::schedule_retry() {
+  const TimePoint now = context_.host.get_time();
+  retry_time_ = now + kRetryDelay;
+  if (now >= progress_time_ + kMaxSnapshotDelay) on_done_();
+}
+
+void HistoryLoader::request_deltas() {
+  const pb::HistoryQuery query = make_history_query(next_epoch_, last_epoch_ - next_epoch_ + 1);
+  context_.upstream.read_history(query, [this, load_number = load_number_](const auto& reply) {
     if (load_number != load_number_) return;
-    const std::optional<EpochNumber> next_epoch = reply ? add_deltas(first_epoch, *reply) : std::nullopt;
-    if (next_epoch && *next_epoch <= last_epoch_) return request_deltas(*next_epoch);
+    // After a failover, the upstream's member may lag.
+    if (!reply || (reply->newest_epoch() != 0 && reply->newest_epoch() < next_epoch_)) return schedule_retry();
+    progress_time_ = context_.host.get_time();
+    if (const std::optional<EpochNumber> next_epoch = add_deltas(*reply); next_epoch && *next_epoch <= last_epoch_) {
+      next_epoch_ = *next_epoch;
+      return request_deltas();
+    }
     if (loaded_) history_.prepend_history(*std::exchange(loaded_, std::nullopt));
     spdlog::info("relay_history_loaded base_epoch={} epoch={}", history_.get_base_epoch(), history_.get_newest_epoch());
     on_done_();
   });
 }
 
-std::optional<EpochNumber> HistoryLoader::add_deltas(EpochNumber first_epoch, const pb::HistoryPage& epochs) {
+std::optional<EpochNumber> HistoryLoader::add_deltas(const pb::HistoryPage& epochs) {
   if (epochs.deltas().empty()) {
     loaded_.reset();
-    return epochs.oldest_epoch() > first_epoch ? std::optional<EpochNumber>(epochs.oldest_epoch()) : std::nullopt;
+    return epochs.oldest_epoch() > next_epoch_ ? std::optional<EpochNumber>(epochs.oldest_epoch()) : std::nullopt;
   }
   if (!loaded_) {
-    loaded_.emplace(context_.settings.history_bytes).reset_to_epoch(first_epoch - 1, epochs.deltas(0).parent_hash());
+    loaded_.emplace(context_.settings.history_bytes).reset_to_epoch(next_epoch_ - 1, epochs.deltas(0).parent_hash());
   }
   for (const pb::EpochDelta& delta : epochs.deltas()) {
     if (!loaded_->append_delta(delta, get_section_digests(delta))) return std::nullopt;

@@ -227,9 +227,9 @@ void Publisher::enforce_access(const std::vector<Downstream*>& downstreams) {
   for (Downstream* downstream : downstreams) {
     const Status status = authorize_downstream(*downstream);
     if (status) continue;
-    Error reason = status.error();
-    if (reason.code == ErrorCode::kUnauthenticated) reason.code = ErrorCode::kRevoked;
-    disconnect_downstream(*downstream, reason);
+    const bool is_current =
+        !context_.upstream.is_stale() && context_.upstream.get_confirmation_time() >= downstream->hello_time;
+    disconnect_downstream(*downstream, make_access_loss_error(status.error(), is_current));
   }
 }
 
@@ -287,6 +287,7 @@ void Publisher::run_slice() {
     if (now < pending.hello_time + kStaleAdmissionDelay || !context_.upstream.is_stale()) break;
     if (authorize_downstream(*downstream)) finish_admission(pending.id);
   }
+  history_loader_.resume_loading(now);
   if (now >= periodic_check_time_) run_periodic_checks(now);
   distributor_.run_slice();
 }
@@ -312,8 +313,9 @@ void Publisher::handle_snapshot() {
   for (Downstream* downstream : downstreams) {
     for (auto& [id, session] : downstream->sessions) session.held_epoch = 0;
     const std::string* hash = history_.find_hash(downstream->sent_epoch);
-    if (hash == nullptr || downstream->needs_hash_check || downstream->is_standby()) continue;
-    set_cursor(*downstream, downstream->sent_epoch, *hash);
+    if (downstream->needs_hash_check || downstream->is_standby()) continue;
+    downstream->first_verified_epoch = context_.upstream.get_state().epoch;
+    if (hash != nullptr) set_cursor(*downstream, downstream->sent_epoch, *hash);
   }
   const EpochState& state = context_.upstream.get_state();
   history_.reset_to_epoch(state.epoch, state.hash);
@@ -369,6 +371,7 @@ void Publisher::update_refusal() {
 }
 
 void Publisher::poll_barrier(EpochNumber epoch, const std::function<void(const SessionRecord&)>& on_confirmed) {
+  sessions_.recheck_held_epochs(epoch);
   sessions_.visit_daemons([&](const SessionRecord& daemon) {
     if (daemon.held_epoch >= epoch) return on_confirmed(daemon);
     daemon.downstream->barrier_epoch = std::max(epoch, daemon.downstream->barrier_epoch.value_or(0));

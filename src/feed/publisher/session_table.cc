@@ -138,7 +138,7 @@ void SessionTable::add_session(Downstream& downstream, uint64_t sender_id, Sessi
   } else {
     session.identity.public_key = std::string();
   }
-  const SessionRecord& added = downstream.sessions[sender_id] = std::move(session);
+  SessionRecord& added = downstream.sessions[sender_id] = std::move(session);
   index_.insert(&added);
   context_.upstream.report_attachment(added);
 }
@@ -157,10 +157,18 @@ void SessionTable::remove_session(Downstream& downstream, uint64_t sender_id) {
 }
 
 void SessionTable::record_held_epoch(SessionRecord& daemon, EpochNumber epoch) {
+  daemon.claimed_epoch = epoch;
   const Downstream& downstream = *daemon.downstream;
   if (downstream.needs_hash_check || epoch < downstream.first_verified_epoch || !is_authorized(daemon)) return;
-  daemon.held_epoch = std::min(epoch, downstream.sent_epoch);
+  daemon.held_epoch = daemon.claimed_epoch = std::min(epoch, downstream.sent_epoch);
   context_.upstream.report_held_epoch(daemon);
+}
+
+void SessionTable::recheck_held_epochs(EpochNumber epoch) {
+  for (auto entry = find_first({.kind = Kind::kDaemon}); entry != index_.end(); ++entry) {
+    SessionRecord& daemon = **entry;
+    if (daemon.held_epoch < epoch && epoch <= daemon.claimed_epoch) record_held_epoch(daemon, daemon.claimed_epoch);
+  }
 }
 
 void SessionTable::forward_notice(const SessionRecord& daemon, const pb::DaemonNotice& notice) {

@@ -19,8 +19,10 @@ class SessionTable {
   // Returns `malformed`, or `overloaded` if the sender exceeds its limit of sessions.
   Status apply_report(Downstream& forwarder, const pb::DownstreamReport& report);
   void remove_sessions(Downstream& downstream);
-  // Ignores an epoch that may be of another history.
+  // Does not count an epoch that may be of another history, or that the daemon's agent may not report.
   void record_held_epoch(SessionRecord& daemon, EpochNumber epoch);
+  // Counts the claims of `epoch` that have become valid, as when the publisher has caught up. An agent sends each once.
+  void recheck_held_epochs(EpochNumber epoch);
   // Drops a notice above the daemon's rate limit, or one that its agent may not send.
   void forward_notice(const SessionRecord& daemon, const pb::DaemonNotice& notice);
 
@@ -36,9 +38,10 @@ class SessionTable {
  private:
   // Clients by name, then daemons by id.
   struct Order {
+    using is_transparent = void;
     bool operator()(const SessionRecord* left, const SessionRecord* right) const;
   };
-  using Index = std::set<const SessionRecord*, Order>;
+  using Index = std::set<SessionRecord*, Order>;
 
   Status add_attached_session(Downstream& forwarder, const pb::DownstreamReport::Subscriber& attached);
   void add_session(Downstream& downstream, uint64_t sender_id, SessionRecord session);

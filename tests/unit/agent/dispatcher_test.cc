@@ -185,6 +185,19 @@ TEST(Dispatcher, KeepsItsInvariantsInRandomRuns) {
   }
 }
 
+TEST(Dispatcher, DeniesNobodyForAFenceThatItReplaysWhileStale) {
+  Scenario scenario;
+  const SubscriberId id = scenario.attach_and_map(make_application(false, 0));
+  for (const std::optional<std::string_view> fence : {std::optional<std::string_view>("x"), {}}) {
+    scenario.builder.write_record(map::make_address_blocklist_key("10.0.0.1"), fence);
+    scenario.commit_epoch();
+  }
+  scenario.host.advance_time(10s);
+  scenario.confirm_epochs();
+  EXPECT_EQ(scenario.get_disconnect_code(id), ErrorCode::kUnavailable);
+  EXPECT_EQ(scenario.get_disconnect_code(scenario.attach_and_map(make_application(false, 0))), std::nullopt);
+}
+
 TEST(Dispatcher, RefusesAClientWhoseFenceIsStillInTransit) {
   Scenario scenario;
   scenario.builder.write_record(map::make_instance_blocklist_key("vm0", "instance"), "x");

@@ -37,14 +37,18 @@ class PastMapsTest : public testing::Test {
     for (const Section section : {Section::kAccess, Section::kSystem}) {
       if ((sections & to_mask(section)) == 0) state.records.copy_section(section, {});
     }
-    past_maps.emplace([this](const pb::HistoryQuery& query) { queries.push_back(query); });
+    past_maps.emplace([this](const pb::HistoryQuery& query) { queries.insert(query); });
     past_maps->record_map({});
     past_maps->record_map(advance_map({}, std::make_shared<VerifiedEpoch>(state)));
   }
 
   void add_request(PastMaps::Request request) {
     request.deadline = std::chrono::steady_clock::time_point::max();
-    request.on_result = [this, epoch = request.epoch](Result<ClusterMap> map) { results[epoch] = std::move(map); };
+    request.on_result = [this, epoch = request.epoch](Result<ClusterMap> map) {
+      results[epoch] = std::move(map);
+      --pending_count;
+    };
+    ++pending_count;
     past_maps->add_request(std::move(request));
   }
 
@@ -52,8 +56,9 @@ class PastMapsTest : public testing::Test {
   uint64_t answer_queries(const std::function<void(pb::HistoryPage&)>& alter_page = [](pb::HistoryPage&) {}) {
     uint64_t epoch_count = 0;
     while (!queries.empty()) {
-      const pb::HistoryQuery query = queries.back();
-      queries.pop_back();
+      const pb::HistoryQuery query = *queries.rbegin();
+      EXPECT_LE(queries.size(), pending_count);
+      queries.erase(query);
       const store::History& history = store->get_history();
       const auto encoded = query.rewinds()
                                ? history.read_previous_records(query.first_epoch(), query.limit(), query.sections())
@@ -78,10 +83,11 @@ class PastMapsTest : public testing::Test {
 
   store::TestStore store;
   bool has_previous_records = true;
+  size_t pending_count = 0;  // Each of these requests may have one unanswered query.
   uint64_t query_count = 0;
   std::map<EpochNumber, std::string> hashes;
   std::map<EpochNumber, Result<ClusterMap>> results;
-  std::vector<pb::HistoryQuery> queries;
+  HistoryQuerySet queries;
   std::optional<PastMaps> past_maps;
 };
 
@@ -92,6 +98,7 @@ TEST_F(PastMapsTest, RebuildsEveryRetainedEpochFromABoundedNumberOfRows) {
     for (EpochNumber epoch = 1001; epoch <= kEpochCount; epoch += epoch < 5990 ? 43 : 1) {
       add_request({.epoch = epoch});
       EXPECT_LE(answer_queries(), 1 + std::min<uint64_t>(500, kEpochCount - epoch)) << epoch;
+      EXPECT_LE(std::exchange(query_count, 0), 3) << epoch;
       expect_map(epoch);
     }
   }
@@ -121,6 +128,17 @@ TEST_F(PastMapsTest, VisitsEachEpochOfARangeOnce) {
     EXPECT_EQ(next_epoch, 4701);
     expect_map(4700);
   }
+}
+
+TEST_F(PastMapsTest, ReportsACorruptForwardDeltaOnlyToTheRequestsThatNeedIt) {
+  for (const EpochNumber epoch : {9, 10, 30}) add_request({.epoch = epoch});
+  answer_queries([](pb::HistoryPage& page) {
+    for (pb::EpochDelta& delta : *page.mutable_deltas()) {
+      if (delta.epoch() == 10) delta.mutable_writes(0)->set_value("corrupt");
+    }
+  });
+  expect_map(9);
+  for (const EpochNumber epoch : {10, 30}) EXPECT_EQ(results.at(epoch).error().code, ErrorCode::kHashMismatch);
 }
 
 TEST_F(PastMapsTest, ReportsTrimmedCorruptAndUnreplicatedEpochs) {
