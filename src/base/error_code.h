@@ -64,6 +64,7 @@
   ROW(kRequestTimeout, "request_timeout", 408, true) \
   ROW(kRevoked, "revoked", 403, false) \
   ROW(kStaleBoot, "stale_boot", 409, false) \
+  ROW(kStaleEvidence, "stale_evidence", 503, true) \
   ROW(kTimeout, "timeout", 504, true) \
   ROW(kTlsError, "tls_error", 503, true) \
   ROW(kTlsRequired, "tls_required", 400, false) \

@@ -140,7 +140,8 @@ void Sequencer::add_result(const pb::Execution& execution, EpochNumber& installe
   if (outcome_.error().code() == ErrorCode::kFuelUnderestimated) {
     // The request id stays free for the next execution.
     installation_.underestimated_commands.push_back(command);
-  } else {
+  } else if (outcome_.error().code() != ErrorCode::kStaleEvidence) {
+    // After `stale_evidence`, the gateway submits the request again with new evidence.
     result.set_request_id(command.request_id());
   }
   result.set_timestamp_ms(batch.entry.timestamp_ms());
