@@ -31,8 +31,9 @@ Severity get_severity(const pb::ReplicaStatus::Warning& warning) {
 
 void sort_warnings(std::vector<pb::ReplicaStatus::Warning>& warnings) {
   std::ranges::sort(warnings, {}, [](const pb::ReplicaStatus::Warning& warning) {
-    return std::tuple(get_severity(warning) != Severity::kCritical, std::string_view(warning.code()),
-                      std::string_view(warning.message()));
+    // An operator has set each flag on purpose, and there may be hundreds.
+    const int rank = get_severity(warning) == Severity::kCritical ? 0 : (warning.code() == "flag_set" ? 2 : 1);
+    return std::tuple(rank, std::string_view(warning.code()), std::string_view(warning.message()));
   });
 }
 

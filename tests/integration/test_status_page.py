@@ -145,3 +145,55 @@ def test_page_blames_only_the_member_that_serves_it(create_cluster, browser):
         wait_for_text(browser, "error", message)
         os.kill(process_id, signal.SIGCONT)
         wait_until(lambda: not browser.find_element(By.ID, "error").is_displayed(), "the end of the message")
+
+
+def test_epoch_is_found_under_load_with_only_its_principals(create_cluster, browser):
+    cluster = create_cluster(member_count=1)
+    operator_token = create_token(cluster, "carol", "operator")
+    open_page(browser, cluster)
+    pool = {"type": "pool.create", "name": "volumes", "pg_count": 8, "size": 3}
+    epoch = cluster.apply_command(pool, token=operator_token)["epoch"]
+    create_token(cluster, "later", "reader")
+
+    def list_epochs():
+        script = "return [...document.querySelectorAll('#epochs details')].map(details => details.dataset.key)"
+        return browser.execute_script(script)
+
+    with BackgroundLoad(cluster, rate=50):
+        wait_until(lambda: int(list_epochs()[0].removeprefix("epoch:")) > epoch + 20, "later epochs on the page")
+        browser.find_element(By.ID, "epoch-number").send_keys(f"{epoch + 5}\n")
+        wait_until(lambda: list_epochs() == [f"epoch:{epoch + 5 - index}" for index in range(5)], "the selected page")
+        browser.find_element(By.ID, "older").click()
+        press_enter(browser, f"epoch:{epoch}")
+        wait_for_text(browser, "epochs", "carol")
+        browser.find_element(By.ID, "pause").click()
+        wait_until(lambda: int(list_epochs()[0].removeprefix("epoch:")) > epoch + 20, "the newest epochs again")
+
+
+def test_warnings_and_lost_quorum_show_despite_flags_selection_and_scrolling(create_cluster, browser):
+    cluster = create_cluster("clustermapd-faults", member_count=3)
+    for daemon_id in range(50):
+        create_daemon(cluster, daemon_id, host=f"host{daemon_id}")
+        cluster.apply_command({"type": "flag.set", "flag": "noout", "scope": f"host:host{daemon_id}"})
+    open_page(browser, cluster)
+    for kind in ("throw", "abort", "throw"):
+        fence = {"type": "blocklist.add", "address": "192.0.2.1"}
+        cluster.members[0].send_command(fence | {"inject": {"kind": kind, "stage": "validate"}})
+
+    def list_cells(element_id, column):
+        script = "return [...document.querySelectorAll(arguments[0])].map(cell => cell.textContent)"
+        return browser.execute_script(script, f"#{element_id} td:nth-child({column})")
+
+    wait_until(lambda: list_cells("faults", 2) == ["2", "1"], "the repeated fault first, with its count")
+    assert all(step.startswith("clustermapctl fault export pre-") for step in list_cells("faults", 7))
+    cluster.members[2].kill()
+    wait_until(lambda: "member_unreachable" in list_cells("health", 1)[:3], "that warning before the flags")
+
+    press_enter(browser, "rack:rack0")
+    assert browser.find_element(By.CSS_SELECTOR, "#racks th").text == "Host"
+    browser.execute_script("getSelection().selectAllChildren(document.querySelector('#summary')); scrollTo(0, 1e6)")
+    cluster.members[1].kill()
+    wait_for_text(browser, "summary", "not seen by member 1")
+    wait_for_text(browser, "error", "no contact with a majority")
+    assert browser.execute_script("return scrollY") > 200
+    assert browser.execute_script("return document.querySelector('#error').getBoundingClientRect().top") >= 0

@@ -69,10 +69,10 @@ function patchNode(node, replacement) {
   patchChildren(node, [...replacement.childNodes]);
 }
 
-// Does nothing while text in the container is selected.
-export function updateContent(selector, ...children) {
+// Does nothing while text in the container is selected, unless `isUrgent`: an outdated value would mislead.
+export function updateContent(selector, children, isUrgent = false) {
   const container = getElement(selector);
   const selection = document.getSelection();
-  if (!selection.isCollapsed && selection.containsNode(container, true)) return;
+  if (!isUrgent && !selection.isCollapsed && selection.containsNode(container, true)) return;
   patchChildren(container, [...createElement("div", "", ...children).childNodes]);
 }

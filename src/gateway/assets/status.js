@@ -10,8 +10,11 @@ const MAX_COMMAND_CHARACTERS = 2000;
 
 // What was loaded for each open details element, by its key.
 const detailContents = new Map();
-// The newest fault of each cause and principal since the page was opened, so that frequent faults displace no rare one.
+// The faults of each cause and principal since the page was opened, so that frequent faults displace no rare one.
 const faultsByCause = new Map();
+// The newest epoch to list. While it is null, the list follows the cluster.
+let selectedEpoch = null;
+let newestListedEpoch = 0;
 let refreshTimer;
 let refreshCount = 0;
 
@@ -33,9 +36,11 @@ async function fetchOrThrow(target) {
 
 // A page ends early after large epochs.
 async function fetchEpochs() {
-  const page = await fetchJson(`/v1/epochs?limit=${EPOCH_COUNT}`);
-  for (let next = page; next.items?.length > 0 && Number(next.next_cursor) <= page.epoch;) {
-    next = await fetchJson(`/v1/epochs?cursor=${next.next_cursor}&limit=${page.epoch + 1 - next.next_cursor}`);
+  const since = selectedEpoch === null ? "" : `&since=${Math.max(1, selectedEpoch - EPOCH_COUNT + 1)}`;
+  const page = await fetchJson(`/v1/epochs?limit=${Math.min(EPOCH_COUNT, selectedEpoch ?? Infinity)}${since}`);
+  const lastEpoch = Math.min(page.epoch, selectedEpoch ?? Infinity);
+  for (let next = page; next.items?.length > 0 && Number(next.next_cursor) <= lastEpoch;) {
+    next = await fetchJson(`/v1/epochs?cursor=${next.next_cursor}&limit=${lastEpoch + 1 - next.next_cursor}`);
     page.items.push(...next.items ?? []);
   }
   return page;
@@ -53,7 +58,7 @@ async function fetchEpochCommands(epoch) {
   const commands = [];
   for (let start = `since=${low}`; start && commands.length < MAX_ROW_COUNT;) {
     const page = await fetchOrThrow(`/v1/commands?${start}&order=asc&limit=50`);
-    commands.push(...page.items.filter((item) => item.epoch === epoch));
+    commands.push(...page.items.filter((item) => item.epoch === epoch && item.has_published_writes !== false));
     start = page.next_cursor && !page.items.some((item) => item.epoch > epoch) && `cursor=${page.next_cursor}`;
   }
   return commands;
@@ -96,8 +101,8 @@ function createDaemonCounts(counts) {
   return createLabel(className, `${counts.up_count}/${counts.daemon_count} up, ${counts.in_count} in`);
 }
 
-function renderSection(selector, response, createContent) {
-  updateContent(selector, ...(response.error ? [createLabel("bad", response.error.message)] : createContent(response)));
+function renderSection(selector, response, createContent, isUrgent = false) {
+  updateContent(selector, response.error ? [createLabel("bad", response.error.message)] : createContent(response), isUrgent);
 }
 
 function describeUpgrade(upgrade) {
@@ -117,8 +122,8 @@ function renderSummary(status, upgrade, topology) {
     ["Daemons", topology.error ? "unknown" : createDaemonCounts(topology)],
     ["Upgrade", describeUpgrade(upgrade)],
   ];
-  updateContent("#summary", ...entries.map(([name, value]) =>
-    createElement("div", "", createElement("dt", "", name), createElement("dd", "", value))));
+  updateContent("#summary", entries.map(([name, value]) =>
+    createElement("div", "", createElement("dt", "", name), createElement("dd", "", value))), true);
 }
 
 function createHealth(status) {
@@ -139,6 +144,8 @@ function createMembers(status) {
 }
 
 function createEpochs(epochs) {
+  if (epochs.items.length === 0) return [createLabel("muted", `No such epoch. The newest is ${epochs.epoch}.`)];
+  newestListedEpoch = epochs.items.at(-1).epoch;
   return epochs.items.reverse().map((epoch) => {
     const count = `, ${epoch.change_count} ${epoch.change_count === 1 ? "change" : "changes"}`;
     return createDetails(`epoch:${epoch.epoch}`, [`Epoch ${epoch.epoch}, `, createHash(epoch.hash), count],
@@ -147,11 +154,13 @@ function createEpochs(epochs) {
 }
 
 function createRacks(topology) {
+  const countDown = (host) => host.daemon_count - host.up_count;
   if (topology.racks.length === 0) return [createLabel("muted", "No daemons.")];
   return topology.racks.map((rack) => {
-    const hosts = createTable(["Host", "Daemons"], rack.hosts.map((host) => [host.name, createDaemonCounts(host)]));
+    const hostRows = rack.hosts.toSorted((left, right) => countDown(right) - countDown(left))
+      .map((host) => [host.name, createDaemonCounts(host)]);
     return createDetails(`rack:${rack.name}`, [`${rack.name}: `, createDaemonCounts(rack)],
-      createElement("div", "", getDetails(`rack:${rack.name}`), hosts));
+      createElement("div", "", createTable(["Host", "Daemons"], hostRows), getDetails(`rack:${rack.name}`)));
   });
 }
 
@@ -165,15 +174,17 @@ function describeFaultedCommand(fault) {
 }
 
 function createFaults(faults) {
-  for (const fault of faults.items.reverse()) {
+  for (const fault of faults.items) {
     const cause = JSON.stringify([fault.stage, fault.fault, fault.function, fault.principal]);
-    if (!(faultsByCause.get(cause)?.timestamp_ms > fault.timestamp_ms)) faultsByCause.set(cause, fault);
+    const {latest, ids} = faultsByCause.get(cause) ?? {latest: fault, ids: new Set()};
+    faultsByCause.set(cause, {latest: fault.timestamp_ms > latest.timestamp_ms ? fault : latest, ids: ids.add(fault.id)});
   }
-  const rows = [...faultsByCause.values()].reverse().slice(0, MAX_ROW_COUNT).map((fault) => [
-    fault.id, formatTime(fault.timestamp_ms), fault.principal, `${fault.fault} at ${fault.stage}`,
-    createCode(fault.detail), createCode(describeFaultedCommand(fault)),
+  const groups = [...faultsByCause.values()].sort((left, right) => right.latest.timestamp_ms - left.latest.timestamp_ms);
+  const rows = groups.slice(0, MAX_ROW_COUNT).map(({latest: fault, ids}) => [
+    formatTime(fault.timestamp_ms), ids.size, fault.principal, `${fault.fault} at ${fault.stage}`,
+    createCode(fault.detail), createCode(describeFaultedCommand(fault)), createCode(`clustermapctl fault export ${fault.id}`),
   ]);
-  return [createTable(["Id", "Time", "Principal", "Fault", "Detail", "Request"], rows, "No faults.")];
+  return [createTable(["Latest", "Count", "Principal", "Fault", "Detail", "Request", "Next step"], rows, "No faults.")];
 }
 
 function showError(message, isOutdated = true) {
@@ -192,6 +203,7 @@ function signOut(message) {
   ++refreshCount;
   detailContents.clear();
   faultsByCause.clear();
+  selectedEpoch = null;
   showSignIn(true);
   showError(message);
 }
@@ -200,12 +212,13 @@ function renderPage([status, upgrade, topology, epochs, faults]) {
   if (status.error?.code === "unauthorized") return signOut(status.error.message);
   if (status.error) throw new Error(status.error.message);
   renderSummary(status, upgrade, topology);
-  renderSection("#health", status, createHealth);
-  renderSection("#members", status, createMembers);
+  renderSection("#health", status, createHealth, true);
+  renderSection("#members", status, createMembers, !status.quorum);
   renderSection("#epochs", epochs, createEpochs);
+  getElement("#pause").textContent = selectedEpoch === null ? "Pause" : "Resume";
   renderSection("#racks", topology, createRacks);
   renderSection("#faults", faults, createFaults);
-  updateContent("#updated", `Member ${status.member_id}, ${formatTime(Date.now())}`);
+  updateContent("#updated", [`Member ${status.member_id}, ${formatTime(Date.now())}`], true);
   showSignIn(false);
   showError(status.quorum ? "" : `Member ${status.member_id} has no contact with a majority, so this page may be out of ` +
     "date. The service may be working: open the page on another member.", false);
@@ -229,7 +242,7 @@ async function refreshPage() {
     const openKeys = [...document.querySelectorAll("#racks > [open]")].map((details) => details.dataset.key);
     const responses = await Promise.all([
       ...["/v1/status", "/v1/upgrade", "/v1/topology"].map(fetchJson), fetchEpochs(),
-      fetchJson(`/v1/faults?limit=${faultsByCause.size === 0 ? MAX_ROW_COUNT : 20}`), ...openKeys.map(loadDetails),
+      fetchJson(`/v1/faults?limit=${faultsByCause.size === 0 ? MAX_ROW_COUNT : 50}`), ...openKeys.map(loadDetails),
     ]);
     if (count === refreshCount) renderPage(responses);
   } catch (error) {
@@ -239,6 +252,19 @@ async function refreshPage() {
   if (count === refreshCount) refreshTimer = setTimeout(refreshPage, REFRESH_INTERVAL_MS);
 }
 
+function selectEpoch(epoch) {
+  selectedEpoch = epoch === null ? null : Math.max(1, epoch);
+  document.getSelection().removeAllRanges();
+  refreshPage();
+}
+
+getElement("#pause").addEventListener("click", () => selectEpoch(selectedEpoch === null ? newestListedEpoch : null));
+getElement("#older").addEventListener("click", () => selectEpoch(newestListedEpoch - EPOCH_COUNT));
+getElement("#newer").addEventListener("click", () => selectEpoch(newestListedEpoch + EPOCH_COUNT));
+getElement("#epoch-form").addEventListener("submit", (event) => {
+  event.preventDefault();
+  selectEpoch(getElement("#epoch-number").valueAsNumber);
+});
 getElement("#sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   sessionStorage.setItem(TOKEN_KEY, getElement("#token").value.trim());
