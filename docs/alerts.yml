@@ -34,10 +34,15 @@ groups:
           summary: "Most daemons of rack {{ $labels.rack }} are down."
       - alert: ClustermapDaemonsDown
         expr: max by (rack) (clustermap_daemons{state="down_in"}) > 0
-        for: 15m
+        for: 5m  # Shorter than the 10 minutes after which a daemon is marked out.
         labels: {severity: warning}
         annotations:
           summary: "Daemons of rack {{ $labels.rack }} are down and still in; see `clustermapctl daemon list --down`."
+      - alert: ClustermapDaemonsFailed
+        expr: max(clustermap_health_warnings{code="daemons_failed"}) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Daemons were marked out automatically; see `clustermapctl daemon list --down --out`."
       - alert: ClustermapRelayUnavailable
         expr: max by (code) (clustermap_health_warnings{code=~"relay_unreachable|relay_stale"}) > 0
         for: 2m
@@ -92,7 +97,9 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} will be full within a day."
       - alert: ClustermapSubscribersLost
-        expr: sum(clustermap_relay_subscribers) < 0.8 * sum(clustermap_relay_subscribers offset 15m)
+        expr: >
+          sum(clustermap_relay_subscribers + clustermap_relay_attached_subscribers)
+          < 0.8 * sum(clustermap_relay_subscribers offset 15m + clustermap_relay_attached_subscribers offset 15m)
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -75,6 +75,11 @@ void LivenessTracker::scan_daemons(ServiceTime now) {
     if (up_surplus < 0) mostly_down_racks_.emplace(rack);
   }
   overdue_out_count_ = 0;
+  // A new or replaced daemon is also marked in at its boot, but has had none.
+  failed_out_count_ = std::ranges::count_if(down_daemons, [](const fb::Daemon* daemon) {
+    return !daemon->is_in() && daemon->mark_in_on_boot() && daemon->up_from_epoch() != 0 &&
+           daemon->down_reason() != fb::DownReason::Replaced;
+  });
   for (const fb::Daemon* daemon : down_daemons) {
     // When a rack returns, each of its daemons gets the whole interval to boot.
     DaemonTimers& timers = get_timers(*daemon, now);
@@ -257,6 +262,8 @@ std::vector<pb::ReplicaStatus::Warning> LivenessTracker::list_warnings(ServiceTi
               "are down but stay in, because of the flag noout, because their whole rack is down or because too few "
               "would be in",
               "restart them, or run `clustermapctl daemon mark-out`");
+  add_warning(failed_out_count_, "daemons_failed", "stayed down and were marked out automatically",
+              "see `clustermapctl daemon list --down --out`, and restart, replace or remove them");
   return warnings;
 }
 

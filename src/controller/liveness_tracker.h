@@ -90,6 +90,7 @@ class LivenessTracker {
   size_t held_silent_count_ = 0;
   size_t held_boot_count_ = 0;
   size_t overdue_out_count_ = 0;
+  size_t failed_out_count_ = 0;
   std::map<DaemonId, DueFailure> due_failures_;
 };
 

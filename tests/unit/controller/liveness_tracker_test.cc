@@ -210,6 +210,19 @@ TEST_F(Liveness, DownBecomesOutAfterTenMinutesUnlessNooutIsSet) {
   EXPECT_THAT(tracker.list_mark_outs(now), IsEmpty());
 }
 
+TEST_F(Liveness, WarnsAboutADaemonThatWasMarkedOutAutomaticallyButNotAboutANewOrRetiredOne) {
+  for (DaemonId id = 0; id < 3; ++id) daemons[id].is_in = false;
+  daemons[0].mark_in_on_boot = daemons[1].mark_in_on_boot = true;
+  daemons[1].up_from_epoch = 0;
+  set_up_state(1, false);
+  set_up_state(2, false);
+  advance_time(1s);
+  EXPECT_THAT(list_warning_codes(), IsEmpty());
+  set_up_state(0, false);
+  advance_time(1s);
+  EXPECT_THAT(list_warning_codes(), ElementsAre("daemons_failed"));
+}
+
 TEST_F(Liveness, WholeRackStaysInAndItsReturnRestartsTheInterval) {
   for (DaemonId id = 0; id < 4; ++id) set_up_state(id, false);
   advance_time(2000s);
