@@ -16,6 +16,7 @@
 #include "base/revocation.h"
 #include "certificates.h"
 #include "config/config.h"
+#include "config/toml_file.h"
 #include "file_owner.h"
 #include "net/denied_keys.h"
 #include "os/files.h"
@@ -59,7 +60,7 @@ std::string format_listen_address(net::Endpoint endpoint) {
 void replace_listen_address(const fs::path& file, const net::Endpoint& endpoint) {
   const std::string old_text = os::read_file(file);
   std::vector<std::string> lines = absl::StrSplit(old_text, '\n');
-  lines.at(toml::parse(old_text).at("listen").source().begin.line - 1) =
+  lines.at(parse_toml_file(file).at("listen").source().begin.line - 1) =
       fmt::format("listen = \"{}\"", format_listen_address(endpoint));
   os::write_file(file, absl::StrJoin(lines, "\n"), kPublicFileMode);
 }
@@ -67,7 +68,7 @@ void replace_listen_address(const fs::path& file, const net::Endpoint& endpoint)
 // Edits lines, because serializing the parsed file would drop the operator's comments.
 void replace_members_table(const fs::path& file, const toml::table& members) {
   const std::string old_text = os::read_file(file);
-  const toml::table config = toml::parse(old_text);
+  const toml::table config = parse_toml_file(file);
   const toml::table& old_members = *config["members"].as_table();
   if (old_members == members) return;
   std::set<size_t> replaced_lines;
@@ -89,7 +90,7 @@ std::string read_optional_file(const fs::path& file) { return fs::exists(file) ?
 
 toml::table read_inventory(const fs::path& directory) {
   switch_to_owner(directory / kInventoryFile, RootAccess::kKeep);
-  return toml::parse(os::read_file(directory / kInventoryFile));
+  return parse_toml_file(directory / kInventoryFile);
 }
 
 class ClusterDirectory {

@@ -7,7 +7,7 @@
 #include <charconv>
 
 #include "base/encoding.h"
-#include "os/files.h"
+#include "config/toml_file.h"
 
 namespace clustermap {
 namespace {
@@ -18,11 +18,7 @@ class ConfigFile {
  public:
   ConfigFile(const std::filesystem::path& file, std::initializer_list<std::string_view> known_keys)
       : file_(std::filesystem::absolute(file).lexically_normal()) {
-    try {
-      table_ = toml::parse(os::read_file(file_));
-    } catch (const toml::parse_error& error) {
-      throw_error(fmt::format("line {}", error.source().begin.line), error.description());
-    }
+    table_ = parse_toml_file(file_);
     for (const auto& [key, value] : table_) {
       if (std::ranges::count(known_keys, key.str()) == 0) {
         throw_error(key, fmt::format("unknown key; expected {}", fmt::join(known_keys, ", ")));

@@ -199,3 +199,12 @@ def test_peer_port_refuses_a_member_with_wrong_credentials(create_cluster, misma
     for _ in range(30):
         assert not others[0].get_status()["quorum"]
         time.sleep(0.1)
+
+
+def test_syntax_error_in_the_inventory_names_its_file_and_line(create_cluster):
+    cluster = create_cluster(member_count=1, start=False)
+    inventory_file = cluster.directory / "nodes.toml"
+    inventory_file.write_text("\n\n[members\n" + inventory_file.read_text())
+    command = [BINARY_DIRECTORY / "clustermapd", "join", "--dir", cluster.directory, "--address", "127.0.0.1:7100"]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 1 and f"{inventory_file}: line 3: " in result.stderr
