@@ -3,7 +3,7 @@
 #include "agent/agent.h"
 #include "logging.h"
 #include "node.h"
-#include "supervisor.h"
+#include "service_manager.h"
 
 namespace clustermap::server {
 
@@ -19,7 +19,7 @@ void add_agent_command(CLI::App& app) {
   command->callback([options] {
     configure_logging("agent", 0);
     load_quarantine(options->state_directory / "quarantine");
-    agent::run_agent(*options, notify_service_manager);
+    agent::run_agent(*options, [] { notify_service_manager("READY=1\nWATCHDOG=1"); });
   });
 }
 

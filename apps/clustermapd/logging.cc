@@ -4,6 +4,9 @@
 #include <spdlog/pattern_formatter.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
+#include <syslog.h>
+#include <unistd.h>
 
 #include <nlohmann/json.hpp>
 
@@ -20,13 +23,33 @@ class JsonMessageFlag final : public spdlog::custom_flag_formatter {
   std::unique_ptr<custom_flag_formatter> clone() const override { return std::make_unique<JsonMessageFlag>(); }
 };
 
+// The prefix of sd-daemon(3), from which the journal takes a line's priority.
+class SyslogPriorityFlag final : public spdlog::custom_flag_formatter {
+ public:
+  void format(const spdlog::details::log_msg& message, const std::tm&, spdlog::memory_buf_t& output) override {
+    constexpr std::array kPriorities{LOG_DEBUG, LOG_DEBUG, LOG_INFO, LOG_WARNING, LOG_ERR, LOG_CRIT};
+    fmt::format_to(std::back_inserter(output), "<{}>", kPriorities.at(message.level));
+  }
+
+  std::unique_ptr<custom_flag_formatter> clone() const override { return std::make_unique<SyslogPriorityFlag>(); }
+};
+
+// A child whose standard error is redirected inherits the variable too.
+bool is_logging_to_journal() {
+  const char* stream = std::getenv("JOURNAL_STREAM");
+  struct stat status{};
+  return stream != nullptr && fstat(STDERR_FILENO, &status) == 0 &&
+         stream == fmt::format("{}:{}", status.st_dev, status.st_ino);
+}
+
 }  // namespace
 
 void configure_logging(const std::string& role, MemberId member_id) {
   const std::string member_field = member_id == 0 ? "" : fmt::format(R"("member_id":{},)", member_id);
   auto formatter = std::make_unique<spdlog::pattern_formatter>(spdlog::pattern_time_type::utc);
-  formatter->add_flag<JsonMessageFlag>('*').set_pattern(fmt::format(
-      R"({{"time":"%Y-%m-%dT%H:%M:%S.%eZ","level":"%l",{}"role":"{}","pid":%P,"message":%*}})", member_field, role));
+  formatter->add_flag<JsonMessageFlag>('*').add_flag<SyslogPriorityFlag>('<').set_pattern(
+      fmt::format(R"({}{{"time":"%Y-%m-%dT%H:%M:%S.%eZ","level":"%l",{}"role":"{}","pid":%P,"message":%*}})",
+                  is_logging_to_journal() ? "%<" : "", member_field, role));
   spdlog::set_default_logger(spdlog::stderr_logger_mt(role));
   spdlog::set_formatter(std::move(formatter));
   if (const char* level = std::getenv("CLUSTERMAP_LOG_LEVEL")) spdlog::cfg::helpers::load_levels(level);

@@ -1,8 +1,6 @@
 #include "supervisor.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/socket.h>
-#include <sys/un.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -14,6 +12,7 @@
 #include "net/child_process.h"
 #include "net/connection.h"
 #include "os/files.h"
+#include "service_manager.h"
 
 namespace clustermap::server {
 namespace {
@@ -50,7 +49,7 @@ class Supervisor {
  private:
   void notify_when_listening(std::vector<net::Endpoint> endpoints) {
     std::erase_if(endpoints, net::is_listening);
-    if (endpoints.empty()) return notify_service_manager();
+    if (endpoints.empty()) return notify_service_manager("READY=1");
     readiness_timer_.start_once(20ms, [this, endpoints = std::move(endpoints)] { notify_when_listening(endpoints); });
   }
 
@@ -118,19 +117,6 @@ class Supervisor {
 };
 
 }  // namespace
-
-void notify_service_manager() {
-  const char* path = std::getenv("NOTIFY_SOCKET");
-  if (path == nullptr) return;
-  sockaddr_un address{.sun_family = AF_UNIX};
-  const size_t path_size = std::string_view(path).copy(address.sun_path, sizeof address.sun_path);
-  if (address.sun_path[0] == '@') address.sun_path[0] = '\0';
-  constexpr std::string_view kMessage = "READY=1";
-  const int descriptor = socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
-  sendto(descriptor, kMessage.data(), kMessage.size(), 0, reinterpret_cast<const sockaddr*>(&address),
-         offsetof(sockaddr_un, sun_path) + path_size);
-  close(descriptor);
-}
 
 void supervise_children(const std::vector<ChildSpecification>& specifications,
                         const std::filesystem::path& restart_counts_file, std::vector<net::Endpoint> endpoints) {

@@ -13,9 +13,6 @@ struct ChildSpecification {
   std::vector<std::string> arguments;
 };
 
-// Sends the readiness message of sd_notify(3), so that `systemctl start` fails for a bad configuration.
-void notify_service_manager();
-
 // Runs each child, and restarts it with capped backoff whenever it exits, until SIGINT or SIGTERM.
 // Keeps the number of restarts by role in `restart_counts_file`, unless that is empty.
 // Notifies the service manager once all of `endpoints` accept connections.

@@ -69,7 +69,9 @@ class Agent final : Environment, client::SessionListener {
                  key.get_public_key(), store_.get_state().epoch);
   }
 
-  void run() {
+  void run(const std::function<void()>& on_progress) {
+    on_progress_ = on_progress;
+    on_progress_();
     while (!is_stopping_) group_.process_events(std::chrono::milliseconds::max());
     server_.reset();
   }
@@ -210,6 +212,7 @@ class Agent final : Environment, client::SessionListener {
     metrics_timer_.start_at(net::Clock::now() + kMetricsInterval, [this] {
       was_sampled_stale_ = session_->is_connected() && session_->is_stale();
       report_metrics();
+      on_progress_();
       report_metrics_periodically();
     });
   }
@@ -217,6 +220,7 @@ class Agent final : Environment, client::SessionListener {
   const feed::TimePoint start_time_ = os::BootClock::now();
   UniqueDescriptor termination_descriptor_;
   bool is_stopping_ = false;
+  std::function<void()> on_progress_;
   StateDirectory state_directory_;
   std::optional<StateDirectory::Admission> admission_;
   EpochState indexed_state_;  // A member, so that its hashes keep their memory.
@@ -238,14 +242,13 @@ class Agent final : Environment, client::SessionListener {
 
 }  // namespace
 
-void run_agent(const AgentOptions& options, const std::function<void()>& on_started) {
+void run_agent(const AgentOptions& options, const std::function<void()>& on_progress) {
   if (!map::is_valid_name(options.host)) {
     throw std::invalid_argument(
         fmt::format("--host {:?} does not match [A-Za-z0-9_][A-Za-z0-9_.:@+-]{{0,127}}", options.host));
   }
   Agent agent(options, load_client_config(options.config_file), PrivateKey::load_file(options.key_file));
-  on_started();
-  agent.run();
+  agent.run(on_progress);
 }
 
 }  // namespace clustermap::agent

@@ -14,7 +14,8 @@ struct AgentOptions {
   std::filesystem::path socket_path;  // Empty for the libraries' default.
 };
 
-// Runs a host's agent until SIGTERM or SIGINT. Calls `on_started` once it listens. Throws std::exception.
-void run_agent(const AgentOptions& options, const std::function<void()>& on_started);
+// Runs a host's agent until SIGTERM or SIGINT. Calls `on_progress` once it listens, and then every 10 s while its event
+// loop runs. Throws std::exception.
+void run_agent(const AgentOptions& options, const std::function<void()>& on_progress);
 
 }  // namespace clustermap::agent
