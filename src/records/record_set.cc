@@ -23,9 +23,13 @@ constexpr size_t kMaxRecordOverheadBytes = 40;
 constexpr size_t kMinGarbageBytes = 4 << 20;
 // A compaction copies this many bytes for each byte that a change appends.
 constexpr size_t kCompactionRatio = 8;
-// Address space, not memory.
-constexpr size_t kMinCapacity = 64 << 20;
-constexpr size_t kCapacityRatio = 8;
+// A segment's address space, which RLIMIT_AS counts: the contents, as much garbage, and the changes during a
+// compaction.
+constexpr size_t kCapacityRatio = 3;
+// Every reader of a host may have an overlay at the same time, so it tolerates less garbage than a segment.
+constexpr size_t kMinOverlayGarbageBytes = 1 << 20;
+// A compaction starts once a fence would copy more than this; see Segment::start_extent().
+constexpr size_t kMaxMergeBytes = 4 << 20;
 
 // The first bytes at which a section's keys start, in key order. The system section has every other byte.
 constexpr std::array<std::string_view, 6> kSectionBoundaries = {"a", "b", "p", "q", "t", "u"};
@@ -77,6 +81,7 @@ class RecordSet::SectionEditor {
     segment_ = records.get_segment(section_index);
     if (segment_ != nullptr) lock_ = segment_->acquire_lock();
     if (segment_ != nullptr && segment_->has_room(byte_count)) return;
+    if (segment_ != nullptr && segment_->get_foreign_size() > 0 && try_start_overlay()) return;
     start_compaction();
     continue_compaction(SIZE_MAX);
   }
@@ -138,12 +143,33 @@ class RecordSet::SectionEditor {
     return root_.byte_count + root_.record_count * kMaxRecordOverheadBytes + 2 * record_tree::kMaxChangeBytes;
   }
 
+  size_t estimate_live_bytes() const { return root_.byte_count + root_.record_count * kRecordOverheadBytes; }
+
+  // Moves the changes since the section came from a StoreReader to a new overlay. Returns false if they are so many
+  // that a copy of the section needs less memory.
+  bool try_start_overlay() {
+    const auto first_private = static_cast<SegmentOffset>(segment_->get_foreign_size() / Segment::kAlignment);
+    const size_t changed_bytes = record_tree::count_copied_bytes(*segment_, root_.tree, first_private);
+    if (2 * changed_bytes > estimate_live_bytes() || segment_->get_foreign_size() > Segment::kMaxCapacity / 4) {
+      return false;
+    }
+    auto overlay = std::make_shared<Segment>(*segment_, 2 * changed_bytes + 3 * byte_count_ + kMinOverlayGarbageBytes);
+    next_lock_ = overlay->acquire_lock();
+    records_.set_segments(section_index_, records_.segments_->current[section_index_], overlay);
+    state_ = {.next_tree = root_.tree};
+    make_editor(*overlay, state_.next_tree, state_.next_first_exclusive).copy_tree(*segment_, first_private);
+    replace_segment();
+    return true;
+  }
+
   bool needs_compaction() const {
-    const size_t live_bytes = root_.byte_count + root_.record_count * kRecordOverheadBytes;
+    // An overlay is replaced when it is full.
+    if (segment_->get_foreign_size() > 0) return false;
+    const size_t live_bytes = estimate_live_bytes();
     // The limit is random, because all machines apply the same changes and would otherwise compact at the same time.
     const size_t garbage_limit = std::max(live_bytes, kMinGarbageBytes) / 512 * (256 + segment_->get_id() % 256);
     return segment_->get_size() > std::min(live_bytes + garbage_limit, segment_->get_capacity() / 4 * 3) ||
-           segment_->get_extents().size() > Segment::kMaxExtentCount / 2;
+           segment_->get_merge_size() > kMaxMergeBytes;
   }
 
   void start_compaction() {
@@ -151,8 +177,8 @@ class RecordSet::SectionEditor {
     if (required_bytes > Segment::kMaxCapacity / 2) {
       throw std::system_error(ENOMEM, std::generic_category(), "a section of the map exceeds 16 GiB");
     }
-    auto next =
-        std::make_shared<Segment>(std::clamp(kCapacityRatio * required_bytes, kMinCapacity, Segment::kMaxCapacity));
+    auto next = std::make_shared<Segment>(
+        std::min(kCapacityRatio * std::max(required_bytes, kMinGarbageBytes), Segment::kMaxCapacity));
     if (segment_ != nullptr && segment_->is_writable() && !segment_->get_extents().empty()) next->start_extent();
     next_lock_ = next->acquire_lock();
     records_.set_segments(section_index_, segment_ == nullptr ? nullptr : records_.segments_->current[section_index_],
@@ -180,6 +206,11 @@ class RecordSet::SectionEditor {
         editor.append_leaf({views.data(), count});
       }
     }
+    replace_segment();
+  }
+
+  void replace_segment() {
+    Segment& next = *get_next_segment();
     root_.tree = state_.next_tree;
     root_.index = 0;
     state_ = {.end = next.get_end(), .first_exclusive = state_.next_first_exclusive};
@@ -290,6 +321,15 @@ size_t RecordSet::get_record_count() const {
 size_t RecordSet::get_byte_count() const {
   return std::transform_reduce(roots_.begin(), roots_.end(), size_t{0}, std::plus(),
                                std::mem_fn(&SectionRoot::byte_count));
+}
+
+size_t RecordSet::count_unshared_bytes(const RecordSet& other) const {
+  size_t byte_count = 0;
+  for (size_t index = 0; index < kSectionCount; ++index) {
+    const Segment* segment = get_segment(index);
+    if (segment != nullptr && segment != other.get_segment(index)) byte_count += segment->get_accessible_size();
+  }
+  return byte_count;
 }
 
 const void* RecordSet::find_index(Section section) const {

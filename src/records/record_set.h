@@ -14,11 +14,12 @@ namespace clustermap {
 
 // A sorted set of key-value records with one incrementally maintained digest per section.
 // A copy takes constant time and is unaffected by later changes; a change takes logarithmic time.
-// Different threads may use different copies. A change throws std::system_error if the machine lacks memory.
+// Different threads may use different copies. A change throws std::system_error if the process lacks memory; that copy
+// must then be discarded, and the others are unaffected.
 //
 // Each section is a tree in an append-only Segment, which is private memory until a StoreWriter publishes it. When a
-// segment has too much garbage, each change also copies a few records to a new one, which then replaces it. The first
-// change to a section that came from a StoreReader copies that section.
+// segment has too much garbage, each change also copies a few records to a new one, which then replaces it. A section
+// that came from a StoreReader stays shared, with its changes in an overlay, until half of it has changed.
 class RecordSet final : public RecordReader {
  public:
   // Part of the shared store's layout.
@@ -56,6 +57,8 @@ class RecordSet final : public RecordReader {
   size_t get_record_count() const;
   // The sum of the sizes of all keys and values.
   size_t get_byte_count() const;
+  // The size of the segments that this set keeps in memory and `other` does not use.
+  size_t count_unshared_bytes(const RecordSet& other) const;
   // The sum, modulo 2^256, of SHA-256(key size as uint32 | key | value) over the section. Integers are little-endian.
   const Digest& get_section_digest(Section section) const { return roots_[static_cast<size_t>(section)].digest; }
 

@@ -126,7 +126,26 @@ void move_entries(const Node& source, uint32_t source_index, Node& target, uint3
   }
 }
 
+// An inner node needs only the key.
+RecordView get_needed_part(const Segment& segment, const Node& node, uint32_t index) {
+  const Record& record = *segment.get_object<Record>(node.records[index]);
+  return {record.get_key(), node.is_leaf ? record.get_value() : ""};
+}
+
 }  // namespace
+
+size_t count_copied_bytes(const Segment& segment, SegmentOffset root, SegmentOffset first_copied) {
+  if (root < first_copied) return 0;
+  const Node& node = load_node(segment, root);
+  size_t byte_count = get_node_size(node.is_leaf);
+  for (uint32_t index = 0; index < node.entry_count; ++index) {
+    if (!node.is_leaf) byte_count += count_copied_bytes(segment, node.children[index], first_copied);
+    if (node.records[index] < first_copied) continue;
+    const auto [key, value] = get_needed_part(segment, node, index);
+    byte_count += Record::get_value_offset(key.size()) + value.size() + Segment::kAlignment;
+  }
+  return byte_count;
+}
 
 const Record* find_record(const Segment& segment, SegmentOffset root, std::string_view key) {
   if (root == 0) return nullptr;
@@ -195,6 +214,20 @@ SegmentOffset Editor::append_node(bool is_leaf) {
   const SegmentOffset offset = segment_.allocate_bytes(get_node_size(is_leaf));
   segment_.get_object<Node>(offset)->is_leaf = is_leaf;
   return offset;
+}
+
+void Editor::copy_subtree(const Segment& source, SegmentOffset& link, SegmentOffset first_copied) {
+  if (link < first_copied) return;
+  const Node& original = load_node(source, link);
+  link = append_node(original.is_leaf);
+  Node& node = *segment_.get_object<Node>(link);
+  std::memcpy(&node, &original, get_node_size(original.is_leaf));
+  for (uint32_t index = 0; index < node.entry_count; ++index) {
+    if (!node.is_leaf) copy_subtree(source, node.children[index], first_copied);
+    if (node.records[index] < first_copied) continue;
+    const auto [key, value] = get_needed_part(source, node, index);
+    node.records[index] = append_record(key, value);
+  }
 }
 
 Node& Editor::make_exclusive(SegmentOffset& link) {

@@ -60,6 +60,9 @@ struct Search {
 // Advances all `searches` a level at a time, so that their cache misses overlap.
 void prefetch_paths(std::span<Search> searches);
 
+// The bytes that Editor::copy_tree() appends.
+size_t count_copied_bytes(const Segment& segment, SegmentOffset root, SegmentOffset first_copied);
+
 // Iterates in key order over a tree that does not change meanwhile.
 class Cursor {
  public:
@@ -97,6 +100,9 @@ class Editor {
   const Record* delete_record(std::string_view key);
   // Copies 1 to kMaxEntryCount ascending records, whose keys are greater than any that the tree has held.
   void append_leaf(std::span<const RecordView> records);
+  // Replaces the tree, which is in `source`, by a copy of its nodes and records from the offset `first_copied` on. The
+  // bytes before that offset must be equal in both segments.
+  void copy_tree(const Segment& source, SegmentOffset first_copied) { copy_subtree(source, root_, first_copied); }
 
  private:
   struct Entry {
@@ -106,6 +112,7 @@ class Editor {
 
   SegmentOffset append_record(std::string_view key, std::string_view value);
   SegmentOffset append_node(bool is_leaf);
+  void copy_subtree(const Segment& source, SegmentOffset& link, SegmentOffset first_copied);
   Node& make_exclusive(SegmentOffset& link);
   // These return the entry of a new right sibling, if the node was split.
   std::optional<Entry> insert_entry(Node& node, uint32_t index, Entry entry, bool is_rightmost);

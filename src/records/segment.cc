@@ -17,6 +17,8 @@ namespace {
 
 // One system call allocates this much, which is also what one page fault of a reader maps.
 constexpr size_t kPopulationBytes = 64 << 10;
+// The accessible size grows in these steps. Each costs the writer and every reader one system call.
+constexpr size_t kAccessBytes = 512 << 10;
 constexpr size_t kMinDeferredReleaseBytes = 1 << 20;
 constexpr std::chrono::milliseconds kReleaseDelay{250};
 constexpr int kPrivateFlags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
@@ -34,21 +36,60 @@ size_t round_up(size_t size, size_t unit) { return (size + unit - 1) / unit * un
 void Segment::Unmapper::operator()(char* address) const { munmap(address, byte_count); }
 
 Segment::Segment(size_t capacity)
-    : capacity_(round_up(capacity, kPopulationBytes)), is_writable_(true), id_(generate_id()) {
-  memory_ = Mapping(map_memory(nullptr, capacity_, PROT_READ | PROT_WRITE, kPrivateFlags), {capacity_});
+    : capacity_(round_up(capacity, kAccessBytes)), is_writable_(true), id_(generate_id()) {
+  reserve_address_space();
+  extend_access(kAccessBytes);
 }
 
 Segment::Segment(size_t capacity, uint64_t id, std::span<const uint64_t> starts, std::span<const int> descriptors,
                  bool keeps_descriptors)
     : capacity_(capacity), is_writable_(false), id_(id) {
+  reserve_address_space();
   for (size_t index = 0; index < descriptors.size(); ++index) {
     const int descriptor = descriptors[index];
-    const size_t start = memory_ ? std::min(starts[index], capacity_) : 0;
+    const size_t start = index == 0 ? 0 : std::min(starts[index], capacity_);
     check_memory_file(descriptor, capacity_);
-    char* address = map_memory(get_base() + start, capacity_ - start, PROT_READ, MAP_SHARED, descriptor, start);
-    if (!memory_) memory_ = Mapping(address, {capacity_});
+    map_inaccessible_range(start, descriptor);
+    foreign_starts_.push_back(start);
     if (keeps_descriptors)
       extents_.push_back({start, std::make_shared<UniqueDescriptor>(duplicate_descriptor(descriptor))});
+  }
+}
+
+Segment::Segment(const Segment& base, size_t private_capacity)
+    : is_writable_(true), id_(generate_id()), overlay_start_(base.get_foreign_size()) {
+  capacity_ = std::min(round_up(overlay_start_ + private_capacity, kAccessBytes), kMaxCapacity);
+  reserve_address_space();
+  for (const size_t start : base.foreign_starts_) {
+    if (start >= overlay_start_) break;
+    // The descriptors are closed, but an old size of 0 duplicates a shared mapping. The next extent replaces its end.
+    const void* address =
+        mremap(base.get_base() + start, 0, overlay_start_ - start, MREMAP_MAYMOVE | MREMAP_FIXED, get_base() + start);
+    check_system_call(address == MAP_FAILED ? -1 : 0, "mremap");
+    foreign_starts_.push_back(start);
+  }
+  accessible_size_ = size_ = populated_size_ = overlay_start_;
+  extend_access(size_ + 1);
+}
+
+void Segment::reserve_address_space() {
+  memory_ = Mapping(map_memory(nullptr, capacity_, PROT_NONE, kPrivateFlags), {capacity_});
+  madvise(get_base(), capacity_, MADV_DONTDUMP);
+}
+
+void Segment::map_inaccessible_range(size_t start, int descriptor) {
+  if (start == capacity_) return;
+  map_memory(get_base() + start, capacity_ - start, PROT_NONE, MAP_SHARED, descriptor, start);
+  madvise(get_base() + start, capacity_ - start, MADV_DONTDUMP);
+}
+
+void Segment::extend_access(size_t byte_count) {
+  size_t start = get_accessible_size();
+  if (byte_count <= start) return;
+  const size_t end = std::min(round_up(byte_count, kAccessBytes), capacity_);
+  check_system_call(mprotect(get_base() + start, end - start, is_writable_ ? PROT_READ | PROT_WRITE : PROT_READ),
+                    "mprotect");
+  while (start < end && !accessible_size_.compare_exchange_weak(start, end)) {
   }
 }
 
@@ -67,6 +108,7 @@ Segment::~Segment() {
 SegmentOffset Segment::allocate_bytes(size_t byte_count) {
   CHECK_INVARIANT(has_room(byte_count));
   const SegmentOffset offset = get_end();
+  extend_access(size_ + byte_count + kAlignment);
   size_ += round_up(byte_count, kAlignment);
   if (size_ > std::max(populated_size_, kPopulationBytes)) {
     const size_t start = std::exchange(populated_size_, round_up(size_, kPopulationBytes));
@@ -88,7 +130,12 @@ void Segment::mark_published_tail(SegmentOffset begin) {
 void Segment::start_extent() {
   const size_t page_size = sysconf(_SC_PAGESIZE);
   const size_t tail_start = size_t{published_end_} * kAlignment / page_size * page_size;
-  const size_t start = extents_.empty() || extents_.size() == kMaxExtentCount ? 0 : tail_start;
+  const size_t start = extents_.empty() ? 0 : tail_start;
+  if (extents_.size() == kMaxExtentCount && extents_.back().start < start) {
+    const auto first = extents_.begin() + static_cast<ptrdiff_t>(find_smallest_extent_pair());
+    first->file = move_range_to_file(first->start, first[2].start);
+    extents_.erase(first + 1);
+  }
   // A sealed file cannot be mapped for writing again, but its mapping can be duplicated.
   Mapping previous_tail;
   if (!extents_.empty()) {
@@ -98,18 +145,43 @@ void Segment::start_extent() {
     previous_tail = Mapping(static_cast<char*>(address), {tail_bytes});
   }
 
-  auto file = std::make_shared<UniqueDescriptor>(create_memory_file(capacity_));
-  check_system_call(lseek(file->get(), static_cast<off_t>(start), SEEK_SET), "lseek");
-  check_system_call(write_all(file->get(), {get_base() + start, size_ - start}) ? 0 : -1, "write");
-  // The contents are equal, so other threads may go on reading.
-  map_memory(get_base() + start, capacity_ - start, PROT_READ | PROT_WRITE, MAP_SHARED, file->get(), start);
-  seal_memory_file(file->get());
+  auto file = move_range_to_file(start, capacity_);
+  overlay_start_ = 0;
   populated_size_ = size_ / kPopulationBytes * kPopulationBytes;
 
   if (previous_tail) erase_unpublished_bytes(previous_tail.get(), tail_start);
   std::erase_if(extents_, [start](const Extent& extent) { return extent.start >= start; });
   extents_.push_back({start, std::move(file)});
   id_ = generate_id();
+}
+
+std::shared_ptr<const UniqueDescriptor> Segment::move_range_to_file(size_t start, size_t end) {
+  auto file = std::make_shared<UniqueDescriptor>(create_memory_file(capacity_));
+  check_system_call(lseek(file->get(), static_cast<off_t>(start), SEEK_SET), "lseek");
+  check_system_call(write_all(file->get(), {get_base() + start, std::min(end, size_) - start}) ? 0 : -1, "write");
+  const size_t accessible_end = std::min(end, get_accessible_size());
+  // The contents are equal, so other threads may go on reading.
+  map_memory(get_base() + start, accessible_end - start, PROT_READ | PROT_WRITE, MAP_SHARED, file->get(), start);
+  madvise(get_base() + start, accessible_end - start, MADV_DONTDUMP);
+  if (end == capacity_) map_inaccessible_range(accessible_end, file->get());
+  seal_memory_file(file->get());
+  return file;
+}
+
+// Returns the index of the first of the two. Neither is the last extent, which has unpublished bytes.
+size_t Segment::find_smallest_extent_pair() const {
+  const auto get_pair_size = [this](size_t index) { return extents_[index + 2].start - extents_[index].start; };
+  size_t smallest = 0;
+  for (size_t index = 1; index + 2 < extents_.size(); ++index) {
+    if (get_pair_size(index) < get_pair_size(smallest)) smallest = index;
+  }
+  return smallest;
+}
+
+size_t Segment::get_merge_size() const {
+  if (extents_.size() < kMaxExtentCount) return 0;
+  const size_t index = find_smallest_extent_pair();
+  return extents_[index + 2].start - extents_[index].start;
 }
 
 void Segment::erase_unpublished_bytes(char* tail, size_t tail_start) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <mutex>
@@ -15,6 +16,9 @@ using SegmentOffset = uint32_t;
 
 // An append-only range of memory at a fixed address. It starts in private memory, and can move in place to sealed
 // memory files that other processes map. Errors are std::system_error.
+//
+// Only the bytes in use are accessible. The rest of the capacity is PROT_NONE, which RLIMIT_DATA does not count and
+// mlockall() does not populate. A core dump omits the whole segment, because it would allocate the holes of the files.
 class Segment {
  public:
   // A memory file as large as the segment. It holds the bytes from `start` to the start of the next extent.
@@ -29,9 +33,11 @@ class Segment {
 
   // Reserves address space only.
   explicit Segment(size_t capacity);
-  // Maps another process's segment read-only.
+  // Maps another process's segment read-only. Nothing is accessible before extend_access().
   Segment(size_t capacity, uint64_t id, std::span<const uint64_t> starts, std::span<const int> descriptors,
           bool keeps_descriptors);
+  // An overlay: shares the first `base`.get_foreign_size() bytes with `base`, and appends to private memory.
+  Segment(const Segment& base, size_t private_capacity);
   ~Segment();
 
   char* get_base() const { return memory_.get(); }
@@ -49,6 +55,13 @@ class Segment {
   uint64_t get_id() const { return id_; }
   // Empty in private memory.
   const std::vector<Extent>& get_extents() const { return extents_; }
+
+  // The size of the prefix that another process has written. It is 0 except in a reader's segment and in an overlay.
+  size_t get_foreign_size() const { return is_writable_ ? overlay_start_ : get_accessible_size(); }
+  // The used size, rounded up. It never decreases.
+  size_t get_accessible_size() const { return accessible_size_.load(std::memory_order_acquire); }
+  // Makes the first `byte_count` bytes accessible. Thread-safe in a reader's segment.
+  void extend_access(size_t byte_count);
 
   // The remaining functions need this lock, because the copies of a RecordSet in different threads share a segment.
   std::unique_lock<std::mutex> acquire_lock() { return std::unique_lock(mutex_); }
@@ -68,8 +81,10 @@ class Segment {
   // Declares the same of the bytes from `begin` to the current end, which may follow unpublished bytes.
   void mark_published_tail(SegmentOffset begin);
   // Continues in a new memory file, and erases the unpublished bytes from the previous one. Copies those bytes, or all
-  // bytes for the first extent and when there are kMaxExtentCount.
+  // bytes for the first extent. If there are kMaxExtentCount, it first merges the two smallest adjacent ones.
   void start_extent();
+  // The bytes that start_extent() would copy to merge two extents.
+  size_t get_merge_size() const;
 
  private:
   struct Unmapper {
@@ -78,13 +93,20 @@ class Segment {
   };
   using Mapping = std::unique_ptr<char, Unmapper>;
 
+  void reserve_address_space();
+  void map_inaccessible_range(size_t start, int descriptor);
+  std::shared_ptr<const UniqueDescriptor> move_range_to_file(size_t start, size_t end);
+  size_t find_smallest_extent_pair() const;
   void erase_unpublished_bytes(char* tail, size_t tail_start) const;
 
   Mapping memory_;
   size_t capacity_;
   bool is_writable_;
   uint64_t id_;
+  std::atomic<size_t> accessible_size_ = 0;
   std::vector<Extent> extents_;
+  size_t overlay_start_ = 0;
+  std::vector<size_t> foreign_starts_;  // Of the mappings of another process's extents.
 
   // On a cache line that lookups do not read.
   alignas(64) std::mutex mutex_;

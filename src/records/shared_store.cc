@@ -48,6 +48,8 @@ struct StoreHeader {
   // The newest epoch is at `sequence` modulo 2. The writer fills the other element, so its death harms no reader.
   alignas(64) std::array<std::array<std::atomic<uint64_t>, std::tuple_size_v<EpochWords>>, 2> epochs;
   std::array<SegmentLayout, kSectionCount> segments;  // Constant.
+  // Cover every epoch that has been published. A writer of release 0.2 leaves them 0, which means the capacity.
+  alignas(64) std::array<std::atomic<uint64_t>, kSectionCount> accessible_sizes;
 };
 static_assert(sizeof(StoreHeader) <= kHeaderBytes && std::atomic<uint64_t>::is_always_lock_free);
 
@@ -129,6 +131,12 @@ std::string StoreWriter::encode_roots() const {
 void StoreWriter::write_epoch(StoreHeader& header) const {
   const auto words = std::bit_cast<EpochWords>(make_roots(state_, state_.records.roots_));
   const uint64_t sequence = header.sequence.load(std::memory_order_relaxed) + 1;
+  for (size_t index = 0; index < kSectionCount; ++index) {
+    const Segment* segment = state_.records.get_segment(index);
+    const size_t size = segment == nullptr ? 0 : segment->get_accessible_size();
+    // Comparing first leaves the cache line in the readers' caches.
+    if (header.accessible_sizes[index] != size) header.accessible_sizes[index] = size;
+  }
   // A reader that sees one of these words also sees that the element is no longer the newest.
   std::atomic_thread_fence(std::memory_order_release);
   for (size_t index = 0; index < words.size(); ++index) {
@@ -191,6 +199,7 @@ Result<StoreReader> StoreReader::open_generation(std::span<const int> descriptor
   }
   if (!descriptors.empty()) return count_error;
   reader.segments_ = std::move(segments);
+  reader.extend_access();
   return reader;
 } catch (const std::system_error& error) {
   return Error{ErrorCode::kIoError, fmt::format("cannot map the store: {}", error.what())};
@@ -230,7 +239,18 @@ Result<EpochState> StoreReader::open_epoch(std::string_view roots) const {
   return state;
 }
 
+// After the first call, this only moves the boundary between two mappings, which no resource limit restricts.
+void StoreReader::extend_access() const {
+  for (size_t index = 0; index < kSectionCount; ++index) {
+    Segment* segment = segments_->current[index].get();
+    if (segment == nullptr) continue;
+    const uint64_t size = header_->accessible_sizes[index].load(std::memory_order_acquire);
+    segment->extend_access(size == 0 ? segment->get_capacity() : size);
+  }
+}
+
 void StoreReader::decode_roots(const void* bytes, EpochState& state) const {
+  extend_access();
   EpochRoots roots;
   std::memcpy(&roots, bytes, sizeof roots);
   state.epoch = roots.epoch;

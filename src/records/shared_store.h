@@ -98,6 +98,7 @@ class StoreReader {
 
  private:
   StoreReader() = default;
+  void extend_access() const;
   void decode_roots(const void* bytes, EpochState& state) const;
 
   std::shared_ptr<const StoreHeader> header_;

@@ -1,0 +1,171 @@
+// What the records cost a process and its host, beside their contents.
+#include <fmt/core.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+
+#include <fstream>
+#include <random>
+#include <set>
+
+#include "unit/records/record_model.h"
+#include "unit/records/store_support.h"
+
+namespace clustermap {
+namespace {
+
+using namespace test;
+
+constexpr size_t kMebibyte = 1 << 20;
+
+// `field` is a name in /proc/self/status.
+size_t read_status_bytes(const std::string& field) {
+  std::ifstream file("/proc/self/status");
+  size_t kibibytes = 0;
+  for (std::string word; file >> word;) {
+    if (word == field + ":") file >> kibibytes;
+  }
+  return kibibytes << 10;
+}
+
+struct Mapping {
+  char* address = nullptr;
+  size_t byte_count = 0;
+  bool is_dumped = false;
+};
+
+std::vector<Mapping> list_store_mappings() {
+  std::vector<Mapping> mappings;
+  std::ifstream file("/proc/self/smaps");
+  bool is_in_store = false;
+  for (std::string line; std::getline(file, line);) {
+    if (line.find("/memfd:clustermap") != std::string::npos) {
+      size_t dash_index = 0;
+      const uintptr_t start = std::stoull(line, &dash_index, 16);
+      // NOLINTNEXTLINE(performance-no-int-to-ptr): the kernel prints the address.
+      mappings.push_back(
+          {reinterpret_cast<char*>(start), std::stoull(line.substr(dash_index + 1), nullptr, 16) - start});
+      is_in_store = true;
+    } else if (line.starts_with("VmFlags:") && std::exchange(is_in_store, false)) {
+      mappings.back().is_dumped = line.find(" dd") == std::string::npos;
+    }
+  }
+  return mappings;
+}
+
+class MemoryUseTest : public testing::Test {
+ protected:
+  static std::string make_key(size_t index) { return fmt::format("a/{:08}", index); }
+
+  // Each record takes about 1 KiB.
+  void put_records(size_t first_index, size_t count, char filler = 'v') {
+    for (size_t index = first_index; index < first_index + count; ++index) {
+      state.records.put_record(make_key(index), std::string(1000, filler));
+    }
+    ++state.epoch;
+    writer.publish_epoch(state);
+  }
+
+  // Returns the allocated size of each file of the current generation, by inode.
+  std::map<ino_t, size_t> list_files() const {
+    std::map<ino_t, size_t> files;
+    for (const int descriptor : writer.get_generation()->get_descriptors(kAllSections)) {
+      struct stat status = {};
+      fstat(descriptor, &status);
+      files[status.st_ino] = status.st_blocks * 512;
+    }
+    return files;
+  }
+
+  RecordSet read_records() const {
+    EpochState result;
+    open_reader(writer).read_newest_epoch(result);
+    return result.records;
+  }
+
+  EpochState state;
+  StoreWriter writer;
+};
+
+TEST_F(MemoryUseTest, PrivateSegmentCountsAsDataOnlyWhereItIsUsed) {
+  const size_t data_bytes = read_status_bytes("VmData");
+  const size_t address_bytes = read_status_bytes("VmSize");
+  RecordSet records;
+  for (const char* key : {"a", "p", "t"}) records.put_record(key, "value");
+  EXPECT_LT(read_status_bytes("VmData"), data_bytes + 4 * kMebibyte);
+  EXPECT_LT(read_status_bytes("VmSize"), address_bytes + 48 * kMebibyte);
+}
+
+TEST_F(MemoryUseTest, LockingOrDumpingAReaderAllocatesNoUnusedPages) {
+  put_records(0, 1);
+  const StoreReader reader = open_reader(writer);
+  // The epoch after the mapping grows beyond what was accessible.
+  put_records(1, 2000);
+  EpochState newest;
+  reader.read_newest_epoch(newest);
+  EXPECT_EQ(list_records(newest.records).size(), 2001);
+  for (const Mapping& mapping : list_store_mappings()) {
+    // As mlockall() does, but without a privilege.
+    madvise(mapping.address, mapping.byte_count, MADV_POPULATE_READ);
+    EXPECT_TRUE(!mapping.is_dumped || mapping.byte_count <= 4096);
+  }
+  for (const auto& [inode, byte_count] : list_files()) EXPECT_LT(byte_count, 3 * kMebibyte);
+}
+
+TEST_F(MemoryUseTest, NoRevocationCopiesTheSection) {
+  put_records(0, 32'000);
+  const RecordSet first_records = read_records();
+  for (size_t round = 0; round < 100; ++round) {
+    const auto previous_files = list_files();
+    writer.revoke_generation();
+    size_t copied_bytes = 0;
+    for (const auto& [inode, byte_count] : list_files())
+      copied_bytes += previous_files.contains(inode) ? 0 : byte_count;
+    ASSERT_LT(copied_bytes, kMebibyte) << "in round " << round;
+    put_records(round * 5, 5, 'w');
+  }
+  EXPECT_TRUE(list_records(read_records()) == list_records(state.records));
+  EXPECT_EQ(first_records.find_record(make_key(0)), std::string(1000, 'v'));
+}
+
+TEST_F(MemoryUseTest, ReaderThatChangesItsRecordsSharesTheUnchangedOnes) {
+  put_records(0, 32'000);
+  for (size_t round = 0; round < 3; ++round) {
+    writer.revoke_generation();
+    put_records(round * 10, 10, 'w');
+  }
+  RecordSet records = read_records();
+  const RecordList initial_records = list_records(records);
+  RecordModel model(initial_records.begin(), initial_records.end());
+  writer = {};
+  state = {};
+
+  std::mt19937 random(1);
+  const auto change_records = [&](size_t change_count, size_t key_count) {
+    for (; change_count > 0; --change_count) {
+      const RecordSet parent = records;
+      const std::string key = make_key(random() % key_count * (32'000 / key_count)) + (random() % 4 == 0 ? "+" : "");
+      if (random() % 4 == 0) {
+        records.delete_record(key);
+        model.erase(key);
+      } else {
+        records.put_record(key, model[key] = std::string(1000, static_cast<char>(random())));
+      }
+    }
+  };
+  const size_t data_bytes = read_status_bytes("VmData");
+  change_records(40'000, 500);
+  EXPECT_LT(read_status_bytes("VmData"), data_bytes + 16 * kMebibyte);
+  expect_equal_to_model(records, model);
+
+  // Once most records have changed, the reader releases the writer's memory.
+  change_records(100'000, 32'000);
+  expect_equal_to_model(records, model);
+  const char* value = records.find_record(model.begin()->first)->data();
+  for (const Mapping& mapping : list_store_mappings()) {
+    EXPECT_FALSE(mapping.address <= value && value < mapping.address + mapping.byte_count);
+  }
+}
+
+}  // namespace
+}  // namespace clustermap
