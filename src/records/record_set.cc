@@ -66,8 +66,9 @@ void account_record(RecordSet::SectionRoot& root, std::string_view key, std::str
 // Makes one change to one section, and holds the lock of its segment meanwhile.
 class RecordSet::SectionEditor {
  public:
-  // Ensures that the segment has room for `byte_count` bytes.
-  SectionEditor(RecordSet& records, size_t section_index, size_t byte_count)
+  // Ensures that the segment has room for `byte_count` bytes, and for an index: if only the copy that gets the index
+  // moved to a new segment, each later copy would do so again.
+  SectionEditor(RecordSet& records, size_t section_index, size_t byte_count, bool writes_index = false)
       : records_(records),
         section_index_(section_index),
         root_(records.roots_[section_index]),
@@ -80,7 +81,7 @@ class RecordSet::SectionEditor {
     }
     segment_ = records.get_segment(section_index);
     if (segment_ != nullptr) lock_ = segment_->acquire_lock();
-    if (segment_ != nullptr && segment_->has_room(byte_count)) return;
+    if (segment_ != nullptr && segment_->has_room(byte_count + (writes_index ? 0 : segment_->get_index_size()))) return;
     if (segment_ != nullptr && segment_->get_foreign_size() > 0 && try_start_overlay()) return;
     start_compaction();
     continue_compaction(SIZE_MAX);
@@ -90,7 +91,9 @@ class RecordSet::SectionEditor {
 
   // Deletes `key` if `value` is nullopt.
   void change_record(std::string_view key, std::optional<std::string_view> value) {
-    const size_t initial_size = segment_->get_size();
+    // The compaction must also keep up with the indexes that copies of this set have appended since its last change.
+    const size_t index_growth = segment_->get_size() - size_t{state_.end} * Segment::kAlignment;
+    const size_t initial_size = segment_->get_size() - std::min(index_growth, 2 * segment_->get_index_size());
     segment_->prefetch_end();
     const auto change_tree = [&](Editor editor) {
       return value ? editor.put_record(key, *value) : editor.delete_record(key);
@@ -153,8 +156,11 @@ class RecordSet::SectionEditor {
     if (2 * changed_bytes > estimate_live_bytes() || segment_->get_foreign_size() > Segment::kMaxCapacity / 4) {
       return false;
     }
-    auto overlay = std::make_shared<Segment>(*segment_, 2 * changed_bytes + 3 * byte_count_ + kMinOverlayGarbageBytes);
+    auto overlay = std::make_shared<Segment>(
+        *segment_,
+        2 * changed_bytes + kCapacityRatio * (byte_count_ + segment_->get_index_size()) + kMinOverlayGarbageBytes);
     next_lock_ = overlay->acquire_lock();
+    overlay->set_index_size(segment_->get_index_size());
     records_.set_segments(section_index_, records_.segments_->current[section_index_], overlay);
     state_ = {.next_tree = root_.tree};
     make_editor(*overlay, state_.next_tree, state_.next_first_exclusive).copy_tree(*segment_, first_private);
@@ -165,20 +171,23 @@ class RecordSet::SectionEditor {
   bool needs_compaction() const {
     // An overlay is replaced when it is full.
     if (segment_->get_foreign_size() > 0) return false;
-    const size_t live_bytes = estimate_live_bytes();
+    const size_t live_bytes = estimate_live_bytes() + segment_->get_index_size();
     // The limit is random, because all machines apply the same changes and would otherwise compact at the same time.
     const size_t garbage_limit = std::max(live_bytes, kMinGarbageBytes) / 512 * (256 + segment_->get_id() % 256);
-    return segment_->get_size() > std::min(live_bytes + garbage_limit, segment_->get_capacity() / 4 * 3) ||
+    const size_t max_size = (segment_->get_capacity() - segment_->get_index_size()) / 4 * 3;
+    return segment_->get_size() > std::min(live_bytes + garbage_limit, max_size) ||
            segment_->get_merge_size() > kMaxMergeBytes;
   }
 
   void start_compaction() {
-    const size_t required_bytes = get_max_compacted_bytes() + byte_count_;
+    const size_t index_size = segment_ == nullptr ? 0 : segment_->get_index_size();
+    const size_t required_bytes = get_max_compacted_bytes() + index_size + byte_count_;
     if (required_bytes > Segment::kMaxCapacity / 2) {
       throw std::system_error(ENOMEM, std::generic_category(), "a section of the map exceeds 16 GiB");
     }
     auto next = std::make_shared<Segment>(
         std::min(kCapacityRatio * std::max(required_bytes, kMinGarbageBytes), Segment::kMaxCapacity));
+    next->set_index_size(index_size);
     if (segment_ != nullptr && segment_->is_writable() && !segment_->get_extents().empty()) next->start_extent();
     next_lock_ = next->acquire_lock();
     records_.set_segments(section_index_, segment_ == nullptr ? nullptr : records_.segments_->current[section_index_],
@@ -338,7 +347,11 @@ const void* RecordSet::find_index(Section section) const {
 }
 
 void RecordSet::write_index(Section section, size_t max_byte_count, const IndexWriter& writer) {
-  const SectionEditor editor(*this, static_cast<size_t>(section), max_byte_count);
+  if (Segment* previous = get_segment(static_cast<size_t>(section))) {
+    const auto lock = previous->acquire_lock();
+    previous->set_index_size(max_byte_count);
+  }
+  const SectionEditor editor(*this, static_cast<size_t>(section), max_byte_count, true);
   Segment& segment = editor.get_segment();
   const SegmentOffset begin = segment.get_end();
   try_restore_index(section, writer(segment));

@@ -76,6 +76,10 @@ class Segment {
   // Requires has_room(`byte_count`). The bytes are zero.
   SegmentOffset allocate_bytes(size_t byte_count);
 
+  // An upper bound of the size of the newest index, which is not garbage.
+  size_t get_index_size() const { return index_size_; }
+  void set_index_size(size_t byte_count) { index_size_ = byte_count; }
+
   // Declares that readers may use the bytes before `end`.
   void mark_published(SegmentOffset end);
   // Declares the same of the bytes from `begin` to the current end, which may follow unpublished bytes.
@@ -112,6 +116,7 @@ class Segment {
   alignas(64) std::mutex mutex_;
   size_t size_ = kAlignment;
   size_t populated_size_ = 0;
+  size_t index_size_ = 0;
   SegmentOffset published_end_ = 0;
   std::vector<std::pair<SegmentOffset, SegmentOffset>> published_ranges_;  // After published_end_, ascending.
 };

@@ -45,6 +45,7 @@ struct StoreHeader {
   std::atomic<uint64_t> epoch;
   std::atomic<int64_t> confirmation_time_ns;
   std::atomic<bool> is_retired;
+  std::atomic<bool> is_writer_failing;
   // The newest epoch is at `sequence` modulo 2. The writer fills the other element, so its death harms no reader.
   alignas(64) std::array<std::array<std::atomic<uint64_t>, std::tuple_size_v<EpochWords>>, 2> epochs;
   std::array<SegmentLayout, kSectionCount> segments;  // Constant.
@@ -112,6 +113,10 @@ void StoreWriter::set_confirmation_time(os::BootClock::time_point time) {
   if (header_) header_->confirmation_time_ns.store(time.time_since_epoch().count(), std::memory_order_release);
 }
 
+void StoreWriter::set_failing(bool is_failing) const {
+  if (header_) header_->is_writer_failing = is_failing;
+}
+
 void StoreWriter::revoke_generation() {
   if (!generation_) return;
   for (const auto& weak_segment : published_segments_) {
@@ -153,6 +158,7 @@ void StoreWriter::start_generation() {
   auto header = map_header(header_file, PROT_READ | PROT_WRITE);
   seal_memory_file(header_file);
   header->magic = kMagic;
+  header->is_writer_failing = header_ && header_->is_writer_failing;
   header->layout_version = kLayoutVersion;
   header->confirmation_time_ns = confirmation_time_.time_since_epoch().count();
   for (size_t index = 0; index < kSectionCount; ++index) {
@@ -215,6 +221,8 @@ os::BootClock::time_point StoreReader::get_confirmation_time() const {
 }
 
 bool StoreReader::is_retired() const { return header_->is_retired; }
+
+bool StoreReader::is_writer_failing() const { return header_->is_writer_failing; }
 
 uint64_t StoreReader::read_newest_epoch(EpochState& state) const {
   EpochWords words;

@@ -44,6 +44,9 @@ class StoreWriter {
   bool publish_epoch(const EpochState& state);
   // Publish an epoch before its confirmation. Later generations inherit the time.
   void set_confirmation_time(os::BootClock::time_point time);
+  // Tells readers that the writer cannot process its next epoch. Later generations inherit the flag. Async-signal-safe.
+  // Does nothing before the first publish_epoch().
+  void set_failing(bool is_failing) const;
   // Revokes every descriptor that has been passed on: from now on they show no later epoch or confirmation, and no
   // record that was written after the newest published epoch. Starts a generation that holds the same epoch, without
   // copying the records. Does nothing before the first publish_epoch().
@@ -89,6 +92,8 @@ class StoreReader {
   os::BootClock::time_point get_confirmation_time() const;
   // True once the writer has moved to another generation.
   bool is_retired() const;
+  // See StoreWriter::set_failing(). It keeps its value after the writer's exit.
+  bool is_writer_failing() const;
   void prefetch_header() const { __builtin_prefetch(header_.get()); }
 
   // Replaces `state` with the newest epoch, reusing its allocations, and returns that epoch's sequence.

@@ -148,7 +148,7 @@ def test_grant_restricts_the_mapped_sections(host, name):
 
 def test_reader_cannot_write_the_store(host, name):
     reader = host.attach_client(name)
-    assert {line.split()[1] for line in list_store_mappings(reader.process.pid)} == {"r--s"}
+    assert {line.split()[1] for line in list_store_mappings(reader.process.pid)} == {"r--s", "---s"}
     # The agent's own descriptors are the ones that it passes on.
     descriptors = Path(f"/proc/{host.agent.process.pid}/fd").iterdir()
     store_files = [path for path in descriptors if "memfd:" in os.readlink(path)]

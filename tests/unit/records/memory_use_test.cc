@@ -128,6 +128,21 @@ TEST_F(MemoryUseTest, NoRevocationCopiesTheSection) {
   EXPECT_EQ(first_records.find_record(make_key(0)), std::string(1000, 'v'));
 }
 
+// An agent indexes a copy of each epoch, and derives the next epoch from the original.
+TEST_F(MemoryUseTest, IndexesOfCopiesCauseNoCompactionInEachEpoch) {
+  put_records(0, 8000);
+  size_t generation_count = 0;
+  for (size_t round = 0; round < 2000; ++round) {
+    state.records.put_record(make_key(round), "value");
+    EpochState indexed = state;
+    indexed.records.write_index(Section::kAccess, 4 * kMebibyte, [](Segment& segment) {
+      return segment.get_object<char>(segment.allocate_bytes(kMebibyte / 8));
+    });
+    generation_count += writer.publish_epoch(indexed) ? 1 : 0;
+  }
+  EXPECT_LT(generation_count, 100);
+}
+
 TEST_F(MemoryUseTest, ReaderThatChangesItsRecordsSharesTheUnchangedOnes) {
   put_records(0, 32'000);
   for (size_t round = 0; round < 3; ++round) {

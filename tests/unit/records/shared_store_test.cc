@@ -90,6 +90,16 @@ TEST_F(SharedStoreTest, ReaderSeesEachEpochAndConfirmation) {
   EXPECT_EQ(reader.open_epoch("short").error().code, ErrorCode::kMalformed);
 }
 
+TEST_F(SharedStoreTest, LaterGenerationsInheritTheFailureFlag) {
+  EXPECT_FALSE(open_reader(writer).is_writer_failing());
+  writer.set_failing(true);
+  writer.revoke_generation();
+  const StoreReader reader = open_reader(writer);
+  EXPECT_TRUE(reader.is_writer_failing());
+  writer.set_failing(false);
+  EXPECT_FALSE(reader.is_writer_failing());
+}
+
 TEST_F(SharedStoreTest, DescriptorsHoldOnlyTheRequestedSections) {
   put_record("a/secret", "confidential");
   put_record("s/secret", "confidential");

@@ -1,0 +1,79 @@
+"""Members and subscribers under the resource limits of a process."""
+
+import re
+import resource
+import signal
+from pathlib import Path
+
+import pytest
+
+from harness import BINARY_DIRECTORY, wait_until
+from harness.agents import Host, create_key_file
+from harness.floods import make_batch
+
+MIB = 1 << 20
+LIMIT_COMMAND = ["prlimit", f"--data={512 * MIB}"]
+
+pytestmark = pytest.mark.skipif(
+    b"__asan_init" in (BINARY_DIRECTORY / "client-driver").read_bytes(),
+    reason="the sanitizer's shadow memory exceeds every limit",
+)
+
+
+def read_status_bytes(process_id, field):
+    return int(re.search(rf"{field}:\s*(\d+) kB", Path(f"/proc/{process_id}/status").read_text())[1]) << 10
+
+
+def fill_access_section(cluster, mebibytes):
+    fence = {"type": "blocklist.add", "client": "c" * 128}
+    for first_index in range(0, mebibytes * 1750, 1000):
+        fences = [fence | {"instance_id": f"{first_index + index:0128}"} for index in range(1000)]
+        cluster.apply_command(make_batch(fences))
+
+
+@pytest.fixture(scope="module")
+def cluster(open_cluster):
+    with open_cluster(member_count=1) as cluster:
+        fill_access_section(cluster, 66)
+        yield cluster
+
+
+@pytest.fixture
+def driver(cluster, start_program, key_file):
+    public_key = create_key_file(key_file)
+    cluster.apply_command({"type": "client.grant", "name": "vm", "public_keys": [public_key], "pools": {}})
+    return start_program("client-driver")
+
+
+def limit_address_space(process, additional_bytes):
+    limit = read_status_bytes(process.pid, "VmSize") + additional_bytes
+    resource.prlimit(process.pid, resource.RLIMIT_AS, (limit, resource.RLIM_INFINITY))
+
+
+def test_a_member_restarts_with_a_map_of_an_eighth_of_its_data_limit(cluster):
+    (member,) = cluster.members
+    expected = cluster.wait_for_convergence()
+    member.terminate()
+    member.start(command_prefix=LIMIT_COMMAND)
+    cluster.wait_for_leader(timeout_s=30)
+    assert cluster.wait_for_convergence() == expected
+
+
+def test_a_client_needs_address_space_of_a_few_times_its_map(cluster, driver, key_file):
+    limit_address_space(driver, 560 * MIB)
+    driver.call_method("open_client", config_file=cluster.client_config_file, key_file=key_file, client_name="vm")
+    assert driver.call_method("wait_until_fresh")["epoch"] > 0
+
+
+def test_readers_copy_no_map_when_their_agent_dies(cluster):
+    with Host(cluster, "host") as host:
+        readers = [host.attach_client(f"reader{index}") for index in range(2)]
+        initial_sizes = [read_status_bytes(reader.process.pid, "RssAnon") for reader in readers]
+        host.agent.stop(signal.SIGKILL)
+        epoch = host.grant_client("later")
+        for reader, initial_size in zip(readers, initial_sizes):
+            reader.wait_for_epoch(epoch)
+            assert read_status_bytes(reader.process.pid, "RssAnon") < initial_size + 16 * MIB
+        host.agent.start()
+        for reader in readers:
+            reader.wait_until_attached()
