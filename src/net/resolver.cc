@@ -1,9 +1,13 @@
 #include "net/resolver.h"
 
 #include <ares.h>
+#include <fmt/core.h>
 #include <sys/epoll.h>
 
 #include <algorithm>
+#include <deque>
+#include <span>
+#include <utility>
 
 namespace clustermap::net {
 namespace {
@@ -17,16 +21,40 @@ constexpr int kRoundCount = 5;
 
 bool is_negative_answer(int status) { return status == ARES_ENOTFOUND || status == ARES_ENODATA; }
 
+// Returns the absolute names to query for `host`, in the order of resolv.conf(5).
+std::deque<std::string> list_search_names(const std::string& host) {
+  if (host.ends_with('.')) return {host};
+  std::deque<std::string> names;
+  ares_channel channel = nullptr;
+  ares_options options{};
+  int mask = 0;
+  if (ares_init(&channel) != ARES_SUCCESS) return {host + "."};
+  if (ares_save_options(channel, &options, &mask) == ARES_SUCCESS) {
+    for (const std::string_view domain : std::span(options.domains, options.ndomains)) {
+      if (domain != ".") names.push_back(fmt::format("{}.{}{}", host, domain, domain.ends_with('.') ? "" : "."));
+    }
+  }
+  names.insert(std::ranges::count(host, '.') >= options.ndots ? names.begin() : names.end(), host + ".");
+  ares_destroy_options(&options);
+  ares_destroy(channel);
+  return names;
+}
+
 }  // namespace
 
-// Has its own c-ares channel, so that it reads the current /etc/resolv.conf and uses new source ports.
+// Has its own c-ares channel, so that it reads the current /etc/resolv.conf and uses new source ports. It applies the
+// search list itself, because c-ares stops at a domain whose servers fail, where glibc continues.
 class Resolver::Query {
  public:
   enum class Source : uint8_t { kHostsFile, kDns };
 
   // A query of the hosts file is finished on return. `on_finish` runs from the poller and may destroy this object.
   Query(Poller& poller, Source source, const std::string& host, int family, Callback on_finish)
-      : poller_(poller), timer_(poller), on_finish_(std::move(on_finish)) {
+      : poller_(poller),
+        timer_(poller),
+        on_finish_(std::move(on_finish)),
+        family_(family),
+        names_(source == Source::kDns ? list_search_names(host) : std::deque{host}) {
     std::string lookups = source == Source::kHostsFile ? "f" : "b";
     ares_options options{};
     options.timeout = kServerTimeoutMs;
@@ -34,11 +62,11 @@ class Resolver::Query {
     options.lookups = lookups.data();
     options.sock_state_cb = update_socket;
     options.sock_state_cb_data = this;
-    const int mask = ARES_OPT_TIMEOUTMS | ARES_OPT_TRIES | ARES_OPT_LOOKUPS | ARES_OPT_SOCK_STATE_CB;
+    const int mask = ARES_OPT_TIMEOUTMS | ARES_OPT_TRIES | ARES_OPT_LOOKUPS | ARES_OPT_SOCK_STATE_CB | ARES_OPT_DOMAINS;
     if (const int status = ares_init_options(&channel_, &options, mask); status == ARES_SUCCESS) {
-      const ares_addrinfo_hints hints{ARES_AI_NOSORT, family, SOCK_STREAM, 0};
-      ares_getaddrinfo(channel_, host.c_str(), nullptr, &hints, store_answer, this);
+      query_next_name();
     } else {
+      names_.clear();
       status_ = status;
     }
     schedule_next_step();
@@ -69,12 +97,27 @@ class Resolver::Query {
     ares_freeaddrinfo(answer);
   }
 
+  void query_next_name() {
+    const std::string name = std::move(names_.front());
+    names_.pop_front();
+    const ares_addrinfo_hints hints{ARES_AI_NOSORT, family_, SOCK_STREAM, 0};
+    ares_getaddrinfo(channel_, name.c_str(), nullptr, &hints, store_answer, this);
+  }
+
   void process_socket(ares_socket_t socket) {
     ares_process_fd(channel_, socket, socket);
     schedule_next_step();
   }
 
   void schedule_next_step() {
+    while (status_ && addresses_.empty() && !names_.empty()) {
+      if (const int status = *std::exchange(status_, std::nullopt);
+          !is_negative_answer(status) && status != ARES_SUCCESS)
+        failure_ = status;
+      query_next_name();
+    }
+    // A name that could not be queried may exist, so the result is not a negative answer.
+    if (status_ && addresses_.empty() && failure_) status_ = failure_;
     if (status_) return timer_.start_at(Clock::now(), on_finish_);
     timeval delay{};
     ares_timeout(channel_, nullptr, &delay);
@@ -85,8 +128,11 @@ class Resolver::Query {
   Poller& poller_;
   Poller::Timer timer_;
   Callback on_finish_;
+  int family_;
+  std::deque<std::string> names_;  // Not yet queried.
   ares_channel channel_ = nullptr;
   std::optional<int> status_;
+  std::optional<int> failure_;  // Of an earlier name.
   std::vector<SocketAddress> addresses_;
 };
 

@@ -15,6 +15,7 @@ class NameServer:
     def __init__(self, host):
         self.addresses_by_name = {}
         self.is_silent = lambda name, record_type: False
+        self.is_failing = lambda name: False  # Selects the queries that get SERVFAIL.
         self._socket = socket.socket(type=socket.SOCK_DGRAM)
         self._socket.bind((host, 53))
         threading.Thread(target=self._serve_queries, daemon=True).start()
@@ -41,5 +42,7 @@ class NameServer:
             if record_type == (TYPE_A if len(address) == 4 else TYPE_AAAA)
         ]
         flags = 0x8580 if name in self.addresses_by_name else 0x8583
+        if self.is_failing(name):
+            flags, answers = 0x8582, []
         header = query[:2] + struct.pack("!HHHHH", flags, 1, len(answers), 0, 0)
         return header + query[HEADER_SIZE:offset + 5] + b"".join(answers)

@@ -120,6 +120,15 @@ def test_names_of_dead_members_that_time_out_delay_nothing(site):
 
 
 @run_in_namespace
+def test_search_continues_after_a_domain_whose_servers_fail(site):
+    site.resolver_file.write_text("nameserver 127.0.0.3\nsearch broken.example absent.example site.example\n")
+    site.name_server.addresses_by_name = {f"m{member_id}.test.site.example": ["127.0.0.1"] for member_id in range(1, 6)}
+    site.name_server.is_failing = lambda name: name.endswith(".broken.example")
+    site.start_members()
+    site.wait_for_local_commit()
+
+
+@run_in_namespace
 def test_last_good_addresses_outlast_dns(site):
     site.start_cluster()
     site.name_server.addresses_by_name = {}
