@@ -6,7 +6,7 @@
 
 #include <random>
 
-#include "net/agent_credential.h"
+#include "os/boot_id.h"
 #include "protocol/framing.h"
 
 namespace clustermap::agent {
@@ -28,7 +28,7 @@ double draw_compaction_ratio() {
 StateDirectory::StateDirectory(const std::filesystem::path& directory, std::string identity)
     : admission_file_(directory / "admission"),
       identity_(std::move(identity)),
-      cache_(directory, os::read_file("/proc/sys/kernel/random/boot_id"), draw_compaction_ratio()) {}
+      cache_(directory, os::read_boot_id(), draw_compaction_ratio()) {}
 
 feed::VerifiedEpochPtr StateDirectory::load_epoch() {
   feed::VerifiedEpochPtr epoch = cache_.load_epoch(kPublishedSections);
@@ -61,10 +61,6 @@ void StateDirectory::store_epoch(feed::VerifiedEpochPtr epoch) {
 }
 
 void StateDirectory::store_admission(const std::optional<Admission>& admission) {
-  const std::string address = admission ? admission->observed_address() : "";
-  const auto now = std::chrono::steady_clock::now();
-  if (std::exchange(stored_address_, address) == address && admission && now < next_admission_time_) return;
-  next_admission_time_ = now + net::kAgentCredentialRenewalInterval;
   const std::lock_guard lock(mutex_);
   pending_admission_ = admission ? add_checksum(admission->SerializeAsString()) : "";
   is_urgent_ = true;

@@ -25,7 +25,7 @@ class StateDirectory {
   std::optional<Admission> load_admission() const;
 
   void store_epoch(feed::VerifiedEpochPtr epoch);
-  // nullopt deletes it. One with the same address is written at most once per renewal interval.
+  // nullopt deletes it.
   void store_admission(const std::optional<Admission>& admission);
   bool has_write_error() const { return has_write_error_; }
 
@@ -46,9 +46,6 @@ class StateDirectory {
   std::string identity_;
   client::MapCache cache_;
   std::atomic<bool> has_write_error_ = false;
-
-  std::string stored_address_;
-  std::chrono::steady_clock::time_point next_admission_time_;
 
   std::mutex mutex_;
   std::condition_variable_any condition_;

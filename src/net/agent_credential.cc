@@ -72,11 +72,27 @@ std::shared_ptr<X509_STORE> load_authorities(const std::filesystem::path& ca_fil
   return nullptr;
 }
 
-Status verify_certificate(X509* certificate, const std::filesystem::path& ca_file, int64_t unix_time_ms) {
+std::string encode_certificate(const X509* certificate) {
+  std::string bytes(i2d_X509(certificate, nullptr), '\0');
+  unsigned char* output = to_output(bytes);
+  i2d_X509(certificate, &output);
+  return bytes;
+}
+
+Owned<STACK_OF(X509)> decode_chain(const pb::AgentCredential& credential) {
+  Owned<STACK_OF(X509)> chain(sk_X509_new_null(), [](STACK_OF(X509) * stack) { sk_X509_pop_free(stack, X509_free); });
+  for (const std::string& bytes : credential.chain()) {
+    if (const auto link = decode_certificate(bytes)) X509_add_cert(chain.get(), link.get(), X509_ADD_FLAG_UP_REF);
+  }
+  return chain;
+}
+
+Status verify_certificate(X509* certificate, STACK_OF(X509) * chain, const std::filesystem::path& ca_file,
+                          int64_t unix_time_ms) {
   const std::shared_ptr<X509_STORE> store = load_authorities(ca_file);
   if (!store) return make_credential_error(fmt::format("cannot be verified: {} does not load", ca_file.string()));
   const Owned<X509_STORE_CTX> context(X509_STORE_CTX_new(), X509_STORE_CTX_free);
-  X509_STORE_CTX_init(context.get(), store.get(), certificate, nullptr);
+  X509_STORE_CTX_init(context.get(), store.get(), certificate, chain);
   X509_STORE_CTX_set_time(context.get(), 0, unix_time_ms / 1000);
   if (X509_verify_cert(context.get()) == 1) return {};
   return make_credential_error(fmt::format("has a certificate that {} does not verify: {}", ca_file.string(),
@@ -111,10 +127,11 @@ std::string issue_agent_credential(SSL_CTX* context, std::string_view cluster_id
   pb::AgentCredential credential;
   credential.set_claims(claims.SerializeAsString());
 
-  X509* certificate = SSL_CTX_get0_certificate(context);
-  credential.mutable_certificate()->resize(i2d_X509(certificate, nullptr));
-  unsigned char* output = to_output(*credential.mutable_certificate());
-  i2d_X509(certificate, &output);
+  credential.set_certificate(encode_certificate(SSL_CTX_get0_certificate(context)));
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(context, &chain);
+  for (int index = 0; index < sk_X509_num(chain); ++index)
+    credential.add_chain(encode_certificate(sk_X509_value(chain, index)));
 
   EVP_PKEY* key = SSL_CTX_get0_privatekey(context);
   const std::string message = make_claims_message(credential);
@@ -140,7 +157,9 @@ Result<std::string> verify_agent_credential(std::string_view encoded_credential,
   }
   const std::shared_ptr<X509> certificate = decode_certificate(credential.certificate());
   if (!certificate) return make_credential_error("has no certificate");
-  if (Status status = verify_certificate(certificate.get(), ca_file, unix_time_ms); !status) return status.error();
+  if (Status status = verify_certificate(certificate.get(), decode_chain(credential).get(), ca_file, unix_time_ms);
+      !status)
+    return status.error();
   if (Status status = check_issuer(certificate.get(), ca_file, records); !status) return status.error();
   if (!is_signed_by(credential, certificate.get())) return make_credential_error("has a wrong signature");
   if (claims.cluster_id() != cluster_id) {

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import BINARY_DIRECTORY, wait_until
+from harness import BINARY_DIRECTORY
 from harness.agents import Host, create_key_file
 from harness.floods import make_batch
 
