@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "base/ids.h"
+#include "base/system_keys.h"
 
 // Record keys. Numbers are zero-padded decimals, so key order is numeric order.
 namespace clustermap::map {
@@ -22,10 +23,8 @@ inline constexpr std::string_view kClientPrefix = "a/client/";
 inline constexpr std::string_view kBlocklistPrefix = "a/block/";
 inline constexpr std::string_view kOwnerPrefix = "s/owner/";
 inline constexpr std::string_view kDaemonSourcePrefix = "s/source/";
-// A token is keyed by its hash, so authentication is one lookup.
-inline constexpr std::string_view kTokenPrefix = "s/token/";
-// The pool ids that one restore skipped: the key ends in the last, and the value is the first, as key numbers.
-inline constexpr std::string_view kLostPoolIdsPrefix = "s/lost_pool_ids/";
+inline constexpr std::string_view kTokenPrefix = kTokenKeyPrefix;
+inline constexpr std::string_view kLostPoolIdsPrefix = kLostPoolIdsKeyPrefix;
 
 // The PGs of an ActingGroup and the daemon ids of an AliveGroup. A key ends in the first, a multiple of this size.
 inline constexpr uint32_t kActingGroupSize = 256;

@@ -5,6 +5,7 @@
 #include "module/commands/change_guard.h"
 #include "module/commands/deleted_overrides.h"
 #include "module/commands/table.h"
+#include "module/dependent_records.h"
 #include "module/inject.h"
 #include "module/invariants.h"
 #include "module/preview.h"
@@ -22,7 +23,8 @@ constexpr ValueType kCommandList{.kind = ValueType::Kind::kList, .validate_value
 constexpr Field kBatchFields[] = {{"commands", kCommandList}};
 
 Status authorize_command(Role role, const CommandType& type) {
-  if (role == type.role || (role != Role::kController && role > type.role)) return {};
+  if (role == type.role || (role <= Role::kAdmin && role > type.role)) return {};
+  if (role == Role::kAdmin && type.role == Role::kProvisioner) return {};
   if (type.role == Role::kController) return make_error(kForbidden, "type", "only the controller sends ", type.name);
   return make_error(kForbidden, "type", type.name, " requires the role ",
                     map::kRoleNames[static_cast<size_t>(type.role)]);
@@ -89,7 +91,9 @@ class Execution {
       return status;
     }
     RETURN_IF_ERROR(finish_batch());
-    return guard.check_changes();
+    RETURN_IF_ERROR(guard.check_changes());
+    if (is_batch_) transaction_.restore_unchanged_versions();
+    return remove_deleted_acting_daemons(transaction_);
   }
 
  private:

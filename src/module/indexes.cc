@@ -14,8 +14,9 @@ constexpr uint32_t fb::TotalsT::* kCounters[] = {&fb::TotalsT::daemon_count, &fb
                                                  &fb::TotalsT::active_count, &fb::TotalsT::active_down_count,
                                                  &fb::TotalsT::pool_count};
 
-constexpr uint64_t fb::TotalsT::* kWeightSums[] = {&fb::TotalsT::in_weight, &fb::TotalsT::booted_weight,
-                                                   &fb::TotalsT::up_weight, &fb::TotalsT::withdrawn_weight};
+constexpr uint64_t fb::TotalsT::* kSums[] = {&fb::TotalsT::in_weight, &fb::TotalsT::booted_weight,
+                                             &fb::TotalsT::up_weight, &fb::TotalsT::withdrawn_weight,
+                                             &fb::TotalsT::pg_copy_count};
 
 }  // namespace
 
@@ -82,12 +83,12 @@ DerivedChange derive_change(std::string_view key, OptionalValue previous_value, 
 
 bool DerivedChange::changes_totals() const {
   const auto is_changed = [this](auto counter) { return totals.*counter != 0; };
-  return std::ranges::any_of(kCounters, is_changed) || std::ranges::any_of(kWeightSums, is_changed);
+  return std::ranges::any_of(kCounters, is_changed) || std::ranges::any_of(kSums, is_changed);
 }
 
 void DerivedChange::update_totals(fb::TotalsT& map_totals) const {
   for (const auto counter : kCounters) map_totals.*counter += totals.*counter;
-  for (const auto sum : kWeightSums) map_totals.*sum += totals.*sum;
+  for (const auto sum : kSums) map_totals.*sum += totals.*sum;
   map_totals.last_pool_id = std::max(map_totals.last_pool_id, totals.last_pool_id);
 }
 

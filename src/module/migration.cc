@@ -3,6 +3,7 @@
 #include <charconv>
 #include <cstring>
 
+#include "module/dependent_records.h"
 #include "module/errors.h"
 #include "module/host_summary.h"
 #include "module/indexes.h"
@@ -92,6 +93,13 @@ Status prune_index_entry(Step& step, std::string_view key) {
   return {};
 }
 
+// Earlier formats kept a flag after the last daemon of its scope.
+Status prune_flag(Step& step, std::string_view key) {
+  const auto* flag = map::find_decoded<fb::Flag>(step.transaction, key);
+  if (flag != nullptr && !has_flag_scope(map::to_view(flag->scope()))) step.transaction.send_write(key, std::nullopt);
+  return {};
+}
+
 Status check_stored_key(Step& step, std::string_view key) { return check_stored_record(step.transaction, key); }
 
 // The first byte of a key selects its section.
@@ -108,6 +116,7 @@ constexpr Pass kMigrationPasses[] = {
     {kAddedIndexPrefix, count_index_entry},
     {kAddedIndexPrefix, prune_index_entry, has_stale_index_entries},
     {kIndexPrefix, prune_index_entry, has_stale_index_entries},
+    {map::kFlagPrefix, prune_flag},
 };
 
 constexpr Pass kCheckPasses[] = {

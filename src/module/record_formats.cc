@@ -35,10 +35,15 @@ Conversion downgrade_table(std::string_view key, std::string_view value,
 
 namespace format_2 {
 
+Conversion downgrade_token(std::string_view, const fb::Token& token) {
+  if (token.role() != fb::Role::Provisioner) return keep_record();
+  return make_rollback_error("not know the role of token ", map::to_view(token.name()), "; revoke it");
+}
+
 Conversion downgrade_relay(std::string_view, const fb::Relay& relay) {
   if (map::to_view(relay.rack()).empty()) return keep_record();
   return make_rollback_error("let relay ", map::to_view(relay.name()),
-                             " speak for every rack; remove it, or add it again without its rack");
+                             " speak for every rack; remove it, or add it again with an empty rack");
 }
 
 // Without a relay in a rack, an agent's rack has no effect.
@@ -52,6 +57,7 @@ Conversion downgrade_agent(std::string_view, const fb::Agent& agent) {
 Conversion downgrade_value(std::string_view key, std::string_view value) {
   if (key.starts_with(map::kRelayPrefix)) return downgrade_table<fb::Relay>(key, value, downgrade_relay);
   if (key.starts_with(map::kAgentPrefix)) return downgrade_table<fb::Agent>(key, value, downgrade_agent);
+  if (key.starts_with(map::kTokenPrefix)) return downgrade_table<fb::Token>(key, value, downgrade_token);
   return keep_record();
 }
 

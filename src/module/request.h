@@ -17,8 +17,8 @@ struct Request {
   std::string_view body;
 };
 
-// The first four equal fb::Role, and each includes those before it. kController includes no other role.
-enum class Role : uint8_t { kReader, kOrchestrator, kOperator, kAdmin, kController };
+// All but the last equal fb::Role. Each up to kAdmin includes those before it, and kAdmin also kProvisioner.
+enum class Role : uint8_t { kReader, kOrchestrator, kOperator, kAdmin, kProvisioner, kController };
 
 struct Caller {
   Role role;

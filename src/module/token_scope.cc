@@ -39,10 +39,19 @@ Status check_pools(const RecordReader& records, const fb::Token& token, const fb
   return {};
 }
 
+// Replacing a key would disconnect the host's agent, and let the caller speak for its daemons.
+Status check_agent_is_new(const RecordReader& records, const JsonValue& fields) {
+  const std::string_view host = fields.get_text("host");
+  const auto* agent = map::find_decoded<fb::Agent>(records, map::make_agent_key(host));
+  if (agent == nullptr || to_view(agent->public_key()) == fields.get_text("public_key")) return {};
+  return make_error(kForbidden, "host", "host ", host, " has an agent, and replacing its key requires the role admin");
+}
+
 }  // namespace
 
 Status check_token_scope(const RecordReader& records, const Caller& caller, std::string_view type_name,
                          const JsonValue& fields) {
+  if (caller.role == Role::kProvisioner) return check_agent_is_new(records, fields);
   if (caller.role != Role::kOrchestrator) return {};
   const fb::Token& token = *caller.token;
   const std::string_view prefix = to_view(token.client_prefix());

@@ -1,11 +1,27 @@
 #include "module/transaction.h"
 
+#include <map>
+
 #include "module/errors.h"
 #include "module/host_summary.h"
 #include "module/indexes.h"
 #include "module/map_limits.h"
 
 namespace clustermap::module {
+namespace {
+
+// `value` is well formed. Every table that a command writes has `version` as its first field.
+bool has_same_content(OptionalValue previous_value, OptionalValue value) {
+  if (!previous_value || !value || previous_value->size() != value->size()) return false;
+  const uint8_t* version = flatbuffers::GetRoot<flatbuffers::Table>(value->data())->GetAddressOf(fb::Flag::VT_VERSION);
+  if (version == nullptr) return previous_value == value;
+  const size_t begin = reinterpret_cast<const char*>(version) - value->data();
+  const size_t end = begin + sizeof(uint64_t);
+  return previous_value->substr(0, begin) == value->substr(0, begin) &&
+         previous_value->substr(end) == value->substr(end);
+}
+
+}  // namespace
 
 Status Transaction::delete_records(std::string_view prefix) {
   return visit_records(*this, prefix, [this](std::string_view key, std::string_view) { return delete_record(key); });
@@ -13,7 +29,9 @@ Status Transaction::delete_records(std::string_view prefix) {
 
 Status Transaction::write_record(std::string_view key, std::optional<std::string> value) {
   const ReadScope scope(*this);
-  changes_.push_back({std::string(key), std::optional<std::string>(find_record(key)), std::move(value)});
+  const OptionalValue previous_value = find_record(key);
+  if (has_same_content(previous_value, value)) return check_work_limits();
+  changes_.push_back({std::string(key), std::optional<std::string>(previous_value), std::move(value)});
   const Change& change = changes_.back();
   replaced_bytes_ += change.previous_value ? change.previous_value->size() : 0;
   send_write(key, change.value);
@@ -29,6 +47,17 @@ Status Transaction::write_record(std::string_view key, std::optional<std::string
     update_host_summaries(*this, decode_daemon(change.previous_value), decode_daemon(change.value));
   }
   return check_work_limits();
+}
+
+void Transaction::restore_unchanged_versions() {
+  std::map<std::string_view, std::pair<const Change*, const Change*>> first_and_last_changes;
+  for (const Change& change : changes_) {
+    first_and_last_changes.try_emplace(change.key, &change, nullptr).first->second.second = &change;
+  }
+  for (const auto& [key, changes] : first_and_last_changes) {
+    const auto [first, last] = changes;
+    if (first != last && has_same_content(first->previous_value, last->value)) send_write(key, first->previous_value);
+  }
 }
 
 void Transaction::add_to_totals(const DerivedChange& derived) {

@@ -32,7 +32,7 @@ class Transaction : public HostRecords {
   // In write order, without derived records.
   std::span<const Change> get_changes() const { return changes_; }
 
-  // Sets the version of `object`, such as an fb::DaemonT, and writes it.
+  // Sets the version of `object`, such as an fb::DaemonT, and writes it, unless only the version would change.
   Status put_record(std::string_view key, auto& object) {
     object.version = header_.command_index;
     return write_record(key, map::encode_record(object));
@@ -42,6 +42,9 @@ class Transaction : public HostRecords {
   Status delete_records(std::string_view prefix);
   // Writes, and then returns check_work_limits().
   Status write_record(std::string_view key, std::optional<std::string> value);
+  // Gives each record that several writes have returned to its initial content its initial version too. The host drops
+  // a write that equals the stored value, so a request that changes nothing makes no epoch.
+  void restore_unchanged_versions();
   // Returns `limit_exceeded` once the request has exceeded kMaxWrittenBytes, kMaxReplacedBytes, kMaxReadCount or
   // kMaxUsedFuel.
   Status check_work_limits() const;

@@ -208,10 +208,14 @@ def test_stale_client_is_traced_to_its_relay_and_its_fence(ctl):
 def test_leaked_credentials_are_replaced(ctl):
     ctl.run_command("token create orchestrator --role orchestrator")
     credentials = grant_client(ctl.cluster, "vm-17")
+    (key,) = ctl.get_json("client show vm-17")["item"]["public_keys"]
+    ctl.run_command(f"client grant vm-17 --public-key {key} --pool volumes:r --section topology,pools")
     ctl.run_command("key generate agent.pem")
     ctl.run_command("agent add host7 --public-key agent.pem")
     run_runbook(ctl, "leaked-credentials")
-    assert [token["name"] for token in ctl.get_json("token list")["items"]] == ["admin", "orchestrator-2"]
+    assert [token["name"] for token in ctl.get_json("token list")["items"]] == ["admin", "orchestrator"]
+    client = ctl.get_json("client show vm-17")["item"]
+    assert (client["pools"], client["sections"]) == ({"volumes": "r"}, ["topology", "pools"])
     assert ctl.get_json("agent list")["items"] == []
     connection = send_hello(ctl.cluster, ctl.cluster.members[0].subscriber_port, credentials)
     assert expect_event(connection, "disconnect").code == "unauthenticated"

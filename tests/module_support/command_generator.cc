@@ -73,6 +73,7 @@ class FieldRandomizer {
     if (body.contains("key")) body["scope"] = draw_element({"cluster", "pool:volumes", "host:host-2", "daemon:3"});
     if (body.contains("confirm")) body["confirm"] = body["name"];
     if (body.contains("token_sha256")) body["token_sha256"] = make_token_hash(body["name"].get<std::string>());
+    if (body["type"] == "token.rotate") body["token_sha256"] = make_token_hash(draw_name("secret", 7));
     if (body.contains("public_key")) body["public_key"] = make_public_key(body.value("id", 0));
     if (body.contains("addresses")) body["addresses"] = make_daemon_boot(draw_index(28))["addresses"];
     if (body.contains("address") && body["type"] != "relay.add") {
@@ -143,6 +144,7 @@ std::vector<SampleCommand> make_sample_commands() {
         {"public_keys", {key}},
         {"pools", {{"c", "rw"}}},
         {"sections", {"pools"}}}},
+      {"orchestrator", {{"type", "client.set_keys"}, {"name", "vm-1"}, {"public_keys", {make_public_key(2)}}}},
       {"orchestrator", R"({"type": "client.assign", "name": "vm-1", "instance_ids": ["a1", "b2"]})"_json},
       {"orchestrator", R"({"type": "client.unassign", "name": "vm-1"})"_json},
       {"admin", R"({"type": "pool.revoke_grants", "name": "c", "confirm": "c"})"_json},
@@ -156,6 +158,8 @@ std::vector<SampleCommand> make_sample_commands() {
       {"operator", R"({"type": "flag.unset", "flag": "noout", "scope": "rack:rack-1"})"_json},
       {"admin",
        {{"type", "token.create"}, {"name", "ci"}, {"role", "reader"}, {"token_sha256", make_token_hash("ci")}}},
+      {"admin",
+       {{"type", "token.rotate"}, {"name", "ci"}, {"token_sha256", make_token_hash("ci-2")}, {"overlap_seconds", 9}}},
       {"admin", R"({"type": "token.revoke", "name": "ci"})"_json},
       {"operator", R"({"type": "relay.add", "name": "relay-1", "address": "relay-1.example.com:7102"})"_json},
       {"operator", R"({"type": "relay.add", "name": "relay-2", "address": "10.0.0.2:7102", "rack": "rack-0"})"_json},

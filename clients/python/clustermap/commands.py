@@ -23,6 +23,14 @@ class ClientGrant(TypedDict):
     force: NotRequired[bool]
 
 
+class ClientSetKeys(TypedDict):
+    type: Literal["client.set_keys"]
+    name: str
+    public_keys: list[str]
+    if_version: NotRequired[int]
+    force: NotRequired[bool]
+
+
 class ClientAssign(TypedDict):
     type: Literal["client.assign"]
     name: str
@@ -252,7 +260,7 @@ class AttributeRemove(TypedDict):
     force: NotRequired[bool]
 
 
-Role = Literal["reader", "orchestrator", "operator", "admin"]
+Role = Literal["reader", "orchestrator", "operator", "admin", "provisioner"]
 
 
 class TokenCreate(TypedDict):
@@ -263,6 +271,16 @@ class TokenCreate(TypedDict):
     ttl_seconds: NotRequired[int]
     client_prefix: NotRequired[str]
     pools: NotRequired[list[str]]
+    if_version: NotRequired[int]
+    force: NotRequired[bool]
+
+
+class TokenRotate(TypedDict):
+    type: Literal["token.rotate"]
+    name: str
+    token_sha256: str
+    ttl_seconds: NotRequired[int]
+    overlap_seconds: NotRequired[int]
     if_version: NotRequired[int]
     force: NotRequired[bool]
 
@@ -318,6 +336,7 @@ class FeatureRequire(TypedDict):
 
 Command = (
     ClientGrant
+    | ClientSetKeys
     | ClientAssign
     | ClientUnassign
     | ClientRevoke
@@ -344,6 +363,7 @@ Command = (
     | AttributeSet
     | AttributeRemove
     | TokenCreate
+    | TokenRotate
     | TokenRevoke
     | RelayAdd
     | RelayRemove

@@ -90,6 +90,10 @@ _FOR_SEVERAL_DAEMONS = Customization(selection.ARGUMENTS, run=selection.run_comm
 _FOR_CLUSTER_BY_DEFAULT = Customization([shared.FLAG_SCOPE])
 _WITH_CONFIRMED_POOL = Customization([shared.POOL_CONFIRMATION], run=writes.run_confirmed_pool_command)
 _WITH_POSITIONAL_ADDRESS = Customization([shared.BLOCKLIST_ADDRESS], run=writes.run_blocklist_command)
+_SECRET_OPTIONS = [
+    Argument("--secret-file", "write the secret to this new file instead", is_field=False, metavar="FILE"),
+    Argument("--token-sha256", "register an existing secret instead of printing a new one", metavar="HEX"),
+]
 
 _CUSTOMIZATIONS = {
     "daemon list": Customization(
@@ -166,10 +170,12 @@ _CUSTOMIZATIONS = {
         [
             Argument("--client-prefix", "for an orchestrator: only these clients, whoever created them"),
             make_empty_value("--all-clients", "client_prefix", "for an orchestrator: also those of other tokens"),
-            Argument("--secret-file", "write the secret to this new file instead", is_field=False, metavar="FILE"),
-            Argument("--token-sha256", "register an existing secret instead of printing a new one", metavar="HEX"),
+            *_SECRET_OPTIONS,
         ],
-        options="role", run=writes.create_token, render=views.render_token, can_wait=False,
+        options="role", run=writes.submit_token_secret, render=views.render_token, can_wait=False,
+    ),
+    "token rotate": Customization(
+        _SECRET_OPTIONS, run=writes.submit_token_secret, render=views.render_token, can_wait=False
     ),
     "revocation list": Customization(render=views.make_table_renderer("subject revoked_at_ms reason")),
 }

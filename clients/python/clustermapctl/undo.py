@@ -6,7 +6,7 @@ import time
 from collections.abc import Iterator
 from typing import Any
 
-from clustermap import Client, NotFoundError
+from clustermap import Client, NotFoundError, RejectedError
 from clustermapctl import epochs, output, writes
 from clustermapctl.command_files import flatten_commands
 from clustermapctl.operation import Invocation, UsageError
@@ -14,9 +14,9 @@ from clustermapctl.record_names import RECORD_KINDS, format_changed_name, format
 
 # The kinds of which a command may write records that it does not name.
 _AFFECTED_KINDS = {
-    "daemon.remove": {"override", "attribute"},
-    "daemon.update": {"override", "attribute"},
-    "host.move": {"daemon", "override"},
+    "daemon.remove": {"override", "attribute", "flag"},
+    "daemon.update": {"override", "attribute", "flag"},
+    "host.move": {"daemon", "override", "flag"},
     "pool.update": {"pool", "override"},
     "pool.delete": {"client", "override", "attribute"},
     "pool.revoke_grants": {"client"},
@@ -30,6 +30,7 @@ _IRREVERSIBLE_TYPES = {
     "feature.require": "subscribers may already rely on the feature",
     "pool.delete": "daemons may already have deleted the pool's objects",
     "token.create": "the history has no tokens; use `token revoke`",
+    "token.rotate": "the history has no tokens; rotate it again",
     "token.revoke": "the history has no tokens; use `token create`",
 }
 # The command that writes a whole record, and the fields of the item that it takes besides the identity.
@@ -44,6 +45,9 @@ _WRITE_COMMANDS = {
     "relay": ("relay.add", "address rack"),
 }
 _CONTAINER_KINDS = ("daemon", "pool")
+_CONTROLLER_PRINCIPALS = ("@controller", "@peering")
+# A command that omits one of these fields keeps its value.
+_UNRESTRICTED_VALUES = {"sections": ["topology", "pools", "access"], "rack": ""}
 
 
 def _parse_commands(result: Any) -> list[Any] | None:
@@ -128,6 +132,7 @@ def _write_record(kind: str, previous: Any, current: Any) -> Iterator[dict[str, 
     command_type, names = _WRITE_COMMANDS[kind]
     identity = select_identity(kind, previous)
     fields = {name: previous[name] for name in names.split() if previous.get(name) is not None}
+    fields = {name: value for name, value in _UNRESTRICTED_VALUES.items() if (current or {}).get(name)} | fields
     if kind == "client" and current is None and "owner" in previous:
         fields["owner"] = previous["owner"]
     if kind == "blocklist" and previous["expires_at_ms"]:
@@ -210,11 +215,42 @@ def plan_undo(client: Client, log_index: int) -> list[Any]:
     return sorted(plan, key=lambda command: "new_name" in command)
 
 
+def _make_rejection(code: str, message: str) -> RejectedError:
+    return RejectedError({"error": {"code": code, "message": message, "retryable": False}})
+
+
+def _check_pools_empty(client: Client, plan: list[Any]) -> None:
+    """The service refuses to delete a pool with grants, so no client can add data after this check."""
+    names = {command["name"] for command in plan if command["type"] == "pool.delete"}
+    if not names or not (usage := client.get_usage())["has_reports"]:
+        return
+    for pool in usage["pools"]:
+        if pool["name"] in names and (pool["used_bytes"] or pool["unreported_pg_count"]):
+            contents = f"holds {pool['used_bytes']} bytes" if pool["used_bytes"] else "has PGs without a status report"
+            message = f"undo would delete pool {pool['name']}, which {contents}; pass --force to proceed"
+            raise _make_rejection("unsafe_change", message)
+
+
+def _check_no_later_command(client: Client, log_index: int, plan: list[Any]) -> None:
+    """`if_version` misses a record that was created and deleted again, and a command that repeated the change."""
+    names = {name for name in _list_targets(plan) if name not in RECORD_KINDS}
+    for result in epochs.iterate_results(client, log_index + 1):
+        if result["status"] != "applied" or result["principal"] in _CONTROLLER_PRINCIPALS:
+            continue
+        if changed_names := names & _list_targets(_parse_commands(result)):
+            description = output.format_names(sorted(changed_names))
+            raise _make_rejection("version_mismatch", f"the later command {result['log_index']} has set {description}")
+
+
 def undo_command(invocation: Invocation) -> Any:
     options = invocation.options
     plan = plan_undo(invocation.client, options.log_index)
+    if not options.force:
+        _check_pools_empty(invocation.client, plan)
     if not options.dry_run:
         descriptions = [json.dumps({key: command[key] for key in command if key != "if_version"}) for command in plan]
         writes.confirm_action(invocation, f"undo {options.log_index} sends {output.format_names(descriptions)}")
         options.yes = True
+    # After the confirmation, which can take any time.
+    _check_no_later_command(invocation.client, options.log_index, plan)
     return writes.submit_and_wait(invocation, writes.combine_commands(plan)) | {"commands": plan}

@@ -115,7 +115,7 @@ def assign_client(invocation: Invocation) -> Any:
     return submit_and_wait(invocation, build_command(invocation, instance_ids=instance_ids))
 
 
-def create_token(invocation: Invocation) -> Any:
+def submit_token_secret(invocation: Invocation) -> Any:
     """Only the hash of the secret is sent. The secret is kept whenever the token may exist."""
     options = invocation.options
     if options.token_sha256:
@@ -126,6 +126,7 @@ def create_token(invocation: Invocation) -> Any:
     command = build_command(invocation, token_sha256=hashlib.sha256(token.encode()).hexdigest())
     if options.dry_run:
         return submit_command(invocation, command)
+    confirm_commands(invocation, [command])
     client, request_id = invocation.client, invocation.begin_write()
     invocation.recovery_hint = f"the token is valid if `clustermapctl command cancel {request_id}` reports applied"
     secret_fields = {"secret_file": options.secret_file} if options.secret_file else {"token": token}

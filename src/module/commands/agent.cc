@@ -8,12 +8,14 @@ Status add_agent(Transaction& transaction, const Command& command) {
   agent.host = command.fields.get_text("host");
   const std::string_view public_key = command.fields.get_text("public_key");
   agent.public_key.assign(public_key.begin(), public_key.end());
-  agent.rack = command.fields.get_text("rack");
   const std::string key = map::make_agent_key(agent.host);
+  const auto* previous = map::find_decoded<fb::Agent>(transaction, key);
+  agent.rack = command.fields.get_text("rack", previous == nullptr ? "" : map::to_view(previous->rack()));
   RETURN_IF_ERROR(check_record_version<fb::Agent>(transaction, command, key));
   RETURN_IF_ERROR(check_spelling(command, "host"));
   RETURN_IF_ERROR(check_spelling(command, "rack"));
-  const fb::Daemon* daemon = agent.rack.empty() ? nullptr : find_host_daemon(transaction, agent.host);
+  const fb::Daemon* daemon =
+      command.fields.get_text("rack").empty() ? nullptr : find_host_daemon(transaction, agent.host);
   if (daemon != nullptr && map::to_view(daemon->rack()) != agent.rack) {
     return make_error(kFailedPrecondition, "rack", "the daemons of host ", agent.host, " are in rack ",
                       map::to_view(daemon->rack()), ", not ", agent.rack, "; host.move changes its rack");
@@ -30,11 +32,13 @@ Status remove_agent(Transaction& transaction, const Command& command) {
 constexpr Field kAgentFields[] = {
     {"host", kName, "The host name"},
     {"public_key", kPublicKey, "The agent's public key"},
-    {"rack", kName, "The rack whose relays it prefers. A host with daemons is in their rack", kOptional}};
+    {"rack", kNameOrEmpty,
+     "The rack whose relays it prefers; empty for none (default: unchanged). A host with daemons is in their rack",
+     kOptional}};
 
 constexpr CommandType kAgentTypes[] = {
     {.name = "agent.add",
-     .role = Role::kAdmin,
+     .role = Role::kProvisioner,
      .summary = "Authorize a host's agent, or replace its key and rack",
      .details = "The host need not have a daemon",
      .fields = kAgentFields,

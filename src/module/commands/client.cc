@@ -30,24 +30,44 @@ Status validate_grants(JsonValue& value) {
   return {};
 }
 
+void assign_public_keys(fb::ClientT& client, const Command& command) {
+  client.public_keys.clear();
+  for (const JsonValue& public_key : command.fields.get_member("public_keys").children) {
+    client.public_keys.insert(client.public_keys.end(), public_key.text.begin(), public_key.text.end());
+  }
+}
+
+// The stored mask is 0 for all sections.
+uint32_t compute_section_mask(const JsonValue& sections) {
+  uint32_t mask = 0;
+  for (const JsonValue& section : sections.children) mask |= 1U << section.number;
+  return mask == (1U << map::kSectionNames.size()) - 1 ? 0 : mask;
+}
+
+Result<fb::ClientT> load_client(const RecordReader& records, const Command& command) {
+  const std::string_view name = command.fields.get_text("name");
+  const auto* record = map::find_decoded<fb::Client>(records, map::make_client_key(name));
+  if (record == nullptr) return make_error(kNotFound, "name", "client ", name, " does not exist");
+  RETURN_IF_ERROR(check_version(command, record->version()));
+  return map::unpack_record(*record);
+}
+
 Status grant_client(Transaction& transaction, const Command& command) {
   fb::ClientT client;
   client.name = command.fields.get_text("name");
   const std::string key = map::make_client_key(client.name);
   RETURN_IF_ERROR(check_record_version<fb::Client>(transaction, command, key));
-  for (const JsonValue& public_key : command.fields.get_member("public_keys").children) {
-    client.public_keys.insert(client.public_keys.end(), public_key.text.begin(), public_key.text.end());
-  }
+  assign_public_keys(client, command);
   for (const JsonValue& grant : command.fields.get_member("pools").children) {
     const auto pool = get_pool(transaction, grant.key, "pools");
     RETURN_IF_ERROR(pool);
     client.grants.emplace_back((*pool)->id(), grant.number);
   }
   std::ranges::sort(client.grants, {}, &fb::Grant::pool_id);
-  if (const JsonValue* sections = command.fields.find_member("sections")) {
-    for (const JsonValue& section : sections->children) client.sections |= 1U << section.number;
-  }
   const auto* previous = map::find_decoded<fb::Client>(transaction, key);
+  if (previous != nullptr) client.sections = previous->sections();
+  if (const JsonValue* sections = command.fields.find_member("sections"))
+    client.sections = compute_section_mask(*sections);
   if (previous != nullptr && previous->is_assigned()) {
     client.is_assigned = true;
     client.instance_ids = map::unpack_record(*previous).instance_ids;
@@ -77,20 +97,23 @@ void add_assignment_precondition(const Transaction& transaction, const Command& 
 
 // Without `instance_ids`, permits every instance.
 Status assign_client(Transaction& transaction, const Command& command) {
-  const std::string_view name = command.fields.get_text("name");
-  const std::string key = map::make_client_key(name);
-  const auto* record = map::find_decoded<fb::Client>(transaction, key);
-  if (record == nullptr) return make_error(kNotFound, "name", "client ", name, " does not exist");
-  RETURN_IF_ERROR(check_version(command, record->version()));
-  fb::ClientT client = map::unpack_record(*record);
-  client.is_assigned = command.fields.has_member("instance_ids");
-  client.instance_ids.clear();
-  if (client.is_assigned) {
+  auto client = load_client(transaction, command);
+  RETURN_IF_ERROR(client);
+  client->is_assigned = command.fields.has_member("instance_ids");
+  client->instance_ids.clear();
+  if (client->is_assigned) {
     RETURN_IF_ERROR(require_feature(transaction, restrict_force(command), Feature::kClientAssignment));
     for (const JsonValue& id : command.fields.get_member("instance_ids").children)
-      client.instance_ids.push_back(id.text);
+      client->instance_ids.push_back(id.text);
   }
-  return transaction.put_record(key, client);
+  return transaction.put_record(map::make_client_key(client->name), *client);
+}
+
+Status set_client_keys(Transaction& transaction, const Command& command) {
+  auto client = load_client(transaction, command);
+  RETURN_IF_ERROR(client);
+  assign_public_keys(*client, command);
+  return transaction.put_record(map::make_client_key(client->name), *client);
 }
 
 Status revoke_client(Transaction& transaction, const Command& command) {
@@ -117,7 +140,7 @@ constexpr Field kGrantFields[] = {
     {"public_keys", kList<kPublicKey, kMaxClientKeyCount>, "The client's public keys"},
     {"pools", kGrants, "The access to each pool, by the pool's name"},
     {"sections", kList<map::kSectionChoice, map::kSectionNames.size()>,
-     "The sections that the client may receive (default: all)", kOptional},
+     "The sections that the client may receive (default: unchanged, or all for a new client)", kOptional},
     {"owner", kName, "For an operator: the orchestrator token that owns the client (default: unchanged)", kOptional},
 };
 constexpr Field kAssignFields[] = {
@@ -130,12 +153,20 @@ constexpr CommandType kClientTypes[] = {
     {.name = "client.grant",
      .role = Role::kOrchestrator,
      .summary = "Set a client's keys and pools, replacing any earlier grant",
-     .details = "An assignment remains",
+     .details = "Its assignment remains, and so do its `sections` and `owner` unless they are given",
      .fields = kGrantFields,
      .example = R"({"name": "vm-1", "public_keys": ["11qYAYKxCrfVS/7TyWQHOg7hcvPapiMlrwIaaPcHURo="], )"
                 R"("pools": {"volumes": "rw"}})",
      .apply_command = grant_client,
      .estimate_fuel = estimate_client_fuel},
+    {.name = "client.set_keys",
+     .role = Role::kOrchestrator,
+     .summary = "Replace a client's keys, and nothing else",
+     .fields = std::span(kGrantFields).first(2),
+     .example = R"({"name": "vm-1", "public_keys": ["11qYAYKxCrfVS/7TyWQHOg7hcvPapiMlrwIaaPcHURo="]})",
+     .apply_command = set_client_keys,
+     .estimate_fuel = estimate_client_fuel,
+     .is_priority = true},
     {.name = "client.assign",
      .role = Role::kOrchestrator,
      .summary = "Fence every instance of a client but the given ones",

@@ -5,6 +5,7 @@
 #include "module/commands/alive_epochs.h"
 #include "module/commands/daemon_state.h"
 #include "module/commands/table.h"
+#include "module/dependent_records.h"
 #include "module/host_summary.h"
 #include "module/invariants.h"
 
@@ -62,6 +63,7 @@ Status relocate_daemon(Transaction& transaction, const Command& command) {
   auto daemon = load_daemon(transaction, command);
   RETURN_IF_ERROR(daemon);
   const std::string previous_host = daemon->host;
+  const std::string previous_rack = daemon->rack;
   daemon->host = command.fields.get_text("host", previous_host);
   daemon->device_class = std::string(command.fields.get_text("device_class", daemon->device_class));
   const bool is_whole_host =
@@ -72,7 +74,7 @@ Status relocate_daemon(Transaction& transaction, const Command& command) {
   RETURN_IF_ERROR(check_location(command, *daemon, host_daemon));
   RETURN_IF_ERROR(store_daemon(transaction, *daemon));
   RETURN_IF_ERROR(delete_invalid_overrides(transaction, make_override_index_prefix(daemon->id)));
-  return delete_orphaned_attributes(transaction, make_host_scope(previous_host));
+  return delete_vacated_scopes(transaction, previous_host, previous_rack);
 }
 
 // The status reports can judge only a daemon that sends them.
@@ -131,7 +133,7 @@ Status reweight_daemon(Transaction& transaction, const Command& command, fb::Dae
 
 Status mark_daemon_in(Transaction& transaction, const Command&, fb::DaemonT& daemon) {
   // Restarts the interval after which the controller marks a down daemon out.
-  if (!daemon.up) daemon.down_since_ms = transaction.get_header().timestamp_ms;
+  if (!daemon.up && !daemon.is_in) daemon.down_since_ms = transaction.get_header().timestamp_ms;
   daemon.is_in = true;
   daemon.mark_in_on_boot = false;
   return {};
@@ -152,7 +154,7 @@ Status mark_daemon_lost(Transaction& transaction, const Command& command, fb::Da
   if (daemon.up) return make_error(kFailedPrecondition, "id", "daemon ", daemon.id, " is up; mark it down first");
   RETURN_IF_ERROR(require_force(command, "id", "PGs would resume without daemon ", daemon.id,
                                 ", and lose each write that only it holds"));
-  daemon.lost_epoch = transaction.get_header().epoch;
+  if (daemon.lost_epoch <= daemon.up_from_epoch) daemon.lost_epoch = transaction.get_header().epoch;
   return {};
 }
 
@@ -174,12 +176,18 @@ Status remove_daemon(Transaction& transaction, const Command& command) {
   RETURN_IF_ERROR(transaction.delete_records(make_override_index_prefix(daemon->id)));
   RETURN_IF_ERROR(transaction.delete_record(map::make_daemon_key(daemon->id)));
   RETURN_IF_ERROR(delete_orphaned_attributes(transaction, make_daemon_scope(daemon->id)));
-  return delete_orphaned_attributes(transaction, make_host_scope(daemon->host));
+  return delete_vacated_scopes(transaction, daemon->host, daemon->rack);
 }
 
 void estimate_dependent_fuel(const RecordReader& records, const JsonValue& fields, FuelEstimate& estimate) {
   estimate_daemon_attribute_fuel(records, fields.get_number("id"), estimate);
+  estimate_flag_fuel(estimate);
   estimate.add_records(make_override_index_prefix(fields.get_number("id")));
+}
+
+void estimate_removal_fuel(const RecordReader& records, const JsonValue& fields, FuelEstimate& estimate) {
+  estimate_dependent_fuel(records, fields, estimate);
+  if (!estimate.is_saturated() && HostRecords::seek_key(map::kActingGroupPrefix)) estimate.add_unknown_records();
 }
 
 // A new location replaces every index entry of the daemon, and the guard may count a pool's failure domains.
@@ -200,11 +208,13 @@ Status move_host(Transaction& transaction, const Command& command) {
     RETURN_IF_ERROR(store_daemon(transaction, daemon));
     return delete_invalid_overrides(transaction, make_override_index_prefix(daemon.id));
   };
-  return visit_decoded<fb::Daemon>(transaction, make_host_index_prefix(host), move_daemon);
+  RETURN_IF_ERROR(visit_decoded<fb::Daemon>(transaction, make_host_index_prefix(host), move_daemon));
+  return delete_vacated_scopes(transaction, host, map::to_view(host_daemon->rack()));
 }
 
 void estimate_move_fuel(const RecordReader& records, const JsonValue& fields, FuelEstimate& estimate) {
   const std::string prefix = make_host_index_prefix(fields.get_text("host"));
+  estimate_flag_fuel(estimate);
   estimate.add_records(prefix);
   records.scan_records(prefix, {}, [&](std::string_view, std::string_view daemon_key) {
     estimate.add_records(make_override_index_prefix(map::parse_key_number(daemon_key)));
@@ -311,11 +321,12 @@ constexpr CommandType kDaemonTypes[] = {
     {.name = "daemon.remove",
      .role = Role::kOperator,
      .summary = "Delete a daemon, its attributes and every override that names it",
+     .details = "It leaves the temporary acting sets. A host or rack without a daemon loses its flags and attributes",
      .consequence = "deletes each daemon and the overrides that name it",
      .fields = kIdFields,
      .example = R"({"id": 7})",
      .apply_command = remove_daemon,
-     .estimate_fuel = estimate_dependent_fuel,
+     .estimate_fuel = estimate_removal_fuel,
      .may_stop_daemon = true,
      .add_preconditions = require_safety<abi::Precondition::kSafeToErase>},
     {.name = "host.move",

@@ -1,4 +1,5 @@
 #include "module/commands/table.h"
+#include "module/dependent_records.h"
 
 namespace clustermap::module {
 namespace {
@@ -18,10 +19,7 @@ Status set_flag(Transaction& transaction, const Command& command) {
   fb::FlagT flag;
   flag.flag = command.fields.get_text("flag");
   flag.scope = command.fields.get_text("scope");
-  const auto make_index_prefix = flag.scope.starts_with("rack:") ? make_rack_index_prefix : make_host_index_prefix;
-  if (flag.scope != kClusterScope && !transaction.seek_key(make_index_prefix(get_scope_name(flag.scope)))) {
-    return make_error(kNotFound, "scope", "scope ", flag.scope, " has no daemon");
-  }
+  if (!has_flag_scope(flag.scope)) return make_error(kNotFound, "scope", "scope ", flag.scope, " has no daemon");
   const std::string key = map::make_flag_key(flag.flag, flag.scope);
   RETURN_IF_ERROR(check_record_version<fb::Flag>(transaction, command, key));
   return transaction.put_record(key, flag);
@@ -43,7 +41,7 @@ constexpr CommandType kFlagTypes[] = {
     {.name = "flag.set",
      .role = Role::kOperator,
      .summary = "Set a flag",
-     .details = "The rack or host must exist",
+     .details = "The rack or host must exist, and loses the flag with its last daemon",
      .fields = kFlagFields,
      .example = R"({"flag": "noout", "scope": "cluster"})",
      .apply_command = set_flag,

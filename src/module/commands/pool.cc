@@ -3,6 +3,7 @@
 #include "module/attributes.h"
 #include "module/commands/acting_sets.h"
 #include "module/commands/feature.h"
+#include "module/commands/pg_load.h"
 #include "module/commands/table.h"
 #include "module/host_summary.h"
 #include "module/invariants.h"
@@ -95,7 +96,8 @@ Status create_pool(Transaction& transaction, const Command& command) {
     pool.failure_domain = fb::FailureDomain::Rack;
   }
   if (command.fields.has_member("id")) RETURN_IF_ERROR(check_reused_id(transaction, command, totals.last_pool_id));
-  return transaction.put_record(map::make_pool_key(pool.id), pool);
+  RETURN_IF_ERROR(transaction.put_record(map::make_pool_key(pool.id), pool));
+  return check_pg_load(transaction, command, pool);
 }
 
 Status resize_pool(Transaction& transaction, const Command& command, fb::PoolT& pool) {
@@ -166,6 +168,7 @@ Status update_pool(Transaction& transaction, const Command& command) {
   const JsonValue& fields = command.fields;
   auto pool = load_pool(transaction, command);
   RETURN_IF_ERROR(pool);
+  const fb::PoolT previous = *pool;
   if (fields.get_number("size", pool->size) != pool->size) RETURN_IF_ERROR(resize_pool(transaction, command, *pool));
   pool->min_size = fields.get_number("min_size", pool->min_size);
   RETURN_IF_ERROR(check_min_size(*pool, kFailedPrecondition));
@@ -182,6 +185,9 @@ Status update_pool(Transaction& transaction, const Command& command) {
   if (const JsonValue* domain = fields.find_member("failure_domain"))
     pool->failure_domain = static_cast<fb::FailureDomain>(domain->number);
   RETURN_IF_ERROR(transaction.put_record(map::make_pool_key(pool->id), *pool));
+  if (pool->pg_count > previous.pg_count || pool->size > previous.size || pool->device_class != previous.device_class) {
+    RETURN_IF_ERROR(check_pg_load(transaction, command, *pool));
+  }
   return has_constraint_field(fields) ? delete_invalid_overrides(transaction, map::make_override_prefix(pool->id))
                                       : Status();
 }
@@ -234,11 +240,12 @@ Status revoke_pool_grants(Transaction& transaction, const Command& command) {
 
 void estimate_creation_fuel(const RecordReader& records, const JsonValue& fields, FuelEstimate& estimate) {
   constexpr size_t kMaxEstimatedReadCount = 16;
+  const fb::PoolT pool = make_pool(fields);
+  if (!pool.device_class.empty()) estimate_class_load_fuel(records, uint64_t{pool.pg_count} * pool.size, estimate);
   if (fields.has_member("failure_domain")) return;
   // An earlier command of a batch may add hosts.
   estimate.add_unknown_batch_records();
   if (estimate.is_saturated()) return;
-  const fb::PoolT pool = make_pool(fields);
   const size_t read_count = count_racks(records, pool.device_class, pool.size, kMaxEstimatedReadCount).read_count;
   read_count < kMaxEstimatedReadCount ? estimate.add_references(2 * read_count) : estimate.add_unknown_records();
 }
@@ -252,6 +259,10 @@ void estimate_pool_fuel(const RecordReader& records, const JsonValue& fields, Fu
   // The guard counts the failure domains, of which each device class may have one in the same rack.
   if (has_constraint_field(fields)) estimate.add_unknown_records();
   const fb::Pool* pool = find_pool(records, fields.get_text("name"));
+  if (is_update && (pool == nullptr || pool->device_class() != nullptr)) {
+    const uint64_t pg_count = fields.get_number("pg_count", pool == nullptr ? 0 : pool->pg_count());
+    estimate_class_load_fuel(records, pg_count * kMaxShardCount, estimate);
+  }
   // No pool has id 0.
   const PoolId pool_id = pool == nullptr ? 0 : pool->id();
   if (changes_overrides) estimate.add_records(map::make_override_prefix(pool_id));

@@ -23,9 +23,10 @@ std::string make_relay_revocation_key(std::string_view name) { return make_revoc
 Status add_relay(Transaction& transaction, const Command& command) {
   fb::RelayT relay;
   relay.name = command.fields.get_text("name");
-  relay.rack = command.fields.get_text("rack");
-  (relay.rack.empty() ? relay.address : relay.rack_address) = command.fields.get_text("address");
   const std::string key = map::make_relay_key(relay.name);
+  const auto* previous = map::find_decoded<fb::Relay>(transaction, key);
+  relay.rack = command.fields.get_text("rack", previous == nullptr ? "" : map::to_view(previous->rack()));
+  (relay.rack.empty() ? relay.address : relay.rack_address) = command.fields.get_text("address");
   RETURN_IF_ERROR(check_record_version<fb::Relay>(transaction, command, key));
   RETURN_IF_ERROR(check_spelling(command, "rack"));
   if (!transaction.find_record(key) && HostRecords::count_keys(map::kRelayPrefix, kMaxRelayCount) == kMaxRelayCount) {
@@ -64,7 +65,8 @@ constexpr ValueType kEndpoint{
 constexpr Field kRelayFields[] = {
     {"name", kName, "The relay name"},
     {"address", kEndpoint, "Its address for subscribers"},
-    {"rack", kName, "The only rack that it serves and may speak for (default: all racks)", kOptional}};
+    {"rack", kNameOrEmpty, "The only rack that it serves and may speak for; empty for all (default: unchanged, or all)",
+     kOptional}};
 
 constexpr CommandType kRelayTypes[] = {
     {.name = "relay.add",

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "base/encoding.h"
+#include "map/access.h"
 #include "module/commands/table.h"
 #include "module/token_scope.h"
 
@@ -28,10 +29,15 @@ Status validate_token_scope(const JsonValue& fields) {
   return {};
 }
 
+// Returns the time that is the seconds in `field` after the command's, or `default_ms` without that field.
+int64_t compute_expiry_ms(const Transaction& transaction, const JsonValue& fields, std::string_view field,
+                          int64_t default_ms) {
+  const auto seconds = static_cast<int64_t>(fields.get_number(field));
+  return seconds > 0 ? transaction.get_header().timestamp_ms + seconds * 1000 : default_ms;
+}
+
 Status set_restrictions(const Transaction& transaction, const JsonValue& fields, fb::TokenT& token) {
-  if (const auto ttl_seconds = static_cast<int64_t>(fields.get_number("ttl_seconds")); ttl_seconds > 0) {
-    token.expires_at_ms = transaction.get_header().timestamp_ms + ttl_seconds * 1000;
-  }
+  token.expires_at_ms = compute_expiry_ms(transaction, fields, "ttl_seconds", 0);
   token.has_client_prefix = fields.has_member("client_prefix");
   token.client_prefix = fields.get_text("client_prefix");
   if (!fields.has_member("pools")) return {};
@@ -44,57 +50,108 @@ Status set_restrictions(const Transaction& transaction, const JsonValue& fields,
   return {};
 }
 
-bool is_permanent_admin(const fb::Token& token) {
-  return token.role() == fb::Role::Admin && token.expires_at_ms() == 0;
-}
+// The tokens of one name. A rotation with an overlap, or a repair, leaves several.
+struct Principal {
+  Principal(const RecordReader& records, std::string_view name) {
+    std::ignore =
+        visit_decoded<fb::Token>(records, map::kTokenPrefix, [&](std::string_view key, const fb::Token& token) {
+          const bool is_permanent_admin = token.role() == fb::Role::Admin && token.expires_at_ms() == 0;
+          if (map::to_view(token.name()) == name) {
+            tokens.emplace_back(key, map::unpack_record(token));
+            is_admin |= is_permanent_admin;
+          } else {
+            ++other_token_count;
+            has_other_admin |= is_permanent_admin;
+          }
+          return Status();
+        });
+  }
 
-Status create_token(Transaction& transaction, const Command& command) {
-  const std::string_view digest = command.fields.get_text("token_sha256");
-  fb::TokenT token;
-  token.name = command.fields.get_text("name");
-  token.role = static_cast<fb::Role>(command.fields.get_number("role"));
-  token.token_sha256.assign(digest.begin(), digest.end());
-  RETURN_IF_ERROR(set_restrictions(transaction, command.fields, token));
+  // The token that was written last. A rotation also writes the previous one, which then expires first.
+  const fb::TokenT& get_current_token() const {
+    const auto get_rank = [](const auto& entry) {
+      return std::pair(entry.second.version, entry.second.expires_at_ms == 0 ? INT64_MAX : entry.second.expires_at_ms);
+    };
+    return std::ranges::max_element(tokens, {}, get_rank)->second;
+  }
 
-  size_t token_count = 0;
-  const auto check_other_token = [&](std::string_view, const fb::Token& other) -> Status {
-    ++token_count;
-    if (map::to_view(other.name()) != token.name) return {};
-    return make_error(kAlreadyExists, "name", "token ", token.name, " already exists");
-  };
-  RETURN_IF_ERROR(visit_decoded<fb::Token>(transaction, map::kTokenPrefix, check_other_token));
-  RETURN_IF_ERROR(check_version(command, 0));
+  Status check_existence(const Command& command) const {
+    if (tokens.empty())
+      return make_error(kNotFound, "name", "token ", command.fields.get_text("name"), " does not exist");
+    return check_version(command, get_current_token().version);
+  }
+
+  Status check_other_admin() const {
+    if (!is_admin || has_other_admin) return {};
+    return make_error(kUnsafeChange, "name", tokens.front().second.name,
+                      " is the last admin token without an expiry; create another one first");
+  }
+
+  std::vector<std::pair<std::string, fb::TokenT>> tokens;  // With their keys.
+  size_t other_token_count = 0;
+  bool is_admin = false;  // Without an expiry, as in `has_other_admin`.
+  bool has_other_admin = false;
+};
+
+// Writes `token` with the command's secret, beside `token_count` others.
+Status add_token(Transaction& transaction, const Command& command, fb::TokenT& token, size_t token_count) {
   if (token_count >= kMaxTokenCount) {
     return make_error(kLimitExceeded, "name", "the map already has the maximum of ", kMaxTokenCount, " tokens");
   }
+  const std::string_view digest = command.fields.get_text("token_sha256");
   const std::string key = map::make_token_key(digest);
   if (transaction.find_record(key))
     return make_error(kAlreadyExists, "token_sha256", "another token has this token_sha256");
+  token.token_sha256.assign(digest.begin(), digest.end());
   return transaction.put_record(key, token);
 }
 
-// A repair can add a second token with the same name, so this deletes every match.
+Status create_token(Transaction& transaction, const Command& command) {
+  fb::TokenT token;
+  token.name = command.fields.get_text("name");
+  token.role = static_cast<fb::Role>(command.fields.get_number("role"));
+  RETURN_IF_ERROR(set_restrictions(transaction, command.fields, token));
+  const Principal principal(transaction, token.name);
+  if (!principal.tokens.empty()) {
+    return make_error(kAlreadyExists, "name", "token ", token.name,
+                      " already exists; token.rotate replaces its secret");
+  }
+  RETURN_IF_ERROR(check_version(command, 0));
+  return add_token(transaction, command, token, principal.other_token_count);
+}
+
+Status rotate_token(Transaction& transaction, const Command& command) {
+  const Principal principal(transaction, command.fields.get_text("name"));
+  RETURN_IF_ERROR(principal.check_existence(command));
+  fb::TokenT previous = principal.get_current_token();
+  fb::TokenT token = previous;
+  token.expires_at_ms = compute_expiry_ms(transaction, command.fields, "ttl_seconds", previous.expires_at_ms);
+  if (token.expires_at_ms != 0) RETURN_IF_ERROR(principal.check_other_admin());
+  if (map::has_expired(token.expires_at_ms, transaction.get_header().timestamp_ms)) {
+    return make_error(kFailedPrecondition, "ttl_seconds", "token ", token.name,
+                      " has expired, so ttl_seconds is required");
+  }
+  const bool has_overlap = command.fields.has_member("overlap_seconds");
+  RETURN_IF_ERROR(add_token(transaction, command, token, principal.other_token_count + (has_overlap ? 1 : 0)));
+  for (const auto& [key, other] : principal.tokens) {
+    if (!has_overlap || other.token_sha256 != previous.token_sha256) {
+      RETURN_IF_ERROR(transaction.delete_record(key));
+      continue;
+    }
+    previous.expires_at_ms = compute_expiry_ms(transaction, command.fields, "overlap_seconds", 0);
+    if (other.expires_at_ms != 0) previous.expires_at_ms = std::min(previous.expires_at_ms, other.expires_at_ms);
+    if (token.expires_at_ms != 0) previous.expires_at_ms = std::min(previous.expires_at_ms, token.expires_at_ms - 1);
+    RETURN_IF_ERROR(transaction.put_record(key, previous));
+  }
+  return {};
+}
+
 Status revoke_token(Transaction& transaction, const Command& command) {
   const std::string_view name = command.fields.get_text("name");
-  bool is_found = false;
-  bool is_admin = false;
-  bool has_other_admin = false;
-  const auto revoke_match = [&](std::string_view key, const fb::Token& token) -> Status {
-    if (map::to_view(token.name()) != name) {
-      has_other_admin |= is_permanent_admin(token);
-      return {};
-    }
-    is_found = true;
-    is_admin |= is_permanent_admin(token);
-    RETURN_IF_ERROR(check_version(command, token.version()));
-    return transaction.delete_record(key);
-  };
-  RETURN_IF_ERROR(visit_decoded<fb::Token>(transaction, map::kTokenPrefix, revoke_match));
-  if (!is_found) return make_error(kNotFound, "name", "token ", name, " does not exist");
-  if (is_admin && !has_other_admin) {
-    return make_error(kUnsafeChange, "name", name,
-                      " is the last admin token without an expiry; create another one first");
-  }
+  const Principal principal(transaction, name);
+  RETURN_IF_ERROR(principal.check_existence(command));
+  RETURN_IF_ERROR(principal.check_other_admin());
+  for (const auto& [key, token] : principal.tokens) RETURN_IF_ERROR(transaction.delete_record(key));
   return release_owned_clients(transaction, name);
 }
 
@@ -119,6 +176,13 @@ constexpr Field kTokenFields[] = {
     {"pools", kList<kName, kMaxGrantCount>, "For an orchestrator: only clients of these pools", kOptional},
 };
 
+constexpr Field kRotateFields[] = {
+    kTokenFields[0],
+    {"token_sha256", kTokenHash, "The SHA-256 of the new secret"},
+    {"ttl_seconds", kSeconds, "Expire after this time (default: when the token would have)", kOptional},
+    {"overlap_seconds", kSeconds, "Accept the previous secret for this time (default: not at all)", kOptional},
+};
+
 constexpr CommandType kTokenTypes[] = {
     {.name = "token.create",
      .role = Role::kAdmin,
@@ -129,6 +193,18 @@ constexpr CommandType kTokenTypes[] = {
      .apply_command = create_token,
      .validate_command = validate_token_scope,
      .estimate_fuel = estimate_token_fuel},
+    {.name = "token.rotate",
+     .role = Role::kAdmin,
+     .summary = "Replace a token's secret",
+     .details = "The principal keeps its role, scope, clients and request ids, so a retry with the new secret is not "
+                "applied again",
+     .consequence = "invalidates the token's secret",
+     .fields = kRotateFields,
+     .example = R"({"name": "dashboard", "overlap_seconds": 3600, )"
+                R"("token_sha256": "fedcba9876543210fedcba9876543210fedcba9876543210fedcba9876543210"})",
+     .apply_command = rotate_token,
+     .estimate_fuel = estimate_token_fuel,
+     .is_priority = true},
     {.name = "token.revoke",
      .role = Role::kAdmin,
      .summary = "Delete an API token",

@@ -58,6 +58,7 @@ void append_index_keys(std::vector<std::string>& keys, const fb::Pool& pool, con
 
 void add_to_totals(fb::TotalsT& totals, const fb::Pool& pool, int sign) {
   totals.pool_count += sign;
+  totals.pg_copy_count += int64_t{sign} * pool.pg_count() * pool.size();
   totals.last_pool_id = pool.id();
 }
 

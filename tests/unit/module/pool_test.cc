@@ -109,7 +109,7 @@ TEST_F(PoolTest, PoolWithTooManyGrantsIsDeletedInSteps) {
 }
 
 TEST_F(PoolTest, OversizedWriteSetIsAnErrorAndNotAFault) {
-  ASSERT_EQ(apply_text(R"({"type": "pool.update", "name": "archive", "pg_count": 32768})"), "applied");
+  ASSERT_EQ(apply_text(R"({"type": "pool.update", "name": "archive", "pg_count": 32768, "force": true})"), "applied");
   for (uint32_t pg = 0; pg < 20'000; ++pg) ASSERT_EQ(set_override(pg, {0, 2, 4, 6, 8, 10}, "archive"), "applied");
   EXPECT_EQ(apply_text(R"({"type": "pool.delete", "name": "archive", "confirm": "archive"})"), "limit_exceeded");
 }

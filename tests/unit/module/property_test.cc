@@ -3,6 +3,7 @@
 #include <set>
 
 #include "map/placement.h"
+#include "map/record_json.h"
 #include "module/indexes.h"
 #include "protocol/epoch_codec.h"
 #include "unit/module/fixture.h"
@@ -159,8 +160,28 @@ TEST(PropertyTest, PreviousMapPlusMergedDeltaEqualsTheFullMap) {
   });
 }
 
+// A batch keeps the version of a record that it returns to its initial content, which single commands cannot.
+void restore_initial_versions(const RecordSet& initial_records, RecordSet& records) {
+  const auto describe_content = [&](std::string_view key, std::string_view value) {
+    map::JsonWriter writer;
+    map::write_item(writer, initial_records, key, value);
+    json item = json::parse(writer.get_text());
+    item.erase("version");
+    return item;
+  };
+  initial_records.scan_records({}, {}, [&](std::string_view key, std::string_view initial_value) {
+    const auto value = records.find_record(key);
+    if (value && value != initial_value && map::find_item_type(key) != nullptr &&
+        describe_content(key, *value) == describe_content(key, initial_value)) {
+      records.put_record(key, initial_value);
+    }
+    return true;
+  });
+}
+
 // Applies `commands` as a batch, and to a copy one by one with the same command index.
 void compare_batch_with_single_commands(TestMap& map, const json& commands, std::string_view principal) {
+  const RecordSet initial_records = map.records;
   TestMap single_map = map;
   const auto batch_result = map.apply_command(make_batch(commands), principal);
   for (size_t index = 0; index < commands.size(); ++index) {
@@ -173,6 +194,7 @@ void compare_batch_with_single_commands(TestMap& map, const json& commands, std:
     return;
   }
   RC_ASSERT(!batch_result.has_error());
+  if (!has_same_records(map.records, single_map.records)) restore_initial_versions(initial_records, single_map.records);
   RC_ASSERT(has_same_records(map.records, single_map.records));
 }
 

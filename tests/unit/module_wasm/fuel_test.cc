@@ -144,7 +144,7 @@ TEST(FuelTest, DaemonsWithTheLongestNamesInTheWidestOverrides) {
     daemon_ids.push_back(id);
   }
   ASSERT_EQ(apply_within_margin(map, R"({"type": "pool.create", "name": "a", "pg_count": 4096, "failure_domain": "rack",
-                                         "erasure": {"k": 24, "m": 8}})"_json),
+                                         "erasure": {"k": 24, "m": 8}, "force": true})"_json),
             "");
   const json commands = {
       {{"type", "override.remove"}, {"pool", "a"}, {"pg", 0}},
