@@ -51,10 +51,8 @@ std::string RackRelays::create_relay(const std::string& name) {
   create_directory(directory);
   copy_file(config.ca_file, directory / "ca.pem");
   os::write_file(directory / "identity.pem", identity.certificate + identity.private_key);
-  std::string text = fmt::format(
-      "cluster_id = {:?}\nlisten = {:?}\nca_file = \"ca.pem\"\nidentity_file = \"identity.pem\"\nrelay.process_count = "
-      "1\n[members]\n",
-      config.cluster_id, address);
+  std::string text = fmt::format("cluster_id = {:?}\nlisten = {:?}\n", config.cluster_id, address);
+  text += "ca_file = \"ca.pem\"\nidentity_file = \"identity.pem\"\n[members]\n";
   for (size_t index = 0; index < config.members.size(); ++index) {
     text += fmt::format("{} = {:?}\n", index + 1, net::format_endpoint(config.members[index]));
   }

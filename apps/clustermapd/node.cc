@@ -6,6 +6,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <ranges>
 #include <thread>
 
 #include "cluster_directory.h"
@@ -110,6 +111,8 @@ void run_node(const NodeConfig& config) {
     children.push_back({role, {"role", role, "--config", config.file}});
   // Reports an unusable certificate before any child starts.
   const net::TlsContext tls_context(config.tls, net::TlsContext::Mode::kVerifyPeer);
+  for (ChildSpecification& child : children | std::views::drop(1))
+    child.required_path = relay::get_scale_out_marker(config);
   lock_node(config);
   retry_until_released([&] { check_ports_unused(config.listen, config.member_id != 0); });
   std::filesystem::create_directory(config.run_directory);

@@ -23,6 +23,7 @@ constexpr Backoff kRestartBackoff{20ms, 2s};
 // A child that has run this long restarts with the initial delay again.
 constexpr auto kStableRunTime = 10s;
 constexpr auto kShutdownTimeout = 5s;
+constexpr auto kRequiredPathInterval = 500ms;
 
 std::string describe_exit(int wait_status) {
   if (WIFSIGNALED(wait_status)) return fmt::format("signal={}", WTERMSIG(wait_status));
@@ -41,12 +42,26 @@ class Supervisor {
       children_.emplace_back(specification, loop_);
     }
     write_restart_counts();
-    for (Child& child : children_) start_child(child);
+    start_new_children();
     if (std::getenv("NOTIFY_SOCKET") != nullptr) notify_when_listening(std::move(endpoints));
     loop_.run();
   }
 
  private:
+  void start_new_children() {
+    bool has_waiting_child = false;
+    for (Child& child : children_) {
+      if (child.start_time != net::Clock::time_point()) continue;
+      const std::filesystem::path& path = child.specification.required_path;
+      if (path.empty() || access(path.c_str(), F_OK) == 0) {
+        start_child(child);
+      } else {
+        has_waiting_child = true;
+      }
+    }
+    if (has_waiting_child) start_timer_.start_once(kRequiredPathInterval, [this] { start_new_children(); });
+  }
+
   void notify_when_listening(std::vector<net::Endpoint> endpoints) {
     std::erase_if(endpoints, net::is_listening);
     if (endpoints.empty()) return notify_service_manager("READY=1");
@@ -96,6 +111,7 @@ class Supervisor {
   void begin_shutdown() {
     if (shutdown_timer_.is_pending()) return;
     spdlog::info("stopping");
+    start_timer_.cancel();
     shutdown_timer_.start_once(kShutdownTimeout, [this] { loop_.stop(); });
     for (Child& child : children_) {
       child.restart_timer.cancel();
@@ -112,6 +128,7 @@ class Supervisor {
   net::EventLoop loop_;
   net::Timer shutdown_timer_{loop_};
   net::Timer readiness_timer_{loop_};
+  net::Timer start_timer_{loop_};
   std::list<Child> children_;
   std::map<std::string, uint64_t> restart_counts_;
 };

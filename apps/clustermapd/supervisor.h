@@ -11,6 +11,7 @@ namespace clustermap::server {
 struct ChildSpecification {
   std::string role;
   std::vector<std::string> arguments;
+  std::filesystem::path required_path{};  // Unless empty, the child is first started when this exists.
 };
 
 // Runs each child, and restarts it with capped backoff whenever it exits, until SIGINT or SIGTERM.

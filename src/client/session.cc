@@ -83,6 +83,10 @@ class Session::Implementation final : public LinkOwner {
     perform_effects();
   }
 
+  Status check_certificate(feed::LinkId link_id, std::string_view certificate_name) override {
+    return subscriber_.check_certificate(link_id, certificate_name);
+  }
+
   const RecordReader* get_records() const override { return epoch_ ? &epoch_->state.records : nullptr; }
 
  private:

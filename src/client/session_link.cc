@@ -56,7 +56,8 @@ Status RelayLink::check_relay() const {
   if (!socket_ || !socket_->is_established()) return {};
   const Status status = group_.tls_context.check_peer(socket_->get_peer(), owner_.get_records());
   // The code `revoked` would mean that the subscriber is.
-  return status ? status : Error{ErrorCode::kTlsError, status.error().message};
+  return status ? owner_.check_certificate(id_, socket_->get_peer().name)
+                : Error{ErrorCode::kTlsError, status.error().message};
 }
 
 void RelayLink::set_expensive(bool is_expensive) {

@@ -25,6 +25,7 @@ class LinkOwner {
   virtual void handle_frame(feed::LinkId link_id, std::string_view payload) = 0;
   virtual void handle_close(feed::LinkId link_id, const Error& error) = 0;
   virtual void handle_timer() = 0;
+  virtual Status check_certificate(feed::LinkId link_id, std::string_view certificate_name) = 0;
   // Those of the held epoch, or nullptr.
   virtual const RecordReader* get_records() const = 0;
 };
@@ -69,7 +70,7 @@ class RelayLink {
 
   feed::LinkId get_id() const { return id_; }
   std::string_view get_channel_binding() const { return socket_->get_channel_binding(); }
-  // Returns `tls_error` if the relay's certificate is revoked.
+  // Returns `tls_error` if the relay's certificate is revoked, or may not feed the session.
   Status check_relay() const;
   // The group serves the links that are not expensive first.
   void set_expensive(bool is_expensive);

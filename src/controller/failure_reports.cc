@@ -41,6 +41,7 @@ class FailureReports::Judgement {
     Rack* rack = nullptr;
     std::vector<std::pair<const Daemon*, ServiceTime>> reporters;  // With the time of each one's first report.
     size_t reporting_host_count = 0;
+    absl::flat_hash_set<const Rack*> reported_racks;
 
     bool is_up() const { return record != nullptr && record->up(); }
   };
@@ -138,7 +139,8 @@ class FailureReports::Judgement {
 };
 
 void FailureReports::add_report(DaemonId reporter_id, bool is_reporter_up,
-                                const pb::DaemonNotice::FailureReport& report, ServiceTime now) {
+                                const pb::DaemonNotice::FailureReport& report, ServiceTime now,
+                                bool is_from_rack_relay) {
   const fb::Daemon* daemon = find_daemon(records_, report.target_id());
   if (daemon == nullptr || !daemon->up() || daemon->id() == reporter_id ||
       daemon->up_from_epoch() != report.target_up_from_epoch()) {
@@ -152,6 +154,7 @@ void FailureReports::add_report(DaemonId reporter_id, bool is_reporter_up,
              (is_reporter_up && std::erase_if(target.reports, [](const auto& item) { return item.second.is_void; }))) {
     Report& stored = target.reports.try_emplace(reporter_id, Report{.first_time = now}).first->second;
     stored.last_time = now;
+    stored.is_from_rack_relay = is_from_rack_relay;
     stored.is_void |= !is_reporter_up;
   }
 }
@@ -186,6 +189,20 @@ BatchSchedule::Evidence FailureReports::get_evidence() const {
   return evidence;
 }
 
+// The relay of one rack could have written all of these reports. They count against a daemon of another rack only if
+// the daemon supports them: it has missed a beacon, or cannot reach that rack either.
+bool FailureReports::may_be_forged(DaemonId target_id, Judgement& judgement) const {
+  const Judgement::Daemon& target = judgement.get_daemon(target_id);
+  const Judgement::Rack* source = nullptr;
+  for (const auto& [reporter_id, report] : targets_.at(target_id).reports) {
+    if (report.is_void) continue;
+    const Judgement::Rack* rack = judgement.get_daemon(reporter_id).rack;
+    if (!report.is_from_rack_relay || rack == target.rack || (source != nullptr && rack != source)) return false;
+    source = rack;
+  }
+  return !silent_ids_.contains(target_id) && !target.reported_racks.contains(source);
+}
+
 void FailureReports::judge_reports(ServiceTime now) {
   Judgement judgement(*this);
   for (auto item = targets_.begin(); item != targets_.end();) {
@@ -198,12 +215,19 @@ void FailureReports::judge_reports(ServiceTime now) {
       continue;
     }
     for (auto& [reporter_id, report] : target.reports) {
-      const Judgement::Daemon& reporter = judgement.get_daemon(reporter_id);
+      Judgement::Daemon& reporter = judgement.get_daemon(reporter_id);
       report.is_void |= !reporter.is_up();
-      if (!report.is_void) daemon.reporters.emplace_back(&reporter, report.first_time);
+      if (!report.is_void) reporter.reported_racks.insert(daemon.rack);
+    }
+    ++item;
+  }
+  for (const auto& [id, target] : targets_) {
+    if (may_be_forged(id, judgement)) continue;
+    Judgement::Daemon& daemon = judgement.get_daemon(id);
+    for (const auto& [reporter_id, report] : target.reports) {
+      if (!report.is_void) daemon.reporters.emplace_back(&judgement.get_daemon(reporter_id), report.first_time);
     }
     judgement.count_reporters(daemon);
-    ++item;
   }
 
   failed_ids_.clear();

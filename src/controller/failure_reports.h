@@ -26,10 +26,12 @@ class FailureReports {
 
   // `is_reporter_up` is false if the reporting process is marked down. Such a report never counts, even after a boot.
   void add_report(DaemonId reporter_id, bool is_reporter_up, const pb::DaemonNotice::FailureReport& report,
-                  ServiceTime now);
+                  ServiceTime now, bool is_from_rack_relay = false);
   void clear_reports() { targets_.clear(); }
   // Call about once per second.
   void count_daemons(const std::vector<const fb::Daemon*>& up_daemons);
+  // The daemons that have missed a beacon.
+  void set_silent_ids(std::set<DaemonId> ids) { silent_ids_ = std::move(ids); }
 
   // Drops obsolete reports, and updates the answers of the functions below.
   void judge_reports(ServiceTime now);
@@ -49,11 +51,14 @@ class FailureReports {
     ServiceTime first_time{};
     ServiceTime last_time{};
     bool is_void = false;
+    bool is_from_rack_relay = false;
   };
   struct Target {
     EpochNumber up_from_epoch = 0;
     std::map<DaemonId, Report> reports;  // By reporter.
   };
+
+  bool may_be_forged(DaemonId target_id, Judgement& judgement) const;
 
   const RecordReader& records_;
   ServiceTime report_lifetime_;
@@ -63,6 +68,7 @@ class FailureReports {
   std::vector<DaemonId> failed_ids_;
   std::set<DaemonId> reported_ids_;
   std::set<DaemonId> isolated_ids_;
+  std::set<DaemonId> silent_ids_;
 };
 
 }  // namespace clustermap::controller

@@ -10,6 +10,7 @@
 #include "base/error_code.h"
 #include "base/features.h"
 #include "map/flags.h"
+#include "map/racks.h"
 #include "map/schema.h"
 
 namespace clustermap::controller {
@@ -26,6 +27,8 @@ constexpr int kMaxBootHoldTimeouts = 2;
 constexpr std::chrono::seconds kBootNoticeLifetime{10};
 // A transition that has been due for this long is reported as blocked.
 constexpr std::chrono::seconds kBlockedWarningDelay{5};
+// A daemon sends a beacon every 10 s.
+constexpr std::chrono::seconds kMissedBeaconAge{13};
 constexpr int kMaxFlapDelayFactor = 32;
 // Longer than the wait for the next batch.
 constexpr std::chrono::seconds kNewFieldOmissionDuration{3};
@@ -38,7 +41,10 @@ void LivenessTracker::add_notice(const pb::DaemonNoticeBatch::Entry& entry, Serv
   const pb::DaemonNotice& notice = entry.notice();
   const bool is_booted_process = to_view(sender->instance_id()) == entry.instance_id();
   if (is_booted_process && notice.has_failure_report()) {
-    reports_.add_report(sender->id(), sender->up(), notice.failure_report(), now);
+    const fb::Relay* relay = map::find_relay(records_, entry.relay_name());
+    const bool is_from_rack_relay =
+        !entry.relay_name().empty() && (relay == nullptr || !to_view(relay->rack()).empty());
+    reports_.add_report(sender->id(), sender->up(), notice.failure_report(), now, is_from_rack_relay);
   }
   if (!sender->up() || !is_booted_process) {
     if (notice.has_boot() || (notice.has_cancel_boot() && !sender->up())) boot_requests_[sender->id()] = {entry, now};
@@ -109,8 +115,10 @@ void LivenessTracker::check_beacons(const std::vector<const fb::Daemon*>& up_dae
   // The daemons do not all return at the same moment.
   const bool is_guarded = mass_silence_time_ && now - *mass_silence_time_ < timeout / 2;
   held_silent_count_ = 0;
+  std::set<DaemonId> silent_ids;
   for (const fb::Daemon* daemon : up_daemons) {
     const ServiceTime silence = get_silence(daemon);
+    if (silence >= kMissedBeaconAge) silent_ids.insert(daemon->id());
     if (silence < timeout) continue;
     const bool is_past_guards = silence >= kMaxGuardTimeouts * timeout;
     if (is_guarded && !is_past_guards && !reports_.is_reported(daemon->id())) {
@@ -121,6 +129,7 @@ void LivenessTracker::check_beacons(const std::vector<const fb::Daemon*>& up_dae
     evidence.has_beacon_timed_out = true;
     evidence.is_past_guards = is_past_guards;
   }
+  reports_.set_silent_ids(std::move(silent_ids));
 }
 
 CommandBodies LivenessTracker::list_failures(ServiceTime now) {

@@ -42,7 +42,7 @@ Status check_hello(const pb::SubscriberHello& hello, std::string_view cluster_id
 void decode_identity(const pb::SubscriberHello& hello, Identity& identity);
 SectionMask get_permitted_sections(const RecordReader& records, const Identity& identity);
 // Returns `unauthenticated` unless `records` list the identity's key, `blocklisted`, or `forbidden` if the grant
-// excludes one of `sections`. A relay has a certificate instead of a record. Any identity gets `unsupported_version`
+// excludes one of `sections`. A relay has a certificate instead of a key. Any identity gets `unsupported_version`
 // if it lacks a required feature.
 Status authorize_identity(const RecordReader& records, const Identity& identity, SectionMask sections);
 // Returns the reason with which to end a session for which authorize_identity() has returned `error`.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/revocation.h"
 #include "feed/name_hash.h"
 #include "map/keys.h"
 #include "map/racks.h"
@@ -67,6 +68,15 @@ void list_standalone_relays(const RecordReader& records, uint64_t rotation, pb::
   }
 }
 
+bool list_rack_relays(const RecordReader& records, std::string_view host, pb::RelayEvent& event) {
+  const std::string_view rack = map::find_host_rack(records, host);
+  if (rack.empty()) return false;
+  event.mutable_rack_relays()->set_rack(std::string(rack));
+  for (const net::Endpoint& relay : list_relays(records, rack))
+    event.mutable_rack_relays()->add_addresses(net::format_endpoint(relay));
+  return !event.rack_relays().addresses().empty();
+}
+
 RelayDirectory::RelayDirectory(const std::vector<net::Endpoint>& members,
                                std::optional<std::vector<net::Endpoint>> preferred_relays)
     : has_preferred_relays_(preferred_relays.has_value()) {
@@ -109,8 +119,7 @@ void RelayDirectory::read_relays(const RecordReader& records) {
     rack_relays_ = rack_.empty() ? std::vector<net::Endpoint>() : list_relays(records, rack_);
   }
   if (relay_name_.empty()) return;
-  const fb::Relay* owner = map::find_relay(records, relay_name_);
-  rack_ = owner == nullptr ? "" : map::to_view(owner->rack());
+  rack_ = map::find_relay_rack(records, relay_name_);
   if (rack_.empty()) return standalone_relays_.clear();
   index_in_rack_ = 0;
   visit_relays(records, [&](const fb::Relay& relay) {
@@ -129,6 +138,39 @@ bool RelayDirectory::update_from_greeting(const pb::RelayEvent::Greeting& greeti
     if (const auto endpoint = net::parse_endpoint(address)) standalone_relays_.push_back(*endpoint);
   }
   return !standalone_relays_.empty();
+}
+
+bool RelayDirectory::update_from_event(const pb::RelayEvent::RackRelays& relays) {
+  if (agent_host_.empty() || map_epoch_ > 0 || !rack_relays_.empty()) return false;
+  rack_ = relays.rack();
+  for (const std::string& address : relays.addresses()) {
+    if (const auto endpoint = net::parse_endpoint(address)) rack_relays_.push_back(*endpoint);
+  }
+  return !rack_relays_.empty();
+}
+
+Status RelayDirectory::check_feeder(const net::Endpoint& endpoint, std::string_view certificate_name,
+                                    const pb::SubscriberHello& hello, const EpochState& held) {
+  if (!certificate_name.starts_with(kRelayNamePrefix)) return {};
+  const auto make_error = [&](std::string_view cause) {
+    return Error{ErrorCode::kTlsError, fmt::format("its certificate is that of {}, {}", certificate_name, cause)};
+  };
+  if (std::ranges::count(members_, endpoint) > 0) return make_error("but the address is a member's");
+  const fb::Relay* relay = map::find_relay(held.records, certificate_name.substr(kRelayNamePrefix.size()));
+  if (relay == nullptr) {
+    // Any other address comes from the configuration, or from a member whose map is newer.
+    bool is_listed = false;
+    visit_relays(held.records, [&](const fb::Relay& other) {
+      is_listed |= map::get_relay_address(other) == net::format_endpoint(endpoint);
+    });
+    return is_listed ? Status(make_error("which the map does not list")) : Status();
+  }
+  const std::string_view rack = map::to_view(relay->rack());
+  if (rack.empty() || (hello.has_daemon_id() && map::find_daemon_rack(held.records, hello.daemon_id()) == rack))
+    return {};
+  if (hello.has_agent_host() && rack_ != rack) update_from_map(held);
+  return hello.has_agent_host() && rack_ == rack ? Status()
+                                                 : make_error(fmt::format("which serves only rack {}", rack));
 }
 
 RelayOrder RelayDirectory::get_order(uint64_t seed) const {

@@ -42,6 +42,9 @@ class RelayOrder {
 // Names standalone relays of `records` in a member's greeting. `rotation` selects among too many.
 void list_standalone_relays(const RecordReader& records, uint64_t rotation, pb::RelayEvent::Greeting& greeting);
 
+// Names the relays of the rack of `host` in `event`. Returns false if there is none.
+bool list_rack_relays(const RecordReader& records, std::string_view host, pb::RelayEvent& event);
+
 // The relays that subscribers know from their configuration and from the newest map.
 class RelayDirectory {
  public:
@@ -58,6 +61,12 @@ class RelayDirectory {
   void update_from_map(const EpochState& state);
   // Takes the standalone relays that a member names, unless some are known. Returns whether it has taken any.
   bool update_from_greeting(const pb::RelayEvent::Greeting& greeting);
+  // Takes the relays of the agent's rack, unless a map or such relays are known. Returns whether it has taken any.
+  bool update_from_event(const pb::RelayEvent::RackRelays& relays);
+  // Returns `tls_error` if the relay with the certificate `certificate_name`, reached at `endpoint`, must not feed the
+  // subscriber that has `hello` and holds `held`.
+  Status check_feeder(const net::Endpoint& endpoint, std::string_view certificate_name,
+                      const pb::SubscriberHello& hello, const EpochState& held);
   // Rendezvous hashing gives each seed a stable order, so the load evens out again after a relay returns or is added.
   RelayOrder get_order(uint64_t seed) const;
   size_t get_rack_relay_count() const { return rack_relays_.size(); }

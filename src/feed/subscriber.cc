@@ -130,6 +130,10 @@ Status Subscriber::handle_event(SubscriberLink& link, pb::RelayEvent& event, std
     return Error{ErrorCode::kMalformed, "the first event, and no other, must be a greeting"};
   }
   if (event.has_greeting()) return handle_greeting(link, event.greeting(), now);
+  if (event.has_rack_relays()) {
+    if (is_feeding && !link.is_admitted()) handle_rack_relays(event.rack_relays(), now);
+    return {};
+  }
   if (event.has_agent_admission()) {
     effects_.emplace_back(effect::DeliverEvent{std::move(event)});
     return {};

@@ -40,6 +40,9 @@ class Subscriber {
   void handle_frame(LinkId link_id, std::string_view payload, TimePoint now);
   void handle_close(LinkId link_id, const Error& error, TimePoint now);
 
+  // The driver calls it after a handshake and before handle_timer(), and closes the link on an error.
+  Status check_certificate(LinkId link_id, std::string_view certificate_name);
+
   // These have no effects but SendRequest; see client::Session.
   void request_confirmation(TimePoint now);
   void request_history(const pb::HistoryQuery& query);
@@ -75,6 +78,7 @@ class Subscriber {
   // Links, in subscriber_failover.cc.
   SubscriberLink* find_link(LinkId link_id) const;
   Status handle_greeting(SubscriberLink& link, const pb::RelayEvent::Greeting& greeting, TimePoint now);
+  void handle_rack_relays(const pb::RelayEvent::RackRelays& relays, TimePoint now);
   void send_hello(SubscriberLink& link, const pb::RelayEvent::Greeting& greeting, TimePoint now);
   void maintain_links(TimePoint now);
   void expire_links(TimePoint now);

@@ -38,6 +38,16 @@ SubscriberLink* Subscriber::find_link(LinkId link_id) const {
   return attempt->get();
 }
 
+Status Subscriber::check_certificate(LinkId link_id, std::string_view certificate_name) {
+  return context_.relays.check_feeder(find_link(link_id)->get_endpoint(), certificate_name, hello_, get_held());
+}
+
+void Subscriber::handle_rack_relays(const pb::RelayEvent::RackRelays& relays, TimePoint now) {
+  if (!context_.relays.update_from_event(relays) || context_.relays.is_rack_relay(feeding_->get_endpoint())) return;
+  close_link(feeding_);
+  schedule_.restart_order(now);
+}
+
 Status Subscriber::handle_greeting(SubscriberLink& link, const pb::RelayEvent::Greeting& greeting, TimePoint now) {
   if (!feeding_ && context_.relays.update_from_greeting(greeting)) {
     close_attempts();

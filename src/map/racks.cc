@@ -12,6 +12,16 @@ const fb::Relay* find_relay(const RecordReader& records, std::string_view name) 
   return find_decoded<fb::Relay>(records, make_relay_key(name));
 }
 
+std::string_view find_relay_rack(const RecordReader& records, std::string_view name) {
+  const fb::Relay* relay = name.empty() ? nullptr : find_relay(records, name);
+  return relay == nullptr ? std::string_view() : to_view(relay->rack());
+}
+
+std::string_view find_daemon_rack(const RecordReader& records, DaemonId id) {
+  const auto* daemon = find_decoded<fb::Daemon>(records, make_daemon_key(id));
+  return daemon == nullptr ? std::string_view() : to_view(daemon->rack());
+}
+
 std::string_view find_host_rack(const RecordReader& records, std::string_view host) {
   const auto* agent = find_decoded<fb::Agent>(records, make_agent_key(host));
   std::string_view rack = agent == nullptr ? std::string_view() : to_view(agent->rack());

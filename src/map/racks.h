@@ -2,6 +2,7 @@
 
 #include <string_view>
 
+#include "base/ids.h"
 #include "base/record_reader.h"
 #include "map/record_codec.h"
 
@@ -12,6 +13,9 @@ namespace clustermap::map {
 std::string_view get_relay_address(const fb::Relay& relay);
 // Returns nullptr unless the map lists the relay `name`.
 const fb::Relay* find_relay(const RecordReader& records, std::string_view name);
+// Also empty if the map does not list the relay.
+std::string_view find_relay_rack(const RecordReader& records, std::string_view name);
+std::string_view find_daemon_rack(const RecordReader& records, DaemonId id);
 // The rack of the daemons of `host` or, if it has none, that of its agent. Scans the daemons.
 std::string_view find_host_rack(const RecordReader& records, std::string_view host);
 

@@ -139,6 +139,11 @@ class Relay final : public feed::PublisherHost {
 
 int get_process_count(const NodeConfig& config) { return load_settings(config).process_count; }
 
+std::filesystem::path get_scale_out_marker(const NodeConfig& config) {
+  const bool has_process_count = RoleSettings(config.relay).take_integer("process_count", 0, 1, INT64_MAX) != 0;
+  return config.member_id != 0 || has_process_count ? "" : config.run_directory / "scale_out";
+}
+
 int run_relay(const NodeConfig& config) {
   net::EventLoop loop;
   Relay relay(loop, config);

@@ -8,6 +8,7 @@
 
 #include "map/racks.h"
 #include "protocol/past_epoch.h"
+#include "relay/relay.h"
 #include "replica_client/replica_client.h"
 
 namespace clustermap::relay {
@@ -32,6 +33,7 @@ ClientConfig make_client_config(const NodeConfig& config) {
 RelayUpstream::RelayUpstream(net::EventLoop& loop, const NodeConfig& config, std::string relay_name,
                              feed::Publisher& publisher)
     : relay_name_(std::move(relay_name)),
+      scale_out_marker_(get_scale_out_marker(config)),
       publisher_(publisher),
       group_(
           make_client_config(config), kPublishedSections,
@@ -47,6 +49,7 @@ RelayUpstream::RelayUpstream(net::EventLoop& loop, const NodeConfig& config, std
     finish_epoch_reads();
   });
   metrics_timer_.start_periodic(kMetricsInterval, [this] {
+    update_rack();
     report_metrics();
     if (os::BootClock::now() < agent_list_end_time_) report_changed_agents();
   });
@@ -59,10 +62,24 @@ bool RelayUpstream::is_stale() const {
 void RelayUpstream::handle_epoch(const feed::VerifiedEpochPtr& epoch) {
   epoch_ = epoch;
   if (epoch->delta) return publisher_.handle_delta(epoch->delta->to_message());
-  const fb::Relay* record = map::find_relay(epoch->state.records, relay_name_);
-  const std::string_view rack = record == nullptr ? "" : map::to_view(record->rack());
-  spdlog::info("map_received epoch={} rack={}", epoch->state.epoch, rack);
+  spdlog::info("map_received epoch={}", epoch->state.epoch);
+  update_rack();
   publisher_.handle_snapshot();
+}
+
+void RelayUpstream::update_rack() {
+  const fb::Relay* record = map::find_relay(get_state().records, relay_name_);
+  if (record == nullptr || rack_ == map::to_view(record->rack())) return;
+  rack_ = map::to_view(record->rack());
+  spdlog::info("rack_assigned rack={}", *rack_);
+  if (scale_out_marker_.empty()) return;
+  std::error_code error;
+  if (rack_->empty()) {
+    create_directory(scale_out_marker_, error);
+  } else {
+    remove(scale_out_marker_, error);
+  }
+  if (error) spdlog::warn("scale_out_not_recorded file={} error={}", scale_out_marker_.string(), error.message());
 }
 
 void RelayUpstream::handle_confirmation() {

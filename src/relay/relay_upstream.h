@@ -47,6 +47,7 @@ class RelayUpstream final : public feed::Upstream, private client::SessionListen
   void handle_history_page(const pb::HistoryPage& page) override;
   void handle_relay_event(const pb::RelayEvent& event) override;
 
+  void update_rack();
   void finish_barriers();
   void finish_epoch_reads();
   // Returns the batch to extend, which is then sent soon.
@@ -55,6 +56,8 @@ class RelayUpstream final : public feed::Upstream, private client::SessionListen
   void report_changed_agents();
 
   std::string relay_name_;
+  std::filesystem::path scale_out_marker_;
+  std::optional<std::string> rack_;  // Absent until the map lists this relay.
   feed::Publisher& publisher_;
   client::SessionGroup group_;
   client::Session session_;

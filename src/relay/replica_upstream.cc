@@ -31,7 +31,6 @@ void ReplicaUpstream::report_instance(const feed::Identity& identity) {
 }
 
 void ReplicaUpstream::handle_status() {
-  publisher_.set_revocation(replica_.get_revocation());
   publisher_.handle_upstream_status();
   replica_.set_requested_seal_interval(publisher_.choose_seal_interval());
 }
@@ -65,6 +64,7 @@ void ReplicaUpstream::forward_notice(const feed::SessionRecord& daemon, const pb
   entry.set_instance_id(daemon.identity.instance_id);
   entry.set_public_key(daemon.identity.public_key);
   entry.set_source_address(map::format_ip_address(daemon.identity.address.ip));
+  entry.set_relay_name(daemon.relay_name);
   *entry.mutable_notice() = notice;
   if (notices_.entries_size() == 1) notice_timer_.start_once(kNoticeBatchDelay, [this] { flush_notices(); });
   if (notices_.entries_size() == kMaxNoticeBatchEntries) flush_notices();
@@ -99,7 +99,7 @@ pb::RelayAnswer ReplicaUpstream::answer_query(const pb::RelayQuery& query) {
   if (query.has_sessions_of_client()) publisher_.get_sessions().list_sessions(query.sessions_of_client(), answer);
   if (query.has_required_features()) {
     answer.set_feature_gap((query.required_features() & ~kSupportedFeatures) != 0
-                               ? "a standalone relay lacks the feature"
+                               ? "a member's relay lacks the feature"
                                : publisher_.get_sessions().describe_feature_gap(query.required_features()));
   }
   if (!query.has_metrics()) return answer;
@@ -108,7 +108,7 @@ pb::RelayAnswer ReplicaUpstream::answer_query(const pb::RelayQuery& query) {
   std::vector<std::string> diverged = publisher_.list_diverged_downstreams();
   if (replica_.has_diverged()) {
     ++metrics["relay_diverged_subscribers"];
-    diverged.push_back(fmt::format("a standalone relay holds epoch {}", get_state().epoch));
+    diverged.push_back(fmt::format("a member's relay holds epoch {}", get_state().epoch));
   }
   static const uint64_t process_nonce = uint64_t{std::random_device()()} << 32 | std::random_device()();
   answer.set_process_nonce(process_nonce);

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <random>
-
 #include "protocol/framing.h"
 #include "protocol/hello.h"
 
@@ -16,7 +14,6 @@ constexpr auto kReconnectDelay = 20ms;
 constexpr auto kTickInterval = 100ms;
 constexpr int kStaleAfterSilentTicks = 1500ms / kTickInterval;
 constexpr int kDisconnectAfterSilentTicks = 10s / kTickInterval;
-constexpr int kChangeMemberAfterStaleTicks = 2s / kTickInterval;
 // Rounded up to whole ticks.
 constexpr auto kConfirmationInterval = 150ms;
 // A status with the epoch's hash arrives within this time.
@@ -49,7 +46,6 @@ ReplicaClient::ReplicaClient(net::EventLoop& loop, const NodeConfig& config, pb:
       role_(role),
       sections_(sections),
       handlers_(std::move(handlers)),
-      member_index_(std::random_device()()),
       reconnect_timer_(loop),
       liveness_timer_(loop),
       barrier_timer_(loop),
@@ -57,10 +53,6 @@ ReplicaClient::ReplicaClient(net::EventLoop& loop, const NodeConfig& config, pb:
       // The gateway passes the records on to its workers.
       shared_epoch_decoder_(sections, /*keeps_descriptors=*/role == pb::ROLE_GATEWAY),
       state_{.sections = sections} {
-  if (config.member_id == 0) {
-    tls_context_.emplace(config.tls, net::TlsContext::Mode::kVerifyPeer);
-    for (const auto& [id, endpoint] : config.members) member_endpoints_.push_back(endpoint);
-  }
   connect_to_replica();
 }
 
@@ -108,7 +100,6 @@ void ReplicaClient::send_read_barrier() {
     const bool is_current = reply.read_barrier_passed() && (sections_ == 0 || is_state_verified_);
     if (is_current) {
       freshness_.handle_confirmation({nonce, state_.epoch, state_.hash}, state_.epoch, state_.hash);
-      revocation_.reset();
     }
     has_diverged_ = !is_current && (reply.read_barrier_passed() ? was_unverified : has_diverged_);
     notify_if_staleness_changed();
@@ -152,30 +143,19 @@ void ReplicaClient::defer_trimming(EpochNumber oldest_needed_epoch) {
 }
 
 void ReplicaClient::connect_to_replica() {
-  connection_ = tls_context_ ? net::connect_tls(loop_, *tls_context_,
-                                                member_endpoints_[++member_index_ % member_endpoints_.size()])
-                             : net::connect_unix(loop_, config_.replica_socket);
+  connection_ = net::connect_unix(loop_, config_.replica_socket);
   connection_->start({
       .on_frame =
           [this](std::string_view payload) {
             silent_tick_count_ = 0;
-            if (const Status status = check_peer(); !status) return handle_disconnect(status.error().message);
             pb::ReplicaEvent event;
             if (!parse_message(payload, event)) return handle_disconnect("malformed ReplicaEvent");
             if (const Status status = handle_event(event); !status) handle_disconnect(status.error().message);
           },
       .on_close = [this](const std::string& reason) { handle_disconnect(reason); },
-      // A connection may take any time for its first epoch, or a delta that is slow to arrive would never do so.
-      .on_partial_frame =
-          [this, first_epoch = state_.epoch] {
-            if (state_.epoch != first_epoch) return;
-            stale_tick_count_ = 0;
-            silent_tick_count_ = std::min(silent_tick_count_, kStaleAfterSilentTicks);
-          },
   });
   // A replica counts as silent until its first frame.
   silent_tick_count_ = kStaleAfterSilentTicks;
-  stale_tick_count_ = 0;
   liveness_timer_.start_periodic(kTickInterval, [this] { check_liveness(); });
 
   connection_->send_message(make_hello(config_.cluster_id, role_));
@@ -186,13 +166,13 @@ void ReplicaClient::connect_to_replica() {
   request.mutable_subscribe()->set_sections(sections_);
   request.mutable_subscribe()->set_epoch(state_.epoch);
   request.mutable_subscribe()->set_hash(state_.hash);
-  request.mutable_subscribe()->set_maps_store(!tls_context_);
+  request.mutable_subscribe()->set_maps_store(true);
   connection_->send_message(request);
 }
 
 void ReplicaClient::handle_disconnect(const std::string& reason) {
   // A local socket that does not exist yet is the normal state while a member starts.
-  const bool is_starting = !tls_context_ && status_.member_id() == 0;
+  const bool is_starting = status_.member_id() == 0;
   if (!is_starting && std::exchange(last_disconnect_reason_, reason) != reason) {
     spdlog::warn("replica_disconnected reason={}", reason);
   }
@@ -204,18 +184,10 @@ void ReplicaClient::handle_disconnect(const std::string& reason) {
   fail_pending_requests(reason);
 }
 
-Status ReplicaClient::check_peer() {
-  return tls_context_ ? tls_context_->check_peer(connection_->get_peer(), &state_.records) : Status();
-}
-
 Status ReplicaClient::handle_event(pb::ReplicaEvent& event) {
   if (event.tag() != 0) {
     if (const auto handler = reply_handlers_.extract(event.tag())) handler.mapped()(event);
     return {};
-  }
-  if (event.error().code() == ErrorCode::kRevoked) {
-    revocation_ = event.error().message();
-    handlers_.on_status();
   }
   if (event.has_error()) return Error{parse_error_code(event.error().code()), event.error().message()};
   Status status;
@@ -233,19 +205,10 @@ Status ReplicaClient::handle_event(pb::ReplicaEvent& event) {
 void ReplicaClient::handle_status(pb::ReplicaStatus& status) {
   if (state_.epoch > 0 && status.hash() == state_.hash) is_state_verified_ = true;
   status_ = std::move(status);
-  if (!status_.quorum()) return;
-  last_disconnect_reason_.clear();
-  if (!tls_context_) return;
-  std::vector<net::Endpoint> endpoints;
-  for (const auto& member : status_.members()) {
-    if (auto endpoint = net::parse_endpoint(member.address())) endpoints.push_back(*std::move(endpoint));
-  }
-  if (!endpoints.empty()) member_endpoints_ = std::move(endpoints);
+  if (status_.quorum()) last_disconnect_reason_.clear();
 }
 
 Status ReplicaClient::handle_snapshot_chunk(const pb::SnapshotChunk& chunk) {
-  // A transfer in progress is no reason to change member.
-  stale_tick_count_ = 0;
   auto snapshot = snapshot_decoder_.add_chunk(chunk);
   if (!snapshot) return snapshot.error();
   if (*snapshot) handle_snapshot(std::move(**snapshot));
@@ -305,9 +268,7 @@ void ReplicaClient::check_liveness() {
   unverified_tick_count_ = status_.quorum() && !is_state_verified_ && sections_ != 0 ? unverified_tick_count_ + 1 : 0;
   renew_confirmation();
   notify_if_staleness_changed();
-  stale_tick_count_ = was_stale_ ? stale_tick_count_ + 1 : 0;
-  if (silent_tick_count_ >= kDisconnectAfterSilentTicks) return handle_disconnect("the replica is silent");
-  if (tls_context_ && stale_tick_count_ >= kChangeMemberAfterStaleTicks) handle_disconnect("the member is stale");
+  if (silent_tick_count_ >= kDisconnectAfterSilentTicks) handle_disconnect("the replica is silent");
 }
 
 void ReplicaClient::clear_quorum() {

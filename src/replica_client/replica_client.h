@@ -14,9 +14,8 @@
 
 namespace clustermap {
 
-// A role's connection to a replica, with the sealed records, whose epoch never decreases. A member's role maps them
-// from its own replica. A relay on a machine of its own keeps a verified copy from any member, and moves to another
-// when that member is silent or stale. Reconnects indefinitely. Handlers run only from the event loop.
+// A role's connection to the replica of its member, with the sealed records, which it maps from the replica's memory
+// and whose epoch never decreases. Reconnects indefinitely. Handlers run only from the event loop.
 class ReplicaClient {
  public:
   struct Handlers {
@@ -54,8 +53,6 @@ class ReplicaClient {
   bool is_state_verified() const { return is_state_verified_; }
   // get_state() is ahead of a replica that has passed a read barrier, so it belongs to another history.
   bool has_diverged() const { return has_diverged_; }
-  // Why a replica has refused this node's certificate. It lasts until a replica confirms an epoch again.
-  const std::optional<std::string>& get_revocation() const { return revocation_; }
   // Asks the leader to leave `interval` between epochs.
   void set_requested_seal_interval(feed::Duration interval) { requested_seal_interval_ = interval; }
 
@@ -74,7 +71,6 @@ class ReplicaClient {
  private:
   void connect_to_replica();
   void handle_disconnect(const std::string& reason);
-  Status check_peer();
   Status handle_event(pb::ReplicaEvent& event);
   void handle_status(pb::ReplicaStatus& status);
   Status handle_snapshot_chunk(const pb::SnapshotChunk& chunk);
@@ -94,10 +90,6 @@ class ReplicaClient {
   pb::Role role_;
   SectionMask sections_;
   Handlers handlers_;
-  // Only a relay on a machine of its own has these.
-  std::optional<net::TlsContext> tls_context_;
-  std::vector<net::Endpoint> member_endpoints_;
-  size_t member_index_;
 
   net::ConnectionPtr connection_;
   net::Timer reconnect_timer_;
@@ -105,7 +97,6 @@ class ReplicaClient {
   net::Timer barrier_timer_;
   // Counted in timer ticks, so that a pause of this process does not count against the replica.
   int silent_tick_count_ = 0;
-  int stale_tick_count_ = 0;
   int unverified_tick_count_ = 0;
   std::string last_disconnect_reason_;
 
@@ -118,7 +109,6 @@ class ReplicaClient {
   pb::ReplicaStatus status_;
   bool is_state_verified_ = false;
   bool has_diverged_ = false;
-  std::optional<std::string> revocation_;
   feed::Duration requested_seal_interval_{};
   feed::Freshness freshness_;
   feed::TimePoint next_barrier_time_;

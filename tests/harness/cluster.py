@@ -192,6 +192,12 @@ class Cluster:
         self.relays.append(Node(self, f"relay-{name}", port))
         return self.relays[-1]
 
+    def add_relay(self, name: str, *options: str, **fields: str) -> Node:
+        """As create_relay, and sends relay.add with `fields`."""
+        relay = self.create_relay(name, *options)
+        self.apply_command({"type": "relay.add", "name": name, "address": relay.address} | fields)
+        return relay
+
     def get_running_members(self) -> list[Member]:
         return [member for member in self.members if member.process is not None]
 

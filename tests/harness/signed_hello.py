@@ -3,6 +3,7 @@
 import base64
 import os
 from pathlib import Path
+from typing import Any
 
 from harness.cluster import Cluster
 from harness.relay_connection import RelayConnection, get_public_key
@@ -21,3 +22,10 @@ class SignedConnection(RelayConnection):
         self, cluster: Cluster, port: int, source_host: str | None = None, identity_file: Path | None = None
     ) -> None:
         super().__init__(("127.0.0.1", port), cluster.ca_file, cluster.cluster_id, 60, source_host, identity_file)
+
+
+def send_relay_hello(cluster: Cluster, port: int, name: str, identity_file: Path, **fields: Any) -> SignedConnection:
+    """Connects to the relay at `port` as the relay `name`."""
+    connection = SignedConnection(cluster, port, None, identity_file)
+    connection.send_request(signed_hello=connection.sign_hello(bytes(32), relay_name=name, **fields))
+    return connection

@@ -7,7 +7,7 @@ import pytest
 from harness import wait_until
 from harness.agents import Host
 from harness.clustermapctl import Clustermapctl
-from harness.replica_connection import ReplicaConnection
+from harness.signed_hello import send_relay_hello
 from harness.subscribers import boot_daemon, connect_daemon, create_daemon, expect_event, grant_client, send_hello
 
 REQUIRE = {"type": "feature.require", "feature": "acting_sets"}
@@ -76,7 +76,7 @@ def test_up_daemon_that_booted_without_the_feature_blocks_it_even_with_force(clu
 
 
 def test_current_libraries_agents_and_relays_have_every_feature(cluster, open_client, public_key):
-    relay = cluster.create_relay("edge")
+    relay = cluster.add_relay("edge")
     relay.start()
     create_daemon(cluster, 0, public_key=public_key)
     daemon = open_client(client_name="", daemon_id=0)
@@ -99,16 +99,14 @@ def test_current_libraries_agents_and_relays_have_every_feature(cluster, open_cl
     wait_until(lambda: get_relay_epoch() >= epoch, "the epoch at the standalone relay")
 
 
-def test_replica_stops_feeding_an_old_standalone_relay_before_the_epoch(cluster):
-    identity_file = cluster.create_relay("old").config_file.with_name("identity.pem")
-    member = cluster.members[0]
-    with ReplicaConnection(member, "RELAY", identity_file) as connection:
-        connection.send_request(subscribe={"sections": 7})
-        connection.receive_event("snapshot_chunk")
+def test_member_stops_feeding_an_old_standalone_relay_before_the_epoch(cluster):
+    identity_file = cluster.add_relay("old").config_file.with_name("identity.pem")
+    port = cluster.members[0].subscriber_port
+    with contextlib.closing(send_relay_hello(cluster, port, "old", identity_file, features=0)) as connection:
+        connection.wait_for_event("snapshot_chunk")
         epoch = cluster.apply_command(REQUIRE | {"force": True})["epoch"]
-        with pytest.raises(ConnectionError):
-            while True:
-                assert connection.receive_event("update").delta.epoch < epoch
-    with ReplicaConnection(member, "RELAY", identity_file) as connection:
-        error = connection.receive_event("error")
-        assert error.code == b"unsupported_version" and b"acting_sets" in error.message
+        while not (event := connection.receive_event()).HasField("disconnect"):
+            assert event.delta.epoch < epoch
+    with contextlib.closing(send_relay_hello(cluster, port, "old", identity_file, features=0)) as connection:
+        refusal = connection.receive_event().disconnect
+        assert refusal.code == "unsupported_version" and "acting_sets" in refusal.message

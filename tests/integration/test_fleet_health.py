@@ -33,17 +33,11 @@ def wait_for_messages(cluster, expected_messages, before_poll=lambda: None):
     wait_until(are_shown_everywhere, f"{expected_messages} on every member")
 
 
-def add_relay(cluster, name, *options):
-    relay = cluster.create_relay(name, *options)
-    cluster.apply_command({"type": "relay.add", "name": name, "address": relay.address})
-    return relay
-
-
 def test_failed_relays_and_agents_are_named_at_any_depth(create_cluster):
     cluster = create_cluster(member_count=3)
-    top = add_relay(cluster, "top")
-    middle = add_relay(cluster, "middle", "--upstream", top.address)
-    leaf = add_relay(cluster, "leaf", "--upstream", middle.address)
+    top = cluster.add_relay("top")
+    middle = cluster.add_relay("middle", "--upstream", top.address)
+    leaf = cluster.add_relay("leaf", "--upstream", middle.address)
     cluster.run_program("certificate", "issue", "--dir", cluster.directory, "--node", "relay-leaf", "--days", "5")
     expiry = "the certificate of relay leaf expires in 4 days"
     for relay in (top, middle, leaf):
@@ -77,8 +71,8 @@ def test_failed_relays_and_agents_are_named_at_any_depth(create_cluster):
 
 def test_stale_relay_and_stale_agent_are_named_among_22000_listed_agents(create_cluster):
     cluster = create_cluster(member_count=1)
-    parent = add_relay(cluster, "parent", "--upstream", f"127.0.0.1:{cluster.members[0].subscriber_port}")
-    child = add_relay(cluster, "child", "--upstream", parent.address)
+    parent = cluster.add_relay("parent", "--upstream", f"127.0.0.1:{cluster.members[0].subscriber_port}")
+    child = cluster.add_relay("child", "--upstream", parent.address)
     keys = {host: add_agent(cluster, host) for host in ("absent", "first", "last", "stale")}
     hashes = [hash_name("first"), *range(1, 22_000), hash_name("last")]
     status = {
@@ -112,7 +106,7 @@ def test_stale_relay_and_stale_agent_are_named_among_22000_listed_agents(create_
 
 def test_stale_subscribers_name_their_relay_or_agent_and_health_only_the_quorum(create_cluster, tmp_path):
     cluster = create_cluster(member_count=3)
-    add_relay(cluster, "stopped")
+    cluster.add_relay("stopped")
     with Host(cluster, "host") as host:
         attached = host.attach_client("vm")
         direct = host.start_reader(client_name="vm", instance_id="direct", socket_path=tmp_path / "absent.sock")

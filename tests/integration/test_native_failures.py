@@ -88,7 +88,7 @@ def test_epoch_that_cannot_be_encoded_reaches_subscribers_as_a_snapshot(cluster,
 def test_snapshots_pause_until_the_record_is_removed_and_deltas_continue(cluster, tmp_path):
     poison = "inject.snapshot.null_dereference"
     credentials = grant_client(cluster, "vm")
-    relay = cluster.create_relay("edge")
+    relay = cluster.add_relay("edge")
     member = cluster.members[0]
     backup = [BINARY_DIRECTORY / "clustermapd", "backup", "save", "--config", member.config_file, tmp_path / "backup"]
 

@@ -125,7 +125,7 @@ def test_subscriber_is_stale_without_quorum_and_resumes_after_a_full_restart(clu
 
 
 def test_standalone_relay_outlives_each_member_that_feeds_it(cluster):
-    relay = cluster.create_relay("edge")
+    relay = cluster.add_relay("edge")
     relay.start()
     with subscribe(cluster, grant_client(cluster, "vm"), relay.port) as subscriber:
         subscriber.wait_for_epoch(1)
@@ -137,7 +137,7 @@ def test_standalone_relay_outlives_each_member_that_feeds_it(cluster):
 
 
 def test_subscriber_leaves_a_silent_relay(cluster):
-    relays = [cluster.create_relay(name) for name in ("first", "second")]
+    relays = [cluster.add_relay(name) for name in ("first", "second")]
     relays[0].start()
     with subscribe(cluster, grant_client(cluster, "vm"), *(relay.port for relay in relays)) as subscriber:
         subscriber.wait_for_epoch(1)

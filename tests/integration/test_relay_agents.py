@@ -216,7 +216,7 @@ def test_grant_restricts_the_sections_of_the_feed_and_of_past_epochs(cluster, co
 
 
 def test_relay_identity_needs_its_certificate(cluster, connect):
-    identity_file = cluster.create_relay("rack1").directory / "identity.pem"
+    identity_file = cluster.add_relay("rack1").directory / "identity.pem"
     key = os.urandom(32)
     for options in ({"relay_name": "rack1"}, {"relay_name": "rack2", "identity_file": identity_file}):
         assert expect_event(connect(key, **options), "disconnect").code == "unauthenticated"

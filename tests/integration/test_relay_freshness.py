@@ -23,19 +23,17 @@ def check_relay(cluster, port, credentials, required_epoch):
     return confirmation
 
 
-def route_through_link(cluster, relay, member, stack):
-    """Makes `relay` first connect to `member` through a new link."""
-    link = stack.enter_context(contextlib.closing(SlowLink(cluster.ports.allocate_ports(3), member.port)))
-    relay.config_file.write_text(relay.config_file.read_text().replace(member.address, f"127.0.0.1:{link.port}"))
-    return link
-
-
 def start_relay_behind_links(cluster, stack):
-    """Returns the fresh relay, its links, and check_relay() for it."""
+    """Returns the fresh relay, its links, and check_relay() for it. Nobody can bypass the links."""
     credentials = grant_client(cluster, "vm")
-    relay = cluster.create_relay("edge")
-    links = [route_through_link(cluster, relay, member, stack) for member in cluster.members]
+    links = []
+    for member in cluster.members:
+        subscriber_port = member.subscriber_port
+        restart_behind_link(cluster, member, stack)
+        links.append(stack.enter_context(contextlib.closing(SlowLink(subscriber_port, member.subscriber_port))))
+    relay = cluster.add_relay("edge")
     relay.start()
+    wait_until(lambda: "map_received" in relay.log_file.read_text(), "the relay's map")
     wait_until(lambda: not is_stale(check_relay(cluster, relay.port, credentials, 0)), "a fresh relay")
     return relay, links, partial(check_relay, cluster, relay.port, credentials)
 
@@ -84,15 +82,11 @@ def test_standalone_relay_behind_a_slow_link_is_stale(small_cluster, stack):
 
 def test_standalone_relay_receives_a_delta_that_outlasts_its_timeouts(create_cluster, stack):
     cluster = create_cluster(member_count=1)
-    credentials = grant_client(cluster, "vm")
-    link = restart_behind_link(cluster, cluster.members[0], stack)
-    relay = cluster.create_relay("edge")
-    relay.start()
-    wait_until(lambda: not is_stale(check_relay(cluster, relay.port, credentials, 0)), "a fresh relay")
+    _, [link], check_freshness = start_relay_behind_links(cluster, stack)
     link.bytes_per_second = 20_000
     fences = [{"type": "blocklist.add", "client": "vm", "instance_id": os.urandom(60).hex()} for _ in range(300)]
     epoch = cluster.apply_command({"type": "batch", "commands": fences})["epoch"]
-    wait_until(lambda: check_relay(cluster, relay.port, credentials, 0).epoch >= epoch, "the large epoch", 30)
+    wait_until(lambda: check_freshness(0).epoch >= epoch, "the large epoch", 30)
 
 
 def test_relay_is_stale_when_it_resumes_from_a_pause(small_cluster, stack):

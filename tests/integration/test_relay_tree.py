@@ -5,7 +5,7 @@ import contextlib
 import pytest
 
 from harness import wait_until
-from harness.signed_hello import SignedConnection
+from harness.signed_hello import send_relay_hello
 from harness.subscribers import create_daemon, expect_event, grant_client, send_hello
 
 
@@ -50,9 +50,9 @@ def connect(cluster):
 
 
 def test_epochs_descend_and_reports_ascend_three_levels(cluster, connect):
-    top = cluster.create_relay("top")
-    middle = cluster.create_relay("middle", "--upstream", top.address)
-    leaf = cluster.create_relay("leaf", "--upstream", middle.address)
+    top = cluster.add_relay("top")
+    middle = cluster.add_relay("middle", "--upstream", top.address)
+    leaf = cluster.add_relay("leaf", "--upstream", middle.address)
     client, daemon = grant_client(cluster, "vm"), create_daemon(cluster, 1)
     old_epoch, old_hash = cluster.wait_for_convergence()
     advance_epoch(cluster)
@@ -97,7 +97,7 @@ def test_epochs_descend_and_reports_ascend_three_levels(cluster, connect):
 
 
 def test_relays_that_list_each_other_form_no_cycle(cluster, connect):
-    relays = [cluster.create_relay(name) for name in ("first", "second")]
+    relays = [cluster.add_relay(name) for name in ("first", "second")]
     for relay in relays:
         set_upstream_ports(relay, *(other.port for other in relays))
         relay.start()
@@ -108,16 +108,15 @@ def test_relays_that_list_each_other_form_no_cycle(cluster, connect):
         receive_epoch(connection, epoch)
     wait_until(lambda: cluster.sum_metric("relay_processes") == 5, "the metrics of each relay, once")
 
-    def send_relay_hello(relay, name):
-        connection = SignedConnection(cluster, relay.port, None, cluster.directory / f"relay-{name}/identity.pem")
-        connection.send_request(signed_hello=connection.sign_hello(bytes(32), relay_name=name))
-        return contextlib.closing(connection)
+    def connect_as_relay(relay, name):
+        identity_file = cluster.directory / f"relay-{name}/identity.pem"
+        return contextlib.closing(send_relay_hello(cluster, relay.port, name, identity_file))
 
-    cluster.create_relay("third")
+    cluster.add_relay("third")
     for relay in relays:
-        with send_relay_hello(relay, "third") as connection:
+        with connect_as_relay(relay, "third") as connection:
             names = connection.wait_for_event("feed_path").relay_names
         assert f"relay-{names[-1]}" == relay.directory.name
         for name in names:
-            with send_relay_hello(relay, name) as connection:
+            with connect_as_relay(relay, name) as connection:
                 assert "would form a cycle" in expect_event(connection, "disconnect").message

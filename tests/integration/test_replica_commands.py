@@ -112,7 +112,7 @@ def test_each_single_epoch_submit_is_sealed_into_the_epoch_that_the_module_recei
         assert input_epoch == epoch if len(reply.answers) > 1 else input_epoch <= epoch
 
 
-def test_peer_port_limits_a_relay_to_the_published_sections(shared_cluster):
+def test_peer_port_takes_only_replicas(shared_cluster):
     member = shared_cluster.members[0]
     identity_file = shared_cluster.create_relay("edge").directory / "identity.pem"
     for role, fields, code in [
@@ -121,10 +121,14 @@ def test_peer_port_limits_a_relay_to_the_published_sections(shared_cluster):
         ("RELAY", {"cluster_id": "other"}, "wrong_cluster"),
         ("RELAY", {"protocol_version": 2}, "unsupported_version"),
         ("RELAY", {"features": 0}, "unsupported_version"),
+        ("RELAY", {}, "unsupported_version"),
     ]:
         with ReplicaConnection(member, role, identity_file, **fields) as connection:
             assert connection.receive_event("error").code == code.encode()
-    with ReplicaConnection(member, "RELAY", identity_file) as connection:
+
+
+def test_relay_role_is_limited_to_the_published_sections(shared_cluster):
+    with ReplicaConnection(shared_cluster.members[0], "RELAY") as connection:
         for kind in ["subscribe", "submit", "get_result", "list_results", "backup"]:
             connection.send_request(**{kind: {"sections": 15} if kind == "subscribe" else {}})
             assert connection.receive_event("error").code == b"forbidden"

@@ -16,6 +16,7 @@ from harness.clustermapctl import Clustermapctl
 from harness.relay_connection import FrameStream
 from harness.replica_connection import ReplicaConnection, create_daemons, wait_for_warning
 from harness.scripted_replica import get_message_type
+from harness.signed_hello import send_relay_hello
 from harness.subscribers import grant_client, send_hello
 
 CONNECTION_ERRORS = (OSError, EOFError)
@@ -72,6 +73,10 @@ def deny_key(member, identity_file):
     return member.send_request("POST", "/v1/revocations", {"key_sha256": compute_key_sha256(identity_file)})
 
 
+def connect_as_relay(member, identity_file):
+    return contextlib.closing(send_relay_hello(member.cluster, member.subscriber_port, "edge", identity_file))
+
+
 def is_admitted(cluster, port, credentials):
     connection = send_hello(cluster, port, credentials)
     try:
@@ -104,48 +109,46 @@ def test_removed_member_is_disconnected_and_refused(cluster, removes_leader):
 
 
 def test_removed_relay_neither_reads_nor_serves_the_map_until_it_is_added_again(cluster):
-    relay = cluster.create_relay("edge")
+    relay = cluster.add_relay("edge")
     relay.start()
     credentials = grant_client(cluster, "vm")
-    wait_until(lambda: is_admitted(cluster, relay.port, credentials), "service by a relay that was never added")
-    add_command = {"type": "relay.add", "name": "edge", "address": relay.address}
-    cluster.apply_command(add_command)
+    wait_until(lambda: is_admitted(cluster, relay.port, credentials), "service by the relay")
     subscriber = send_hello(cluster, relay.port, credentials)
-    with ReplicaConnection(cluster.members[0], "RELAY", relay.directory / "identity.pem") as connection:
-        connection.receive_event("status")
+    with connect_as_relay(cluster.members[0], relay.directory / "identity.pem") as connection:
+        connection.wait_for_event("heartbeat")
         cluster.apply_command({"type": "relay.remove", "name": "edge"})
-        expect_close(connection.stream)
+        expect_close(connection)
     expect_close(subscriber)
     assert not is_admitted(cluster, relay.port, credentials)
     cluster.wait_for_convergence()
     for member in cluster.members:
-        with ReplicaConnection(member, "RELAY", relay.directory / "identity.pem") as connection:
-            assert connection.receive_event("error").code == b"revoked"
+        with connect_as_relay(member, relay.directory / "identity.pem") as connection:
+            assert connection.receive_event().disconnect.code == "revoked"
 
-    cluster.apply_command(add_command)
+    cluster.apply_command({"type": "relay.add", "name": "edge", "address": relay.address})
     wait_until(lambda: is_admitted(cluster, relay.port, credentials), "service by the relay")
 
 
 def test_renewal_revokes_nothing_and_a_denied_key_is_refused_until_its_entry_is_removed(cluster):
-    relay = cluster.create_relay("edge")
+    relay = cluster.add_relay("edge")
     leaked_file = copy_identity(relay)
     cluster.run_program("certificate", "issue", "--dir", cluster.directory, "--node", "relay-edge")
     tool = Clustermapctl(cluster)
-    with ReplicaConnection(cluster.members[0], "RELAY", leaked_file) as connection:
-        connection.receive_event("status")
+    with connect_as_relay(cluster.members[0], leaked_file) as connection:
+        connection.wait_for_event("heartbeat")
         tool.run_command(f"revocation add {leaked_file} --reason leaked --yes")
-        expect_close(connection.stream)
-    with ReplicaConnection(cluster.members[0], "RELAY", leaked_file) as connection:
-        assert b"deny list" in connection.receive_event("error").message
-    with ReplicaConnection(cluster.members[0], "RELAY", relay.directory / "identity.pem") as connection:
-        connection.receive_event("status")
+        expect_close(connection)
+    with connect_as_relay(cluster.members[0], leaked_file) as connection:
+        assert "deny list" in connection.receive_event().disconnect.message
+    with connect_as_relay(cluster.members[0], relay.directory / "identity.pem") as connection:
+        connection.wait_for_event("heartbeat")
 
     (item,) = tool.get_json("revocation list --consistency linearizable")["items"]
     assert (item["subject"], item["reason"]) == (compute_key_sha256(leaked_file), "leaked")
     tool.run_command(f"revocation remove {item['subject']} --yes")
     cluster.wait_for_convergence()
-    with ReplicaConnection(cluster.members[0], "RELAY", leaked_file) as connection:
-        connection.receive_event("status")
+    with connect_as_relay(cluster.members[0], leaked_file) as connection:
+        connection.wait_for_event("heartbeat")
 
 
 def test_denial_that_would_lose_quorum_is_refused(cluster):
@@ -188,12 +191,9 @@ def test_local_deny_list_works_without_quorum(cluster):
         wait_until(is_denied, "the REST client's refusal")
 
 
-def write_relay_client_config(cluster, relay, directory):
-    """Returns a client.toml whose only member has the subscriber port of `relay`."""
+def copy_client_config(cluster, directory):
     shutil.copy(cluster.ca_file, directory)
-    config = f'cluster_id = "{cluster.cluster_id}"\nca_file = "ca.pem"\nmembers = ["127.0.0.1:{relay.port - 2}"]\n'
-    (directory / "client.toml").write_text(config)
-    return directory / "client.toml"
+    return shutil.copy(cluster.client_config_file, directory)
 
 
 def test_subscriber_leaves_a_relay_that_is_on_its_local_deny_list(cluster, open_client, tmp_path):
@@ -203,7 +203,9 @@ def test_subscriber_leaves_a_relay_that_is_on_its_local_deny_list(cluster, open_
     relay = cluster.create_relay("edge")
     relay.start()
     cluster.apply_command({"type": "relay.add", "name": "edge", "address": relay.address})
-    driver = open_client(config_file=write_relay_client_config(cluster, relay, tmp_path))
+    wait_until(lambda: "map_received" in relay.log_file.read_text(), "the relay's map")
+    cluster.wait_for_convergence()
+    driver = open_client(config_file=copy_client_config(cluster, tmp_path))
     driver.call_method("wait_until_fresh")
     assert is_connected_to_relay()
     key_sha256 = compute_key_sha256(relay.directory / "identity.pem")
@@ -315,7 +317,7 @@ def test_first_frame_of_a_peer_is_limited(cluster):
 
 def test_clients_that_know_only_the_old_ca_work_through_two_rotations(cluster):
     credentials = grant_client(cluster, "vm")
-    relay = cluster.create_relay("edge")
+    relay = cluster.add_relay("edge")
     old_relay_file = copy_identity(relay)
     ballot = cluster.wait_for_leader().get_status()["ballot"]
     for daemon_id in (1, 2):
@@ -323,8 +325,8 @@ def test_clients_that_know_only_the_old_ca_work_through_two_rotations(cluster):
         for member in cluster.members:
             key_sha256 = compute_key_sha256(member.directory / "identity.pem")
             wait_until(lambda: list_key_hashes(member)[member.id] == key_sha256, "the new key")
-        with ReplicaConnection(cluster.members[0], "RELAY", relay.directory / "identity.pem") as connection:
-            connection.receive_event("status")
+        with connect_as_relay(cluster.members[0], relay.directory / "identity.pem") as connection:
+            connection.wait_for_event("heartbeat")
         cluster.run_program("ca", "retire", "--dir", cluster.directory)
         create_daemons(cluster, [daemon_id])
         for member in cluster.members:
@@ -332,7 +334,7 @@ def test_clients_that_know_only_the_old_ca_work_through_two_rotations(cluster):
     assert cluster.wait_for_leader().get_status()["ballot"] == ballot
     assert cluster.ca_file.read_text().count("BEGIN CERTIFICATE") == 1
 
-    with pytest.raises(CONNECTION_ERRORS), ReplicaConnection(cluster.members[0], "RELAY", old_relay_file) as connection:
-        connection.receive_event("status")
+    with pytest.raises(CONNECTION_ERRORS), connect_as_relay(cluster.members[0], old_relay_file) as connection:
+        connection.wait_for_event("heartbeat")
     cluster.kill_nodes()
     cluster.start()

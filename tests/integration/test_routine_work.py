@@ -189,7 +189,7 @@ def test_down_daemon_is_explained_and_marked_out(create_cluster):
 
 
 def test_stale_client_is_traced_to_its_relay_and_its_fence(ctl):
-    relay = ctl.cluster.create_relay("edge")
+    relay = ctl.cluster.add_relay("edge")
     relay.start()
     credentials = grant_client(ctl.cluster, "vm-42")
     ctl.run_command("blocklist add --client vm-42 --instance-id previous")

@@ -129,9 +129,12 @@ class Member(Record):
 
 @dataclass(frozen=True)
 class Relay(Record):
+    """`address` is always set. With a `rack`, the record stores it as `rack_address`."""
+
     name: _String
     address: Annotated[str, _read_relay_address]
     rack: _OptionalString = None
+    rack_address: _OptionalString = None
 
 
 @dataclass(frozen=True)

@@ -4,6 +4,7 @@
 
 #include "base/revocation.h"
 #include "feed/publisher/hello.h"
+#include "feed/rack_authority.h"
 #include "feed/relay_directory.h"
 #include "map/keys.h"
 #include "net/agent_credential.h"
@@ -133,6 +134,11 @@ Status Publisher::admit_downstream(Downstream& downstream) {
   index_.add_downstream(downstream);
   distributor_.add_to_tier(downstream, downstream.tier);
   if (downstream.identity.kind == Kind::kAgent) downstream.control_frames.push_back(make_agent_admission(downstream));
+  if (pb::RelayEvent event; downstream.identity.kind == Kind::kAgent && downstream.sent_epoch == 0 &&
+                            !downstream.is_standby() &&
+                            list_rack_relays(context_.get_records(), downstream.identity.name, event)) {
+    downstream.control_frames.push_back(encode_event(event));
+  }
   accept_request(downstream);
   return {};
 }
@@ -215,12 +221,14 @@ Frame Publisher::make_agent_admission(Downstream& agent) const {
 Status Publisher::authorize_downstream(const Downstream& downstream) const {
   const Identity& identity = downstream.identity;
   Status status = authorize_identity(context_.get_records(), identity, downstream.sections);
+  if (status) status = check_downstream_rack(context_.get_records(), context_.settings.relay_name, identity);
   if (!status || identity.kind != Kind::kRelay) return status;
   if (history_.get_newest_epoch() == 0) return Error{ErrorCode::kUnavailable, "the relay has no epoch yet"};
   if (identity.name == context_.settings.relay_name || std::ranges::count(ancestors_, identity.name) > 0) {
     return Error{ErrorCode::kUnavailable, fmt::format("feeding relay {:?} would form a cycle", identity.name)};
   }
-  return context_.host.check_relay_certificate(downstream);
+  status = context_.host.check_relay_certificate(downstream);
+  return status ? check_relay_listed(context_.get_records(), identity.name) : status;
 }
 
 void Publisher::enforce_access(const std::vector<Downstream*>& downstreams) {
@@ -298,6 +306,7 @@ void Publisher::run_periodic_checks(TimePoint now) {
   std::erase_if(unverified_ids_, [this](DownstreamId id) { return !context_.downstreams.at(id)->needs_hash_check; });
   update_refusal();
   enforce_access(index_.find_by_key_prefix(map::kRelayPrefix));
+  enforce_access(sessions_.list_foreign_downstreams());
   if (context_.upstream.is_stale()) return;
   for (Downstream* agent : index_.find_by_key_prefix(map::kAgentPrefix)) {
     if (now < agent->credential_time + net::kAgentCredentialRenewalInterval || agent->is_blocked) continue;

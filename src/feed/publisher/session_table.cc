@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "feed/rack_authority.h"
 #include "map/access.h"
 #include "map/keys.h"
+#include "map/racks.h"
 #include "protocol/subscriber_handshake.h"
 
 namespace clustermap::feed {
@@ -13,6 +15,7 @@ using Kind = Identity::Kind;
 
 constexpr int kMaxListedSessions = 1000;
 constexpr size_t kMaxSessions = 1 << 20;
+constexpr size_t kMaxRackSessions = 1 << 17;
 constexpr size_t kMaxAgentMetrics = 32;
 constexpr size_t kMaxRelayMetrics = 256;
 
@@ -103,9 +106,12 @@ Status SessionTable::apply_report(Downstream& forwarder, const pb::DownstreamRep
 Status SessionTable::add_attached_session(Downstream& forwarder, const pb::DownstreamReport::Subscriber& attached) {
   const bool is_agent = forwarder.identity.kind == Kind::kAgent;
   remove_session(forwarder, attached.id());
-  if (index_.size() >= kMaxSessions || (is_agent && forwarder.sessions.size() >= kMaxAgentSessions)) {
-    return Error{ErrorCode::kOverloaded, fmt::format("a relay process holds at most {} sessions, and {} of one agent",
-                                                     kMaxSessions, kMaxAgentSessions)};
+  const bool is_rack_relay =
+      !is_agent && !map::find_relay_rack(context_.get_records(), forwarder.identity.name).empty();
+  const size_t max_count = is_agent ? kMaxAgentSessions : is_rack_relay ? kMaxRackSessions : kMaxSessions;
+  if (index_.size() >= kMaxSessions || forwarder.sessions.size() >= max_count) {
+    return Error{ErrorCode::kOverloaded, fmt::format("a relay process holds at most {} sessions, and {} of {}",
+                                                     kMaxSessions, max_count, describe_identity(forwarder.identity))};
   }
   if (Status status = check_instance_id(attached.instance_id()); !status) return status;
   const auto address = attached.address().empty() ? map::SocketAddress{forwarder.identity.address.ip}
@@ -121,12 +127,14 @@ Status SessionTable::add_attached_session(Downstream& forwarder, const pb::Downs
                     .public_key = attached.public_key().substr(0, map::kPublicKeySize),
                     .address = *address,
                     .features = attached.features()};
-  add_session(
-      forwarder, attached.id(),
-      {.identity = std::move(identity),
-       .agent_host = is_agent ? forwarder.identity.name : attached.agent_host().substr(0, map::kMaxNameBytes),
-       .relay_name = is_agent ? context_.settings.relay_name : attached.relay_name().substr(0, map::kMaxNameBytes),
-       .connected_at_ms = attached.connected_at_ms()});
+  const std::string& relay_name = is_agent        ? context_.settings.relay_name
+                                  : is_rack_relay ? forwarder.identity.name
+                                                  : attached.relay_name();
+  add_session(forwarder, attached.id(),
+              {.identity = std::move(identity),
+               .agent_host = is_agent ? forwarder.identity.name : attached.agent_host().substr(0, map::kMaxNameBytes),
+               .relay_name = relay_name.substr(0, map::kMaxNameBytes),
+               .connected_at_ms = attached.connected_at_ms()});
   return {};
 }
 
@@ -184,8 +192,22 @@ void SessionTable::forward_notice(const SessionRecord& daemon, const pb::DaemonN
 
 // Checked at each use, because the map may gain or move the daemon after it was reported.
 bool SessionTable::is_authorized(const SessionRecord& session) const {
-  return !session.identity.is_daemon() || session.agent_host.empty() ||
-         is_daemon_of_host(context_.get_records(), session.identity, session.agent_host);
+  if (!session.identity.is_daemon()) return true;
+  const RecordReader& records = context_.get_records();
+  const Identity& sender = session.downstream->identity;
+  return (sender.kind != Kind::kRelay || may_speak_for(records, sender.name, session.identity)) &&
+         (session.agent_host.empty() || is_daemon_of_host(records, session.identity, session.agent_host));
+}
+
+std::vector<Downstream*> SessionTable::list_foreign_downstreams() const {
+  std::vector<Downstream*> downstreams;
+  const RecordReader& records = context_.get_records();
+  if (map::find_relay_rack(records, context_.settings.relay_name).empty()) return downstreams;
+  visit_daemons([&](const SessionRecord& daemon) {
+    if (!may_speak_for(records, context_.settings.relay_name, daemon.identity) && is_authorized(daemon))
+      downstreams.push_back(daemon.downstream);
+  });
+  return downstreams;
 }
 
 SessionTable::Index::const_iterator SessionTable::find_first(Identity identity) const {

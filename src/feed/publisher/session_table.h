@@ -23,12 +23,14 @@ class SessionTable {
   void record_held_epoch(SessionRecord& daemon, EpochNumber epoch);
   // Counts the claims of `epoch` that have become valid, as when the publisher has caught up. An agent sends each once.
   void recheck_held_epochs(EpochNumber epoch);
-  // Drops a notice above the daemon's rate limit, or one that its agent may not send.
+  // Drops a notice above the daemon's rate limit, or one that its agent or relay may not send.
   void forward_notice(const SessionRecord& daemon, const pb::DaemonNotice& notice);
 
   // `visitor` must not change the table. The first includes sessions that the agent may not speak for.
   void visit_sessions(const std::function<void(const SessionRecord&)>& visitor) const;
   void visit_daemons(const std::function<void(const SessionRecord&)>& visitor) const;
+  // At the relay of a rack: the downstreams whose daemons the map now places in another rack.
+  std::vector<Downstream*> list_foreign_downstreams() const;
   // Lists the sessions of `client_name`, or of everyone if it is empty, up to a limit.
   // Describes a subscriber, an agent or a relay below this one that lacks one of `features`, or returns an empty
   // string.

@@ -72,8 +72,7 @@ void Feed::send_event(const pb::ReplicaEvent& event) {
 }
 
 std::optional<Feed::SharedState> Feed::share_published_state() {
-  // Only a connection on the Unix socket has no peer name.
-  if (!position_.maps_store() || !connection_.get_peer_name().empty()) return std::nullopt;
+  if (!position_.maps_store()) return std::nullopt;
   store_.publish_epoch(node_.get_published_state(stage_));
   return SharedState{store_.get_generation(), store_.encode_roots()};
 }

@@ -6,7 +6,7 @@
 namespace clustermap::replica {
 
 // One consumer's ordered stream: a snapshot or past deltas, then every seal. Events wait here, shared with the other
-// consumers, until the connection is writable. A consumer on this machine maps each state from the replica's memory.
+// consumers, until the connection is writable. A role maps each state from the replica's memory.
 class Feed {
  public:
   using EventPointer = std::shared_ptr<const google::protobuf::MessageLite>;

@@ -16,7 +16,6 @@ namespace {
 constexpr std::chrono::seconds kHelloTimeout{3};
 constexpr size_t kMaxRemoteHandshakes = 256;
 constexpr size_t kMaxHelloBytes = 4 << 10;
-constexpr size_t kMaxRelayRequestBytes = 4 << 20;
 
 }  // namespace
 
@@ -28,10 +27,9 @@ MemberId parse_member_name(std::string_view certificate_name) {
 }
 
 HandshakeListener::HandshakeListener(net::EventLoop& loop, net::TlsContext& tls_context, const NodeConfig& config,
-                                     PeerCheck check_peer, FeatureCheck check_features, AcceptHandler on_accept)
+                                     PeerCheck check_peer, AcceptHandler on_accept)
     : config_(config),
       check_peer_(std::move(check_peer)),
-      check_features_(std::move(check_features)),
       on_accept_(std::move(on_accept)),
       expiry_timer_(loop),
       peer_listener_(net::listen_tls(loop, tls_context, config.listen,
@@ -68,9 +66,8 @@ void HandshakeListener::handle_hello(std::list<Handshake>::iterator handshake, s
   const Status status = parse_message(payload, hello) ? check_hello(hello, connection.get_peer(), is_local)
                                                       : Error{ErrorCode::kMalformed, "the first frame is not a Hello"};
   if (status) {
-    connection.set_max_frame_bytes(hello.role() == pb::ROLE_RELAY ? kMaxRelayRequestBytes : kMaxFrameBytes);
+    connection.set_max_frame_bytes(kMaxFrameBytes);
     std::unique_ptr<Channel> channel = std::move(handshake->channel);
-    channel->features = hello.features();
     handshakes_.erase(handshake);
     return on_accept_(hello.role(), std::move(channel));
   }
@@ -104,12 +101,12 @@ Status HandshakeListener::check_hello(const pb::Hello& hello, const net::PeerIde
   }
   const MemberId member_id = parse_member_name(peer.name);
   const bool is_peer = hello.role() == pb::ROLE_REPLICA && member_id != 0 && member_id != config_.member_id;
-  const bool is_remote_relay = hello.role() == pb::ROLE_RELAY && peer.name.starts_with(kRelayNamePrefix);
   const bool is_local_role = is_local && hello.role() != pb::ROLE_REPLICA && pb::Role_IsValid(hello.role());
-  if (is_remote_relay) {
-    if (Status status = check_features_(hello.features()); !status) return status;
+  if (is_peer || is_local_role) return check_peer_(peer);
+  if (hello.role() == pb::ROLE_RELAY) {
+    return Error{ErrorCode::kUnsupportedVersion,
+                 "the peer port takes only replicas; upgrade this relay to release 0.3 or later"};
   }
-  if (is_peer || is_remote_relay || is_local_role) return check_peer_(peer);
   return Error{ErrorCode::kForbidden, fmt::format("role {} is not permitted with the certificate name '{}'",
                                                   static_cast<int>(hello.role()), peer.name)};
 }

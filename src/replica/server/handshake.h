@@ -2,7 +2,6 @@
 
 #include <list>
 
-#include "base/features.h"
 #include "config/config.h"
 #include "net/connection.h"
 #include "protocol/local.pb.h"
@@ -15,10 +14,8 @@ MemberId parse_member_name(std::string_view certificate_name);
 // Returns `revoked` for a certificate that may no longer connect.
 using PeerCheck = std::function<Status(const net::PeerIdentity& peer)>;
 
-// Returns `unsupported_version` if a relay with these features lacks one that the map requires.
-using FeatureCheck = std::function<Status(FeatureMask features)>;
-
-// Listens on the peer port and the local socket, and checks the Hello and the certificate of each connection.
+// Listens for other replicas on the peer port and for this member's roles on the local socket, and checks the Hello and
+// the certificate of each connection.
 class HandshakeListener {
  public:
   // A connection whose Hello was accepted. Its owner sets the handlers at once; they may destroy this object.
@@ -27,12 +24,11 @@ class HandshakeListener {
     std::function<void(std::string_view payload)> on_frame;
     net::Callback on_close;
     net::Callback on_partial_frame = [] {};
-    FeatureMask features = 0;
   };
   using AcceptHandler = std::function<void(pb::Role role, std::unique_ptr<Channel> channel)>;
 
   HandshakeListener(net::EventLoop& loop, net::TlsContext& tls_context, const NodeConfig& config, PeerCheck check_peer,
-                    FeatureCheck check_features, AcceptHandler on_accept);
+                    AcceptHandler on_accept);
 
  private:
   struct Handshake {
@@ -47,7 +43,6 @@ class HandshakeListener {
 
   const NodeConfig& config_;
   PeerCheck check_peer_;
-  FeatureCheck check_features_;
   AcceptHandler on_accept_;
   std::list<Handshake> handshakes_;  // Oldest first.
   net::Timer expiry_timer_;

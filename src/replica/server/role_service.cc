@@ -16,7 +16,6 @@ constexpr size_t kMaxQueuedRelayReads = 4096;
 // A consumer that falls further behind is disconnected, and catches up from the history when it returns.
 constexpr size_t kMaxBacklogBytes = 64 << 20;
 constexpr size_t kMaxQueuedBytesForOptionalEvents = 8 << 20;
-constexpr int kMaxConnectionsPerRelay = 64;  // The highest process_count.
 constexpr std::chrono::microseconds kCatchUpStepInterval{200};
 constexpr std::chrono::milliseconds kBlockedFeedInterval{2};
 
@@ -67,23 +66,11 @@ RoleService::RoleService(net::EventLoop& loop, MemberId member_id, Node& node, P
       relay_reads_(loop) {}
 
 void RoleService::adopt_channel(pb::Role role, std::unique_ptr<Channel> channel, pb::ReplicaStatus status) {
-  const std::string& name = channel->connection->get_peer_name();
-  const auto has_name = [&](const auto& entry) { return entry.second.channel->connection->get_peer_name() == name; };
-  if (!name.empty() && std::ranges::count_if(sessions_, has_name) >= kMaxConnectionsPerRelay) {
-    return spdlog::warn("connection_refused certificate={} reason=it has {} connections", name,
-                        kMaxConnectionsPerRelay);
-  }
   const SessionId id = ++last_session_id_;
   channel->on_frame = [this, id](std::string_view payload) { handle_frame(id, payload); };
   channel->on_close = [this, id] { sessions_.erase(id); };
   status_event_ = make_status_event(std::move(status));
   send_status(sessions_.emplace(id, Session{role, std::move(channel), std::nullopt, {}}).first->second);
-}
-
-// The relay learns the cause when it connects again.
-void RoleService::close_revoked_connections(const PeerCheck& check_peer) {
-  std::erase_if(sessions_,
-                [&](const auto& entry) { return !check_peer(entry.second.channel->connection->get_peer()); });
 }
 
 void RoleService::handle_frame(SessionId id, std::string_view payload) {
@@ -279,13 +266,6 @@ void RoleService::send_feed_events() {
   for (auto next = sessions_.begin(); next != sessions_.end();) {
     const auto position = next++;
     Session& session = position->second;
-    // The relay learns the cause when it connects again.
-    if (session.role == pb::ROLE_RELAY && !session.channel->connection->get_peer_name().empty() &&
-        !find_missing_feature(node_.get_published_state(session.get_stage()).records, session.channel->features)
-             .empty()) {
-      sessions_.erase(position);
-      continue;
-    }
     if (!session.feed) continue;
     const bool was_blocked = !session.feed->is_writable();
     try {

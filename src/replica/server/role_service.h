@@ -6,7 +6,7 @@
 
 namespace clustermap::replica {
 
-// Serves protocol/local.proto to this member's roles and to relays on other machines.
+// Serves protocol/local.proto to this member's roles.
 class RoleService {
  public:
   // `on_node_input` is called after each request that needs Node::flush_effects(), and `on_barrier_passed` before
@@ -15,7 +15,6 @@ class RoleService {
               net::Callback on_barrier_passed);
 
   void adopt_channel(pb::Role role, std::unique_ptr<Channel> channel, pb::ReplicaStatus status);
-  void close_revoked_connections(const PeerCheck& check_peer);
   void publish_status(pb::ReplicaStatus status);
   void publish_update(Stage stage, const pb::StateUpdate& update);
   void publish_snapshot(Stage stage);

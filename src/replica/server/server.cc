@@ -35,12 +35,7 @@ Server::Server(const NodeConfig& config, NodeOptions options)
       roles_(
           loop_, config.member_id, node_, peers_, [this] { schedule_flush(); },
           [this] { publish_status_if_reconfigured(); }),
-      listener_(
-          loop_, tls_context_, config, check_peer_,
-          [this](FeatureMask features) {
-            return check_features(node_.get_store().get_installed_records(), features, "this relay");
-          },
-          std::bind_front(&Server::adopt_channel, this)) {}
+      listener_(loop_, tls_context_, config, check_peer_, std::bind_front(&Server::adopt_channel, this)) {}
 
 Server::Exit Server::run_event_loop() {
   spdlog::info("replica_started epoch={} applied_index={} suspect={}", node_.get_published_state().epoch,
@@ -158,7 +153,6 @@ void Server::poll_for_input() {
 void Server::close_revoked_connections() {
   checked_access_version_ = node_.get_access_version();
   peers_.close_revoked_connections();
-  roles_.close_revoked_connections(check_peer_);
 }
 
 void Server::handle_tick() {

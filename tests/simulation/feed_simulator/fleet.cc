@@ -33,10 +33,19 @@ void Fleet::add_relays(const FleetOptions& options) {
     silent_relay_hosts_.emplace_back(*this, fmt::format("silent{}", index), 0, level).is_isolated = true;
     level.push_back({silent_relay_hosts_.back().get_name(), 3});
   }
-  for (const net::Endpoint& relay : level) {
-    service.put_record(map::make_relay_key(relay.host),
-                       map::encode_record(fb::RelayT{.name = relay.host, .address = net::format_endpoint(relay)}));
+  for (const Host& relay : relay_hosts) list_relay(relay.get_name(), "");
+  for (const Host& relay : silent_relay_hosts_) list_relay(relay.get_name(), "");
+  for (size_t index = 0; index < 2 * options.rack_count; ++index) {
+    relay_hosts.emplace_back(*this, fmt::format("rack{}{}", index / 2, "ab"[index % 2]), options.history_bytes,
+                             std::vector<net::Endpoint>());
+    list_relay(relay_hosts.back().get_name(), fmt::format("rack{}", index / 2));
   }
+}
+
+void Fleet::list_relay(const std::string& name, const std::string& rack) {
+  fb::RelayT relay{.name = name, .rack = rack};
+  (rack.empty() ? relay.address : relay.rack_address) = net::format_endpoint({name, 3});
+  service.put_record(map::make_relay_key(name), map::encode_record(relay));
 }
 
 void Fleet::add_subscribers(const FleetOptions& options) {
@@ -56,9 +65,11 @@ void Fleet::add_subscribers(const FleetOptions& options) {
   }
   for (size_t index = 0; index < options.agent_count; ++index) {
     identity.set_agent_host(fmt::format("agent{}", index));
-    service.put_record(
-        map::make_agent_key(identity.agent_host()),
-        map::encode_record(fb::AgentT{.host = identity.agent_host(), .public_key = {key.begin(), key.end()}}));
+    service.put_record(map::make_agent_key(identity.agent_host()),
+                       map::encode_record(fb::AgentT{
+                           .host = identity.agent_host(),
+                           .public_key = {key.begin(), key.end()},
+                           .rack = options.rack_count == 0 ? "" : fmt::format("rack{}", index % options.rack_count)}));
     subscriber_hosts.emplace_back(*this, identity.agent_host(), identity);
   }
 }

@@ -6,9 +6,10 @@ namespace clustermap::simulation::feeds {
 
 struct FleetOptions {
   size_t member_count = 5;
-  // The relays form a chain of this many levels, with two relays on each. The map lists those of the last level.
+  // The relays form a chain of this many levels, with two relays on each.
   size_t relay_level_count = 0;
   size_t silent_relay_count = 0;  // Listed in the map, and without power.
+  size_t rack_count = 0;          // Each has two relays, which end `relay_hosts`. Agent N is in rack N modulo this.
   size_t client_count = 0;
   size_t daemon_count = 0;
   size_t agent_count = 0;
@@ -38,6 +39,7 @@ class Fleet : public World {
 
  private:
   void add_relays(const FleetOptions& options);
+  void list_relay(const std::string& name, const std::string& rack);
   void add_subscribers(const FleetOptions& options);
 
   std::deque<ChainedRelayHost> silent_relay_hosts_;

@@ -14,6 +14,7 @@ FleetOptions draw_options(uint64_t seed) {
   return {.member_count = random.draw_element<size_t>({1, 3, 3, 5}),
           .relay_level_count = random.draw_element<size_t>({0, 0, 1, 2}),
           .silent_relay_count = random.draw_element<size_t>({0, 0, 0, 3}),
+          .rack_count = random.draw_element<size_t>({0, 1, 2}),
           .client_count = 2,
           .daemon_count = 2,
           .agent_count = 2,

@@ -38,7 +38,9 @@ void RelayHost::poll_barrier(EpochNumber epoch, const std::function<void(const f
 
 void RelayHost::start_process() {
   confirmation_time_ = feed::kNeverConfirmed;
-  publisher_.emplace(feed::PublisherSettings{.cluster_id = std::string(kClusterId), .history_bytes = history_bytes_},
+  publisher_.emplace(feed::PublisherSettings{.cluster_id = std::string(kClusterId),
+                                             .relay_name = get_name().starts_with("member") ? "" : get_name(),
+                                             .history_bytes = history_bytes_},
                      static_cast<PublisherHost&>(*this), static_cast<Upstream&>(*this));
   publisher_->handle_snapshot();
 }
@@ -157,7 +159,9 @@ void ChainedRelayHost::start_process() {
   pb::SubscriberHello identity;
   identity.set_relay_name(get_name());
   identity.set_instance_id("relay");
-  process_.emplace(world_, *this, identity, feed::RelayDirectory(world_.members, upstreams_), nullptr,
+  process_.emplace(world_, *this, identity,
+                   feed::RelayDirectory(world_.members, upstreams_.empty() ? std::nullopt : std::optional(upstreams_)),
+                   nullptr,
                    SubscriberProcess::Handlers{
                        .on_epoch = [this](const auto& epoch) { install_epoch(epoch); },
                        .on_status = [this] { set_confirmation_time(process_->get_status().confirmation_time); }});
