@@ -19,7 +19,7 @@ include(cmake/targets.cmake)
 
 # Each library may depend only on those before it.
 set(LIBRARY_ORDER base map module os records protocol net config worker_client paxos store sandbox replica
-                  feed replica_client client relay agent balancer gateway controller)
+                  feed replica_client client canary relay agent balancer gateway controller)
 foreach(library IN LISTS LIBRARY_ORDER)
   add_subdirectory(src/${library})
 endforeach()

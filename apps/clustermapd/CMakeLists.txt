@@ -2,7 +2,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_library(clustermapd_objects OBJECT ${sources})
 target_compile_definitions(clustermapd_objects PRIVATE CLUSTERMAP_VERSION="${PROJECT_VERSION}")
 target_link_libraries(clustermapd_objects PUBLIC clustermap_replica clustermap_sandbox clustermap_gateway
-                      clustermap_relay clustermap_controller clustermap_agent absl::strings CLI11::CLI11)
+                      clustermap_canary clustermap_relay clustermap_controller clustermap_agent absl::strings CLI11::CLI11)
 # glibc's malloc takes a quarter of a busy gateway's time. AddressSanitizer has its own allocator.
 if(NOT CMAKE_CXX_FLAGS_RELEASE MATCHES "-fsanitize=address")
   target_link_libraries(clustermapd_objects PUBLIC PkgConfig::jemalloc)

@@ -193,14 +193,14 @@ class CommandLine {
 
   // An empty group hides these from --help.
   void add_child_commands() {
-    add_node_command(app_, "role", "",
-                     [this](const NodeConfig& config) {
-                       run_child(name_, config.member_id, [&] { return run_role(config, name_); });
-                     })
-        ->group("")
-        ->add_option("name", name_)
+    CLI::App* role = add_node_command(app_, "role", "", [this](NodeConfig config) {
+      config.canary_socket = canary_socket_;
+      run_child(name_, config.member_id, [&] { return run_role(config, name_); });
+    });
+    role->group("")->add_option("--canary-socket", canary_socket_);
+    role->add_option("name", name_)
         ->required()
-        ->check(CLI::IsMember({"replica", "gateway", "controller", "relay"}));
+        ->check(CLI::IsMember({"replica", "canary", "gateway", "controller", "relay"}));
 
     CLI::App* worker = app_.add_subcommand("worker")->group("");
     worker->add_option("--module-directory", directory_)->required();
@@ -235,6 +235,7 @@ class CommandLine {
   RestoreOptions restore_options_;
   MemberId member_id_ = 0;
   uint16_t base_port_ = 0;
+  std::string canary_socket_;
   int exit_status_ = 0;
 };
 

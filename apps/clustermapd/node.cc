@@ -9,6 +9,7 @@
 #include <ranges>
 #include <thread>
 
+#include "canary/canary.h"
 #include "cluster_directory.h"
 #include "controller/controller.h"
 #include "file_owner.h"
@@ -70,7 +71,7 @@ std::vector<std::string> list_roles(const NodeConfig& config) {
     replica::check_settings(config);
     gateway::check_settings(config);
     controller::check_settings(config);
-    roles = {"replica", "gateway", "controller"};
+    roles = {"replica", "canary", "gateway", "controller"};
   }
   roles.insert(roles.end(), relay::get_process_count(config), "relay");
   return roles;
@@ -107,8 +108,14 @@ void run_node(const NodeConfig& config) {
   switch_to_owner(config.file.parent_path(), RootAccess::kDrop);
   configure_logging("supervisor", config.member_id);
   std::vector<ChildSpecification> children;
-  for (const std::string& role : list_roles(config))
-    children.push_back({role, {"role", role, "--config", config.file}});
+  const std::filesystem::path canary_socket = config.run_directory / "canary.sock";
+  for (const std::string& role : list_roles(config)) {
+    std::vector<std::string>& arguments =
+        children.emplace_back(role).arguments = {"role", role, "--config", config.file};
+    if (config.member_id != 0 && (role == "canary" || role == "relay")) {
+      arguments.insert(arguments.end(), {"--canary-socket", canary_socket});
+    }
+  }
   // Reports an unusable certificate before any child starts.
   const net::TlsContext tls_context(config.tls, net::TlsContext::Mode::kVerifyPeer);
   for (ChildSpecification& child : children | std::views::drop(1))
@@ -122,6 +129,7 @@ void run_node(const NodeConfig& config) {
   supervise_children(children, config.restart_counts_file, list_endpoints(config.listen, config.member_id != 0));
   // Some tools fail to copy a directory that holds a socket.
   std::filesystem::remove(config.replica_socket);
+  std::filesystem::remove(canary_socket);
 }
 
 void load_quarantine(const std::filesystem::path& file) {
@@ -131,6 +139,7 @@ void load_quarantine(const std::filesystem::path& file) {
 }
 
 int run_role(const NodeConfig& config, const std::string& role) {
+  if (role == "canary") return canary::run_canary(config);
   load_quarantine(config.quarantine_file);
   if (role == "replica") return replica::run_replica(config, get_embedded_module_hash(), make_bootstrap_writes(config));
   if (role == "gateway") return gateway::run_gateway(config, sandbox::get_embedded_module().wasm);

@@ -50,7 +50,8 @@ typedef enum clustermap_error {
   CLUSTERMAP_TIMEOUT,
   CLUSTERMAP_OVERLOADED,
   CLUSTERMAP_UNAVAILABLE, /* No relay is reachable, or none can serve this client now. */
-  CLUSTERMAP_FAILED_PRECONDITION
+  CLUSTERMAP_FAILED_PRECONDITION,
+  CLUSTERMAP_INDEX_FAILED /* An epoch has a record that this library, its agent or the members cannot index. */
 } clustermap_error;
 
 /* Returns a static string, such as "not_found". */

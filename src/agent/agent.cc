@@ -9,7 +9,7 @@
 #include "agent/state_directory.h"
 #include "base/encoding.h"
 #include "client/attachment.h"
-#include "client/map_indexes.h"
+#include "client/map_state.h"
 #include "client/session.h"
 #include "clustermap/private_key.h"
 #include "map/keys.h"
@@ -98,17 +98,8 @@ class Agent final : Environment, client::SessionListener {
   }
 
   bool publish_epoch(const feed::VerifiedEpochPtr& epoch) override {
-    const EpochState& previous = store_.get_state();
-    indexed_state_ = epoch->state;
-    const auto update = [&] {
-      index_sources_ =
-          client::update_indexes(indexed_state_, *epoch->delta, previous.records, std::move(index_sources_));
-    };
-    if (!epoch->delta || previous.epoch + 1 != epoch->state.epoch ||
-        !try_process_delta(NativeStep::kIndex, *epoch->delta, std::cref(update))) {
-      index_sources_ = client::build_indexes(indexed_state_);
-    }
-    const bool is_new_generation = store_.publish_epoch(indexed_state_);
+    map_ = client::advance_map(map_, epoch);
+    const bool is_new_generation = store_.publish_epoch(map_.get_state().contents);
     if (is_new_generation) log_generation(epoch->delta ? "compaction" : "snapshot");
     return is_new_generation;
   }
@@ -223,8 +214,7 @@ class Agent final : Environment, client::SessionListener {
   std::function<void()> on_progress_;
   StateDirectory state_directory_;
   std::optional<StateDirectory::Admission> admission_;
-  EpochState indexed_state_;  // A member, so that its hashes keep their memory.
-  client::IndexSources index_sources_;
+  ClusterMap map_;
   StoreWriter store_;
   net::Poller poller_;
   net::Poller::Timer timer_{poller_};

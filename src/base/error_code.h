@@ -34,6 +34,7 @@
   ROW(kHashMismatch, "hash_mismatch", 409, false) \
   ROW(kHeaderTooLarge, "header_too_large", 431, false) \
   ROW(kHistoryDiverged, "history_diverged", 409, false) \
+  ROW(kIndexFailed, "index_failed", 503, true) \
   ROW(kInvalid, "invalid", 422, false) \
   ROW(kInvalidAddress, "invalid_address", 422, false) \
   ROW(kInvalidArgument, "invalid_argument", 422, false) \

@@ -13,7 +13,7 @@ pb::HistoryQuery MapRewinder::make_query() const {
   return query;
 }
 
-Result<std::optional<ClusterMap>> MapRewinder::add_page(const pb::HistoryPage& page) {
+Result<VerifiedEpochPtr> MapRewinder::add_page(const pb::HistoryPage& page) {
   for (const std::string& encoded : page.previous_records()) {
     google::protobuf::Arena arena;
     auto& write_set = *google::protobuf::Arena::CreateMessage<pb::WriteSet>(&arena);
@@ -34,9 +34,9 @@ Result<std::optional<ClusterMap>> MapRewinder::add_page(const pb::HistoryPage& p
   const bool is_last_page = last_read_epoch_ >= later_map_.get_epoch();
   // The hash matches exactly when no record is missing.
   Result<EpochState> state = verify_records(is_last_page ? complete_records() : records_, sections_, delta_);
-  if (state) return {advance_map({}, std::make_shared<VerifiedEpoch>(*std::move(state), delta_))};
+  if (state) return std::make_shared<const VerifiedEpoch>(*std::move(state), delta_);
   if (is_last_page) return state.error();
-  return {std::nullopt};
+  return VerifiedEpochPtr();
 }
 
 // A record that no page had is unchanged in the later map.

@@ -14,9 +14,9 @@ class MapRewinder {
       : delta_(std::move(delta)), sections_(sections), later_map_(std::move(later_map)) {}
 
   pb::HistoryQuery make_query() const;
-  // `page` answers make_query() with at least one epoch. Returns the verified map as soon as the pages have had every
-  // record or have reached `later_map`, and nullopt before. Errors: `malformed`, `hash_mismatch`.
-  Result<std::optional<ClusterMap>> add_page(const pb::HistoryPage& page);
+  // `page` answers make_query() with at least one epoch. Returns the verified epoch as soon as the pages have had every
+  // record or have reached `later_map`, and nullptr before. Errors: `malformed`, `hash_mismatch`.
+  Result<VerifiedEpochPtr> add_page(const pb::HistoryPage& page);
 
  private:
   RecordSet complete_records() const;

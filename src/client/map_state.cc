@@ -2,15 +2,18 @@
 
 namespace clustermap::client {
 
-ClusterMap advance_map(const ClusterMap& previous, const VerifiedEpochPtr& epoch) {
+ClusterMap advance_map(const ClusterMap& previous, const VerifiedEpochPtr& epoch, const RecordFilter& is_skipped) {
   const auto state = std::make_shared<ClusterMap::State>(epoch->state);
   if (epoch->delta) state->delta = {epoch, &*epoch->delta};
   ClusterMap map(state);
-  const ClusterMap::State& previous_state = previous.get_state();
-  state->index_sources = is_successor(previous, map)
-                             ? update_indexes(state->contents, *state->delta, previous_state.contents.records,
-                                              previous_state.index_sources)
-                             : build_indexes(state->contents);
+  const RecordSet& previous_records = previous.get_state().contents.records;
+  const IndexSources& sources = previous.get_state().index_sources;
+  const IndexInput input{epoch->state.records, epoch->state.sections, is_skipped};
+  RecordSet& output = state->contents.records;
+  state->index_sources =
+      sources && is_successor(previous, map)
+          ? update_indexes(output, input, *state->delta, {previous_records, previous_records, sources})
+          : build_indexes(output, input);
   return map;
 }
 

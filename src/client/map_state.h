@@ -16,8 +16,8 @@ struct ClusterMap::State {
 namespace client {
 
 // Takes time in proportion to the delta of `epoch` if that follows `previous`. Scans the daemons after a gap, after
-// a map from a store, and when a pool uses a new device class.
-ClusterMap advance_map(const ClusterMap& previous, const VerifiedEpochPtr& epoch);
+// a map from a store, and when a pool uses a new device class. `is_skipped` is that of IndexInput.
+ClusterMap advance_map(const ClusterMap& previous, const VerifiedEpochPtr& epoch, const RecordFilter& is_skipped = {});
 
 // `contents` must have its indexes, as an epoch from an agent's store does. `delta` is the one that led to it.
 ClusterMap make_map(EpochState contents, std::optional<Delta> delta = std::nullopt);

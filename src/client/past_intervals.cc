@@ -1,6 +1,8 @@
 #include "client/past_intervals.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
+
+#include <set>
 
 #include "map/alive_epochs.h"
 #include "map/placement.h"
@@ -24,18 +26,47 @@ PastIntervals::PastIntervals(const std::vector<PgId>& pgs, Epoch first_epoch, Ep
 }
 
 PastMaps::Request PastIntervals::make_request(const std::shared_ptr<PastIntervals>& intervals) {
+  std::set<std::string, std::less<>> pool_keys;
+  for (const Timeline& timeline : intervals->timelines_) pool_keys.insert(map::make_pool_key(timeline.id.pool_id));
   return {.epoch = intervals->last_epoch_,
           .visit_map = std::bind_front(&PastIntervals::add_map, intervals),
+          // Other pools are not indexed, so one that this library fails on does not matter.
+          .is_skipped = [pool_keys = std::move(pool_keys)](
+                            std::string_view key,
+                            std::string_view) { return key.starts_with(map::kPoolPrefix) && !pool_keys.contains(key); },
           .first_visited_epoch = intervals->first_epoch_,
           .max_visits_per_page = static_cast<uint32_t>(1 + kMaxPlacementsPerPage / (1 + intervals->timelines_.size())),
           .sections = kPlacementSections};
 }
 
-void PastIntervals::add_map(const ClusterMap& map) try {
-  if (has_same_placement_sections(std::exchange(map_, map), map)) return;
-  for (Timeline& timeline : timelines_) extend_timeline(timeline, map);
+void PastIntervals::add_map(const ClusterMap& map, const std::vector<std::string>& quarantined_keys) try {
+  if (quarantined_keys.empty()) last_unquarantined_epoch_ = map.get_epoch();
+  if (has_same_placement_sections(std::exchange(map_, map), map) && quarantined_keys.empty()) return;
+  for (Timeline& timeline : timelines_) {
+    const auto key = std::ranges::find_if(quarantined_keys, [&](std::string_view other) {
+      return !other.starts_with(map::kPoolPrefix) || other == map::make_pool_key(timeline.id.pool_id);
+    });
+    key == quarantined_keys.end() ? extend_timeline(timeline, map) : require_withheld_epoch(map, *key);
+  }
 } catch (const ClientError&) {
   error_ = std::current_exception();
+}
+
+// The members of a release without the bug may have sent the map. An interval serves writes only after its primary has
+// confirmed one of its epochs.
+void PastIntervals::require_withheld_epoch(const ClusterMap& map, std::string_view quarantined_key) const {
+  bool may_have_been_sent = last_unquarantined_epoch_ == 0 || map.get_epoch() == last_epoch_;
+  for (const auto& [key, value] : map.get_state().delta->get_writes()) {
+    if (!key.starts_with(map::kAliveGroupPrefix)) continue;
+    const auto* group = map::find_decoded<fb::AliveGroup>(map.get_state().contents.records, key);
+    may_have_been_sent |= group != nullptr && std::ranges::any_of(*group->epochs(), [this](Epoch epoch) {
+                            return epoch > last_unquarantined_epoch_;
+                          });
+  }
+  if (!may_have_been_sent) return;
+  throw ClientError(get_name(ErrorCode::kIndexFailed),
+                    fmt::format("the placement in epoch {} depends on the quarantined record {:?}", map.get_epoch(),
+                                quarantined_key));
 }
 
 void PastIntervals::extend_timeline(Timeline& timeline, const ClusterMap& map) const {

@@ -1,6 +1,6 @@
 #include "client/past_maps.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "protocol/past_epoch.h"
 
@@ -84,20 +84,27 @@ PastMaps::Reconstruction::Reconstruction(Request request, const std::deque<Clust
   std::ranges::for_each(checkpoints, consider_map);
   const uint64_t distance = next_epoch_ - earlier_map.get_epoch();
   is_rewinding_ = distance > std::min<uint64_t>(kMaxReplayedEpochs, later_map_.get_epoch() - next_epoch_);
-  set_map(select_sections(earlier_map, request_.sections));
+  set_map(select_sections(earlier_map, request_.sections), {});
 }
 
 pb::HistoryQuery PastMaps::Reconstruction::make_query() const {
+  pb::HistoryQuery query = select_epochs();
+  query.set_accepts_quarantined_records(true);
+  return query;
+}
+
+pb::HistoryQuery PastMaps::Reconstruction::select_epochs() const {
   if (is_rewinding_) return rewinder_ ? rewinder_->make_query() : make_history_query(next_epoch_, 1, request_.sections);
   const EpochNumber last_epoch = std::min<EpochNumber>(request_.epoch, next_epoch_ + request_.max_visits_per_page - 1);
-  return make_history_query(map_.get_epoch() + 1, last_epoch - map_.get_epoch(), request_.sections);
+  return make_history_query(state_.epoch + 1, last_epoch - state_.epoch, request_.sections);
 }
 
 Status PastMaps::Reconstruction::handle_page(const pb::HistoryPage& page) {
+  needs_rebuild_ |= quarantined_.add_records(page.quarantined_records());
   if (is_rewinding_) return handle_rewind_page(page);
   if (!page.deltas().empty()) return apply_deltas(page);
   // The base is older than the retained epochs.
-  is_rewinding_ = !has_tried_rewind_ && map_.get_epoch() + 1 < next_epoch_;
+  is_rewinding_ = !has_tried_rewind_ && state_.epoch + 1 < next_epoch_;
   return is_rewinding_ ? Status() : make_missing_epoch_error(page);
 }
 
@@ -110,10 +117,10 @@ Status PastMaps::Reconstruction::handle_rewind_page(const pb::HistoryPage& page)
   }
   // The epochs that release 0.1 stored have no previous records, and are reached by deltas alone.
   if (page.rewound_count() > 0) {
-    Result<std::optional<ClusterMap>> map = rewinder_->add_page(page);
-    if (!map) return map.error();
-    if (!*map) return {};
-    set_map(**std::move(map));
+    const Result<VerifiedEpochPtr> epoch = rewinder_->add_page(page);
+    if (!epoch) return epoch.error();
+    if (!*epoch) return {};
+    if (Status status = set_epoch(*epoch); !status) return status;
   }
   is_rewinding_ = false;
   rewinder_.reset();
@@ -122,18 +129,39 @@ Status PastMaps::Reconstruction::handle_rewind_page(const pb::HistoryPage& page)
 
 Status PastMaps::Reconstruction::apply_deltas(const pb::HistoryPage& page) {
   for (const pb::EpochDelta& delta : page.deltas()) {
-    VerifiedEpoch next{map_.get_state().contents, delta};
+    VerifiedEpoch next{state_, delta};
     if (Status status = apply_delta(next.state, delta); !status) return status;
-    set_map(advance_map(map_, std::make_shared<VerifiedEpoch>(std::move(next))));
+    if (Status status = set_epoch(std::make_shared<VerifiedEpoch>(std::move(next))); !status) return status;
     if (is_done()) break;
   }
   return {};
 }
 
-void PastMaps::Reconstruction::set_map(ClusterMap map) {
+Status PastMaps::Reconstruction::set_epoch(const VerifiedEpochPtr& epoch) try {
+  state_ = epoch->state;
+  if (state_.epoch != next_epoch_) return {};
+  const std::vector<std::string> keys = quarantined_.list_keys(state_.records);
+  RecordFilter is_skipped = request_.is_skipped;
+  if (!keys.empty() && !request_.visit_map) {
+    return Error{ErrorCode::kIndexFailed,
+                 fmt::format("epoch {} has the quarantined record {:?}, and was withheld", state_.epoch, keys[0])};
+  }
+  if (!quarantined_.is_empty() && request_.visit_map) {
+    is_skipped = [this](std::string_view key, std::string_view value) {
+      return quarantined_.contains(key, value) || (request_.is_skipped && request_.is_skipped(key, value));
+    };
+  }
+  set_map(advance_map(std::exchange(needs_rebuild_, false) ? ClusterMap() : map_, epoch, is_skipped), keys);
+  return {};
+} catch (const std::exception& error) {
+  return Error{ErrorCode::kIndexFailed, fmt::format("cannot index epoch {}: {}", state_.epoch, error.what())};
+}
+
+void PastMaps::Reconstruction::set_map(ClusterMap map, const std::vector<std::string>& quarantined_keys) {
   map_ = std::move(map);
+  state_ = map_.get_state().contents;
   if (!request_.visit_map || map_.get_epoch() != next_epoch_) return;
-  request_.visit_map(map_);
+  request_.visit_map(map_, quarantined_keys);
   ++next_epoch_;
 }
 

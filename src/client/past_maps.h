@@ -6,20 +6,24 @@
 #include <list>
 
 #include "client/map_rewinder.h"
+#include "protocol/past_epoch.h"
 
 namespace clustermap::client {
 
 // Rebuilds past maps from the cluster's history: by deltas from a checkpoint shortly before the epoch, and otherwise
-// by a MapRewinder. Requests proceed concurrently. Not thread-safe.
+// by a MapRewinder. It indexes only the maps that are requested, and never a record that a member has quarantined.
+// Requests proceed concurrently. Not thread-safe.
 class PastMaps {
  public:
   struct Request {
     EpochNumber epoch = 0;  // Must not exceed the last recorded epoch.
     ClusterMap base_map{};
     std::chrono::steady_clock::time_point deadline;       // After it, the request may be dropped without a result.
-    std::function<void(Result<ClusterMap>)> on_result{};  // Takes the map of `epoch`.
-    // If set, it first takes the maps from `first_visited_epoch` through `epoch`, in order.
-    std::function<void(const ClusterMap&)> visit_map{};
+    std::function<void(Result<ClusterMap>)> on_result{};  // Takes the map of `epoch`, or `index_failed`.
+    // If set, it first takes the maps from `first_visited_epoch` through `epoch`, in order. Their indexes omit the
+    // records with `quarantined_keys`, and those for which `is_skipped` holds.
+    std::function<void(const ClusterMap&, const std::vector<std::string>& quarantined_keys)> visit_map{};
+    RecordFilter is_skipped{};
     EpochNumber first_visited_epoch = 0;
     uint32_t max_visits_per_page = UINT32_MAX;  // Bounds the time for which a page occupies the event loop.
     SectionMask sections = kPublishedSections;  // The maps may be incomplete or outdated in the others.
@@ -48,11 +52,16 @@ class PastMaps {
    private:
     Status handle_rewind_page(const pb::HistoryPage& page);
     Status apply_deltas(const pb::HistoryPage& page);
-    void set_map(ClusterMap map);
+    pb::HistoryQuery select_epochs() const;
+    Status set_epoch(const VerifiedEpochPtr& epoch);
+    void set_map(ClusterMap map, const std::vector<std::string>& quarantined_keys);
 
     Request request_;
     EpochNumber next_epoch_;  // The first that the request still needs.
-    ClusterMap map_;          // The newest that is known and does not exceed `next_epoch_`.
+    EpochState state_;        // The newest that is known and does not exceed `next_epoch_`.
+    ClusterMap map_;          // The newest that is indexed.
+    QuarantinedRecords quarantined_;
+    bool needs_rebuild_ = false;  // `quarantined_` has grown since `map_` was indexed.
     ClusterMap later_map_;
     bool is_rewinding_ = false;
     bool has_tried_rewind_ = false;

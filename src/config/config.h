@@ -48,6 +48,7 @@ struct NodeConfig {
   std::filesystem::path run_directory;        // Mode 0700; holds nothing durable.
   std::filesystem::path replica_socket;       // run/replica.sock
   std::filesystem::path restart_counts_file;  // run/restart_counts.json: {"ROLE": COUNT}, from the supervisor.
+  std::filesystem::path canary_socket;  // Not from the file: the supervisor passes it to a member's canary and relays.
   std::filesystem::path quarantine_file;
   RoleSettings replica, gateway, relay, controller;
 };

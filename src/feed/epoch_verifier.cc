@@ -54,6 +54,15 @@ class SnapshotDownload {
 
 }  // namespace
 
+Result<VerifiedEpochPtr> verify_merged_delta(const EpochState& base, pb::EpochDelta delta) {
+  RecordSet records = base.records;
+  apply_writes(records, delta.writes());
+  Result<EpochState> state = verify_records(std::move(records), base.sections, delta);
+  if (!state) return state.error();
+  return std::make_shared<const VerifiedEpoch>(
+      VerifiedEpoch{.state = *std::move(state), .merged_delta = std::make_shared<pb::EpochDelta>(std::move(delta))});
+}
+
 EpochBatch EpochVerifier::try_verify_payload(const VerifiedEpoch& parent, std::string_view payload) const {
   std::optional<Delta> delta = parse_delta_event(payload);
   if (!delta) return nullptr;

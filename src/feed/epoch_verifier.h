@@ -17,10 +17,15 @@ struct VerifiedEpoch {
   std::optional<Delta> delta{};  // Absent if the epoch came from a snapshot or a cache.
   // The chunks that it came from, if any. A cache stores them instead of encoding the records again.
   std::shared_ptr<const std::string> snapshot_frames{};
+  // The merged delta that it came from, if any. A relay passes it on; for all else the epoch follows a gap.
+  std::shared_ptr<const pb::EpochDelta> merged_delta{};
 };
 using VerifiedEpochPtr = std::shared_ptr<const VerifiedEpoch>;
 // The epochs of one frame, in order. Never empty.
 using EpochBatch = std::shared_ptr<const std::vector<VerifiedEpochPtr>>;
+
+// Error: `hash_mismatch`.
+Result<VerifiedEpochPtr> verify_merged_delta(const EpochState& base, pb::EpochDelta delta);
 
 // Turns frames into verified epochs. `payload` is always the frame that the other argument was parsed from, so that a
 // subclass can share its results among many subscribers.

@@ -28,6 +28,7 @@ Subscriber::Subscriber(SubscriberContext& context, pb::SubscriberHello hello, Ve
       schedule_(timing_, context.random_engine),
       hello_(std::move(hello)) {
   hello_.set_accepts_compression(true);
+  hello_.set_accepts_merged_delta(true);
   // It costs a lookup per write, and saves bytes that matter only in a fleet of direct subscribers.
   hello_.set_accepts_suffix_reuse(hello_.has_daemon_id() || hello_.has_client_name());
   if (timing_.keeps_standby) context_.relays.set_owner(hello_);
@@ -161,6 +162,10 @@ Status Subscriber::handle_feed_event(pb::RelayEvent& event, std::string_view pay
     return epochs ? install_epochs(*std::move(epochs)) : epochs.error();
   }
   if (event.has_snapshot_chunk()) return handle_chunk(event.snapshot_chunk(), payload, now);
+  if (event.has_merged_delta()) {
+    Result<VerifiedEpochPtr> epoch = verify_merged_delta(get_held(), std::move(*event.mutable_merged_delta()));
+    return epoch ? install_after_gap(*std::move(epoch), now) : epoch.error();
+  }
   if (event.has_report_held_epoch()) {
     pb::SubscriberRequest request;
     request.set_held_epoch(get_held().epoch);
@@ -188,16 +193,20 @@ Status Subscriber::handle_chunk(const pb::SnapshotChunk& chunk, std::string_view
   if (!epoch) return epoch.error();
   if (!*epoch) return {};
   verify_chunk_ = nullptr;
-  if ((*epoch)->state.epoch <= get_held().epoch) {
+  return install_after_gap(*std::move(epoch), now);
+}
+
+Status Subscriber::install_after_gap(VerifiedEpochPtr epoch, TimePoint now) {
+  if (epoch->state.epoch <= get_held().epoch) {
     return Error{ErrorCode::kEpochRegression, fmt::format("received epoch {} after epoch {}",
-                                                          uint64_t{(*epoch)->state.epoch}, uint64_t{get_held().epoch})};
+                                                          uint64_t{epoch->state.epoch}, uint64_t{get_held().epoch})};
   }
-  if (timing_.keeps_standby) context_.relays.update_from_map((*epoch)->state);
+  if (timing_.keeps_standby) context_.relays.update_from_map(epoch->state);
   feeding_->handle_snapshot();
   if (standby_) standby_->handle_snapshot();
   confirmation_time_ = kNeverConfirmed;
   update_status(now);
-  return install_epochs(std::make_shared<const std::vector<VerifiedEpochPtr>>(1, *std::move(epoch)));
+  return install_epochs(std::make_shared<const std::vector<VerifiedEpochPtr>>(1, std::move(epoch)));
 }
 
 Status Subscriber::install_epochs(EpochBatch epochs) {

@@ -13,7 +13,7 @@ namespace {
 
 constexpr std::chrono::milliseconds kRefreshTimeout{250};
 constexpr std::chrono::minutes kRecentFaultAge{10};
-constexpr std::chrono::seconds kControllerWarningLifetime{5};
+constexpr std::chrono::seconds kRoleWarningLifetime{5};
 
 std::string get_version(const EpochState& state) { return state.hash + get_active_module(state); }
 
@@ -139,6 +139,9 @@ std::vector<Warning> HealthMonitor::list_own_warnings() const {
                                     "delete or replace the record, by a command or with `clustermapd repair`, and "
                                     "report the bug"));
   }
+  if (net::Clock::now() - canary_warnings_time_ < kRoleWarningLifetime) {
+    warnings.insert(warnings.end(), canary_warnings_.warnings().begin(), canary_warnings_.warnings().end());
+  }
   if (records.find_record(kMigrationKey)) {
     warnings.push_back(make_warning(
         "migrating", "commands and queries wait until a finalization has migrated the records",
@@ -154,7 +157,7 @@ std::vector<Warning> HealthMonitor::get_warnings(const std::vector<Warning>& mod
   shared_warnings_.append_peer_warnings(warnings);
   relays_.append_warnings(warnings);
   warnings.insert(warnings.end(), module_warnings.begin(), module_warnings.end());
-  if (net::Clock::now() - controller_warnings_time_ < kControllerWarningLifetime) {
+  if (net::Clock::now() - controller_warnings_time_ < kRoleWarningLifetime) {
     warnings.insert(warnings.end(), controller_warnings_.warnings().begin(), controller_warnings_.warnings().end());
   }
   return warnings;
@@ -163,6 +166,11 @@ std::vector<Warning> HealthMonitor::get_warnings(const std::vector<Warning>& mod
 void HealthMonitor::set_controller_warnings(const pb::ControllerWarnings& warnings) {
   controller_warnings_ = warnings;
   controller_warnings_time_ = net::Clock::now();
+}
+
+void HealthMonitor::set_canary_warnings(const pb::MemberWarnings& warnings) {
+  canary_warnings_ = warnings;
+  canary_warnings_time_ = net::Clock::now();
 }
 
 void HealthMonitor::handle_member_warnings(MemberId member_id, pb::MemberWarnings warnings) {

@@ -32,8 +32,9 @@ class HealthMonitor {
   void read_warnings(std::function<void(std::vector<Warning>, const EpochState& state)> on_done);
   // The subset that concerns consensus and reveals nothing of the map.
   std::vector<Warning> get_replica_warnings() const;
-  // They expire unless the controller repeats them.
+  // They expire unless their sender repeats them.
   void set_controller_warnings(const pb::ControllerWarnings& warnings);
+  void set_canary_warnings(const pb::MemberWarnings& warnings);
   void handle_member_warnings(MemberId member_id, pb::MemberWarnings warnings);
 
  private:
@@ -57,6 +58,8 @@ class HealthMonitor {
   std::string module_warnings_version_;  // The epoch hash and the module hash.
   pb::ControllerWarnings controller_warnings_;
   net::Clock::time_point controller_warnings_time_;
+  pb::MemberWarnings canary_warnings_;
+  net::Clock::time_point canary_warnings_time_;
   pb::CommandResult latest_committed_fault_;
   bool is_querying_module_ = false;
   bool is_querying_faults_ = false;

@@ -20,6 +20,8 @@ void handle_routed_message(Services& services, const pb::RoutedMessage& routed) 
     }
   } else if (message.has_member_warnings()) {
     services.health.handle_member_warnings(routed.source().member_id(), std::move(*message.mutable_member_warnings()));
+  } else if (message.has_canary_warnings()) {
+    services.health.set_canary_warnings(message.canary_warnings());
   } else if (message.has_controller_answer()) {
     services.controller.handle_answer(std::move(*message.mutable_controller_answer()));
   } else if (message.has_admitted_instances()) {

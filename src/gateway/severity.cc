@@ -10,6 +10,7 @@ namespace {
 constexpr std::string_view kCriticalCodes[] = {
     "daemons_full",         // Writes to their PGs fail.
     "data_lost",            // No write is accepted until a restore.
+    "feed_held",            // Subscribers receive no epoch.
     "history_conflict",     // Members hold different histories.
     "history_diverged",     // This member's log differs from the committed one.
     "module_failing",       // The module may refuse every command.

@@ -24,20 +24,19 @@ T& make_exclusive(std::shared_ptr<T>& pointer) {
 
 }  // namespace
 
-// The fields of a daemon record that affect placement.
-struct Topology::Entry {
-  uint64_t host_hash;
-  uint64_t rack_hash;
-  Daemon daemon;
+std::optional<TopologyView::Entry> TopologyView::make_entry(const fb::Daemon* daemon) {
+  if (daemon == nullptr || daemon->weight() == 0) return std::nullopt;
+  const Item item = make_item(derive_hash(0, daemon->id()), std::min(daemon->weight(), kMaxDaemonWeight));
+  return Entry{.host_hash = hash_name(to_view(daemon->host())),
+               .rack_hash = hash_name(to_view(daemon->rack())),
+               .daemon = {.item = item, .id = daemon->id(), .is_in = daemon->is_in(), .is_up = daemon->up()}};
+}
 
-  bool operator==(const Entry&) const = default;
-};
-
-TopologyView TopologyView::relocate_view(std::span<const char> device_class, const Buckets& buckets) const {
-  TopologyView view = *this;
-  view.device_class_ = device_class;
-  view.buckets_ = buckets;
-  return view;
+void TopologyView::count_host(const Host& host, int sign) {
+  host_count_ += sign;
+  daemon_count_ += sign * host.daemons.size();
+  total_weight_ += sign * host.item.weight;
+  inverse_weight_bound_ = std::min(inverse_weight_bound_, host.item.inverse_weight);
 }
 
 Topology::Topology(std::string_view device_class) : device_class_storage_(std::make_shared<std::string>(device_class)) {
@@ -52,8 +51,8 @@ Topology::Topology(const RecordReader& records, std::string_view device_class) :
 }
 
 void Topology::update_daemon(const fb::Daemon* previous, const fb::Daemon* current) {
-  const auto previous_entry = make_entry(previous);
-  const auto current_entry = make_entry(current);
+  const auto previous_entry = select_entry(previous);
+  const auto current_entry = select_entry(current);
   if (previous_entry == current_entry) return;
   if (previous_entry) update_host(*previous_entry, /*is_insertion=*/false);
   if (current_entry) update_host(*current_entry, /*is_insertion=*/true);
@@ -70,17 +69,14 @@ size_t TopologyView::count_domains(fb::FailureDomain type) const {
   return std::unique(domains.begin(), domains.end()) - domains.begin();
 }
 
-std::optional<Topology::Entry> Topology::make_entry(const fb::Daemon* daemon) const {
-  if (daemon == nullptr || daemon->weight() == 0) return std::nullopt;
+std::optional<Topology::Entry> Topology::select_entry(const fb::Daemon* daemon) const {
+  if (daemon == nullptr) return std::nullopt;
   if (!get_device_class().empty() && to_view(daemon->device_class()) != get_device_class()) return std::nullopt;
-  const Item item = make_item(derive_hash(0, daemon->id()), std::min(daemon->weight(), kMaxDaemonWeight));
-  return Entry{.host_hash = hash_name(to_view(daemon->host())),
-               .rack_hash = hash_name(to_view(daemon->rack())),
-               .daemon = {.item = item, .id = daemon->id(), .is_in = daemon->is_in(), .is_up = daemon->up()}};
+  return make_entry(daemon);
 }
 
 void Topology::update_host(const Entry& entry, bool is_insertion) {
-  const size_t bucket_index = entry.host_hash >> (64 - kBucketBitCount);
+  const size_t bucket_index = get_bucket_index(entry.host_hash);
   auto& [hosts, host_daemons] = make_exclusive(bucket_storage_[bucket_index]);
   const Host empty_host{.item = {.hash = entry.host_hash}, .rack_hash = entry.rack_hash};
   auto host = std::ranges::lower_bound(hosts, empty_host.get_sort_key(), {}, &Host::get_sort_key);

@@ -44,9 +44,21 @@ class TopologyView {
     }
     std::pair<uint64_t, uint64_t> get_sort_key() const { return {item.hash, rack_hash}; }
   };
+  // The fields of a daemon record that affect placement.
+  struct Entry {
+    uint64_t host_hash;
+    uint64_t rack_hash;
+    Daemon daemon;
+
+    bool operator==(const Entry&) const = default;
+  };
   // Hosts in hash order, partitioned so that an update copies one bucket.
   static constexpr unsigned kBucketBitCount = 4;
   using Buckets = std::array<RelativeSpan<Host>, 1U << kBucketBitCount>;
+
+  static size_t get_bucket_index(uint64_t host_hash) { return host_hash >> (64 - kBucketBitCount); }
+  // Returns nullopt if `daemon` is null or has weight 0.
+  static std::optional<Entry> make_entry(const fb::Daemon* daemon);
 
   // Counts the failure domains with a daemon that is in. A pool with a larger size gets incomplete placements.
   size_t count_domains(fb::FailureDomain type) const;
@@ -58,8 +70,11 @@ class TopologyView {
   // No host has a lower inverse weight.
   uint64_t get_inverse_weight_bound() const { return inverse_weight_bound_; }
 
-  // Returns an equal view that refers to the given copies.
-  TopologyView relocate_view(std::span<const char> device_class, const Buckets& buckets) const;
+  // For the owner of a view's memory. count_host() takes each host that joins a bucket with `sign` 1, and each that
+  // leaves one with -1.
+  void set_device_class(std::span<const char> device_class) { device_class_ = device_class; }
+  void set_bucket(size_t index, std::span<const Host> hosts) { buckets_[index] = hosts; }
+  void count_host(const Host& host, int sign);
 
  private:
   friend class Topology;
@@ -86,13 +101,12 @@ class Topology : public TopologyView {
   void update_daemon(const fb::Daemon* previous, const fb::Daemon* current);
 
  private:
-  struct Entry;
   struct BucketStorage {
     std::vector<Host> hosts;
     std::vector<std::shared_ptr<std::vector<Daemon>>> daemons;  // Of the host with the same index.
   };
 
-  std::optional<Entry> make_entry(const fb::Daemon* daemon) const;
+  std::optional<Entry> select_entry(const fb::Daemon* daemon) const;
   void update_host(const Entry& entry, bool is_insertion);
 
   std::shared_ptr<const std::string> device_class_storage_;

@@ -11,6 +11,27 @@ std::optional<SectionDigests> get_section_digests(const pb::EpochDelta& delta) {
   return digests;
 }
 
+bool QuarantinedRecords::add_records(const Writes& records) {
+  const size_t previous_count = values_.size();
+  for (const pb::Write& record : records) {
+    if (!contains(record.key(), record.value())) values_.emplace(record.key(), record.value());
+  }
+  return values_.size() > previous_count;
+}
+
+bool QuarantinedRecords::contains(std::string_view key, std::string_view value) const {
+  const auto [first, last] = values_.equal_range(key);
+  return std::any_of(first, last, [value](const auto& entry) { return entry.second == value; });
+}
+
+std::vector<std::string> QuarantinedRecords::list_keys(const RecordReader& records) const {
+  std::vector<std::string> keys;
+  for (const auto& [key, value] : values_) {
+    if (records.find_record(key) == value) keys.push_back(key);
+  }
+  return keys;
+}
+
 pb::HistoryQuery make_history_query(EpochNumber first_epoch, uint64_t limit, SectionMask sections) {
   pb::HistoryQuery query;
   query.set_first_epoch(first_epoch);

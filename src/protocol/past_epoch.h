@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <tuple>
 
@@ -13,13 +14,28 @@ std::optional<SectionDigests> get_section_digests(const pb::EpochDelta& delta);
 
 struct HistoryQueryOrder {
   static auto get_key(const pb::HistoryQuery& query) {
-    return std::tuple(query.first_epoch(), query.limit(), query.sections(), query.rewinds());
+    return std::tuple(query.first_epoch(), query.limit(), query.sections(), query.rewinds(),
+                      query.accepts_quarantined_records());
   }
   bool operator()(const pb::HistoryQuery& left, const pb::HistoryQuery& right) const {
     return get_key(left) < get_key(right);
   }
 };
 using HistoryQuerySet = std::set<pb::HistoryQuery, HistoryQueryOrder>;
+
+// Collects the `quarantined_records` of pages.
+class QuarantinedRecords {
+ public:
+  // Returns true if one of `records` is new.
+  bool add_records(const Writes& records);
+  bool is_empty() const { return values_.empty(); }
+  bool contains(std::string_view key, std::string_view value) const;
+  // The keys under which `records` have one of them.
+  std::vector<std::string> list_keys(const RecordReader& records) const;
+
+ private:
+  std::multimap<std::string, std::string, std::less<>> values_;
+};
 
 pb::HistoryQuery make_history_query(EpochNumber first_epoch, uint64_t limit, SectionMask sections = 0);
 

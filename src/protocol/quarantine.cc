@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <csetjmp>
 #include <csignal>
 #include <cstring>
 #include <ctime>
@@ -20,20 +21,30 @@
 namespace clustermap {
 namespace {
 
+using namespace std::chrono_literals;
+using std::chrono::milliseconds;
+
 constexpr std::array kStepNames{"epoch", "delta", "snapshot", "index", "response", "timer"};
 constexpr int64_t kRecentFailureSeconds = 60;
 // More recent failures of one step suspend it for all records of that kind, so that their number does not matter.
 constexpr size_t kMaxRecentFailureCount = 6;
-constexpr int kMaxCpuSeconds = 2;
+constexpr milliseconds kCpuTickInterval = 25ms;
+constexpr milliseconds kDefaultCpuLimit = 2s;
+constexpr milliseconds kSuspectCpuTime = 1s;
+// Serializing takes under 1 ns for each byte. Every replica pays this limit three times before it continues.
+constexpr milliseconds kMinSerializationCpuLimit = 75ms;
+constexpr size_t kSerializedBytesPerMillisecond = 10'000;
 constexpr size_t kSignalStackBytes = 64 << 10;
 
-// One record, or `writes` or `delta` with the key of the first.
+// One record, or `writes` with the key of the first. Without a key, a failure is not recorded.
 struct Input {
   NativeStep step;
   std::string_view key;
   std::string_view value{};
   const Writes* writes = nullptr;
-  const Delta* delta = nullptr;
+  milliseconds cpu_limit = kDefaultCpuLimit;
+  const std::function<void()>* on_failure = nullptr;
+  sigjmp_buf* overrun_target = nullptr;  // If set, an overrun of `cpu_limit` continues there.
 };
 
 // An entry of the file. A signal handler writes it, so its size is fixed.
@@ -51,17 +62,18 @@ struct Failure {
 
 using InputId = std::pair<NativeStep, uint64_t>;
 
-// Constant after enable_quarantine(), because each new failure ends the process.
+// Most failures end the process. Only the thread that seals epochs changes this after enable_quarantine(), and only
+// the element of kEpoch, which no other thread reads.
 struct Quarantine {
   std::string file;
   int64_t executable_time_ns = 0;
   std::array<std::vector<Failure>, kStepNames.size()> failures{};
-  std::set<InputId> input_ids{};
+  std::array<std::set<uint64_t>, kStepNames.size()> input_hashes{};
 };
-const Quarantine* quarantine = nullptr;
+Quarantine* quarantine = nullptr;
 
 thread_local std::atomic<const Input*> current_input = nullptr;
-thread_local std::atomic<int> current_cpu_seconds = 0;
+thread_local std::atomic<int> cpu_tick_count = 0;
 
 uint64_t hash_record(std::string_view key, std::string_view value) {
   const std::hash<std::string_view> hash;
@@ -71,8 +83,6 @@ uint64_t hash_record(std::string_view key, std::string_view value) {
 void visit_records(const Input& input, const auto& visit) {
   if (input.writes != nullptr) {
     for (const pb::Write& write : *input.writes) visit(write.key(), write.value());
-  } else if (input.delta != nullptr) {
-    for (const auto& [key, value] : input.delta->get_writes()) visit(key, value.value_or(""));
   } else {
     visit(input.key, input.value);
   }
@@ -85,18 +95,25 @@ uint64_t hash_input(const Input& input) {
 }
 
 // Async-signal-safe.
-void record_current_input() {
-  const Input* input = current_input.exchange(nullptr);
-  if (input == nullptr) return;
-  Failure failure{quarantine->executable_time_ns, time(nullptr), hash_input(*input), 0, input->step};
-  visit_records(*input, [&](std::string_view, std::string_view) { ++failure.record_count; });
-  input->key.copy(failure.key.data(), failure.key.size());
+Failure record_failure(const Input& input) {
+  Failure failure{quarantine->executable_time_ns, time(nullptr), hash_input(input), 0, input.step};
+  visit_records(input, [&](std::string_view, std::string_view) { ++failure.record_count; });
+  input.key.copy(failure.key.data(), failure.key.size());
   const int descriptor = open(quarantine->file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600);
   // A partial entry would shift all later ones.
   const off_t size = lseek(descriptor, 0, SEEK_END);
   if (size % sizeof failure != 0) std::ignore = ftruncate(descriptor, size - static_cast<off_t>(size % sizeof failure));
   std::ignore = write(descriptor, &failure, sizeof failure);
   close(descriptor);
+  return failure;
+}
+
+// Async-signal-safe.
+void record_current_input() {
+  const Input* input = current_input.exchange(nullptr);
+  if (input == nullptr) return;
+  if (input->on_failure != nullptr) (*input->on_failure)();
+  if (!input->key.empty()) record_failure(*input);
 }
 
 void handle_fatal_signal(int signal_number, siginfo_t* info, void* /*context*/) {
@@ -105,8 +122,15 @@ void handle_fatal_signal(int signal_number, siginfo_t* info, void* /*context*/) 
   raise(signal_number);
 }
 
-void handle_cpu_second(int /*signal_number*/) {
-  if (current_input != nullptr && ++current_cpu_seconds > kMaxCpuSeconds) std::abort();
+void handle_cpu_tick(int /*signal_number*/) {
+  const Input* input = current_input;
+  if (input == nullptr) return;
+  // The first tick may come at once.
+  const milliseconds cpu_time = kCpuTickInterval * cpu_tick_count++;
+  if (cpu_time == kSuspectCpuTime && input->on_failure != nullptr) (*input->on_failure)();
+  if (cpu_time < input->cpu_limit) return;
+  if (input->overrun_target != nullptr) siglongjmp(*input->overrun_target, 1);
+  std::abort();
 }
 
 // Lets the handlers see a stack overflow and an endless loop of the calling thread.
@@ -118,7 +142,8 @@ class ThreadWatchdog {
     sigevent event{.sigev_signo = SIGVTALRM, .sigev_notify = SIGEV_THREAD_ID};
     event._sigev_un._tid = gettid();
     check_system_call(timer_create(CLOCK_THREAD_CPUTIME_ID, &event, &timer_), "timer_create");
-    const itimerspec period{.it_interval = {.tv_sec = 1}, .it_value = {.tv_sec = 1}};
+    constexpr timespec kInterval{.tv_nsec = kCpuTickInterval / 1ns};
+    const itimerspec period{.it_interval = kInterval, .it_value = kInterval};
     timer_settime(timer_, 0, &period, nullptr);
   }
   ThreadWatchdog(const ThreadWatchdog&) = delete;
@@ -133,21 +158,38 @@ class ThreadWatchdog {
   timer_t timer_{};
 };
 
-void run_step(const Input& input, const std::function<void()>& process) {
+void set_current_input(const Input* input) {
   thread_local const ThreadWatchdog watchdog;
-  current_cpu_seconds.store(0, std::memory_order_relaxed);
-  current_input.store(&input, std::memory_order_release);
+  cpu_tick_count.store(0, std::memory_order_relaxed);
+  current_input.store(input, std::memory_order_release);
+}
+
+void inject_and_process(const Input& input, const std::function<void()>& process) {
+  if (inject_native_bug != nullptr) visit_records(input, std::bind_front(inject_native_bug, input.step));
+  process();
+}
+
+// Of the exception that is being handled.
+bool is_resource_error() try { throw; } catch (const std::system_error&) {
+  return true;
+} catch (const std::bad_alloc&) {
+  return true;
+} catch (...) {
+  return false;
+}
+
+// Steps may nest. No object has a destructor, because siglongjmp() may skip this function.
+void run_step(const Input& input, const std::function<void()>& process) {
+  const Input* const outer_input = current_input.load(std::memory_order_relaxed);
+  set_current_input(&input);
   try {
-    if (inject_native_bug != nullptr) visit_records(input, std::bind_front(inject_native_bug, input.step));
-    process();
-  } catch (const std::system_error&) {
-    current_input = nullptr;  // The machine lacks a resource.
-    throw;
+    inject_and_process(input, process);
   } catch (...) {
-    record_current_input();
+    if (input.step != NativeStep::kIndex && !is_resource_error()) record_current_input();
+    set_current_input(outer_input);
     throw;
   }
-  current_input.store(nullptr, std::memory_order_release);
+  set_current_input(outer_input);
 }
 
 int64_t get_executable_time_ns() {
@@ -186,6 +228,55 @@ bool is_recent(const Failure& failure) { return std::abs(time(nullptr) - failure
 // Such as "a/block/".
 std::string_view get_kind(std::string_view key) { return key.substr(0, key.find('/', 2) + 1); }
 
+bool is_hash_quarantined(NativeStep step, uint64_t input_hash) {
+  return quarantine->input_hashes[static_cast<size_t>(step)].contains(input_hash);
+}
+
+void add_failure(const Failure& failure) {
+  const auto step_index = static_cast<size_t>(failure.step);
+  std::vector<Failure>& failures = quarantine->failures[step_index];
+  if (std::ranges::count(failures, failure.input_hash, &Failure::input_hash) > 0) {
+    quarantine->input_hashes[step_index].insert(failure.input_hash);
+  }
+  failures.push_back(failure);
+}
+
+// Returns false if `writes` are quarantined. Otherwise `run_input` takes them, and before that, after a recent failure
+// and if `isolates_writes`, each write by itself. Stops when it returns false.
+bool try_run_writes(NativeStep step, const Writes& writes, bool isolates_writes, const auto& run_input) {
+  const Input input{step, writes[0].key(), {}, &writes};
+  if (const std::vector<Failure>& failures = get_failures(step); !failures.empty()) {
+    const auto is_write_quarantined = [step](const pb::Write& write) {
+      return is_quarantined(step, write.key(), write.value());
+    };
+    if (std::ranges::any_of(writes, is_write_quarantined) || is_hash_quarantined(step, hash_input(input))) return false;
+    for (int index = 0; isolates_writes && is_recent(failures.back()) && index < writes.size(); ++index) {
+      const Writes single(writes.begin() + index, writes.begin() + index + 1);
+      if (!run_input(Input{step, single[0].key(), {}, &single})) return false;
+    }
+  }
+  return run_input(input);
+}
+
+// Returns false after an overrun, which it records.
+bool try_serialize_message(Input input, const google::protobuf::MessageLite& message, std::string& output) {
+  output.resize(message.ByteSizeLong());
+  const std::function<void()> serialize = [&] {
+    message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(output.data()));
+  };
+  sigjmp_buf target;
+  input.cpu_limit = kMinSerializationCpuLimit + output.size() / kSerializedBytesPerMillisecond * 1ms;
+  input.overrun_target = &target;
+  // The handler has SA_NODEFER, so the signal mask need not be saved.
+  if (sigsetjmp(target, 0) != 0) {
+    set_current_input(nullptr);
+    add_failure(record_failure(input));
+    return false;
+  }
+  run_step(input, serialize);
+  return true;
+}
+
 }  // namespace
 
 void (*inject_native_bug)(NativeStep, std::string_view, std::string_view) = nullptr;
@@ -193,15 +284,11 @@ void (*inject_native_bug)(NativeStep, std::string_view, std::string_view) = null
 std::string_view get_name(NativeStep step) { return kStepNames.at(static_cast<size_t>(step)); }
 
 std::vector<QuarantinedInput> enable_quarantine(const std::filesystem::path& file) {
-  static Quarantine& loaded = *new Quarantine{file, get_executable_time_ns()};  // Threads may outlive main().
+  quarantine = new Quarantine{file, get_executable_time_ns()};  // Threads may outlive main().
   const std::vector<Failure> failures = read_failures(file);
-  for (const Failure& failure : failures) loaded.failures[static_cast<size_t>(failure.step)].push_back(failure);
+  std::ranges::for_each(failures, add_failure);
   std::vector<QuarantinedInput> inputs;
-  for (const Failure& failure : select_repeated_failures(failures)) {
-    inputs.push_back(failure.get_input());
-    loaded.input_ids.emplace(failure.step, failure.input_hash);
-  }
-  quarantine = &loaded;
+  for (const Failure& failure : select_repeated_failures(failures)) inputs.push_back(failure.get_input());
 
   struct sigaction action = {};
   action.sa_sigaction = handle_fatal_signal;
@@ -209,8 +296,8 @@ std::vector<QuarantinedInput> enable_quarantine(const std::filesystem::path& fil
   for (const int signal_number : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGABRT}) {
     check_system_call(sigaction(signal_number, &action, nullptr), "sigaction");
   }
-  action.sa_handler = handle_cpu_second;
-  action.sa_flags = SA_RESTART;
+  action.sa_handler = handle_cpu_tick;
+  action.sa_flags = SA_RESTART | SA_NODEFER;
   check_system_call(sigaction(SIGVTALRM, &action, nullptr), "sigaction");
   return inputs;
 }
@@ -218,44 +305,55 @@ std::vector<QuarantinedInput> enable_quarantine(const std::filesystem::path& fil
 bool is_quarantined(NativeStep step, std::string_view key, std::string_view value) {
   if (quarantine == nullptr || get_failures(step).empty()) return false;
   const std::vector<Failure>& failures = get_failures(step);
-  if (quarantine->input_ids.contains({step, hash_record(key, value)})) return true;
-  return failures.size() > kMaxRecentFailureCount && get_kind(failures.back().get_key()) == get_kind(key) &&
+  if (is_hash_quarantined(step, hash_record(key, value))) return true;
+  // Indexing ends at the first quarantined record, so the number of such records does not matter to it.
+  return step != NativeStep::kIndex && failures.size() > kMaxRecentFailureCount &&
+         get_kind(failures.back().get_key()) == get_kind(key) &&
          is_recent(failures[failures.size() - 1 - kMaxRecentFailureCount]);
 }
 
 bool try_process_record(NativeStep step, std::string_view key, std::string_view value,
                         const std::function<void()>& process) {
-  if (quarantine == nullptr) return process(), true;
+  Input input{step, key, value};
+  if (quarantine == nullptr) return inject_and_process(input, process), true;
   if (is_quarantined(step, key, value)) return false;
-  run_step({step, key, value}, process);
+  if (const Input* outer_input = current_input.load(std::memory_order_relaxed)) {
+    input.cpu_limit = std::min(input.cpu_limit, outer_input->cpu_limit);
+    input.on_failure = outer_input->on_failure;
+  }
+  run_step(input, process);
   return true;
 }
 
 bool try_process_writes(NativeStep step, const Writes& writes, const std::function<void()>& process,
                         const std::function<void(const Writes&)>& process_alone) {
   if (quarantine == nullptr || writes.empty()) return process(), true;
-  const Input input{step, writes[0].key(), {}, &writes};
-  if (const std::vector<Failure>& failures = get_failures(step); !failures.empty()) {
-    const auto is_write_quarantined = [step](const pb::Write& write) {
-      return is_quarantined(step, write.key(), write.value());
-    };
-    if (std::ranges::any_of(writes, is_write_quarantined)) return false;
-    if (quarantine->input_ids.contains({step, hash_input(input)})) return false;
-    for (int index = 0; process_alone && is_recent(failures.back()) && index < writes.size(); ++index) {
-      const Writes single(writes.begin() + index, writes.begin() + index + 1);
-      run_step({step, single[0].key(), single[0].value()}, [&] { process_alone(single); });
-    }
-  }
-  run_step(input, process);
-  return true;
+  return try_run_writes(step, writes, process_alone != nullptr, [&](const Input& input) {
+    run_step(input, [&] { input.writes == &writes ? process() : process_alone(*input.writes); });
+    return true;
+  });
 }
 
-bool try_process_delta(NativeStep step, const Delta& delta, const std::function<void()>& process) {
-  const Delta::Writes writes = delta.get_writes();
-  if (quarantine == nullptr || writes == writes.end()) return process(), true;
-  if (!get_failures(step).empty()) return try_process_writes(step, delta.to_message().writes(), process);
-  run_step({.step = step, .key = (*writes).key, .delta = &delta}, process);
-  return true;
+void run_index_step(const std::function<void()>& process, milliseconds cpu_limit,
+                    const std::function<void()>& on_failure) {
+  if (quarantine == nullptr) return process();
+  run_step({.step = NativeStep::kIndex, .cpu_limit = cpu_limit, .on_failure = on_failure ? &on_failure : nullptr},
+           process);
+}
+
+std::optional<std::string> try_serialize_epoch(const pb::EpochDelta& delta) {
+  if (quarantine == nullptr || delta.writes().empty()) return delta.SerializeAsString();
+  std::string output;
+  const auto serialize = [&](const Input& input) {
+    if (input.writes == &delta.writes()) return try_serialize_message(input, delta, output);
+    return try_serialize_message(input, (*input.writes)[0], output);
+  };
+  // Each round succeeds, adds a failure, or finds an input that has two.
+  for (size_t failure_count = SIZE_MAX; std::exchange(failure_count, get_failures(NativeStep::kEpoch).size()) !=
+                                        get_failures(NativeStep::kEpoch).size();) {
+    if (try_run_writes(NativeStep::kEpoch, delta.writes(), /*isolates_writes=*/true, serialize)) return output;
+  }
+  return std::nullopt;
 }
 
 QuarantineError::QuarantineError(NativeStep step)

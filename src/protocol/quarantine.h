@@ -1,12 +1,12 @@
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <functional>
 #include <string>
 #include <system_error>
 #include <vector>
 
-#include "protocol/delta.h"
 #include "protocol/epoch_codec.h"
 
 // A bug in native code that a committed record triggers would end the same process on every member at every start.
@@ -18,7 +18,7 @@ enum class NativeStep : uint8_t {
   kEpoch,     // A replica encodes the delta of an epoch.
   kDelta,     // A relay encodes it for subscribers.
   kSnapshot,  // Any process encodes a chunk of a snapshot.
-  kIndex,     // An agent updates its indexes.
+  kIndex,     // An agent or a canary indexes an epoch.
   kResponse,  // A gateway formats a change as JSON.
   kTimer,     // A controller scans records.
 };
@@ -31,7 +31,7 @@ struct QuarantinedInput {
   size_t record_count;
 };
 
-// Loads the failures in `file`, and appends to it those of this process: an exception other than std::system_error, a
+// Loads the failures in `file`, and appends to it those of this process: an exception that is no lack of a resource, a
 // fatal signal, or over 2 s of CPU time in one call. Without this call, nothing is recorded or skipped.
 // Returns the inputs that are quarantined.
 std::vector<QuarantinedInput> enable_quarantine(const std::filesystem::path& file);
@@ -47,8 +47,15 @@ bool try_process_record(NativeStep step, std::string_view key, std::string_view 
 bool try_process_writes(NativeStep step, const Writes& writes, const std::function<void()>& process,
                         const std::function<void(const Writes&)>& process_alone = {});
 
-// The same for the writes of `delta`.
-bool try_process_delta(NativeStep step, const Delta& delta, const std::function<void()>& process);
+// Runs `process`, which calls try_process_record() for each record, as the step kIndex. It aborts only after
+// `cpu_limit` of CPU time without a record, so no size of the input is a failure. The caller handles exceptions.
+// `on_failure` runs in a signal handler, before the process ends and after 1 s of CPU time without a record.
+void run_index_step(const std::function<void()>& process, std::chrono::milliseconds cpu_limit,
+                    const std::function<void()>& on_failure = {});
+
+// Serializes `delta` as the step kEpoch, or returns nullopt if it is quarantined. An endless loop does not end the
+// process: the call is abandoned, which is safe because it takes no lock and writes only to its output.
+std::optional<std::string> try_serialize_epoch(const pb::EpochDelta& delta);
 
 // Returns the encoding of `delta`, or nullopt if it is quarantined.
 template <typename Encoder>

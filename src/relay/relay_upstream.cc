@@ -61,6 +61,7 @@ bool RelayUpstream::is_stale() const {
 
 void RelayUpstream::handle_epoch(const feed::VerifiedEpochPtr& epoch) {
   epoch_ = epoch;
+  if (epoch->merged_delta) return publisher_.handle_gap(epoch->merged_delta.get());
   if (epoch->delta) return publisher_.handle_delta(epoch->delta->to_message());
   spdlog::info("map_received epoch={}", epoch->state.epoch);
   update_rack();

@@ -9,28 +9,53 @@ namespace {
 
 constexpr std::chrono::milliseconds kNoticeBatchDelay(5);
 constexpr int kMaxNoticeBatchEntries = 256;
+constexpr std::chrono::seconds kReleaseTimeout(1);
 
 }  // namespace
 
 ReplicaUpstream::ReplicaUpstream(net::EventLoop& loop, const NodeConfig& config, feed::Publisher& publisher)
     : publisher_(publisher),
-      replica_(loop, config, pb::ROLE_RELAY, kPublishedSections,
-               {.on_snapshot = [this] { publisher_.handle_snapshot(); },
-                .on_update =
-                    [this](const pb::StateUpdate& update) {
-                      if (update.has_delta()) publisher_.handle_delta(update.delta());
-                    },
-                .on_status = std::bind_front(&ReplicaUpstream::handle_status, this),
-                .on_routed_message = std::bind_front(&ReplicaUpstream::handle_query, this)}),
+      gate_({.on_snapshot = [this] { publisher_.handle_snapshot(); },
+             .on_delta = std::bind_front(&feed::Publisher::handle_delta, &publisher),
+             .on_gap = std::bind_front(&feed::Publisher::handle_gap, &publisher)}),
+      replica_(
+          loop, config, pb::ROLE_RELAY, kPublishedSections,
+          {.on_snapshot = [this] { gate_.add_epoch(replica_.get_state(), nullptr, replica_.get_confirmation_time()); },
+           .on_update =
+               [this](const pb::StateUpdate& update) {
+                 if (!update.has_delta()) return;
+                 gate_.add_epoch(replica_.get_state(), &update.delta(), replica_.get_confirmation_time());
+               },
+           .on_status = std::bind_front(&ReplicaUpstream::handle_status, this),
+           .on_routed_message = std::bind_front(&ReplicaUpstream::handle_query, this)}),
       instances_(loop, replica_),
       barrier_timer_(loop),
-      notice_timer_(loop) {}
+      notice_timer_(loop) {
+  if (!config.canary_socket.empty()) {
+    canary_.emplace(loop, config.canary_socket, std::bind_front(&ReplicaUpstream::handle_verdict, this));
+    return;
+  }
+  CanaryGate::Verdict verdict;
+  verdict.set_epoch(UINT64_MAX);
+  gate_.handle_verdict(verdict);
+}
+
+bool ReplicaUpstream::is_stale() const {
+  return replica_.is_stale() || get_confirmation_time() <= os::BootClock::now() - ReplicaClient::kMaxConfirmationAge;
+}
+
+void ReplicaUpstream::handle_verdict(const CanaryGate::Verdict& verdict) {
+  const feed::TimePoint confirmation_time = get_confirmation_time();
+  gate_.handle_verdict(verdict);
+  if (get_confirmation_time() != confirmation_time) publisher_.handle_upstream_status();
+}
 
 void ReplicaUpstream::report_instance(const feed::Identity& identity) {
   if (!identity.is_daemon()) instances_.record_instance(identity.name, identity.instance_id);
 }
 
 void ReplicaUpstream::handle_status() {
+  gate_.end_waits(os::BootClock::now() - kReleaseTimeout);
   publisher_.handle_upstream_status();
   replica_.set_requested_seal_interval(publisher_.choose_seal_interval());
 }
@@ -44,17 +69,22 @@ void ReplicaUpstream::wait_for_read_barrier(std::function<void()> on_done) {
 
 void ReplicaUpstream::send_read_barrier() {
   barrier_bucket_.take_tokens(1, net::Clock::now());
-  replica_.wait_for_read_barrier([handlers = std::exchange(barrier_handlers_, {})](bool /*is_current*/) {
-    for (const auto& handler : handlers) handler();
+  replica_.wait_for_read_barrier([this, handlers = std::exchange(barrier_handlers_, {})](bool /*is_current*/) {
+    for (const auto& handler : handlers) gate_.wait_for_release(os::BootClock::now(), handler);
   });
 }
 
 void ReplicaUpstream::read_history(const pb::HistoryQuery& query, HistoryHandler on_done) {
   pb::ReplicaRequest request;
   *request.mutable_get_epochs() = query;
-  replica_.send_request(std::move(request), [on_done = std::move(on_done)](pb::ReplicaEvent& reply) {
+  replica_.send_request(std::move(request), [this, query, on_done = std::move(on_done)](pb::ReplicaEvent& reply) {
     if (!reply.has_epochs()) return on_done(Error{parse_error_code(reply.error().code()), reply.error().message()});
-    on_done(std::move(*reply.mutable_epochs()));
+    pb::HistoryPage& page = *reply.mutable_epochs();
+    const uint64_t epoch_count = page.deltas_size() + page.rewound_count();
+    if (epoch_count == 0 || gate_.has_passed_epochs(query.first_epoch(), query.first_epoch() + epoch_count - 1)) {
+      return on_done(std::move(page));
+    }
+    canary_->check_page(query, std::move(page), on_done);
   });
 }
 

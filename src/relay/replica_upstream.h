@@ -1,19 +1,23 @@
 #pragma once
 
 #include "feed/publisher/publisher.h"
+#include "relay/canary_gate.h"
+#include "relay/canary_link.h"
 #include "replica_client/instance_reporter.h"
 
 namespace clustermap::relay {
 
-// Feeds a publisher from a replica. It is the top of a tree, so it also answers the gateways' queries and passes
-// notices to the leader's controller.
+// Feeds a publisher with the epochs of a replica that its canary has passed. It is the top of a tree, so it also
+// answers the gateways' queries and passes notices to the leader's controller.
 class ReplicaUpstream final : public feed::Upstream {
  public:
   ReplicaUpstream(net::EventLoop& loop, const NodeConfig& config, feed::Publisher& publisher);
 
-  const EpochState& get_state() const override { return replica_.get_state(); }
-  feed::TimePoint get_confirmation_time() const override { return replica_.get_confirmation_time(); }
-  bool is_stale() const override { return replica_.is_stale(); }
+  const EpochState& get_state() const override { return gate_.get_state(); }
+  feed::TimePoint get_confirmation_time() const override {
+    return gate_.get_confirmation_time(replica_.get_confirmation_time());
+  }
+  bool is_stale() const override;
   MemberId get_member_id() const override { return replica_.get_status().member_id(); }
   void wait_for_read_barrier(std::function<void()> on_done) override;
   void read_history(const pb::HistoryQuery& query, HistoryHandler on_done) override;
@@ -26,12 +30,15 @@ class ReplicaUpstream final : public feed::Upstream {
  private:
   void report_instance(const feed::Identity& identity);
   void handle_status();
+  void handle_verdict(const CanaryGate::Verdict& verdict);
   void send_read_barrier();
   void handle_query(const pb::RoutedMessage& message);
   pb::RelayAnswer answer_query(const pb::RelayQuery& query);
   void flush_notices();
 
   feed::Publisher& publisher_;
+  CanaryGate gate_;
+  std::optional<CanaryLink> canary_;
   ReplicaClient replica_;
   InstanceReporter instances_;
   std::vector<std::function<void()>> barrier_handlers_;

@@ -70,8 +70,7 @@ pb::StateUpdate StateStore::seal_writes() {
     set_epoch_fields(state_);
     set_epoch_fields(delta);
     pb::StoredEpoch stored;
-    auto encoded = try_encode_delta(NativeStep::kEpoch, delta,
-                                    [](const pb::EpochDelta& message) { return message.SerializeAsString(); });
+    auto encoded = try_serialize_epoch(delta);
     if (encoded) stored.mutable_delta()->swap(*encoded);
     for (const Digest& digest : sealed_.digests) stored.add_digests(digest.data(), digest.size());
     pb::StoredEpoch rewind;

@@ -48,6 +48,7 @@ class Reader {
                                      .sections = request.value("sections", 0U),
                                      .key_file = get_text("key_file"),
                                      .instance_id = get_text("instance_id"),
+                                     .cache_directory = get_text("cache_directory"),
                                      .source_address = get_text("source_address"),
                                      .queues_updates = request.value("queues_updates", false)};
     check_result(clustermap_open(&options, &client_));
@@ -87,6 +88,7 @@ class Reader {
     if (method == "set_processing") return is_processing_ = request.at("is_enabled");
     if (method == "read_saved_map") return describe_records(saved_map_, request.at("prefix"));
     if (method == "fetch_past_map") return fetch_past_map(request.at("epoch"));
+    if (method == "fetch_past_intervals") return fetch_past_intervals(request);
     if (method == "save_map") {
       clustermap_release_map(&saved_map_);
       clustermap_get_map(client_, &saved_map_);
@@ -143,6 +145,21 @@ class Reader {
     if (error == CLUSTERMAP_PENDING) return nullptr;
     check_result(error);
     return take_epoch(map);
+  }
+
+  // Returns the first epoch of each interval of one PG, or null while they are pending.
+  Json fetch_past_intervals(const Json& request) {
+    const clustermap_pg_id pg{request.at("pool_id"), 0};
+    std::vector<clustermap_pg_interval> intervals(100);
+    size_t count = 0;
+    const clustermap_error error =
+        clustermap_fetch_past_intervals(client_, &pg, 1, request.at("first_epoch"), request.at("last_epoch"),
+                                        intervals.data(), intervals.size(), &count);
+    if (error == CLUSTERMAP_PENDING) return nullptr;
+    check_result(error);
+    Json first_epochs = Json::array();
+    for (size_t index = 0; index < count; ++index) first_epochs.push_back(intervals[index].first_epoch);
+    return first_epochs;
   }
 
   clustermap_client* client_ = nullptr;

@@ -89,10 +89,15 @@ class Reader:
     """A subscriber process on the C interface; see tests/agent_reader. Leaving the `with` block kills it."""
 
     def __init__(
-        self, agent: Agent, socket_path: Path | None = None, command_prefix: Iterable[str] = (), **options: Any
+        self,
+        agent: Agent,
+        socket_path: Path | None = None,
+        command_prefix: Iterable[str] = (),
+        program: str = "agent-reader",
+        **options: Any,
     ) -> None:
         environment = agent.make_environment() | ({"CLUSTERMAP_AGENT_SOCKET": str(socket_path)} if socket_path else {})
-        command = [*command_prefix, str(BINARY_DIRECTORY / "agent-reader")]
+        command = [*command_prefix, str(BINARY_DIRECTORY / program)]
         self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=environment)
         self._exchange_message({"config_file": agent.cluster.client_config_file} | options)
 
@@ -144,14 +149,14 @@ class Reader:
 class Host(contextlib.ExitStack):
     """A running agent, and the subscribers that are started on its host."""
 
-    def __init__(self, cluster: Cluster, name: str) -> None:
+    def __init__(self, cluster: Cluster, name: str, agent_program: str = "clustermapd") -> None:
         super().__init__()
         self.cluster = cluster
         self.agent = self.enter_context(Agent(cluster, name))
         self.key_file = self.agent.directory / "subscriber.pem"
         self.public_key = create_key_file(self.key_file)
         self.agent.add_to_map()
-        self.agent.start()
+        self.agent.start(agent_program)
 
     def grant_client(self, name: str, **fields: Any) -> int:
         """Returns the epoch of the grant."""

@@ -7,7 +7,6 @@ import pytest
 
 from clustermap.subscriber import Subscriber
 from harness import BINARY_DIRECTORY, wait_until
-from harness.agents import Host
 from harness.load import list_items
 from harness.stability import expect_stable_cluster, restart_cluster
 from harness.subscribers import create_daemon, grant_client
@@ -83,6 +82,14 @@ def test_epoch_that_cannot_be_encoded_reaches_subscribers_as_a_snapshot(cluster,
         # The deletion has the same key, so it triggers the injected bug too.
         subscriber.wait_for_epoch(remove_poison(cluster, make_fence(poison, "blocklist.remove")))
         check_subscriber(cluster, subscriber)
+
+
+def test_endless_loop_in_the_encoding_of_an_epoch_ends_no_replica(cluster):
+    poison = "inject.epoch.infinite_loop"
+    with expect_stable_cluster(cluster):
+        cluster.apply_command(make_fence(poison))
+        cluster.apply_command(make_fence("later"))
+        wait_for_quarantine(cluster.members, "epoch", poison)
 
 
 def test_snapshots_pause_until_the_record_is_removed_and_deltas_continue(cluster, tmp_path):
@@ -166,22 +173,6 @@ def test_a_thousand_such_records_cost_a_bounded_number_of_restarts(cluster):
     wait_until(lambda: get_restart_count(leader, "controller") == 7, "the suspension of the blocklist scan")
     boot_and_fail_daemon(cluster, leader.subscriber_port, 0)
     assert get_restart_count(leader, "controller") == 7
-
-
-def test_agent_rebuilds_its_indexes_when_their_update_fails(cluster):
-    with Host(cluster, "host0") as host:
-        agent = host.agent
-        agent.stop()
-        agent.start("clustermapd-faults")
-        reader = host.attach_client("vm")
-        agent.stop()
-        epoch = cluster.apply_command(make_fence("inject.index.null_dereference"))["epoch"]
-        for _ in range(2):
-            assert subprocess.run(agent.make_command("clustermapd-faults"), timeout=60).returncode < 0
-        agent.start("clustermapd-faults")
-        reader.wait_until_attached().wait_for_epoch(epoch)
-        reader.wait_for_epoch(cluster.apply_command(make_fence("later"))["epoch"])
-        assert "'index'" in agent.log_file.read_text() and agent.process.poll() is None
 
 
 def test_production_build_has_no_injection_and_another_executable_starts_without_quarantine(cluster):

@@ -8,7 +8,7 @@ from harness import wait_until
 def test_each_role_restarts_alone(create_cluster):
     cluster = create_cluster(member_count=3)
     member = cluster.members[0]
-    roles = ["replica", "gateway", "relay", "controller"]
+    roles = ["replica", "canary", "gateway", "relay", "controller"]
     for role in roles:
         other_process_ids = {other: member.find_process_ids(other) for other in roles if other != role}
         (process_id,) = member.find_process_ids(role)

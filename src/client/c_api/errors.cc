@@ -26,6 +26,7 @@ constexpr std::pair<ErrorCode, clustermap_error> kErrors[] = {
     {ErrorCode::kOverloaded, CLUSTERMAP_OVERLOADED},
     {ErrorCode::kUnavailable, CLUSTERMAP_UNAVAILABLE},
     {ErrorCode::kFailedPrecondition, CLUSTERMAP_FAILED_PRECONDITION},
+    {ErrorCode::kIndexFailed, CLUSTERMAP_INDEX_FAILED},
 };
 
 // A buffer, so that reporting an error cannot fail.

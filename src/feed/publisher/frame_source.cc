@@ -134,10 +134,21 @@ Frame FrameSource::take_snapshot_chunk(Downstream& downstream) {
   return chunk;
 }
 
+// It is of no use once the deltas that follow it have left the history.
+Frame FrameSource::take_merged_delta(Downstream& downstream) {
+  if (!merged_delta_ || merged_delta_->get_epoch() < history_.get_base_epoch()) return nullptr;
+  Frame frame = merged_delta_->find_frame(downstream);
+  if (!frame) return nullptr;
+  downstream.first_verified_epoch = downstream.sent_epoch = merged_delta_->get_epoch();
+  downstream.needs_hash_check = false;
+  return frame;
+}
+
 Frame FrameSource::take_delta(Downstream& downstream) {
   if (downstream.snapshot_hook.is_linked()) return nullptr;
   const Frame* frame = find_next_delta(downstream);
   if (frame == nullptr) {
+    if (Frame merged_frame = take_merged_delta(downstream)) return merged_frame;
     const bool has_priority = downstream.identity.kind != Identity::Kind::kClient;
     awaiting_snapshot_.insert(has_priority ? awaiting_snapshot_.begin() : awaiting_snapshot_.end(), downstream);
     return nullptr;

@@ -4,6 +4,7 @@
 
 #include "feed/publisher/context.h"
 #include "feed/publisher/delta_compressor.h"
+#include "feed/publisher/merged_delta.h"
 #include "feed/publisher/snapshot_cache.h"
 
 namespace clustermap::feed {
@@ -37,6 +38,7 @@ class FrameSource {
   // that is extended backwards may make it unnecessary.
   void start_history_loading();
   void end_history_loading() { is_history_loading_ = false; }
+  void set_merged_delta(std::optional<MergedDelta> delta) { merged_delta_ = std::move(delta); }
   bool can_start_snapshot_transfer() const;
   // Encodes one chunk for the first downstream that waits for a snapshot. Returns it once it can be served.
   Downstream* start_snapshot_transfer(TimePoint now);
@@ -47,6 +49,7 @@ class FrameSource {
 
   Frame take_next_frame(Downstream& downstream);
   Frame take_snapshot_chunk(Downstream& downstream);
+  Frame take_merged_delta(Downstream& downstream);
   Frame take_delta(Downstream& downstream);
   const Frame* find_next_delta(const Downstream& downstream);
 
@@ -54,6 +57,7 @@ class FrameSource {
   EpochHistory& history_;
   SnapshotCache snapshots_;
   DeltaCompressor compressor_;
+  std::optional<MergedDelta> merged_delta_;
   bool is_stale_ = true;
   TimePoint confirmation_time_ = kNeverConfirmed;
   bool is_history_loading_ = false;

@@ -37,6 +37,7 @@ Result<pb::SubscriberHello> authenticate_hello(const PublisherContext& context, 
   downstream.sections = hello.sections() == 0 ? kPublishedSections : hello.sections();
   downstream.accepts_compression = hello.accepts_compression();
   downstream.accepts_suffix_reuse = hello.accepts_suffix_reuse();
+  downstream.accepts_merged_delta = hello.accepts_merged_delta();
 
   if (hello.has_relay_name()) return hello;
   const std::string message =

@@ -317,6 +317,20 @@ void Publisher::run_periodic_checks(TimePoint now) {
 }
 
 void Publisher::handle_snapshot() {
+  frames_.set_merged_delta(std::nullopt);
+  restart_history(/*loads_history=*/true);
+}
+
+void Publisher::handle_gap(const pb::EpochDelta* merged_delta) {
+  const std::string& base_hash = *history_.find_hash(history_.get_newest_epoch());
+  frames_.set_merged_delta(
+      merged_delta == nullptr
+          ? std::nullopt
+          : std::make_optional<MergedDelta>(base_hash, *merged_delta, context_.upstream.get_state().digests));
+  restart_history(/*loads_history=*/false);
+}
+
+void Publisher::restart_history(bool loads_history) {
   const std::vector<Downstream*> downstreams = index_.find_by_key_prefix("");
   // The new state may be of another history, for which nothing that a downstream holds is verified.
   for (Downstream* downstream : downstreams) {
@@ -330,7 +344,7 @@ void Publisher::handle_snapshot() {
   history_.reset_to_epoch(state.epoch, state.hash);
   newest_records_ = state.records;
   frames_.start_history_loading();
-  history_loader_.start_loading();
+  loads_history ? history_loader_.start_loading() : frames_.end_history_loading();
   distributor_.start_round();
   enforce_access(downstreams);
   update_refusal();

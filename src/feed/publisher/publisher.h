@@ -36,6 +36,8 @@ class Publisher {
 
   // Upstream::get_state() was replaced, and may have skipped epochs.
   void handle_snapshot();
+  // The same after epochs that no downstream may be sent. `merged_delta`, unless null, has their changes.
+  void handle_gap(const pb::EpochDelta* merged_delta);
   // Upstream::get_state() now includes `delta`.
   void handle_delta(const pb::EpochDelta& delta);
   // The confirmation time or the staleness may have changed.
@@ -78,6 +80,7 @@ class Publisher {
   Status request_confirmation(Downstream& downstream, const pb::ConfirmationRequest& request);
   Status handle_report(Downstream& downstream, const pb::DownstreamReport& report);
   Status authorize_downstream(const Downstream& downstream) const;
+  void restart_history(bool loads_history);
   void enforce_access(const std::vector<Downstream*>& downstreams);
   void update_refusal();
   Frame make_feed_path() const;

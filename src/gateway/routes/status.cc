@@ -13,7 +13,7 @@ std::map<std::string, uint64_t> get_restart_counts(const Services& services) {
   // The supervisor may not have written the file yet.
   Json recorded = Json::parse(std::ifstream(services.config.restart_counts_file), nullptr, false);
   std::map<std::string, uint64_t> counts;
-  for (const char* role : {"replica", "gateway", "relay", "controller"}) {
+  for (const char* role : {"replica", "canary", "gateway", "relay", "controller"}) {
     counts[role] = recorded.contains(role) && recorded[role].is_number() ? recorded[role].get<uint64_t>() : 0;
   }
   counts["worker"] = services.replica.get_status().worker_restart_count() + services.workers.get_restart_count();

@@ -118,12 +118,12 @@ TEST_F(PastMapsTest, VisitsEachEpochOfARangeOnce) {
   for (const bool can_rewind : {true, false}) {
     has_previous_records = can_rewind;
     EpochNumber next_epoch = 4000;
-    add_request(
-        {.epoch = 4700,
-         .visit_map = [&](const ClusterMap& map) { EXPECT_EQ(map.get_state().contents.hash, hashes[next_epoch++]); },
-         .first_visited_epoch = 4000,
-         .max_visits_per_page = 7,
-         .sections = kPlacementSections});
+    add_request({.epoch = 4700,
+                 .visit_map = [&](const ClusterMap& map,
+                                  const auto&) { EXPECT_EQ(map.get_state().contents.hash, hashes[next_epoch++]); },
+                 .first_visited_epoch = 4000,
+                 .max_visits_per_page = 7,
+                 .sections = kPlacementSections});
     answer_queries();
     EXPECT_EQ(next_epoch, 4701);
     expect_map(4700);

@@ -1,0 +1,1 @@
+add_clustermap_library(canary USES replica_client client)

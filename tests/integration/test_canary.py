@@ -1,0 +1,186 @@
+"""A record that the subscribers' code fails on stops at the members. All programs here have the same bugs."""
+
+import contextlib
+import os
+import signal
+
+import pytest
+
+from harness import wait_until
+from harness.agents import Host
+from harness.stability import expect_stable_cluster, restart_cluster
+from harness.subscribers import create_daemon, expect_event, grant_client, send_hello
+
+READER = "agent-reader-faults"
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    return create_cluster("clustermapd-faults", member_count=3)
+
+
+@pytest.fixture
+def host(cluster):
+    with Host(cluster, "host0", "clustermapd-faults") as host:
+        yield host
+
+
+def create_pool(cluster, name):
+    command = {"type": "pool.create", "name": name, "pg_count": 8, "size": 1, "force": True}
+    return cluster.apply_command(command)["epoch"]
+
+
+def delete_pool(cluster, name):
+    return cluster.apply_command({"type": "pool.delete", "name": name, "confirm": name, "force": True})["epoch"]
+
+
+def get_pool_id(cluster, name):
+    return cluster.members[0].get(f"/v1/pools/{name}?consistency=linearizable").json["item"]["id"]
+
+
+def add_fence(cluster, instance_id):
+    return cluster.apply_command({"type": "blocklist.add", "client": "other", "instance_id": instance_id})["epoch"]
+
+
+def list_holds(member):
+    return [warning for warning in member.get_status().get("health", []) if warning["code"] == "feed_held"]
+
+
+def wait_for_hold(cluster, key):
+    def names_key_on_every_member():
+        holds = list_holds(cluster.members[0])
+        return sum(key in hold["message"] and hold["severity"] == "critical" for hold in holds) == len(cluster.members)
+
+    wait_until(names_key_on_every_member, f"a hold of {key} on every member")
+
+
+def start_direct_reader(host, **options):
+    reader = host.start_reader(client_name="vm", program=READER, socket_path=host.agent.directory / "absent", **options)
+    reader.wait_for_status(is_stale=False)
+    return reader
+
+
+def find_update_after(reader, epoch):
+    return next((update for update in reader.call_method("get_updates") if update["epoch"] > epoch), None)
+
+
+def fetch_result(reader, method, **arguments):
+    return wait_until(lambda: reader.call_method(method, **arguments), f"the result of {method}")
+
+
+@pytest.mark.parametrize("kind", ["abort", "throw", "infinite_loop"])
+def test_subscribers_keep_the_last_good_epoch_until_one_command_repairs_the_map(cluster, host, kind):
+    poison = f"inject.index.{kind}"
+    attached = host.attach_client("vm", program=READER, queues_updates=True)
+    host.boot_daemon(0)
+    readers = [attached, start_direct_reader(host, queues_updates=True)]
+    good_epoch = add_fence(cluster, "before")
+    for reader in readers:
+        reader.wait_for_epoch(good_epoch)
+
+    with expect_stable_cluster(cluster):
+        create_pool(cluster, poison)
+        wait_for_hold(cluster, f"p/pool/{get_pool_id(cluster, poison):010}")
+        held_epoch = add_fence(cluster, "during")
+        assert cluster.members[0].get(f"/v1/barrier?epoch={held_epoch}&timeout_ms=300").status == 504
+        for reader in readers:
+            reader.wait_for_status(is_stale=True)
+            assert reader.get_epoch() == good_epoch
+
+        snapshot_count = cluster.sum_metric("relay_snapshots_sent_total")
+        epoch = delete_pool(cluster, poison)
+        for reader in readers:
+            reader.wait_for_status(is_stale=False)
+            update = wait_until(lambda: find_update_after(reader, good_epoch), "an update")
+            assert (update["epoch"], update["has_gap"]) == (epoch, True)
+        assert cluster.members[0].get(f"/v1/barrier?epoch={held_epoch}").status == 200
+        wait_until(lambda: not list_holds(cluster.members[0]), "the end of the warning")
+    assert attached.call_method("get_status")["uses_agent"] and host.agent.process.poll() is None
+    assert cluster.sum_metric("relay_snapshots_sent_total") == snapshot_count
+
+
+def test_no_relay_replays_a_held_epoch_even_if_its_member_has_missed_the_hold(cluster):
+    poison = "inject.index.abort"
+    credentials = grant_client(cluster, "vm")
+    good_epoch, good_hash = cluster.wait_for_convergence()
+
+    def resume_feed(member, **hello_fields):
+        hello_fields |= {"epoch": good_epoch, "hash": bytes.fromhex(good_hash)}
+        connection = send_hello(cluster, member.subscriber_port, credentials, **hello_fields)
+        expect_event(connection, "heartbeat")
+        return connection
+
+    absent, restarted, running = cluster.members
+    new_connection, old_connection = resume_feed(running, accepts_merged_delta=True), resume_feed(running)
+    absent.kill()
+    bad_epoch = create_pool(cluster, poison)
+    add_fence(cluster, "during")
+    restarted.kill()
+    restarted.start()
+    wait_until(lambda: len(list_holds(restarted)) == 2, "a hold on both members")
+    epoch = delete_pool(cluster, poison)
+
+    merged_delta = expect_event(new_connection, "merged_delta")
+    assert merged_delta.epoch == epoch
+    assert [write.key for write in merged_delta.writes if b"during" in write.key] and poison not in str(merged_delta)
+    assert expect_event(old_connection, "snapshot_chunk").epoch == epoch
+
+    absent.start()
+    restart_cluster(cluster)
+    for member in cluster.members:
+        with contextlib.closing(resume_feed(member)) as connection:
+            assert expect_event(connection, "snapshot_chunk").epoch == epoch
+            # A library of release 0.2 would index whatever it is sent.
+            connection.send_request(get_history={"first_epoch": good_epoch, "limit": 10})
+            assert [delta.epoch for delta in expect_event(connection, "history_page").deltas] == [bad_epoch - 1]
+    new_connection.close()
+    old_connection.close()
+
+
+def test_past_maps_and_intervals_across_a_hold(cluster, host):
+    attached = host.attach_client("vm", program=READER)
+    create_daemon(cluster, 0)
+    first_epoch = create_pool(cluster, "data")
+    bad_epoch = create_pool(cluster, "inject.index.abort")
+    wait_for_hold(cluster, "p/pool/")
+    in_epoch = cluster.apply_command({"type": "daemon.mark_in", "id": 0, "force": True})["epoch"]
+    out_epoch = cluster.apply_command({"type": "daemon.mark_out", "id": 0, "force": True})["epoch"]
+    repair_epoch = delete_pool(cluster, "inject.index.abort")
+
+    create_daemon(cluster, 1, device_class="inject.index.abort")
+    wait_for_hold(cluster, "t/daemon/")
+    daemon_epoch = cluster.wait_for_convergence()[0]
+    last_epoch = cluster.apply_command({"type": "daemon.remove", "id": 1, "force": True})["epoch"]
+    restart_cluster(cluster)
+
+    pg_range = {"pool_id": get_pool_id(cluster, "data"), "first_epoch": first_epoch, "last_epoch": last_epoch}
+    for reader in (attached, start_direct_reader(host)):
+        reader.wait_for_epoch(last_epoch)
+        assert fetch_result(reader, "fetch_past_intervals", **pg_range) == [first_epoch, in_epoch, out_epoch]
+        for epoch in (first_epoch, repair_epoch):
+            assert fetch_result(reader, "fetch_past_map", epoch=epoch) == epoch
+        for epoch in (bad_epoch, in_epoch, daemon_epoch):
+            with pytest.raises(AssertionError, match="index_failed.*quarantined record"):
+                fetch_result(reader, "fetch_past_map", epoch=epoch)
+        with pytest.raises(AssertionError, match="index_failed.*t/daemon/"):
+            fetch_result(reader, "fetch_past_intervals", **pg_range | {"first_epoch": daemon_epoch})
+
+
+def test_a_paused_or_killed_canary_and_a_bug_in_one_delta_hold_nothing(cluster, host):
+    reader = host.attach_client("vm", program=READER)
+    process_ids = [process_id for member in cluster.members for process_id in member.find_process_ids("canary")]
+    assert len(process_ids) == len(cluster.members)
+    for signal_number in (signal.SIGCONT, signal.SIGKILL):
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGSTOP)
+        epoch = add_fence(cluster, signal_number.name)
+        reader.wait_for_status(is_stale=True)
+        assert reader.get_epoch() < epoch
+        for process_id in process_ids:
+            os.kill(process_id, signal_number)
+        reader.wait_until_attached().wait_for_epoch(epoch)
+
+    # The indexes of a whole map do not read this record.
+    reader.wait_for_epoch(host.grant_client("inject.index.abort"))
+    assert host.agent.process.poll() is None
+    assert not any("feed_held" in member.log_file.read_text() for member in cluster.members)
