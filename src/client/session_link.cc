@@ -7,7 +7,6 @@
 #include <system_error>
 
 #include "base/prefetch.h"
-#include "net/local_peer.h"
 #include "protocol/subscriber_handshake.h"
 
 namespace clustermap::client {
@@ -72,10 +71,6 @@ void RelayLink::send_request(const pb::SubscriberRequest& request) {
   std::string frame;
   append_frame(frame, request);
   Status status = socket_->write_bytes(frame);
-  // After a request, the kernel would delay the acknowledgements for which a remote relay's early writes wait.
-  if (const int enabled = 1; !net::has_local_peer(socket_->get_descriptor())) {
-    setsockopt(socket_->get_descriptor(), IPPROTO_TCP, TCP_QUICKACK, &enabled, sizeof enabled);
-  }
   if (socket_->get_unsent_bytes() > kMaxUnsentBytes) {
     status = Error{ErrorCode::kTimeout, fmt::format("the relay has left over {} bytes unread", kMaxUnsentBytes)};
   }

@@ -1,6 +1,7 @@
 #include "config/config.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 #include <toml++/toml.h>
 
 #include <algorithm>
@@ -105,6 +106,11 @@ int64_t RoleSettings::take_integer(const std::string& name, int64_t default_valu
         fmt::format("{}.{}: {} is outside the range {} to {}", location_, name, entry.mapped(), minimum, maximum));
   }
   return entry.mapped();
+}
+
+void RoleSettings::ignore_removed_setting(const std::string& name) {
+  if (values_.erase(name) == 0) return;
+  spdlog::warn("setting_ignored key={}.{} reason=it was removed in release 0.3; delete it", location_, name);
 }
 
 void RoleSettings::reject_unknown_settings() const {

@@ -22,6 +22,8 @@ class RoleSettings {
       : location_(std::move(location)), values_(std::move(values)) {}
 
   int64_t take_integer(const std::string& name, int64_t default_value, int64_t minimum, int64_t maximum);
+  // Logs a warning if the key is present, so that a config.toml of the previous release still loads.
+  void ignore_removed_setting(const std::string& name);
   void reject_unknown_settings() const;
 
  private:

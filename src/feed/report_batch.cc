@@ -44,6 +44,16 @@ void ReportBatch::add_fleet_status(pb::FleetStatus status) {
   *report.mutable_fleet_status() = std::move(status);
 }
 
+void ReportBatch::add_daemon_delays(const pb::DaemonDelays& delays) {
+  *reserve_entry(delays.ByteSizeLong()).mutable_daemon_delays() = delays;
+}
+
+// A report holds one such entry.
+void ReportBatch::add_agent_statuses(const pb::AgentStatuses& statuses) {
+  *requests_.emplace_back().mutable_report()->mutable_agent_statuses() = statuses;
+  last_report_bytes_ = kMaxDownstreamReportBytes;
+}
+
 void ReportBatch::add_agent_list(const std::vector<uint64_t>& hashes) {
   constexpr size_t kHashesPerEntry = 1024;
   for (std::span rest = hashes; !rest.empty();) {

@@ -17,6 +17,8 @@ class ReportBatch {
   void add_detachment(uint64_t id);
   void add_metrics(const Metrics& metrics);
   void add_fleet_status(pb::FleetStatus status);
+  void add_daemon_delays(const pb::DaemonDelays& delays);
+  void add_agent_statuses(const pb::AgentStatuses& statuses);
   void add_agent_list(const std::vector<uint64_t>& hashes);
 
   bool is_empty() const { return requests_.empty(); }

@@ -29,6 +29,8 @@ Subscriber::Subscriber(SubscriberContext& context, pb::SubscriberHello hello, Ve
       hello_(std::move(hello)) {
   hello_.set_accepts_compression(true);
   hello_.set_accepts_merged_delta(true);
+  hello_.set_reports_delivery(true);
+  hello_.set_release(CLUSTERMAP_VERSION);
   // It costs a lookup per write, and saves bytes that matter only in a fleet of direct subscribers.
   hello_.set_accepts_suffix_reuse(hello_.has_daemon_id() || hello_.has_client_name());
   if (timing_.keeps_standby) context_.relays.set_owner(hello_);
@@ -152,6 +154,13 @@ Status Subscriber::handle_event(SubscriberLink& link, pb::RelayEvent& event, std
   if (!link.is_admitted())
     return Error{ErrorCode::kMalformed, "an event precedes the heartbeat that accepts the hello"};
   if (event.has_confirmation()) return link.handle_confirmation(event.confirmation(), get_held());
+  if (event.has_report_delivery()) {
+    // The driver performs this effect after those that deliver the epochs.
+    pb::SubscriberRequest request;
+    request.set_delivered_epoch(get_held().epoch);
+    effects_.emplace_back(effect::SendRequest{link.get_id(), std::move(request)});
+    return {};
+  }
   return is_feeding ? handle_feed_event(event, payload, now) : Status();
 }
 

@@ -3,11 +3,14 @@
 #include <algorithm>
 #include <utility>
 
+#include "map/keys.h"
+
 namespace clustermap::feed {
 namespace {
 
 // Bounds the memory that one relay can occupy. The rest of a longer list is dropped.
 constexpr size_t kMaxListedAgents = 1 << 18;
+constexpr int kMaxSlowestCount = 10;
 
 }  // namespace
 
@@ -23,6 +26,23 @@ void merge_relay_status(std::map<uint64_t, pb::FleetStatus::Relay>& relays, cons
   pb::FleetStatus::Relay& relay = relays.try_emplace(process.name_hash(), process).first->second;
   relay.set_stale(relay.stale() || process.stale());
   relay.set_certificate_day_count(std::min(relay.certificate_day_count(), process.certificate_day_count()));
+}
+
+void add_if_slowest(pb::DeliveryStatus& status, std::string_view kind, std::string_view name, uint32_t lag_ms) {
+  using Entry = pb::DeliveryStatus::Downstream;
+  auto& slowest = *status.mutable_slowest();
+  const bool is_full = slowest.size() == kMaxSlowestCount;
+  if (lag_ms <= (is_full ? slowest.rbegin()->lag_ms() : 0) || std::max(kind.size(), name.size()) > map::kMaxNameBytes)
+    return;
+  const auto position =
+      std::ranges::find_if(slowest, [&](const Entry& entry) { return entry.kind() == kind && entry.name() == name; });
+  if (position != slowest.end() && position->lag_ms() >= lag_ms) return;
+  Entry& entry = position != slowest.end() ? *position : is_full ? *slowest.rbegin() : *slowest.Add();
+  entry.set_kind(std::string(kind));
+  entry.set_name(std::string(name));
+  entry.set_lag_ms(lag_ms);
+  std::sort(slowest.pointer_begin(), slowest.pointer_end(),
+            [](const Entry* left, const Entry* right) { return left->lag_ms() > right->lag_ms(); });
 }
 
 }  // namespace clustermap::feed

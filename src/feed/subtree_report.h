@@ -3,20 +3,28 @@
 #include <map>
 #include <vector>
 
+#include "feed/freshness.h"
 #include "protocol/subscriber.pb.h"
 
 namespace clustermap::feed {
+
+// A downstream whose lag exceeds this does not count as current.
+inline constexpr Duration kMaxCurrentLag = std::chrono::milliseconds(250);
 
 // What a relay has reported about the relays and the agents below it.
 struct SubtreeReport {
   pb::FleetStatus status;
   std::vector<uint64_t> agent_hashes;  // Of the last complete list.
   std::vector<uint64_t> partial_agent_hashes;
+  pb::DaemonDelays daemon_delays;
+  TimePoint daemon_delay_time;
 
   void apply_report(const pb::DownstreamReport& report);
 };
 
 // Combines the processes of one relay, by `name_hash`: it is as bad as the worst of them.
 void merge_relay_status(std::map<uint64_t, pb::FleetStatus::Relay>& relays, const pb::FleetStatus::Relay& process);
+// Keeps `status.slowest` bounded and in order, with the worst lag of each downstream. Ignores a `lag_ms` of 0.
+void add_if_slowest(pb::DeliveryStatus& status, std::string_view kind, std::string_view name, uint32_t lag_ms);
 
 }  // namespace clustermap::feed

@@ -15,15 +15,12 @@ struct Connection : feed::Downstream {
   Connection(SSL_CTX* context, int descriptor) : socket(context, descriptor) {}
 
   // See feed::PublisherHost.
-  std::optional<bool> sample_loss(feed::Duration time_since_write);
-  bool has_unacknowledged_bytes() const;
-  feed::Duration measure_queueing_delay() const;
+  feed::Duration get_min_round_trip_time() const;
   void end_output() const;
 
   net::TlsSocket socket;
   Stage stage = Stage::kAccepted;
-  std::optional<int64_t> loss_count;  // Lost packets as of the previous sample.
-  FrameDecoder decoder{0};            // The limit is set before each frame.
+  FrameDecoder decoder{0};  // The limit is set before each frame.
   TokenBucket request_bucket{10'000, 20'000};
   feed::QueueHook timeout_hook;
   net::Clock::time_point timeout_start_time;

@@ -7,7 +7,6 @@
 
 #include "net/agent_credential.h"
 #include "net/certificate_expiry.h"
-#include "os/idle_meter.h"
 #include "relay/connection_table.h"
 #include "relay/relay_upstream.h"
 #include "relay/replica_upstream.h"
@@ -20,7 +19,6 @@ using namespace std::chrono_literals;
 // Connections wait this long for the relay's first epoch before they are refused.
 constexpr auto kStartupTimeout = 2s;
 constexpr auto kStartupPollInterval = 5ms;
-constexpr auto kIdleSampleInterval = 100ms;
 constexpr std::string_view kRelayCertificatePrefix = "relay-";
 
 // Runs a feed::Publisher on an event loop and TLS sockets.
@@ -33,9 +31,7 @@ class Relay final : public feed::PublisherHost {
         publisher_(make_publisher_settings(), *this, *upstream_),
         connections_(loop, config, settings_, tls_context_, publisher_),
         slice_timer_(loop),
-        idle_timer_(loop),
         startup_timer_(loop) {
-    schedule_idle_sample();
     startup_timer_.start_periodic(kStartupPollInterval, [this, deadline = net::Clock::now() + kStartupTimeout] {
       if (upstream_->get_state().epoch == 0 && net::Clock::now() < deadline) return;
       connections_.start_accepting();
@@ -54,16 +50,8 @@ class Relay final : public feed::PublisherHost {
     connections_.write_bytes(static_cast<Connection&>(downstream), bytes);
   }
 
-  std::optional<bool> sample_loss(feed::Downstream& downstream, feed::Duration time_since_write) override {
-    return static_cast<Connection&>(downstream).sample_loss(time_since_write);
-  }
-
-  bool has_unacknowledged_bytes(const feed::Downstream& downstream) const override {
-    return static_cast<const Connection&>(downstream).has_unacknowledged_bytes();
-  }
-
-  feed::Duration measure_queueing_delay(const feed::Downstream& downstream) const override {
-    return static_cast<const Connection&>(downstream).measure_queueing_delay();
+  feed::Duration get_min_round_trip_time(const feed::Downstream& downstream) const override {
+    return static_cast<const Connection&>(downstream).get_min_round_trip_time();
   }
 
   void handle_phase_change(feed::Downstream& downstream) override {
@@ -99,14 +87,6 @@ class Relay final : public feed::PublisherHost {
   }
 
  private:
-  // All relay processes of a machine sample at the same times, so that they measure the same.
-  void schedule_idle_sample() {
-    idle_timer_.start_once(kIdleSampleInterval - net::Clock::now().time_since_epoch() % kIdleSampleInterval, [this] {
-      publisher_.record_idle_fraction(idle_meter_.measure_idle_fraction());
-      schedule_idle_sample();
-    });
-  }
-
   // Empty on a member.
   std::string get_relay_name() {
     const std::string& name = tls_context_.get_own_identity().name;
@@ -130,8 +110,6 @@ class Relay final : public feed::PublisherHost {
   feed::Publisher publisher_;
   ConnectionTable connections_;
   net::Timer slice_timer_;
-  os::IdleMeter idle_meter_;
-  net::Timer idle_timer_;
   net::Timer startup_timer_;
 };
 

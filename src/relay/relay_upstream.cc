@@ -110,6 +110,7 @@ void RelayUpstream::handle_relay_event(const pb::RelayEvent& event) {
   if (event.has_barrier_epoch()) {
     publisher_.poll_barrier(event.barrier_epoch(), std::bind_front(&RelayUpstream::report_held_epoch, this));
   }
+  if (event.has_agent_query()) publisher_.handle_agent_query(event.agent_query());
   if (event.has_report_agents()) {
     agent_list_end_time_ = os::BootClock::now() + kAgentListDuration;
     publisher_.request_agent_lists();
@@ -177,6 +178,12 @@ void RelayUpstream::report_detachment(const feed::SessionRecord& session) { open
 
 void RelayUpstream::forward_notice(const feed::SessionRecord& daemon, const pb::DaemonNotice& notice) {
   open_batch().add_notice(daemon.id, notice);
+}
+
+void RelayUpstream::report_daemon_delays(const pb::DaemonDelays& delays) { open_batch().add_daemon_delays(delays); }
+
+void RelayUpstream::report_agent_statuses(const pb::AgentStatuses& statuses) {
+  open_batch().add_agent_statuses(statuses);
 }
 
 void RelayUpstream::report_metrics() {

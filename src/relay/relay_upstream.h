@@ -25,6 +25,8 @@ class RelayUpstream final : public feed::Upstream, private client::SessionListen
   void report_attachment(const feed::SessionRecord& session) override;
   void report_held_epoch(const feed::SessionRecord& daemon) override;
   void report_detachment(const feed::SessionRecord& session) override;
+  void report_daemon_delays(const pb::DaemonDelays& delays) override;
+  void report_agent_statuses(const pb::AgentStatuses& statuses) override;
   void forward_notice(const feed::SessionRecord& daemon, const pb::DaemonNotice& notice) override;
 
  private:

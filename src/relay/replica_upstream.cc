@@ -10,6 +10,7 @@ namespace {
 constexpr std::chrono::milliseconds kNoticeBatchDelay(5);
 constexpr int kMaxNoticeBatchEntries = 256;
 constexpr std::chrono::seconds kReleaseTimeout(1);
+constexpr size_t kMaxAgentQueryCount = 512;
 
 }  // namespace
 
@@ -57,7 +58,6 @@ void ReplicaUpstream::report_instance(const feed::Identity& identity) {
 void ReplicaUpstream::handle_status() {
   gate_.end_waits(os::BootClock::now() - kReleaseTimeout);
   publisher_.handle_upstream_status();
-  replica_.set_requested_seal_interval(publisher_.choose_seal_interval());
 }
 
 void ReplicaUpstream::wait_for_read_barrier(std::function<void()> on_done) {
@@ -106,9 +106,30 @@ void ReplicaUpstream::flush_notices() {
   notices_.Clear();
 }
 
+void ReplicaUpstream::report_daemon_delays(const pb::DaemonDelays& delays) {
+  replica_.send_routed_message(pb::RoutedMessage::LEADER, pb::ROLE_REPLICA, delays);
+}
+
+void ReplicaUpstream::report_agent_statuses(const pb::AgentStatuses& statuses) {
+  const auto query = std::ranges::find(agent_queries_, statuses.query_id(), &AgentQuerySource::agent_query_id);
+  if (query == agent_queries_.end()) return;
+  pb::GatewayMessage answer;
+  answer.mutable_relay_answer()->set_query_id(query->relay_query_id);
+  *answer.mutable_relay_answer()->mutable_agent_statuses() = statuses;
+  replica_.answer_gateway(query->gateway, answer);
+}
+
+void ReplicaUpstream::start_agent_query(const pb::RoutedMessage::Address& gateway, const pb::RelayQuery& query) {
+  if (std::ranges::count(agent_queries_, query.agents().query_id(), &AgentQuerySource::agent_query_id) > 0) return;
+  if (agent_queries_.size() == kMaxAgentQueryCount) agent_queries_.pop_back();
+  agent_queries_.push_front({query.agents().query_id(), query.query_id(), gateway});
+  publisher_.handle_agent_query(query.agents());
+}
+
 void ReplicaUpstream::handle_query(const pb::RoutedMessage& message) {
   pb::RelayQuery query;
   if (!parse_message(message.payload(), query)) return;
+  if (query.has_agents()) return start_agent_query(message.source(), query);
   pb::GatewayMessage answer;
   *answer.mutable_relay_answer() = answer_query(query);
   replica_.answer_gateway(message.source(), answer);

@@ -25,9 +25,18 @@ class ReplicaUpstream final : public feed::Upstream {
   void report_attachment(const feed::SessionRecord& session) override { report_instance(session.identity); }
   void report_held_epoch(const feed::SessionRecord& /*daemon*/) override {}
   void report_detachment(const feed::SessionRecord& session) override { report_instance(session.identity); }
+  void report_daemon_delays(const pb::DaemonDelays& delays) override;
+  void report_agent_statuses(const pb::AgentStatuses& statuses) override;
   void forward_notice(const feed::SessionRecord& daemon, const pb::DaemonNotice& notice) override;
 
  private:
+  struct AgentQuerySource {
+    uint64_t agent_query_id;
+    uint64_t relay_query_id;
+    pb::RoutedMessage::Address gateway;
+  };
+
+  void start_agent_query(const pb::RoutedMessage::Address& gateway, const pb::RelayQuery& query);
   void report_instance(const feed::Identity& identity);
   void handle_status();
   void handle_verdict(const CanaryGate::Verdict& verdict);
@@ -47,6 +56,7 @@ class ReplicaUpstream final : public feed::Upstream {
   net::Timer barrier_timer_;
   pb::DaemonNoticeBatch notices_;
   net::Timer notice_timer_;
+  std::deque<AgentQuerySource> agent_queries_;  // The newest first.
 };
 
 }  // namespace clustermap::relay

@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <thread>
 
-#include "protocol/subscriber_handshake.h"
-
 namespace clustermap::relay {
 namespace {
 
@@ -41,17 +39,14 @@ Settings load_settings(const NodeConfig& config) {
   feed::PublisherSettings& publisher = settings.publisher;
   const bool is_standalone = config.member_id == 0;
   publisher.cluster_id = config.cluster_id;
-  // A configuration of release 0.2 may set it, and must still load. It has no effect.
-  table.take_integer("min_protocol_version", 1, 1, kSubscriberProtocolVersion);
+  for (const char* name : {"min_protocol_version", "write_time_percent", "min_idle_percent", "pacing_percent"}) {
+    table.ignore_removed_setting(name);
+  }
   publisher.max_subscribers = table.take_integer("max_subscribers", subscriber_limit, 1, subscriber_limit);
   publisher.history_bytes = table.take_integer("history_kib", 8 << 10, 1, 1 << 20) << 10;
   publisher.daemon_interval = take_duration("daemon_interval_ms", publisher.daemon_interval.count(), 0, 1000);
   publisher.client_interval =
       take_duration("client_interval_ms", is_standalone ? 50 : publisher.client_interval.count(), 0, 1000);
-  publisher.write_time_percent =
-      table.take_integer("write_time_percent", is_standalone ? 60 : publisher.write_time_percent, 0, 100);
-  publisher.min_idle_percent = table.take_integer("min_idle_percent", publisher.min_idle_percent, 0, 100);
-  publisher.pacing_percent = table.take_integer("pacing_percent", publisher.pacing_percent, 0, 100);
   publisher.catch_up_mib_per_second =
       table.take_integer("catch_up_mib_per_second", publisher.catch_up_mib_per_second, 1, 1 << 20);
   settings.max_handshakes = max_handshakes;

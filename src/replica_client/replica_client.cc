@@ -87,7 +87,6 @@ void ReplicaClient::send_read_barrier() {
   pb::ReplicaRequest request;
   request.set_read_barrier(true);
   request.set_is_periodic(barrier_handlers_.empty() && !was_stale_);
-  request.set_requested_seal_interval_us(static_cast<uint32_t>(requested_seal_interval_ / 1us));
   const feed::TimePoint now = os::BootClock::now();
   next_barrier_time_ = now + kConfirmationInterval;
   ++pending_barrier_count_;

@@ -53,8 +53,6 @@ class ReplicaClient {
   bool is_state_verified() const { return is_state_verified_; }
   // get_state() is ahead of a replica that has passed a read barrier, so it belongs to another history.
   bool has_diverged() const { return has_diverged_; }
-  // Asks the leader to leave `interval` between epochs.
-  void set_requested_seal_interval(feed::Duration interval) { requested_seal_interval_ = interval; }
 
   void send_request(pb::ReplicaRequest request, ReplyHandler on_reply);
   // Passes true once get_state() includes every command acknowledged before this call, or false without quorum.
@@ -109,7 +107,6 @@ class ReplicaClient {
   pb::ReplicaStatus status_;
   bool is_state_verified_ = false;
   bool has_diverged_ = false;
-  feed::Duration requested_seal_interval_{};
   feed::Freshness freshness_;
   feed::TimePoint next_barrier_time_;
   int pending_barrier_count_ = 0;

@@ -16,12 +16,6 @@ struct PublisherSettings {
   size_t history_bytes = 8 << 20;
   std::chrono::milliseconds daemon_interval{25};
   std::chrono::milliseconds client_interval{100};
-  // While its writes take less than this share of the time, a publisher does not wait for the intervals. 0 selects
-  // fixed intervals, which save CPU at a small fleet and add up to an interval to its latency; see
-  // journal/adaptive-intervals.md.
-  int64_t write_time_percent = 45;
-  int64_t min_idle_percent = 35;  // Its rounds grow while less of the machine's CPU time is spare.
-  int64_t pacing_percent = 75;
   int64_t catch_up_mib_per_second = 256;
 };
 

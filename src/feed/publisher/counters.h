@@ -7,8 +7,6 @@ namespace clustermap::feed {
 // Totals of one publisher since its start.
 struct Counters {
   uint64_t write_count = 0;
-  uint64_t early_write_count = 0;   // Writes before their interval had passed.
-  uint64_t slowed_write_count = 0;  // Writes at an interval that packet loss had stretched.
   uint64_t sent_bytes = 0;
   uint64_t admission_count = 0;
   uint64_t disconnect_count = 0;  // Disconnect frames, which include refusals.

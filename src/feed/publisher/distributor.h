@@ -4,19 +4,15 @@
 #include <functional>
 
 #include "base/token_bucket.h"
-#include "feed/publisher/congestion_control.h"
+#include "feed/publisher/delivery_monitor.h"
 #include "feed/publisher/frame_source.h"
-#include "feed/publisher/queue_pacer.h"
-#include "feed/publisher/write_budget.h"
 
 namespace clustermap::feed {
 
 // Decides which downstream is written to next. A write carries everything that the downstream lacks, up to a size
 // limit, so overload raises the number of epochs per write and never the memory in use.
-// A write is due one interval after the previous one, and is made earlier whenever the WriteBudget permits. So an epoch
-// goes out at once while there is spare capacity, and under load the cost does not depend on the rate of epochs.
-// An agent on another machine gets no early write while the previous one is unacknowledged. Where packets are the
-// limit, a queue on the path then holds one write of each agent instead of hundreds of milliseconds.
+// Each round of writes is spread over the time that the RoundController chooses, which is negligible while the
+// downstreams keep up.
 // Work is done in short slices: daemons, then clients, then standbys, then snapshots and long backlogs.
 class Distributor {
  public:
@@ -27,15 +23,13 @@ class Distributor {
 
   // An admitted downstream is counted in its `tier` between these two calls.
   void add_to_tier(Downstream& downstream, Downstream::Tier tier);
-  void remove_from_tier(const Downstream& downstream);
+  void remove_from_tier(Downstream& downstream);
   size_t get_tier_size(Downstream::Tier tier) const { return tiers_[static_cast<size_t>(tier)].size; }
   size_t get_active_count() const {
     return get_tier_size(Downstream::Tier::kDaemons) + get_tier_size(Downstream::Tier::kClients);
   }
-  // The time between two writes to one downstream that a continuous stream of epochs would cause.
-  Duration estimate_write_interval() const;
-  // The time between epochs that suits this load.
-  Duration choose_seal_interval() const;
+  Duration get_round_time() const { return rounds_.get_round_time(); }
+  DeliveryMonitor& get_monitor() { return monitor_; }
 
   // Call when every downstream may lack something. Writes nothing before the next slice.
   void start_round();
@@ -49,7 +43,6 @@ class Distributor {
   void request_service(Downstream& downstream);
   // As request_service(), after a short delay in which the next epoch may cause a write.
   void request_deferred_service(const Downstream& downstream) { deferred_ids_.push_back(downstream.id); }
-  void record_idle_fraction(double idle_fraction) { budget_.record_idle_fraction(idle_fraction); }
   void schedule_slice();
   void run_slice();
 
@@ -58,8 +51,6 @@ class Distributor {
 
   // Downstreams of one priority. Both queues are ordered by service_time, and `pending` precedes `idle`.
   struct Tier {
-    Duration configured_interval;
-    bool has_early_writes;
     Duration interval{};      // A write is due this long after the previous one.
     TimePoint pacing_time{};  // No write of this tier is due earlier.
     size_t size = 0;
@@ -70,14 +61,9 @@ class Distributor {
   };
 
   Tier& get_tier(Downstream::Tier tier) { return tiers_[static_cast<size_t>(tier)]; }
-  TimePoint get_early_write_time() const;
-  // These two return the number of downstreams served.
+  // Returns the number of downstreams served.
   size_t serve_due(Tier& tier, size_t max_count, TimePoint now);
-  size_t serve_early(size_t max_count, TimePoint now);
-  Tier* choose_early_tier();
-  bool awaits_acknowledgement(const Downstream& downstream, TimePoint now);
-  void poll_acknowledgements(TimePoint now);
-  void update_interval(Tier& tier) const;
+  void update_intervals();
   void add_backlog(Downstream& downstream);
   void serve_backlogs();
   void check_intervals(TimePoint now);
@@ -87,15 +73,11 @@ class Distributor {
   PublisherContext& context_;
   FrameSource& frames_;
   MismatchHandler on_hash_mismatch_;
-  CongestionControl congestion_control_;
-  WriteBudget budget_;
-  QueuePacer queue_pacer_;
-  bool is_budget_useful_ = true;
+  RoundController rounds_;
+  DeliveryMonitor monitor_;
   std::array<Tier, 3> tiers_;
   // Each round makes every idle downstream pending, so one is idle if its `idle_round` has this value.
   uint64_t round_ = 1;
-  SendQueue unacknowledged_;  // Pending downstreams whose early write waits for an acknowledgement.
-  TimePoint acknowledgement_poll_time_;
   SendQueue backlogged_;  // Downstreams that lack more than one write can carry.
   BasicTokenBucket<os::BootClock> backlog_bucket_;
   std::vector<DownstreamId> deferred_ids_;

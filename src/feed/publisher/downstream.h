@@ -7,6 +7,7 @@
 #include "feed/admission.h"
 #include "feed/freshness.h"
 #include "feed/metrics.h"
+#include "feed/publisher/delivery_state.h"
 #include "feed/publisher/frame.h"
 #include "feed/subtree_report.h"
 
@@ -56,6 +57,7 @@ struct Downstream {
   size_t daemon_session_count = 0;
   Metrics metrics;
   std::unique_ptr<SubtreeReport> subtree;  // Of a relay that has sent a report.
+  QueueHook daemon_tier_hook;
 
   // Every write reads the remaining fields, so they are adjacent, and next to the host's.
   QueueHook send_hook;
@@ -76,11 +78,12 @@ struct Downstream {
   TimePoint hello_time;
   TimePoint service_time;
   TimePoint write_time;
-  bool has_backlog = false;  // The last write did not bring it up to date.
   Frame partial_frame;
   size_t partial_frame_offset = 0;
   std::vector<Frame> control_frames;  // Sent before anything else.
   std::shared_ptr<const Snapshot> snapshot;
+  QueueHook probe_hook;  // Linked while a probe is unanswered.
+  DeliveryState delivery;
 
   bool is_standby() const { return tier == Tier::kStandbys; }
 };

@@ -8,6 +8,8 @@
 namespace clustermap::feed {
 namespace {
 
+constexpr size_t kMaxReleaseBytes = 32;
+
 Status check_fields(const pb::SubscriberHello& hello, const std::string& cluster_id) {
   if (hello.protocol_version() != kSubscriberProtocolVersion) {
     return Error{ErrorCode::kUnsupportedVersion, fmt::format("protocol_version is {}, but this relay supports only {}",
@@ -38,6 +40,8 @@ Result<pb::SubscriberHello> authenticate_hello(const PublisherContext& context, 
   downstream.accepts_compression = hello.accepts_compression();
   downstream.accepts_suffix_reuse = hello.accepts_suffix_reuse();
   downstream.accepts_merged_delta = hello.accepts_merged_delta();
+  downstream.delivery.is_reported = hello.reports_delivery();
+  if (hello.release().size() <= kMaxReleaseBytes) downstream.delivery.release = hello.release();
 
   if (hello.has_relay_name()) return hello;
   const std::string message =

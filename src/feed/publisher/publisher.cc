@@ -86,6 +86,9 @@ Status Publisher::dispatch_request(Downstream& downstream, const pb::SubscriberR
   if (request.has_get_history()) return past_epochs_.request_history(downstream, request.get_history());
   if (request.has_start_feed()) return start_feed(downstream, request.start_feed());
   if (request.has_report()) return handle_report(downstream, request.report());
+  if (request.has_delivered_epoch()) {
+    distributor_.get_monitor().handle_report(downstream, request.delivered_epoch(), downstream.request_time);
+  }
   if (request.has_notice() && !downstream.identity.is_daemon()) {
     return Error{ErrorCode::kForbidden, "only a daemon may send a notice"};
   }
@@ -198,6 +201,7 @@ Status Publisher::handle_report(Downstream& downstream, const pb::DownstreamRepo
   if (downstream.is_standby()) return {};
   if (downstream.identity.kind == Kind::kRelay) {
     if (!downstream.subtree) downstream.subtree = std::make_unique<SubtreeReport>();
+    delivery_reporter_.handle_relay_report(downstream, report);
     downstream.subtree->apply_report(report);
   }
   Status status = sessions_.apply_report(downstream, report);
@@ -298,6 +302,7 @@ void Publisher::run_slice() {
   history_loader_.resume_loading(now);
   if (now >= periodic_check_time_) run_periodic_checks(now);
   distributor_.run_slice();
+  delivery_reporter_.report_daemon_delays(now);
 }
 
 void Publisher::run_periodic_checks(TimePoint now) {
@@ -343,6 +348,7 @@ void Publisher::restart_history(bool loads_history) {
   const EpochState& state = context_.upstream.get_state();
   history_.reset_to_epoch(state.epoch, state.hash);
   newest_records_ = state.records;
+  distributor_.get_monitor().record_epoch(state.epoch, context_.host.get_time());
   frames_.start_history_loading();
   loads_history ? history_loader_.start_loading() : frames_.end_history_loading();
   distributor_.start_round();
@@ -355,6 +361,7 @@ void Publisher::handle_delta(const pb::EpochDelta& delta) {
   if (!history_.append_delta(delta, state.digests, &newest_records_)) return handle_snapshot();
   newest_records_ = state.records;
   frames_.record_epoch();
+  distributor_.get_monitor().record_epoch(state.epoch, context_.host.get_time());
   distributor_.start_round();
   for (const pb::Write& write : delta.writes()) {
     if (write.key().starts_with(kRevocationPrefix)) update_refusal();

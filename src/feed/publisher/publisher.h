@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "feed/publisher/downstream_index.h"
+#include "feed/publisher/delivery_reporter.h"
 #include "feed/publisher/history_loader.h"
 #include "feed/publisher/past_epoch_service.h"
 #include "feed/publisher/session_table.h"
@@ -29,8 +29,6 @@ class Publisher {
   // The connection is closed.
   void remove_downstream(Downstream& downstream);
   void run_slice();
-  // See WriteBudget. Without this call the machine counts as idle.
-  void record_idle_fraction(double idle_fraction) { distributor_.record_idle_fraction(idle_fraction); }
 
   // For the upstream. None of these writes an epoch, so no downstream receives the one that ends its access.
 
@@ -58,10 +56,10 @@ class Publisher {
   // The terms of `agent_hash_sum`. Those of the relays below are current only while request_agent_lists() is repeated.
   std::vector<uint64_t> list_fresh_agents() const;
   void request_agent_lists();
+  // The answers go to Upstream::report_agent_statuses(), some of them before this returns.
+  void handle_agent_query(const pb::AgentQuery& query) { delivery_reporter_.handle_agent_query(query); }
   // Describes each downstream that holds an epoch of another history, or was recently refused for that.
   std::vector<std::string> list_diverged_downstreams() const;
-  // See Distributor::choose_seal_interval(). The maximum of the subtree.
-  Duration choose_seal_interval() const;
 
  private:
   struct PendingAdmission {
@@ -102,6 +100,7 @@ class Publisher {
   PastEpochService past_epochs_;
   DownstreamIndex index_;
   SessionTable sessions_;
+  DeliveryReporter delivery_reporter_{context_, index_, distributor_};
   DownstreamId last_id_ = 0;
   std::deque<PendingAdmission> pending_admissions_;
   std::set<DownstreamId> unverified_ids_;  // Of the downstreams whose cached epoch was newer than the history.

@@ -46,6 +46,7 @@ pb::FleetStatus Publisher::collect_fleet_status() const {
     for (const pb::FleetStatus::Relay& relay : child->subtree->status.relays()) merge_relay_status(relays, relay);
   }
   pb::FleetStatus status;
+  *status.mutable_delivery() = delivery_reporter_.collect_status();
   status.set_agent_hash_sum(agent_hash_sum);
   for (auto& [hash, relay] : relays) *status.add_relays() = std::move(relay);
   return status;

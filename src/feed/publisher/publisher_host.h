@@ -11,7 +11,6 @@ class PublisherHost {
  public:
   virtual ~PublisherHost() = default;
 
-  // A publisher also uses it to measure what its writes cost.
   virtual TimePoint get_time() const = 0;
   virtual int64_t get_unix_time_ms() const = 0;
   // Calls Publisher::run_slice() once, at `time` or later, and never before this returns. Replaces the previous time.
@@ -20,12 +19,8 @@ class PublisherHost {
   // Takes all of `bytes`. If the transport cannot send them yet, sets `is_blocked`, and later clears it and calls
   // Publisher::resume_feed(). If the connection has failed, calls Publisher::remove_downstream().
   virtual void write_bytes(Downstream& downstream, std::string_view bytes) = 0;
-  // Whether the connection has lost packets since the previous sample, or nullopt if that is unknown.
-  virtual std::optional<bool> sample_loss(Downstream& downstream, Duration time_since_write) = 0;
-  // Whether the peer's transport has yet to acknowledge an earlier write.
-  virtual bool has_unacknowledged_bytes(const Downstream& /*downstream*/) const { return false; }
-  // The connection's smoothed round-trip time, less its minimum.
-  virtual Duration measure_queueing_delay(const Downstream& /*downstream*/) const { return {}; }
+  // The least round-trip time that the transport has measured, which excludes queues and the peer's process.
+  virtual Duration get_min_round_trip_time(const Downstream& downstream) const = 0;
   // `phase` has become kAdmitted or kClosing. A closing connection is to be closed when its peer does, or soon.
   virtual void handle_phase_change(Downstream& downstream) = 0;
   // The last frame has been written.

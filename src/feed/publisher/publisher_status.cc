@@ -5,11 +5,6 @@
 #include "map/keys.h"
 
 namespace clustermap::feed {
-namespace {
-
-constexpr const char* kSealIntervalMetric = "relay_seal_interval_seconds_max";
-
-}  // namespace
 
 std::string Publisher::describe_divergence(const Downstream& downstream) {
   return fmt::format("{} at {} holds epoch {}", describe_identity(downstream.identity),
@@ -24,17 +19,6 @@ std::vector<std::string> Publisher::list_diverged_downstreams() const {
   }
   for (const auto& [description, time] : mismatch_times_) descriptions.push_back(description);
   return descriptions;
-}
-
-Duration Publisher::choose_seal_interval() const {
-  Duration interval = distributor_.choose_seal_interval();
-  for (const Downstream* relay : index_.find_by_key_prefix(map::kRelayPrefix)) {
-    const auto entry = relay->metrics.find(kSealIntervalMetric);
-    if (entry == relay->metrics.end()) continue;
-    const std::chrono::duration<double> reported(std::clamp(entry->second, 0.0, 1.0));
-    interval = std::max(interval, std::chrono::duration_cast<Duration>(reported));
-  }
-  return interval;
 }
 
 Metrics Publisher::collect_metrics() const {
@@ -52,8 +36,6 @@ Metrics Publisher::collect_metrics() const {
       {"relay_agents", 0},
       {"relay_attached_subscribers", 0},
       {"relay_writes_total", counters.write_count},
-      {"relay_early_writes_total", counters.early_write_count},
-      {"relay_slowed_writes_total", counters.slowed_write_count},
       {"relay_sent_bytes_total", counters.sent_bytes},
       {"relay_handshakes_total", last_id_},
       {"relay_admissions_total", counters.admission_count},
@@ -66,9 +48,7 @@ Metrics Publisher::collect_metrics() const {
       {"relay_notices_refused_total", counters.refused_notice_count},
   };
   Metrics metrics(own_values.begin(), own_values.end());
-  metrics[kSealIntervalMetric] = std::chrono::duration<double>(distributor_.choose_seal_interval()).count();
-  metrics["relay_write_interval_seconds_max"] =
-      std::chrono::duration<double>(distributor_.estimate_write_interval()).count();
+  metrics["relay_write_interval_seconds_max"] = std::chrono::duration<double>(distributor_.get_round_time()).count();
   for (const Downstream* agent : index_.find_by_key_prefix(map::kAgentPrefix)) {
     if (agent->is_standby()) continue;
     ++metrics["relay_agents"];

@@ -32,6 +32,8 @@ class Upstream {
   virtual void report_held_epoch(const SessionRecord& daemon) = 0;
   virtual void report_detachment(const SessionRecord& session) = 0;
   virtual void forward_notice(const SessionRecord& daemon, const pb::DaemonNotice& notice) = 0;
+  virtual void report_daemon_delays(const pb::DaemonDelays& delays) = 0;
+  virtual void report_agent_statuses(const pb::AgentStatuses& statuses) = 0;
 };
 
 }  // namespace clustermap::feed

@@ -38,7 +38,9 @@ class RelayHost : public ListeningHost, public feed::Upstream, feed::PublisherHo
   int64_t get_unix_time_ms() const override { return 0; }
   void schedule_slice(feed::TimePoint time) override;
   void write_bytes(feed::Downstream& downstream, std::string_view bytes) override;
-  std::optional<bool> sample_loss(feed::Downstream& /*downstream*/, feed::Duration /*time*/) override { return false; }
+  feed::Duration get_min_round_trip_time(const feed::Downstream& downstream) const override {
+    return static_cast<const Connection&>(downstream).socket->get_round_trip_time();
+  }
   void handle_phase_change(feed::Downstream& /*downstream*/) override {}
   void end_output(feed::Downstream& /*downstream*/) override {}
   std::string_view get_channel_binding(const feed::Downstream& /*downstream*/) const override {
@@ -56,6 +58,8 @@ class RelayHost : public ListeningHost, public feed::Upstream, feed::PublisherHo
   void report_attachment(const feed::SessionRecord& /*session*/) override {}
   void report_held_epoch(const feed::SessionRecord& /*daemon*/) override {}
   void report_detachment(const feed::SessionRecord& /*session*/) override {}
+  void report_daemon_delays(const pb::DaemonDelays& /*delays*/) override {}
+  void report_agent_statuses(const pb::AgentStatuses& /*statuses*/) override {}
   void forward_notice(const feed::SessionRecord& /*daemon*/, const pb::DaemonNotice& /*notice*/) override {}
 
   void end_barriers(feed::TimePoint time);

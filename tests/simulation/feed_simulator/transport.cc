@@ -65,7 +65,8 @@ void Pipe::transmit_segments() {
     if (const size_t byte_count = std::exchange(segments_.front().byte_count, 0); byte_count > 0 && rate > 0) {
       return wait(Duration(static_cast<int64_t>(static_cast<double>(byte_count) / rate * 1e6)));
     }
-    scheduler.schedule_event(latency_, std::move(segments_.front().on_arrival));
+    scheduler.schedule_event(source_.link.add_work(source_.packet_time, scheduler.get_time()) + latency_,
+                             std::move(segments_.front().on_arrival));
   }
 }
 
@@ -86,6 +87,22 @@ void Socket::close_socket() {
 
 void Socket::receive_bytes(std::string bytes) {
   if (!is_open()) return send_close();
+  if (host_.processor == nullptr) return deliver_input(std::move(bytes));
+  const bool awaits_read = !input_.empty();
+  input_ += bytes;
+  if (awaits_read) return;
+  Scheduler& scheduler = host_.get_scheduler();
+  scheduler.schedule_event(host_.processor->add_work(host_.read_time, scheduler.get_time()), [this] { read_input(); });
+}
+
+void Socket::read_input() {
+  Scheduler& scheduler = host_.get_scheduler();
+  const Duration cost = host_.kib_time * std::ssize(input_) / 1024;
+  scheduler.schedule_event(host_.processor->add_work(cost, scheduler.get_time()),
+                           [this, bytes = std::exchange(input_, {})]() mutable { deliver_input(std::move(bytes)); });
+}
+
+void Socket::deliver_input(std::string bytes) {
   host_.run_task([this, bytes = std::move(bytes)] {
     if (is_open() && on_input) on_input(bytes);
     peer_->release_bytes(bytes.size());

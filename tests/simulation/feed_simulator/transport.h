@@ -10,6 +10,17 @@ namespace clustermap::simulation::feeds {
 
 using Task = std::function<void()>;
 
+// A link or a processor, which serves its work in the order of arrival.
+class Resource {
+ public:
+  // Returns the time from `now` until the work is done.
+  Duration add_work(Duration cost, Duration now) { return (idle_time_ = std::max(idle_time_, now) + cost) - now; }
+  Duration get_queueing_delay(Duration now) const { return std::max(idle_time_, now) - now; }
+
+ private:
+  Duration idle_time_{};
+};
+
 // A machine with one process.
 class Host {
  public:
@@ -43,6 +54,12 @@ class Host {
 
   bool is_isolated = false;
   double bytes_per_second = 0;  // Of each of its connections; 0 means no limit.
+  Duration packet_time{};       // For which each packet that it sends occupies `link`.
+  Resource link;
+  // If it is set, each read occupies it for `read_time`, and for `kib_time` more for each KiB. Hosts may share one.
+  Resource* processor = nullptr;
+  Duration read_time{};
+  Duration kib_time{};
 
  protected:
   virtual void start_process() {}
@@ -67,6 +84,7 @@ class Pipe {
       : source_(source), target_(target), latency_(100us + source.get_scheduler().draw_duration(900us)) {}
   Pipe(const Pipe&) = delete;
 
+  Duration get_latency() const { return latency_; }
   // Calls `on_arrival` when the target's machine has received `byte_count` bytes, even if its process is paused.
   void send_bytes(size_t byte_count, Task on_arrival);
 
@@ -92,6 +110,7 @@ class Socket {
 
   void set_peer(Socket& peer) { peer_ = &peer; }
   Pipe& get_pipe() { return pipe_; }
+  Duration get_round_trip_time() const { return pipe_.get_latency() + peer_->pipe_.get_latency(); }
   void bind_to_process() { incarnation_ = host_.get_incarnation(); }
   // The peer has not read as much as the buffers of both kernels hold.
   bool is_blocked() const { return unread_bytes_ > 64 << 10; }
@@ -105,6 +124,8 @@ class Socket {
  private:
   bool is_open() const { return !is_closed_ && incarnation_ == host_.get_incarnation(); }
   void receive_bytes(std::string bytes);
+  void read_input();
+  void deliver_input(std::string bytes);
   void send_close();
   void release_bytes(size_t byte_count);
 
@@ -112,6 +133,7 @@ class Socket {
   uint64_t incarnation_;
   Pipe pipe_;
   Socket* peer_ = nullptr;
+  std::string input_;  // Waits for the host's processor.
   size_t unread_bytes_ = 0;
   bool is_closed_ = false;
 };

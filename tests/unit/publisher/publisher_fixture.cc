@@ -27,7 +27,6 @@ void PublisherFixture::start_publisher(PublisherSettings settings) {
 PublisherFixture::Connection& PublisherFixture::send_hello() {
   Connection& connection = connections.emplace_back();
   connection.held_epoch = state.epoch;
-  connection.is_local = has_local_clients;
   if (hello_.hash() != state.hash) {
     hello_.set_epoch(state.epoch);
     hello_.set_hash(state.hash);
@@ -61,10 +60,6 @@ void PublisherFixture::run_until(TimePoint end_time) {
   while (now < end_time && slice_time < end_time) {
     now = std::max(now, std::exchange(slice_time, TimePoint::max()));
     publisher->run_slice();
-    if (now < sample_time_ + 100ms) continue;
-    const auto sampled_count = static_cast<double>(write_count - std::exchange(sampled_write_count_, write_count));
-    const double load = sampled_count * machine_cost / (now - std::exchange(sample_time_, now));
-    publisher->record_idle_fraction(std::max(0.0, 1 - load));
   }
   now = std::max(now, end_time);
 }

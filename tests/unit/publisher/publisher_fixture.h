@@ -27,7 +27,6 @@ class PublisherFixture : public testing::Test, public PublisherHost, public Upst
   void publish_epoch(size_t value_bytes = 8);
   // Passes or fails the pending read barriers.
   void end_barriers(bool has_passed);
-  // Also tells the publisher every 100 ms how idle the machine is.
   void run_until(TimePoint end_time);
 
   const EpochState& get_state() const override { return state; }
@@ -39,13 +38,15 @@ class PublisherFixture : public testing::Test, public PublisherHost, public Upst
   void report_attachment(const SessionRecord& /*session*/) override {}
   void report_held_epoch(const SessionRecord& /*daemon*/) override {}
   void report_detachment(const SessionRecord& /*session*/) override {}
+  void report_daemon_delays(const pb::DaemonDelays& /*delays*/) override {}
+  void report_agent_statuses(const pb::AgentStatuses& /*statuses*/) override {}
   void forward_notice(const SessionRecord& /*daemon*/, const pb::DaemonNotice& /*notice*/) override {}
 
   TimePoint get_time() const override { return now; }
   int64_t get_unix_time_ms() const override { return 0; }
   void schedule_slice(TimePoint time) override { slice_time = time; }
   void write_bytes(Downstream& downstream, std::string_view bytes) override;
-  std::optional<bool> sample_loss(Downstream& /*downstream*/, Duration /*time*/) override { return loses_packets; }
+  Duration get_min_round_trip_time(const Downstream& /*downstream*/) const override { return {}; }
   void handle_phase_change(Downstream& /*downstream*/) override {}
   void end_output(Downstream& /*downstream*/) override {}
   std::string_view get_channel_binding(const Downstream& /*downstream*/) const override { return {}; }
@@ -56,10 +57,6 @@ class PublisherFixture : public testing::Test, public PublisherHost, public Upst
   TimePoint now{std::chrono::hours(1)};
   TimePoint slice_time = TimePoint::max();
   Duration write_cost{};
-  // The CPU time that a write causes on the whole machine, divided by its cores.
-  Duration machine_cost{};
-  bool has_local_clients = true;
-  bool loses_packets = false;
   bool records_events = true;
   uint64_t write_count = 0;
   std::map<EpochNumber, TimePoint> delivery_times;  // To the last downstream so far.
@@ -75,8 +72,6 @@ class PublisherFixture : public testing::Test, public PublisherHost, public Upst
   const net::SigningKey key_{std::string(32, 'k')};
   pb::SubscriberHello hello_;
   pb::SubscriberRequest hello_request_;
-  TimePoint sample_time_ = now;
-  uint64_t sampled_write_count_ = 0;
 };
 
 }  // namespace clustermap::feed

@@ -1,0 +1,150 @@
+#include "feed/publisher/delivery_monitor.h"
+
+#include <algorithm>
+
+namespace clustermap::feed {
+namespace {
+
+using namespace std::chrono_literals;
+using Kind = Identity::Kind;
+
+// Each tier gets about 250 probes per second, in turn.
+constexpr Duration kProbeIntervalPerDownstream = 4ms;
+constexpr Duration kMinProbeInterval = 50ms;
+// Operators see the lag of each agent and relay.
+constexpr Duration kMaxForwarderProbeInterval = 1s;
+constexpr Duration kOverdueProbeAge = 100ms;
+// The latest sample counts as current for this long, or for its own delay.
+constexpr Duration kMinSampleLifetime = 200ms;
+constexpr Duration kWorstSampleLifetime = 3s;
+constexpr int kMeanDelaySampleCount = 16;
+constexpr size_t kMaxReceiptTimeCount = 1 << 15;
+
+}  // namespace
+
+void DeliveryMonitor::add_downstream(Downstream& downstream) {
+  ++tier_sizes_[static_cast<size_t>(downstream.tier)];
+  rounds_.count_downstream(downstream, 1);
+  if (downstream.tier == Downstream::Tier::kDaemons) daemon_tier_.push_back(downstream);
+}
+
+void DeliveryMonitor::remove_downstream(Downstream& downstream) {
+  --tier_sizes_[static_cast<size_t>(downstream.tier)];
+  rounds_.count_downstream(downstream, -1);
+  downstream.daemon_tier_hook.unlink();
+  if (downstream.phase != Downstream::Phase::kAdmitted) downstream.probe_hook.unlink();
+}
+
+void DeliveryMonitor::record_epoch(EpochNumber epoch, TimePoint now) {
+  if (!receipt_times_.empty() && receipt_times_.back().first >= epoch) receipt_times_.clear();
+  receipt_times_.emplace_back(epoch, now);
+  if (receipt_times_.size() > kMaxReceiptTimeCount) receipt_times_.pop_front();
+}
+
+// An epoch is not late for the time before the downstream asked for it. Returns TimePoint::max() for a future epoch.
+TimePoint DeliveryMonitor::get_receipt_time(const Downstream& downstream, EpochNumber epoch) const {
+  if (receipt_times_.empty() || epoch > receipt_times_.back().first) return TimePoint::max();
+  const auto entry = std::ranges::lower_bound(receipt_times_, epoch, {}, &std::pair<EpochNumber, TimePoint>::first);
+  return std::max(entry->second, downstream.cursor_time);
+}
+
+Duration DeliveryMonitor::get_probe_interval(const Downstream& downstream) const {
+  const int64_t tier_size = tier_sizes_[static_cast<size_t>(downstream.tier)];
+  const Duration interval = std::max(kMinProbeInterval, kProbeIntervalPerDownstream * tier_size);
+  return downstream.identity.is_forwarder() ? std::min(interval, kMaxForwarderProbeInterval) : interval;
+}
+
+void DeliveryMonitor::append_probe(Downstream& downstream, EpochNumber previous_epoch, TimePoint now,
+                                   std::string& buffer) {
+  DeliveryState& state = downstream.delivery;
+  if (!state.is_reported || state.reported_epoch >= downstream.sent_epoch || downstream.probe_hook.is_linked()) return;
+  // Each downstream has its own phase, so that the probes are spread evenly over time and over a round.
+  const Duration interval = get_probe_interval(downstream);
+  const Duration phase = interval * static_cast<int64_t>(downstream.id * 157 % 256) / 256;
+  const auto get_period_index = [&](TimePoint time) { return (time.time_since_epoch() + phase) / interval; };
+  if (get_period_index(now) == get_period_index(state.probe_time)) return;
+  if (!downstream.identity.is_forwarder() && !subscriber_probe_bucket_.try_take_tokens(1, now)) return;
+
+  static const Frame probe = [] {
+    pb::RelayEvent event;
+    event.set_report_delivery(true);
+    return encode_event(event);
+  }();
+  buffer += *probe;
+  probed_.push_back(downstream);
+  state.probe_time = state.sample_time = now;
+  state.is_overdue = false;
+  state.receipt_times.reset();
+  if (previous_epoch >= downstream.sent_epoch) return;
+  const EpochNumber sampled_epoch = downstream.sent_epoch - ++probe_count_ % (downstream.sent_epoch - previous_epoch);
+  state.receipt_times.emplace(get_receipt_time(downstream, previous_epoch + 1),
+                              get_receipt_time(downstream, sampled_epoch));
+}
+
+void DeliveryMonitor::handle_report(Downstream& downstream, EpochNumber epoch, TimePoint now) {
+  if (!downstream.probe_hook.is_linked()) return;
+  downstream.probe_hook.unlink();
+  DeliveryState& state = downstream.delivery;
+  state.reported_epoch = std::min(epoch, downstream.sent_epoch);
+  if (!state.is_overdue) sample_queueing_delay(downstream, now);
+  const Duration delay = now - (state.receipt_times ? state.receipt_times->first : state.probe_time);
+  state.latest_sample = {delay, now + std::max(delay, kMinSampleLifetime)};
+  if (delay >= state.worst_sample.get_delay(now)) state.worst_sample = {delay, now + kWorstSampleLifetime};
+  if (!state.receipt_times) return;
+  add_to_histogram(downstream, now);
+  // The report's way back is no part of the delay of the subscribers below a relay.
+  const Duration one_way_delay =
+      std::max(now - state.receipt_times->second - context_.host.get_min_round_trip_time(downstream) / 2, Duration());
+  state.mean_delay += (one_way_delay - state.mean_delay) / kMeanDelaySampleCount;
+}
+
+void DeliveryMonitor::add_subtree_delays(Downstream& relay, const pb::DeliveryStatus& status) {
+  // The first status on a connection has the delays that an earlier connection has reported.
+  if (!relay.subtree->status.has_delivery()) return;
+  histogram_.add_histogram(DelayHistogram(status).subtract_histogram(DelayHistogram(relay.subtree->status.delivery())),
+                           relay.delivery.mean_delay);
+}
+
+// A stalled downstream gets no further probe, so without these samples it would count less than a prompt one.
+void DeliveryMonitor::sample_overdue_probes(TimePoint now) {
+  for (Downstream& downstream : probed_) {
+    DeliveryState& state = downstream.delivery;
+    if (now < state.probe_time + kOverdueProbeAge) return;
+    const bool is_repeated = now >= state.sample_time + std::max(get_probe_interval(downstream), kOverdueProbeAge);
+    // A downstream that has stopped is no sign of congestion.
+    if ((!std::exchange(state.is_overdue, true) || is_repeated) && now < downstream.request_time + kMaxFreshAge) {
+      sample_queueing_delay(downstream, now);
+    }
+    if (!is_repeated) continue;
+    state.sample_time = now;
+    if (state.receipt_times) add_to_histogram(downstream, now);
+  }
+}
+
+void DeliveryMonitor::sample_queueing_delay(const Downstream& downstream, TimePoint now) {
+  rounds_.add_sample(downstream,
+                     now - downstream.delivery.probe_time - context_.host.get_min_round_trip_time(downstream));
+}
+
+// A sample stands for the downstream's subscribers during one probe interval. A relay reports those below it.
+void DeliveryMonitor::add_to_histogram(const Downstream& downstream, TimePoint now) {
+  if (downstream.identity.kind == Kind::kRelay || downstream.is_standby()) return;
+  const uint64_t weight =
+      std::max<size_t>(downstream.sessions.size(), 1) * (get_probe_interval(downstream) / kMinProbeInterval);
+  histogram_.add_delay(now - downstream.delivery.receipt_times->second, weight);
+}
+
+Duration DeliveryMonitor::get_current_delay(const Downstream& downstream, TimePoint now) const {
+  const DeliveryState& state = downstream.delivery;
+  TimePoint oldest_time = std::min(now, get_receipt_time(downstream, downstream.sent_epoch + 1));
+  if (downstream.probe_hook.is_linked()) {
+    oldest_time = std::min(oldest_time, state.receipt_times ? state.receipt_times->first : state.probe_time);
+  }
+  return std::max(now - oldest_time, state.latest_sample.get_delay(now));
+}
+
+Duration DeliveryMonitor::get_lag(const Downstream& downstream, TimePoint now) const {
+  return std::max(get_current_delay(downstream, now), downstream.delivery.worst_sample.get_delay(now));
+}
+
+}  // namespace clustermap::feed

@@ -1,0 +1,141 @@
+#include "feed/publisher/delivery_reporter.h"
+
+#include "feed/name_hash.h"
+#include "map/keys.h"
+#include "map/record_codec.h"
+#include "protocol/daemon_delays.h"
+
+namespace clustermap::feed {
+namespace {
+
+using namespace std::chrono_literals;
+using Kind = Identity::Kind;
+
+constexpr std::array<std::string_view, 4> kKindNames{"client", "daemon", "agent", "relay"};
+constexpr std::string_view kCurrentState = "current";
+constexpr Duration kCollectionInterval = 40ms;
+constexpr Duration kRackLookupInterval = 1s;
+// The statuses of this many agents fit into one report.
+constexpr int kMaxAgentsPerReport = 200;
+
+// A downstream requests confirmations more often than this, however far behind it is, unless it has stopped.
+bool is_silent(const Downstream& downstream, TimePoint now) {
+  return now - downstream.request_time >= (downstream.identity.kind == Kind::kRelay ? 500ms : kMaxFreshAge);
+}
+
+uint32_t to_milliseconds(Duration duration) { return static_cast<uint32_t>(std::min<Duration>(duration, 24h) / 1ms); }
+
+// Returns 0 unless the map has a daemon of `downstream`.
+uint64_t find_rack_hash(const RecordReader& records, const Downstream& downstream) {
+  for (const auto& [id, session] : downstream.sessions) {
+    if (!session.identity.is_daemon()) continue;
+    const auto* daemon = map::find_decoded<fb::Daemon>(records, map::make_daemon_key(session.identity.daemon_id));
+    if (daemon != nullptr) return hash_name(map::to_view(daemon->rack()));
+  }
+  return 0;
+}
+
+}  // namespace
+
+void DeliveryReporter::handle_relay_report(Downstream& relay, const pb::DownstreamReport& report) {
+  if (report.fleet_status().has_delivery()) monitor_.add_subtree_delays(relay, report.fleet_status().delivery());
+  if (report.has_agent_statuses()) context_.upstream.report_agent_statuses(report.agent_statuses());
+  if (!report.has_daemon_delays()) return;
+  relay.subtree->daemon_delays = report.daemon_delays();
+  relay.subtree->daemon_delay_time = context_.host.get_time();
+}
+
+void DeliveryReporter::report_daemon_delays(TimePoint now) {
+  if (now < collection_time_ + kCollectionInterval) return;
+  collection_time_ = now;
+  const pb::DaemonDelays delays = collect_daemon_delays(now);
+  const bool has_delays = has_listed_delays(delays);
+  const bool is_due = now >= report_time_ + (has_delays ? kListedDelayInterval : kDaemonDelayInterval);
+  if (std::exchange(has_reported_delays_, has_delays) == has_delays && (!is_due || delays.racks().empty())) return;
+  report_time_ = now;
+  context_.upstream.report_daemon_delays(delays);
+}
+
+pb::DaemonDelays DeliveryReporter::collect_daemon_delays(TimePoint now) {
+  const bool looks_up_racks = now >= rack_lookup_time_ + kRackLookupInterval;
+  if (looks_up_racks) rack_lookup_time_ = now;
+  DaemonDelaySum sum;
+  for (Downstream& downstream : monitor_.get_daemon_tier()) {
+    if (downstream.is_standby() || is_silent(downstream, now)) continue;
+    const uint32_t delay_ms = to_milliseconds(monitor_.get_current_delay(downstream, now));
+    if (const SubtreeReport* subtree = downstream.subtree.get()) {
+      if (!has_expired(subtree->daemon_delays, now - subtree->daemon_delay_time)) {
+        sum.add_report(subtree->daemon_delays, delay_ms);
+      }
+    } else if (downstream.identity.kind != Kind::kRelay) {
+      uint64_t& rack_hash = downstream.delivery.rack_hash;
+      if (looks_up_racks || rack_hash == 0) rack_hash = find_rack_hash(context_.get_records(), downstream);
+      sum.add_connection(rack_hash, delay_ms);
+    }
+  }
+  return sum.encode_report();
+}
+
+std::string_view DeliveryReporter::get_state_name(const Downstream& downstream, Duration lag, TimePoint now) const {
+  static const std::string stale_metric = "agent_stale";
+  if (now - downstream.request_time >= kMaxFreshAge) return "silent";
+  const bool is_agent = downstream.identity.kind == Kind::kAgent;
+  if (context_.upstream.is_stale() || (is_agent && downstream.metrics.contains(stale_metric))) return "stale";
+  return lag > kMaxCurrentLag ? "lagging" : kCurrentState;
+}
+
+void DeliveryReporter::handle_agent_query(const pb::AgentQuery& query) {
+  const TimePoint now = context_.host.get_time();
+  pb::AgentStatuses statuses;
+  statuses.set_query_id(query.query_id());
+  statuses.set_relay_name(context_.settings.relay_name);
+  for (const Downstream* agent : index_.find_by_key_prefix(map::kAgentPrefix)) {
+    const std::string& host = agent->identity.name;
+    if (agent->is_standby() || host < query.first_host() || host > query.last_host()) continue;
+    const Duration lag = monitor_.get_lag(*agent, now);
+    pb::AgentStatuses::Agent& status = *statuses.add_agents();
+    status.set_host(host);
+    status.set_state(std::string(get_state_name(*agent, lag, now)));
+    status.set_epoch(agent->delivery.is_reported ? agent->delivery.reported_epoch : agent->sent_epoch);
+    status.set_lag_ms(to_milliseconds(lag));
+    status.set_release(agent->delivery.release);
+    if (statuses.agents_size() < kMaxAgentsPerReport) continue;
+    context_.upstream.report_agent_statuses(statuses);
+    statuses.clear_agents();
+  }
+  if (!statuses.agents().empty()) context_.upstream.report_agent_statuses(statuses);
+
+  pb::RelayEvent event;
+  *event.mutable_agent_query() = query;
+  const Frame frame = encode_event(event);
+  for (Downstream* relay : index_.find_by_key_prefix(map::kRelayPrefix)) {
+    if (!relay->is_standby() && !relay->is_blocked) distributor_.send_frame(*relay, frame);
+  }
+}
+
+pb::DeliveryStatus DeliveryReporter::collect_status() const {
+  const TimePoint now = context_.host.get_time();
+  pb::DeliveryStatus status;
+  monitor_.get_histogram().encode_buckets(status);
+  for (const auto& [id, downstream] : context_.downstreams) {
+    if (downstream->phase != Downstream::Phase::kAdmitted || downstream->is_standby()) continue;
+    const Duration lag = monitor_.get_lag(*downstream, now);
+    uint64_t current_count = downstream->sessions.size();
+    status.set_subscriber_count(status.subscriber_count() + current_count);
+    if (downstream->subtree && downstream->subtree->status.has_delivery()) {
+      const pb::DeliveryStatus& subtree = downstream->subtree->status.delivery();
+      current_count = std::min(current_count, subtree.current_count());
+      for (const auto& entry : subtree.slowest()) add_if_slowest(status, entry.kind(), entry.name(), entry.lag_ms());
+    }
+    if (get_state_name(*downstream, lag, now) == kCurrentState) {
+      status.set_current_count(status.current_count() + current_count);
+    }
+    const Identity& identity = downstream->identity;
+    add_if_slowest(status, kKindNames[static_cast<size_t>(identity.kind)],
+                   identity.is_daemon() ? std::to_string(identity.daemon_id) : std::string_view(identity.name),
+                   to_milliseconds(lag));
+  }
+  return status;
+}
+
+}  // namespace clustermap::feed

@@ -1,0 +1,78 @@
+#include "protocol/daemon_delays.h"
+
+#include <algorithm>
+#include <numeric>
+#include <vector>
+
+namespace clustermap {
+namespace {
+
+using Rack = pb::DaemonDelays::Rack;
+
+constexpr int kMaxReportedRackCount = 1024;
+constexpr int kMaxReportedDelayCount = 8192;
+constexpr int kMaxDelaysPerRack = 1024;
+// One in this many connections may be slow for reasons of its own.
+constexpr uint64_t kConnectionsPerIgnoredDelay = 20;
+
+void add_delay(Rack& rack, uint32_t delay_ms) {
+  if (delay_ms >= kMinListedDelayMs && rack.delays_ms_size() < kMaxDelaysPerRack) rack.add_delays_ms(delay_ms);
+}
+
+}  // namespace
+
+bool has_listed_delays(const pb::DaemonDelays& report) {
+  return std::ranges::any_of(report.racks(), [](const Rack& rack) { return !rack.delays_ms().empty(); });
+}
+
+bool has_expired(const pb::DaemonDelays& report, std::chrono::nanoseconds age) {
+  return age >= (has_listed_delays(report) ? 6 * kListedDelayInterval : 3 * kDaemonDelayInterval);
+}
+
+void DaemonDelaySum::add_connection(uint64_t rack_hash, uint32_t delay_ms) {
+  Rack& rack = racks_[rack_hash];
+  rack.set_connection_count(rack.connection_count() + 1);
+  add_delay(rack, delay_ms);
+}
+
+void DaemonDelaySum::add_report(const pb::DaemonDelays& report, uint32_t offset_ms) {
+  for (const Rack& reported : report.racks()) {
+    Rack& rack = racks_[reported.name_hash()];
+    const int count = static_cast<int>(std::min<uint32_t>(reported.connection_count(), kMaxDelaysPerRack));
+    rack.set_connection_count(rack.connection_count() + count);
+    const int delay_count = offset_ms >= kMinListedDelayMs ? count : std::min(count, reported.delays_ms_size());
+    for (int index = 0; index < delay_count; ++index) {
+      add_delay(rack, offset_ms + (index < reported.delays_ms_size() ? reported.delays_ms(index) : 0));
+    }
+  }
+}
+
+pb::DaemonDelays DaemonDelaySum::encode_report() const {
+  pb::DaemonDelays report;
+  int delay_count = 0;
+  for (const auto& [hash, rack] : racks_) {
+    delay_count += rack.delays_ms_size();
+    if (report.racks_size() == kMaxReportedRackCount || delay_count > kMaxReportedDelayCount) break;
+    (*report.add_racks() = rack).set_name_hash(hash);
+  }
+  return report;
+}
+
+uint32_t DaemonDelaySum::find_limiting_delay_ms() const {
+  const auto worst_rack = std::ranges::max_element(racks_, {}, [](const auto& entry) {
+    return std::reduce(entry.second.delays_ms().begin(), entry.second.delays_ms().end(), uint64_t{0});
+  });
+  std::vector<uint32_t> delays_ms;
+  uint64_t connection_count = 0;
+  for (auto entry = racks_.begin(); entry != racks_.end(); ++entry) {
+    if (entry == worst_rack && racks_.size() > 1) continue;
+    connection_count += entry->second.connection_count();
+    delays_ms.insert(delays_ms.end(), entry->second.delays_ms().begin(), entry->second.delays_ms().end());
+  }
+  const size_t ignored_count = std::max<uint64_t>(1, connection_count / kConnectionsPerIgnoredDelay);
+  if (delays_ms.size() <= ignored_count) return 0;
+  std::ranges::nth_element(delays_ms, delays_ms.begin() + static_cast<ptrdiff_t>(ignored_count), std::greater());
+  return delays_ms[ignored_count];
+}
+
+}  // namespace clustermap

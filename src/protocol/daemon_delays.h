@@ -1,0 +1,37 @@
+#pragma once
+
+#include <chrono>
+#include <map>
+
+#include "protocol/delivery.pb.h"
+
+// The rules for pb::DaemonDelays that relays and the leader share.
+namespace clustermap {
+
+// Shorter delays are only counted.
+inline constexpr uint32_t kMinListedDelayMs = 50;
+// The time between two reports while one lists a delay, and otherwise.
+inline constexpr std::chrono::milliseconds kListedDelayInterval{80};
+inline constexpr std::chrono::milliseconds kDaemonDelayInterval{1000};
+
+bool has_listed_delays(const pb::DaemonDelays& report);
+// Whether the sender of a report of this `age` has stopped or disconnected.
+bool has_expired(const pb::DaemonDelays& report, std::chrono::nanoseconds age);
+
+// Sums connections and reports by rack. Its size is bounded, so that one report holds it.
+class DaemonDelaySum {
+ public:
+  void add_connection(uint64_t rack_hash, uint32_t delay_ms);
+  // `offset_ms` is the delay to the sender of `report`.
+  void add_report(const pb::DaemonDelays& report, uint32_t offset_ms = 0);
+  pb::DaemonDelays encode_report() const;
+  // The delay that all daemons are within, except those of the worst rack and of a few other hosts. Returns 0 if it is
+  // below kMinListedDelayMs.
+  uint32_t find_limiting_delay_ms() const;
+  bool is_empty() const { return racks_.empty(); }
+
+ private:
+  std::map<uint64_t, pb::DaemonDelays::Rack> racks_;
+};
+
+}  // namespace clustermap
