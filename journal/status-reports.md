@@ -38,7 +38,9 @@ passes for 30 s, which exceeds the time for which a gateway submits it. That lef
 
 A member chooses the preconditions from its own records, which may lag behind a daemon's first report, or behind the
 boot or failure that makes a feature available. A dry run that omits a check for such a reason now says so, and the gateway
-repeats it after a read barrier.
+repeats it after a read barrier. That was not a complete fix. `pool.update` said nothing when the member's records showed
+gradual splits as unavailable, so a first split could skip the check of old subscribers. And no barrier covers a change
+between the dry run and the apply. [evidence.md](evidence.md) supersedes this section.
 
 "Missing reports mean not safe" would have made every `daemon.replace` of a storage system without reports need `force`,
 which also switches off every other guard. So a daemon's first report is recorded in the map, and from then on silence

@@ -63,7 +63,10 @@ void PeeringRequests::add_request(ActingRequest request) {
   if (request.epoch < pending.epoch) return;
   const bool is_repetition = pending.epoch > 0 && request.change == pending.change &&
                              map::hash_mapping(request.placement) == map::hash_mapping(pending.placement);
-  if (is_repetition) return;
+  if (is_repetition) {
+    pending.epoch = request.epoch;
+    return;
+  }
   std::vector<map::ActingSet> replaced_changes = std::move(pending.replaced_changes);
   if (pending.is_sent) replaced_changes.push_back(pending.change);
   std::erase_if(replaced_changes,
@@ -122,6 +125,7 @@ void PeeringRequests::send_due_requests(const ClusterMap& map, bool can_send, fe
     pb::DaemonNotice::ActingRequest& message = *notice.mutable_peering()->add_acting_requests();
     message.set_pool_id(request.pool_id);
     message.set_pg(request.change.pg);
+    message.set_epoch(request.epoch);
     message.set_sequence(request.change.sequence);
     message.set_mapping_hash(map::hash_mapping(request.placement));
     for (const auto& id : request.change.daemons) message.add_daemons(map::encode_daemon_id(id));

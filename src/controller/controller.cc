@@ -13,6 +13,7 @@
 #include "controller/source_tracker.h"
 #include "controller/split_stepper.h"
 #include "controller/status_monitor.h"
+#include "module/evidence.h"
 #include "replica_client/replica_client.h"
 
 namespace clustermap::controller {
@@ -58,7 +59,7 @@ class Controller {
  public:
   Controller(net::EventLoop& loop, const NodeConfig& config)
       : replica_(loop, config, pb::ROLE_CONTROLLER, kPublishedSections,
-                 {.on_snapshot = [this] { peering_.handle_daemon_change(); },
+                 {.on_snapshot = [this] { add_epoch(std::nullopt); },
                   .on_update = [this](const pb::StateUpdate& update) { handle_update(update); },
                   .on_routed_message = [this](const pb::RoutedMessage& message) { add_notices(message); }}),
         records_(replica_.get_state().records),
@@ -82,8 +83,13 @@ class Controller {
   }
 
   void handle_update(const pb::StateUpdate& update) {
-    const auto is_daemon_write = [](const pb::Write& write) { return write.key().starts_with(map::kDaemonPrefix); };
-    if (std::ranges::any_of(update.delta().writes(), is_daemon_write)) peering_.handle_daemon_change();
+    std::vector<std::string_view> keys;
+    for (const pb::Write& write : update.delta().writes()) keys.push_back(write.key());
+    add_epoch(std::move(keys));
+  }
+
+  void add_epoch(const std::optional<std::vector<std::string_view>>& changed_keys) {
+    peering_.add_epoch(replica_.get_state().records, replica_.get_state().epoch, changed_keys, get_service_time());
   }
 
   void add_notices(const pb::RoutedMessage& message) {
@@ -121,6 +127,7 @@ class Controller {
       tracker_.scan_daemons(now);
     }
     if (!is_leader) return;
+    status_.advance_time(now);
     submit_sources(now);
     const CommandBodies failures = tracker_.list_failures(now);
     submit_due_commands(failures_, failures, tracker_.get_failure_evidence());
@@ -168,8 +175,11 @@ class Controller {
 
   void submit_peering_batch(ServiceTime now) {
     pb::ReplicaRequest request;
-    for (auto& [principal, body] : peering_.take_batch(replica_.get_state().epoch, now)) {
+    for (auto& [principal, body, evidence] : peering_.take_batch(replica_.get_state().epoch, now)) {
       add_command(request, std::move(body), principal);
+      if (evidence.empty()) continue;
+      evidence += abi::encode_deadline(replica_.get_cluster_time_ms());
+      request.mutable_submit()->mutable_commands()->rbegin()->set_evidence(std::move(evidence));
     }
     if (!request.has_submit()) return;
     request.mutable_submit()->set_single_epoch(true);

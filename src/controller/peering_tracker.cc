@@ -5,12 +5,13 @@
 #include "base/features.h"
 #include "map/acting_requests.h"
 #include "map/alive_epochs.h"
+#include "module/evidence.h"
 
 namespace clustermap::controller {
 namespace {
 
 // The most that a group's value takes besides its sets.
-constexpr size_t kEmptyGroupBytes = map::kActingGroupSize + 72;
+constexpr size_t kEmptyGroupBytes = map::kActingGroupSize + 80;
 
 // The size of a set in its group.
 size_t count_set_bytes(const map::DaemonList& daemons) {
@@ -26,7 +27,31 @@ void append_change(std::string& text, const map::ActingSet& change) {
   }
 }
 
+PeeringTracker::Command make_acting_command(const RecordReader& records, PoolId pool_id,
+                                            std::span<const map::ActingSet> changes) {
+  std::string text;
+  abi::Claims evidence;
+  std::optional<uint32_t> first_pg;
+  for (const map::ActingSet& change : changes) {
+    append_change(text, change);
+    if (first_pg == map::get_first_group_pg(change.pg)) continue;
+    first_pg = map::get_first_group_pg(change.pg);
+    const auto* group = map::find_decoded<fb::ActingGroup>(records, map::make_acting_group_key(pool_id, change.pg));
+    evidence.add_claim(abi::ClaimKind::kActingGroup,
+                       abi::pack_pair(*first_pg, group == nullptr ? 0 : group->change_count()));
+  }
+  return {kPeeringPrincipal, fmt::format(R"({{"type":"pg.set_acting","pool_id":{},"changes":"{}"}})", pool_id, text),
+          evidence.encode()};
+}
+
 }  // namespace
+
+void PeeringTracker::add_epoch(const RecordSet& records, EpochNumber epoch,
+                               const std::optional<std::vector<std::string_view>>& changed_keys, ServiceTime now) {
+  const auto is_daemon_key = [](std::string_view key) { return key.starts_with(map::kDaemonPrefix); };
+  if (!changed_keys || std::ranges::any_of(*changed_keys, is_daemon_key)) locator_.clear_topologies();
+  history_.add_epoch(records, epoch, changed_keys, now);
+}
 
 void PeeringTracker::add_notice(const pb::DaemonNoticeBatch::Entry& entry, ServiceTime now) {
   if (!entry.notice().has_peering()) return;
@@ -45,7 +70,8 @@ void PeeringTracker::add_notice(const pb::DaemonNoticeBatch::Entry& entry, Servi
     if (requests_.size() >= kMaxPendingRequestCount) return;
     if (request.daemons_size() > static_cast<int>(map::kMaxPlacementSize)) continue;
     requests_[{request.pool_id(), request.pg(), sender->id()}] = {
-        request.sequence(), request.mapping_hash(), map::decode_daemon_list(request.daemons()), notice.epoch(), now};
+        request.sequence(), request.mapping_hash(), map::decode_daemon_list(request.daemons()),
+        notice.epoch(),     request.epoch(),        now};
   }
 }
 
@@ -79,6 +105,21 @@ void PeeringTracker::scan_acting_sets(ServiceTime now) {
   });
 }
 
+bool PeeringTracker::is_superseded(const RequestKey& key, const Request& request, const fb::Pool& pool,
+                                   const map::Placement& placement) {
+  // The library has compared the mapping on its own epoch, and repeats the request on a later one.
+  if (!history_.has_epoch(request.epoch)) return true;
+  const auto superseded = superseded_requests_.find(key);
+  const bool is_known =
+      superseded != superseded_requests_.end() && superseded->second.decision_epoch == request.decision_epoch;
+  const EpochNumber first_epoch = request.decision_epoch == 0 ? request.epoch : request.decision_epoch;
+  if (!is_known && !history_.has_other_mapping(pool, placement, first_epoch, request.epoch)) return false;
+  if (request.decision_epoch != 0 && (is_known || superseded_requests_.size() < kMaxPendingRequestCount)) {
+    superseded_requests_[key] = request;
+  }
+  return true;
+}
+
 std::optional<map::DaemonList> PeeringTracker::check_request(const RequestKey& key, Request& request,
                                                              const map::ActingSet& stored) {
   const auto* pool = map::find_decoded<fb::Pool>(records_, map::make_pool_key(key.pool_id));
@@ -86,7 +127,9 @@ std::optional<map::DaemonList> PeeringTracker::check_request(const RequestKey& k
   if (key.sender_id == map::kNoDaemon)
     return is_needed(*pool, stored) ? std::nullopt : std::optional(map::DaemonList());
   const Result<map::Placement> placement = locator_.locate_pg(*pool, key.pg);
-  if (!placement || map::hash_mapping(*placement) != request.mapping_hash) return std::nullopt;
+  if (!placement || map::hash_mapping(*placement) != request.mapping_hash ||
+      is_superseded(key, request, *pool, *placement))
+    return std::nullopt;
   auto daemons = map::check_acting_request(records_, *pool, *placement, key.sender_id, std::move(request.daemons));
   return daemons ? std::optional(*std::move(daemons)) : std::nullopt;
 }
@@ -122,12 +165,11 @@ size_t PeeringTracker::add_acting_commands(std::vector<Command>& commands, Epoch
   }
   next_key_ = entry == requests_.end() ? RequestKey() : entry->first;
 
-  std::map<std::pair<Kind, PoolId>, std::string> texts;
-  for (const auto& [key, change] : changes) append_change(texts[{change.first, key.first}], change.second);
-  for (const auto& [key, text] : texts) {
+  std::map<std::pair<Kind, PoolId>, std::vector<map::ActingSet>> sets;
+  for (auto& [key, change] : changes) sets[{change.first, key.first}].push_back(std::move(change.second));
+  for (const auto& [key, pool_sets] : sets) {
     submitted_kinds_.push_back(key.first);
-    commands.push_back({kPeeringPrincipal,
-                        fmt::format(R"({{"type":"pg.set_acting","pool_id":{},"changes":"{}"}})", key.second, text)});
+    commands.push_back(make_acting_command(records_, key.second, pool_sets));
   }
   return changes.size();
 }
@@ -154,6 +196,8 @@ std::vector<PeeringTracker::Command> PeeringTracker::take_batch(EpochNumber epoc
   if (now >= next_cleanup_time_) {
     next_cleanup_time_ = now + kCleanupInterval;
     scan_acting_sets(now);
+    std::erase_if(superseded_requests_,
+                  [now](const auto& entry) { return now - entry.second.time > PlacementHistory::kRetention; });
   }
   const bool is_due = schedule_.is_batch_due(requests_.size() + confirmations_.size(), now);
   if (!is_due || !submitted_kinds_.empty() || epoch < result_epoch_) return {};
@@ -169,8 +213,9 @@ void PeeringTracker::handle_answers(const google::protobuf::RepeatedPtrField<pb:
   for (int index = 0; index < answers.size() && index < std::ssize(kinds); ++index) {
     const pb::CommandResult& result = answers[index].result();
     result_epoch_ = std::max<EpochNumber>(result_epoch_, result.epoch());
-    // A pool that was deleted meanwhile says nothing about the next command.
-    if (!result.has_error() || result.error().code() == ErrorCode::kNotFound) continue;
+    // Neither a pool that was deleted meanwhile nor a missed deadline says anything about the next command.
+    const std::string& code = result.error().code();
+    if (!result.has_error() || code == ErrorCode::kNotFound || code == ErrorCode::kStaleEvidence) continue;
     resume_times_[kinds[index]] = now + kRejectionDelay;
     if (kinds[index] == kGrowth) growth_error_ = result.error().message();
   }

@@ -4,7 +4,7 @@
 #include <span>
 
 #include "controller/peering_schedule.h"
-#include "controller/pg_locator.h"
+#include "controller/placement_history.h"
 #include "protocol/relay_control.pb.h"
 
 namespace clustermap::controller {
@@ -16,6 +16,7 @@ class PeeringTracker {
   struct Command {
     std::string_view principal;
     std::string body;
+    std::string evidence{};  // Without a deadline.
   };
 
   // These bound an epoch, which delays the fences behind it. The bytes are those of the groups that it
@@ -34,7 +35,9 @@ class PeeringTracker {
   // `records` have the topology and the pools.
   explicit PeeringTracker(const RecordReader& records) : records_(records), locator_(records) {}
 
-  void handle_daemon_change() { locator_.clear_topologies(); }
+  // Call it for every epoch, also while another member leads. See PlacementHistory::add_epoch().
+  void add_epoch(const RecordSet& records, EpochNumber epoch,
+                 const std::optional<std::vector<std::string_view>>& changed_keys, ServiceTime now);
   void add_notice(const pb::DaemonNoticeBatch::Entry& entry, ServiceTime now);
   void clear_notices();
 
@@ -58,7 +61,8 @@ class PeeringTracker {
     uint32_t sequence = 0;
     uint64_t mapping_hash = 0;
     map::DaemonList daemons{};
-    EpochNumber epoch = 0;  // The sender's.
+    EpochNumber epoch = 0;           // The sender's.
+    EpochNumber decision_epoch = 0;  // 0 from a library of release 0.2.
     ServiceTime time{};
   };
   struct Confirmation {
@@ -68,6 +72,8 @@ class PeeringTracker {
 
   bool is_needed(const fb::Pool& pool, const map::ActingSet& set);
   void scan_acting_sets(ServiceTime now);
+  bool is_superseded(const RequestKey& key, const Request& request, const fb::Pool& pool,
+                     const map::Placement& placement);
   // Returns the daemons to store if the request is current and permitted.
   std::optional<map::DaemonList> check_request(const RequestKey& key, Request& request, const map::ActingSet& stored);
   // These two return the number of requests in the commands that they add.
@@ -76,6 +82,9 @@ class PeeringTracker {
 
   const RecordReader& records_;
   PgLocator locator_;
+  PlacementHistory history_;
+  // Requests that `history_` has shown to be superseded, for as long as their library repeats them.
+  std::map<RequestKey, Request> superseded_requests_;
   PeeringSchedule schedule_;
   std::map<RequestKey, Request> requests_;
   // A batch takes consecutive PGs from here on, so that a wave rewrites each group about once.

@@ -14,13 +14,17 @@ class PgLocator {
   // Call it when a daemon record may have changed.
   void clear_topologies() { topologies_.clear(); }
 
-  Result<map::Placement> locate_pg(const fb::Pool& pool, uint32_t pg) {
+  const map::Topology& get_topology(const fb::Pool& pool) {
     const std::string_view device_class = map::to_view(pool.device_class());
     auto topology = topologies_.find(device_class);
     if (topology == topologies_.end()) {
       topology = topologies_.emplace(device_class, map::Topology(records_, device_class)).first;
     }
-    return map::locate_pg(records_, topology->second, pool, pg);
+    return topology->second;
+  }
+
+  Result<map::Placement> locate_pg(const fb::Pool& pool, uint32_t pg) {
+    return map::locate_pg(records_, get_topology(pool), pool, pg);
   }
 
  private:

@@ -1,10 +1,9 @@
 #pragma once
 
-#include <set>
-
+#include "controller/placement_table.h"
 #include "controller/status_table.h"
 
-// Compares the status reports with the placement of every PG, which takes about a microsecond per PG.
+// Compares the status reports with the placement of every PG.
 // A PG's report counts if its current primary made it since its latest boot.
 namespace clustermap::controller {
 
@@ -19,19 +18,68 @@ struct PoolSurvey {
 
 struct PgSurvey {
   std::map<PoolId, PoolSurvey> pools{};
+  std::vector<pb::DaemonUsage> daemons{};
   bool expects_reports = false;  // Some daemon has reported, now or to an earlier leader.
   // The first epoch that a PG may need in order to peer. UINT64_MAX if all are clean, or if no reports are expected.
   EpochNumber oldest_needed_epoch = UINT64_MAX;
 };
 
-PgSurvey survey_pgs(const RecordReader& records, const StatusTable& table);
+// Keeps the state of every PG, and examines one again only if its placement, one of its daemons or its primary's
+// report has changed. Does no I/O.
+class PgSurveyor {
+ public:
+  enum class State : uint8_t { kUnreported, kInactive, kDegraded, kClean };
+  struct PgSummary {
+    uint64_t byte_count = 0;
+    EpochNumber epoch = 0;  // That of the report if the PG is clean, and otherwise the last in which it was.
+    DaemonId primary_id = map::kNoDaemon;
+    State state = State::kUnreported;
+    bool is_below_min_size = false;
+  };
+  struct Pool {
+    const fb::Pool* record = nullptr;
+    bool is_unused = false;  // No daemon of its class may hold data.
+    uint32_t min_size = 0;   // As of `pgs`.
+    std::vector<PgSummary> pgs{};
 
-// Returns why it is not safe to stop `stopped_ids` and to erase `destroyed_ids`, or nothing if it is.
-// Every PG that one of them serves or holds must be active, and keep `min_size` complete copies on other up daemons.
-// An erasure also needs every other PG to be active, because an inactive one may be waiting for any daemon.
-// The copies on `reserved_ids`, which other commands are about to withdraw, do not count.
-std::vector<std::string> list_risks(const RecordReader& records, const StatusTable& table,
-                                    const std::set<DaemonId>& stopped_ids, const std::set<DaemonId>& destroyed_ids,
-                                    const std::set<DaemonId>& reserved_ids);
+    bool is_unplaced(const PgSummary& pg) const { return is_unused && pg.primary_id == map::kNoDaemon; }
+  };
+
+  // Takes time in proportion to the number of daemons.
+  void set_inputs(RecordSet records, StatusTable table);
+  // Brings get_placements() and Pool::pgs up to date with the inputs. Returns false if there are too many PGs.
+  bool try_update_pgs();
+  PgSurvey compute_survey();
+
+  const RecordSet& get_records() const { return records_; }
+  const PlacementTable& get_placements() const { return placements_; }
+  const std::map<PoolId, Pool>& get_pools() const { return pools_; }
+  const StatusTable& get_table() const { return table_; }
+  bool has_reports() const { return !table_.get_reports().empty(); }
+  // Whether the map shows that a daemon has reported.
+  bool has_recorded_reports() const { return has_recorded_reports_; }
+
+  const fb::Daemon* find_daemon(std::optional<DaemonId> id) const;
+  const PgReport* find_report(PoolId pool_id, const map::Placement& placement) const;
+  // Whether `id` has all data of the PG. A daemon that has booted since the report may have missed writes.
+  bool is_complete(const PgReport& report, std::optional<DaemonId> id) const;
+
+ private:
+  bool has_failed(std::optional<DaemonId> id) const;
+  DaemonFilter find_changed_reports() const;
+  PgSummary summarize_pg(const fb::Pool& pool, const map::Placement& placement) const;
+  std::vector<pb::DaemonUsage> list_daemon_usage() const;
+
+  RecordSet records_;
+  StatusTable table_;
+  absl::flat_hash_map<DaemonId, const fb::Daemon*> daemons_;
+  std::map<PoolId, Pool> pools_;
+  bool has_recorded_reports_ = false;
+  bool has_failed_daemon_ = false;
+
+  PlacementTable placements_;
+  StatusTable examined_table_;  // As of the last try_update_pgs().
+  bool is_up_to_date_ = false;
+};
 
 }  // namespace clustermap::controller

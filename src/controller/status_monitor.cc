@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "controller/guarded_records.h"
+#include "controller/withdrawal_check.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
 
@@ -13,9 +13,12 @@ namespace {
 
 using nlohmann::json;
 
-// Surveys take at most this share of a core.
-constexpr int kSurveyIntervalFactor = 25;
-constexpr size_t kMaxQueryCount = 16;
+// After a survey, those for readers and for health wait this many times its duration, but at most a second.
+constexpr int kIdleTimeFactor = 3;
+// Of commands, and again of readers, so that no reader can displace a command.
+constexpr ptrdiff_t kMaxQueryCount = 1024;
+// A daemon reports at least every 5 s.
+constexpr ServiceTime kReportArrivalTime{6000};
 constexpr size_t kMaxNamedCount = 5;
 
 std::string join_names(const std::vector<std::string>& names) {
@@ -24,49 +27,83 @@ std::string join_names(const std::vector<std::string>& names) {
   return count == names.size() ? text : fmt::format("{} and {} more", text, names.size() - count);
 }
 
+pb::ControllerAnswer make_usage_answer(const PgSurvey& survey) {
+  pb::ControllerAnswer answer;
+  answer.set_expects_reports(survey.expects_reports);
+  for (const auto& [id, pool] : survey.pools) *answer.add_pools() = pool.usage;
+  answer.mutable_daemons()->Assign(survey.daemons.begin(), survey.daemons.end());
+  return answer;
+}
+
 }  // namespace
 
 void StatusMonitor::clear_notices() {
-  reservation_wait_end_.reset();
+  queries_.clear();
   if (!std::exchange(listening_start_, std::nullopt) && table_.get_reports().empty()) return;
   table_ = {};
   survey_ = {};
-  survey_listening_time_ = next_survey_time_ = {};
+  survey_listening_time_ = {};
   ++term_;
-}
-
-// Only a daemon that has reported can have been reserved, so the first leader of a cluster does not wait.
-void StatusMonitor::start_reservation_wait() {
-  if (reservation_wait_end_) return;
-  bool has_reporting_daemon = false;
-  records_.scan_records(map::kDaemonPrefix, {}, [&](std::string_view, std::string_view value) {
-    const auto* daemon = map::decode_record<fb::Daemon>(value);
-    has_reporting_daemon = daemon != nullptr && daemon->fullness() != fb::Fullness::Unreported;
-    return !has_reporting_daemon;
-  });
-  reservation_wait_end_ =
-      net::Clock::now() + (has_reporting_daemon ? StatusQueries::kReservationLifetime : std::chrono::seconds{0});
+  background_.run_task([this] { return (surveyor_ = {}, true); }, [](bool) {});
 }
 
 void StatusMonitor::scan_reports(ServiceTime now) {
-  start_reservation_wait();
-  if (!listening_start_) listening_start_ = now;
   table_.remove_expired_reports(now);
-  if (now < next_survey_time_) return;
-  next_survey_time_ = ServiceTime::max();
+  is_survey_due_ = true;
+}
+
+void StatusMonitor::advance_time(ServiceTime now) {
+  now_ = now;
+  if (!listening_start_) listening_start_ = now;
+  start_survey();
+}
+
+// One survey answers every query about usage, and one about risks, a command's if there is one.
+void StatusMonitor::start_survey() {
+  if (is_survey_running_ || !listening_start_) return;
+  std::vector<uint64_t> usage_query_ids;
+  const pb::ControllerQuery* risk_query = nullptr;
+  for (const auto& [query, on_answer] : queries_) {
+    if (query.min_epoch() > state_.epoch) continue;
+    if (query.lists_usage()) {
+      usage_query_ids.push_back(query.query_id());
+    } else if (risk_query == nullptr || (query.needs_evidence() && !risk_query->needs_evidence())) {
+      risk_query = &query;
+    }
+  }
+  const bool is_needed = is_survey_due_ || risk_query != nullptr || !usage_query_ids.empty();
+  if (!is_needed || (now_ < resume_time_ && (risk_query == nullptr || !risk_query->needs_evidence()))) return;
+  is_survey_due_ = false;
+  is_survey_running_ = true;
+  const ServiceTime listening_time = now_ - *listening_start_;
+  const auto query = risk_query == nullptr ? std::nullopt : std::optional(*risk_query);
   background_.run_task(
-      [records = state_.records, table = table_] {
-        const auto start_time = net::Clock::now();
-        PgSurvey survey = survey_pgs(GuardedRecords(records), table);
-        return std::pair(std::move(survey), net::Clock::now() - start_time);
+      [this, records = state_.records, epoch = state_.epoch, table = table_, query, listening_time] {
+        surveyor_.set_inputs(records, table);
+        auto answer =
+            query ? check_withdrawal(surveyor_, epoch, *query, listening_time < kReportArrivalTime) : std::nullopt;
+        return std::pair(surveyor_.compute_survey(), std::move(answer));
       },
-      [this, now, term = term_](auto result) {
+      [this, usage_query_ids, query, listening_time, term = term_, start_time = now_](auto result) {
+        is_survey_running_ = false;
         if (term != term_) return;
-        net::Clock::duration duration;
-        std::tie(survey_, duration) = std::move(result);
-        survey_listening_time_ = now - *listening_start_;
-        next_survey_time_ = now + std::chrono::duration_cast<ServiceTime>(kSurveyIntervalFactor * duration);
+        survey_ = std::move(result.first);
+        survey_listening_time_ = listening_time;
+        resume_time_ = now_ + std::min<ServiceTime>(kIdleTimeFactor * (now_ - start_time), std::chrono::seconds(1));
+        if (query) send_answer(query->query_id(), std::move(result.second));
+        for (const uint64_t id : usage_query_ids) send_answer(id, make_usage_answer(survey_));
+        start_survey();
       });
+}
+
+void StatusMonitor::send_answer(uint64_t query_id, std::optional<pb::ControllerAnswer> answer) {
+  const auto query = std::ranges::find(queries_, query_id, [](const Query& entry) { return entry.message.query_id(); });
+  if (query == queries_.end()) return;
+  const auto on_answer = std::move(query->on_answer);
+  queries_.erase(query);
+  if (!answer) return;
+  answer->set_query_id(query_id);
+  on_answer(*std::move(answer));
 }
 
 bool StatusMonitor::is_pool_clean(PoolId pool_id, EpochNumber min_epoch) const {
@@ -157,16 +194,14 @@ std::vector<pb::ReplicaStatus::Warning> StatusMonitor::list_warnings() const {
 
 void StatusMonitor::answer_query(const pb::ControllerQuery& query,
                                  std::function<void(pb::ControllerAnswer)> on_answer) {
-  if (state_.epoch < query.min_epoch() || waiting_query_ids_.size() >= kMaxQueryCount) return;
-  start_reservation_wait();
-  if (query.reserves_daemons() && net::Clock::now() < reservation_wait_end_) return;
-  if (!waiting_query_ids_.insert(query.query_id()).second) return;
-  background_.run_task([this, query, records = state_.records,
-                        table = table_] { return queries_.answer_query(GuardedRecords(records), table, query); },
-                       [this, on_answer = std::move(on_answer)](pb::ControllerAnswer answer) {
-                         waiting_query_ids_.erase(answer.query_id());
-                         on_answer(std::move(answer));
-                       });
+  const auto has_same_id = [&](const Query& other) { return other.message.query_id() == query.query_id(); };
+  const auto has_same_kind = [&](const Query& other) {
+    return other.message.needs_evidence() == query.needs_evidence();
+  };
+  if (std::ranges::any_of(queries_, has_same_id) || std::ranges::count_if(queries_, has_same_kind) >= kMaxQueryCount)
+    return;
+  queries_.push_back({query, std::move(on_answer)});
+  start_survey();
 }
 
 }  // namespace clustermap::controller

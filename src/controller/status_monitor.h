@@ -1,7 +1,8 @@
 #pragma once
 
+#include <deque>
+
 #include "controller/pg_survey.h"
-#include "controller/status_queries.h"
 #include "map/records_generated.h"
 #include "net/background_thread.h"
 #include "records/epoch_state.h"
@@ -25,8 +26,10 @@ class StatusMonitor {
     table_.add_notice(records_, entry, now);
   }
   void clear_notices();
-  // Call it every second. Starts a survey if one is due.
+  // Call it every second.
   void scan_reports(ServiceTime now);
+  // Call it on every tick. Starts a survey if one is due.
+  void advance_time(ServiceTime now);
 
   // Whether every PG of the pool was reported clean, where its data belongs, at `min_epoch` or later.
   bool is_pool_clean(PoolId pool_id, EpochNumber min_epoch) const;
@@ -34,15 +37,20 @@ class StatusMonitor {
   std::optional<EpochNumber> get_oldest_needed_epoch() const;
   CommandBodies list_fullness_changes() const;
   std::vector<pb::ReplicaStatus::Warning> list_warnings() const;
-  // Does not call `on_answer` while the map is before the query's epoch, or too many queries are waiting, nor for the
-  // repetition of one that is waiting, nor for one that reserves daemons while an earlier leader's reservations last.
+  // May not call `on_answer`, because the gateway repeats a query: if too many are waiting, for the repetition of one
+  // that is waiting, and as check_withdrawal() describes.
   void answer_query(const pb::ControllerQuery& query, std::function<void(pb::ControllerAnswer)> on_answer);
 
  private:
+  struct Query {
+    pb::ControllerQuery message;
+    std::function<void(pb::ControllerAnswer)> on_answer;
+  };
+
   // Until then, a missing report may only be on its way.
   bool has_listened_long_enough() const { return survey_listening_time_ >= StatusTable::kReportLifetime; }
-  // The first call after clear_notices() starts the interval in which an earlier controller's reservations may last.
-  void start_reservation_wait();
+  void start_survey();
+  void send_answer(uint64_t query_id, std::optional<pb::ControllerAnswer> answer);
   std::optional<bool> judge_pool_fullness(const fb::Pool& pool, const pb::PoolUsage& usage) const;
 
   const EpochState& state_;
@@ -51,11 +59,13 @@ class StatusMonitor {
   PgSurvey survey_;
   ServiceTime survey_listening_time_{};
   std::optional<ServiceTime> listening_start_;
-  ServiceTime next_survey_time_{};
-  std::optional<net::Clock::time_point> reservation_wait_end_;
-  uint64_t term_ = 0;  // Increases when the reports are cleared.
-  std::set<uint64_t> waiting_query_ids_;
-  StatusQueries queries_;  // Used only by the thread of `background_`.
+  ServiceTime now_{};
+  bool is_survey_due_ = false;
+  bool is_survey_running_ = false;
+  ServiceTime resume_time_{};  // Before it, only a command's query starts a survey.
+  uint64_t term_ = 0;          // Increases when the reports are cleared.
+  std::deque<Query> queries_;  // In the order of arrival, until they are answered.
+  PgSurveyor surveyor_;        // Used only by the thread of `background_`.
   net::BackgroundThread background_;
 };
 

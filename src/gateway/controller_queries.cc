@@ -9,16 +9,22 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr size_t kMaxQueryCount = 16;
+// Readers and commands each have their own limit, so that no reader can displace a command.
+constexpr ptrdiff_t kMaxReaderQueryCount = 64;
+constexpr ptrdiff_t kMaxCommandQueryCount = 256;
 constexpr auto kTimeout = 10s;
-constexpr Backoff kRepeatBackoff{250ms, 2s};
+constexpr Backoff kRepeatBackoff{250ms, 1s};
 
 }  // namespace
 
 void ControllerQueries::start_query(pb::ControllerQuery query, AnswerHandler on_answer) {
-  if (queries_.size() >= kMaxQueryCount) {
+  const ptrdiff_t max_count = query.needs_evidence() ? kMaxCommandQueryCount : kMaxReaderQueryCount;
+  const auto has_same_kind = [&](const auto& entry) {
+    return entry.second.message.query().needs_evidence() == query.needs_evidence();
+  };
+  if (std::ranges::count_if(queries_, has_same_kind) >= max_count) {
     return on_answer(Error{ErrorCode::kOverloaded,
-                           fmt::format("{} requests that need the status reports are in progress", kMaxQueryCount)});
+                           fmt::format("{} requests that need the status reports are in progress", max_count)});
   }
   const uint64_t id = next_query_id_++;
   query.set_query_id(id);
@@ -38,10 +44,9 @@ void ControllerQueries::handle_answer(pb::ControllerAnswer answer) {
 void ControllerQueries::repeat_query(uint64_t id, net::Clock::duration interval) {
   Query& query = queries_.at(id);
   if (net::Clock::now() >= query.deadline) {
-    return finish_query(id, Error{ErrorCode::kUnavailable,
-                                  "the leader's controller, which has the daemons' status "
-                                  "reports, did not answer within 10 s; for 30 s after a leader change it "
-                                  "passes no command that stops or erases a daemon"});
+    return finish_query(
+        id, Error{ErrorCode::kUnavailable,
+                  "the leader's controller, which has the daemons' status reports, did not answer within 10 s"});
   }
   replica_.send_routed_message(pb::RoutedMessage::LEADER, pb::ROLE_CONTROLLER, query.message);
   query.timer.start_once(interval, [this, id, interval] { repeat_query(id, kRepeatBackoff.get_next_delay(interval)); });

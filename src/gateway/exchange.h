@@ -44,6 +44,7 @@ struct Exchange {
   std::string path_argument;             // The decoded path segment that matches the route's placeholder.
   std::map<std::string, std::string, std::less<>> parameters;
   Caller caller;
+  bool is_priority = false;
   bool is_stale = true;  // False once a read barrier has passed since the request arrived.
 
   bool is_write() const { return method == "POST" || method == "DELETE"; }

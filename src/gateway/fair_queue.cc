@@ -13,18 +13,10 @@ constexpr Backoff kCrashBackoff{std::chrono::milliseconds(5), std::chrono::milli
 
 }  // namespace
 
-bool is_likely_priority(std::string_view body) {
-  constexpr size_t kMaxBodyBytes = 1024;
-  const auto is_in_body = [body](std::string_view text) { return body.find(text) != std::string_view::npos; };
-  return body.size() <= kMaxBodyBytes &&
-         std::ranges::any_of(std::array{"blocklist.add", "client.assign", ".revoke", "agent.remove", "relay.remove"},
-                             is_in_body);
-}
-
 void FairQueue::push_job(Job job) {
   const pb::Command& command = job.invocation.command();
   const bool is_read = job.invocation.operation() != pb::Invocation::ADMIT;
-  Flow& flow = flows_[{command.principal(), is_read, !is_read && is_likely_priority(command.body())}];
+  Flow& flow = flows_[{command.principal(), is_read, !is_read && command.is_priority()}];
   if (flow.jobs.empty()) flow.virtual_time = std::max(flow.virtual_time, virtual_time_);
   flow.jobs.push_back(std::move(job));
 }

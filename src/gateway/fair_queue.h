@@ -21,10 +21,7 @@ struct Job {
   net::Clock::time_point deadline;
 };
 
-// Guesses whether a command is a small fence or revocation, before the module has parsed it.
-bool is_likely_priority(std::string_view body);
-
-// A flow is the likely fences and revocations, the other commands, or the reads and previews, of one principal.
+// A flow is the priority commands, the other commands, or the reads and previews, of one principal.
 struct FlowId {
   std::string principal;
   bool is_read = false;

@@ -1,20 +1,13 @@
 #include "gateway/responses.h"
 
 #include <absl/random/random.h>
-#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include "base/encoding.h"
+#include "gateway/command_declarations.h"
 
 namespace clustermap::gateway {
 namespace {
-
-// The body may be malformed, so this searches its text. An escaped ASCII character could conceal the other markers.
-bool may_contain_token_hash(const std::string& body) {
-  constexpr std::array kMarkers{"token.", "sha256", "\\u002", "\\u003", "\\u004", "\\u005", "\\u006", "\\u007"};
-  const std::string text = absl::AsciiStrToLower(body);
-  return std::ranges::any_of(kMarkers, [&](const char* marker) { return text.find(marker) != std::string::npos; });
-}
 
 std::string serialize_json(const Json& value) { return value.dump(-1, ' ', false, Json::error_handler_t::replace); }
 
@@ -70,7 +63,7 @@ Json describe_result(const pb::CommandResult& result) {
 
 void add_command_body(Json& item, const std::string& body, const Caller& caller) {
   constexpr std::string_view kRedacted = "[redacted: requires the admin role]";
-  if (caller.is_admin || !may_contain_token_hash(body)) {
+  if (caller.is_admin || !may_contain_secret(body)) {
     item["body"] = body;
     return;
   }

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "gateway/authentication.h"
+#include "gateway/command_declarations.h"
 #include "gateway/responses.h"
 #include "gateway/services.h"
 #include "gateway/target.h"
@@ -79,9 +80,9 @@ void count_open_request(Services& services, Exchange& exchange, const Route& rou
   const std::string& principal = exchange.caller.principal;
   if (principal.empty()) return;
   const size_t max_count = services.settings.max_connections / 4 * 3;
-  const bool is_priority = route.access == Access::kCommand && is_likely_priority(exchange.body);
+  exchange.is_priority = route.access == Access::kCommand && is_priority_request(exchange.body);
   size_t& count = services.open_request_counts[principal];
-  if (count >= (is_priority ? services.settings.max_connections / 8 * 7 : max_count)) {
+  if (count >= (exchange.is_priority ? services.settings.max_connections / 8 * 7 : max_count)) {
     throw Error{ErrorCode::kOverloaded,
                 fmt::format("principal '{}' already has {} open requests on this member", principal, count)};
   }
@@ -142,7 +143,8 @@ void authorize_request(Services& services, const ExchangePtr& exchange, const Ro
   if (route.access == Access::kCommand && authenticate_caller(services, *exchange)) {
     return call_handler(services, exchange, route);
   }
-  authenticate_after_barrier(services, exchange, [&services, exchange, &route] {
+  authenticate_after_barrier(services, exchange, [&services, exchange, &route](const Status& status) {
+    if (!status) return send_error(*exchange, status.error());
     const bool is_forbidden = route.access == Access::kAdmin
                                   ? !exchange->caller.is_admin
                                   : route.access == Access::kWriter && exchange->caller.is_reader;
@@ -185,11 +187,11 @@ void route_request(Services& services, const ExchangePtr& exchange) {
   }
 }
 
-void authenticate_after_barrier(Services& services, const ExchangePtr& exchange, std::function<void()> on_success) {
-  auto on_barrier = [&services, exchange, on_success = std::move(on_success)](bool is_current) {
+void authenticate_after_barrier(Services& services, const ExchangePtr& exchange, std::function<void(Status)> on_done) {
+  auto on_barrier = [&services, exchange, on_done = std::move(on_done)](bool is_current) {
     exchange->is_stale = !is_current;
-    if (const auto error = check_caller(services, *exchange)) return send_error(*exchange, *error);
-    on_success();
+    const auto error = check_caller(services, *exchange);
+    on_done(error ? Status(*error) : Status());
   };
   services.quorum_gate.wait_for_read_barrier(std::move(on_barrier));
 }

@@ -37,8 +37,8 @@ void route_request(Services& services, const ExchangePtr& exchange);
 // Throws Error unless `request_id` is valid.
 void check_request_id(std::string_view request_id);
 
-// Passes a read barrier and checks the caller's token on the resulting state, then calls `on_success`. A read proceeds
+// Passes a read barrier and checks the caller's token on the resulting state, then calls `on_done`. A read proceeds
 // without quorum, with `is_stale` set.
-void authenticate_after_barrier(Services& services, const ExchangePtr& exchange, std::function<void()> on_success);
+void authenticate_after_barrier(Services& services, const ExchangePtr& exchange, std::function<void(Status)> on_done);
 
 }  // namespace clustermap::gateway

@@ -97,6 +97,7 @@ std::optional<fb::ActingGroupT> apply_acting_changes(const fb::ActingGroup* grou
   fb::ActingGroupT result;
   result.pool_id = pool_id;
   result.first_pg = get_first_group_pg(changes.front().pg);
+  result.change_count = (group == nullptr ? 0 : group->change_count()) + 1;
   if (group != nullptr)
     result.sequences.assign(group->sequences()->data(), group->sequences()->data() + group->sequences()->size());
   const auto finish_set = [&result](uint32_t offset) {

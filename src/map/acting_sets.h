@@ -21,7 +21,7 @@ inline constexpr uint32_t kNoDaemon = UINT32_MAX;
 struct ActingSet {
   uint32_t pg = 0;
   // Counts the changes of this PG modulo 256. A change names the value that it replaces, so it applies at most once,
-  // and never after another.
+  // and never after another. The group's `change_count` covers a command that is late by 256 changes.
   uint8_t sequence = 0;
   DaemonList daemons{};  // Empty if the PG has no temporary acting set.
 

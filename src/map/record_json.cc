@@ -102,6 +102,8 @@ constexpr ItemField<fb::RequiredFeature> kRequiredFeatureFields[] = {
 constexpr ItemField<fb::Flag> kFlagFields[] = {
     {{"flag", kFlagChoice}, write_member<&fb::Flag::flag>},
     {{"scope", kString}, write_member<&fb::Flag::scope>},
+    {{"maintenance", kBoolean, "`maintenance.enter` has set it; absent otherwise", kOptional},
+     write_member<&fb::Flag::is_maintenance>},
 };
 
 void write_scope(FieldWriter& writer, const fb::Attribute& attribute) {

@@ -9,7 +9,7 @@
 namespace clustermap::abi {
 
 // Every import names this module. A host refuses a module that names a version that it does not provide.
-inline constexpr char kImportModule[] = "host_v2";
+inline constexpr char kImportModule[] = "host_v3";
 
 // A module declares the format of its records by exporting a function whose name is this prefix and a number. One
 // without that export has kFirstRecordFormat and never receives Operation::kMigrate.
@@ -56,17 +56,8 @@ enum class Channel : uint32_t {
   kErrorCommandIndex,  // Decimal index of the running command of a batch, or empty. A write replaces it.
   kFaultDetail,        // Exception or assertion text, written before a trap.
   kRecordKey,          // The record that a step is visiting, which a fault then names. A write replaces it.
-  // Under kAdmit and kPreview: lines of a Precondition and a decimal number, which the gateway checks before it
-  // submits.
+  // Under kAdmit and kPreview: what a command needs evidence for, in the format of module/evidence.h.
   kPreconditions,
-};
-
-// Each concerns state that is in no log.
-enum class Precondition : char {
-  kFeatureSupported = 'f',  // Every connected subscriber and relay has this Feature.
-  kSafeToStop = 's',        // By the status reports, for this daemon together with the others that are named.
-  kSafeToErase = 'e',
-  kCurrentRecords = 'c',  // The dry run omitted one of the others because of a record, so it must not have lagged.
 };
 
 // Why an invocation trapped.
@@ -85,7 +76,7 @@ enum class FaultKind : uint32_t {
   kInvalidHostCall,
 };
 
-// The input is this header, then the principal, the credential and the body.
+// The input is this header, then the principal, the credential, the body and, from host_v3 on, the evidence.
 struct InputHeader {
   uint64_t command_index;
   uint64_t epoch;  // The earliest epoch that can hold the writes; exact for the controller's commands.
@@ -110,13 +101,14 @@ inline constexpr uint32_t kMaxErrorBytes = 1024;  // For each other channel. The
 inline constexpr uint64_t kBytesPerFuel = 16;
 inline constexpr uint64_t kBaseFuel = 100'000;
 inline constexpr uint64_t kFuelPerBodyByte = 200;
+inline constexpr uint64_t kFuelPerEvidenceByte = 2000;
 inline constexpr uint64_t kMaxCommandFuel = 100'000'000;  // For kAdmit and kApply, during which the log waits.
 inline constexpr uint64_t kMaxFuel = 2'000'000'000;
 
 }  // namespace clustermap::abi
 
 #ifdef __wasm__
-#define CLUSTERMAP_IMPORT(name) __attribute__((import_module("host_v2"), import_name(name)))
+#define CLUSTERMAP_IMPORT(name) __attribute__((import_module("host_v3"), import_name(name)))
 #define CLUSTERMAP_EXPORT(name) __attribute__((export_name(name)))
 #else
 #define CLUSTERMAP_IMPORT(name)

@@ -4,6 +4,7 @@
 
 #include "module/commands/change_guard.h"
 #include "module/commands/deleted_overrides.h"
+#include "module/commands/evidence_guard.h"
 #include "module/commands/table.h"
 #include "module/dependent_records.h"
 #include "module/inject.h"
@@ -67,14 +68,6 @@ class Execution {
 
   bool is_priority() const {
     return std::ranges::all_of(commands_, [](const ValidCommand& command) { return command.type->is_priority; });
-  }
-
-  void add_preconditions() const {
-    for (const auto& [type, fields] : commands_) {
-      const HostRecords::ReadScope scope(transaction_);
-      if (type->add_preconditions != nullptr)
-        type->add_preconditions(transaction_, {*fields, is_forced(*fields), caller_});
-    }
   }
 
   Status apply_commands() {
@@ -178,8 +171,9 @@ Status run_command(const Request& request) {
   const bool is_preview = request.header.operation == abi::Operation::kPreview;
   if (request.header.operation != abi::Operation::kApply) host_enter_stage(static_cast<uint32_t>(abi::Stage::kDryRun));
   host_add_fuel(is_preview ? abi::kMaxFuel : execution.compute_fuel());
-  if (request.header.operation != abi::Operation::kApply) execution.add_preconditions();
+  transaction.evidence = request.evidence;
   RETURN_IF_ERROR(execution.apply_commands());
+  RETURN_IF_ERROR(check_preconditions(transaction));
   if (is_preview) return write_preview(transaction);
   report_deleted_overrides(transaction);
   return {};

@@ -12,7 +12,7 @@ namespace {
 
 constexpr uint32_t fb::TotalsT::* kCounters[] = {&fb::TotalsT::daemon_count, &fb::TotalsT::up_count,
                                                  &fb::TotalsT::active_count, &fb::TotalsT::active_down_count,
-                                                 &fb::TotalsT::pool_count};
+                                                 &fb::TotalsT::pool_count,   &fb::TotalsT::reporting_count};
 
 constexpr uint64_t fb::TotalsT::* kSums[] = {&fb::TotalsT::in_weight, &fb::TotalsT::booted_weight,
                                              &fb::TotalsT::up_weight, &fb::TotalsT::withdrawn_weight,

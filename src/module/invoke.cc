@@ -16,7 +16,9 @@ Request decode_request(std::string_view input) {
   input.remove_prefix(sizeof(request.header));
   request.principal = input.substr(0, request.header.principal_size);
   request.credential = input.substr(request.header.principal_size, request.header.credential_size);
-  request.body = input.substr(request.header.principal_size + request.header.credential_size);
+  input.remove_prefix(request.header.principal_size + request.header.credential_size);
+  request.body = input.substr(0, request.header.body_size);
+  request.evidence = input.substr(request.header.body_size);
   return request;
 }
 

@@ -15,6 +15,7 @@ struct Request {
   std::string_view principal;
   std::string_view credential;
   std::string_view body;
+  std::string_view evidence;
 };
 
 // All but the last equal fb::Role. Each up to kAdmin includes those before it, and kAdmin also kProvisioner.

@@ -8,6 +8,7 @@
 #include "base/result.h"
 #include "map/record_codec.h"
 #include "module/abi.h"
+#include "module/evidence.h"
 #include "module/host_records.h"
 
 namespace clustermap::module {
@@ -51,6 +52,10 @@ class Transaction : public HostRecords {
   // Writes or deletes a derived record, which is not listed as a change.
   void send_write(std::string_view key, std::optional<std::string_view> value);
   void add_to_totals(const DerivedChange& derived);
+
+  // See module/evidence.h. The handlers add the preconditions.
+  abi::Claims preconditions;
+  std::string_view evidence;
 
  private:
   const abi::InputHeader& header_;

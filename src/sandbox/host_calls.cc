@@ -6,6 +6,7 @@
 #include <cstring>
 #include <set>
 
+#include "module/evidence.h"
 #include "protocol/framing.h"
 
 namespace clustermap::sandbox {
@@ -50,6 +51,8 @@ HostCalls::HostCalls(const HostInterface& interface, const RecordView& records, 
       records_(records),
       invocation_(invocation),
       body_(body),
+      evidence_(interface.version >= abi::kFirstEvidenceVersion ? std::string_view(invocation.command().evidence())
+                                                                : ""),
       header_{.command_index = invocation.command_index(),
               .epoch = invocation.epoch(),
               .timestamp_ms = invocation.timestamp_ms(),
@@ -60,7 +63,9 @@ HostCalls::HostCalls(const HostInterface& interface, const RecordView& records, 
       stage_(get_first_stage(operation)),
       max_fuel_(operation == abi::Operation::kAdmit || operation == abi::Operation::kApply ? interface.max_command_fuel
                                                                                            : abi::kMaxFuel),
-      fuel_limit_(std::min(abi::kBaseFuel + abi::kFuelPerBodyByte * body.size(), max_fuel_)) {}
+      fuel_limit_(
+          std::min(abi::kBaseFuel + abi::kFuelPerBodyByte * body.size() + abi::kFuelPerEvidenceByte * evidence_.size(),
+                   max_fuel_)) {}
 
 std::optional<uint64_t> HostCalls::handle_call(HostCall call, const HostCallArguments& arguments, char* memory,
                                                size_t memory_size, int64_t& fuel) {
@@ -146,13 +151,13 @@ void HostCalls::write_guest_bytes(uint64_t address, std::string_view bytes) {
   bytes.copy(range.data(), range.size());
 }
 
-std::array<std::string_view, 4> HostCalls::get_input_parts() const {
+std::array<std::string_view, 5> HostCalls::get_input_parts() const {
   return {std::string_view(reinterpret_cast<const char*>(&header_), sizeof header_), invocation_.command().principal(),
-          invocation_.command().credential(), body_};
+          invocation_.command().credential(), body_, evidence_};
 }
 
 uint32_t HostCalls::get_input_size() const {
-  return sizeof header_ + header_.principal_size + header_.credential_size + header_.body_size;
+  return sizeof header_ + header_.principal_size + header_.credential_size + header_.body_size + evidence_.size();
 }
 
 void HostCalls::read_input(uint64_t address) {

@@ -46,7 +46,7 @@ class HostCalls final : public HostCallHandler {
   std::span<char> get_guest_range(uint64_t address, uint64_t size) const;
   std::string_view read_guest_bytes(uint64_t address, uint64_t size);
   void write_guest_bytes(uint64_t address, std::string_view bytes);
-  std::array<std::string_view, 4> get_input_parts() const;
+  std::array<std::string_view, 5> get_input_parts() const;
 
   void read_input(uint64_t address);
   int32_t get_record(std::string_view key, uint64_t address, uint64_t capacity);
@@ -62,6 +62,7 @@ class HostCalls final : public HostCallHandler {
   const RecordView& records_;
   const pb::Invocation& invocation_;
   std::string_view body_;
+  std::string_view evidence_;
   abi::InputHeader header_;
   abi::Stage stage_;
   uint64_t max_fuel_;

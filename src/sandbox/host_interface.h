@@ -22,9 +22,10 @@ struct HostInterface {
 };
 
 // journal/fuel.md derives the prices.
-inline constexpr std::array<HostInterface, 2> kHostInterfaces = {{
+inline constexpr std::array<HostInterface, 3> kHostInterfaces = {{
     {1, "host_v1", abi::Channel::kFaultDetail, 2, 38, 38, 38, abi::kMaxFuel},
-    {2, abi::kImportModule, abi::Channel::kPreconditions, 8, 100, 200, 400, abi::kMaxCommandFuel},
+    {2, "host_v2", abi::Channel::kPreconditions, 8, 100, 200, 400, abi::kMaxCommandFuel},
+    {3, abi::kImportModule, abi::Channel::kPreconditions, 8, 100, 200, 400, abi::kMaxCommandFuel},
 }};
 
 // Returns nullptr if this binary does not provide `import_module`.

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "map/record_codec.h"
+#include "module/evidence.h"
 #include "sandbox/activation.h"
 #include "sandbox/budget_check.h"
 
@@ -96,8 +97,11 @@ Outcome Invoker::run_invocation(SpeculativeRecords& records, const pb::Invocatio
         return make_unknown_kind_result();
     }
   }();
-  if (invocation.operation() != pb::Invocation::APPLY) result.clear_writes();
-  records.add_speculative_writes(invocation.command_index(), result.writes());
+  if (invocation.operation() == pb::Invocation::APPLY) {
+    records.add_speculative_writes(invocation.command_index(), result.writes());
+  } else if (result.preconditions().empty()) {
+    result.clear_writes();
+  }
   return result;
 }
 
@@ -113,16 +117,21 @@ Outcome Invoker::run_active_module(const SpeculativeRecords& records, const pb::
 
   const auto operation = static_cast<abi::Operation>(invocation.operation());
   const HostInterface& interface = (*module)->get_interface();
-  HostCalls host(interface, records, invocation, operation, invocation.command().body());
+  const pb::Command& command = invocation.command();
+  // Only a rollback leads here. The controller's commands, which have no credential, are safe without their evidence.
+  if (interface.version < abi::kFirstEvidenceVersion && !command.evidence().empty() && !command.credential().empty()) {
+    return make_error_result(Outcome::CONFLICT, {ErrorCode::kStaleEvidence, "the active module checks no evidence"});
+  }
+  HostCalls host(interface, records, invocation, operation, command.body());
   Outcome result = (*module)->run_instance(host);
   const bool is_oversized = operation == abi::Operation::kApply && result.response().size() > kMaxResultResponseBytes;
   if (operation == abi::Operation::kAdmit || is_oversized) result.clear_response();
   if (operation == abi::Operation::kAdmit) result.set_published_bytes(host.count_published_bytes());
-  if (operation == abi::Operation::kQuery || operation == abi::Operation::kAdmit || result.verdict() != Outcome::OK) {
-    return result;
-  }
-  host.take_writes(*result.mutable_writes());
-  if (interface.version == 1) return result;
+  if (operation != abi::Operation::kApply) result.set_interface_version(interface.version);
+  if (operation == abi::Operation::kQuery || result.verdict() != Outcome::OK) return result;
+  if (operation != abi::Operation::kAdmit || !result.preconditions().empty())
+    host.take_writes(*result.mutable_writes());
+  if (operation == abi::Operation::kAdmit || interface.version == 1) return result;
   const Status status = check_budget(records, result.writes(), count_reserves(invocation.command(), result));
   if (status) return result;
   Outcome rejection = make_error_result(Outcome::CONFLICT, status.error());

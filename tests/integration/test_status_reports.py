@@ -17,7 +17,6 @@ from harness.upgrades import get_warning_codes, transfer_leadership
 INACTIVE, DEGRADED, CLEAN = range(3)
 DAEMON_IDS = [0, 1, 2]
 CAPACITY_BYTES = 1000
-RESERVATION_LIFETIME_S = 30
 
 
 @pytest.fixture
@@ -220,49 +219,3 @@ def test_concurrent_commands_withdraw_only_one_of_three_copies(storage, public_k
         return storage.member.get("/v1/daemons?up=false").json.get("items")
 
     assert len(storage.report_until(send_commands, "a daemon that is down")) == 1
-
-
-def test_guard_checks_a_request_that_only_the_log_can_reject(storage, public_key):
-    """On a member that lags, these are requests that the log applies."""
-    storage.create_pool(8)
-    storage.start_guards()
-    storage.exceptions[5] = (DEGRADED, [0, 1])
-    storage.report_until_counts(clean=7, degraded=1)
-    replacement = {"type": "daemon.replace", "id": 0, "public_key": public_key}
-    batch = {"type": "batch", "commands": [{"type": "daemon.mark_in", "id": 9}, replacement]}
-    for command in (replacement | {"if_version": 1 << 40}, batch):
-        answer = storage.member.send_command(command).json
-        assert (answer["status"], answer["error"]["code"]) == ("refused", "unsafe_change")
-
-
-def reserve_daemon(storage, daemon_id):
-    """The request passes the guard and changes no record, like one that has not reached the log yet."""
-    command = {"type": "daemon.mark_down", "id": daemon_id, "if_version": 1 << 40}
-    storage.report_until(lambda: storage.member.send_command(command).json["status"] == "rejected", "the rejection")
-
-
-def test_request_that_the_dry_run_rejects_reserves_its_daemon(storage):
-    storage.create_pool(8)
-    storage.start_guards()
-    reserve_daemon(storage, 0)
-    answer = storage.member.send_command({"type": "daemon.mark_down", "id": 1}).json
-    assert answer["status"] == "refused" and "another command that is in progress" in answer["error"]["message"]
-
-
-def test_new_leader_passes_no_request_until_the_earlier_reservations_have_expired(storage):
-    storage.create_pool(8)
-    storage.start_guards()
-    leader = storage.cluster.wait_for_leader()
-    reservation_time = time.monotonic()
-    reserve_daemon(storage, 0)
-    transfer_leadership(next(member for member in storage.cluster.members if member is not leader))
-    storage.report_until_counts(clean=8)
-
-    def mark_daemon_down():
-        storage.send_reports()
-        answer = storage.member.send_command({"type": "daemon.mark_down", "id": 1}).json
-        assert answer["status"] == "applied" or answer["error"]["retryable"], answer
-        return answer["status"] == "applied"
-
-    wait_until(mark_daemon_down, "the end of the reservation", 2 * RESERVATION_LIFETIME_S)
-    assert time.monotonic() - reservation_time >= RESERVATION_LIFETIME_S

@@ -71,6 +71,8 @@ class FieldRandomizer {
 
   void align_dependent_fields(json& body) {
     if (body.contains("key")) body["scope"] = draw_element({"cluster", "pool:volumes", "host:host-2", "daemon:3"});
+    if (body["type"].get<std::string>().starts_with("maintenance.") && body["scope"] == "cluster")
+      body["scope"] = "rack:rack-2";
     if (body.contains("confirm")) body["confirm"] = body["name"];
     if (body.contains("token_sha256")) body["token_sha256"] = make_token_hash(body["name"].get<std::string>());
     if (body["type"] == "token.rotate") body["token_sha256"] = make_token_hash(draw_name("secret", 7));
@@ -154,6 +156,8 @@ std::vector<SampleCommand> make_sample_commands() {
       {kControllerPrincipal, R"({"type": "blocklist.expire", "address": "192.0.2.0/24"})"_json},
       {"orchestrator", R"({"type": "blocklist.add", "client": "vm-0", "instance_id": "a1"})"_json},
       {"orchestrator", R"({"type": "blocklist.remove", "client": "vm-0", "instance_id": "a1"})"_json},
+      {"operator", R"({"type": "maintenance.enter", "scope": "rack:rack-2"})"_json},
+      {"operator", R"({"type": "maintenance.exit", "scope": "rack:rack-2"})"_json},
       {"operator", R"({"type": "flag.set", "flag": "noout", "scope": "rack:rack-1"})"_json},
       {"operator", R"({"type": "flag.unset", "flag": "noout", "scope": "rack:rack-1"})"_json},
       {"admin",

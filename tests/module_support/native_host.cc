@@ -40,7 +40,7 @@ std::string encode_input(abi::Operation operation, const pb::Invocation& invocat
                                 .credential_size = static_cast<uint32_t>(command.credential().size()),
                                 .body_size = static_cast<uint32_t>(command.body().size())};
   return std::string(reinterpret_cast<const char*>(&header), sizeof(header)) + command.principal() +
-         command.credential() + command.body();
+         command.credential() + command.body() + command.evidence();
 }
 
 pb::CommandError read_error() {
@@ -65,12 +65,14 @@ pb::InvocationResult invoke_natively(RecordSet& records, abi::Operation operatio
     return result;
   }
   result.set_response(host.outputs[abi::Channel::kResponse]);
-  if (operation != abi::Operation::kApply && operation != abi::Operation::kMigrate) return result;
+  result.set_preconditions(host.outputs[abi::Channel::kPreconditions]);
+  const bool keeps_writes = operation == abi::Operation::kApply || operation == abi::Operation::kMigrate;
+  if (!keeps_writes && result.preconditions().empty()) return result;
   for (const std::string& key : host.written_keys) {
     const auto value = host.records.find_record(key);
     if (value != records.find_record(key)) add_write(*result.mutable_writes(), key, value);
   }
-  records = host.records;
+  if (keeps_writes) records = host.records;
   return result;
 }
 
@@ -105,8 +107,10 @@ void host_write_output(uint32_t channel, const char* data, uint32_t size) {
   const auto typed_channel = static_cast<abi::Channel>(channel);
   if (typed_channel == abi::Channel::kErrorCommandIndex || typed_channel == abi::Channel::kRecordKey)
     host.outputs[typed_channel].clear();
+  const size_t max_bytes =
+      typed_channel == abi::Channel::kPreconditions ? abi::kMaxPreconditionBytes : abi::kMaxErrorBytes;
   check_limit(host.outputs[typed_channel].append(data, size).size(),
-              typed_channel == abi::Channel::kResponse ? abi::kMaxResponseBytes : abi::kMaxErrorBytes);
+              typed_channel == abi::Channel::kResponse ? abi::kMaxResponseBytes : max_bytes);
 }
 
 void host_enter_stage(uint32_t) {}

@@ -27,6 +27,8 @@ struct TestMap {
 
   // Returns an invocation with the next command index.
   pb::Invocation make_invocation(pb::Invocation::Operation operation, const pb::Command& command);
+  // Adds the evidence of a gateway that found no risk.
+  void add_evidence(pb::Invocation& invocation);
   pb::InvocationResult run_operation(abi::Operation operation, const pb::Command& command = {});
   pb::InvocationResult apply_command(const json& body, std::string_view principal = "admin");
   // Returns the records after all steps of a migration, or its error.
@@ -41,6 +43,7 @@ struct TestMap {
   CommandIndex command_index = 1;
   EpochNumber epoch = 1;
   int64_t timestamp_ms = 1'800'000'000'000;
+  bool adds_evidence = true;  // To each invocation of APPLY.
 };
 
 // Returns a map with:

@@ -15,6 +15,23 @@ def _generate_route_list(module: Json) -> str:
     return f"// {NOTICE}\n" + "".join(f'"GET {format_path(route)}",\n' for route in module["routes"])
 
 
+def _generate_command_lists(module: Json) -> str:
+    commands = module["commands"]
+    secret_fields = {
+        command["name"]: [field["name"] for field in command["fields"] if field["type"]["is_secret"]]
+        for command in commands
+    }
+    lists = {
+        "kPriorityCommandNames": [command["name"] for command in commands if command["is_priority"]],
+        "kSecretCommandNames": [name for name, fields in secret_fields.items() if fields],
+        "kSecretFieldNames": sorted({field for fields in secret_fields.values() for field in fields}),
+    }
+    lines = [f"// {NOTICE}"]
+    for variable, names in lists.items():
+        lines += [f"constexpr std::string_view {variable}[] = {{", *(f'    "{name}",' for name in names), "};"]
+    return "\n".join(lines) + "\n"
+
+
 def generate_files(describe_module: str | Path) -> dict[Path, str]:
     """Returns the text of each generated file. `describe_module` is the path of that program."""
     module = json.loads(subprocess.check_output([describe_module]))
@@ -24,6 +41,7 @@ def generate_files(describe_module: str | Path) -> dict[Path, str]:
     texts = {
         "src/gateway/assets/openapi.json": format_json(document) + "\n",
         "src/gateway/routes/module_routes.inc": _generate_route_list(module),
+        "src/gateway/command_declarations.inc": _generate_command_lists(module),
         "clients/python/clustermap/commands.py": commands,
         "clients/python/clustermap/responses.py": responses,
         "clients/python/clustermapctl/declarations.json": format_json(cli.generate_table(module)) + "\n",

@@ -243,6 +243,20 @@ class FlagUnset(TypedDict):
     force: NotRequired[bool]
 
 
+class MaintenanceEnter(TypedDict):
+    type: Literal["maintenance.enter"]
+    scope: str
+    if_version: NotRequired[int]
+    force: NotRequired[bool]
+
+
+class MaintenanceExit(TypedDict):
+    type: Literal["maintenance.exit"]
+    scope: str
+    if_version: NotRequired[int]
+    force: NotRequired[bool]
+
+
 class AttributeSet(TypedDict):
     type: Literal["attribute.set"]
     scope: str
@@ -360,6 +374,8 @@ Command = (
     | PoolRevokeGrants
     | FlagSet
     | FlagUnset
+    | MaintenanceEnter
+    | MaintenanceExit
     | AttributeSet
     | AttributeRemove
     | TokenCreate

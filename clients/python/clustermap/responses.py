@@ -100,6 +100,7 @@ class Pool(TypedDict):
 class Flag(TypedDict):
     flag: commands.FlagName
     scope: str
+    maintenance: NotRequired[bool]
     version: int
 
 
@@ -340,6 +341,7 @@ class PoolUsage(TypedDict):
     degraded_pg_count: int
     inactive_pg_count: int
     unreported_pg_count: int
+    unplaced_pg_count: int
     below_min_size_pg_count: int
     full: bool
 

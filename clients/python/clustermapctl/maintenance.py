@@ -2,8 +2,9 @@
 
 from typing import Any
 
+from clustermap import RefusedError, RejectedError
 from clustermapctl import arguments as shared
-from clustermapctl import selection, values, views
+from clustermapctl import values, views
 from clustermapctl.declared import COMMAND_ROUTE
 from clustermapctl.operation import EXIT_UNHEALTHY, Argument, Invocation, Operation, UsageError
 from clustermapctl.output import format_names
@@ -23,25 +24,20 @@ def _list_scope_daemons(invocation: Invocation, scope: str) -> list[Any]:
     return list(invocation.client.read_list("/v1/daemons", parameters)["items"])
 
 
-def _submit_flag(invocation: Invocation, command_type: str, scope: str) -> Any:
-    command: Any = {"type": command_type, "flag": "noout", "scope": scope}
-    return invocation.client.submit_command(command, invocation.begin_write())
-
-
 def enter_maintenance(invocation: Invocation) -> Any:
-    """Another host or rack in maintenance may stop at any moment, so it counts as stopped."""
-    client, options, scope = invocation.client, invocation.options, _get_scope(invocation)
-    ids = {daemon["id"] for daemon in selection.list_location_daemons(invocation, options.host, options.rack)}
-    if not options.force:
-        flags = client.read_list("/v1/flags", {"consistency": "linearizable"})["items"]
-        other_scopes = [flag["scope"] for flag in flags if flag["flag"] == "noout" and flag["scope"] != "cluster"]
-        ids.update(daemon["id"] for other in other_scopes for daemon in _list_scope_daemons(invocation, other))
-        answer = client.check_safe_to_stop(daemons=sorted(ids))
-        if not answer["is_safe"]:
-            invocation.exit_code = EXIT_UNHEALTHY
-            answer["reasons"] += [f"{other} is in maintenance" for other in other_scopes if other != scope]
-            return answer
-    return _submit_flag(invocation, "flag.set", scope)
+    client, scope, is_forced = invocation.client, _get_scope(invocation), bool(invocation.options.force)
+    command: Any = {"type": "maintenance.enter", "scope": scope, "force": is_forced}
+    request_id = invocation.begin_write()
+    try:
+        return client.submit_command(command, request_id)
+    except (RefusedError, RejectedError) as error:
+        # Until an upgrade from release 0.2 is finalized, the module has only the flag.
+        if is_forced and error.field == "type" and error.code == "invalid_argument":
+            return client.submit_command({"type": "flag.set", "flag": "noout", "scope": scope}, request_id)
+        if error.code != "unsafe_change":
+            raise
+        invocation.exit_code = EXIT_UNHEALTHY
+        return {"is_safe": False, "reasons": [error.message.removesuffix('; set "force": true to proceed')]}
 
 
 def exit_maintenance(invocation: Invocation) -> Any:
@@ -54,7 +50,9 @@ def exit_maintenance(invocation: Invocation) -> Any:
 
     if not invocation.options.force:
         wait_until(invocation, "daemons_down", describe_obstacle)
-    return _submit_flag(invocation, "flag.unset", scope)
+    # Unlike maintenance.exit, this also works before the finalization of an upgrade.
+    command: Any = {"type": "flag.unset", "flag": "noout", "scope": scope}
+    return invocation.client.submit_command(command, invocation.begin_write())
 
 
 def render_outcome(document: Any) -> list[str]:

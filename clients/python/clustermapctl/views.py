@@ -57,8 +57,8 @@ def render_safety(answer: Any) -> list[str]:
 
 
 def render_usage(usage: Any) -> list[str]:
-    states = "clean degraded inactive unreported below_min_size".split()
-    pools = [pool | {state: pool[f"{state}_pg_count"] for state in states} for pool in usage["pools"]]
+    states = "clean degraded inactive unreported unplaced below_min_size".split()
+    pools = [pool | {state: pool.get(f"{state}_pg_count") for state in states} for pool in usage["pools"]]
     daemons = [
         item | {"used": f"{item['used_bytes'] / item['capacity_bytes']:.0%}" if item["capacity_bytes"] else None}
         for item in usage["daemons"]

@@ -44,8 +44,11 @@ void send_results(Services& services, const ExchangePtr& exchange, pb::ReplicaRe
        state_fields = describe_state(services.replica.get_state(), exchange->is_stale)](const pb::ReplicaEvent& reply) {
         Json::array_t items;
         for (const pb::CommandResult& result : reply.results().results()) {
-          // An execution that the leader repeats is no outcome of its request.
-          if (result.command_index() < since || result.error().code() == ErrorCode::kFuelUnderestimated) continue;
+          // An execution that the leader or the gateway repeats is no outcome of its request.
+          const std::string& code = result.error().code();
+          if (result.command_index() < since || code == ErrorCode::kFuelUnderestimated ||
+              code == ErrorCode::kStaleEvidence)
+            continue;
           Json& item = items.emplace_back(describe_result(result));
           item["principal"] = result.principal();
           item["timestamp_ms"] = result.timestamp_ms();

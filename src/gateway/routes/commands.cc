@@ -1,7 +1,8 @@
 // The routes that run the module: commands, dry runs and queries.
-#include <fmt/format.h>
+#include <absl/random/random.h>
 
-#include "gateway/preconditions.h"
+#include "gateway/command_admission.h"
+#include "gateway/feature_check.h"
 #include "gateway/routes/routes.h"
 
 namespace clustermap::gateway {
@@ -9,26 +10,15 @@ namespace {
 
 using Verdict = pb::InvocationResult;
 
-pb::Invocation make_invocation(pb::Invocation::Operation operation, const Exchange& exchange, std::string body) {
-  pb::Invocation invocation;
-  invocation.set_operation(operation);
-  pb::Command& command = *invocation.mutable_command();
+pb::Command add_caller(pb::Command command, const Exchange& exchange) {
   command.set_principal(exchange.caller.principal);
   command.set_credential(exchange.caller.credential);
   command.set_request_id(exchange.request_id);
-  command.set_body(std::move(body));
-  return invocation;
+  return command;
 }
 
-Error make_worker_timeout_error() {
-  return {ErrorCode::kWorkerTimeout,
-          "no worker of this member completed the request within 10 s; retry on another member"};
-}
-
-int get_http_status(const pb::InvocationResult& result) {
-  switch (result.verdict()) {
-    case Verdict::OK:
-      return 200;
+int get_http_status(pb::InvocationResult::Verdict verdict) {
+  switch (verdict) {
     case Verdict::MALFORMED:
       return 400;
     case Verdict::FORBIDDEN:
@@ -36,169 +26,162 @@ int get_http_status(const pb::InvocationResult& result) {
     case Verdict::NOT_FOUND:
       return 404;
     case Verdict::CONFLICT:
-      return result.error().retryable() || result.error().code() == ErrorCode::kNoModule ||
-                     result.error().code() == ErrorCode::kUnsupportedModule
-                 ? 503
-                 : 409;
+      return 503;  // The module is missing or migrating. Any other conflict is a command's result.
     default:
       return 422;
   }
 }
 
+// 409 is for a command that was committed.
 int get_refusal_status(const pb::CommandError& error) {
   if (error.code() == ErrorCode::kOverloaded || error.code() == ErrorCode::kFaultRateLimited) return 429;
+  if (error.code() == ErrorCode::kUnauthorized) return 401;
   return error.code() == ErrorCode::kNoQuorum || error.retryable() ? 503 : 422;
 }
 
-void send_result(const Exchange& exchange, const pb::CommandResult& result) {
-  exchange.send_response(make_json_response(describe_result(result), result.has_error() ? 409 : 200));
-}
-
-void record_if_fault(Services& services, const pb::Invocation& invocation, const pb::InvocationResult& result) {
-  if (result.verdict() != Verdict::FAULT) return;
-  services.metrics.record_fault(result.error().fault());
-  services.faults.record_fault(invocation, result.error());
-}
-
-// Sends `refusal`, unless the request id already has a recorded result.
-void refuse_unless_recorded(Services& services, const ExchangePtr& exchange, std::string_view body, Response refusal) {
-  if (!exchange->has_idempotency_key) return exchange->send_response(std::move(refusal));
-  auto on_reply = [exchange, body_sha256 = compute_sha256({body}),
-                   refusal = std::move(refusal)](const pb::ReplicaEvent& reply) {
-    if (reply.results().results().empty()) return exchange->send_response(refusal);
-    const pb::CommandResult& result = reply.results().results(0);
-    if (result.body_sha256().empty() || result.body_sha256() == to_view(body_sha256))
-      return send_result(*exchange, result);
-    send_error(*exchange,
-               {ErrorCode::kRequestIdReused,
-                fmt::format("the request id is bound to another command, at log_index {}", result.command_index())});
-  };
-  auto request_result = [&services, exchange, on_reply = std::move(on_reply)](bool /*is_current*/) {
-    services.replica.send_request(make_result_request(exchange->caller.principal, exchange->request_id), on_reply);
-  };
-  if (!exchange->is_stale) return request_result(true);
-  services.quorum_gate.wait_for_read_barrier(std::move(request_result));
-}
-
-void submit_unless_limited(Services& services, const ExchangePtr& exchange, pb::Command command,
-                           size_t published_bytes) {
-  if (services.quorum_gate.is_quorum_lost()) {
-    return refuse_unless_recorded(services, exchange, command.body(),
-                                  make_error_response(*exchange, make_no_quorum_error()));
+void send_answer(const Exchange& exchange, const pb::SubmitAnswer& answer) {
+  if (answer.has_refused()) {
+    return exchange.send_response(
+        make_error_response(exchange, get_refusal_status(answer.refused()), answer.refused()));
   }
-  if (services.change_limiter.try_admit_command(command, published_bytes, net::Clock::now())) {
-    return submit_command(services, exchange, std::move(command));
+  if (!answer.has_result()) return exchange.send_response(make_error_response(exchange, 504, answer.unknown()));
+  exchange.send_response(make_json_response(describe_result(answer.result()), answer.result().has_error() ? 409 : 200));
+}
+
+void record_if_fault(Services& services, const pb::Invocation& invocation, const pb::InvocationResult* result) {
+  if (result == nullptr || result->verdict() != Verdict::FAULT) return;
+  services.metrics.record_fault(result->error().fault());
+  services.faults.record_fault(invocation, result->error());
+}
+
+void record_if_fault(Services& services, const pb::SubmitAnswer& answer) {
+  if (answer.result().error().has_fault()) services.metrics.record_fault(answer.result().error().fault());
+}
+
+// Performs the effects of one CommandAdmission. The pending callback owns it.
+class AdmissionDriver : public std::enable_shared_from_this<AdmissionDriver> {
+ public:
+  AdmissionDriver(Services& services, ExchangePtr exchange)
+      : services_(services),
+        exchange_(std::move(exchange)),
+        is_preview_(get_boolean(exchange_->parameters, "dry_run")),
+        admission_({.is_preview = is_preview_,
+                    .is_current = !exchange_->is_stale,
+                    .may_be_retry = exchange_->has_idempotency_key},
+                   net::Clock::now()) {}
+
+  void start_admission() {
+    pb::Command command = add_caller({}, *exchange_);
+    command.set_body(std::move(exchange_->body));
+    command.set_is_priority(exchange_->is_priority);
+    dispatch_effect(admission_.start(std::move(command)));
   }
-  const std::string message = fmt::format(
-      "the relays can deliver only {:.0f} map changes per second, and principal '{}' sends this member more than {} "
-      "changes of {} bytes per second",
-      services.change_limiter.get_change_rate(), command.principal(), ChangeLimiter::kGuaranteedRate,
-      ChangeLimiter::kBytesPerChange);
-  refuse_unless_recorded(services, exchange, command.body(),
-                         make_error_response(*exchange, {ErrorCode::kOverloaded, message}));
-}
 
-void submit_if_safe(Services& services, const ExchangePtr& exchange, pb::Command command,
-                    const pb::InvocationResult& result) {
-  const size_t published_bytes = result.published_bytes();
-  if (result.preconditions().empty())
-    return submit_unless_limited(services, exchange, std::move(command), published_bytes);
-  // The log may apply a request that the dry run rejected, so that one reserves its daemons too.
-  check_preconditions(
-      services, result.preconditions(), /*reserves_daemons=*/true,
-      [&services, exchange, command = std::move(command), published_bytes](const Status& status) {
-        if (status) return submit_unless_limited(services, exchange, command, published_bytes);
-        // 409 is for a command that was committed.
-        const int http_status =
-            status.error().code == ErrorCode::kUnsafeChange ? 422 : get_http_status(status.error().code);
-        refuse_unless_recorded(services, exchange, command.body(),
-                               make_error_response(*exchange, http_status, encode_error(status.error())));
-      });
-}
+ private:
+  void dispatch_effect(CommandAdmission::Effect effect) {
+    std::visit([this](auto& alternative) { perform_effect(alternative); }, effect);
+  }
 
-void admit_command(Services& services, const ExchangePtr& exchange, pb::Invocation admission) {
-  services.workers.invoke(
-      std::move(admission),
-      [&services, exchange](pb::Invocation& invocation, const pb::InvocationResult* result, const EpochState&) {
-        if (result == nullptr) return send_error(*exchange, make_worker_timeout_error());
-        const int status = get_http_status(*result);
-        // This member's records may lag, so the log decides a conflict.
-        const bool may_lack_preconditions = exchange->is_stale && needs_current_records(result->preconditions()) &&
-                                            !services.quorum_gate.is_quorum_lost();
-        if ((status == 200 || status == 409) && !may_lack_preconditions) {
-          invocation.mutable_command()->set_is_priority(result->is_priority());
-          invocation.mutable_command()->set_fuel_limit(result->fuel_limit());
-          return submit_if_safe(services, exchange, std::move(*invocation.mutable_command()), *result);
-        }
-        // A newer epoch may have another role for the caller, another module, or records on which nothing traps.
-        if (exchange->is_stale) {
-          return authenticate_after_barrier(services, exchange,
-                                            [&services, exchange, invocation = std::move(invocation)]() mutable {
-                                              admit_command(services, exchange, std::move(invocation));
-                                            });
-        }
-        record_if_fault(services, invocation, *result);
-        refuse_unless_recorded(services, exchange, invocation.command().body(),
-                               make_error_response(*exchange, status, result->error()));
-      });
-}
+  void perform_effect(CommandAdmission::WaitForReadBarrier&) {
+    authenticate_after_barrier(services_, exchange_, [this, owner = shared_from_this()](const Status& status) {
+      dispatch_effect(admission_.handle_read_barrier(status));
+    });
+  }
 
-void send_preview(Services& services, const ExchangePtr& exchange, const Json& fields,
-                  const pb::InvocationResult& result) {
-  const auto send_conflict = [exchange, fields](const pb::CommandError& error) {
-    Json body = fields;
-    body["error"] = describe_error(error);
-    exchange->send_response(make_json_response(body, 409));
-  };
-  if (result.verdict() != Verdict::OK) return send_conflict(result.error());
-  check_preconditions(
-      services, result.preconditions(), /*reserves_daemons=*/false,
-      [exchange, send_conflict, response = merge_json_response(fields, result.response())](const Status& status) {
-        if (status) return exchange->send_response(response);
-        if (status.error().code != ErrorCode::kUnsafeChange) return send_error(*exchange, status.error());
-        send_conflict(encode_error(status.error()));
-      });
-}
+  void perform_effect(CommandAdmission::RunDryRun& effect) {
+    services_.workers.invoke(
+        std::move(effect.invocation),
+        [this, owner = shared_from_this()](pb::Invocation& invocation, const pb::InvocationResult* result,
+                                           const EpochState& state) {
+          if (admission_.is_current()) record_if_fault(services_, invocation, result);
+          if (is_preview_) preview_state_ = describe_state(state, false);
+          dispatch_effect(admission_.handle_dry_run(invocation, result, services_.replica.get_state().records));
+        });
+  }
 
-void preview_command(Services& services, const ExchangePtr& exchange) {
-  services.workers.invoke(make_invocation(pb::Invocation::PREVIEW, *exchange, std::move(exchange->body)),
-                          [&services, exchange](const pb::Invocation& invocation, const pb::InvocationResult* result,
-                                                const EpochState& state) {
-                            if (result == nullptr) return send_error(*exchange, make_worker_timeout_error());
-                            record_if_fault(services, invocation, *result);
-                            const int status = get_http_status(*result);
-                            if (status != 200 && status != 409) {
-                              return exchange->send_response(make_error_response(*exchange, status, result->error()));
-                            }
-                            Json fields{{"status", "dry_run"}, {"request_id", exchange->request_id}};
-                            fields.update(describe_state(state, false));
-                            send_preview(services, exchange, fields, *result);
-                          });
+  void perform_effect(CommandAdmission::FindFeatureGap& effect) {
+    find_feature_gap(services_.relays, effect.features,
+                     [this, owner = shared_from_this()](const Result<std::string>& gap) {
+                       dispatch_effect(admission_.handle_feature_gap(gap));
+                     });
+  }
+
+  void perform_effect(CommandAdmission::QueryController& effect) {
+    services_.controller.start_query(std::move(effect.query),
+                                     [this, owner = shared_from_this()](const Result<pb::ControllerAnswer>& answer) {
+                                       dispatch_effect(admission_.handle_controller_answer(answer));
+                                     });
+  }
+
+  void perform_effect(CommandAdmission::SubmitCommand& effect) {
+    services_.submitter.submit_command(std::move(effect.command),
+                                       [this, owner = shared_from_this()](const pb::SubmitAnswer& answer) {
+                                         record_if_fault(services_, answer);
+                                         dispatch_effect(admission_.handle_submit_answer(answer, net::Clock::now()));
+                                       });
+  }
+
+  void perform_effect(CommandAdmission::StartTimer& effect) {
+    const net::Clock::duration delay(absl::Uniform<int64_t>(absl::BitGen(), 0, effect.max_delay.count()));
+    const auto timer = std::make_shared<net::Timer>(services_.loop);
+    timer->start_once(delay, [this, owner = shared_from_this(), timer] { dispatch_effect(admission_.handle_timer()); });
+  }
+
+  void perform_effect(CommandAdmission::FindResult&) {
+    const auto request_result = [this, owner = shared_from_this()](bool /*is_current*/) {
+      services_.replica.send_request(
+          make_result_request(exchange_->caller.principal, exchange_->request_id),
+          [this, owner](const pb::ReplicaEvent& reply) {
+            const auto& results = reply.results().results();
+            dispatch_effect(admission_.handle_recorded_result(results.empty() ? nullptr : &results[0]));
+          });
+    };
+    exchange_->is_stale ? services_.quorum_gate.wait_for_read_barrier(request_result) : request_result(true);
+  }
+
+  void perform_effect(CommandAdmission::Finish& effect) {
+    const pb::SubmitAnswer& answer = effect.answer;
+    if (answer.has_refused() && effect.verdict != Verdict::OK) {
+      return exchange_->send_response(
+          make_error_response(*exchange_, get_http_status(effect.verdict), answer.refused()));
+    }
+    if (!is_preview_ || !answer.has_result()) return send_answer(*exchange_, answer);
+    Json fields{{"status", "dry_run"}, {"request_id", exchange_->request_id}};
+    fields.update(preview_state_);
+    if (!answer.result().has_error())
+      return exchange_->send_response(merge_json_response(fields, answer.result().response()));
+    fields["error"] = describe_error(answer.result().error());
+    exchange_->send_response(make_json_response(fields, 409));
+  }
+
+  Services& services_;
+  const ExchangePtr exchange_;
+  const bool is_preview_;
+  CommandAdmission admission_;
+  Json preview_state_;  // The epoch that the dry run read.
+};
+
+void send_query_result(const Exchange& exchange, const pb::InvocationResult* result, const EpochState& state) {
+  if (result == nullptr) return send_error(exchange, make_worker_timeout_error());
+  Json fields = describe_state(state, exchange.is_stale);
+  if (result->verdict() == Verdict::OK) return exchange.send_response(merge_json_response(fields, result->response()));
+  fields["error"] = describe_error(result->error());
+  const int status = is_map_conflict(*result) ? 409 : get_http_status(result->verdict());
+  exchange.send_response(make_json_response(fields, result->verdict() == Verdict::FAULT ? 500 : status));
 }
 
 }  // namespace
 
 void submit_command(Services& services, const ExchangePtr& exchange, pb::Command command) {
-  command.set_principal(exchange->caller.principal);
-  command.set_credential(exchange->caller.credential);
-  command.set_request_id(exchange->request_id);
-  services.submitter.submit_command(std::move(command), [&services, exchange](const pb::SubmitAnswer& answer) {
-    if (answer.has_refused()) {
-      return exchange->send_response(
-          make_error_response(*exchange, get_refusal_status(answer.refused()), answer.refused()));
-    }
-    if (!answer.has_result()) return exchange->send_response(make_error_response(*exchange, 504, answer.unknown()));
-    send_result(*exchange, answer.result());
-    if (answer.result().error().has_fault()) services.metrics.record_fault(answer.result().error().fault());
-  });
+  services.submitter.submit_command(add_caller(std::move(command), *exchange),
+                                    [&services, exchange](const pb::SubmitAnswer& answer) {
+                                      send_answer(*exchange, answer);
+                                      record_if_fault(services, answer);
+                                    });
 }
 
 void handle_command(Services& services, const ExchangePtr& exchange) {
-  if (get_boolean(exchange->parameters, "dry_run")) {
-    return authenticate_after_barrier(services, exchange,
-                                      [&services, exchange] { preview_command(services, exchange); });
-  }
-  admit_command(services, exchange, make_invocation(pb::Invocation::ADMIT, *exchange, std::move(exchange->body)));
+  std::make_shared<AdmissionDriver>(services, exchange)->start_admission();
 }
 
 void handle_cancel(Services& services, const ExchangePtr& exchange) {
@@ -209,17 +192,15 @@ void handle_cancel(Services& services, const ExchangePtr& exchange) {
 }
 
 void handle_query(Services& services, const ExchangePtr& exchange) {
-  services.workers.invoke(make_invocation(pb::Invocation::QUERY, *exchange, make_module_target(exchange->target)),
+  pb::Invocation query;
+  query.set_operation(pb::Invocation::QUERY);
+  *query.mutable_command() = add_caller({}, *exchange);
+  query.mutable_command()->set_body(make_module_target(exchange->target));
+  services.workers.invoke(std::move(query),
                           [&services, exchange](const pb::Invocation& invocation, const pb::InvocationResult* result,
                                                 const EpochState& state) {
-                            if (result == nullptr) return send_error(*exchange, make_worker_timeout_error());
-                            record_if_fault(services, invocation, *result);
-                            Json fields = describe_state(state, exchange->is_stale);
-                            if (result->verdict() == Verdict::OK)
-                              return exchange->send_response(merge_json_response(fields, result->response()));
-                            fields["error"] = describe_error(result->error());
-                            exchange->send_response(make_json_response(
-                                fields, result->verdict() == Verdict::FAULT ? 500 : get_http_status(*result)));
+                            record_if_fault(services, invocation, result);
+                            send_query_result(*exchange, result, state);
                           });
 }
 

@@ -5,6 +5,7 @@
 #include "gateway/severity.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
+#include "map/withdrawal.h"
 
 namespace clustermap::gateway {
 namespace {
@@ -73,11 +74,14 @@ Json describe_status(const Services& services, const Exchange& exchange) {
 }
 
 std::vector<Metrics::Sample> count_daemons(const RecordSet& records) {
-  constexpr std::array kStates{"down_out", "down_in", "up_out", "up_in"};
+  constexpr std::array kStates{"down_out", "down_in", "up_out", "up_in", "down_maintenance"};
   std::map<std::string_view, std::array<double, kStates.size()>> counts;
   records.scan_records(map::kDaemonPrefix, {}, [&](std::string_view, std::string_view value) {
     const auto* daemon = map::decode_record<fb::Daemon>(value);
-    if (daemon != nullptr) ++counts[map::to_view(daemon->rack())][(daemon->up() ? 2 : 0) + (daemon->is_in() ? 1 : 0)];
+    if (daemon == nullptr) return true;
+    const size_t index = (daemon->up() ? 2 : 0) + (daemon->is_in() ? 1 : 0);
+    const bool is_planned = !daemon->up() && !map::find_maintenance_scope(records, *daemon).empty();
+    ++counts[map::to_view(daemon->rack())][is_planned ? kStates.size() - 1 : index];
     return true;
   });
   std::vector<Metrics::Sample> samples;

@@ -46,6 +46,7 @@ Json describe_usage(const pb::ControllerAnswer& answer) {
                      {"degraded_pg_count", pool.degraded_count()},
                      {"inactive_pg_count", pool.inactive_count()},
                      {"unreported_pg_count", pool.unreported_count()},
+                     {"unplaced_pg_count", pool.unplaced_count()},
                      {"below_min_size_pg_count", pool.below_min_size_count()}});
   }
   Json::array_t daemons;

@@ -5,6 +5,7 @@
 
 #include "base/features.h"
 #include "map/placement.h"
+#include "module/commands/evidence_guard.h"
 #include "module/commands/table.h"
 #include "module/number_scanner.h"
 
@@ -60,6 +61,18 @@ Status validate_acting_changes(JsonValue& value) {
   return {};
 }
 
+// Returns the first PGs of the groups that have changed so often since `evidence` that a sequence may have wrapped.
+std::set<uint32_t> list_wrapped_groups(const Transaction& transaction, PoolId pool_id, const abi::Claims& evidence) {
+  std::set<uint32_t> first_pgs;
+  for (const uint64_t number : evidence.list_numbers(abi::ClaimKind::kActingGroup)) {
+    const HostRecords::ReadScope scope(transaction);
+    const auto [first_pg, change_count] = abi::unpack_pair(number);
+    const auto* group = map::find_decoded<fb::ActingGroup>(transaction, map::make_acting_group_key(pool_id, first_pg));
+    if (group != nullptr && group->change_count() - change_count > UINT8_MAX) first_pgs.insert(first_pg);
+  }
+  return first_pgs;
+}
+
 // Skips each change that the map has overtaken, so that it fails no other.
 Status set_acting_sets(Transaction& transaction, const Command& command) {
   if (!is_feature_required(transaction, Feature::kActingSets)) {
@@ -69,11 +82,17 @@ Status set_acting_sets(Transaction& transaction, const Command& command) {
   const auto* pool = map::find_decoded<fb::Pool>(transaction, map::make_pool_key(pool_id));
   if (pool == nullptr) return make_error(kNotFound, "pool_id", "pool id ", pool_id, " does not exist");
   RETURN_IF_ERROR(check_version(command, pool->version()));
+  const abi::Claims evidence(transaction.evidence);
+  RETURN_IF_ERROR(check_deadline(transaction, evidence));
+  const std::set<uint32_t> wrapped_groups = list_wrapped_groups(transaction, pool_id, evidence);
   std::vector<map::ActingSet> changes;
   for (NumberScanner scanner(command.fields.get_text("changes")); !scanner.is_at_end();) {
     map::ActingSet& change = changes.emplace_back();
     try_scan_acting_change(scanner, change);
-    if (change.pg >= pool->pg_count() || !map::has_valid_shape(*pool, change.daemons)) changes.pop_back();
+    if (change.pg >= pool->pg_count() || !map::has_valid_shape(*pool, change.daemons) ||
+        wrapped_groups.contains(map::get_first_group_pg(change.pg))) {
+      changes.pop_back();
+    }
   }
   return write_acting_changes(transaction, pool_id, changes);
 }

@@ -91,10 +91,6 @@ Command restrict_force(const Command& command) {
   return {command.fields, command.is_forced && command.caller.role != Role::kOrchestrator, command.caller};
 }
 
-void add_assignment_precondition(const Transaction& transaction, const Command& command) {
-  add_feature_precondition(transaction, restrict_force(command), Feature::kClientAssignment);
-}
-
 // Without `instance_ids`, permits every instance.
 Status assign_client(Transaction& transaction, const Command& command) {
   auto client = load_client(transaction, command);
@@ -176,8 +172,7 @@ constexpr CommandType kClientTypes[] = {
      .example = R"({"name": "vm-1", "instance_ids": ["a1", "b2"]})",
      .apply_command = assign_client,
      .estimate_fuel = estimate_client_fuel,
-     .is_priority = true,
-     .add_preconditions = add_assignment_precondition},
+     .is_priority = true},
     {.name = "client.unassign",
      .role = Role::kOrchestrator,
      .summary = "Permit every instance of a client again",

@@ -34,13 +34,6 @@ Status check_version(const Command& command, uint64_t version) {
                     version == 0 ? "does not exist" : concatenate_text("has version ", version));
 }
 
-void add_precondition(const Transaction& transaction, const Command& command, abi::Precondition precondition,
-                      uint32_t number) {
-  if (command.is_forced || transaction.get_header().operation == abi::Operation::kApply) return;
-  write_output(abi::Channel::kPreconditions,
-               concatenate_text(std::string(1, static_cast<char>(precondition)), number, "\n"));
-}
-
 Status check_spelling(const Command& command, std::string_view field) {
   const std::string_view name = command.fields.get_text(field);
   const auto other_name = name.empty() ? std::nullopt : find_other_spelling(field, name);

@@ -41,8 +41,6 @@ struct CommandType {
   bool (*may_empty_domain)(const JsonValue& fields) = nullptr;
   // True if the command can stop a daemon or discard its data, so that the guard reads the temporary acting sets.
   bool may_stop_daemon = false;
-  // Runs in a dry run before any command of the request, because the log may apply a request that the dry run rejects.
-  void (*add_preconditions)(const Transaction&, const Command&) = nullptr;
 };
 
 struct CommandFamily {
@@ -93,10 +91,6 @@ Status require_force(const Command& command, std::string_view field, const auto&
   if (command.is_forced) return {};
   return make_unsafe_error(field, risk...);
 }
-
-// Makes the gateway check `precondition` before it submits the command, unless that is forced.
-void add_precondition(const Transaction& transaction, const Command& command, abi::Precondition precondition,
-                      uint32_t number);
 
 // Returns `unsafe_change` if the `name` in `field` is another spelling of a name of that kind that daemons have.
 Status check_spelling(const Command& command, std::string_view field);

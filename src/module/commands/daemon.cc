@@ -1,9 +1,11 @@
 #include <cmath>
 
+#include "map/withdrawal.h"
 #include "module/attributes.h"
 #include "module/capacity.h"
 #include "module/commands/alive_epochs.h"
 #include "module/commands/daemon_state.h"
+#include "module/commands/evidence_guard.h"
 #include "module/commands/table.h"
 #include "module/dependent_records.h"
 #include "module/host_summary.h"
@@ -77,19 +79,14 @@ Status relocate_daemon(Transaction& transaction, const Command& command) {
   return delete_vacated_scopes(transaction, previous_host, previous_rack);
 }
 
-// The status reports can judge only a daemon that sends them.
-template <abi::Precondition kPrecondition>
-void require_safety(const Transaction& transaction, const Command& command) {
-  const auto* daemon =
-      map::find_decoded<fb::Daemon>(transaction, map::make_daemon_key(command.fields.get_number("id")));
-  if (daemon != nullptr && daemon->fullness() != fb::Fullness::Unreported) {
-    add_precondition(transaction, command, kPrecondition, daemon->id());
-  } else {
-    add_precondition(transaction, command, abi::Precondition::kCurrentRecords, 0);
-  }
+// Call it before the write.
+void guard_withdrawal(Transaction& transaction, const Command& command, abi::ClaimKind kind, DaemonId id) {
+  const fb::Daemon& daemon = *map::find_decoded<fb::Daemon>(transaction, map::make_daemon_key(id));
+  if (map::may_hold_data(daemon)) require_safety(transaction, command, kind, daemon);
 }
 
 Status replace_daemon(Transaction& transaction, const Command& command, fb::DaemonT& daemon) {
+  guard_withdrawal(transaction, command, abi::ClaimKind::kSafeToErase, daemon.id);
   daemon.fullness = fb::Fullness::Unreported;
   set_down(daemon, transaction.get_header().timestamp_ms, fb::DownReason::Replaced);
   set_public_key(daemon, command);
@@ -145,7 +142,8 @@ Status mark_daemon_out(Transaction&, const Command&, fb::DaemonT& daemon) {
   return {};
 }
 
-Status mark_daemon_down(Transaction& transaction, const Command&, fb::DaemonT& daemon) {
+Status mark_daemon_down(Transaction& transaction, const Command& command, fb::DaemonT& daemon) {
+  if (daemon.up) guard_withdrawal(transaction, command, abi::ClaimKind::kSafeToStop, daemon.id);
   set_down(daemon, transaction.get_header().timestamp_ms, fb::DownReason::MarkedDown);
   return {};
 }
@@ -169,6 +167,7 @@ Status remove_daemon(Transaction& transaction, const Command& command) {
     RETURN_IF_ERROR(require_force(command, "id", "daemon ", daemon->id, " was ", initial->up() ? "up" : "in",
                                   " before this batch, so its data has not moved"));
   }
+  guard_withdrawal(transaction, command, abi::ClaimKind::kSafeToErase, daemon->id);
   if (const std::string key = map::make_daemon_source_key(daemon->id); transaction.find_record(key)) {
     RETURN_IF_ERROR(transaction.delete_record(key));
   }
@@ -266,8 +265,7 @@ constexpr CommandType kDaemonTypes[] = {
      .fields = kReplaceFields,
      .example = R"({"id": 7, "public_key": "11qYAYKxCrfVS/7TyWQHOg7hcvPapiMlrwIaaPcHURo="})",
      .apply_command = update_daemon<replace_daemon>,
-     .may_stop_daemon = true,
-     .add_preconditions = require_safety<abi::Precondition::kSafeToErase>},
+     .may_stop_daemon = true},
     {.name = "daemon.update",
      .role = Role::kOperator,
      .summary = "Change a daemon's device class or host",
@@ -308,8 +306,7 @@ constexpr CommandType kDaemonTypes[] = {
      .example = R"({"id": 7})",
      .apply_command = update_daemon<mark_daemon_down>,
      .is_priority = true,
-     .may_stop_daemon = true,
-     .add_preconditions = require_safety<abi::Precondition::kSafeToStop>},
+     .may_stop_daemon = true},
     {.name = "daemon.mark_lost",
      .role = Role::kOperator,
      .summary = "Declare the data of a down daemon lost, so that PGs stop waiting for it",
@@ -327,8 +324,7 @@ constexpr CommandType kDaemonTypes[] = {
      .example = R"({"id": 7})",
      .apply_command = remove_daemon,
      .estimate_fuel = estimate_removal_fuel,
-     .may_stop_daemon = true,
-     .add_preconditions = require_safety<abi::Precondition::kSafeToErase>},
+     .may_stop_daemon = true},
     {.name = "host.move",
      .role = Role::kOperator,
      .summary = "Move a host to another rack",

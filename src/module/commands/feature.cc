@@ -22,10 +22,6 @@ Status require_named_feature(Transaction& transaction, const Command& command) {
   return require_feature(transaction, command, feature);
 }
 
-void add_named_precondition(const Transaction& transaction, const Command& command) {
-  add_feature_precondition(transaction, command, static_cast<Feature>(command.fields.get_number("feature")));
-}
-
 constexpr ValueType kFeatureChoice = map::make_choice_type("Feature", kFeatureNames);
 constexpr Field kFeatureFields[] = {{"feature", kFeatureChoice, "The feature"}};
 
@@ -37,8 +33,7 @@ constexpr CommandType kFeatureTypes[] = {
          "Fails while a daemon is up that booted without it. `force` disconnects the other subscribers that lack it",
      .fields = kFeatureFields,
      .example = R"({"feature": "acting_sets"})",
-     .apply_command = require_named_feature,
-     .add_preconditions = add_named_precondition},
+     .apply_command = require_named_feature},
 };
 
 }  // namespace
@@ -48,21 +43,14 @@ bool is_feature_available(const Transaction& transaction, Feature feature) {
          (read_totals(transaction).up_count > 0 && !find_daemon_without(transaction, feature));
 }
 
-void add_feature_precondition(const Transaction& transaction, const Command& command, Feature feature) {
-  if (is_feature_required(transaction, feature)) return;
-  using enum abi::Precondition;
-  add_precondition(transaction, command,
-                   find_daemon_without(transaction, feature) ? kCurrentRecords : kFeatureSupported,
-                   static_cast<uint32_t>(feature));
-}
-
 Status require_feature(Transaction& transaction, const Command& command, Feature feature) {
   if (is_feature_required(transaction, feature)) return {};
   if (const auto id = find_daemon_without(transaction, feature)) {
     return make_error(kFailedPrecondition, "", "daemon ", *id, " is up, and booted without the feature ",
                       get_name(feature), "; upgrade its library and restart it");
   }
-  add_feature_precondition(transaction, command, feature);
+  if (!command.is_forced)
+    transaction.preconditions.add_claim(abi::ClaimKind::kFeatureSupported, static_cast<uint64_t>(feature));
   fb::RequiredFeatureT record;
   record.feature = get_name(feature);
   return transaction.put_record(make_feature_key(feature), record);

@@ -11,7 +11,5 @@ bool is_feature_available(const Transaction& transaction, Feature feature);
 // Makes `feature` required, unless it is. Call it first in an operator's handler that uses the feature.
 // Fails, also with `force`, while a daemon is up that booted without it.
 Status require_feature(Transaction& transaction, const Command& command, Feature feature);
-// For CommandType::add_preconditions: adds the precondition that require_feature() would add.
-void add_feature_precondition(const Transaction& transaction, const Command& command, Feature feature);
 
 }  // namespace clustermap::module

@@ -1,3 +1,5 @@
+#include "map/withdrawal.h"
+#include "module/commands/evidence_guard.h"
 #include "module/commands/table.h"
 #include "module/dependent_records.h"
 
@@ -15,14 +17,20 @@ Status validate_scope(JsonValue& value) {
   return make_value_error("cluster, rack:NAME or host:NAME");
 }
 
-Status set_flag(Transaction& transaction, const Command& command) {
+Status store_flag(Transaction& transaction, const Command& command, std::string_view name, bool is_maintenance) {
   fb::FlagT flag;
-  flag.flag = command.fields.get_text("flag");
+  flag.flag = name;
   flag.scope = command.fields.get_text("scope");
   if (!has_flag_scope(flag.scope)) return make_error(kNotFound, "scope", "scope ", flag.scope, " has no daemon");
   const std::string key = map::make_flag_key(flag.flag, flag.scope);
   RETURN_IF_ERROR(check_record_version<fb::Flag>(transaction, command, key));
+  const auto* previous = map::find_decoded<fb::Flag>(transaction, key);
+  flag.is_maintenance = is_maintenance || (previous != nullptr && previous->is_maintenance());
   return transaction.put_record(key, flag);
+}
+
+Status set_flag(Transaction& transaction, const Command& command) {
+  return store_flag(transaction, command, command.fields.get_text("flag"), /*is_maintenance=*/false);
 }
 
 Status unset_flag(Transaction& transaction, const Command& command) {
@@ -32,6 +40,38 @@ Status unset_flag(Transaction& transaction, const Command& command) {
                                           " on ", scope);
 }
 
+Status validate_location_scope(JsonValue& value) {
+  return value.text != kClusterScope && validate_scope(value) ? Status() : make_value_error("rack:NAME or host:NAME");
+}
+
+std::string make_scope_index_prefix(const JsonValue& fields) {
+  const std::string_view scope = fields.get_text("scope");
+  return (scope.starts_with("rack:") ? make_rack_index_prefix : make_host_index_prefix)(get_scope_name(scope));
+}
+
+Status enter_maintenance(Transaction& transaction, const Command& command) {
+  const auto guard_daemon = [&](std::string_view, const fb::Daemon& daemon) {
+    if (daemon.up() && map::may_hold_data(daemon))
+      require_safety(transaction, command, abi::ClaimKind::kSafeToMaintain, daemon);
+    return transaction.check_work_limits();
+  };
+  RETURN_IF_ERROR(visit_decoded<fb::Daemon>(transaction, make_scope_index_prefix(command.fields), guard_daemon));
+  return store_flag(transaction, command, "noout", /*is_maintenance=*/true);
+}
+
+Status exit_maintenance(Transaction& transaction, const Command& command) {
+  const std::string_view scope = command.fields.get_text("scope");
+  return delete_existing_record<fb::Flag>(transaction, command, map::make_flag_key("noout", scope), "scope",
+                                          "a maintenance of ", scope);
+}
+
+void estimate_maintenance_fuel(const RecordReader&, const JsonValue& fields, FuelEstimate& estimate) {
+  estimate.add_records(make_scope_index_prefix(fields));
+}
+
+constexpr ValueType kLocationScope{
+    .kind = ValueType::Kind::kString, .pattern = "^(rack|host):.+$", .validate_value = validate_location_scope};
+constexpr Field kMaintenanceFields[] = {{"scope", kLocationScope, "`rack:NAME` or `host:NAME`"}};
 constexpr ValueType kFlagScope{
     .kind = ValueType::Kind::kString, .pattern = "^(cluster|rack:.+|host:.+)$", .validate_value = validate_scope};
 constexpr Field kFlagFields[] = {{"flag", map::kFlagChoice, "The flag"},
@@ -52,6 +92,20 @@ constexpr CommandType kFlagTypes[] = {
      .fields = kFlagFields,
      .example = R"({"flag": "noout", "scope": "cluster"})",
      .apply_command = unset_flag},
+    {.name = "maintenance.enter",
+     .role = Role::kOperator,
+     .summary = "If a host or rack is safe to stop, keep its daemons from being marked out",
+     .details = "Sets `noout`. Until `maintenance.exit`, no guard counts on the copies of those daemons",
+     .fields = kMaintenanceFields,
+     .example = R"({"scope": "host:host7"})",
+     .apply_command = enter_maintenance,
+     .estimate_fuel = estimate_maintenance_fuel},
+    {.name = "maintenance.exit",
+     .role = Role::kOperator,
+     .summary = "End a maintenance, and clear its `noout`",
+     .fields = kMaintenanceFields,
+     .example = R"({"scope": "host:host7"})",
+     .apply_command = exit_maintenance},
 };
 
 }  // namespace

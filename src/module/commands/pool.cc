@@ -133,19 +133,6 @@ Status split_pool(Transaction& transaction, const Command& command, fb::PoolT& p
   return copy_acting_sets_to_children(transaction, pool, previous_pg_count);
 }
 
-// A member that lags may not have the pool yet, and then any `pg_count` can start a split.
-void add_split_precondition(const Transaction& transaction, const Command& command) {
-  const JsonValue& fields = command.fields;
-  if (!fields.has_member("pg_count")) return;
-  const uint64_t pg_count = fields.get_number("pg_count");
-  const fb::Pool* pool = find_pool(transaction, fields.get_text("name"));
-  if (pool != nullptr && pg_count <= pool->pg_count()) return;
-  const bool is_gradual = fields.has_member("placement_pg_count")
-                              ? fields.get_number("placement_pg_count") < pg_count
-                              : is_feature_available(transaction, Feature::kGradualSplits);
-  if (is_gradual) add_feature_precondition(transaction, command, Feature::kGradualSplits);
-}
-
 Status advance_split(Transaction& transaction, const Command& command) {
   auto pool = load_pool(transaction, command);
   RETURN_IF_ERROR(pool);
@@ -348,8 +335,7 @@ constexpr CommandType kPoolTypes[] = {
      .needs_optional_field = true,
      .example = R"({"name": "volumes", "pg_count": 8192, "new_name": "images"})",
      .apply_command = update_pool,
-     .estimate_fuel = estimate_pool_fuel,
-     .add_preconditions = add_split_precondition},
+     .estimate_fuel = estimate_pool_fuel},
     {.name = "pool.advance_split",
      .role = Role::kController,
      .summary = "Take the next step of a split",

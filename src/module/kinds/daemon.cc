@@ -95,6 +95,7 @@ void add_to_totals(fb::TotalsT& totals, const fb::Daemon& daemon, int sign) {
   add_weights(totals, daemon, sign);
   totals.daemon_count += sign;
   if (daemon.up()) totals.up_count += sign;
+  if (daemon.fullness() != fb::Fullness::Unreported) totals.reporting_count += sign;
   if (is_active(daemon)) totals.active_count += sign;
   if (is_active(daemon) && !daemon.up()) totals.active_down_count += sign;
 }

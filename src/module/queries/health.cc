@@ -45,15 +45,25 @@ void write_daemon_warnings(const Query& query) {
   }
 }
 
+void write_flag_warning(const Query& query, std::string_view name, std::string_view scope) {
+  write_warning(query.writer, "flag_set", concatenate_text("flag ", name, " is set on ", scope),
+                concatenate_text("when the work is finished, run `clustermapctl flag unset ", name, " ", scope, "`"));
+}
+
+void write_maintenance_warning(const Query& query, std::string_view scope) {
+  const size_t colon_index = scope.find(':');
+  write_warning(query.writer, "maintenance", concatenate_text(scope, " is in maintenance"),
+                concatenate_text("when the work is finished, run `clustermapctl maintenance exit --",
+                                 scope.substr(0, colon_index), " ", scope.substr(colon_index + 1), "`"));
+}
+
 // Each flag has its own limit, so that no number of others hides `pause`.
 void write_flag_warnings(const Query& query, std::string_view name) {
   size_t flag_count = 0;
   query.records.scan_records(map::make_flag_key(name, ""), {}, [&](std::string_view, std::string_view value) {
     if (const auto* flag = map::decode_record<fb::Flag>(value)) {
       const std::string_view scope = map::to_view(flag->scope());
-      write_warning(
-          query.writer, "flag_set", concatenate_text("flag ", name, " is set on ", scope),
-          concatenate_text("when the work is finished, run `clustermapctl flag unset ", name, " ", scope, "`"));
+      flag->is_maintenance() ? write_maintenance_warning(query, scope) : write_flag_warning(query, name, scope);
     }
     return ++flag_count < kMaxFlagWarningCount;
   });

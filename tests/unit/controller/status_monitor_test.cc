@@ -10,6 +10,7 @@ TEST(StatusMonitorTest, AnswersTheRepetitionsOfAWaitingQueryOnce) {
   net::EventLoop loop;
   const EpochState state;
   StatusMonitor monitor(loop, state, state.records);
+  monitor.advance_time({});
   std::vector<uint64_t> answered_ids;
   for (const uint64_t id : {1, 1, 1, 2, 3}) {
     pb::ControllerQuery query;

@@ -50,7 +50,8 @@ TEST(EnginesTest, AgreeOnOutcomeWritesAndFuel) {
     const pb::InvocationResult expected = native.run_invocation(native_records, invocation);
     const pb::InvocationResult actual = interpreter.run_invocation(interpreter_records, invocation);
     // Only one side installs, so that the layer in which a record lies is shown not to matter either.
-    install_writes(interpreter_records, invocation.command_index(), actual.writes());
+    if (operation == pb::Invocation::APPLY)
+      install_writes(interpreter_records, invocation.command_index(), actual.writes());
     EXPECT_EQ(actual.fuel_used(), expected.fuel_used()) << command.body();
     EXPECT_EQ(actual.SerializeAsString(), expected.SerializeAsString()) << command.body();
     if (operation != pb::Invocation::APPLY) return;

@@ -104,6 +104,58 @@ TEST_F(ActingSetTest, LateNoticeOrCommandUndoesNoLaterDecision) {
   EXPECT_EQ(get_stored_set(), (DaemonList{4, 8}));
 }
 
+TEST_F(ActingSetTest, NoticeOrCommandThatIsLateBy256ChangesUndoesNoLaterDecision) {
+  const Notices set_notices = request_acting_set(0, DaemonList{4, 8});
+  tracker.add_notice(set_notices[0], now);
+  take_next_batch();
+  const auto set_commands = take_next_batch();
+  apply_batch(set_commands);
+  for (int count = 1; count < 256; ++count) {
+    const auto daemons = count % 2 == 0 ? std::optional(DaemonList{4, 8}) : nullopt;
+    for (const auto& notice : request_acting_set(4, daemons)) tracker.add_notice(notice, now);
+    while (get_stored_set() != daemons.value_or(DaemonList())) run_controller({}, 10ms);
+  }
+  ASSERT_EQ(map::find_acting_set(map.records, kVolumes, kPg).sequence, 0);
+
+  EXPECT_EQ(run_controller(set_notices), 0);
+  run_controller({}, 20s);
+  change_daemon("mark_out", 23);
+  EXPECT_EQ(run_controller(set_notices), 0);
+  apply_batch(set_commands);
+  EXPECT_EQ(get_stored_set(), DaemonList());
+}
+
+TEST_F(ActingSetTest, RequestEndsWhenUpChangesAndReturns) {
+  constexpr uint32_t kSelectedPg = 1;  // It has no override.
+  const DaemonList up = get_acting(kVolumes, kSelectedPg);
+  const Notices notices = request_acting_set(*up[0], DaemonList{up[0]}, kVolumes, kSelectedPg);
+  change_daemon("mark_out", *up[2]);
+  change_daemon("mark_in", *up[2]);
+  ASSERT_EQ(get_acting(kVolumes, kSelectedPg), up);
+  EXPECT_EQ(run_controller(notices), 0);
+  // The library has seen neither epoch, and repeats the request for longer than the controller retains them.
+  for (int count = 0; count < 30; ++count) {
+    change_daemon("mark_in", 0);
+    EXPECT_EQ(run_controller(collect_notices(), 1s), 0);
+  }
+  EXPECT_EQ(run_controller(request_acting_set(*up[0], DaemonList{up[0]}, kVolumes, kSelectedPg)), 1);
+}
+
+TEST_F(ActingSetTest, RequestOfAnOldLibraryEndsOnlyWithAChangeOfItsPg) {
+  const auto remove_epoch = [](Notices notices) {
+    notices.at(0).mutable_notice()->mutable_peering()->mutable_acting_requests(0)->clear_epoch();
+    return notices;
+  };
+  const Notices late_notices = remove_epoch(request_acting_set(0, DaemonList{4, 8}));
+  change_daemon("mark_out", 8);
+  change_daemon("mark_in", 8);
+  EXPECT_EQ(run_controller(late_notices), 0);
+  const Notices notices = remove_epoch(collect_notices());
+  change_daemon("mark_out", 23);
+  change_daemon("mark_down", 22);
+  EXPECT_EQ(run_controller(notices), 1);
+}
+
 TEST_F(ActingSetTest, LibraryThatMissedASetAndItsRemovalDropsItsRequest) {
   const client::ActingRequest request = client::make_acting_request(get_map(), 0, kVolumes, kPg, DaemonList{8});
   run_controller(request_acting_set(4, DaemonList{4, 8}));

@@ -3,6 +3,7 @@
 #include "client/map_state.h"
 #include "client/peering_requests.h"
 #include "controller/peering_tracker.h"
+#include "controller/placement_table.h"
 #include "unit/module/fixture.h"
 
 namespace clustermap::module_support {
@@ -71,8 +72,10 @@ class PeeringTest : public ModuleTest {
   }
   void apply_batch(const std::vector<controller::PeeringTracker::Command>& commands) {
     google::protobuf::RepeatedPtrField<pb::SubmitAnswer> answers;
-    for (const auto& [principal, body] : commands) {
-      EXPECT_EQ(apply_text(body, principal), "applied") << body;
+    for (const auto& [principal, body, evidence] : commands) {
+      pb::Command command = make_command(body, principal);
+      command.set_evidence(evidence);
+      EXPECT_EQ(describe_result(map.run_operation(abi::Operation::kApply, command)), "applied") << body;
       answers.Add()->mutable_result()->set_epoch(map.epoch);
     }
     finish_epoch();
@@ -97,9 +100,11 @@ class PeeringTest : public ModuleTest {
  private:
   void finish_epoch() {
     ++map.epoch;
-    tracker.handle_daemon_change();
+    tracker.add_epoch(map.records, get_epoch(), controller::list_changed_keys(sealed_records_, map.records, ""), now);
+    sealed_records_ = map.records;
   }
 
+  RecordSet sealed_records_;
   std::map<DaemonId, client::PeeringRequests> libraries_;
   Notices sent_notices_;
   feed::TimePoint library_time_;

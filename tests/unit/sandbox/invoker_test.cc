@@ -242,10 +242,10 @@ TEST_F(InvokerTest, ActivationChecksTheMapWithTheNewModuleOnly) {
 
 TEST_F(InvokerTest, RefusesAnUnsupportedModule) {
   std::string wasm(get_embedded_module().wasm);
-  wasm.replace(wasm.find("host_v2"), 7, "host_v3");
+  wasm.replace(wasm.find("host_v3"), 7, "host_v4");
   const Outcome result = apply_kind(pb::Command::ACTIVATE_MODULE, wasm);
   EXPECT_EQ(result.error().code(), "unsupported_module");
-  EXPECT_THAT(result.error().message(), HasSubstr("needs the host interface host_v3"));
+  EXPECT_THAT(result.error().message(), HasSubstr("needs the host interface host_v4"));
   for (const std::string& body : {std::string("text"), wasm.substr(0, 8), wasm.substr(0, 1000)}) {
     EXPECT_EQ(apply_kind(pb::Command::ACTIVATE_MODULE, body).error().code(), "unsupported_module");
   }
@@ -279,7 +279,7 @@ TEST_F(InvokerTest, TheBudgetStopsADefectiveModuleAndCountsUninstalledWrites) {
 TEST(HostInterfaceTest, EachVersionKeepsItsPricesAndLimits) {
   const std::string second_wasm = os::read_file(WASM_DIRECTORY "/seeking/module.wasm");
   std::string first_wasm = second_wasm;
-  for (size_t offset = 0; (offset = first_wasm.find("host_v2")) != std::string::npos;) first_wasm[offset + 6] = '1';
+  for (size_t offset = 0; (offset = first_wasm.find("host_v3")) != std::string::npos;) first_wasm[offset + 6] = '1';
   const auto run_module = [](const std::string& wasm) {
     RecordSet committed = make_module_records(wasm);
     pb::MapBudget budget;

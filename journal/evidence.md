@@ -1,0 +1,63 @@
+# Evidence that the module checks at apply
+
+Status: current. Commit: @HASH@.
+
+## The problem
+
+Release 0.2 checked status reports and subscribers in the gateway, and relied on the command reaching the log soon and on
+the same map. Each of these passed without `force`, and is a case of `test_guard_evidence.py` that fails on ad3a4a8: a batch
+that first moves a copy, a paused gateway, concurrent maintenances, a retried `client.assign`, a first split on a lagging
+member, and two replacements just after the first reports. Reservations and a wait of 30 s after a leader change were
+patches on the same assumption.
+
+## What the evidence names
+
+Only the last option was built; the sizes of the others are computed.
+
+| Option | Verdict |
+| --- | --- |
+| The reports of the affected PGs, with placement at apply | Exact. But a rack has 19,000 PGs: 300 kB in the log, and more than the fuel of a command to place them |
+| One counter that every change of placement raises | The reference workload raises it many times a second, so a guarded command would starve |
+| One counter that every withdrawal raises | A flapping daemon anywhere starves commands everywhere |
+| **The daemons whose copies were counted** | At most one number for each daemon. The daemon's record already shows whether it has stayed up, so ordinary commands pay nothing |
+
+A reweight or an override between the check and the apply does not invalidate evidence. It removes no copy and is not
+guarded, so the result is that of the order in which the guarded command came first.
+
+The list of daemons alone has a hole. Command 1 is judged safe for daemon B. A PG then moves onto B, and command 2 counts on
+that copy and is applied. Command 1 never saw that PG. So a counter also orders the requests that pass on reports, and nothing else
+raises it. An epoch could not serve instead: a command knows only a lower bound of its epoch.
+
+The handlers add the preconditions as they run, in the dry run and again at apply, and the evidence must include them all.
+That deleted the hooks which guessed from lagging records what the log might do, where both feature bugs were.
+
+The seeded simulation found one more case, which release 0.2 has too. A daemon that is out is in no placement, so only a
+report shows that a PG still counts on it, and a new leader without reports passed its stop. Such a stop now needs every PG
+reported. My first guess, an outdated report of a primary that had returned, was not the cause, but can have the same effect: the reports of former primaries now
+count too in deciding which PGs a daemon holds.
+
+## Stale evidence does not bind the request id
+
+A rejection would make every client retry with a new id. Instead the gateway judges again and resubmits. A copy of the
+first submission can still arrive, and may be valid again by then, for example after a maintenance has ended. So a gateway
+that has submitted never refuses: it submits its denial, which the log records as `unsafe_change`, or answers `unknown`.
+
+## Without reports
+
+Requiring `force` from a storage system that sends no reports would also switch off its other guards. Passing everything
+let three failed racks be drained and removed. Now an erasure is judged on the map with every down daemon restored to its
+weight, and needs one readable copy. It errs only towards asking for `force`. A command that passed without reports is
+valid only until the map records the first, and until then the controller passes none on reports.
+
+## Acting sets
+
+The controller compared only the current mapping and a sequence of one byte. It now retains 10 s of versions of the
+topology and the pools, and walks back to the request's epoch; the placement filter skips most versions. Rejecting a request after
+any change of the topology would starve peering under reweights. Stamping each PG at each epoch would cost a pass over all PGs
+on every member. The library polls the map, so it cannot see a change that is undone: it names the epoch of the decision.
+A group's `change_count`, sent as evidence, covers a command that is delayed past 256 changes, without changing the
+format that old libraries read.
+
+## The survey
+
+@SURVEY@

@@ -1,0 +1,178 @@
+#include "controller/placement_table.h"
+
+#include "controller/guarded_records.h"
+#include "map/placement_filter.h"
+
+namespace clustermap::controller {
+namespace {
+
+bool has_same_position(const fb::Daemon* left, const fb::Daemon* right) {
+  const auto get_position = [](const fb::Daemon& daemon) {
+    return std::tuple(daemon.weight(), daemon.is_in(), map::to_view(daemon.host()), map::to_view(daemon.rack()),
+                      map::to_view(daemon.device_class()));
+  };
+  return left != nullptr && right != nullptr && get_position(*left) == get_position(*right);
+}
+
+bool has_same_rule(const fb::Pool* previous, const fb::Pool& current) {
+  const auto get_rule = [](const fb::Pool& pool) {
+    return std::tuple(pool.pg_count(), pool.placement_pg_count(), pool.size(), pool.erasure_k(), pool.failure_domain(),
+                      map::to_view(pool.device_class()), pool.placement_version());
+  };
+  return previous != nullptr && get_rule(*previous) == get_rule(current);
+}
+
+}  // namespace
+
+std::vector<std::string_view> list_changed_keys(const RecordSet& previous, const RecordSet& current,
+                                                std::string_view prefix) {
+  std::vector<std::pair<std::string_view, std::string_view>> previous_records;
+  previous.scan_records(prefix, {}, [&](std::string_view key, std::string_view value) {
+    previous_records.emplace_back(key, value);
+    return true;
+  });
+  std::vector<std::string_view> keys;
+  auto record = previous_records.begin();
+  current.scan_records(prefix, {}, [&](std::string_view key, std::string_view value) {
+    for (; record != previous_records.end() && record->first < key; ++record) keys.push_back(record->first);
+    if (record == previous_records.end() || record->first != key || (record++)->second != value) keys.push_back(key);
+    return true;
+  });
+  for (; record != previous_records.end(); ++record) keys.push_back(record->first);
+  return keys;
+}
+
+PoolPlacements::PoolPlacements(const fb::Pool& pool)
+    : is_updated(pool.pg_count(), true),
+      size_(std::min(pool.size(), map::kMaxPlacementSize)),
+      is_erasure_(pool.erasure_k() > 0),
+      daemon_ids_(size_t{size_} * pool.pg_count()),
+      up_masks_(pool.pg_count()) {}
+
+map::Placement PoolPlacements::get_placement(uint32_t pg) const {
+  map::Placement placement{
+      pg, map::decode_daemon_list(std::span(daemon_ids_).subspan(size_t{pg} * size_, size_)), {}, {}};
+  if (!is_erasure_) std::erase(placement.daemons, std::nullopt);
+  placement.up = placement.daemons;
+  for (size_t index = 0; index < placement.up.size(); ++index) {
+    if ((up_masks_[pg] >> index & 1) == 0) placement.up[index].reset();
+  }
+  if (const auto set = acting_sets_.find(pg); set != acting_sets_.end()) placement.temporary_acting = set->second;
+  const map::DaemonList& acting = placement.get_acting();
+  const auto primary = std::ranges::find_if(acting, [](const auto& id) { return id.has_value(); });
+  if (primary != acting.end()) placement.primary = *primary;
+  return placement;
+}
+
+bool PoolPlacements::may_use_daemon(uint32_t pg, const DaemonFilter& filter) const {
+  if (filter.may_contain_any(std::span(daemon_ids_).subspan(size_t{pg} * size_, size_))) return true;
+  const auto set = acting_sets_.empty() ? acting_sets_.end() : acting_sets_.find(pg);
+  return set != acting_sets_.end() &&
+         std::ranges::any_of(set->second, [&](const auto& id) { return id && filter.may_contain(*id); });
+}
+
+void PoolPlacements::set_placement(map::Placement placement) {
+  const uint32_t pg = placement.pg;
+  placement.daemons.resize(size_);
+  placement.up.resize(size_);
+  up_masks_[pg] = 0;
+  for (size_t index = 0; index < size_; ++index) {
+    daemon_ids_[size_t{pg} * size_ + index] = map::encode_daemon_id(placement.daemons[index]);
+    if (placement.up[index]) up_masks_[pg] |= uint64_t{1} << index;
+  }
+  acting_sets_.erase(pg);
+  if (!placement.temporary_acting.empty()) acting_sets_[pg] = std::move(placement.temporary_acting);
+}
+
+struct PlacementTable::Changes {
+  DaemonFilter daemons;
+  bool moves_daemon = false;  // Otherwise only the PGs of `daemons` are affected.
+  std::map<std::string, map::Topology, std::less<>> previous_topologies{};  // With `moves_daemon`.
+};
+
+PlacementTable::Changes PlacementTable::find_changes(const RecordSet& records) const {
+  Changes changes;
+  for (const std::string_view key : list_changed_keys(records_, records, map::kDaemonPrefix)) {
+    changes.daemons.add_daemon(map::parse_key_number(key));
+    changes.moves_daemon |= !has_same_position(map::find_decoded<fb::Daemon>(GuardedRecords(records_), key),
+                                               map::find_decoded<fb::Daemon>(GuardedRecords(records), key));
+  }
+  return changes;
+}
+
+// An override or an acting set may name a daemon that is absent from the placement, because it is out or down.
+void PlacementTable::mark_pinned_pgs(const RecordSet& records, const Changes& changes) {
+  const auto mark_pgs = [this](PoolId pool_id, uint64_t first_pg, uint64_t pg_count) {
+    const auto pool = pools_.find(pool_id);
+    if (pool == pools_.end()) return;
+    std::vector<bool>& is_updated = pool->second.is_updated;
+    for (uint64_t pg = first_pg; pg < std::min(first_pg + pg_count, is_updated.size()); ++pg) is_updated[pg] = true;
+  };
+  const auto mark_records = [&]<typename Table>(std::string_view prefix, uint32_t pg_count, const Table*) {
+    const auto mark_key = [&](std::string_view key) {
+      mark_pgs(map::parse_key_number(key.substr(0, key.rfind('/'))), map::parse_key_number(key), pg_count);
+    };
+    std::ranges::for_each(list_changed_keys(records_, records, prefix), mark_key);
+    if (changes.daemons.is_empty()) return;
+    GuardedRecords(records).scan_records(prefix, {}, [&](std::string_view key, std::string_view value) {
+      const auto* record = map::decode_record<Table>(value);
+      if (record != nullptr && record->daemons() != nullptr && changes.daemons.may_contain_any(*record->daemons()))
+        mark_key(key);
+      return true;
+    });
+  };
+  mark_records(map::kOverridePrefix, 1, static_cast<const fb::Override*>(nullptr));
+  mark_records(map::kActingGroupPrefix, map::kActingGroupSize, static_cast<const fb::ActingGroup*>(nullptr));
+}
+
+void PlacementTable::update_pool(const RecordSet& records, const fb::Pool& pool, const Changes& changes) {
+  const GuardedRecords reader(records);
+  const std::string device_class(map::to_view(pool.device_class()));
+  const map::Topology& topology = topologies_.try_emplace(device_class, reader, device_class).first->second;
+  std::optional<map::PlacementFilter> filter;
+  if (const auto previous = changes.previous_topologies.find(device_class);
+      previous != changes.previous_topologies.end()) {
+    filter.emplace(previous->second, topology);
+  }
+  PoolPlacements& placements = pools_.at(pool.id());
+  const uint32_t placement_pg_count = map::get_placement_pg_count(pool);
+  for (uint32_t pg = 0; pg < pool.pg_count(); ++pg) {
+    // A PG that is placed like its parent also has its parent's override.
+    const bool follows_parent = pg >= placement_pg_count && placements.is_updated[map::compute_ancestor_pg(pg, pg)];
+    if (!placements.is_updated[pg] && !follows_parent &&
+        (changes.daemons.is_empty() || !placements.may_use_daemon(pg, changes.daemons)) &&
+        !(filter && filter->may_move_pg(pool, pg))) {
+      continue;
+    }
+    auto placement = map::locate_pg(reader, topology, pool, pg);
+    placements.set_placement(placement ? *std::move(placement) : map::Placement{pg, {}, {}, {}});
+    placements.is_updated[pg] = true;
+    ++computed_count_;
+  }
+}
+
+void PlacementTable::update_placements(const RecordSet& records) {
+  Changes changes = find_changes(records);
+  if (changes.moves_daemon) changes.previous_topologies.swap(topologies_);
+  if (!changes.daemons.is_empty()) topologies_.clear();
+  std::vector<const fb::Pool*> pools;
+  std::map<PoolId, PoolPlacements> previous_pools = std::exchange(pools_, {});
+  GuardedRecords(records).scan_records(map::kPoolPrefix, {}, [&](std::string_view key, std::string_view value) {
+    const auto* pool = map::decode_record<fb::Pool>(value);
+    if (pool == nullptr) return true;
+    pools.push_back(pool);
+    auto node = previous_pools.extract(pool->id());
+    if (node && has_same_rule(map::find_decoded<fb::Pool>(records_, key), *pool)) {
+      node.mapped().is_updated.assign(pool->pg_count(), false);
+      pools_.insert(std::move(node));
+    } else {
+      pools_[pool->id()] = PoolPlacements(*pool);
+    }
+    return true;
+  });
+  mark_pinned_pgs(records, changes);
+  for (const fb::Pool* pool : pools) update_pool(records, *pool, changes);
+  records_ = records;
+}
+
+}  // namespace clustermap::controller

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "map/keys.h"
+#include "map/record_codec.h"
+
+// What the module and the controller must agree on when they judge the withdrawal of a daemon's copies.
+namespace clustermap::map {
+
+// False for a disk that has not booted or never been used since its creation or replacement.
+inline bool may_hold_data(const fb::Daemon& daemon) {
+  return !to_view(daemon.instance_id()).empty() &&
+         (!daemon.is_empty() || daemon.fullness() != fb::Fullness::Unreported);
+}
+
+// Returns the scope of the daemon's maintenance, such as "host:NAME", or an empty string. With `counts_noout`, any
+// `noout` on its host or rack counts, which is how clustermapctl of release 0.2 records a maintenance.
+inline std::string find_maintenance_scope(const RecordReader& records, const fb::Daemon& daemon,
+                                          bool counts_noout = false) {
+  for (const std::string& scope :
+       {join_parts({"rack:", to_view(daemon.rack())}), join_parts({"host:", to_view(daemon.host())})}) {
+    const auto* flag = find_decoded<fb::Flag>(records, make_flag_key("noout", scope));
+    if (flag != nullptr && (counts_noout || flag->is_maintenance())) return scope;
+  }
+  return {};
+}
+
+}  // namespace clustermap::map

@@ -1,0 +1,245 @@
+"""A guarded command is judged on the map that it produces, and the log checks that the verdict still holds."""
+
+import concurrent.futures
+import contextlib
+import os
+import signal
+import threading
+import time
+
+import pytest
+
+from harness import wait_until
+from harness.clustermapctl import Clustermapctl
+from harness.subscribers import create_daemon, expect_event, grant_client, send_hello
+from harness.upgrades import get_warning_codes, transfer_leadership
+
+PUBLIC_KEY = "11qYAYKxCrfVS/7TyWQHOg7hcvPapiMlrwIaaPcHURo="
+ALL_FEATURES = 0b111
+
+
+def make_command(verb, daemon_id, **fields):
+    if verb == "replace":
+        fields["public_key"] = PUBLIC_KEY
+    return {"type": f"daemon.{verb}", "id": daemon_id} | fields
+
+
+def get_outcome(response):
+    return response.json["error"]["code"] if "error" in response.json else response.json["status"]
+
+
+@contextlib.contextmanager
+def pause_process(member, role):
+    (process_id,) = member.find_process_ids(role)
+    os.kill(process_id, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(process_id, signal.SIGCONT)
+
+
+class Fleet:
+    """Twelve daemons, each in a rack of its own. Daemons 0 to 2 hold the only PG."""
+
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.leader = cluster.wait_for_leader()
+        self.followers = [member for member in cluster.members if member is not self.leader]
+        self.connections = []
+        for daemon_id in range(12):
+            credentials = create_daemon(cluster, daemon_id, rack=f"rack{daemon_id}")
+            connection = send_hello(cluster, self.leader.subscriber_port, credentials, features=ALL_FEATURES)
+            expect_event(connection, "heartbeat")
+            self.connections.append(connection)
+        wait_until(self.boot_daemons, "the boots")
+        cluster.apply_command({"type": "pool.create", "name": "a", "pg_count": 1, "size": 3})
+        cluster.apply_command({"type": "override.set", "pool": "a", "pg": 0, "daemons": [0, 1, 2]})
+        self.is_stopping = threading.Event()
+        self.reporter = threading.Thread(target=self.repeat_reports)
+
+    def list_daemons(self):
+        return self.leader.get("/v1/daemons?consistency=linearizable").json["items"]
+
+    def list_down_ids(self):
+        return [daemon["id"] for daemon in self.list_daemons() if not daemon["up"]]
+
+    def boot_daemons(self):
+        down_ids = self.list_down_ids()
+        for daemon_id in down_ids:
+            boot = {"addresses": ["192.0.2.1:6800"], "features": ALL_FEATURES}
+            self.connections[daemon_id].send_request(notice={"boot": boot})
+        return not down_ids
+
+    def send_reports(self):
+        pg = {"pool_id": 1, "state": "CLEAN", "complete_daemon_ids": [0, 1, 2]}
+        report = {"epoch": self.leader.get_status()["epoch"], "pgs": [pg], "used_bytes": 1, "capacity_bytes": 1}
+        for connection in self.connections:
+            with contextlib.suppress(OSError):  # A replacement disconnects its daemon.
+                connection.send_request(notice={"status_report": report})
+
+    def repeat_reports(self):
+        self.send_reports()
+        while not self.is_stopping.wait(0.5):
+            self.send_reports()
+
+    def start_reports(self):
+        self.reporter.start()
+        wait_until(lambda: self.leader.get("/v1/usage").json["pools"][0]["clean_pg_count"], "the first reports")
+
+    def start_recorded_reports(self):
+        self.start_reports()
+        wait_until(lambda: all(daemon.get("full") for daemon in self.list_daemons()), "the full flags")
+
+
+@pytest.fixture
+def fleet(create_cluster):
+    fleet = Fleet(create_cluster(member_count=3))
+    yield fleet
+    fleet.is_stopping.set()
+    if fleet.reporter.is_alive():
+        fleet.reporter.join()
+    for connection in fleet.connections:
+        connection.close()
+
+
+def test_batch_is_judged_on_the_map_that_it_produces(fleet):
+    fleet.start_recorded_reports()
+    outcomes = []
+    for change in (
+        make_command("mark_out", 1),
+        make_command("reweight", 1, weight=0),
+        {"type": "override.set", "pool": "a", "pg": 0, "daemons": [0, 3, 2]},
+        {"type": "pool.update", "name": "a", "min_size": 3},
+        make_command("mark_down", 1, force=True),
+    ):
+        batch = {"type": "batch", "commands": [change, make_command("mark_down", 0)]}
+        outcomes.append(get_outcome(fleet.leader.send_request("POST", "/v1/commands?dry_run=true", batch)))
+    assert outcomes == ["unsafe_change"] * 5
+    assert get_outcome(fleet.leader.send_command(batch)) == "unsafe_change"
+    batch["commands"][0] = make_command("mark_out", 5)
+    assert get_outcome(fleet.leader.send_command(batch)) == "applied"
+
+
+@pytest.mark.parametrize("is_forced", [False, True])
+def test_paused_gateway_does_not_erase_a_second_copy(fleet, is_forced):
+    fleet.start_recorded_reports()
+    paused_member, other_member = fleet.followers
+    with concurrent.futures.ThreadPoolExecutor() as executor, contextlib.ExitStack() as gateway_pause:
+        with pause_process(fleet.leader, "controller"):
+            response = executor.submit(paused_member.send_command, make_command("replace", 0), timeout_s=120)
+            # Lets the query reach the controller, and then its answer the gateway. Other timings only make the test
+            # less sensitive.
+            time.sleep(0.2)
+            gateway_pause.enter_context(pause_process(paused_member, "gateway"))
+        time.sleep(0.2)
+        command = make_command("replace", 1, force=is_forced)
+        wait_until(lambda: get_outcome(other_member.send_command(command)) == "applied", "the second replacement", 60)
+    assert get_outcome(response.result()) != "applied"
+    assert fleet.list_down_ids() == [1]
+
+
+def test_only_one_of_concurrent_maintenances_starts_and_it_is_no_failure(fleet):
+    fleet.start_recorded_reports()
+    ctl = Clustermapctl(fleet.cluster)
+    # Every check waits for the controller, so that none sees the flag of another.
+    with pause_process(fleet.leader, "controller"):
+        processes = [ctl.start_process(f"maintenance enter --rack rack{index}") for index in range(3)]
+        time.sleep(1.5)
+    exit_codes = [process.wait() for process in processes]
+    assert sorted(exit_codes) == [0, 9, 9]
+    index = exit_codes.index(0)
+    error = fleet.leader.send_command(make_command("mark_down", (index + 1) % 3)).json["error"]
+    assert f"rack:rack{index} is in maintenance" in error["message"]
+
+    fleet.cluster.apply_command(make_command("mark_down", index))
+    assert "maintenance" in get_warning_codes(fleet.leader)
+    metrics = fleet.leader.get("/metrics").body.decode()
+    assert f'clustermap_daemons{{rack="rack{index}",state="down_maintenance"}} 1' in metrics
+    assert f'clustermap_daemons{{rack="rack{index}",state="down_in"}} 0' in metrics
+
+
+def test_second_replacement_just_after_the_first_reports_is_refused(fleet):
+    fleet.start_reports()
+    outcomes = [get_outcome(fleet.leader.send_command(make_command("replace", daemon_id))) for daemon_id in (0, 1)]
+    assert outcomes == ["applied", "unsafe_change"]
+
+
+def test_last_copies_of_daemons_that_never_reported_are_not_removed(fleet):
+    fleet.cluster.apply_command(make_command("replace", 5))
+    for daemon_id in range(3):
+        fleet.cluster.apply_command(make_command("mark_down", daemon_id))
+        fleet.cluster.apply_command(make_command("reweight", daemon_id, weight=0))
+        fleet.cluster.apply_command(make_command("mark_out", daemon_id))
+    for command in (make_command("remove", 0), make_command("replace", 1)):
+        assert get_outcome(fleet.leader.send_command(command)) == "unsafe_change"
+
+
+def test_pool_whose_class_has_no_daemon_blocks_nothing(fleet):
+    fleet.cluster.apply_command({"type": "pool.create", "name": "b", "pg_count": 8, "size": 3, "device_class": "nvme"})
+    fleet.start_recorded_reports()
+    assert get_outcome(fleet.leader.send_command(make_command("replace", 5))) == "applied"
+    pool = fleet.leader.get("/v1/usage").json["pools"][1]
+    assert (pool["unreported_pg_count"], pool["unplaced_pg_count"]) == (0, 8)
+
+
+def test_readers_of_the_usage_do_not_displace_a_command(fleet):
+    fleet.start_recorded_reports()
+    member = fleet.followers[0]
+    with concurrent.futures.ThreadPoolExecutor(81) as executor:
+        with pause_process(fleet.leader, "controller"):
+            reads = [executor.submit(member.get, "/v1/usage") for _ in range(80)]
+            assert next(concurrent.futures.as_completed(reads)).result().status == 429
+            response = executor.submit(member.send_command, make_command("mark_down", 0))
+            time.sleep(0.2)
+        assert get_outcome(response.result()) == "applied"
+
+
+def test_first_command_after_a_leader_change_is_applied(fleet):
+    fleet.start_recorded_reports()
+    transfer_leadership(fleet.followers[0])
+    assert get_outcome(fleet.followers[0].send_command(make_command("mark_down", 0))) == "applied"
+
+
+@pytest.fixture
+def old_subscribers(fleet):
+    """Daemon 12 is the only one without features, and a client without them is connected."""
+    cluster, port = fleet.cluster, fleet.leader.subscriber_port
+    with contextlib.ExitStack() as stack:
+        daemon, client = (
+            stack.enter_context(contextlib.closing(send_hello(cluster, port, credentials, features=0)))
+            for credentials in (create_daemon(cluster, 12), grant_client(cluster, "old-vm"))
+        )
+        expect_event(daemon, "heartbeat")
+        expect_event(client, "heartbeat")
+        boot = {"addresses": ["192.0.2.1:6800"]}
+        wait_until(lambda: daemon.send_request(notice={"boot": boot}) or not fleet.list_down_ids(), "the boot")
+        cluster.wait_for_convergence()
+        yield
+
+
+def test_assignment_that_is_retried_during_the_last_old_daemons_stop_checks_the_subscribers(fleet, old_subscribers):
+    outcomes = []
+
+    def repeat_assignment():
+        while not {"applied", "unsafe_change"} & set(outcomes):
+            command = {"type": "client.assign", "name": "old-vm", "instance_ids": ["1"]}
+            outcomes.append(get_outcome(fleet.followers[0].send_command(command)))
+
+    with concurrent.futures.ThreadPoolExecutor(8) as executor:
+        tasks = [executor.submit(repeat_assignment) for _ in range(8)]
+        wait_until(lambda: outcomes.count("failed_precondition") >= 16, "the rejections")
+        fleet.cluster.apply_command(make_command("mark_down", 12, force=True))
+    assert not any(task.exception() for task in tasks) and "applied" not in outcomes
+    assert fleet.leader.get("/v1/features?consistency=linearizable").json["items"] == []
+
+
+def test_first_split_on_a_lagging_member_checks_the_subscribers(fleet, old_subscribers):
+    lagging_member = fleet.followers[0]
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        with pause_process(lagging_member, "replica"):
+            assert get_outcome(fleet.leader.send_command(make_command("mark_down", 12, force=True))) == "applied"
+            response = executor.submit(lagging_member.send_command, {"type": "pool.update", "name": "a", "pg_count": 2})
+            # Lets the dry run see the old records. A slower one only makes the test less sensitive.
+            time.sleep(0.2)
+    assert get_outcome(response.result()) != "applied"
+    assert fleet.leader.get("/v1/features?consistency=linearizable").json["items"] == []

@@ -1,0 +1,175 @@
+#include "controller/withdrawal_check.h"
+#include "gateway/command_admission.h"
+#include "gateway/command_declarations.h"
+#include "module/commands/table.h"
+#include "unit/guards/storage_model.h"
+#include "unit/module/fixture.h"
+
+namespace clustermap::module_support {
+namespace {
+
+using Admission = gateway::CommandAdmission;
+
+// An override places PG 0 of "volumes" on the daemons 0, 4 and 8.
+class EvidenceTest : public ModuleTest {
+ protected:
+  EvidenceTest() { map.adds_evidence = false; }
+
+  void send_reports() {
+    storage_.recover_pgs(map.records);
+    for (const auto& report : storage_.make_reports(map.records, map.epoch)) table_.add_notice(map.records, report, {});
+  }
+  void record_reports() {
+    send_reports();
+    for (DaemonId id : {22, 23}) map.apply_valid_command(make_fullness_command(map.records, id), kControllerPrincipal);
+  }
+
+  // Runs an admission up to its submission or its outcome. A query without an answer is returned too.
+  Admission::Effect admit_command(const json& body, uint32_t interface_version = abi::kFirstEvidenceVersion) {
+    Admission admission({.is_current = true}, {});
+    auto dry_run = std::get<Admission::RunDryRun>(admission.start(make_command(body.dump())));
+    dry_run.invocation.set_timestamp_ms(map.timestamp_ms);
+    pb::InvocationResult result = invoke_natively(map.records, abi::Operation::kAdmit, dry_run.invocation);
+    result.set_interface_version(interface_version);
+    Admission::Effect effect = admission.handle_dry_run(dry_run.invocation, &result, map.records);
+    if (const auto* query = std::get_if<Admission::QueryController>(&effect)) {
+      controller::PgSurveyor surveyor;
+      surveyor.set_inputs(map.records, table_);
+      const auto answer = controller::check_withdrawal(surveyor, map.epoch, query->query, false);
+      if (answer) return admission.handle_controller_answer(*answer);
+    }
+    return effect;
+  }
+  pb::Command get_admitted_command(const json& body) {
+    return std::get<Admission::SubmitCommand>(admit_command(body)).command;
+  }
+  std::string get_refusal(const json& body) {
+    return std::get<Admission::Finish>(admit_command(body)).answer.refused().message();
+  }
+
+  // Returns the result of `command` after `change`, which is then undone.
+  std::string apply_after_change(const pb::Command& command, const json& change, std::string_view principal = "admin") {
+    TestMap copy = map;
+    ++copy.epoch;
+    copy.apply_valid_command(change, principal);
+    return describe_result(copy.run_operation(abi::Operation::kApply, command));
+  }
+
+ private:
+  StorageModel storage_;
+  controller::StatusTable table_;
+};
+
+TEST_F(EvidenceTest, NoGuardedCommandPassesWithoutEvidence) {
+  map.apply_valid_command(make_daemon_command("mark_out", 1));
+  map.apply_valid_command(make_daemon_command("mark_down", 1, /*is_forced=*/true));
+  for (json command :
+       {make_daemon_command("mark_down", 0), make_daemon_command("replace", 0), make_daemon_command("remove", 1),
+        R"({"type": "maintenance.enter", "scope": "rack:rack-3"})"_json,
+        R"({"type": "feature.require", "feature": "acting_sets"})"_json,
+        R"({"type": "client.assign", "name": "vm-0", "instance_ids": []})"_json,
+        R"({"type": "pool.update", "name": "volumes", "pg_count": 128})"_json}) {
+    EXPECT_EQ(apply_json(command), "stale_evidence") << command;
+    command["force"] = true;
+    EXPECT_EQ(TestMap(map).apply_command(command).error().message(), "") << command;
+  }
+}
+
+TEST_F(EvidenceTest, WithdrawalOfACountedCopyMakesEvidenceStale) {
+  record_reports();
+  const pb::Command command = get_admitted_command(make_daemon_command("replace", 0));
+  for (const json& change : {make_daemon_command("mark_down", 4, true), make_daemon_command("replace", 4, true),
+                             make_daemon_command("remove", 4, true), make_daemon_command("mark_out", 4),
+                             R"({"type": "daemon.reweight", "id": 4, "weight": 0})"_json,
+                             R"({"type": "maintenance.enter", "scope": "rack:rack-1", "force": true})"_json,
+                             R"({"type": "pool.update", "name": "volumes", "min_size": 3})"_json}) {
+    EXPECT_EQ(apply_after_change(command, change), "stale_evidence") << change;
+  }
+  for (const DaemonId id : {0, 4}) {
+    EXPECT_EQ(apply_after_change(command, make_daemon_boot(id, get_boot_epoch(map.records, id)), kControllerPrincipal),
+              "stale_evidence");
+  }
+}
+
+TEST_F(EvidenceTest, OrdinaryTrafficLeavesEvidenceValidUntilItsDeadline) {
+  record_reports();
+  const pb::Command command = get_admitted_command(make_daemon_command("replace", 0));
+  // Daemon 1 is on the same host, and so shares no PG.
+  for (const json& change :
+       {make_daemon_command("mark_down", 1, true), R"({"type": "daemon.reweight", "id": 4, "weight": 7})"_json,
+        R"({"type": "override.set", "pool": "volumes", "pg": 1, "daemons": [9, 13, 17]})"_json,
+        R"({"type": "flag.set", "flag": "noout", "scope": "rack:rack-1"})"_json,
+        R"({"type": "pool.create", "name": "new", "pg_count": 8, "size": 3})"_json}) {
+    EXPECT_EQ(apply_after_change(command, change), "applied") << change;
+  }
+  map.timestamp_ms += abi::kEvidenceLifetime.count() + 1;
+  EXPECT_EQ(describe_result(map.run_operation(abi::Operation::kApply, command)), "stale_evidence");
+}
+
+TEST_F(EvidenceTest, CommandThatPassedWithoutReportsCannotFollowOneThatUsedThem) {
+  const pb::Command early_command = get_admitted_command(make_daemon_command("mark_down", 0));
+  send_reports();
+  EXPECT_TRUE(std::holds_alternative<Admission::QueryController>(admit_command(make_daemon_command("mark_down", 4))));
+  record_reports();
+  EXPECT_EQ(describe_result(map.run_operation(abi::Operation::kApply, early_command)), "stale_evidence");
+}
+
+TEST_F(EvidenceTest, SplitInTheSameBatchIsJudged) {
+  record_reports();
+  const json split = R"({"type": "pool.update", "name": "volumes", "pg_count": 128, "placement_pg_count": 128})"_json;
+  EXPECT_THAT(get_refusal(make_batch({split, make_daemon_command("mark_down", 0)})),
+              testing::HasSubstr("fewer than min_size"));
+}
+
+TEST_F(EvidenceTest, ModuleOfTheEarlierReleasePassesNoWithdrawalAndNoUncheckedSplit) {
+  const auto refusal =
+      std::get<Admission::Finish>(admit_command(make_daemon_command("mark_down", 0), 2)).answer.refused();
+  EXPECT_EQ(refusal.code(), "unsafe_change");
+  EXPECT_THAT(refusal.message(), testing::HasSubstr("upgrade finalize"));
+  EXPECT_EQ(std::get<Admission::SubmitCommand>(admit_command(make_daemon_command("mark_down", 0, true), 2))
+                .command.evidence(),
+            "");
+  // The dry run names no precondition, because it does not find the pool.
+  json split = make_batch(R"([{"type": "pool.update", "name": "new", "pg_count": 128}])"_json);
+  EXPECT_EQ(std::get<Admission::FindFeatureGap>(admit_command(split, 2)).features, to_mask(Feature::kGradualSplits));
+  split["force"] = true;
+  EXPECT_TRUE(std::holds_alternative<Admission::SubmitCommand>(admit_command(split, 2)));
+}
+
+TEST_F(EvidenceTest, ControllerPassesNothingForAGatewayOfTheEarlierRelease) {
+  controller::PgSurveyor surveyor;
+  pb::ControllerQuery query;
+  query.set_reserves_daemons(true);
+  EXPECT_EQ(controller::check_withdrawal(surveyor, 1, query, false).value().risks_size(), 1);
+}
+
+TEST_F(EvidenceTest, MaintenanceOutlastsAnotherFlagSetAndARollbackKeepsItsFlag) {
+  map.apply_valid_command(R"({"type": "maintenance.enter", "scope": "host:host-2", "force": true})"_json);
+  map.apply_valid_command(R"({"type": "flag.set", "flag": "noout", "scope": "host:host-2"})"_json);
+  EXPECT_EQ(list_field("/v1/health", "code", "warnings"), json{"maintenance"});
+  EXPECT_TRUE(map.migrate_records({3, 2})->find_record(map::make_flag_key("noout", "host:host-2")));
+  EXPECT_EQ(apply_text(R"({"type": "maintenance.enter", "scope": "cluster"})"), "invalid_argument scope");
+  EXPECT_EQ(apply_text(R"({"type": "maintenance.enter", "scope": "host:none"})"), "not_found scope");
+}
+
+TEST(CommandDeclarationsTest, GatewayKnowsEveryPriorityCommand) {
+  for (const module::CommandFamily* family : module::kCommandFamilies) {
+    for (const module::CommandType& type : family->types) {
+      const json command{{"type", type.name}, {"name", "blocklist.add"}};
+      EXPECT_EQ(gateway::is_priority_request(command.dump()), type.is_priority) << type.name;
+      EXPECT_EQ(gateway::is_priority_request(make_batch({command, {{"type", "flag.set"}}}).dump()), type.is_priority);
+    }
+  }
+  EXPECT_TRUE(gateway::is_priority_request(R"({"type": "blocklist\u002eadd"})"));
+  EXPECT_FALSE(gateway::is_priority_request(R"({"type": "blocklist.add")"));
+}
+
+TEST(CommandDeclarationsTest, OnlyDeclaredSecretsAndMalformedBodiesAreHidden) {
+  EXPECT_TRUE(gateway::may_contain_secret(R"({"type": "tokn.create", "token_sha256": "0"})"));
+  EXPECT_TRUE(gateway::may_contain_secret(R"({"type": "batch", "commands": [{"type": "token.create"}]})"));
+  EXPECT_TRUE(gateway::may_contain_secret(R"({"type": )"));
+  EXPECT_FALSE(gateway::may_contain_secret(R"({"type": "attribute.set", "key": "sha256", "value": "token.create"})"));
+}
+
+}  // namespace
+}  // namespace clustermap::module_support

@@ -1,0 +1,100 @@
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "controller/pg_survey.h"
+#include "unit/guards/storage_model.h"
+
+namespace clustermap::module_support {
+namespace {
+
+void apply_random_change(TestMap& map, std::mt19937& engine) {
+  const DaemonId id = engine() % 24;
+  const uint32_t pg = engine() % 64;
+  const uint32_t sequence = map::find_acting_set(map.records, 1, pg).sequence;
+  const uint32_t pg_count = map::find_decoded<fb::Pool>(map.records, map::make_pool_key(1))->pg_count();
+  const std::vector<json> commands = {
+      make_daemon_command("mark_down", id),
+      make_daemon_command("mark_out", id),
+      make_daemon_command("mark_in", id),
+      make_daemon_command("mark_in", id),
+      {{"type", "daemon.reweight"}, {"id", id}, {"weight", engine() % 9}},
+      {{"type", "daemon.update"}, {"id", id}, {"device_class", engine() % 2 == 0 ? "hdd" : "ssd"}},
+      {{"type", "override.set"}, {"pool", "volumes"}, {"pg", pg}, {"daemons", {id, (id + 4) % 24, (id + 8) % 24}}},
+      {{"type", "override.remove"}, {"pool", "volumes"}, {"pg", pg}},
+      {{"type", "pool.update"}, {"name", "volumes"}, {"min_size", 1 + engine() % 3}},
+      {{"type", "pool.update"}, {"name", "volumes"}, {"pg_count", pg_count + engine() % 3}},
+      {{"type", "pool.update"}, {"name", "archive"}, {"device_class", engine() % 2 == 0 ? "hdd" : ""}},
+  };
+  const size_t index = engine() % (commands.size() + 3);
+  if (index < commands.size()) {
+    json command = commands[index];
+    command["force"] = true;
+    map.apply_command(command);
+  } else if (index == commands.size()) {
+    const std::string changes = std::to_string(pg) + "/" + std::to_string(sequence) + "=" + std::to_string(id);
+    map.apply_command({{"type", "pg.set_acting"}, {"pool_id", 1}, {"changes", changes}}, kPeeringPrincipal);
+  } else {
+    map.apply_command(make_daemon_boot(id, get_boot_epoch(map.records, id)), kControllerPrincipal);
+  }
+  ++map.epoch;
+}
+
+void expect_equal_surveys(const controller::PgSurvey& actual, const controller::PgSurvey& expected) {
+  EXPECT_EQ(actual.oldest_needed_epoch, expected.oldest_needed_epoch);
+  for (const auto& [id, pool] : expected.pools) {
+    EXPECT_EQ(actual.pools.at(id).usage.SerializeAsString(), pool.usage.SerializeAsString());
+    EXPECT_EQ(actual.pools.at(id).clean_epoch, pool.clean_epoch);
+  }
+}
+
+TEST(SurveyTest, IncrementalSurveyEqualsANewOne) {
+  TestMap map = make_small_map();
+  map.apply_valid_command({{"type", "feature.require"}, {"feature", "acting_sets"}});
+  std::mt19937 engine(1);
+  StorageModel storage;
+  controller::StatusTable table;
+  controller::PgSurveyor surveyor;
+  for (int round = 0; round < 1000 && !HasFailure(); ++round) {
+    SCOPED_TRACE(round);
+    for (uint32_t count = engine() % 3; count > 0; --count) apply_random_change(map, engine);
+    storage.drop_down_copies(map.records);
+    if (engine() % 2 == 0) storage.recover_pgs(map.records);
+    const std::chrono::seconds now(round);
+    for (const auto& report : storage.make_reports(map.records, map.epoch)) {
+      if (engine() % 5 == 0) table.add_notice(map.records, report, now);
+    }
+    table.remove_expired_reports(now);
+    controller::PgSurveyor new_surveyor;
+    for (controller::PgSurveyor* target : {&surveyor, &new_surveyor}) target->set_inputs(map.records, table);
+    expect_equal_surveys(surveyor.compute_survey(), new_surveyor.compute_survey());
+    ASSERT_TRUE(surveyor.try_update_pgs());
+    StorageModel::visit_pgs(map.records, [&](const fb::Pool& pool, const map::Placement& expected) {
+      const map::Placement actual = surveyor.get_placements().get_pool(pool.id()).get_placement(expected.pg);
+      EXPECT_EQ(std::tie(actual.daemons, actual.up, actual.primary, actual.temporary_acting),
+                std::tie(expected.daemons, expected.up, expected.primary, expected.temporary_acting));
+    });
+  }
+}
+
+TEST(SurveyTest, PlacesOnlyThePgsThatAChangeCanAffect) {
+  constexpr uint64_t kPgCount = 131'072;
+  TestMap map = make_reference_map(1);
+  controller::PlacementTable table;
+  const auto count_placements = [&] {
+    const uint64_t previous_count = table.get_computed_count();
+    table.update_placements(map.records);
+    return table.get_computed_count() - previous_count;
+  };
+  EXPECT_EQ(count_placements(), kPgCount);
+  EXPECT_EQ(count_placements(), 0);
+  map.apply_valid_command(make_daemon_command("mark_down", 7));
+  EXPECT_LT(count_placements(), kPgCount / 500);
+  map.apply_valid_command(make_daemon_command("mark_out", 7));
+  EXPECT_LT(count_placements(), kPgCount / 20);
+  map.apply_valid_command({{"type", "override.remove"}, {"pool", "pool-0"}, {"pg", 0}});
+  EXPECT_EQ(count_placements(), 1);
+}
+
+}  // namespace
+}  // namespace clustermap::module_support
