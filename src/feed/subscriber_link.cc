@@ -11,6 +11,8 @@ using namespace std::chrono_literals;
 
 // A relay that answers promptly gets this long to supply a snapshot, for which many subscribers may be queued.
 constexpr Duration kMaxCatchUpDuration = 30s;
+// The same while its chunks keep arriving: a map at the budget takes a slow host minutes.
+constexpr Duration kMaxDownloadDuration = 10min;
 // Bounds the load of a fleet that has lost quorum. A heartbeat announces its return.
 constexpr Duration kStaleRequestInterval = 1s;
 constexpr Duration kBarrierTimeout = 1s;
@@ -23,7 +25,8 @@ TimePoint SubscriberLink::get_suspect_time(bool is_feeding) const {
   const TimePoint time = std::max(relay_confirmation_time_, catch_up_start_time_);
   if (!is_feeding) return time + age;
   // Confirmations queue behind the chunks, and another relay would start the snapshot again.
-  return std::min(std::max(time + age, chunk_time_ + kMaxFreshAge), catch_up_start_time_ + kMaxCatchUpDuration);
+  return std::max(std::min(time + age, catch_up_start_time_ + kMaxCatchUpDuration),
+                  std::min(chunk_time_ + kMaxFreshAge, catch_up_start_time_ + kMaxDownloadDuration));
 }
 
 void SubscriberLink::mark_connected(TimePoint now) {

@@ -98,7 +98,21 @@ void EpochHistory::append_entry(Entry entry) {
   if (entry.suffix_reusing_frame) end_offset_ += entry.suffix_reusing_frame->size();
   entries_.push_back(std::move(entry));
   ++newest_epoch_;
-  while (entries_.size() > 1 && end_offset_ - entries_.front().start_offset > max_bytes_) entries_.pop_front();
+  trim_entries();
+}
+
+void EpochHistory::retain_deltas(EpochNumber epoch, size_t max_bytes) {
+  retained_epoch_ = epoch;
+  max_retained_bytes_ = max_bytes;
+  trim_entries();
+}
+
+void EpochHistory::trim_entries() {
+  while (entries_.size() > 1) {
+    const size_t byte_count = end_offset_ - entries_.front().start_offset;
+    if (byte_count <= max_bytes_ || (get_base_epoch() >= retained_epoch_ && byte_count <= max_retained_bytes_)) return;
+    entries_.pop_front();
+  }
 }
 
 }  // namespace clustermap::feed

@@ -26,6 +26,10 @@ class EpochHistory {
   // Extends this history backwards. Returns false and does nothing unless `older` ends at the base epoch and its hash.
   bool prepend_history(EpochHistory older);
 
+  // Until the next call, keeps the deltas after `epoch` while they take at most `max_bytes`, whatever the usual limit.
+  void retain_deltas(EpochNumber epoch, size_t max_bytes);
+
+  size_t get_max_bytes() const { return max_bytes_; }
   // The parent of the oldest delta, which is the oldest epoch that a subscriber can resume from.
   EpochNumber get_base_epoch() const { return newest_epoch_ - entries_.size(); }
   EpochNumber get_newest_epoch() const { return newest_epoch_; }
@@ -47,8 +51,11 @@ class EpochHistory {
   };
 
   void append_entry(Entry entry);
+  void trim_entries();
 
   size_t max_bytes_;
+  EpochNumber retained_epoch_ = 0;
+  size_t max_retained_bytes_ = 0;
   EpochNumber newest_epoch_ = 0;
   std::string newest_hash_;
   size_t end_offset_ = 0;

@@ -123,12 +123,16 @@ Frame FrameSource::make_confirmation(const Downstream& downstream, uint64_t nonc
 }
 
 Frame FrameSource::take_snapshot_chunk(Downstream& downstream) {
+  if (downstream.snapshot_chunk_index == downstream.snapshot->chunks.size()) return nullptr;
   Frame chunk = downstream.snapshot->chunks[downstream.snapshot_chunk_index++];
-  if (downstream.snapshot_chunk_index == downstream.snapshot->chunks.size()) {
+  if (downstream.snapshot_chunk_index < downstream.snapshot->chunks.size()) return chunk;
+  downstream.snapshot_hook.unlink();
+  if (downstream.snapshot->remainder) {
+    awaiting_snapshot_.push_back(downstream);
+  } else {
     downstream.sent_epoch = downstream.snapshot->epoch;
     if (std::exchange(downstream.needs_hash_check, false)) downstream.first_verified_epoch = downstream.sent_epoch;
     downstream.snapshot.reset();
-    downstream.snapshot_hook.unlink();
     ++context_.counters.sent_snapshot_count;
   }
   return chunk;
@@ -182,11 +186,20 @@ bool FrameSource::can_start_snapshot_transfer() const {
 Downstream* FrameSource::start_snapshot_transfer(TimePoint now) {
   if (!can_start_snapshot_transfer()) return nullptr;
   Downstream& downstream = awaiting_snapshot_.front();
+  downstream.snapshot_start_time = now;
+  downstream.snapshot_chunk_index = 0;
+  if (downstream.snapshot) {
+    downstream.snapshot = snapshots_.continue_snapshot(*downstream.snapshot, downstream.sections, now);
+    // It starts again from the front of the queue.
+    if (!downstream.snapshot) return nullptr;
+    downstream.snapshot_hook.unlink();
+    return &downstream;
+  }
   if (find_next_delta(downstream) == nullptr) {
-    downstream.snapshot_start_time = now;
-    downstream.snapshot_chunk_index = 0;
     downstream.snapshot = snapshots_.poll_snapshot(context_.upstream.get_state(), downstream.sections, now);
     if (!downstream.snapshot) return nullptr;
+    downloading_ids_.insert(downstream.id);
+    retain_download_deltas();
   }
   downstream.snapshot_hook.unlink();
   if (downstream.snapshot) snapshot_transfers_.push_back(downstream);
@@ -196,6 +209,24 @@ Downstream* FrameSource::start_snapshot_transfer(TimePoint now) {
 void FrameSource::expire_snapshot_slots(TimePoint now) {
   snapshot_transfers_.remove_if(
       [&](const Downstream& downstream) { return now - downstream.snapshot_start_time >= kSnapshotSlotDuration; });
+  snapshots_.release_unused_snapshots(now);
+  retain_download_deltas();
+}
+
+// Without the deltas that arrive during its download, a downstream would need another snapshot, and so on forever.
+// Deltas as large as the map suffice for every downstream that reads faster than the map changes.
+void FrameSource::retain_download_deltas() {
+  EpochNumber oldest_epoch = history_.get_newest_epoch();
+  std::erase_if(downloading_ids_, [&](DownstreamId id) {
+    const Downstream* downstream = context_.find_downstream(id, Downstream::Phase::kAdmitted);
+    if (downstream == nullptr) return true;
+    const EpochNumber epoch = downstream->snapshot ? downstream->snapshot->epoch : downstream->sent_epoch;
+    if (epoch < history_.get_base_epoch()) return true;
+    oldest_epoch = std::min(oldest_epoch, epoch);
+    return !downstream->snapshot && epoch >= history_.get_newest_epoch();
+  });
+  history_.retain_deltas(oldest_epoch,
+                         downloading_ids_.empty() ? 0 : context_.upstream.get_state().records.get_byte_count());
 }
 
 }  // namespace clustermap::feed

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "feed/publisher/context.h"
 #include "feed/publisher/delta_compressor.h"
@@ -40,8 +41,10 @@ class FrameSource {
   void end_history_loading() { is_history_loading_ = false; }
   void set_merged_delta(std::optional<MergedDelta> delta) { merged_delta_ = std::move(delta); }
   bool can_start_snapshot_transfer() const;
-  // Encodes one chunk for the first downstream that waits for a snapshot. Returns it once it can be served.
+  // Encodes one chunk for the first downstream that waits for a snapshot or its remainder. Returns it once it can be
+  // served.
   Downstream* start_snapshot_transfer(TimePoint now);
+  // Call it periodically. Also releases the snapshots and the deltas that no download needs.
   void expire_snapshot_slots(TimePoint now);
 
  private:
@@ -52,6 +55,7 @@ class FrameSource {
   Frame take_merged_delta(Downstream& downstream);
   Frame take_delta(Downstream& downstream);
   const Frame* find_next_delta(const Downstream& downstream);
+  void retain_download_deltas();
 
   PublisherContext& context_;
   EpochHistory& history_;
@@ -63,6 +67,7 @@ class FrameSource {
   bool is_history_loading_ = false;
   SnapshotQueue awaiting_snapshot_;
   SnapshotQueue snapshot_transfers_;
+  std::set<DownstreamId> downloading_ids_;  // From the start of a snapshot until the newest epoch has been sent.
   std::deque<std::pair<TimePoint, EpochNumber>> recent_epochs_;  // Not yet overdue, with the time of their arrival.
   EpochNumber overdue_epoch_ = 0;
   EpochNumber heartbeat_epoch_ = 0;

@@ -8,30 +8,51 @@ namespace {
 // A new snapshot is used whatever has changed during its encoding; otherwise a high command rate would starve it.
 constexpr std::chrono::seconds kMinReuseDuration(1);
 constexpr std::chrono::seconds kQuarantineRetryInterval(1);
+// A snapshot with a remainder also keeps its generation of the store in memory.
+constexpr std::chrono::seconds kIdleTimeout(10);
+// Whole fleets download all sections at once, so more of that snapshot is shared.
+constexpr size_t kFullSnapshotToHistoryRatio = 4;
 constexpr size_t kMinSnapshotToDeltaRatio = 4;
 
 }  // namespace
 
 std::shared_ptr<const Snapshot> SnapshotCache::poll_snapshot(const EpochState& state, SectionMask sections,
-                                                             TimePoint now) try {
+                                                             TimePoint now) {
   Entry& entry = entries_[sections];
+  entry.request_time = now;
   if (!is_reusable(entry, now)) {
-    entry.snapshot = std::make_shared<Snapshot>(Snapshot{.epoch = state.epoch});
-    entry.encoder.emplace(state, sections);
+    entry.snapshot = std::make_shared<Snapshot>(Snapshot{.epoch = state.epoch, .remainder = {{state, sections}}});
     ++counters_.encoded_snapshot_count;
   }
-  if (!entry.encoder) return entry.snapshot;
-
-  pb::RelayEvent event;
-  *event.mutable_snapshot_chunk() = entry.encoder->encode_next_chunk();
-  entry.snapshot->byte_count += entry.snapshot->chunks.emplace_back(encode_event(event))->size();
-  entry.encode_time = now;
-  if (entry.encoder->is_done()) entry.encoder.reset();
+  const size_t max_bytes =
+      history_.get_max_bytes() * (sections == kPublishedSections ? kFullSnapshotToHistoryRatio : 1);
+  if (!entry.snapshot->remainder || entry.snapshot->byte_count > max_bytes) return entry.snapshot;
+  if (try_encode_chunk(*entry.snapshot, sections, now)) entry.encode_time = now;
   return nullptr;
+}
+
+std::shared_ptr<const Snapshot> SnapshotCache::continue_snapshot(const Snapshot& snapshot, SectionMask sections,
+                                                                 TimePoint now) {
+  const auto next = std::make_shared<Snapshot>(Snapshot{.epoch = snapshot.epoch, .remainder = snapshot.remainder});
+  return try_encode_chunk(*next, sections, now) ? next : nullptr;
+}
+
+void SnapshotCache::release_unused_snapshots(TimePoint now) {
+  for (Entry& entry : entries_) {
+    if (now >= entry.request_time + kIdleTimeout) entry.snapshot.reset();
+  }
+}
+
+bool SnapshotCache::try_encode_chunk(Snapshot& snapshot, SectionMask sections, TimePoint now) try {
+  pb::RelayEvent event;
+  *event.mutable_snapshot_chunk() = snapshot.remainder->encode_next_chunk();
+  snapshot.byte_count += snapshot.chunks.emplace_back(encode_event(event))->size();
+  if (snapshot.remainder->is_done()) snapshot.remainder.reset();
+  return true;
 } catch (const QuarantineError&) {
   entries_[sections] = {};
   retry_time_ = now + kQuarantineRetryInterval;
-  return nullptr;
+  return false;
 }
 
 bool SnapshotCache::is_reusable(const Entry& entry, TimePoint now) const {

@@ -12,20 +12,27 @@
 
 namespace clustermap::feed {
 
+// Consecutive chunks of a snapshot.
 struct Snapshot {
   EpochNumber epoch = 0;
-  std::vector<Frame> chunks;
+  std::vector<Frame> chunks{};
   size_t byte_count = 0;
+  std::optional<SnapshotEncoder> remainder{};  // Encodes the following chunks, if there are any.
 };
 
-// One compressed snapshot per set of sections, shared for as long as the deltas after it are small beside it.
+// One compressed snapshot per set of sections, shared while downstreams ask for it and the deltas after it are small
+// beside it. Of a large map it holds only the first chunks, and each downstream's further ones are encoded as they are
+// sent, so a relay's memory does not grow with the map.
 class SnapshotCache {
  public:
   SnapshotCache(const EpochHistory& history, Counters& counters) : history_(history), counters_(counters) {}
 
-  // Returns a complete snapshot from which `history` continues. If there is none, encodes one more chunk and returns
-  // nullptr, so the caller can interleave other work. `state` is the newest epoch of `history`.
+  // Returns the start of a snapshot from which `history` continues. If there is none, encodes one more chunk and
+  // returns nullptr, so the caller can interleave other work. `state` is the newest epoch of `history`.
   std::shared_ptr<const Snapshot> poll_snapshot(const EpochState& state, SectionMask sections, TimePoint now);
+  // Returns the chunk after those of `snapshot`, which has a remainder, or nullptr if a record is quarantined.
+  std::shared_ptr<const Snapshot> continue_snapshot(const Snapshot& snapshot, SectionMask sections, TimePoint now);
+  void release_unused_snapshots(TimePoint now);
   // False for a while after a quarantined record has ended an encoding.
   bool can_poll_snapshot(TimePoint now) const { return now >= retry_time_; }
   // Required after `state` has skipped epochs.
@@ -34,10 +41,11 @@ class SnapshotCache {
  private:
   struct Entry {
     std::shared_ptr<Snapshot> snapshot;
-    std::optional<SnapshotEncoder> encoder;  // Present until the snapshot is complete.
     TimePoint encode_time;
+    TimePoint request_time;
   };
 
+  bool try_encode_chunk(Snapshot& snapshot, SectionMask sections, TimePoint now);
   bool is_reusable(const Entry& entry, TimePoint now) const;
 
   const EpochHistory& history_;
