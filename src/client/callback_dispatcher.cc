@@ -44,6 +44,19 @@ std::optional<T> take_front(std::deque<T>& queue) {
 
 }  // namespace
 
+void CallbackDispatcher::queue_map(const ClusterMap& map) {
+  const std::lock_guard lock(mutex_);
+  append_update(maps_, map);
+  condition_.notify_one();
+}
+
+void CallbackDispatcher::queue_status(const SubscriptionStatus& status) {
+  const std::lock_guard lock(mutex_);
+  if (statuses_.size() == kMaxUpdateQueueSize) statuses_.clear();
+  statuses_.push_back(status);
+  condition_.notify_one();
+}
+
 void CallbackDispatcher::run() {
   ClusterMap previous_map;
   while (true) {
@@ -54,7 +67,13 @@ void CallbackDispatcher::run() {
     const auto status = take_front(statuses_);
     lock.unlock();
     if (current_map) {
-      on_epoch_(make_update(previous_map, *current_map));
+      std::optional<EpochUpdate> update;
+      try {
+        update = make_update(previous_map, *current_map);
+      } catch (const std::bad_alloc&) {
+        update = {.map = *current_map, .previous_map = previous_map, .has_gap = true};
+      }
+      on_epoch_(*update);
       previous_map = *current_map;
     }
     if (status) on_status_change_(*status);

@@ -2,12 +2,12 @@
 
 #include <fmt/format.h>
 
+#include "client/retained_maps.h"
 #include "protocol/past_epoch.h"
 
 namespace clustermap::client {
 namespace {
 
-// A checkpoint costs the memory of the records that have changed since.
 constexpr EpochNumber kCheckpointInterval = 256;
 constexpr size_t kMaxCheckpointCount = 8;
 // Up to this distance, deltas cost less than a rewind, which may read the whole map.
@@ -42,7 +42,10 @@ void PastMaps::record_map(const ClusterMap& map) {
     if (!is_checkpoint) checkpoints_.pop_back();
   }
   checkpoints_.push_back(map);
-  if (checkpoints_.size() > kMaxCheckpointCount) checkpoints_.erase(checkpoints_.begin() + 1);
+  while (checkpoints_.size() > kMaxCheckpointCount ||
+         (checkpoints_.size() > 2 && count_replaced_bytes(checkpoints_) > kMaxReplacedSegmentBytes)) {
+    checkpoints_.erase(checkpoints_.begin() + 1);
+  }
 }
 
 void PastMaps::add_request(Request request) {

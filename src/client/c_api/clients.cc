@@ -1,8 +1,8 @@
 #include <fmt/core.h>
 
 #include "client/c_api/support.h"
-#include "client/callback_dispatcher.h"
 #include "client/past_intervals.h"
+#include "client/retained_maps.h"
 #include "client/subscription.h"
 
 using namespace clustermap;
@@ -18,6 +18,7 @@ struct clustermap_client {  // NOLINT(readability-identifier-naming): a name of 
     std::optional<Result<ClusterMap>> result{};
   };
 
+  const ClusterMap empty_map = make_map({.sections = 0});  // For a call that cannot allocate. Every lookup fails.
   std::deque<ClusterMap> updates;
   std::shared_ptr<PastMapRequest> past_map_request;
   std::shared_ptr<PastMapRequest> intervals_request;
@@ -106,7 +107,7 @@ clustermap_error clustermap_open(const clustermap_options* options, clustermap_c
     auto opened = std::make_unique<clustermap_client>();
     SubscriptionOptions converted = convert_options(*options);
     if (options->queues_updates) {
-      converted.on_map = [&updates = opened->updates](const ClusterMap& map) { append_or_skip(updates, map); };
+      converted.on_map = [&updates = opened->updates](const ClusterMap& map) { append_update(updates, map); };
     }
     opened->subscription.emplace(read_client_config(get_text_or_empty(options->config_file)), std::move(converted));
     *client = opened.release();
@@ -126,10 +127,16 @@ clustermap_error clustermap_process_events(clustermap_client* client) {
 }
 
 void clustermap_get_map(const clustermap_client* client, clustermap_map* map) {
-  store_map(client->subscription->request_map(), map);
+  if (call_guarded([&] { store_map(client->subscription->request_map(), map); }) != CLUSTERMAP_OK) {
+    store_map(client->empty_map, map);
+  }
 }
 
-bool clustermap_is_stale(const clustermap_client* client) { return client->subscription->is_stale(); }
+bool clustermap_is_stale(const clustermap_client* client) {
+  bool is_stale = true;
+  call_guarded([&] { is_stale = client->subscription->is_stale(); });
+  return is_stale;
+}
 
 clustermap_error clustermap_get_status(const clustermap_client* client, clustermap_status* status) {
   return call_in_own_process(client, [&] {
