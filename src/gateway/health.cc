@@ -5,6 +5,7 @@
 
 #include "gateway/responses.h"
 #include "net/certificate_expiry.h"
+#include "os/memory_limits.h"
 #include "protocol/map_budget.h"
 #include "protocol/quarantine.h"
 
@@ -62,6 +63,29 @@ void check_budget(const RecordSet& records, std::vector<Warning>& warnings) {
       fmt::format("the map uses {:.0f}% of its budget: {} of {} records and {} of {} bytes", percent,
                   records.get_record_count(), budget.max_records(), records.get_byte_count(), budget.max_bytes()),
       "remove unused clients and blocklist entries, or add memory and run `clustermapctl budget set`"));
+}
+
+// The member's processes inherit the same limits as the gateway. docs/limits.md has the measurements.
+void check_memory_limits(const RecordSet& records, std::vector<Warning>& warnings) {
+  constexpr double kDefaultBudgetMib = 2048;
+  constexpr double kSmallestBudgetMib = 512;
+  constexpr double kSandboxAddressSpaceMib = 9 << 10;
+  // The kernel reports less than a machine's nominal memory.
+  constexpr double kTolerance = 0.9;
+  const pb::MapBudget budget = decode_map_budget(records.find_record(kMapBudgetKey));
+  const double scale = std::max(static_cast<double>(budget.max_records()) / kDefaultMapBudget.record_count,
+                                static_cast<double>(budget.max_bytes()) / kDefaultMapBudget.byte_count);
+  const double memory_mib = std::max(scale * kDefaultBudgetMib, kSmallestBudgetMib);
+  for (const auto& [limit, required_mib] :
+       {std::pair(os::read_memory_limit(), memory_mib),
+        std::pair(os::read_address_space_limit(), kSandboxAddressSpaceMib + 2 * memory_mib)}) {
+    if (static_cast<double>(limit.byte_count >> 20) >= kTolerance * required_mib) continue;
+    warnings.push_back(
+        make_warning("memory_limit_low",
+                     fmt::format("{} allows this member {} MiB, but a map at its budget needs {:.0f} MiB", limit.source,
+                                 limit.byte_count >> 20, required_mib),
+                     "raise the limit and restart the member, or lower the budget with `clustermapctl budget set`"));
+  }
 }
 
 void check_certificates(SSL_CTX* context, std::vector<Warning>& warnings) {
@@ -134,6 +158,7 @@ std::vector<Warning> HealthMonitor::list_own_warnings() const {
   check_recent_fault(*latest_fault, warnings);
   const RecordSet& records = replica_.get_state().records;
   check_budget(records, warnings);
+  check_memory_limits(records, warnings);
   for (const QuarantinedInput& input : list_quarantined_inputs(config_.quarantine_file, records)) {
     warnings.push_back(make_warning("record_quarantined", describe_input(input),
                                     "delete or replace the record, by a command or with `clustermapd repair`, and "

@@ -57,6 +57,8 @@ def test_a_member_restarts_with_a_map_of_an_eighth_of_its_data_limit(cluster):
     member.start(command_prefix=LIMIT_COMMAND)
     cluster.wait_for_leader(timeout_s=30)
     assert cluster.wait_for_convergence() == expected
+    warnings = {warning["code"]: warning["message"] for warning in member.get("/v1/health").json["warnings"]}
+    assert "RLIMIT_DATA allows this member 512 MiB" in warnings["memory_limit_low"]
 
 
 def test_a_client_needs_address_space_of_a_few_times_its_map(cluster, driver, key_file):
