@@ -47,9 +47,10 @@ stop_unit() {
 
 systemctl() {
   case ${*:1:$#-1} in
+    enable) ;;
     start | 'enable --now') start_unit "${!#}" ;;
     stop | 'disable --now') stop_unit ;;
-    restart) stop_unit && start_unit "$2" ;;
+    restart) { [[ ! -e pid ]] || stop_unit; } && start_unit "$2" ;;
     *) return 2 ;;
   esac
 }

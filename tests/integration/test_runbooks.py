@@ -109,6 +109,11 @@ def test_agent_is_added_and_removed(site):
     site.run_runbook("add-agent", slice(0, -1), host=site.relay_host)
     log_file = site.get_state_directory(site.relay_host) / "log"
     wait_until(lambda: "feed_started" in log_file.read_text(), "the agent's connection")
+    old_keys = site.list_values("agent", "public_key")
+    site.run_runbook("add-agent", slice(1, -1), host=site.relay_host)
+    (public_key,) = site.list_values("agent", "public_key")
+    assert [public_key] != old_keys
+    wait_until(lambda: "feed_started" in log_file.read_text().partition(public_key)[2], "a connection with the new key")
     site.run_runbook("add-agent", slice(-1, None), host=site.relay_host)
     assert site.list_values("agent", "host") == []
 
