@@ -59,6 +59,7 @@ struct ClientStatus {
   // Why the client is disconnected. With `is_denied`, the code is `revoked`, `blocklisted` or `unauthenticated`.
   std::string error_code{};
   // Names the relay or the agent. While the client is connected and stale, it gives the cause, also without a code.
+  // While it is connected directly although its host has an agent, it says why it is not attached.
   std::string error_message{};
   // Why the cache is not being written; empty if it is. Epochs still arrive.
   std::string cache_error{};

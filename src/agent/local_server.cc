@@ -6,6 +6,7 @@
 #include <sys/file.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 
 #include "protocol/agent_handshake.h"
 #include "protocol/subscriber_handshake.h"
@@ -36,7 +37,11 @@ size_t raise_connection_limit() {
 }
 
 std::filesystem::path create_lock_path(const std::filesystem::path& socket_path) {
-  std::filesystem::create_directories(socket_path.parent_path());
+  // Subscribers run as other users, whatever the agent's umask.
+  const mode_t previous_mask = umask(0022);
+  std::error_code ignored;  // Opening the lock file reports it.
+  std::filesystem::create_directories(socket_path.parent_path(), ignored);
+  umask(previous_mask);
   return socket_path.string() + ".lock";
 }
 

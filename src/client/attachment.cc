@@ -96,7 +96,7 @@ Status Attachment::handle_frame(std::string_view payload) {
     if (!event.has_suspension() || std::exchange(link_.is_suspended, true)) return refusal;
     // The agent ends the wait first, with its reason.
     start_timer(2 * kHandshakeTimeout, [this] { check_handshake(); });
-    listener_.handle_disconnect(describe_error(refusal));
+    report_disconnect(refusal);
     return {};
   }
   if (event.has_disconnect()) return Error{parse_error_code(event.disconnect().code()), event.disconnect().message()};
@@ -113,7 +113,7 @@ Status Attachment::handle_frame(std::string_view payload) {
 
 // The socket is shut down first, which a barrier relies on; see Dispatcher::report_held_epoch().
 void Attachment::handle_close(const Error& error) {
-  const Error reason = describe_error(error);
+  const Error reason = error;
   if (socket_) socket_->shut_down();
   if (socket_ && os::BootClock::now() >= link_.connect_time + kRetryDelay.maximum) failure_count_ = 0;
   socket_.reset();
@@ -124,11 +124,16 @@ void Attachment::handle_close(const Error& error) {
   std::minstd_rand random_engine(os::BootClock::now().time_since_epoch().count());
   const feed::Duration delay(std::uniform_int_distribution(max_delay.count() / 2, max_delay.count())(random_engine));
   start_timer(delay, [this] { connect_to_agent(); });
-  listener_.handle_disconnect(reason);
+  report_disconnect(reason);
 }
 
-Error Attachment::describe_error(const Error& error) const {
-  return {error.code, fmt::format("agent {}: {}", options_.socket_path.string(), error.message)};
+void Attachment::report_disconnect(const Error& error) {
+  const Error reason{error.code, fmt::format("agent {}: {}", options_.socket_path.string(), error.message)};
+  std::error_code ignored;
+  const bool has_socket =
+      std::filesystem::status(options_.socket_path, ignored).type() != std::filesystem::file_type::not_found;
+  error_ = has_socket ? reason.message : "";
+  listener_.handle_disconnect(reason);
 }
 
 Status Attachment::handle_greeting(const pb::AttachmentEvent::Greeting& greeting) {
@@ -184,6 +189,7 @@ Status Attachment::handle_generation(const pb::AttachmentEvent::Generation& gene
   if (Status status = listener_.handle_generation(std::move(descriptors), generation.sections()); !status)
     return status;
   link_.needs_generation_answer = true;
+  error_.clear();
   if (std::exchange(link_.is_admitted, true)) {
     send_pending_requests();
   } else {

@@ -70,6 +70,8 @@ class Attachment final : net::LocalSocket::Owner {
 
   // The agent has admitted the subscriber.
   bool is_connected() const { return link_.is_admitted; }
+  // Why the last attempt or connection ended. Empty while connected, and if the host has no agent's socket.
+  const std::string& get_error() const { return error_; }
   // Added to a time of the agent, it gives a time of this process that is not later. Valid while is_connected(); it can
   // grow before a call of handle_store_change().
   feed::Duration get_clock_offset() const { return link_.clock_offset; }
@@ -90,7 +92,7 @@ class Attachment final : net::LocalSocket::Owner {
 
   void connect_to_agent();
   void check_handshake();
-  Error describe_error(const Error& error) const;
+  void report_disconnect(const Error& error);
   Status handle_greeting(const pb::AttachmentEvent::Greeting& greeting);
   Status handle_generation(const pb::AttachmentEvent::Generation& generation);
   void handle_clock(int64_t agent_clock_ns);
@@ -107,6 +109,7 @@ class Attachment final : net::LocalSocket::Owner {
   net::SigningKey key_;
   net::Poller::Timer timer_;
   int failure_count_ = 0;
+  std::string error_;
   bool wants_notifications_ = false;
   HistoryQuerySet unsent_queries_;
 

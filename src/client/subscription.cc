@@ -7,6 +7,7 @@
 #include <random>
 
 #include "client/read_scheduler.h"
+#include "os/boot_id.h"
 
 namespace clustermap::client {
 namespace {
@@ -32,7 +33,7 @@ uint64_t start_counting_forks() {
 std::unique_ptr<MapCache> open_cache(const std::filesystem::path& directory, const std::string& cluster_id) {
   if (directory.empty()) return nullptr;
   try {
-    return std::make_unique<MapCache>(directory / cluster_id, os::read_file("/proc/sys/kernel/random/boot_id"));
+    return std::make_unique<MapCache>(directory / cluster_id, os::read_boot_id());
   } catch (const std::system_error& error) {
     throw ClientError(get_name(ErrorCode::kIoError), error.what());
   }
@@ -85,6 +86,13 @@ class Subscription::DirectConnection final : private SessionListener {
   const net::Endpoint& get_relay() const { return relay_; }
   void resume_reads() { reads_.start_watching(); }
 
+  void report_agent_error(const std::string& message) {
+    if (!session_.is_connected() || message == reported_agent_error_) return;
+    pb::SubscriberRequest request;
+    request.set_agent_error(reported_agent_error_ = message);
+    session_.send_request(std::move(request));
+  }
+
  private:
   void handle_epoch(const VerifiedEpochPtr& epoch) override {
     if (owner_.cache_) owner_.cache_->store_epoch(*epoch);
@@ -95,6 +103,7 @@ class Subscription::DirectConnection final : private SessionListener {
   void handle_confirmation() override { owner_.publish_state(); }
   void handle_feed_start(const feed::FeedStart& start) override {
     relay_ = start.relay;
+    reported_agent_error_.clear();
     owner_.on_change_();
   }
   void handle_disconnect(const Error& error) override {
@@ -114,6 +123,7 @@ class Subscription::DirectConnection final : private SessionListener {
   Subscription& owner_;
   net::Endpoint relay_;  // The last one that has fed the session.
   EpochNumber relay_epoch_ = 0;
+  std::string reported_agent_error_;
   SessionGroup group_;
   Session session_;
   ReadScheduler reads_;
@@ -188,6 +198,8 @@ SubscriptionStatus Subscription::get_status() const {
                       "it is slow",
                       options_.agent_socket->string());
   }
+  if (direct_ && attachment_) status.agent_error = attachment_->get_error();
+  status.update_staleness(status.is_stale);
   return status;
 }
 
@@ -295,7 +307,11 @@ void Subscription::handle_disconnect(const Error& error) {
     reader_.reset();
     if (cache_) cache_->try_raise_mark(get_map().get_epoch(), false);
   }
-  if (direct_) return;
+  if (direct_) {
+    // The attachment fails again every second, so a relay that starts to feed learns the cause too.
+    direct_->report_agent_error(attachment_->get_error());
+    return on_change_();
+  }
   record_failure(error, 0);
   if (is_denial(error.code)) {
     is_fallback_pending_ = false;

@@ -11,6 +11,7 @@ namespace {
 // Bounds the memory that one relay can occupy. The rest of a longer list is dropped.
 constexpr size_t kMaxListedAgents = 1 << 18;
 constexpr int kMaxSlowestCount = 10;
+constexpr size_t kMaxExampleBytes = 1024;
 
 }  // namespace
 
@@ -20,6 +21,12 @@ void SubtreeReport::apply_report(const pb::DownstreamReport& report) {
     partial_agent_hashes.insert(partial_agent_hashes.end(), report.agent_hashes().begin(), report.agent_hashes().end());
   }
   if (report.ends_agent_list()) agent_hashes = std::exchange(partial_agent_hashes, {});
+}
+
+void merge_unattached_subscribers(pb::FleetStatus& sum, const pb::FleetStatus& term) {
+  sum.set_unattached_count(sum.unattached_count() + term.unattached_count());
+  if (sum.unattached_example().empty())
+    sum.set_unattached_example(term.unattached_example().substr(0, kMaxExampleBytes));
 }
 
 void merge_relay_status(std::map<uint64_t, pb::FleetStatus::Relay>& relays, const pb::FleetStatus::Relay& process) {

@@ -26,5 +26,6 @@ struct SubtreeReport {
 void merge_relay_status(std::map<uint64_t, pb::FleetStatus::Relay>& relays, const pb::FleetStatus::Relay& process);
 // Keeps `status.slowest` bounded and in order, with the worst lag of each downstream. Ignores a `lag_ms` of 0.
 void add_if_slowest(pb::DeliveryStatus& status, std::string_view kind, std::string_view name, uint32_t lag_ms);
+void merge_unattached_subscribers(pb::FleetStatus& sum, const pb::FleetStatus& term);
 
 }  // namespace clustermap::feed

@@ -66,6 +66,7 @@ Warning make_stale_warning(std::string_view name) {
 bool FleetMonitor::update_warnings(const RecordReader& records, Answers answers) {
   ++poll_count_;
   check_relays(records, answers);
+  check_attachments(answers);
   if (std::exchange(awaits_agent_lists_, false)) check_agents(records, answers);
   if (poll_count_ % kPollsPerAgentCheck != 0) return false;
   awaits_agent_lists_ = !are_all_agents_fresh(records, answers);
@@ -101,6 +102,22 @@ void FleetMonitor::check_relays(const RecordReader& records, Answers answers) {
     if (!record_failure(hash, previous_failures, relay_failures_)) return;
     relay_warnings_.push_back(is_connected ? make_stale_warning(name) : make_unreachable_warning(name));
   });
+}
+
+void FleetMonitor::check_attachments(Answers answers) {
+  pb::FleetStatus sum;
+  for (const pb::RelayAnswer* answer : answers) feed::merge_unattached_subscribers(sum, answer->fleet_status());
+  unattached_poll_count_ = sum.unattached_count() == 0 ? 0 : unattached_poll_count_ + 1;
+  attachment_warning_.reset();
+  if (unattached_poll_count_ <= kMinFailedPollCount) return;
+  std::string example = sum.unattached_example();
+  // A warning must be valid UTF-8, which a relay's text need not be.
+  std::ranges::replace_if(example, [](char byte) { return byte < ' ' || byte > '~'; }, '?');
+  attachment_warning_ = make_warning(
+      "subscribers_unattached",
+      fmt::format("{} subscribers cannot use their host's agent, and each holds a copy of the map, such as {}",
+                  sum.unattached_count(), example),
+      "remove that cause; the subscribers then attach by themselves");
 }
 
 void FleetMonitor::check_agents(const RecordReader& records, Answers answers) {

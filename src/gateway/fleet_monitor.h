@@ -19,6 +19,7 @@ class FleetMonitor {
   bool update_warnings(const RecordReader& records, Answers answers);
   const std::vector<Warning>& get_relay_warnings() const { return relay_warnings_; }
   const std::optional<Warning>& get_agent_warning() const { return agent_warning_; }
+  const std::optional<Warning>& get_attachment_warning() const { return attachment_warning_; }
 
  private:
   // By the hash of the name: the first of the consecutive polls in which it was not working.
@@ -26,6 +27,7 @@ class FleetMonitor {
 
   void check_relays(const RecordReader& records, Answers answers);
   void check_agents(const RecordReader& records, Answers answers);
+  void check_attachments(Answers answers);
   // Copies the entry of `name_hash` from `previous` to `current`, or starts one. Returns whether it is old enough.
   bool record_failure(uint64_t name_hash, const FailurePolls& previous, FailurePolls& current) const;
 
@@ -35,6 +37,8 @@ class FleetMonitor {
   FailurePolls agent_failures_;
   std::vector<Warning> relay_warnings_;
   std::optional<Warning> agent_warning_;
+  uint64_t unattached_poll_count_ = 0;  // Consecutive ones.
+  std::optional<Warning> attachment_warning_;
 };
 
 }  // namespace clustermap::gateway

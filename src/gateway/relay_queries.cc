@@ -81,6 +81,7 @@ void RelayQueries::append_warnings(std::vector<Warning>& warnings) const {
   if (!replica_.get_status().quorum()) return;
   warnings.insert(warnings.end(), fleet_.get_relay_warnings().begin(), fleet_.get_relay_warnings().end());
   if (const std::optional<Warning>& warning = fleet_.get_agent_warning()) warnings.push_back(*warning);
+  if (const std::optional<Warning>& warning = fleet_.get_attachment_warning()) warnings.push_back(*warning);
 }
 
 std::optional<Warning> RelayQueries::find_divergence_warning() const {

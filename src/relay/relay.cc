@@ -77,6 +77,8 @@ class Relay final : public feed::PublisherHost {
     return tls_context_.check_peer(net::PeerIdentity(tls_context_.get_own_identity()), &upstream_->get_state().records);
   }
 
+  std::string get_certificate_key() override { return tls_context_.get_own_identity().key_sha256; }
+
   int count_certificate_days() override {
     return net::count_remaining_days(SSL_CTX_get0_certificate(tls_context_.get_current()));
   }

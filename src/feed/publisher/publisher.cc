@@ -89,6 +89,7 @@ Status Publisher::dispatch_request(Downstream& downstream, const pb::SubscriberR
   if (request.has_delivered_epoch()) {
     distributor_.get_monitor().handle_report(downstream, request.delivered_epoch(), downstream.request_time);
   }
+  if (request.has_agent_error()) record_agent_error(downstream, request.agent_error());
   if (request.has_notice() && !downstream.identity.is_daemon()) {
     return Error{ErrorCode::kForbidden, "only a daemon may send a notice"};
   }
@@ -288,6 +289,7 @@ void Publisher::end_feed(Downstream& downstream, Phase phase) {
   index_.remove_downstream(downstream);
   sessions_.remove_sessions(downstream);
   unverified_ids_.erase(downstream.id);
+  agent_errors_.erase(downstream.id);
 }
 
 void Publisher::run_slice() {
@@ -313,8 +315,14 @@ void Publisher::run_periodic_checks(TimePoint now) {
   enforce_access(index_.find_by_key_prefix(map::kRelayPrefix));
   enforce_access(sessions_.list_foreign_downstreams());
   if (context_.upstream.is_stale()) return;
+  // The previous certificate may soon be revoked, expire or lose its CA.
+  if (std::string key = context_.host.get_certificate_key(); key != certificate_key_) {
+    certificate_key_ = std::move(key);
+    certificate_time_ = now;
+  }
+  const TimePoint oldest_time = std::max(certificate_time_, now - net::kAgentCredentialRenewalInterval);
   for (Downstream* agent : index_.find_by_key_prefix(map::kAgentPrefix)) {
-    if (now < agent->credential_time + net::kAgentCredentialRenewalInterval || agent->is_blocked) continue;
+    if (agent->credential_time >= oldest_time || agent->is_blocked) continue;
     distributor_.send_frame(*agent, make_agent_admission(*agent));
     // Agents connect together, and a signature takes as long as several writes.
     if (context_.host.get_time() >= now + 1ms) return;

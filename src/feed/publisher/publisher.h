@@ -90,6 +90,7 @@ class Publisher {
   void run_periodic_checks(TimePoint now);
   std::vector<Downstream*> list_responsive_downstreams(std::string_view key_prefix) const;
   std::vector<uint64_t> list_direct_agents() const;
+  void record_agent_error(const Downstream& subscriber, std::string_view message);
 
   PublisherContext context_;
   EpochHistory history_;
@@ -104,7 +105,10 @@ class Publisher {
   DownstreamId last_id_ = 0;
   std::deque<PendingAdmission> pending_admissions_;
   std::set<DownstreamId> unverified_ids_;  // Of the downstreams whose cached epoch was newer than the history.
-  std::map<std::string, TimePoint> mismatch_times_;  // By the description of the refused downstream.
+  std::map<std::string, TimePoint> mismatch_times_;   // By the description of the refused downstream.
+  std::map<DownstreamId, std::string> agent_errors_;  // Each names its subscriber.
+  std::string certificate_key_;
+  TimePoint certificate_time_;  // Agents' credentials from before it have another issuer.
   std::optional<std::string> upstream_revocation_;
   std::optional<Error> refusal_;  // While it is set, every downstream is disconnected with it.
   std::vector<std::string> ancestors_;

@@ -1,4 +1,6 @@
 // The methods of Publisher that tell which relays and agents of its subtree work. See docs/monitoring.md.
+#include <fmt/format.h>
+
 #include "feed/name_hash.h"
 #include "feed/publisher/publisher.h"
 #include "map/keys.h"
@@ -8,6 +10,7 @@ namespace {
 
 // A relay reports every second, and an agent requests a confirmation before its last one is kMaxFreshAge old.
 constexpr std::chrono::seconds kSilenceTimeout{5};
+constexpr size_t kMaxAgentErrorBytes = 512;
 
 }  // namespace
 
@@ -29,7 +32,18 @@ std::vector<uint64_t> Publisher::list_direct_agents() const {
   return hashes;
 }
 
+void Publisher::record_agent_error(const Downstream& subscriber, std::string_view message) {
+  agent_errors_.erase(subscriber.id);
+  if (message.empty()) return;
+  agent_errors_[subscriber.id] =
+      fmt::format("{} at {}: {:?}", describe_identity(subscriber.identity),
+                  map::format_ip_address(subscriber.identity.address.ip), message.substr(0, kMaxAgentErrorBytes));
+}
+
 pb::FleetStatus Publisher::collect_fleet_status() const {
+  pb::FleetStatus status;
+  status.set_unattached_count(agent_errors_.size());
+  if (!agent_errors_.empty()) status.set_unattached_example(agent_errors_.begin()->second);
   std::map<uint64_t, pb::FleetStatus::Relay> relays;
   uint64_t agent_hash_sum = 0;
   for (const uint64_t hash : list_direct_agents()) agent_hash_sum += hash;
@@ -43,9 +57,9 @@ pb::FleetStatus Publisher::collect_fleet_status() const {
   for (const Downstream* child : list_responsive_downstreams(map::kRelayPrefix)) {
     if (!child->subtree) continue;
     agent_hash_sum += child->subtree->status.agent_hash_sum();
+    merge_unattached_subscribers(status, child->subtree->status);
     for (const pb::FleetStatus::Relay& relay : child->subtree->status.relays()) merge_relay_status(relays, relay);
   }
-  pb::FleetStatus status;
   *status.mutable_delivery() = delivery_reporter_.collect_status();
   status.set_agent_hash_sum(agent_hash_sum);
   for (auto& [hash, relay] : relays) *status.add_relays() = std::move(relay);

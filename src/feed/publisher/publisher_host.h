@@ -30,6 +30,8 @@ class PublisherHost {
   // Succeeds if the peer has a certificate for the relay `identity.name` that is not revoked.
   virtual Status check_relay_certificate(const Downstream& relay) = 0;
   virtual Status check_own_certificate() = 0;
+  // The hash of its own certificate's key.
+  virtual std::string get_certificate_key() { return {}; }
   // Until its own certificate expires; see net::count_remaining_days().
   virtual int count_certificate_days() { return std::numeric_limits<int>::max(); }
   virtual std::string issue_agent_credential(const Identity& agent) = 0;
