@@ -36,6 +36,7 @@ std::string_view get_metric_description(std::string_view name) {
       {"relay_writes_total", "Socket writes to subscribers."},
       {"replica_applied_commands_total", "Commands of the whole cluster with the result applied."},
       {"replica_ballot_changes_total", "Elections observed."},
+      {"replica_ballot_renewals_total", "Times that the leader withdrew results that no other member confirmed."},
       {"replica_committed_command_index", "Log index of the latest committed command."},
       {"replica_divergent_results_total", "Results computed by this member that differed from the committed result."},
       {"replica_faulted_commands_total", "Commands of the whole cluster that trapped after commit."},

@@ -38,6 +38,29 @@ Acceptor::Acceptor(const StartOptions& options, StoredState stored)
   state_.set_intact(false);
 }
 
+pb::PaxosPosition Acceptor::get_proposed_position() const {
+  return tentative_entries_.empty() ? log_.get_last_position() : to_position(*tentative_entries_.back());
+}
+
+EntryPointer Acceptor::find_entry(LogIndex index) const {
+  const LogIndex last_index = log_.get_last_index();
+  if (index <= log_.get_base_index() || index > last_index + tentative_entries_.size()) return nullptr;
+  return index <= last_index ? log_.get_entry(index) : tentative_entries_[index - last_index - 1];
+}
+
+pb::PaxosMessage::Segment Acceptor::make_tentative_segment(LogIndex previous_index, size_t max_bytes) const {
+  pb::PaxosMessage::Segment segment;
+  segment.set_previous_index(previous_index);
+  segment.set_previous_hash(previous_index == log_.get_last_index() ? log_.get_last_position().hash()
+                                                                    : find_entry(previous_index)->hash());
+  size_t size_bytes = 0;
+  for (size_t offset = previous_index - log_.get_last_index();
+       offset < tentative_entries_.size() && size_bytes < max_bytes; ++offset) {
+    size_bytes += count_bytes(*segment.add_entries() = *tentative_entries_[offset]);
+  }
+  return segment;
+}
+
 const pb::ProgressMark& Acceptor::get_mark(MemberId member_id) const {
   if (member_id == state_.mark().member_id()) return state_.mark();
   const auto mark = std::ranges::find(state_.peer_marks(), member_id, &pb::ProgressMark::member_id);
@@ -60,20 +83,55 @@ void Acceptor::fill_header(pb::PaxosMessage& message) const {
 void Acceptor::raise_promise(Ballot ballot) {
   CHECK_INVARIANT(ballot >= get_promised_ballot());
   state_.set_promised_ballot(ballot);
+  drop_tentative_entries();
   schedule_write();
 }
 
 void Acceptor::advance_commit_index(LogIndex index) { state_.set_commit_index(std::max(get_commit_index(), index)); }
 
-LogIndex Acceptor::append_entry(std::string payload, const pb::PaxosConfiguration* configuration) {
-  pb::PaxosEntry entry;
-  entry.set_index(log_.get_last_index() + 1);
-  entry.set_ballot(get_promised_ballot());
-  entry.set_payload(std::move(payload));
-  if (configuration != nullptr) *entry.mutable_configuration() = *configuration;
-  entry.set_hash(compute_chain_hash(log_.get_last_position().hash(), entry));
-  append(std::move(entry));
-  return log_.get_last_index();
+LogIndex Acceptor::append_entry(std::string payload, const pb::PaxosConfiguration* configuration, bool is_tentative) {
+  const pb::PaxosPosition previous = get_proposed_position();
+  auto entry = std::make_shared<pb::PaxosEntry>();
+  entry->set_index(previous.index() + 1);
+  entry->set_ballot(get_promised_ballot());
+  entry->set_payload(std::move(payload));
+  if (configuration != nullptr) *entry->mutable_configuration() = *configuration;
+  entry->set_hash(compute_chain_hash(previous.hash(), *entry));
+  if (is_tentative || !tentative_entries_.empty()) {
+    append_tentative(std::move(entry));
+  } else {
+    append(std::move(entry));
+  }
+  return previous.index() + 1;
+}
+
+void Acceptor::add_tentative_entries(pb::PaxosMessage::Segment& segment) {
+  const pb::PaxosPosition last = get_proposed_position();
+  if (segment.previous_index() != last.index() || segment.previous_hash() != last.hash()) return;
+  for (pb::PaxosEntry& entry : *segment.mutable_entries()) {
+    append_tentative(std::make_shared<const pb::PaxosEntry>(std::move(entry)));
+  }
+}
+
+void Acceptor::append_tentative(EntryPointer entry) {
+  tentative_bytes_ += count_bytes(*entry);
+  tentative_entries_.push_back(std::move(entry));
+}
+
+void Acceptor::accept_tentative_entries(LogIndex index) {
+  while (!tentative_entries_.empty() && tentative_entries_.front()->index() <= index) {
+    append(tentative_entries_.front());
+  }
+}
+
+void Acceptor::accept_tentative_entries(LogIndex index, uint64_t hash) {
+  if (index <= log_.get_last_index()) return;
+  if (const EntryPointer entry = find_entry(index); entry && entry->hash() == hash) accept_tentative_entries(index);
+}
+
+void Acceptor::drop_tentative_entries() {
+  tentative_entries_.clear();
+  tentative_bytes_ = 0;
 }
 
 Acceptor::MergeResult Acceptor::merge_segment(pb::PaxosMessage::Segment& segment) {
@@ -90,13 +148,21 @@ Acceptor::MergeResult Acceptor::merge_segment(pb::PaxosMessage::Segment& segment
   const LogIndex first_new_index = segment.previous_index() + common_count + 1;
   if (first_new_index <= get_commit_index()) return MergeResult::kContradictsChosenEntry;
   truncate_from(first_new_index);
-  for (int i = common_count; i < segment.entries_size(); ++i) append(std::move(*segment.mutable_entries(i)));
+  for (int i = common_count; i < segment.entries_size(); ++i) {
+    append(std::make_shared<const pb::PaxosEntry>(std::move(*segment.mutable_entries(i))));
+  }
   return MergeResult::kMerged;
 }
 
-void Acceptor::append(pb::PaxosEntry entry) {
-  log_.append(std::make_shared<const pb::PaxosEntry>(std::move(entry)));
-  appended_bytes_ += log_.count_bytes(log_.get_last_index() - 1, log_.get_last_index());
+void Acceptor::append(EntryPointer entry) {
+  if (!tentative_entries_.empty() && tentative_entries_.front()->hash() == entry->hash()) {
+    tentative_bytes_ -= count_bytes(*entry);
+    tentative_entries_.pop_front();
+  } else {
+    drop_tentative_entries();
+  }
+  appended_bytes_ += count_bytes(*entry);
+  log_.append(std::move(entry));
   schedule_write();
 }
 
@@ -116,6 +182,7 @@ void Acceptor::trim_log(LogIndex index) {
 }
 
 void Acceptor::reset_log(const pb::PaxosCheckpoint& checkpoint) {
+  drop_tentative_entries();
   truncate_from(get_commit_index() + 1);
   log_.trim(schedule_write().checkpoint.emplace(checkpoint));
   advance_commit_index(checkpoint.position().index());
@@ -142,6 +209,7 @@ void Acceptor::record_rollback(const pb::ProgressMark& mark) {
   state_.set_lost_data(mark.write_sequence() > 0);
   *state_.mutable_mark() = mark;
   has_new_incarnation_ = false;
+  drop_tentative_entries();
   schedule_write();
 }
 

@@ -11,6 +11,8 @@ bool is_ahead(const pb::ProgressMark& left, const pb::ProgressMark& right);
 
 // All state that survives a restart: the promise, the log and the progress marks. Changes take effect in memory at
 // once and are collected into the next Write; a vote may rely only on what is durable.
+// It also holds the tentative entries: proposals of the promised ballot that continue the log and are not accepted
+// until they are verified. No vote, promise or Write includes them. See docs/result-agreement.md.
 class Acceptor {
  public:
   enum class MergeResult { kMerged, kMismatch, kContradictsChosenEntry };
@@ -18,6 +20,15 @@ class Acceptor {
   Acceptor(const StartOptions& options, StoredState stored);
 
   const Log& get_log() const { return log_; }
+  const std::deque<EntryPointer>& get_tentative_entries() const { return tentative_entries_; }
+  size_t get_tentative_bytes() const { return tentative_bytes_; }
+  // Of the last tentative entry, or else of the log.
+  pb::PaxosPosition get_proposed_position() const;
+  // In the log or tentative. Null if it is trimmed or does not exist.
+  EntryPointer find_entry(LogIndex index) const;
+  // The tentative entries after `previous_index`, which is not below the log's last index, until they reach
+  // `max_bytes`.
+  pb::PaxosMessage::Segment make_tentative_segment(LogIndex previous_index, size_t max_bytes) const;
   Ballot get_promised_ballot() const { return state_.promised_ballot(); }
   LogIndex get_commit_index() const { return state_.commit_index(); }
   bool is_intact() const { return state_.intact(); }
@@ -37,8 +48,15 @@ class Acceptor {
 
   void raise_promise(Ballot ballot);
   void advance_commit_index(LogIndex index);
-  // Appends an entry in the promised ballot.
-  LogIndex append_entry(std::string payload, const pb::PaxosConfiguration* configuration);
+  // Appends an entry in the promised ballot. One that follows a tentative entry is tentative too.
+  LogIndex append_entry(std::string payload, const pb::PaxosConfiguration* configuration, bool is_tentative = false);
+  // Moves the entries out of `segment` if it continues get_proposed_position().
+  void add_tentative_entries(pb::PaxosMessage::Segment& segment);
+  // Moves the tentative entries up to `index` into the log.
+  void accept_tentative_entries(LogIndex index);
+  // The same, if `hash` is that of the tentative entry at `index`. Call it with a position in another member's log.
+  void accept_tentative_entries(LogIndex index, uint64_t hash);
+  void drop_tentative_entries();
   // Makes the log equal to the sender's up to the end of `segment`, whose entries are moved out. Later entries are
   // removed only if they follow a replaced entry. Changes nothing unless it returns kMerged.
   MergeResult merge_segment(pb::PaxosMessage::Segment& segment);
@@ -69,10 +87,13 @@ class Acceptor {
 
   Write& schedule_write();
   WriteSummary summarize_state() const;
-  void append(pb::PaxosEntry entry);
+  void append(EntryPointer entry);
+  void append_tentative(EntryPointer entry);
   void truncate_from(LogIndex index);
 
   Log log_;
+  std::deque<EntryPointer> tentative_entries_;
+  size_t tentative_bytes_ = 0;
   pb::PaxosState state_;
   // Until start_incarnation(), the own mark stays as stored, so that writes do not hide a rollback.
   bool has_new_incarnation_ = false;

@@ -63,6 +63,7 @@ pb::PaxosMessage& Context::queue_message(MemberId receiver_id) {
   OutgoingMessage& outgoing = effects.messages.emplace_back();
   outgoing.receiver_id = receiver_id;
   outgoing.message.set_recovering(is_recovering);
+  outgoing.message.set_elected_ballot(elected_ballot);
   acceptor.fill_header(outgoing.message);
   return outgoing.message;
 }

@@ -51,6 +51,7 @@ struct Context {
   std::mt19937_64 random;
   Duration now{};  // The sum of the ticks.
   bool is_recovering = true;
+  Ballot elected_ballot = 0;  // As in PaxosMessage.
   Acceptor acceptor;
   std::map<MemberId, PeerState> peers;
   FailureDetector failure_detector{settings.election_timeout};

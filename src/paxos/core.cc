@@ -17,7 +17,8 @@ void Core::handle_message(MemberId sender_id, pb::PaxosMessage message) {
   if (get_role() == Role::kHalted || sender_id == context_.member_id) return;
   if (!check_history(sender_id, message) || !merge_marks(sender_id, message)) return;
   context_.record_contact(sender_id, message);
-  adopt_promise(message.promised_ballot());
+  adopt_promise(message.promised_ballot(), message.elected_ballot());
+  context_.acceptor.accept_tentative_entries(message.last_position().index(), message.last_position().hash());
   if (context_.get_log().contains(message.commit_position().index(), message.commit_position().hash())) {
     context_.acceptor.advance_commit_index(message.commit_position().index());
   }
@@ -71,9 +72,14 @@ void Core::void_votes(MemberId peer_id) {
   if (auto* recovery = std::get_if<Recovery>(&role_)) recovery->void_votes(peer_id);
 }
 
-void Core::adopt_promise(Ballot ballot) {
+void Core::adopt_promise(Ballot ballot, Ballot elected_ballot) {
+  if (ballot == get_ballot()) context_.elected_ballot = std::max(context_.elected_ballot, elected_ballot);
   if (ballot <= get_ballot()) return;
   context_.acceptor.raise_promise(ballot);
+  const bool is_renewal =
+      std::exchange(context_.elected_ballot, elected_ballot) == elected_ballot && elected_ballot != 0;
+  if (auto* follower = std::get_if<Follower>(&role_); follower != nullptr && is_renewal)
+    return follower->handle_renewal();
   // The ballot may belong to a failed candidate, so its proposer gets less than the election timeout to appear.
   if (get_role() != Role::kRecovering) role_.emplace<Follower>(context_, 2 * context_.settings.heartbeat_interval);
 }
@@ -97,7 +103,7 @@ void Core::dispatch_message(MemberId sender_id, pb::PaxosMessage& message) {
       log_fetcher_.handle_fetch(sender_id, message);
       break;
     case pb::PaxosMessage::kFetchReply:
-      if (get_leader_id() == 0 && log_fetcher_.handle_fetch_reply(sender_id, message) && follower != nullptr) {
+      if (lacks_active_leader() && log_fetcher_.handle_fetch_reply(sender_id, message) && follower != nullptr) {
         follower->reset_match_index();
       }
       break;
@@ -119,7 +125,7 @@ void Core::dispatch_ballot_message(MemberId sender_id, pb::PaxosMessage& message
     if (message.has_accepted()) follower->handle_accepted(sender_id, message.accepted());
     if (message.has_prepare()) follower->handle_prepare();
     if (message.has_accept() && !follower->handle_accept(message)) halt(sender_id);
-    if (message.has_transfer()) start_phase_one();
+    if (message.has_transfer()) start_election();
   }
 }
 
@@ -140,6 +146,15 @@ void Core::answer_pre_vote(MemberId sender_id, const pb::PaxosMessage& message) 
   pb::PaxosMessage::PreVoteReply& reply = *context_.queue_message(sender_id).mutable_pre_vote_reply();
   reply.set_nonce(message.pre_vote().nonce());
   reply.set_granted(follower != nullptr && follower->can_grant_pre_vote());
+}
+
+void Core::start_election() {
+  start_phase_one();
+  context_.elected_ballot = get_ballot();
+}
+
+void Core::renew_ballot() {
+  if (get_role() == Role::kLeader) start_phase_one();
 }
 
 void Core::start_phase_one() {
@@ -170,8 +185,19 @@ Error Core::make_not_leader_error() const {
 }
 
 Result<LogIndex> Core::propose(std::string payload, const std::optional<MembershipChange>& change) {
-  if (auto* leader = std::get_if<Leader>(&role_)) return leader->propose(std::move(payload), change);
+  if (auto* leader = std::get_if<Leader>(&role_))
+    return leader->propose(std::move(payload), change, /*is_tentative=*/false);
   return make_not_leader_error();
+}
+
+Result<LogIndex> Core::propose_tentatively(std::string payload) {
+  if (auto* leader = std::get_if<Leader>(&role_)) return leader->propose(std::move(payload), {}, /*is_tentative=*/true);
+  return make_not_leader_error();
+}
+
+bool Core::can_propose_tentatively() const {
+  const auto* leader = std::get_if<Leader>(&role_);
+  return leader != nullptr && leader->can_propose_tentatively();
 }
 
 Status Core::check_membership_change(const MembershipChange& change) const {
@@ -205,7 +231,8 @@ bool Core::install_snapshot(const pb::PaxosCheckpoint& checkpoint) {
   const pb::PaxosPosition& position = checkpoint.position();
   if (get_role() == Role::kHalted || position.index() <= get_commit_index()) return false;
   if (Log(checkpoint, {}).contradicts(context_.get_log().get_position(get_commit_index()))) return false;
-  adopt_promise(checkpoint.promised_ballot());
+  adopt_promise(checkpoint.promised_ballot(), /*elected_ballot=*/0);
+  context_.acceptor.accept_tentative_entries(position.index(), position.hash());
   // Entries after the checkpoint may have been acknowledged, so a log that contains it is kept.
   if (context_.get_log().contains(position.index(), position.hash())) {
     context_.acceptor.advance_commit_index(position.index());
@@ -224,9 +251,11 @@ void Core::advance_role() {
   }
   if (auto* follower = std::get_if<Follower>(&role_)) {
     follower->send_messages();
-    if (follower->has_won_pre_vote()) start_phase_one();
+    if (follower->has_won_pre_vote()) start_election();
   }
   if (auto* candidate = std::get_if<Candidate>(&role_)) {
+    const bool has_own_log = get_proposer_id(context_.get_log().get_last_position().ballot()) == context_.member_id;
+    if (!has_own_log) context_.elected_ballot = get_ballot();
     if (candidate->has_succeeded()) {
       role_.emplace<Leader>(context_, read_tracker_);
     } else if (candidate->reaches_majority() && !context_.is_disk_backlogged()) {
@@ -237,7 +266,11 @@ void Core::advance_role() {
   }
   if (auto* leader = std::get_if<Leader>(&role_)) {
     leader->send_messages();
-    if (leader->must_step_down()) role_.emplace<Follower>(context_, Duration::zero());
+    if (leader->must_step_down()) {
+      // As a follower, this member would be the second witness of its own entries.
+      context_.acceptor.drop_tentative_entries();
+      role_.emplace<Follower>(context_, Duration::zero());
+    }
   }
 }
 
@@ -252,9 +285,9 @@ void Core::send_read_request() {
 }
 
 Effects Core::take_effects() {
-  if (get_leader_id() != 0) send_read_request();
+  if (!lacks_active_leader()) send_read_request();
   advance_role();
-  if (get_leader_id() == 0 && get_role() != Role::kHalted) log_fetcher_.request_segment();
+  if (lacks_active_leader() && get_role() != Role::kHalted) log_fetcher_.request_segment();
   Effects effects = std::exchange(context_.effects, {});
   effects.write = context_.acceptor.take_write();
   while (delivered_index_ < get_commit_index()) effects.chosen_entries.push_back(get_entry(++delivered_index_));
@@ -264,13 +297,18 @@ Effects Core::take_effects() {
 
 MemberId Core::get_leader_id() const {
   if (const auto* follower = std::get_if<Follower>(&role_)) return follower->get_leader_id();
-  return get_role() == Role::kLeader ? context_.member_id : 0;
+  const bool is_renewing = get_role() == Role::kCandidate && get_elected_ballot() != get_ballot();
+  return get_role() == Role::kLeader || is_renewing ? context_.member_id : 0;
 }
 
 bool Core::has_quorum() const {
   const auto* follower = std::get_if<Follower>(&role_);
-  return get_leader_id() != 0 && context_.get_log().get_position(delivered_index_).ballot() == get_ballot() &&
+  return get_leader_id() != 0 && context_.get_log().get_position(delivered_index_).ballot() >= get_elected_ballot() &&
          (follower == nullptr || follower->is_caught_up());
+}
+
+bool Core::is_ballot_established() const {
+  return has_quorum() && context_.get_log().get_position(delivered_index_).ballot() == get_ballot();
 }
 
 bool Core::has_majority_lost_data() const {
@@ -278,11 +316,6 @@ bool Core::has_majority_lost_data() const {
     if (voter_id == context_.member_id) return context_.acceptor.has_lost_data();
     return context_.is_reachable(voter_id) && context_.peers.at(voter_id).has_lost_data;
   });
-}
-
-EntryPointer Core::get_entry(LogIndex index) const {
-  const Log& log = context_.get_log();
-  return index > log.get_base_index() && index <= log.get_last_index() ? log.get_entry(index) : nullptr;
 }
 
 PeerStatus Core::get_peer_status(MemberId peer_id) const {

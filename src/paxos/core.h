@@ -42,6 +42,16 @@ class Core {
   // An added member is a learner until it has caught up; the leader then promotes it with an entry of its own.
   // Errors, after which nothing is appended: not_leader, overloaded and those of check_membership_change().
   Result<LogIndex> propose(std::string payload, const std::optional<MembershipChange>& change = std::nullopt);
+  // As propose(), but no member accepts the entry, or a later one, until it is verified: by accept_tentative_entries(),
+  // or by being in another member's log. See docs/result-agreement.md.
+  Result<LogIndex> propose_tentatively(std::string payload);
+  // This member leads, and a responsive majority can receive tentative entries.
+  bool can_propose_tentatively() const;
+  // The host has verified the tentative entries up to `index`.
+  void accept_tentative_entries(LogIndex index) { context_.acceptor.accept_tentative_entries(index); }
+  // The only way for a leader to withdraw its tentative entries; phase 1 may still adopt some. It keeps counting as the
+  // leader, and takes proposals again after phase 1. If that adopts another leader's entry, it counts as an election.
+  void renew_ballot();
   // Errors: not_leader, change_in_progress, invalid_argument, already_exists, not_found, would_lose_quorum.
   Status check_membership_change(const MembershipChange& change) const;
   // Refuses proposals until `target_id` (0: the most advanced follower) leads or the attempt times out.
@@ -66,8 +76,13 @@ class Core {
   MemberId get_leader_id() const;
   // The promised ballot; the leader's ballot if get_leader_id() is not 0.
   Ballot get_ballot() const { return context_.acceptor.get_promised_ballot(); }
-  // There is a leader, and this member has delivered an entry of that leader's ballot and is not catching up.
+  // The ballot in which the leader was elected. Renewals do not change it.
+  Ballot get_elected_ballot() const { return context_.elected_ballot == 0 ? get_ballot() : context_.elected_ballot; }
+  // There is a leader, and this member has delivered an entry that it proposed since its election, and is not catching
+  // up.
   bool has_quorum() const;
+  // As has_quorum(), and all entries of earlier ballots are delivered, so no renewal is in progress.
+  bool is_ballot_established() const;
   // The disk may have lost synced writes and recovery has not finished: the host must serve nothing.
   bool is_suspect() const { return !context_.acceptor.is_intact(); }
   // A majority of the voters lacks synced writes, so chosen entries may be lost. No recovery ends while this holds.
@@ -77,9 +92,10 @@ class Core {
 
   LogIndex get_commit_index() const { return context_.acceptor.get_commit_index(); }
   LogIndex get_last_index() const { return context_.get_log().get_last_index(); }
-  // Null if trimmed or beyond the last index. An entry after the commit index is accepted but not chosen, and
-  // Write::truncate_from announces its removal. Equal hashes mean equal logs up to that entry.
-  EntryPointer get_entry(LogIndex index) const;
+  // Null if it is trimmed or does not exist. An entry after the commit index may still be removed, and one after the
+  // last index is tentative. Equal hashes mean equal logs up to that entry.
+  EntryPointer get_entry(LogIndex index) const { return context_.acceptor.find_entry(index); }
+  const std::deque<EntryPointer>& get_tentative_entries() const { return context_.acceptor.get_tentative_entries(); }
 
   // The latest configuration in the log, chosen or not.
   const pb::PaxosConfiguration& get_configuration() const { return context_.get_configuration(); }
@@ -95,14 +111,17 @@ class Core {
   // Returns false if the message comes from a voided incarnation.
   bool merge_marks(MemberId sender_id, pb::PaxosMessage& message);
   void void_votes(MemberId peer_id);
-  void adopt_promise(Ballot ballot);
+  void adopt_promise(Ballot ballot, Ballot elected_ballot);
   // Handles the messages that are valid in any ballot.
   void dispatch_message(MemberId sender_id, pb::PaxosMessage& message);
   // Handles the messages of the promised ballot.
   void dispatch_ballot_message(MemberId sender_id, pb::PaxosMessage& message);
   void answer_recover(MemberId sender_id, uint64_t nonce);
   void answer_pre_vote(MemberId sender_id, const pb::PaxosMessage& message);
+  void start_election();
   void start_phase_one();
+  // There is no leader, or this member is in phase 1 of a renewal.
+  bool lacks_active_leader() const { return get_leader_id() == 0 || get_role() == Role::kCandidate; }
   void halt(MemberId peer_id);
   // Sends the role's due messages and makes the transitions that have become possible.
   void advance_role();

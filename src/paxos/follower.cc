@@ -6,7 +6,7 @@ namespace clustermap::paxos {
 
 Follower::Follower(Context& context, Duration timeout) : context_(context) { schedule_pre_vote(timeout); }
 
-MemberId Follower::get_proposer_id() const { return context_.acceptor.get_promised_ballot() % (kMaxMemberId + 1); }
+MemberId Follower::get_proposer_id() const { return paxos::get_proposer_id(context_.acceptor.get_promised_ballot()); }
 
 MemberId Follower::get_leader_id() const {
   return has_leader_ && context_.is_recent(contact_time_) ? get_proposer_id() : 0;
@@ -41,6 +41,14 @@ void Follower::handle_peer_loss(MemberId peer_id) {
   schedule_pre_vote(Duration::zero());
 }
 
+void Follower::handle_renewal() {
+  is_promise_due_ = false;
+  match_index_ = 0;
+  is_reply_due_ = false;
+  reply_.Clear();
+  durable_indexes_.clear();
+}
+
 void Follower::handle_prepare() {
   record_proposer_contact();
   is_promise_due_ = true;
@@ -54,12 +62,17 @@ bool Follower::handle_accept(pb::PaxosMessage& message) {
   shares_votes_ = accept.shares_votes();
   pb::PaxosMessage::Segment& segment = *accept.mutable_segment();
   // Rewinds and leader changes reopen the leader's window, so it alone does not bound the queue of a stalled disk.
-  if (context_.acceptor.get_unsynced_bytes() >= context_.settings.max_unsynced_bytes) segment.clear_entries();
+  if (context_.acceptor.get_unsynced_bytes() >= context_.settings.max_unsynced_bytes) {
+    segment.clear_entries();
+    accept.clear_tentative_segment();
+  }
+  context_.acceptor.accept_tentative_entries(segment.previous_index(), segment.previous_hash());
   const Acceptor::MergeResult result = context_.acceptor.merge_segment(segment);
   if (result == Acceptor::MergeResult::kContradictsChosenEntry) return false;
   if (result == Acceptor::MergeResult::kMerged) {
     match_index_ = std::max<LogIndex>(match_index_, segment.previous_index() + segment.entries_size());
     context_.acceptor.advance_commit_index(std::min<LogIndex>(match_index_, message.commit_position().index()));
+    if (accept.has_tentative_segment()) context_.acceptor.add_tentative_entries(*accept.mutable_tentative_segment());
   } else {
     context_.request_snapshot(get_proposer_id(), segment);
   }
@@ -108,6 +121,9 @@ void Follower::send_messages() {
     is_promise_due_ = false;
     context_.queue_message(get_proposer_id()).mutable_promise()->set_durable(true);
   }
+  // Covers the tentative entries that have been accepted since the last Accept.
+  const pb::PaxosPosition last = context_.get_log().get_last_position();
+  if (has_leader_ && last.ballot() == context_.acceptor.get_promised_ballot()) match_index_ = last.index();
   const LogIndex durable_index = std::min(match_index_, context_.acceptor.get_durable_index());
   // The next heartbeat may be queued behind entries.
   const bool is_heartbeat_late = has_leader_ && contact_time_ - reply_time_ >= 2 * context_.settings.heartbeat_interval;
@@ -116,6 +132,7 @@ void Follower::send_messages() {
     reply_time_ = context_.now;
     is_reply_due_ = false;
     reply_.set_durable_index(durable_index);
+    reply_.set_takes_tentative_entries(true);
     *context_.queue_message(get_proposer_id()).mutable_accepted() = reply_;
   }
   if (has_new_vote) share_vote(durable_index);

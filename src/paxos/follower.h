@@ -7,7 +7,8 @@
 
 namespace clustermap::paxos {
 
-// Answers the proposer of the promised ballot, and starts a pre-vote when there is none. Lives for one ballot.
+// Answers the proposer of the promised ballot, and starts a pre-vote when there is none. Lives for one ballot
+// and its renewals.
 class Follower {
  public:
   // Without a message from the proposer, the pre-vote starts after `timeout`.
@@ -19,6 +20,8 @@ class Follower {
   bool can_grant_pre_vote() const;
   bool has_won_pre_vote() const { return pre_vote_ && pre_vote_->has_succeeded(); }
 
+  // The proposer has renewed its ballot, and still counts as the leader.
+  void handle_renewal();
   void handle_prepare();
   // Returns false if the leader tried to replace a chosen entry.
   [[nodiscard]] bool handle_accept(pb::PaxosMessage& message);

@@ -69,21 +69,32 @@ LogIndex Leader::append_configuration(std::string payload, const pb::PaxosConfig
   return index;
 }
 
-Result<LogIndex> Leader::propose(std::string payload, const std::optional<MembershipChange>& change) {
+Result<LogIndex> Leader::propose(std::string payload, const std::optional<MembershipChange>& change,
+                                 bool is_tentative) {
   if (transfer_)
     return Error{ErrorCode::kNotLeader, fmt::format("leadership is moving to member {}", transfer_->target_id)};
   const Log& log = context_.get_log();
-  const size_t unchosen_bytes = log.count_bytes(context_.acceptor.get_commit_index(), log.get_last_index());
+  const size_t tentative_bytes = context_.acceptor.get_tentative_bytes();
+  const size_t unchosen_bytes =
+      log.count_bytes(context_.acceptor.get_commit_index(), log.get_last_index()) + tentative_bytes;
   const size_t unsynced_bytes = context_.acceptor.get_unsynced_bytes();
   if (unchosen_bytes >= context_.settings.max_unchosen_bytes ||
+      tentative_bytes >= context_.settings.max_in_flight_bytes ||
       unsynced_bytes >= context_.settings.max_unsynced_bytes) {
     return Error{ErrorCode::kOverloaded,
                  fmt::format("the leader's log has {} unchosen and {} unsynced bytes", unchosen_bytes, unsynced_bytes)};
   }
-  if (!change) return context_.acceptor.append_entry(std::move(payload), nullptr);
+  if (!change) return context_.acceptor.append_entry(std::move(payload), nullptr, is_tentative);
   const Result<pb::PaxosConfiguration> configuration = plan_membership_change(*change);
   if (!configuration) return configuration.error();
   return append_configuration(std::move(payload), *configuration);
+}
+
+bool Leader::can_propose_tentatively() const {
+  return has_majority(context_.get_configuration(), [&](MemberId voter_id) {
+    return is_responsive(voter_id) &&
+           (voter_id == context_.member_id || followers_.at(voter_id).takes_tentative_entries);
+  });
 }
 
 bool Leader::is_responsive(MemberId member_id) const {
@@ -100,7 +111,8 @@ bool Leader::has_responsive_majority(const pb::PaxosConfiguration& configuration
 bool Leader::is_change_in_progress() const {
   // Until this ballot has chosen an entry, an earlier leader's change may still be chosen instead.
   return context_.acceptor.get_commit_index() <
-         std::max(first_index_, context_.get_log().get_last_configuration_index());
+             std::max(first_index_, context_.get_log().get_last_configuration_index()) ||
+         std::ranges::any_of(context_.acceptor.get_tentative_entries(), &pb::PaxosEntry::has_configuration);
 }
 
 Result<pb::PaxosConfiguration> Leader::plan_membership_change(const MembershipChange& change) const {
@@ -137,6 +149,7 @@ void Leader::handle_accepted(MemberId sender_id, const pb::PaxosMessage& message
   Progress& progress = follower->second;
   const pb::PaxosMessage::Accepted& accepted = message.accepted();
   progress.reply_time = context_.now;
+  progress.takes_tentative_entries = accepted.takes_tentative_entries();
   progress.acknowledged_round = std::max(progress.acknowledged_round, accepted.heartbeat_round());
   progress.durable_index = std::max<LogIndex>(progress.durable_index, accepted.durable_index());
   min_read_index_ = std::max(min_read_index_, progress.durable_index);
@@ -144,6 +157,7 @@ void Leader::handle_accepted(MemberId sender_id, const pb::PaxosMessage& message
   progress.sent_index = std::max<LogIndex>(progress.sent_index, accepted.durable_index());
   if (accepted.mismatch() && accepted.generation() == progress.generation) {
     ++progress.generation;
+    progress.sent_tentative_index = 0;
     progress.window_index = progress.sent_index = context_.find_common_index(message);
   }
 }
@@ -161,7 +175,7 @@ void Leader::void_votes(MemberId peer_id) {
   const auto follower = followers_.find(peer_id);
   if (follower == followers_.end()) return;
   // The earlier incarnation may have sent the other followers a vote that did not arrive here.
-  min_read_index_ = context_.get_log().get_last_index();
+  min_read_index_ = context_.acceptor.get_proposed_position().index();
   follower->second.durable_index = 0;
   follower->second.acknowledged_round = 0;
 }
@@ -197,10 +211,12 @@ void Leader::confirm_reads() {
              followers_.at(voter_id).acknowledged_round >= confirming_reads_.heartbeat_round;
     });
     if (!is_confirmed) return;
+    // The confirming majority has shown its logs, so an entry that is still tentative is not chosen.
+    const LogIndex voted_index = std::min(min_read_index_, context_.get_log().get_last_index());
     for (const auto& [reader_id, ticket] : std::exchange(confirming_reads_.tickets, {})) {
       pb::PaxosMessage::ReadReply reply;
       reply.set_ticket(ticket);
-      reply.set_read_index(std::max(min_read_index_, context_.acceptor.get_commit_index()));
+      reply.set_read_index(std::max(voted_index, context_.acceptor.get_commit_index()));
       if (reader_id == context_.member_id) {
         read_tracker_.handle_reply(reply);
       } else {
@@ -212,13 +228,24 @@ void Leader::confirm_reads() {
 
 void Leader::send_accepts(MemberId follower_id, Progress& progress) {
   const Log& log = context_.get_log();
-  const auto can_send_entries = [&] {
-    return progress.sent_index >= log.get_base_index() && progress.sent_index < log.get_last_index() &&
-           log.count_bytes(progress.window_index, progress.sent_index) < context_.settings.max_in_flight_bytes &&
+  // If the follower has lost them, the next segment does not connect, and the cursor is rewound.
+  progress.sent_index = std::max(progress.sent_index, std::min(progress.sent_tentative_index, log.get_last_index()));
+  const auto is_window_open = [&] {
+    return log.count_bytes(progress.window_index, progress.sent_index) < context_.settings.max_in_flight_bytes &&
            (is_responsive(follower_id) || context_.is_recent(start_time_));
   };
+  const auto can_send_entries = [&] {
+    return progress.sent_index >= log.get_base_index() && progress.sent_index < log.get_last_index() &&
+           is_window_open();
+  };
+  const LogIndex proposed_index = context_.acceptor.get_proposed_position().index();
+  const auto get_tentative_cursor = [&] { return std::max(progress.sent_index, progress.sent_tentative_index); };
+  const auto can_send_tentative_entries = [&] {
+    return progress.takes_tentative_entries && progress.sent_index == log.get_last_index() &&
+           get_tentative_cursor() < proposed_index && is_window_open();
+  };
   const LogIndex commit_index = context_.acceptor.get_commit_index();
-  while (can_send_entries() || progress.sent_round < heartbeat_round_ ||
+  while (can_send_entries() || can_send_tentative_entries() || progress.sent_round < heartbeat_round_ ||
          progress.sent_commit_index < std::min(commit_index, progress.sent_index)) {
     pb::PaxosMessage::Accept& accept = *context_.queue_message(follower_id).mutable_accept();
     *accept.mutable_segment() =
@@ -227,6 +254,11 @@ void Leader::send_accepts(MemberId follower_id, Progress& progress) {
     accept.set_generation(progress.generation);
     accept.set_heartbeat_round(heartbeat_round_);
     progress.sent_index += accept.segment().entries_size();
+    if (can_send_tentative_entries()) {
+      const pb::PaxosMessage::Segment& segment = *accept.mutable_tentative_segment() =
+          context_.acceptor.make_tentative_segment(get_tentative_cursor(), context_.settings.max_message_bytes);
+      progress.sent_tentative_index = segment.previous_index() + segment.entries_size();
+    }
     progress.sent_round = heartbeat_round_;
     progress.sent_commit_index = commit_index;
   }
@@ -275,7 +307,7 @@ void Leader::advance_transfer() {
   if (!transfer_ && !(must_transfer && transfer_leadership(0))) return;
   if (context_.now >= transfer_->deadline) {
     transfer_.reset();
-  } else if (!is_ahead(context_.get_log().get_last_position(), context_.peers[transfer_->target_id].last_position) &&
+  } else if (!is_ahead(context_.acceptor.get_proposed_position(), context_.peers[transfer_->target_id].last_position) &&
              context_.poll_heartbeat(transfer_->request_time)) {
     context_.queue_message(transfer_->target_id).mutable_transfer();
   }

@@ -15,7 +15,8 @@ class Leader {
   // Appends the ballot's first entry. Whoever accepts it accepts the whole adopted log in this ballot.
   Leader(Context& context, ReadTracker& read_tracker);
 
-  Result<LogIndex> propose(std::string payload, const std::optional<MembershipChange>& change);
+  Result<LogIndex> propose(std::string payload, const std::optional<MembershipChange>& change, bool is_tentative);
+  bool can_propose_tentatively() const;
   // The configuration after `change`.
   Result<pb::PaxosConfiguration> plan_membership_change(const MembershipChange& change) const;
   Status transfer_leadership(MemberId target_id);
@@ -35,6 +36,8 @@ class Leader {
     LogIndex durable_index = 0;
     LogIndex window_index = 0;  // The entries in (window_index, sent_index] are in flight.
     LogIndex sent_commit_index = 0;
+    LogIndex sent_tentative_index = 0;  // The entries in (sent_index, sent_tentative_index] were sent as tentative.
+    bool takes_tentative_entries = false;
     uint64_t generation = 0;
     uint64_t sent_round = 0;
     uint64_t acknowledged_round = 0;

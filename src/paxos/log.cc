@@ -30,6 +30,8 @@ pb::PaxosPosition to_position(const pb::PaxosEntry& entry) {
   return position;
 }
 
+size_t count_bytes(const pb::PaxosEntry& entry) { return entry.payload().size() + kEntryOverheadBytes; }
+
 uint64_t compute_chain_hash(uint64_t previous_hash, const pb::PaxosEntry& entry) {
   const auto extend_hash = [](uint64_t hash, uint64_t first_number, uint64_t second_number, const std::string& bytes) {
     const std::array words{hash, first_number, second_number, XXH3_64bits(bytes.data(), bytes.size())};
@@ -118,7 +120,7 @@ pb::PaxosCheckpoint Log::make_checkpoint(LogIndex index, Ballot promised_ballot)
 void Log::append(EntryPointer entry) {
   CHECK_INVARIANT(entry->index() == get_last_index() + 1 && entry->ballot() >= get_last_position().ballot());
   if (entry->has_configuration()) configuration_indexes_.push_back(entry->index());
-  const size_t end_offset = get_end_offset(get_last_index()) + entry->payload().size() + kEntryOverheadBytes;
+  const size_t end_offset = get_end_offset(get_last_index()) + paxos::count_bytes(*entry);
   slots_.push_back({std::move(entry), end_offset});
 }
 

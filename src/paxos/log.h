@@ -12,6 +12,8 @@ namespace clustermap::paxos {
 bool is_ahead(const pb::PaxosPosition& left, const pb::PaxosPosition& right);
 
 pb::PaxosPosition to_position(const pb::PaxosEntry& entry);
+// Approximate memory use.
+size_t count_bytes(const pb::PaxosEntry& entry);
 uint64_t compute_chain_hash(uint64_t previous_hash, const pb::PaxosEntry& entry);
 
 // A checkpoint and the entries after it, in memory. Index arguments range from the base index to the last index unless

@@ -23,6 +23,8 @@ using EntryPointer = std::shared_ptr<const pb::PaxosEntry>;
 
 inline constexpr MemberId kMaxMemberId = 65535;
 
+inline MemberId get_proposer_id(Ballot ballot) { return ballot % (kMaxMemberId + 1); }
+
 struct Settings {
   Duration heartbeat_interval = std::chrono::milliseconds(50);
   Duration election_timeout = std::chrono::milliseconds(400);

@@ -164,6 +164,22 @@ void Executor::forget_results() {
   expected_outcomes_.clear();
 }
 
+bool Executor::verify_entry(const pb::PaxosEntry& entry) {
+  if (entry.payload().empty() || Sequencer::holds_commands(entry)) return true;
+  if (claim_.entry_hash != entry.hash()) {
+    pb::LogPayload payload;
+    if (!payload.ParseFromString(entry.payload())) return false;
+    const pb::Results& results = payload.results();
+    claim_ = {entry.hash(), results.first_command_index() + results.executions_size() - 1, results.chain_hash()};
+  }
+  const CommandIndex installed_index = sequencer_.get_installed_index();
+  if (claim_.last_index < installed_index || claim_.last_index > get_computed_index()) return false;
+  const Digest& chain_hash = claim_.last_index == installed_index
+                                 ? sequencer_.get_chain_hash()
+                                 : computed_[claim_.last_index - installed_index - 1].chain_hash;
+  return to_view(chain_hash) == claim_.chain_hash;
+}
+
 std::optional<pb::ResultReport> Executor::take_report() {
   if (reported_count_ == computed_.size()) return std::nullopt;
   pb::ResultReport report;

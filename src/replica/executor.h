@@ -23,6 +23,8 @@ class Executor {
   // Call when unresolved commands were dropped or replaced, after the worker has discarded its speculative writes.
   void restart_execution();
 
+  // Whether `entry` holds no results, or this replica has computed the same ones.
+  bool verify_entry(const pb::PaxosEntry& entry);
   // Returns the results that were computed since the last report.
   std::optional<pb::ResultReport> take_report();
   // Makes the next report start at the oldest unresolved command.
@@ -36,6 +38,13 @@ class Executor {
   struct ComputedResult {
     pb::Execution execution;
     Digest chain_hash;
+  };
+
+  // What a Results entry asserts.
+  struct Claim {
+    uint64_t entry_hash = 0;
+    CommandIndex last_index = 0;
+    std::string chain_hash;
   };
 
   CommandIndex get_computed_index() const { return sequencer_.get_installed_index() + computed_.size(); }
@@ -56,6 +65,7 @@ class Executor {
   std::deque<CommandIndex> unanswered_indexes_;  // Invocations, oldest first.
   std::deque<std::string> expected_outcomes_;    // For those unanswered invocations whose results are installed.
   std::map<CommandIndex, int> worker_fault_counts_;
+  Claim claim_;  // Of the entry that verify_entry() parsed last.
   uint64_t divergence_count_ = 0;
   CommandIndex last_divergent_index_ = 0;
 };

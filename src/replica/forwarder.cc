@@ -86,7 +86,8 @@ void Forwarder::send_submissions(MemberId leader_id, Duration last_leader_time) 
     const auto position = next++;
     const Submission& submission = position->second;
     const pb::Forward& forward = submission.message.forward();
-    const bool is_due = context_.now >= submission.next_attempt_time || forward.ballot() != context_.core.get_ballot();
+    const bool is_due =
+        context_.now >= submission.next_attempt_time || forward.ballot() != context_.core.get_elected_ballot();
     if (const auto error = find_reason_to_fail(submission, leader_id, last_leader_time)) {
       fail_submission(position, *error);
     } else if (leader_id != 0 && is_due && (!submission.is_in_flight || is_repeatable(forward))) {
@@ -105,7 +106,7 @@ void Forwarder::send_attempt(Submissions::iterator position, MemberId leader_id)
   submission.next_attempt_time =
       context_.now + std::max(kUnansweredRetryInterval, context_.now - submission.start_time);
   pb::Forward& forward = *submission.message.mutable_forward();
-  forward.set_ballot(context_.core.get_ballot());
+  forward.set_ballot(context_.core.get_elected_ballot());
   forward.set_session(session_);
   forward.set_attempt(last_attempt_);
   sender_(leader_id, submission.message);

@@ -9,8 +9,8 @@
 namespace clustermap::replica {
 
 // Admits commands into the log, binds their request ids, and answers each Forward when all its results are installed.
-// It lives for one ballot, from the moment at which all entries of earlier ballots are applied, so it knows every
-// request id that precedes its own entries.
+// It lives for one ballot and its renewals, from the moment at which all entries of earlier ballots are applied, so it
+// knows every request id that precedes its own entries.
 class Leader {
  public:
   using ReplyHandler = std::function<void(MemberId origin_id, pb::ForwardReply reply)>;

@@ -43,7 +43,8 @@ Node::Node(NodeOptions options, store::Database& database, Host& host)
                  }),
       snapshots_(context_, store_, options_.random_seed),
       needs_catch_up_(!database.find_row(store::Table::kState, kCaughtUpKey)),
-      ballot_(core_->get_ballot()) {}
+      ballot_(core_->get_ballot()),
+      elected_ballot_(ballot_) {}
 
 std::unique_ptr<paxos::Core> Node::start_core() {
   const paxos::StartOptions start_options{.member_id = options_.member_id,
@@ -127,7 +128,7 @@ void Node::handle_forward(MemberId origin_id, pb::Forward forward) {
   update_leader();
   // Only the process that led the ballot knows whether it has seen this attempt: a duplicate of a declined attempt must
   // not be admitted, and a duplicate of an admitted one must not be declined.
-  if (forward.ballot() != led_ballot_) return;
+  if (forward.ballot() < first_led_ballot_ || forward.ballot() > last_led_ballot_) return;
   uint64_t& last_attempt = last_attempts_[forward.session()];
   if (forward.attempt() <= last_attempt) return;
   last_attempt = forward.attempt();
@@ -174,6 +175,7 @@ void Node::flush_effects() {
   forwarder_.send_submissions(get_leader_id(), last_leader_time_);
   // Applying entries can produce results and proposals, so this repeats until the core has nothing new.
   for (bool has_effects = !storage_failure_; has_effects;) {
+    verify_tentative_entries();
     report_results();
     host_.flush_output();
     if (leader_) {
@@ -208,14 +210,16 @@ void Node::publish_states() {
 
 // Ends what belongs to an earlier ballot.
 void Node::update_leader() {
-  if (ballot_ != core_->get_ballot()) {
-    ballot_ = core_->get_ballot();
-    executor_.repeat_reports();
+  const bool is_new_ballot = std::exchange(ballot_, core_->get_ballot()) != core_->get_ballot();
+  if (is_new_ballot) executor_.repeat_reports();
+  if (std::exchange(elected_ballot_, core_->get_elected_ballot()) < core_->get_elected_ballot()) {
     ++counters_.ballot_changes;
+  } else if (is_new_ballot) {
+    ++counters_.ballot_renewals;
   }
-  if (core_->get_role() != paxos::Role::kLeader) {
-    leader_.reset();
-  } else if (std::exchange(led_ballot_, ballot_) != ballot_) {
+  if (core_->get_leader_id() != options_.member_id) return leader_.reset();
+  last_led_ballot_ = ballot_;
+  if (std::exchange(first_led_ballot_, elected_ballot_) != elected_ballot_) {
     leader_.reset();
     last_attempts_.clear();
   }
@@ -236,9 +240,9 @@ void Node::handle_core_effects() {
   if (effects.snapshot_source_id) snapshots_.start_download(*effects.snapshot_source_id);
 
   add_accepted_entries();
-  if (!leader_ && core_->get_role() == paxos::Role::kLeader && core_->has_quorum()) {
-    leader_.emplace(context_, std::bind_front(&Node::send_forward_reply, this));
-  }
+  if (core_->get_role() != paxos::Role::kLeader || !core_->is_ballot_established()) return;
+  if (!leader_) leader_.emplace(context_, std::bind_front(&Node::send_forward_reply, this));
+  leader_->get_proposer().finish_renewal();
 }
 
 void Node::send_messages(std::vector<paxos::OutgoingMessage>& messages) {
@@ -277,6 +281,7 @@ void Node::add_accepted_entries() {
   if (last_accepted_entry_ && last_accepted_entry_->index() <= applied_index) last_accepted_entry_.reset();
   paxos::LogIndex index = last_accepted_entry_ ? paxos::LogIndex(last_accepted_entry_->index()) : applied_index;
   while (paxos::EntryPointer entry = core_->get_entry(++index)) {
+    if (!Sequencer::holds_commands(*entry)) continue;
     sequencer_.add_accepted_entry(*entry);
     last_accepted_entry_ = std::move(entry);
   }
@@ -316,9 +321,17 @@ void Node::execute_commands() {
                                                                : sequencer_.get_committed_index());
 }
 
+void Node::verify_tentative_entries() {
+  if (core_->get_role() != paxos::Role::kFollower) return;
+  const std::deque<paxos::EntryPointer>& entries = core_->get_tentative_entries();
+  while (!entries.empty() && executor_.verify_entry(*entries.front())) {
+    core_->accept_tentative_entries(entries.front()->index());
+  }
+}
+
 void Node::report_results() {
   const MemberId leader_id = core_->get_leader_id();
-  if (!core_->has_quorum() || (leader_id == options_.member_id && !leader_)) return;
+  if (!core_->is_ballot_established() || (leader_id == options_.member_id && !leader_)) return;
   while (auto report = executor_.take_report()) {
     if (leader_) {
       leader_->get_proposer().add_report(leader_id, std::move(*report));

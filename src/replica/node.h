@@ -97,6 +97,7 @@ class Node {
   void add_sealed_state(const std::shared_ptr<const pb::StateUpdate>& update);
   void publish_states();
   void execute_commands();
+  void verify_tentative_entries();
   void report_results();
   void update_quorum();
   void send_member_status();
@@ -132,14 +133,18 @@ class Node {
   uint64_t access_version_ = 0;
   std::optional<std::string> storage_failure_;
   paxos::LogIndex released_index_ = 0;
-  paxos::EntryPointer last_accepted_entry_;  // The last one that the sequencer has seen, unless it is chosen.
+  paxos::EntryPointer
+      last_accepted_entry_;  // The last Commands entry that the sequencer has seen, unless it is chosen.
 
   bool needs_catch_up_;
   std::optional<uint64_t> quorum_seal_count_;  // The seal count at the time when the core gained its quorum.
   Duration last_leader_time_{};
   paxos::Ballot ballot_ = 0;
-  paxos::Ballot led_ballot_ = 0;                // The latest ballot in which this process was the leader.
-  std::map<uint64_t, uint64_t> last_attempts_;  // Of each forwarding session, in led_ballot_.
+  paxos::Ballot elected_ballot_ = 0;
+  // The latest ballot in which this process was elected, and its last renewal.
+  paxos::Ballot first_led_ballot_ = 0;
+  paxos::Ballot last_led_ballot_ = 0;
+  std::map<uint64_t, uint64_t> last_attempts_;  // Of each forwarding session, in those ballots.
   CommandIndex index_at_last_status_ = 0;
   bool announced_quorum_ = false;
   Duration next_status_time_{};
@@ -152,6 +157,7 @@ class Node {
     uint64_t rejected_commands = 0;
     uint64_t faulted_commands = 0;
     uint64_t ballot_changes = 0;
+    uint64_t ballot_renewals = 0;
     uint64_t installed_snapshots = 0;
   } counters_;
 };

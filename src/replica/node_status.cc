@@ -48,7 +48,7 @@ pb::MemberStatus Node::make_member_status() const {
   status.set_executes_commands(quorum_seal_count_.has_value());
   if (storage_failure_ || role == paxos::Role::kHalted) {
     status.set_state("failed");
-  } else if (role == paxos::Role::kLeader) {
+  } else if (core_->get_leader_id() == options_.member_id) {
     status.set_state("leader");
   } else {
     const bool is_voter = role != paxos::Role::kRecovering && member != nullptr && !member->learner();
@@ -63,7 +63,7 @@ pb::ReplicaStatus Node::get_status() const {
   status.set_leader_id(get_leader_id());
   status.set_quorum(has_quorum());
   status.set_suspect(is_suspect());
-  status.set_ballot(core_->get_ballot());
+  status.set_ballot(core_->get_elected_ballot());
   status.set_expiry_time_ms(clock_.get_expiry_time_ms(core_->get_configuration()).value_or(0));
   if (const auto timestamp_ms = clock_.get_timestamp_ms(core_->get_configuration())) {
     status.set_clock_offset_ms(*timestamp_ms - host_.get_unix_time_ms());
@@ -164,6 +164,7 @@ void Node::add_metrics(pb::ReplicaStatus& status) const {
   set_metric("replica_faulted_commands_total", counters_.faulted_commands);
   set_metric("replica_divergent_results_total", executor_.get_divergence_count());
   set_metric("replica_ballot_changes_total", counters_.ballot_changes);
+  set_metric("replica_ballot_renewals_total", counters_.ballot_renewals);
   set_metric("replica_installed_snapshots_total", counters_.installed_snapshots);
   set_metric("replica_installed_command_index", sequencer_.get_installed_index());
   set_metric("replica_unresolved_commands", sequencer_.get_accepted_index() - sequencer_.get_installed_index());

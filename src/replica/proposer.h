@@ -1,13 +1,12 @@
 #pragma once
 
-#include "base/token_bucket.h"
-#include "replica/result_tally.h"
+#include "replica/result_proposer.h"
 
 namespace clustermap::replica {
 
-// Turns a leader's admitted commands and decided results into log entries, and seals each entry of
-// results into an epoch unless a single-epoch entry is unfinished.
-// It lives for one ballot, from the moment at which all entries of earlier ballots are applied.
+// Turns a leader's admitted commands and their results into log entries. After a wrong prediction it renews the ballot,
+// and proposes the commands again that this has dropped.
+// It lives from the moment at which all entries before the leader's election are applied, until the next election.
 class Proposer {
  public:
   explicit Proposer(const Context& context);
@@ -16,41 +15,35 @@ class Proposer {
   void set_single_epoch(bool is_single_epoch);
 
   void add_command(pb::Command command);
-  void add_report(MemberId member_id, pb::ResultReport report) { tally_.add_report(member_id, std::move(report)); }
+  void add_report(MemberId member_id, pb::ResultReport report) {
+    if (results_) results_->add_report(member_id, std::move(report));
+  }
   // Whatever the core does not take stays queued for the next call.
   void propose_entries();
+  // Call whenever the core's ballot is established and its entries have reached the sequencer.
+  void finish_renewal();
   // The earliest future time for which a paced entry waits.
   std::optional<Duration> get_next_proposal_time() const;
 
  private:
-  void collect_results();
-  // Returns true if it proposed an entry.
-  bool propose_results();
-  void propose_commands();
+  void propose_commands(ResultProposer& results);
   void propose_membership_change();
-  bool is_result_entry_full() const;
-  bool is_seal_due() const { return unsealed_bytes_ > 0; }
-  bool is_seal_blocked() const { return tally_.get_decided_index() < last_single_epoch_index_; }
 
   const Context& context_;
-  ResultTally tally_;
+  std::optional<ResultProposer> results_;  // Absent during a renewal.
+  // The cause of the renewal in progress, and the entries that were tentative at its start.
+  std::optional<Misprediction> misprediction_;
+  std::deque<paxos::EntryPointer> withdrawn_entries_;
+  // Each renewal delays all commands by two round trips, so nothing is predicted without a token for one.
+  TokenBucket renewal_tokens_{/*tokens_per_second=*/0.2, /*capacity=*/4};
 
   std::deque<pb::LogPayload> command_entries_;  // Not proposed yet.
   bool is_last_entry_open_ = false;
   bool is_single_epoch_ = false;
   size_t last_entry_bytes_ = 0;
-  TokenBucket command_pacer_;
+  EntryPacer command_pacer_;
   CommandIndex last_command_index_;
-  std::deque<CommandIndex> priority_indexes_;  // Of the fences and revocations without a proposed result.
-  CommandIndex last_single_epoch_index_ = 0;   // Among the proposed commands.
-
-  pb::LogPayload result_entry_;  // Decided and not proposed yet.
-  size_t result_entry_bytes_ = 0;
-  TokenBucket result_pacer_;
-  // The state after all decided results and proposed seals.
-  EpochNumber sealed_epoch_;
-  size_t unsealed_bytes_;
-  bool has_unsealed_published_writes_;
+  CommandIndex last_priority_index_ = 0;
 };
 
 paxos::MembershipChange to_membership_change(const pb::Command& command);

@@ -52,13 +52,24 @@ void ResultTally::add_report(MemberId member_id, pb::ResultReport report) {
   }
 }
 
-pb::Execution* ResultTally::find_valid_execution(const Vote& vote) const {
+pb::Execution* ResultTally::find_valid_execution(const Vote& vote, CommandIndex index,
+                                                 const Digest& parent_hash) const {
   std::optional<pb::Results>& parsed = vote.report->parsed_executions;
   if (!parsed && !parsed.emplace().ParseFromString(vote.report->message.executions())) parsed->Clear();
   if (vote.position >= parsed->executions_size()) return nullptr;
   pb::Execution* execution = parsed->mutable_executions(vote.position);
-  const uint64_t entry_hash = context_.sequencer.get_command(decided_index_ + 1).batch->entry_hash;
-  return to_view(extend_chain_hash(chain_hash_, entry_hash, *execution)) == vote.get_chain_hash() ? execution : nullptr;
+  const uint64_t entry_hash = context_.sequencer.get_command(index).batch->entry_hash;
+  return to_view(extend_chain_hash(parent_hash, entry_hash, *execution)) == vote.get_chain_hash() ? execution : nullptr;
+}
+
+std::optional<pb::Execution> ResultTally::predict_result(CommandIndex index, Digest& chain_hash) const {
+  if (index <= inherited_index_ || index > decided_index_ + votes_.size()) return std::nullopt;
+  const Votes& votes = votes_[index - decided_index_ - 1];
+  const auto* vote = std::ranges::find(votes, context_.member_id, &Vote::member_id);
+  const pb::Execution* execution = vote == votes.end() ? nullptr : find_valid_execution(*vote, index, chain_hash);
+  if (execution == nullptr || needs_majority(*execution)) return std::nullopt;
+  vote->get_chain_hash().copy(chain_hash.data(), chain_hash.size());
+  return *execution;
 }
 
 std::optional<pb::Execution> ResultTally::take_matching_execution() {

@@ -17,6 +17,12 @@ class ResultTally {
   std::optional<pb::Execution> decide_next_result();
   // Decides that command without regard to the reports.
   pb::Execution impose_rejection(pb::CommandError error);
+  // Decides that command by its chain hash, which two members are known to have computed.
+  void advance_decided_index(std::string_view chain_hash);
+  // Returns this member's result for the undecided command `index` if it follows `chain_hash`, which it then extends,
+  // and if one equal report would decide it. A command from an earlier ballot may have been mispredicted, and is not
+  // again.
+  std::optional<pb::Execution> predict_result(CommandIndex index, Digest& chain_hash) const;
 
   CommandIndex get_decided_index() const { return decided_index_; }
   const Digest& get_chain_hash() const { return chain_hash_; }
@@ -35,12 +41,14 @@ class ResultTally {
   };
   using Votes = absl::InlinedVector<Vote, 5>;
 
-  // Null unless `vote` is for the next command and follows the decided results.
-  pb::Execution* find_valid_execution(const Vote& vote) const;
+  // Null unless `vote` is for the command `index` and follows `parent_hash`.
+  pb::Execution* find_valid_execution(const Vote& vote, CommandIndex index, const Digest& parent_hash) const;
+  pb::Execution* find_valid_execution(const Vote& vote) const {
+    return find_valid_execution(vote, decided_index_ + 1, chain_hash_);
+  }
   std::optional<pb::Execution> take_matching_execution();
   // Call only if no results match.
   bool is_divergent() const;
-  void advance_decided_index(std::string_view chain_hash);
 
   const Context& context_;
   CommandIndex decided_index_;

@@ -126,10 +126,12 @@ void Sequencer::add_result(const pb::Execution& execution, EpochNumber& installe
   const CommandBatch& batch = *unresolved_.front().batch;
   const pb::Command& command = *unresolved_.front().command;
   decode_outcome(execution, outcome_);
+  bool has_published_writes = false;
   for (pb::Write& write : *outcome_.mutable_writes()) {
-    if (contains_key(kPublishedSections, write.key())) installed_epoch = store_.get_state().epoch() + 1;
+    has_published_writes = has_published_writes || contains_key(kPublishedSections, write.key());
     installation_.write_set.add_writes()->Swap(&write);
   }
+  if (has_published_writes) installed_epoch = store_.get_state().epoch() + 1;
   installation_.has_urgent_command |= command.is_priority() || command.kind() != pb::Command::MAP;
   if (!outcome_.has_error()) record_membership_change(command);
 
@@ -146,6 +148,7 @@ void Sequencer::add_result(const pb::Execution& execution, EpochNumber& installe
   }
   result.set_timestamp_ms(batch.entry.timestamp_ms());
   result.set_epoch(installed_epoch);
+  result.set_has_published_writes(has_published_writes);
   result.set_input_epoch(batch.entry.epoch());
   result.set_kind(command.kind());
   if (!outcome_.response().empty()) result.set_response(outcome_.response());

@@ -25,11 +25,11 @@ BUGS = {
     "longest_log_wins_regardless_of_ballot": (
         "paxos/log.cc", "std::pair(left.ballot(), left.index()) > std::pair(right.ballot(), right.index())",
         "left.index() > right.index()"),
-    "leader_commits_entries_of_an_earlier_ballot": ("paxos/leader.cc", "index >= first_index_ && ", ""),
+    "leader_commits_entries_of_an_earlier_ballot": ("paxos/leader.cc", "if (chosen_index >= first_index_) ", ""),
     "messages_of_an_earlier_ballot_are_accepted": (
         "paxos/core.cc", "if (message.promised_ballot() == get_ballot()) dispatch", "dispatch"),
     "follower_commits_beyond_the_matched_prefix": (
-        "paxos/follower.cc", "std::min(match_index_, message", "std::min(context_.get_log().get_last_index(), message"),
+        "paxos/follower.cc", "(match_index_, message", "(context_.get_log().get_last_index(), message"),
     "recovery_adopts_only_the_chosen_prefix": (
         "paxos/recovery.cc", "message.last_position()", "message.commit_position()"),
     "recovery_counts_the_recovering_member": (
@@ -38,13 +38,45 @@ BUGS = {
     "votes_of_an_earlier_incarnation_stay_valid": ("paxos/core.cc", "void_votes(mark.member_id());", ""),
     "leader_answers_reads_without_a_majority": ("paxos/leader.cc", "if (!is_confirmed) return;", ""),
     "new_leader_reads_at_its_old_commit_index": (
-        "paxos/leader.cc", "std::max(first_index_, context_.acceptor.get_commit_index())",
-        "context_.acceptor.get_commit_index()"),
+        "paxos/leader.cc", "min_read_index_(first_index_)", "min_read_index_(0)"),
     "leader_without_a_majority_never_steps_down": ("paxos/core.cc", "leader->must_step_down()", "false"),
     "one_report_decides_a_result": ("replica/result_tally.cc", "std::min<size_t>(2, majority_size)", "1"),
     "unanswered_command_is_reported_as_refused": (
         "replica/forwarder.cc", "*answer.mutable_unknown() = std::move(error)", "*answer.mutable_refused() = error"),
     "read_does_not_wait_for_the_seal": ("replica/publisher.cc", "store.has_unsealed_writes()", "false"),
+    # The steps of docs/result-agreement.md.
+    "step_1_follower_accepts_another_result": (
+        "replica/executor.cc", "return to_view(chain_hash) == claim_.chain_hash;", "return true;"),
+    "step_1_leader_accepts_its_own_prediction": (
+        "replica/result_proposer.cc", "(first_unconfirmed_index - 1)", "(kUnproposedIndex)"),
+    "step_1_former_leader_verifies_its_own_entries": (
+        "paxos/core.cc", "context_.acceptor.drop_tentative_entries();", ""),
+    "step_2_messages_show_tentative_entries": (
+        "paxos/acceptor.cc", "mutable_last_position() = log_.get_last_position()",
+        "mutable_last_position() = get_proposed_position()"),
+    "step_3_promise_keeps_tentative_entries": (
+        "paxos/acceptor.cc", "set_promised_ballot(ballot);\n  drop_tentative_entries();",
+        "set_promised_ballot(ballot);\n"
+        "if (get_proposer_id(ballot) == state_.mark().member_id()) drop_tentative_entries();"),
+    "step_4_prediction_is_replaced_within_its_ballot": (
+        "paxos/core.cc", "if (get_role() == Role::kLeader) start_phase_one();",
+        "context_.acceptor.drop_tentative_entries();\n role_.emplace<Leader>(context_, read_tracker_);"),
+    "step_5_renewal_continues_after_another_leader": (
+        "paxos/core.cc", "if (!has_own_log) context_.elected_ballot = get_ballot();", ""),
+    "step_6_dropped_commands_are_not_proposed_again": ("replica/proposer.cc", "if (is_dropped)", "if (false)"),
+    "step_7_follower_learns_from_unsynced_votes": (
+        "paxos/follower.cc", "share_vote(durable_index);", "share_vote(match_index_);"),
+    "step_7_follower_assumes_the_vote_of_the_leader": (
+        "paxos/follower.cc", "return durable_indexes_[voter_id];",
+        "return voter_id == get_proposer_id() ? match_index_ : durable_indexes_[voter_id];"),
+    "step_7_follower_learns_entries_of_an_earlier_ballot": (
+        "paxos/follower.cc", " && commit_position.ballot() == context_.acceptor.get_promised_ballot()", ""),
+    "step_7_follower_keeps_the_votes_of_an_earlier_incarnation": (
+        "paxos/follower.h", "durable_indexes_.erase(peer_id);", ""),
+    "step_8_read_ignores_the_votes_of_followers": (
+        "paxos/leader.cc", "min_read_index_ = std::max(min_read_index_, progress.durable_index);", ""),
+    "step_8_read_ignores_votes_before_a_restart": (
+        "paxos/leader.cc", "min_read_index_ = context_.acceptor.get_proposed_position().index();", ""),
 }
 # The same, for `simulate --feed`.
 FEED_BUGS = {

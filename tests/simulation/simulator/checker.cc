@@ -79,6 +79,8 @@ void Checker::check_results(const Machine& machine) {
 void Checker::apply_result(pb::CommandResult result) {
   check_invariant(result.request_id().empty() || finished_request_ids_.insert(result.request_id()).second,
                   "one outcome: request {} has a result after a refusal or another result", result.request_id());
+  check_invariant(result.response().empty() || witness_ids_[result.response()].size() >= 2,
+                  "witnesses: fewer than two members computed the result of request {}", result.request_id());
   const bool is_update = result.kind() == pb::Command::MAP;
   if (!result.has_error() && (is_update || result.kind() == pb::Command::BOOTSTRAP)) {
     check_invariant(!result.body().starts_with('!'), "poison: command {} was applied", result.body());

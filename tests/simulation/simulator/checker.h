@@ -19,6 +19,8 @@ class Checker {
   void check_durability() const;
   void check_epoch(MemberId member_id, const EpochState& state);
   void check_acknowledgement(const pb::Command& command, const pb::CommandResult& result) const;
+  // The worker of `member_id` has computed `response`. Two members must have done so before it is installed.
+  void record_response(MemberId member_id, const std::string& response) { witness_ids_[response].insert(member_id); }
   // The request must never get a result.
   void record_refusal(const std::string& request_id);
 
@@ -44,7 +46,8 @@ class Checker {
   std::vector<std::optional<uint64_t>> chosen_hashes_;  // Unknown if trimmed before it was observed.
   std::vector<pb::CommandResult> results_;
   std::map<CommandIndex, std::string> result_chain_hashes_;
-  std::set<std::string> finished_request_ids_;  // Refused, or with a result.
+  std::set<std::string> finished_request_ids_;             // Refused, or with a result.
+  std::map<std::string, std::set<MemberId>> witness_ids_;  // By response.
   Records records_;
   std::map<EpochNumber, Records> epoch_records_;
   std::map<EpochNumber, std::string> epoch_hashes_;

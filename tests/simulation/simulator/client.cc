@@ -17,7 +17,8 @@ pb::Command make_member_command(pb::Command::Kind kind, MemberId member_id) {
 }
 
 const Client::Request& Client::submit_command(Machine& machine, pb::Command command, bool is_single_epoch) {
-  command.set_principal("operator");
+  // One principal would reach its limit of faults, after which no request of it could finish in time.
+  command.set_principal(command.body() == kUnstableCommand ? fmt::format("unstable-{}", requests_.size()) : "operator");
   command.set_request_id(std::to_string(requests_.size() + 1));
   Request& request = requests_.emplace_back(std::move(command), is_single_epoch);
   send_attempt(machine, request, request.command);

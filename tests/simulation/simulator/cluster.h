@@ -10,6 +10,8 @@ struct ClusterOptions {
   replica::Settings settings{};
   Duration tick_interval = 10ms;
   Duration max_step_delay = 50us;  // Inputs that arrive within it share one flush.
+  // That a starting process exchanges only the messages of release 0.2, as in an upgrade or a rollback.
+  double previous_release_probability = 0;
 };
 
 std::string make_address(MemberId member_id);
@@ -36,7 +38,7 @@ class Cluster {
   Machine& add_machine();
   // Sets the links in both directions between `member_id` and every other machine.
   void set_member_links(MemberId member_id, Network::LinkState state);
-  // `handler` runs after every step that starts a disk write, and may crash the machine.
+  // `handler` runs after every step that starts a disk write or adds a tentative entry, and may crash the machine.
   void set_write_handler(std::function<void(Machine&)> handler) { write_handler_ = std::move(handler); }
   void report_write(Machine& machine);
 

@@ -3,17 +3,33 @@
 #include "simulator/cluster.h"
 
 namespace clustermap::simulation {
+namespace {
+
+// Removes the fields that release 0.2 neither sends nor reads.
+void clear_new_fields(pb::PeerMessage& peer_message) {
+  if (!peer_message.has_paxos()) return;
+  pb::PaxosMessage& message = *peer_message.mutable_paxos();
+  message.clear_elected_ballot();
+  if (message.has_accepted()) message.mutable_accepted()->clear_takes_tentative_entries();
+  if (!message.has_accept()) return;
+  message.mutable_accept()->clear_shares_votes();
+  message.mutable_accept()->clear_tentative_segment();
+}
+
+}  // namespace
 
 Machine::Machine(Cluster& cluster, MemberId member_id, pb::PaxosConfiguration seed_configuration)
     : cluster_(cluster),
       scheduler_(cluster.get_scheduler()),
       member_id_(member_id),
       seed_configuration_(std::move(seed_configuration)),
-      worker_(member_id) {}
+      worker_(member_id, scheduler_) {}
 
 void Machine::start_process() {
   if (node_) return;
-  scheduler_.record_event("process_started", "member={}", member_id_);
+  process_.is_previous_release = scheduler_.draw_chance(cluster_.get_options().previous_release_probability);
+  scheduler_.record_event("process_started", "member={} is_previous_release={}", member_id_,
+                          process_.is_previous_release);
   const bool is_behind = store::read_progress_mark(disk_) < disk_.get_synced_image().progress_mark;
   replica::NodeOptions options{.member_id = member_id_,
                                .seed_configuration = seed_configuration_,
@@ -102,8 +118,12 @@ int64_t Machine::get_unix_time_ms() {
 }
 
 void Machine::send_to_peer(MemberId peer_id, const pb::PeerMessage& message) {
-  cluster_.get_network().send_packet(member_id_, peer_id, [this, peer_id, packet = message]() mutable {
-    cluster_.get_machine(peer_id).post_input([this, input = std::move(packet)](replica::Node& node) mutable {
+  pb::PeerMessage packet = message;
+  if (process_.is_previous_release) clear_new_fields(packet);
+  Machine& peer = cluster_.get_machine(peer_id);
+  cluster_.get_network().send_packet(member_id_, peer_id, [this, &peer, packet = std::move(packet)]() mutable {
+    if (peer.process_.is_previous_release) clear_new_fields(packet);
+    peer.post_input([this, input = std::move(packet)](replica::Node& node) mutable {
       node.handle_peer_message(member_id_, std::move(input));
     });
   });
@@ -161,6 +181,7 @@ void Machine::schedule_invocation() {
     post_input([this](replica::Node& node) {
       for (uint64_t count = 1 + scheduler_.draw_number(8); count > 0 && worker_.has_invocation(); --count) {
         if (auto result = worker_.run_invocation()) {
+          cluster_.get_checker().record_response(member_id_, result->response());
           node.handle_worker_result(std::move(*result));
         } else {
           reload_records();
@@ -181,7 +202,14 @@ void Machine::run_step() {
   if (worker_.has_invocation()) schedule_invocation();
   track_recovery();
   cluster_.get_checker().check_machine(*this);
-  if (disk_.get_last_sequence() > last_sequence) cluster_.report_write(*this);
+  const paxos::Core& core = node_->get_core();
+  const size_t tentative_count = core.get_tentative_entries().size();
+  const bool has_new_tentative_entry = std::exchange(process_.tentative_count, tentative_count) < tentative_count;
+  if (has_new_tentative_entry) {
+    scheduler_.record_event("entry_tentative", "member={} index={}", member_id_,
+                            core.get_last_index() + tentative_count);
+  }
+  if (disk_.get_last_sequence() > last_sequence || has_new_tentative_entry) cluster_.report_write(*this);
 }
 
 void Machine::track_recovery() {
@@ -191,7 +219,8 @@ void Machine::track_recovery() {
   if (std::exchange(process_.role, core.get_role()) != core.get_role()) {
     constexpr std::array kEventNames{"became_recovering", "became_follower", "became_candidate", "became_leader",
                                      "halted"};
-    scheduler_.record_event(kEventNames.at(static_cast<size_t>(core.get_role())),
+    const bool is_renewal = process_.role == paxos::Role::kCandidate && core.get_leader_id() == member_id_;
+    scheduler_.record_event(is_renewal ? "ballot_renewed" : kEventNames.at(static_cast<size_t>(core.get_role())),
                             "member={} ballot={:#x} commit_index={} last_index={}", member_id_, core.get_ballot(),
                             core.get_commit_index(), core.get_last_index());
   }

@@ -79,6 +79,7 @@ class Machine final : private replica::Host {
   struct Process {
     std::vector<std::function<void(replica::Node&)>> inputs;
     Duration step_time{};
+    bool is_previous_release = false;
     bool is_paused = false;
     bool has_storage_failed = false;
     bool is_step_scheduled = false;
@@ -86,6 +87,7 @@ class Machine final : private replica::Host {
     bool is_sync_scheduled = false;
     bool is_invocation_scheduled = false;
     paxos::Role role = paxos::Role::kRecovering;
+    size_t tentative_count = 0;
     uint64_t recovery_sequence = 0;  // The last batch that recovery wrote.
   } process_;
 };

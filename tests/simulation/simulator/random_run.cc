@@ -24,6 +24,7 @@ ClusterOptions draw_cluster_options(Scheduler& scheduler) {
   options.settings.result_timeout = scheduler.draw_element<Duration>({1s, options.settings.result_timeout});
   options.settings.max_unresolved_commands = scheduler.draw_element<uint64_t>({32, 1000});
   options.settings.apply_at_accept = scheduler.draw_chance(0.8);
+  options.previous_release_probability = scheduler.draw_element<double>({0, 0, 0, 0.3});
   return options;
 }
 
@@ -35,7 +36,10 @@ class RandomRun {
   EventCounts run_phases() {
     if (scheduler_.draw_chance(0.8)) check_write(cluster_.get_machine(1));
     FaultInjector injector(cluster_, client_);
-    if (injector.tolerates_wrong_results()) poison_commands_.push_back(kNondeterministicCommand);
+    if (injector.tolerates_wrong_results()) {
+      poison_commands_.push_back(kNondeterministicCommand);
+      unstable_probability_ = scheduler_.draw_element<double>({0, 0.05, 0.2});
+    }
     const Duration fault_phase_duration = 2s + scheduler_.draw_duration(10s);
     schedule_operation(scheduler_.draw_element<Duration>({40ms, 150ms, 500ms}),
                        scheduler_.get_time() + fault_phase_duration);
@@ -66,7 +70,9 @@ class RandomRun {
     if (scheduler_.draw_chance(0.05)) {
       body = scheduler_.draw_element(poison_commands_);
     }
+    if (scheduler_.draw_chance(unstable_probability_)) body = kUnstableCommand;
     pb::Command command = make_map_command(body);
+    command.set_is_priority(scheduler_.draw_chance(0.1));
     if (scheduler_.draw_chance(0.1)) command.set_fuel_limit(kUnderestimatedFuelLimit);
     client_.submit_command(machine, std::move(command), /*is_single_epoch=*/scheduler_.draw_chance(0.1));
   }
@@ -134,6 +140,7 @@ class RandomRun {
   Cluster cluster_;
   Client client_;
   std::vector<std::string_view> poison_commands_{kTrapCommand, kWorkerCrashCommand};
+  double unstable_probability_ = 0;
 };
 
 }  // namespace

@@ -68,6 +68,9 @@ std::optional<pb::InvocationResult> Worker::run_invocation() {
     add_write(writes, command.body(), std::to_string(member_id_));
   } else {
     add_write(writes, command.body(), compute_updated_value(read_record(command.body()), command.request_id()));
+    if (command.body() == kUnstableCommand) {
+      result.set_response(fmt::format("{}:{}", command.request_id(), scheduler_.draw_number(3)));
+    }
   }
   speculative_writes_[invocation.command_index()] = writes;
   requests_.pop_front();

@@ -6,6 +6,7 @@
 #include "base/ids.h"
 #include "protocol/epoch_codec.h"
 #include "protocol/worker.pb.h"
+#include "simulator/scheduler.h"
 
 namespace clustermap::simulation {
 
@@ -13,6 +14,8 @@ namespace clustermap::simulation {
 inline constexpr std::string_view kTrapCommand = "!trap";                // Traps in the module.
 inline constexpr std::string_view kWorkerCrashCommand = "!crash";        // Crashes every worker process.
 inline constexpr std::string_view kNondeterministicCommand = "!random";  // Has another result on every member.
+// An update that also responds with one of three values at random, so that some members agree and others do not.
+inline constexpr std::string_view kUnstableCommand = "t/unstable";
 // A command with this fuel limit needs more.
 inline constexpr uint64_t kUnderestimatedFuelLimit = 1000;
 
@@ -25,7 +28,7 @@ std::string compute_updated_value(std::string_view old_value, std::string_view r
 // Stands in for a worker process and the module, with the contract of WorkerClient.
 class Worker {
  public:
-  explicit Worker(MemberId member_id) : member_id_(member_id) {}
+  Worker(MemberId member_id, Scheduler& scheduler) : member_id_(member_id), scheduler_(scheduler) {}
 
   void invoke(pb::Invocation invocation) { requests_.push_back({std::move(invocation), installed_index_, records_}); }
   void refresh_records(CommandIndex command_index, const RecordSet& records);
@@ -49,6 +52,7 @@ class Worker {
   std::string_view read_record(const std::string& key) const;
 
   MemberId member_id_;
+  Scheduler& scheduler_;
   bool is_corrupt_ = false;
   CommandIndex installed_index_ = 0;
   RecordSet records_;
