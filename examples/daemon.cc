@@ -25,7 +25,11 @@ const char* handle_write(clustermap::Client& client, std::istream& request) {
     return "malformed";
   }
   // The decision needs a map that is at least as new as the sender's.
-  const auto decision = client.wait_for_epoch(epoch).authorize_client(peer, pool_id, clustermap::Access::kWrite);
+  client.wait_for_epoch(epoch);
+  // This daemon serves by freshness: cut off from the cluster, it may lack a fence, and so it refuses everyone.
+  const std::optional<clustermap::ClusterMap> map = client.get_serving_map();
+  if (!map) return "unavailable";
+  const auto decision = map->authorize_client(peer, pool_id, clustermap::Access::kWrite);
   return decision == clustermap::AccessDecision::kAllowed ? "allowed" : "denied";
 }
 

@@ -1,6 +1,7 @@
 // A client of the object store. It prints its instance id, and then answers one request per line of standard input:
 //   put NAME VALUE   ok, full, denied or timeout. Unless it is ok, an attempt may still have taken effect.
 //   get NAME         ok VALUE, absent, denied or timeout
+// The replacement of a fenced instance is given the fence's epoch as MIN_EPOCH, and then needs no barrier.
 #include <iostream>
 #include <sstream>
 #include <thread>
@@ -39,10 +40,16 @@ std::string send_request(const clustermap::Client& client, const std::string& po
 }  // namespace object_store
 
 int main(int argc, char** argv) try {
-  if (argc != 5) throw std::invalid_argument("usage: object-store-client CONFIG_FILE KEY_FILE CLIENT_NAME POOL");
+  if (argc != 5 && argc != 6) {
+    throw std::invalid_argument("usage: object-store-client CONFIG_FILE KEY_FILE CLIENT_NAME POOL [MIN_EPOCH]");
+  }
   const clustermap::PrivateKey key = clustermap::PrivateKey::load_file(argv[2]);
   clustermap::Client client({.config_file = argv[1], .client_name = argv[3], .sections = {.access = false}}, key);
-  client.wait_until_fresh();
+  if (argc == 6) {
+    client.wait_for_epoch(std::stoull(argv[5]));
+  } else {
+    client.wait_until_fresh();
+  }
   std::cout << client.get_instance_id() << '\n';
   uint64_t request_number = 0;
   for (std::string line; std::getline(std::cin, line);) {

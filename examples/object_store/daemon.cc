@@ -25,6 +25,7 @@ class Daemon {
                 clustermap::PrivateKey::load_file(key_file)),
         local_copies_(client_, id, directory),
         heartbeats_(client_, id) {
+    client_.set_serving_rule(clustermap::ServingRule::kPeering);
     is_constructed_ = true;
     is_constructed_.notify_all();
   }
@@ -33,7 +34,7 @@ class Daemon {
 
   Json handle_request(const Json& request, const std::string& peer_ip) {
     const std::string type = request.at("type");
-    if (type == "heartbeat") return {};
+    if (type == "heartbeat") return client_.get_map().get_epoch();
     if (type != "get" && type != "put") return local_copies_.handle_request(request);
     // A real store would take the name and the key from a TLS handshake.
     return find_primary(request)->handle_request(
@@ -52,10 +53,23 @@ class Daemon {
     client_.report_status(report);
   }
 
+  // It serves until it is marked down, and its peers then need neither detect a failure nor wait for its leases.
+  void shut_down() {
+    std::unique_lock lock(mutex_);
+    is_stopping_ = true;
+    std::vector<std::jthread> threads;
+    threads.reserve(primaries_.size());
+    for (const auto& [id, primary] : primaries_) threads.emplace_back(&PrimaryPg::release_lease, primary);
+    lock.unlock();
+    threads.clear();
+    client_.shut_down_daemon(std::chrono::seconds(10));
+  }
+
  private:
   void handle_epoch(const clustermap::EpochUpdate& update) {
     is_constructed_.wait(false);
     const ClusterMap& map = update.map;
+    heartbeats_.record_epoch(map.get_epoch());
     if (update.has_gap || !update.changed_daemon_ids.empty()) heartbeats_.update_peers(map);
     const clustermap::PgChanges changes = pgs_.update_map(map);
     std::set<PgId> restarted_pgs;
@@ -81,13 +95,13 @@ class Daemon {
     if (!pool || pool->erasure_k > 0 || map.locate_pg(id.pool_id, id.pg).primary != id_) return;
     // The map may still show an earlier process of this daemon as up.
     if (map.find_daemon_details(id_)->instance_id != client_.get_instance_id()) return;
-    (primaries_[id] = std::make_shared<PrimaryPg>(client_, local_copies_, map, id))->start();
+    (primaries_[id] = std::make_shared<PrimaryPg>(client_, local_copies_, map, id, !is_stopping_))->start();
   }
 
   std::shared_ptr<PrimaryPg> find_primary(const Json& request) {
     std::unique_lock lock(mutex_);
     const Epoch epoch = request.at("epoch");
-    if (!map_condition_.wait_for(lock, kCallTimeout / 2, [&] { return map_.get_epoch() >= epoch; })) {
+    if (!map_condition_.wait_for(lock, kEpochTimeout, [&] { return map_.get_epoch() >= epoch; })) {
       throw std::runtime_error("the daemon lacks the client's epoch");
     }
     const clustermap::PoolId pool_id = request.at("pool_id");
@@ -101,18 +115,18 @@ class Daemon {
   const std::filesystem::path directory_;
   clustermap::DaemonPgs pgs_;
   std::atomic<bool> is_constructed_ = false;  // Callbacks start before the constructor ends.
-  std::mutex mutex_;                          // Guards the next three members.
+  std::mutex mutex_;                          // Guards the next four members.
   std::condition_variable map_condition_;
   ClusterMap map_;
+  bool is_stopping_ = false;
   std::map<PgId, std::shared_ptr<PrimaryPg>> primaries_;
   clustermap::Client client_;
   LocalCopies local_copies_;
   Heartbeats heartbeats_;
 };
 
-// Its peers then need not detect its failure.
-void shut_down_and_exit(clustermap::Client& client) try {
-  client.shut_down_daemon(std::chrono::seconds(10));
+void shut_down_and_exit(Daemon& daemon) try {
+  daemon.shut_down();
   std::_Exit(0);
 } catch (const clustermap::ClientError& error) {
   std::cerr << error.what() << '\n';
@@ -138,7 +152,7 @@ int main(int argc, char** argv) try {
   std::thread([signals] {
     int signal_number = 0;
     sigwait(&signals, &signal_number);
-    object_store::shut_down_and_exit(daemon.get_client());
+    object_store::shut_down_and_exit(daemon);
   }).detach();
   daemon.get_client().boot_daemon({argv[argc - 1]}, clustermap::Client::Timeout::max());
   std::cout << "up\n" << std::flush;

@@ -6,6 +6,8 @@ namespace {
 constexpr Duration kProbeInterval{500};
 // Failures are counted rather than timed, so a daemon that was paused does not accuse its peers.
 constexpr int kMaxFailureCount = 3;
+// A peer that gets no epochs blocks its PGs, although it answers.
+constexpr Duration kMaxLag{3000};
 
 }  // namespace
 
@@ -16,22 +18,45 @@ void Heartbeats::update_peers(const ClusterMap& map) {
   }
 }
 
-void Heartbeats::probe_peer(const std::stop_token& stop_token, DaemonId peer_id) const {
+void Heartbeats::record_epoch(Epoch epoch) {
+  const std::lock_guard lock(mutex_);
+  const Duration now = receipt_times_[epoch] = get_boot_time();
+  while (receipt_times_.size() > 1 && std::next(receipt_times_.begin())->second + 2 * kMaxLag < now) {
+    receipt_times_.erase(receipt_times_.begin());
+  }
+}
+
+// Without quorum a peer may have no source for the epoch, and a report would outlast the outage.
+Duration Heartbeats::measure_lag(Epoch peer_epoch, Duration time) {
+  const std::lock_guard lock(mutex_);
+  if (client_.is_stale()) stale_time_ = get_boot_time();
+  const auto missing = receipt_times_.upper_bound(peer_epoch);
+  return missing == receipt_times_.end() ? Duration() : time - std::max(missing->second, stale_time_);
+}
+
+void Heartbeats::probe_peer(const std::stop_token& stop_token, DaemonId peer_id) {
   Epoch up_from_epoch = 0;
   int failure_count = 0;
+  bool is_reported = false;
   while (!stop_token.stop_requested()) {
-    const auto next_time = std::chrono::steady_clock::now() + kProbeInterval;
+    const Duration start_time = get_boot_time();
+    Duration lag{};
     const ClusterMap map = client_.get_map();
     if (const auto peer = map.find_daemon(peer_id); peer && peer->is_up) {
       if (std::exchange(up_from_epoch, peer->up_from_epoch) != peer->up_from_epoch) failure_count = 0;
       try {
-        call_daemon(map, peer_id, {{"type", "heartbeat"}, {"sender_id", own_id_}}, kProbeInterval);
-        if (std::exchange(failure_count, 0) >= kMaxFailureCount) client_.withdraw_failure_report(peer_id);
+        const Json epoch = call_daemon(map, peer_id, {{"type", "heartbeat"}, {"sender_id", own_id_}}, kProbeInterval);
+        lag = measure_lag(epoch, start_time);
+        failure_count = 0;
       } catch (const std::runtime_error&) {
-        if (++failure_count >= kMaxFailureCount) client_.report_failure(peer_id);
+        ++failure_count;
       }
+      const bool was_reported = std::exchange(is_reported, failure_count >= kMaxFailureCount || lag >= kMaxLag);
+      if (is_reported) client_.report_failure(peer_id);
+      if (was_reported && !is_reported) client_.withdraw_failure_report(peer_id);
     }
-    std::this_thread::sleep_until(next_time);
+    const Duration interval = lag < kMaxLag ? std::min(kProbeInterval, kMaxLag - lag) : kProbeInterval;
+    std::this_thread::sleep_for(start_time + interval - get_boot_time());
   }
 }
 

@@ -1,24 +1,32 @@
 #pragma once
 
+#include <mutex>
 #include <thread>
 
 #include "protocol.h"
 
 namespace object_store {
 
-// Probes the other daemons, and reports those that do not answer. It continues while this daemon is marked down, so
-// that the cluster can tell whether it is still cut off. A large cluster would probe only the peers of its PGs.
+// Probes the other daemons, and reports those that do not answer or whose map lags. It continues while this daemon
+// is marked down, so that the cluster can tell whether it is still cut off. A large cluster would probe only the peers
+// of its PGs.
 class Heartbeats {
  public:
   Heartbeats(clustermap::Client& client, DaemonId own_id) : client_(client), own_id_(own_id) {}
 
   void update_peers(const ClusterMap& map);
+  void record_epoch(Epoch epoch);
 
  private:
-  void probe_peer(const std::stop_token& stop_token, DaemonId peer_id) const;
+  void probe_peer(const std::stop_token& stop_token, DaemonId peer_id);
+  // Returns how long before `time` this daemon, fresh throughout, had an epoch after `peer_epoch`.
+  Duration measure_lag(Epoch peer_epoch, Duration time);
 
   clustermap::Client& client_;
   DaemonId own_id_;
+  std::mutex mutex_;  // Guards the next two members.
+  std::map<Epoch, Duration> receipt_times_;
+  Duration stale_time_{};  // The last at which this daemon's map was stale.
   std::map<DaemonId, std::jthread> threads_;
 };
 

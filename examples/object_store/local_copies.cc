@@ -28,7 +28,7 @@ Json LocalCopies::handle_request(const Json& request) {
   const PgId id{request.at("pool_id"), request.at("pg")};
   const auto ballot = request.at("ballot").get<Ballot>();
   const std::string type = request.at("type");
-  const ClusterMap map = client_.wait_for_epoch(ballot.first, kCallTimeout);
+  const ClusterMap map = client_.wait_for_epoch(ballot.first, kEpochTimeout);
 
   const std::lock_guard lock(mutex_);
   if (journal_.get_document().empty()) format_disk();
@@ -36,9 +36,12 @@ Json LocalCopies::handle_request(const Json& request) {
   if (request.at("pg_count") != get_pg_count(id.pool_id)) throw std::runtime_error("the pool has split");
   const Ballot highest_ballot = get_copy(id).value("ballot", Ballot{});
   if (ballot.first < highest_ballot.first) throw std::runtime_error("a later primary has peered");
+  if (map.locate_pg(id.pool_id, id.pg).primary != request.at("sender_id").get<DaemonId>()) {
+    throw std::runtime_error("the sender is no longer the primary");
+  }
   if (type == "lease") {
-    leases_[id] = {request.at("sender_id"), get_boot_time() + kLeaseDuration};
-    return {};
+    leases_[id] = {request.at("sender_id"), get_boot_time() + Duration(request.at("duration_ms"))};
+    return client_.get_map().get_epoch();
   }
   if (type == "read") {
     const Json& stored_objects = get_member(get_copy(id), "objects");

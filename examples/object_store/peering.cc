@@ -38,9 +38,10 @@ std::set<DaemonId> Peering::activate_pg() {
     }
     throw std::runtime_error("it has requested the acting set " + Json(chosen_ids).dump());
   }
-  if (acting_ids.size() < pg_.pool.min_size) throw std::runtime_error("fewer than min_size daemons are up");
 
   wait_for_leases();
+  on_peered_(list_complete_copies());
+  if (acting_ids.size() < pg_.pool.min_size) throw std::runtime_error("fewer than min_size daemons are up");
   wait_for_alive_confirmation();
   std::map<DaemonId, Json> changes;
   for (const DaemonId id : acting_ids) changes[id] = pg_.read_changes(find_newest_copy(), list_outdated_objects(id));
@@ -110,6 +111,14 @@ void Peering::check_interval(const clustermap::PgInterval& interval) const {
 
 std::vector<std::string> Peering::list_outdated_objects(DaemonId id) const {
   return list_differences(copies_.at(id).manifest, copies_.at(find_newest_copy()).manifest);
+}
+
+std::vector<DaemonId> Peering::list_complete_copies() const {
+  std::vector<DaemonId> ids;
+  for (const auto& [id, copy] : copies_) {
+    if (ids.size() < pg_.pool.size && list_outdated_objects(id).empty()) ids.push_back(id);
+  }
+  return ids;
 }
 
 // Returns `up` if all of it is nearly current. Otherwise other daemons that are current stand in.

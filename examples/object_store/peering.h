@@ -13,7 +13,9 @@ std::vector<std::string> list_differences(const Manifest& left, const Manifest& 
 // One attempt. Each function throws, with the reason, if the PG cannot become active yet.
 class Peering {
  public:
-  explicit Peering(PgConnection& pg) : pg_(pg) {}
+  // `on_peered` takes the daemons with a complete copy, once no earlier interval can serve.
+  Peering(PgConnection& pg, std::function<void(std::vector<DaemonId>)> on_peered)
+      : pg_(pg), on_peered_(std::move(on_peered)) {}
 
   // Returns the daemons outside the acting set that have objects of the PG.
   std::set<DaemonId> activate_pg();
@@ -25,10 +27,12 @@ class Peering {
   void check_interval(const clustermap::PgInterval& interval) const;
   std::vector<std::string> list_outdated_objects(DaemonId id) const;
   std::vector<DaemonId> choose_acting_set() const;
+  std::vector<DaemonId> list_complete_copies() const;
   void wait_for_leases() const;
   void wait_for_alive_confirmation() const;
 
   PgConnection& pg_;
+  std::function<void(std::vector<DaemonId>)> on_peered_;
   std::set<DaemonId> queried_ids_;
   std::map<DaemonId, CopyInfo> copies_;  // Of the daemons that have answered.
 };

@@ -44,12 +44,15 @@ class PgConnection {
     return std::async(std::launch::async, &PgConnection::call_copy, this, daemon_id, std::move(request));
   }
 
-  // Calls the acting daemons in parallel. Throws if any of them fails.
-  void call_acting_copies(const std::function<Json(DaemonId)>& make_request) {
+  // Calls the acting daemons in parallel, and returns their results. Throws if any of them fails.
+  std::vector<Json> call_acting_copies(const std::function<Json(DaemonId)>& make_request) {
     std::vector<std::future<Json>> calls;
     for (const DaemonId daemon_id : list_ids(mapping.acting))
       calls.push_back(start_call(daemon_id, make_request(daemon_id)));
-    for (std::future<Json>& call : calls) call.get();
+    std::vector<Json> results;
+    results.reserve(calls.size());
+    for (std::future<Json>& call : calls) results.push_back(call.get());
+    return results;
   }
 
   // Returns the `objects` of a request that makes another copy equal to that of `source_id` in `names`.

@@ -19,7 +19,11 @@ void PrimaryPg::start() { std::thread(&PrimaryPg::run_interval, shared_from_this
 
 void PrimaryPg::run_interval() {
   std::set<DaemonId> stray_ids;
-  if (!retry_step("peering", kRetryDelay, [&] { stray_ids = Peering(pg_).activate_pg(); })) return;
+  const auto record_copies = [this](std::vector<DaemonId> ids) {
+    const std::lock_guard lock(mutex_);
+    peered_ids_ = std::move(ids);
+  };
+  if (!retry_step("peering", kRetryDelay, [&] { stray_ids = Peering(pg_, record_copies).activate_pg(); })) return;
   if (!retry_step("lease", kRetryDelay, [this] { renew_lease(); })) return;
   const std::jthread lease_thread([this] {
     while (sleep_unless_stopped(kLeaseDuration / 4)) retry_step("lease", kRetryDelay, [this] { renew_lease(); });
@@ -45,12 +49,12 @@ Json PrimaryPg::handle_request(const Json& request, const clustermap::ClientCred
   const std::unique_lock request_lock(request_mutex_, kCallTimeout / 2);
   if (!request_lock || get_state() == State::kStopped) throw std::runtime_error("the PG is not active");
 
-  // A daemon that is stale or marked down may lack a fence. The check follows the lock, so that no request of a fenced
-  // client is ordered after one that was sent once the fence had reached every daemon.
-  if (pg_.client.is_stale() || pg_.client.get_daemon_status().phase != clustermap::DaemonPhase::kUp) {
-    throw std::runtime_error("the daemon is stale or down");
-  }
-  const ClusterMap map = pg_.client.get_map();
+  // The map is read after the lock and the lease, so it has the epochs of every earlier request and of the peers. No
+  // request of a fenced client is therefore ordered after one of its replacement.
+  check_lease();
+  const std::optional<ClusterMap> serving_map = pg_.client.get_serving_map();
+  if (!serving_map) throw std::runtime_error("the daemon must not serve");
+  const ClusterMap& map = *serving_map;
   if (map.has_flag("pause")) throw std::runtime_error("the flag pause is set");
   const bool is_write = request.at("type") == "put";
   const auto decision = map.authorize_client(credentials, pg_.id.pool_id,
@@ -61,7 +65,7 @@ Json PrimaryPg::handle_request(const Json& request, const clustermap::ClientCred
   const Json stored = pg_.read_changes(*pg_.mapping.primary, {name}).at(name);
   Object object = stored.is_null() ? Object() : stored.get<Object>();
   if (!is_write) {
-    if (get_boot_time() >= lease_expiry_time_.load()) throw std::runtime_error("the read lease has expired");
+    check_lease();  // The process may have been paused before the read.
     return stored.is_null() ? Json::object() : Json{{"value", object.value}};
   }
   const uint64_t request_number = request.at("request_number");
@@ -87,10 +91,35 @@ void PrimaryPg::write_object(const std::string& name, const Object& object) {
 }
 
 void PrimaryPg::renew_lease() {
+  const std::lock_guard lock(lease_mutex_);
+  if (!uses_leases_) return;
   const Duration start_time = get_boot_time();
-  pg_.call_acting_copies([](DaemonId) { return Json{{"type", "lease"}}; });
+  request_lease(kLeaseDuration);
   // The margin covers the drift and the resolution of the clocks.
   lease_expiry_time_ = start_time + kLeaseDuration * 99 / 100;
+}
+
+void PrimaryPg::release_lease() {
+  uses_leases_ = false;
+  const std::lock_guard lock(lease_mutex_);
+  try {
+    if (lease_expiry_time_.load() > get_boot_time()) request_lease({});
+  } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): the successor then waits for the expiry.
+  }
+}
+
+// A fence that any acting daemon holds thus reaches the primary, or stops it, within one lease.
+void PrimaryPg::request_lease(Duration duration) {
+  // A lease that it could not use would only delay its successor.
+  pg_.client.wait_for_epoch(peer_epoch_, kEpochTimeout);
+  const std::vector<Json> epochs =
+      pg_.call_acting_copies([&](DaemonId) { return Json{{"type", "lease"}, {"duration_ms", duration.count()}}; });
+  pg_.client.wait_for_epoch(peer_epoch_ = std::ranges::max(epochs).get<Epoch>(), kEpochTimeout);
+}
+
+void PrimaryPg::check_lease() {
+  if (!uses_leases_) return request_lease({});
+  if (get_boot_time() >= lease_expiry_time_.load()) throw std::runtime_error("the lease has expired");
 }
 
 // The next primary fetches the intervals from started_epoch on, so it must stay among the retained epochs.
@@ -150,11 +179,13 @@ void PrimaryPg::remove_stray_copy(DaemonId id) {
 }
 
 clustermap::PgStatus PrimaryPg::get_status() {
-  const State state = get_state();
-  if (state != State::kActive && state != State::kClean) return {pg_.id.pool_id, pg_.id.pg};
+  const std::lock_guard lock(mutex_);
+  if (state_ != State::kActive && state_ != State::kClean) {
+    return {.pool_id = pg_.id.pool_id, .pg = pg_.id.pg, .complete_daemon_ids = peered_ids_};
+  }
   return {.pool_id = pg_.id.pool_id,
           .pg = pg_.id.pg,
-          .state = state == State::kClean ? clustermap::PgState::kClean : clustermap::PgState::kDegraded,
+          .state = state_ == State::kClean ? clustermap::PgState::kClean : clustermap::PgState::kDegraded,
           .complete_daemon_ids = list_ids(pg_.mapping.acting),
           .last_clean_epoch = started_epoch_};
 }

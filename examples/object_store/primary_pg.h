@@ -13,12 +13,14 @@ namespace object_store {
 // in `up` that are not acting. Thread-safe.
 class PrimaryPg : public std::enable_shared_from_this<PrimaryPg> {
  public:
-  PrimaryPg(clustermap::Client& client, LocalCopies& local_copies, const ClusterMap& map, PgId id)
-      : pg_(client, local_copies, map, id) {}
+  PrimaryPg(clustermap::Client& client, LocalCopies& local_copies, const ClusterMap& map, PgId id, bool uses_leases)
+      : pg_(client, local_copies, map, id), uses_leases_(uses_leases) {}
 
   // Its threads keep this object alive until they notice stop().
   void start();
   void stop() { set_state(State::kStopped); }
+  // From now on it asks the acting daemons for each request, so that its successor waits for no lease.
+  void release_lease();
   // The interval lasts at least through `epoch`.
   void extend_interval(Epoch epoch) { last_epoch_ = epoch; }
   clustermap::PgStatus get_status();
@@ -38,6 +40,9 @@ class PrimaryPg : public std::enable_shared_from_this<PrimaryPg> {
 
   void run_interval();
   void renew_lease();
+  // Throws unless every acting daemon accepts this primary, and it holds their epochs.
+  void request_lease(Duration duration);
+  void check_lease();
   void advance_started_epoch();
   void backfill_copies();
   // Returns whether the copy lacked no more objects than the request had.
@@ -47,13 +52,17 @@ class PrimaryPg : public std::enable_shared_from_this<PrimaryPg> {
 
   PgConnection pg_;
   std::timed_mutex request_mutex_;  // Requests run one at a time, so a read never sees an unacknowledged write.
+  std::atomic<bool> uses_leases_;
+  std::mutex lease_mutex_;  // Orders a release after the last renewal.
   std::atomic<Duration> lease_expiry_time_{};
+  std::atomic<Epoch> peer_epoch_ = 0;  // The newest that an acting daemon has answered with.
   std::atomic<Epoch> last_epoch_ = pg_.map.get_epoch();
   std::atomic<Epoch> started_epoch_ = pg_.map.get_epoch();
 
   std::mutex mutex_;  // Guards the remaining members.
   std::condition_variable condition_;
   State state_ = State::kPeering;
+  std::vector<DaemonId> peered_ids_;  // The complete copies, while a PG that has peered cannot become active.
   std::map<DaemonId, std::set<std::string>> backfill_queues_;  // The objects that each target lacks.
 };
 

@@ -16,7 +16,9 @@ using clustermap::Epoch;
 using clustermap::PgId;
 
 inline constexpr Duration kCallTimeout{1000};
-// A primary answers reads from its own copy for this long after every acting daemon has granted it a lease.
+// Short, so that the sender of a request to a lagging daemon soon looks at its map again.
+inline constexpr Duration kEpochTimeout{200};
+// A primary serves for this long after every acting daemon has granted it a lease. A barrier permits up to 3 s.
 inline constexpr Duration kLeaseDuration{2000};
 
 // Leases use the clock that also counts suspension.
@@ -64,11 +66,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CopyInfo, started_epoch, manifest, created_ep
 //   read      names                        Returns those of the objects that exist, by name.
 //   write     objects, started_epoch?      Atomic. A null object is deleted.
 //   backfill  objects                      As write, and marks the copy as partial.
-//   lease                                  Grants a read lease to the sender.
+//   lease     duration_ms                  Replaces the sender's lease, and returns the daemon's epoch.
 // From a client to a primary, with "epoch", "pool_id", "name" and the fields of clustermap::ClientCredentials:
 //   get                                    Returns {"value"}, {} or {"denied"}. After an error the client retries.
 //   put       value, request_number        Returns {}, {"denied"} or {"full"}.
-// Between daemons: heartbeat.
+// Between daemons: heartbeat, which returns the daemon's epoch.
 
 // Throws std::runtime_error.
 inline Json call_daemon(const ClusterMap& map, DaemonId id, const Json& request, Duration timeout = kCallTimeout) {

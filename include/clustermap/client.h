@@ -43,6 +43,12 @@ enum class DaemonPhase {
   kReplaced,    // Another process has booted with this id. Stop serving; boot_daemon() would take the id back.
 };
 
+// What keeps a daemon from serving a fenced client. See the manual's page on serving I/O.
+enum class ServingRule {
+  kFreshness,  // It stops while its map is stale, and so 3 s after the cluster loses quorum.
+  kPeering,    // It continues on a stale map, and its own protocol stops a deposed primary.
+};
+
 struct DaemonStatus {
   DaemonPhase phase = DaemonPhase::kDown;
   std::string message{};  // What blocks the boot, or which process has the id; otherwise empty.
@@ -144,6 +150,12 @@ class Client {
   ClusterMap shut_down_daemon(Timeout timeout = kDefaultTimeout);
   // Whether the daemon boots again after the cluster marks it down; on by default.
   void set_automatic_boot(bool is_enabled);
+  // Declares the rule for the following boots; kFreshness by default. A cluster whose upgrade from release 0.2 is not
+  // finalized records kFreshness.
+  void set_serving_rule(ServingRule rule);
+  // Call it for each request, and authorize the request by the result. Returns the newest map if that shows this
+  // process as up, and is fresh or the cluster has recorded kPeering. Takes no lock.
+  std::optional<ClusterMap> get_serving_map() const;
   // Reports the current boot of `target_id` until it is marked down or the report is withdrawn.
   void report_failure(DaemonId target_id);
   void withdraw_failure_report(DaemonId target_id);

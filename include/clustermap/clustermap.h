@@ -4,8 +4,8 @@
 /* The C interface of libclustermap, for a program with an event loop of its own. No call waits for the network, and the
  * library starts no thread unless `cache_directory` is set. All results go to buffers that the caller owns.
  *
- * Use a client from one thread at a time, except that any thread may call clustermap_get_map() and
- * clustermap_is_stale(). A map is immutable, and any thread may use it. */
+ * Use a client from one thread at a time, except that any thread may call clustermap_get_map(),
+ * clustermap_get_serving_map() and clustermap_is_stale(). A map is immutable, and any thread may use it. */
 
 #include <stdbool.h>
 #include <stddef.h>
@@ -310,6 +310,11 @@ clustermap_error clustermap_boot_daemon(clustermap_client* client, const char* c
 clustermap_error clustermap_shut_down_daemon(clustermap_client* client);
 /* Whether the daemon boots again after it is marked down; on by default. */
 clustermap_error clustermap_set_automatic_boot(clustermap_client* client, bool is_enabled);
+typedef enum { CLUSTERMAP_SERVES_BY_FRESHNESS, CLUSTERMAP_SERVES_BY_PEERING } clustermap_serving_rule;
+/* Declares the rule for the following boots; by freshness by default. See ServingRule in client.h. */
+clustermap_error clustermap_set_serving_rule(clustermap_client* client, clustermap_serving_rule rule);
+/* The map by which to authorize a request, or CLUSTERMAP_PENDING while this process must not serve. */
+clustermap_error clustermap_get_serving_map(const clustermap_client* client, clustermap_map* map);
 clustermap_error clustermap_report_failure(clustermap_client* client, uint32_t target_id);
 clustermap_error clustermap_withdraw_failure_report(clustermap_client* client, uint32_t target_id);
 /* As the functions of these names in client.h. `map` is the one on which the caller decided. `daemons` has

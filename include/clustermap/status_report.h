@@ -16,7 +16,7 @@ struct PgStatus {
   PoolId pool_id = 0;
   uint32_t pg = 0;
   PgState state = PgState::kInactive;
-  // The daemons that have every acknowledged write of the PG, the reporter included.
+  // The daemons that have every acknowledged write of the PG, the reporter included. Empty until it has peered.
   std::vector<DaemonId> complete_daemon_ids{};
   uint64_t byte_count = 0;  // Of one copy. It counts toward the pool's quota.
   // The newest epoch in which the PG was clean, or 0. The cluster retains the epochs from this one on.

@@ -9,6 +9,7 @@
 
 #include "client/callback_dispatcher.h"
 #include "client/past_intervals.h"
+#include "client/serving_gate.h"
 #include "client/subscription_thread.h"
 
 namespace clustermap::inline v1 {
@@ -108,6 +109,7 @@ class Client::Implementation {
   client::CallbackDispatcher dispatcher;
   SubscriptionThread runner;
   client::Subscription& subscription;
+  client::ServingGate serving_gate;
   std::jthread callback_thread;
   std::jthread network_thread;
 
@@ -199,6 +201,7 @@ std::vector<std::vector<PgInterval>> Client::fetch_past_intervals_of_pgs(const s
 
 ClusterMap Client::boot_daemon(const std::vector<std::string>& addresses, Timeout timeout) {
   implementation_->subscription.require_daemon();
+  implementation_->serving_gate.record_boot_request(implementation_->subscription);
   implementation_->change_notices([addresses = client::canonicalize_boot_addresses(addresses)](
                                       auto& notices, const auto&) { notices.request_boot(addresses); });
   std::string replacement_message;
@@ -213,6 +216,7 @@ ClusterMap Client::boot_daemon(const std::vector<std::string>& addresses, Timeou
 }
 
 ClusterMap Client::shut_down_daemon(Timeout timeout) {
+  implementation_->serving_gate.record_shutdown_request();
   implementation_->change_notices([](auto& notices, const auto&) { notices.request_shutdown(); });
   return implementation_->runner.wait_until(
       [](const SubscriptionStatus& status, const ClusterMap&) { return status.daemon.phase == DaemonPhase::kDown; },
@@ -221,6 +225,15 @@ ClusterMap Client::shut_down_daemon(Timeout timeout) {
 
 void Client::set_automatic_boot(bool is_enabled) {
   implementation_->change_notices([is_enabled](auto& notices, const auto&) { notices.set_automatic_boot(is_enabled); });
+}
+
+void Client::set_serving_rule(ServingRule rule) {
+  implementation_->change_notices(
+      [rule](auto& notices, const auto&) { notices.set_serves_by_peering(rule == ServingRule::kPeering); });
+}
+
+std::optional<ClusterMap> Client::get_serving_map() const {
+  return implementation_->serving_gate.get_serving_map(implementation_->subscription);
 }
 
 void Client::report_failure(DaemonId target_id) {

@@ -20,9 +20,13 @@ ClusterMap select_sections(const ClusterMap& map, SectionMask sections) {
   return ClusterMap(state);
 }
 
+bool is_member_lagging(const pb::HistoryPage& page) {
+  return page.newest_epoch() != 0 && page.newest_epoch() < page.query().first_epoch();
+}
+
 Error make_missing_epoch_error(const pb::HistoryPage& page) {
   const uint64_t epoch = page.query().first_epoch();
-  if (page.newest_epoch() != 0 && page.newest_epoch() < epoch) {
+  if (is_member_lagging(page)) {
     return {ErrorCode::kUnavailable,
             fmt::format("epoch {} is needed, but the relay's member is at epoch {}", epoch, page.newest_epoch())};
   }
@@ -118,6 +122,8 @@ Status PastMaps::Reconstruction::handle_rewind_page(const pb::HistoryPage& page)
     rewinder_.emplace(page.deltas(0), request_.sections, later_map_);
     return {};
   }
+  // Deltas from an early map would take long, or find that one of them is trimmed.
+  if (is_member_lagging(page)) return make_missing_epoch_error(page);
   // The epochs that release 0.1 stored have no previous records, and are reached by deltas alone.
   if (page.rewound_count() > 0) {
     const Result<VerifiedEpochPtr> epoch = rewinder_->add_page(page);

@@ -161,7 +161,7 @@ CommandBodies LivenessTracker::list_failures(ServiceTime now) {
                                             : DueFailure{now, reports_.list_reporters(id, map::kMaxDownReporterCount)};
     // A module that has recorded the daemon's features accepts the field, so no mark-down waits for a rejection.
     if (command["reason"] == "reports" && !failure.reporter_ids.empty() && daemon.features() != 0 &&
-        now >= new_field_omission_end_) {
+        is_field_accepted("reporters", now)) {
       command["reporters"] = failure.reporter_ids;
     }
     get_timers(daemon, now).was_reported = command["reason"] == "reports";
@@ -202,17 +202,22 @@ CommandBodies LivenessTracker::list_boots(ServiceTime now) {
                  {"public_key", encode_base64(request.entry.public_key())},
                  {"addresses", boot.addresses()},
                  {"previous_up_from_epoch", boot.previous_up_from_epoch()}};
-    if (boot.features() != 0 && now >= new_field_omission_end_)
+    if (boot.features() != 0 && is_field_accepted("features", now))
       command["features"] = boot.features() & kSupportedFeatures;
+    if (boot.serves_by_peering() && is_field_accepted("serves_by_peering", now)) command["serves_by_peering"] = true;
     bodies.push_back(command.dump(-1, ' ', false, json::error_handler_t::replace));
   }
   return bodies;
 }
 
-// The module of release 0.1 rejects these fields, and stays active until the upgrade is finalized.
+// The module of an earlier release rejects the fields that it lacks, and stays active until the upgrade is finalized.
 void LivenessTracker::handle_rejection(const pb::CommandError& error, ServiceTime now) {
-  if (error.code() == ErrorCode::kInvalidArgument && (error.field() == "features" || error.field() == "reporters"))
-    new_field_omission_end_ = now + kNewFieldOmissionDuration;
+  if (error.code() == ErrorCode::kInvalidArgument) field_rejection_times_[error.field()] = now;
+}
+
+bool LivenessTracker::is_field_accepted(const std::string& name, ServiceTime now) const {
+  const auto rejection = field_rejection_times_.find(name);
+  return rejection == field_rejection_times_.end() || now - rejection->second >= kNewFieldOmissionDuration;
 }
 
 bool LivenessTracker::may_be_isolated(const fb::Daemon& daemon, ServiceTime now) {

@@ -74,6 +74,7 @@ class LivenessTracker {
   DaemonTimers& get_timers(const fb::Daemon& daemon, ServiceTime now);
   FailureEvidence& get_evidence(const fb::Daemon& daemon);
   void check_beacons(const std::vector<const fb::Daemon*>& up_daemons, ServiceTime now);
+  bool is_field_accepted(const std::string& name, ServiceTime now) const;
   bool may_be_isolated(const fb::Daemon& daemon, ServiceTime now);
   bool is_boot_delayed(const fb::Daemon& daemon, ServiceTime now);
 
@@ -83,7 +84,7 @@ class LivenessTracker {
   std::map<DaemonId, FailureEvidence> evidence_;
   std::map<DaemonId, BootRequest> boot_requests_;
   std::map<DaemonId, DaemonTimers> timers_;
-  ServiceTime new_field_omission_end_{};
+  std::map<std::string, ServiceTime> field_rejection_times_;
   ServiceTime listening_start_{};
   std::set<std::string, std::less<>> mostly_down_racks_;
   std::optional<ServiceTime> mass_silence_time_;

@@ -4,6 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "controller/guarded_records.h"
+#include "controller/unpeered_pgs.h"
 #include "controller/withdrawal_check.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
@@ -192,8 +194,27 @@ std::vector<pb::ReplicaStatus::Warning> StatusMonitor::list_warnings() const {
   return warnings;
 }
 
+// It needs no placement, so a barrier does not wait for the next survey.
+void StatusMonitor::answer_peering_query(const pb::ControllerQuery& query,
+                                         std::function<void(pb::ControllerAnswer)> on_answer) {
+  if (state_.epoch < query.min_epoch() || peering_query_count_ >= kMaxQueryCount) return;
+  ++peering_query_count_;
+  background_.run_task(
+      [query, records = state_.records, table = table_] {
+        pb::ControllerAnswer answer;
+        answer.set_query_id(query.query_id());
+        *answer.mutable_unpeered_pgs() = find_unpeered_pgs(GuardedRecords(records), table, query.peering());
+        return answer;
+      },
+      [this, on_answer = std::move(on_answer)](pb::ControllerAnswer answer) {
+        --peering_query_count_;
+        on_answer(std::move(answer));
+      });
+}
+
 void StatusMonitor::answer_query(const pb::ControllerQuery& query,
                                  std::function<void(pb::ControllerAnswer)> on_answer) {
+  if (query.has_peering()) return answer_peering_query(query, std::move(on_answer));
   const auto has_same_id = [&](const Query& other) { return other.message.query_id() == query.query_id(); };
   const auto has_same_kind = [&](const Query& other) {
     return other.message.needs_evidence() == query.needs_evidence();

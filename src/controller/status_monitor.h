@@ -50,6 +50,7 @@ class StatusMonitor {
   // Until then, a missing report may only be on its way.
   bool has_listened_long_enough() const { return survey_listening_time_ >= StatusTable::kReportLifetime; }
   void start_survey();
+  void answer_peering_query(const pb::ControllerQuery& query, std::function<void(pb::ControllerAnswer)> on_answer);
   void send_answer(uint64_t query_id, std::optional<pb::ControllerAnswer> answer);
   std::optional<bool> judge_pool_fullness(const fb::Pool& pool, const pb::PoolUsage& usage) const;
 
@@ -60,6 +61,7 @@ class StatusMonitor {
   ServiceTime survey_listening_time_{};
   std::optional<ServiceTime> listening_start_;
   ServiceTime now_{};
+  int peering_query_count_ = 0;  // In progress.
   bool is_survey_due_ = false;
   bool is_survey_running_ = false;
   ServiceTime resume_time_{};  // Before it, only a command's query starts a survey.

@@ -140,6 +140,7 @@ void DaemonNotices::add_boot(pb::DaemonNotice& notice, EpochNumber previous_up_f
   notice.mutable_boot()->mutable_addresses()->Assign(addresses_.begin(), addresses_.end());
   notice.mutable_boot()->set_previous_up_from_epoch(previous_up_from_epoch);
   notice.mutable_boot()->set_features(kSupportedFeatures);
+  notice.mutable_boot()->set_serves_by_peering(serves_by_peering_);
   has_sent_requested_boot_ = true;
   last_boot_notice_ = {previous_up_from_epoch, now};
 }

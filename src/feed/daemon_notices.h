@@ -54,7 +54,7 @@ class DaemonNotices {
   DaemonState get_state(const RecordReader& records, TimePoint confirmation_time) const;
   bool is_up(const RecordReader& records) const;
 
-  // Each of these five changes what repeat_notices() sends. The last two also send their notice at once.
+  // Each of these six changes what repeat_notices() sends. The last two also send their notice at once.
 
   // Boots with `addresses` (IP:PORT), and sends beacons while up.
   void request_boot(std::vector<std::string> addresses);
@@ -62,6 +62,8 @@ class DaemonNotices {
   void request_shutdown();
   // Whether the daemon boots again after it is marked down; on by default. It does not recall a notice.
   void set_automatic_boot(bool is_enabled) { boots_automatically_ = is_enabled; }
+  // Declared by the following boots.
+  void set_serves_by_peering(bool serves_by_peering) { serves_by_peering_ = serves_by_peering; }
   void report_failure(const RecordReader& records, DaemonId target_id);
   void withdraw_report(DaemonId target_id);
 
@@ -90,6 +92,7 @@ class DaemonNotices {
   Sender sender_;
   Goal goal_ = Goal::kNone;
   bool boots_automatically_ = true;
+  bool serves_by_peering_ = false;
   bool is_boot_requested_ = false;  // By the application, and not yet seen in the map.
   bool has_sent_requested_boot_ = false;
   // It applies for as long as the record keeps its `up_from_epoch`.

@@ -9,18 +9,20 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Readers and commands each have their own limit, so that no reader can displace a command.
+// Readers and commands each have their own limit, so that no reader can displace a command or a barrier.
 constexpr ptrdiff_t kMaxReaderQueryCount = 64;
 constexpr ptrdiff_t kMaxCommandQueryCount = 256;
 constexpr auto kTimeout = 10s;
 constexpr Backoff kRepeatBackoff{250ms, 1s};
 
+bool has_priority(const pb::ControllerQuery& query) { return query.needs_evidence() || query.has_peering(); }
+
 }  // namespace
 
 void ControllerQueries::start_query(pb::ControllerQuery query, AnswerHandler on_answer) {
-  const ptrdiff_t max_count = query.needs_evidence() ? kMaxCommandQueryCount : kMaxReaderQueryCount;
+  const ptrdiff_t max_count = has_priority(query) ? kMaxCommandQueryCount : kMaxReaderQueryCount;
   const auto has_same_kind = [&](const auto& entry) {
-    return entry.second.message.query().needs_evidence() == query.needs_evidence();
+    return has_priority(entry.second.message.query()) == has_priority(query);
   };
   if (std::ranges::count_if(queries_, has_same_kind) >= max_count) {
     return on_answer(Error{ErrorCode::kOverloaded,

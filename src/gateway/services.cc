@@ -34,6 +34,7 @@ void handle_routed_message(Services& services, const pb::RoutedMessage& routed) 
 ReplicaClient::Handlers make_replica_handlers(Services& services) {
   ReplicaClient::Handlers handlers;
   handlers.on_snapshot = [&services] {
+    services.daemon_processes.handle_snapshot(services.replica.get_state(), os::BootClock::now());
     services.workers.reload_records();
     services.epoch_waiters.notify_waiters(services.replica.get_state().epoch);
   };
@@ -41,6 +42,7 @@ ReplicaClient::Handlers make_replica_handlers(Services& services) {
     size_t published_bytes = 0;
     for (const pb::Write& write : update.delta().writes()) published_bytes += write.key().size() + write.value().size();
     services.change_limiter.record_epoch(published_bytes, net::Clock::now());
+    services.daemon_processes.handle_delta(services.replica.get_state(), update.delta(), os::BootClock::now());
     services.workers.refresh_records();
     services.epoch_waiters.notify_waiters(services.replica.get_state().epoch);
   };

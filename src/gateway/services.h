@@ -3,6 +3,7 @@
 #include "base/token_bucket.h"
 #include "gateway/change_limiter.h"
 #include "gateway/controller_queries.h"
+#include "gateway/daemon_processes.h"
 #include "gateway/epoch_waiters.h"
 #include "gateway/health.h"
 #include "gateway/history_reader.h"
@@ -28,6 +29,7 @@ struct Services {
   const Settings settings;
   net::TlsContext tls;
   Metrics metrics;
+  DaemonProcesses daemon_processes;
   ReplicaClient replica;
   WorkerPool workers;
   QuorumGate quorum_gate;

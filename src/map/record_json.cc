@@ -49,6 +49,8 @@ constexpr ItemField<fb::Daemon> kDaemonFields[] = {
     {{"up_from_epoch", kUnsigned, "The epoch of the latest boot; 0 before the first"},
      write_member<&fb::Daemon::up_from_epoch>},
     {{"instance_id", kString, "The process that booted", kNullable}, write_member<&fb::Daemon::instance_id>},
+    {{"serves_by_peering", kBoolean, "That process serves on a stale map; absent if it serves by freshness", kOptional},
+     write_member<&fb::Daemon::serves_by_peering>},
     {{"down_since_ms", kUnsigned, "The Unix time at which it was marked down", kNullable},
      [](FieldWriter& writer, const fb::Daemon& daemon) {
        writer.write_value(daemon.up() ? 0 : daemon.down_since_ms());

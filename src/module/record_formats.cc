@@ -3,6 +3,7 @@
 #include "base/features.h"
 #include "map/attributes.h"
 #include "map/record_codec.h"
+#include "map/serving.h"
 #include "module/errors.h"
 
 // The host reads the name of this export.
@@ -40,6 +41,17 @@ Conversion downgrade_token(std::string_view, const fb::Token& token) {
   return make_rollback_error("not know the role of token ", map::to_view(token.name()), "; revoke it");
 }
 
+Conversion downgrade_daemon(std::string_view, const fb::Daemon& daemon) {
+  if (!daemon.serves_by_peering()) return keep_record();
+  if (map::may_serve_stale_map(daemon)) {
+    return make_rollback_error("pass a barrier while daemon ", daemon.id(),
+                               " serves by peering; shut it down cleanly, or boot it to serve by freshness");
+  }
+  fb::DaemonT converted = map::unpack_record(daemon);
+  converted.serves_by_peering = false;
+  return std::optional(map::encode_record(converted));
+}
+
 Conversion downgrade_relay(std::string_view, const fb::Relay& relay) {
   if (map::to_view(relay.rack()).empty()) return keep_record();
   return make_rollback_error("let relay ", map::to_view(relay.name()),
@@ -55,6 +67,7 @@ Conversion downgrade_agent(std::string_view, const fb::Agent& agent) {
 }
 
 Conversion downgrade_value(std::string_view key, std::string_view value) {
+  if (key.starts_with(map::kDaemonPrefix)) return downgrade_table<fb::Daemon>(key, value, downgrade_daemon);
   if (key.starts_with(map::kRelayPrefix)) return downgrade_table<fb::Relay>(key, value, downgrade_relay);
   if (key.starts_with(map::kAgentPrefix)) return downgrade_table<fb::Agent>(key, value, downgrade_agent);
   if (key.starts_with(map::kTokenPrefix)) return downgrade_table<fb::Token>(key, value, downgrade_token);

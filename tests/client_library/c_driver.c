@@ -149,6 +149,9 @@ int main(int argc, char** argv) {
 
   EXPECT(clustermap_boot_daemon(client, (const char*[]){"10.0.0.1"}, 1) == CLUSTERMAP_INVALID_ARGUMENT);
   EXPECT(clustermap_set_automatic_boot(client, false) == CLUSTERMAP_OK);
+  EXPECT(clustermap_set_serving_rule(client, CLUSTERMAP_SERVES_BY_PEERING) == CLUSTERMAP_OK);
+  clustermap_map serving_map;
+  EXPECT(clustermap_get_serving_map(client, &serving_map) == CLUSTERMAP_PENDING);
   EXPECT(clustermap_boot_daemon(client, (const char*[]){"10.0.0.1:6800"}, 1) == CLUSTERMAP_OK);
   RUN_UNTIL(status.daemon_phase == CLUSTERMAP_DAEMON_UP);
   clustermap_map boot_map;

@@ -240,9 +240,11 @@ def reach_barrier_early(history):
     barrier.held_epochs[0][1] = barrier.epoch - 1
 
 
-@register_corruption("barriers_name_down_daemons")
-def omit_down_daemon_from_barrier(history):
-    find_event(history, "barrier").unconfirmed_ids.pop()
+@register_corruption("barriers_outlast_down_daemons")
+def reach_barrier_before_a_down_daemon_is_stale(history):
+    barrier = find_event(history, "barrier")
+    barrier.start_time = 0
+    barrier.time = MAX_AGE_S - 0.01
 
 
 @register_corruption("fences_last_their_ttl")

@@ -57,7 +57,7 @@ class DataNetwork:
                 while True:
                     line = await reader.readuntil()
                     request = json.loads(line) | {"receiver_id": daemon_id}
-                    response = {"result": None}
+                    response = {"result": 0}
                     if not self.is_acknowledged_and_dropped(request):
                         self.held_count += self.is_held(request)
                         while self.is_held(request):

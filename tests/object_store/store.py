@@ -16,6 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from harness import BINARY_DIRECTORY, wait_until
 from harness.agents import Agent, create_key_file
 from harness.library import LineProcess
+from harness.map_route import MapRoute
 from object_store.linearizability import Operation, find_violations
 from object_store.network import DataNetwork
 
@@ -40,13 +41,16 @@ class Daemon:
         location = {"host": f"host{daemon_id}", "rack": f"rack{daemon_id // DAEMONS_PER_RACK}"}
         store.apply_command("daemon.create", id=daemon_id, weight=1, public_key=store.public_key, **location)
         self.agent = store.enter_context(Agent(cluster, location["host"])) if has_agent else None
+        self.config_file = cluster.client_config_file
         if self.agent:
+            self.map_route = MapRoute(self.agent)
+            self.config_file = self.map_route.config_file
             self.agent.add_to_map()
             self.agent.start()
         store.callback(self.kill)
 
     def start(self):
-        command = [BINARY_DIRECTORY / "object-store-daemon", self.store.cluster.client_config_file, self.store.key_file]
+        command = [BINARY_DIRECTORY / "object-store-daemon", self.config_file, self.store.key_file]
         command += [self.directory, str(self.id), f"127.0.0.1:{self.port}", f"127.0.0.1:{self.port + 1}"]
         with self.log_file.open("ab") as log:
             environment = self.agent.make_environment() if self.agent else os.environ
@@ -68,6 +72,15 @@ class Daemon:
         except OSError:
             return {}
 
+    def write_object(self, name, instance_id):
+        number = next(self.store.value_numbers)
+        start_time = time.monotonic()
+        fields = {"name": name, "value": f"v{number}", "request_number": number + 1, "instance_id": instance_id}
+        response = self.send_request(type="put", **fields)
+        end_time = time.monotonic() if response == {"result": {}} else math.inf
+        self.store.operations.append(Operation(True, name, fields["value"], start_time, end_time))
+        return response
+
     def read_object(self, name):
         start_time = time.monotonic()
         response = self.send_request(type="get", name=name)
@@ -79,10 +92,10 @@ class Daemon:
 
 
 class Client:
-    def __init__(self, store):
+    def __init__(self, store, min_epoch=None):
         self.store = store
         command = [BINARY_DIRECTORY / "object-store-client", store.cluster.client_config_file, store.key_file]
-        command += ["vm", POOL_NAME]
+        command += ["vm", POOL_NAME] + ([str(min_epoch)] if min_epoch else [])
         self.process = LineProcess(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         store.enter_context(self.process)
         store.callback(self.process.kill)

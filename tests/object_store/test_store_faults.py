@@ -4,10 +4,12 @@ The tests share one store and one history, so each also checks that no earlier w
 """
 
 import signal
+import time
 
 import pytest
 
 from harness import wait_until
+from harness.relay_connection import MAX_FRESH_AGE_S
 from object_store.store import POOL_NAME, SETTINGS, Client, Store
 
 HOT_OBJECT_COUNT = 10
@@ -115,7 +117,7 @@ def test_fenced_client_changes_nothing(store):
     for name in names:
         fenced_client.write_object(name)
     epoch = store.apply_command("blocklist.add", client="vm", instance_id=fenced_client.instance_id)
-    wait_until(lambda: not store.get_json(f"/v1/barrier?epoch={epoch}")["unconfirmed_down_daemons"], "the barrier")
+    assert store.get_json(f"/v1/barrier?epoch={epoch}")["reached"]
     answers = [fenced_client.try_write_object(name) for name in names]
     assert {answer for answer, _ in answers} == {"denied"}
     # The daemons refuse it too, without the cooperation of its library.
@@ -128,16 +130,26 @@ def test_fenced_client_changes_nothing(store):
     assert read_values.isdisjoint(value for _, value in answers)
 
 
-def test_map_quorum_is_lost_and_a_primary_dies_meanwhile(store):
+def test_store_serves_without_map_quorum_and_a_primary_dies_meanwhile(store):
+    store.wait_until_clean()
     primary = find_primary(store, has_agent=False)
+    # Without quorum, an epoch that only some daemons hold might never reach the others.
+    store.get_json(f"/v1/barrier?epoch={store.get_json('/v1/daemons')['epoch']}")
     store.cluster.kill_nodes(store.cluster.members[1:])
+    stale_time = time.monotonic() + 2 * MAX_FRESH_AGE_S
+    while time.monotonic() < stale_time:
+        update_hot_objects(store)
     primary.kill()
-
-    def has_refusal():
-        responses = [daemon.read_object(name) for daemon in store.daemons for name in store.names[:HOT_OBJECT_COUNT]]
-        return {"error": "the daemon is stale or down"} in responses
-
-    wait_until(has_refusal, "a daemon that stops serving")
     store.cluster.start()
     wait_until_down(store, {primary.id})
     update_hot_objects(store)
+
+
+def test_peers_replace_a_daemon_that_gets_no_epochs(store):
+    primary = find_primary(store, has_agent=True)
+    with primary.map_route.cut_off():
+        epoch = store.apply_command("blocklist.add", client="vm", instance_id="absent")
+        barrier = store.get_json(f"/v1/barrier?epoch={epoch}&timeout_ms=50000")
+        assert barrier["unconfirmed_down_daemons"] == [primary.id]
+        assert store.get_json(f"/v1/daemons/{primary.id}")["item"]["down_reason"] == "reports"
+        update_hot_objects(store)

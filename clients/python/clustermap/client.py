@@ -167,7 +167,7 @@ class Client(Transport):
         return bool(self.read_json("/v1/instances", {"client": client, "instance_id": instance_id})["seen"])
 
     def wait_for_barrier(self, epoch: int, timeout_s: float = 10) -> responses.Barrier:
-        """Returns once every up daemon holds `epoch`. Raises BarrierTimeoutError after `timeout_s` (at most 60)."""
+        """Returns once the daemons enforce `epoch`. Raises BarrierTimeoutError after `timeout_s` (at most 60)."""
         parameters = {"epoch": epoch, "timeout_ms": max(1, round(timeout_s * 1000))}
         return cast(responses.Barrier, self.read_json("/v1/barrier", parameters, timeout_s))
 

@@ -44,4 +44,4 @@ class NotFoundError(RequestError):
 
 
 class BarrierTimeoutError(RequestError):
-    """The daemons in `response["pending_daemons"]` did not confirm the epoch in time."""
+    """The epoch is not enforced yet. `response` has `pending_daemons` and `pending_pgs`."""

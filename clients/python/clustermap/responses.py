@@ -42,6 +42,7 @@ Daemon = TypedDict(
         "addresses": list[str],
         "up_from_epoch": int,
         "instance_id": str | None,
+        "serves_by_peering": NotRequired[bool],
         "down_since_ms": int | None,
         "down_reason": DownReason | None,
         "down_reporters": NotRequired[list[int]],
@@ -319,11 +320,17 @@ class Session(TypedDict):
     member_id: int
 
 
+class PendingPg(TypedDict):
+    pool: str
+    pg: int
+
+
 class Barrier(State):
     barrier_epoch: int
     reached: bool
     pending_daemons: list[int]
     unconfirmed_down_daemons: NotRequired[list[int]]
+    pending_pgs: NotRequired[list[PendingPg]]
     error: NotRequired[Error]
 
 

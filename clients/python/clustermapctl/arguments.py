@@ -78,7 +78,7 @@ WAIT_TIMEOUT = Argument(
     "--wait-timeout", "how long to wait for the daemons (default: 10s, at most 60s)",
     is_field=False, type=values.parse_barrier_timeout, default=10, metavar="DURATION",
 )
-WAIT_OPTIONS = [make_switch("--wait", "then wait until every up daemon holds the change"), WAIT_TIMEOUT]
+WAIT_OPTIONS = [make_switch("--wait", "then wait until the daemons enforce the change"), WAIT_TIMEOUT]
 
 COMMAND_FILE = Argument("file", "JSON lines, a JSON array, or daemons as CSV; - for standard input", metavar="FILE")
 RECORDED_REQUEST_ID = Argument("request_id", "a request id of this token's principal", type=validate_request_id)

@@ -60,10 +60,6 @@ def _run_invocation(invocation: Invocation) -> int:
     else:
         output.print_lines(invocation.operation.render(document))
     _warn_if_stale(document)
-    if down_daemons := document.get("barrier", document).get("unconfirmed_down_daemons"):
-        output.print_diagnostic(
-            f"warning: daemons {output.format_value(down_daemons)} are marked down and did not confirm the epoch"
-        )
     return _EXIT_LOCAL_FAILURE if document.get("reproduced") is False else invocation.exit_code
 
 
@@ -81,6 +77,9 @@ def _report_error(invocation: Invocation, error: errors.RequestError) -> int:
     output.print_diagnostic(f"{label}: {error}".replace('"force": true', "--force"))
     if pending_daemons := error.response.get("barrier", error.response).get("pending_daemons"):
         output.print_diagnostic(f"pending daemons: {output.format_value(pending_daemons)}")
+    if pending_pgs := error.response.get("barrier", error.response).get("pending_pgs"):
+        names = [f"{pg['pool']}/{pg['pg']}" for pg in pending_pgs]
+        output.print_diagnostic(f"pending PGs: {output.format_names(names)}")
     if invocation.recovery_hint and isinstance(error, (errors.UnknownOutcomeError, errors.BarrierTimeoutError)):
         output.print_diagnostic(invocation.recovery_hint)
     if error.response.get("status") == "refused" and vars(invocation.options).get("request_id"):

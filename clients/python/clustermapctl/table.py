@@ -71,7 +71,7 @@ _OVERVIEW = [
         run=reads.watch_epochs,
     ),
     _define_read(
-        "barrier wait", "Wait until every up daemon holds an epoch", "/v1/barrier",
+        "barrier wait", "Wait until the daemons enforce an epoch", "/v1/barrier",
         shared.OPTIONAL_EPOCH, shared.WAIT_TIMEOUT,
         run=reads.wait_for_barrier, render=views.render_barrier,
     ),

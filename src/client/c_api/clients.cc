@@ -3,6 +3,7 @@
 #include "client/c_api/support.h"
 #include "client/past_intervals.h"
 #include "client/retained_maps.h"
+#include "client/serving_gate.h"
 #include "client/subscription.h"
 
 using namespace clustermap;
@@ -22,6 +23,7 @@ struct clustermap_client {  // NOLINT(readability-identifier-naming): a name of 
   std::deque<ClusterMap> updates;
   std::shared_ptr<PastMapRequest> past_map_request;
   std::shared_ptr<PastMapRequest> intervals_request;
+  ServingGate serving_gate;
   std::optional<Subscription> subscription;
 };
 
@@ -208,15 +210,31 @@ clustermap_error clustermap_fetch_past_intervals(clustermap_client* client, cons
 clustermap_error clustermap_boot_daemon(clustermap_client* client, const char* const* addresses, size_t address_count) {
   return change_notices(client, [&](auto& notices, const auto&) {
     notices.request_boot(canonicalize_boot_addresses({addresses, addresses + address_count}));
+    client->serving_gate.record_boot_request(*client->subscription);
   });
 }
 
 clustermap_error clustermap_shut_down_daemon(clustermap_client* client) {
+  client->serving_gate.record_shutdown_request();
   return change_notices(client, [](auto& notices, const auto&) { notices.request_shutdown(); });
 }
 
 clustermap_error clustermap_set_automatic_boot(clustermap_client* client, bool is_enabled) {
   return change_notices(client, [&](auto& notices, const auto&) { notices.set_automatic_boot(is_enabled); });
+}
+
+clustermap_error clustermap_set_serving_rule(clustermap_client* client, clustermap_serving_rule rule) {
+  return change_notices(
+      client, [&](auto& notices, const auto&) { notices.set_serves_by_peering(rule == CLUSTERMAP_SERVES_BY_PEERING); });
+}
+
+clustermap_error clustermap_get_serving_map(const clustermap_client* client, clustermap_map* map) {
+  return call_guarded([&] {
+    const std::optional<ClusterMap> serving_map = client->serving_gate.get_serving_map(*client->subscription);
+    if (!serving_map) return CLUSTERMAP_PENDING;
+    store_map(*serving_map, map);
+    return CLUSTERMAP_OK;
+  });
 }
 
 clustermap_error clustermap_report_failure(clustermap_client* client, uint32_t target_id) {

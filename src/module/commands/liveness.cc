@@ -35,6 +35,7 @@ Status boot_daemon(Transaction& transaction, const Command& command, fb::DaemonT
     return make_error(kFailedPrecondition, "features", "daemon ", daemon.id, " lacks the required feature ", name);
   }
   daemon.up = true;
+  daemon.serves_by_peering = command.fields.get_number("serves_by_peering") != 0;
   daemon.down_reason = fb::DownReason::Unknown;
   daemon.down_reporters.clear();
   daemon.up_from_epoch = transaction.get_header().epoch;
@@ -138,6 +139,7 @@ constexpr Field kBootFields[] = {
     {"addresses", kList<kSocketAddress, kMaxDaemonAddressCount>, "The addresses that it publishes"},
     {"previous_up_from_epoch", kUnsigned, "Identifies the boot that this one replaces"},
     {"features", kUnsigned, "The bits of the features that it has", kOptional},
+    {"serves_by_peering", kBoolean, "It serves on a stale map", kOptional},
 };
 constexpr Field kFailFields[] = {
     kDaemonIdField,

@@ -1,9 +1,11 @@
 """The promises to subscribers."""
 
 import bisect
+import functools
 import itertools
 import math
 
+from faults.checker.freshness_checks import MAX_AGE_S
 from faults.checker.history import find_value
 from faults.checker.records import MapHasher
 
@@ -126,10 +128,22 @@ def check_barriers_hold(history):
                 yield held_epoch >= barrier.epoch, ("daemon", daemon_id, "held epoch", held_epoch, "at", barrier)
 
 
-def check_barriers_name_down_daemons(history):
-    """A barrier that is reached names each daemon that has booted, is down and lacks its epoch."""
+def check_barriers_outlast_down_daemons(history):
+    """A barrier is reached only once each down daemon that lacks its epoch is stale, or knows that it is down."""
+    # An epoch is chosen after each command of an earlier one was first sent.
+    send_times = [
+        (ack.epoch, min(attempt.start_time for attempt in history.attempts_by_request_id[ack.request_id]))
+        for ack in history.acknowledgements
+    ]
+
+    @functools.cache
+    def get_earliest_time(epoch):
+        return max((time for earlier_epoch, time in send_times if earlier_epoch < epoch), default=0)
+
     for barrier in history.get_events("barrier"):
         for daemon_id, held_epoch in barrier.held_epochs:
-            states = [is_up for epoch, is_up in history.daemon_changes[daemon_id] if epoch <= barrier.answer_epoch]
-            if any(states) and not states[-1] and held_epoch < barrier.epoch:
-                yield daemon_id in barrier.unconfirmed_ids, ("daemon", daemon_id, "is not named in", barrier)
+            changes = [change for change in history.daemon_changes[daemon_id] if change[0] <= barrier.answer_epoch]
+            down_epochs = [epoch for (_, was_up), (epoch, is_up) in itertools.pairwise(changes) if was_up > is_up]
+            if down_epochs and not changes[-1][1] and held_epoch < barrier.epoch:
+                stop_time = min(get_earliest_time(down_epochs[-1]), barrier.start_time) + MAX_AGE_S
+                yield barrier.time >= stop_time, ("daemon", daemon_id, "may serve until", stop_time, "after", barrier)

@@ -104,7 +104,8 @@ class Fleet:
         self._daemons[random.choice(REPORTER_IDS)].stall_end_time = get_time() + STALL_DURATION_S
         time.sleep(STALL_DURATION_S / 3)
         epoch = self._context.read_current("/v1/flags")["epoch"]
-        target = f"/v1/barrier?epoch={epoch}&timeout_ms=2000"
+        target = f"/v1/barrier?epoch={epoch}&timeout_ms=5000"
+        start_time = get_time()
         answer = self._context.send_request(self._context.choose_member(), "GET", target)[1]
         held_epochs = [[daemon_id, daemon.subscription.epoch] for daemon_id, daemon in self._daemons.items()]
         if answer.get("reached"):
@@ -113,7 +114,7 @@ class Fleet:
                 epoch=epoch,
                 answer_epoch=answer["epoch"],
                 held_epochs=held_epochs,
-                unconfirmed_ids=answer.get("unconfirmed_down_daemons", []),
+                start_time=start_time,
             )
 
     def _list_daemons(self, rack, is_up):

@@ -130,6 +130,17 @@ TEST_F(PastMapsTest, VisitsEachEpochOfARangeOnce) {
   }
 }
 
+TEST_F(PastMapsTest, DoesNotReplayTheWholeHistoryWhenTheMemberLags) {
+  add_request({.epoch = 5990});
+  answer_queries([](pb::HistoryPage& page) {
+    page.set_newest_epoch(5990);
+    if (page.query().rewinds()) page.clear_rewound_count();
+  });
+  EXPECT_EQ(query_count, 2);
+  ASSERT_FALSE(results.at(5990));
+  EXPECT_EQ(results.at(5990).error().code, ErrorCode::kUnavailable);
+}
+
 TEST_F(PastMapsTest, ReportsACorruptForwardDeltaOnlyToTheRequestsThatNeedIt) {
   for (const EpochNumber epoch : {9, 10, 30}) add_request({.epoch = epoch});
   answer_queries([](pb::HistoryPage& page) {

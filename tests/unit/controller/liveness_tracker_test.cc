@@ -106,6 +106,23 @@ TEST_F(Liveness, FailureNamesItsFirstReportersUnlessTheModuleRejectsThem) {
   EXPECT_THAT(tracker.list_failures(now), ElementsAre(testing::Not(HasSubstr("reporters"))));
 }
 
+TEST_F(Liveness, BootOmitsOnlyTheFieldThatTheModuleRejects) {
+  set_up_state(0, false);
+  auto entry = make_entry(0);
+  pb::DaemonNotice::Boot& boot = *entry.mutable_notice()->mutable_boot();
+  boot.set_previous_up_from_epoch(kBootEpoch);
+  boot.set_features(1);
+  boot.set_serves_by_peering(true);
+  tracker.add_notice(entry, now);
+  EXPECT_THAT(tracker.list_boots(now), ElementsAre(HasSubstr(R"("serves_by_peering":true)")));
+  pb::CommandError error;
+  error.set_code("invalid_argument");
+  error.set_field("serves_by_peering");
+  tracker.handle_rejection(error, now);
+  EXPECT_THAT(tracker.list_boots(now),
+              ElementsAre(testing::AllOf(HasSubstr("features"), testing::Not(HasSubstr("peering")))));
+}
+
 TEST_F(Liveness, FailureNeedsReportersOnTwoHosts) {
   send_reports({0, 2, 3});
   EXPECT_THAT(list_confirmed_failures(), IsEmpty());

@@ -1,0 +1,78 @@
+#include "gateway/barrier.h"
+
+#include "map/keys.h"
+#include "map/record_codec.h"
+
+namespace clustermap::gateway {
+
+Barrier::Barrier(const DaemonProcesses& processes, feed::TimePoint now)
+    : processes_(processes), start_time_(now), confirmation_time_(now) {
+  for (const auto& [id, process] : processes.get_latest()) {
+    if (process.is_up) pending_instances_.emplace_hint(pending_instances_.end(), id, process.instance_id);
+  }
+  update_processes();
+}
+
+void Barrier::record_confirmation(DaemonId id, const std::string& instance_id, feed::TimePoint now) {
+  if (!confirmed_ids_.emplace(id, instance_id).second) return;
+  stopping_processes_.erase({id, instance_id});
+  const auto entry = pending_instances_.find(id);
+  if (entry == pending_instances_.end() || entry->second != instance_id) return;
+  pending_instances_.erase(entry);
+  confirmation_time_ = now;
+}
+
+void Barrier::update_processes() {
+  for (const Process& process : processes_.get_recently_down()) {
+    const ProcessId id{process.id, process.instance_id};
+    if (process.down_time + DaemonProcesses::kStopDelay > start_time_ && !confirmed_ids_.contains(id)) {
+      stopping_processes_[id] = process;
+    }
+  }
+  std::erase_if(pending_instances_, [this](const auto& entry) {
+    const auto latest = processes_.get_latest().find(entry.first);
+    return latest == processes_.get_latest().end() || !latest->second.is_up ||
+           latest->second.instance_id != entry.second;
+  });
+}
+
+std::set<DaemonId> Barrier::list_pending_daemons() const {
+  std::set<DaemonId> ids;
+  for (const auto& [id, instance_id] : pending_instances_) ids.insert(id);
+  return ids;
+}
+
+feed::TimePoint Barrier::get_stop_time() const {
+  feed::TimePoint time = processes_.get_gap_time();
+  for (const auto& [id, process] : stopping_processes_) {
+    time = std::max(time, process.may_serve_stale_map ? confirmation_time_ : std::min(process.down_time, start_time_));
+  }
+  return time + DaemonProcesses::kStopDelay;
+}
+
+std::set<DaemonId> Barrier::list_stopping_daemons() const {
+  std::set<DaemonId> ids;
+  for (const auto& [id, process] : stopping_processes_) ids.insert(process.id);
+  return ids;
+}
+
+pb::ControllerQuery::Peering Barrier::make_peering_query(const RecordReader& records) const {
+  pb::ControllerQuery::Peering query;
+  std::map<std::string_view, uint32_t> counts;  // By device class. A pool without one uses every daemon.
+  for (const auto& [id, process] : processes_.get_latest()) {
+    if (process.is_up || !process.may_serve_stale_map || confirmed_ids_.contains({id, process.instance_id})) continue;
+    ++counts[""];
+    if (!process.device_class.empty()) ++counts[process.device_class];
+    query.set_epoch(std::max<uint64_t>(query.epoch(), process.down_epoch));
+  }
+  if (counts.empty()) return query;
+  records.scan_records(map::kPoolPrefix, {}, [&](std::string_view, std::string_view value) {
+    const auto* pool = map::decode_record<fb::Pool>(value);
+    if (pool != nullptr && counts[map::to_view(pool->device_class())] >= pool->min_size())
+      query.add_pool_ids(pool->id());
+    return true;
+  });
+  return query;
+}
+
+}  // namespace clustermap::gateway

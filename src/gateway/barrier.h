@@ -1,0 +1,47 @@
+#pragma once
+
+#include <set>
+
+#include "gateway/daemon_processes.h"
+#include "protocol/relay_control.pb.h"
+
+namespace clustermap::gateway {
+
+// Decides when no PG accepts a new request that an epoch forbids; see docs/serving.md. Does no I/O. That holds once:
+// 1. Each daemon that was up at the start has confirmed the epoch or is down. One that boots later learns that it is up
+//    only from a later epoch.
+// 2. Each unconfirmed process that is no longer up has had time to stop: by freshness since it went down, or since the
+//    start if that is earlier; by peering since the last confirmation, because until then a peer could renew its lease.
+// 3. Every PG has peered, in each pool for which unconfirmed down processes could form an acting set. No confirmed
+//    daemon would stop such a set.
+class Barrier {
+ public:
+  // The epoch is chosen before `now`. `processes` must outlive the barrier.
+  Barrier(const DaemonProcesses& processes, feed::TimePoint now);
+
+  void record_confirmation(DaemonId id, const std::string& instance_id, feed::TimePoint now);
+  // Takes the changes of `processes`. Call it at intervals below DaemonProcesses::kStopDelay.
+  void update_processes();
+
+  // Condition 1.
+  std::set<DaemonId> list_pending_daemons() const;
+  bool has_pending_daemons() const { return !pending_instances_.empty(); }
+  // Condition 2: the time from which it holds, and the daemons of those processes.
+  feed::TimePoint get_stop_time() const;
+  std::set<DaemonId> list_stopping_daemons() const;
+  // Condition 3 holds if the query has no pool, or if the controller finds no unpeered PG for it.
+  pb::ControllerQuery::Peering make_peering_query(const RecordReader& records) const;
+
+ private:
+  using Process = DaemonProcesses::Process;
+  using ProcessId = std::pair<DaemonId, std::string>;
+
+  const DaemonProcesses& processes_;
+  const feed::TimePoint start_time_;
+  feed::TimePoint confirmation_time_;  // The latest of a daemon that was pending.
+  std::map<DaemonId, std::string> pending_instances_;
+  std::map<ProcessId, Process> stopping_processes_;
+  std::set<ProcessId> confirmed_ids_;
+};
+
+}  // namespace clustermap::gateway

@@ -1,0 +1,62 @@
+#include "gateway/daemon_processes.h"
+
+#include <absl/strings/numbers.h>
+
+#include <set>
+
+#include "map/keys.h"
+#include "map/serving.h"
+
+namespace clustermap::gateway {
+namespace {
+
+std::optional<DaemonId> parse_daemon_key(std::string_view key) {
+  uint32_t id = 0;
+  if (!key.starts_with(map::kDaemonPrefix)) return std::nullopt;
+  return absl::SimpleAtoi(std::string(key.substr(map::kDaemonPrefix.size())), &id) ? std::optional<DaemonId>(id)
+                                                                                   : std::nullopt;
+}
+
+}  // namespace
+
+void DaemonProcesses::handle_snapshot(const EpochState& state, feed::TimePoint now) {
+  std::set<DaemonId> ids;
+  for (const auto& [id, process] : latest_) ids.insert(id);
+  state.records.scan_records(map::kDaemonPrefix, {}, [&ids](std::string_view key, std::string_view) {
+    if (const std::optional<DaemonId> id = parse_daemon_key(key)) ids.insert(*id);
+    return true;
+  });
+  for (const DaemonId id : ids) update_daemon(state, id, now);
+  // The skipped epochs may have booted a daemon and marked it down again.
+  for (auto& [id, process] : latest_) process.down_epoch = state.epoch;
+  if (!latest_.empty()) gap_time_ = now;
+}
+
+void DaemonProcesses::handle_delta(const EpochState& state, const pb::EpochDelta& delta, feed::TimePoint now) {
+  while (!recently_down_.empty() && recently_down_.front().down_time + kStopDelay <= now) recently_down_.pop_front();
+  for (const pb::Write& write : delta.writes()) {
+    if (const std::optional<DaemonId> id = parse_daemon_key(write.key())) update_daemon(state, *id, now);
+  }
+}
+
+// A record that does not decode counts as absent, as it does in placement.
+void DaemonProcesses::update_daemon(const EpochState& state, DaemonId id, feed::TimePoint now) {
+  const auto* daemon = map::find_decoded<fb::Daemon>(state.records, map::make_daemon_key(id));
+  Process& process = latest_.try_emplace(id, Process{.id = id, .down_epoch = state.epoch}).first->second;
+  const bool is_same_process = daemon != nullptr && map::to_view(daemon->instance_id()) == process.instance_id;
+  if (process.is_up && !(is_same_process && daemon->up())) {
+    process.down_epoch = state.epoch;
+    process.down_time = now;
+    recently_down_.push_back(process);
+  }
+  if (daemon == nullptr || (!daemon->up() && daemon->up_from_epoch() == 0)) {
+    latest_.erase(id);
+    return;
+  }
+  process.instance_id = map::to_view(daemon->instance_id());
+  process.is_up = daemon->up();
+  process.may_serve_stale_map = map::may_serve_stale_map(*daemon);
+  process.device_class = map::to_view(daemon->device_class());
+}
+
+}  // namespace clustermap::gateway

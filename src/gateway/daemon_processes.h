@@ -1,0 +1,48 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "feed/freshness.h"
+#include "protocol/epoch.pb.h"
+#include "records/epoch_state.h"
+
+namespace clustermap::gateway {
+
+// Follows the processes that may be serving as daemons. A record names only the latest one, and not when it went down.
+// Times are on the clock of feed::TimePoint. Does no I/O.
+class DaemonProcesses {
+ public:
+  // The freshness bound and the longest read lease, with a margin for the drift between clocks.
+  static constexpr feed::Duration kStopDelay = feed::kMaxFreshAge * 101 / 100;
+
+  struct Process {
+    DaemonId id = 0;
+    std::string instance_id{};
+    bool is_up = false;
+    bool may_serve_stale_map = false;
+    std::string device_class{};
+    EpochNumber down_epoch = 0;  // Not before the one that marked it down.
+    feed::TimePoint down_time{};
+  };
+
+  void handle_snapshot(const EpochState& state, feed::TimePoint now);
+  // `state` includes `delta`.
+  void handle_delta(const EpochState& state, const pb::EpochDelta& delta, feed::TimePoint now);
+
+  // The latest process of each daemon that has booted.
+  const std::map<DaemonId, Process>& get_latest() const { return latest_; }
+  // Oldest first, those that were marked down, replaced or removed within at least the last kStopDelay.
+  const std::deque<Process>& get_recently_down() const { return recently_down_; }
+  // Processes that went down before this time may be missing from get_recently_down().
+  feed::TimePoint get_gap_time() const { return gap_time_; }
+
+ private:
+  void update_daemon(const EpochState& state, DaemonId id, feed::TimePoint now);
+
+  std::map<DaemonId, Process> latest_;
+  std::deque<Process> recently_down_;
+  feed::TimePoint gap_time_{};
+};
+
+}  // namespace clustermap::gateway

@@ -1,0 +1,135 @@
+// The route /v1/barrier.
+#include "gateway/barrier.h"
+
+#include <fmt/format.h>
+
+#include "gateway/routes/routes.h"
+
+namespace clustermap::gateway {
+namespace {
+
+using UnpeeredPgs = pb::ControllerAnswer::UnpeeredPgs;
+
+// Gathers the evidence for a Barrier from the relays and the controller.
+class BarrierCollector final : public RelayQueries::Collector {
+ public:
+  BarrierCollector(Services& services, ExchangePtr exchange, EpochNumber epoch, std::chrono::milliseconds timeout)
+      : services_(services),
+        exchange_(std::move(exchange)),
+        epoch_(epoch),
+        timeout_(timeout),
+        barrier_(services.daemon_processes, os::BootClock::now()) {}
+
+  bool add_answer(const RelayQueries::ProcessId& /*process_id*/, const pb::RelayAnswer& answer) override {
+    const feed::TimePoint now = os::BootClock::now();
+    for (const pb::RelayAnswer::Session& session : answer.sessions()) {
+      barrier_.record_confirmation(session.daemon_id(), session.instance_id(), now);
+    }
+    return !barrier_.has_pending_daemons() && try_respond(/*has_timed_out=*/false);
+  }
+
+  bool check_completion(net::Clock::duration elapsed_time) override { return try_respond(elapsed_time >= timeout_); }
+
+ private:
+  // The controller's latest answer. Its callback may outlive the collector.
+  struct PeeringCheck {
+    std::string encoded_query;
+    bool is_waiting = false;
+    std::optional<UnpeeredPgs> answer;
+  };
+
+  bool try_respond(bool has_timed_out) {
+    barrier_.update_processes();
+    const std::string obstacle = find_obstacle();
+    if (!obstacle.empty() && !has_timed_out) return false;
+    Json body = describe_state(services_.replica.get_state(), false);
+    body.update({{"barrier_epoch", epoch_},
+                 {"reached", obstacle.empty()},
+                 {"pending_daemons", barrier_.list_pending_daemons()},
+                 {"unconfirmed_down_daemons", barrier_.list_stopping_daemons()},
+                 {"pending_pgs", Json::array()}});
+    if (!obstacle.empty()) {
+      for (const UnpeeredPgs::Pg& pg :
+           check_->answer ? check_->answer->first_pgs() : UnpeeredPgs::default_instance().first_pgs()) {
+        body["pending_pgs"].push_back({{"pool", pg.pool()}, {"pg", pg.pg()}});
+      }
+      body["error"] = {
+          {"code", "barrier_timeout"},
+          {"message", fmt::format("epoch {} is not enforced after {} ms: {}", epoch_, timeout_.count(), obstacle)},
+          {"retryable", true}};
+    }
+    exchange_->send_response(make_json_response(body, obstacle.empty() ? 200 : 504));
+    return true;
+  }
+
+  // Returns an empty string if the barrier is reached.
+  std::string find_obstacle() {
+    if (barrier_.has_pending_daemons()) {
+      return fmt::format("{} up daemons did not confirm it", barrier_.list_pending_daemons().size());
+    }
+    if (std::string obstacle = check_peering(); !obstacle.empty()) return obstacle;
+    if (os::BootClock::now() >= barrier_.get_stop_time()) return "";
+    return "a process that was just marked down or replaced may serve for up to 3 s";
+  }
+
+  std::string check_peering() {
+    pb::ControllerQuery query;
+    *query.mutable_peering() = barrier_.make_peering_query(services_.replica.get_state().records);
+    if (std::string encoded = query.SerializeAsString(); encoded != check_->encoded_query) {
+      check_ = std::make_shared<PeeringCheck>(PeeringCheck{.encoded_query = std::move(encoded)});
+    }
+    if (query.peering().pool_ids().empty() || (check_->answer && check_->answer->count() == 0)) return "";
+    if (!std::exchange(check_->is_waiting, true)) {
+      services_.controller.start_query(query, [check = check_](const Result<pb::ControllerAnswer>& answer) {
+        check->is_waiting = false;
+        if (answer && answer->has_unpeered_pgs()) check->answer = answer->unpeered_pgs();
+      });
+    }
+    if (!check_->answer) return "the leader's controller has not answered which PGs have peered";
+    const UnpeeredPgs::Pg& pg = check_->answer->first_pgs(0);
+    return fmt::format(
+        "PG {} of pool {} ({} PGs in all) has not peered, so down daemons may still serve it; start them, or make sure "
+        "that they have stopped and mark them lost",
+        pg.pg(), pg.pool(), check_->answer->count());
+  }
+
+  Services& services_;
+  ExchangePtr exchange_;
+  EpochNumber epoch_;
+  std::chrono::milliseconds timeout_;
+  Barrier barrier_;
+  std::shared_ptr<PeeringCheck> check_ = std::make_shared<PeeringCheck>();
+};
+
+void start_barrier(Services& services, const ExchangePtr& exchange, EpochNumber epoch,
+                   std::chrono::milliseconds timeout) {
+  pb::RelayQuery query;
+  query.set_barrier_epoch(epoch);
+  const Status status =
+      services.relays.start_query(query, std::make_unique<BarrierCollector>(services, exchange, epoch, timeout));
+  if (!status) send_error(*exchange, status.error());
+}
+
+}  // namespace
+
+void handle_barrier(Services& services, const ExchangePtr& exchange) {
+  // On a stale map, daemons that are up could be missing.
+  if (exchange->is_stale) throw make_no_quorum_error();
+  const EpochState& state = services.replica.get_state();
+  if (!exchange->parameters.contains("epoch")) throw_invalid_parameter("epoch", "is required");
+  const EpochNumber epoch = parse_integer("epoch", exchange->parameters["epoch"], 0, state.epoch);
+  const std::chrono::milliseconds timeout(find_integer(exchange->parameters, "timeout_ms", 1, 60'000).value_or(10'000));
+  services.replica.send_request(make_epochs_request(kMaxInteger, 1),
+                                [&services, exchange, epoch, timeout](const pb::ReplicaEvent& reply) {
+                                  if (reply.has_error())
+                                    return exchange->send_response(make_error_response(*exchange, 503, reply.error()));
+                                  // An epoch before the parent of the oldest one may belong to a history that a restore
+                                  // discarded.
+                                  const EpochNumber oldest_epoch = reply.epochs().oldest_epoch();
+                                  if (epoch != 0 && epoch + 1 < oldest_epoch)
+                                    return exchange->send_response(make_trimmed_response(epoch, oldest_epoch));
+                                  start_barrier(services, exchange, epoch, timeout);
+                                });
+}
+
+}  // namespace clustermap::gateway

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "map/record_codec.h"
+
+// A daemon process serves while its own map shows it up. By freshness it also needs that map to be fresh, so it stops
+// soon after it is marked down. By peering it continues on a stale map until its peers refuse it.
+namespace clustermap::map {
+
+// Whether the process of the latest boot may serve for any length of time without a further epoch. One that has asked
+// to shut down serves by freshness. A replacement or a mark as lost declares that it has ended.
+inline bool may_serve_stale_map(const fb::Daemon& daemon) {
+  if (!daemon.serves_by_peering()) return false;
+  return daemon.up() || (daemon.down_reason() != fb::DownReason::Shutdown && !to_view(daemon.instance_id()).empty() &&
+                         daemon.lost_epoch() < daemon.up_from_epoch());
+}
+
+}  // namespace clustermap::map

@@ -1,0 +1,135 @@
+#include "gateway/barrier.h"
+
+#include <gmock/gmock.h>
+
+#include "map/keys.h"
+#include "map/record_codec.h"
+
+namespace clustermap::gateway {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr feed::Duration kStopDelay = DaemonProcesses::kStopDelay;
+
+class BarrierTest : public testing::Test {
+ protected:
+  BarrierTest() {
+    put_pool(1, "");
+    put_pool(2, "ssd");
+    processes.handle_snapshot(state, now);
+  }
+
+  void put_pool(uint32_t id, const std::string& device_class) {
+    fb::PoolT pool;
+    pool.id = id;
+    pool.name = "pool";
+    pool.min_size = 2;
+    pool.device_class = device_class;
+    state.records.put_record(map::make_pool_key(id), map::encode_record(pool));
+  }
+
+  void change_daemon(uint32_t id, const std::function<void(fb::DaemonT&)>& change) {
+    fb::DaemonT& daemon = daemons[id];
+    daemon.id = id;
+    daemon.host = daemon.rack = "location";
+    ++state.epoch;
+    change(daemon);
+    state.records.put_record(map::make_daemon_key(id), map::encode_record(daemon));
+    pb::EpochDelta delta;
+    delta.add_writes()->set_key(map::make_daemon_key(id));
+    processes.handle_delta(state, delta, now);
+  }
+
+  void boot_daemon(uint32_t id, const std::string& instance_id, bool serves_by_peering = false) {
+    change_daemon(id, [&](fb::DaemonT& daemon) {
+      daemon.up = true;
+      daemon.up_from_epoch = state.epoch;
+      daemon.instance_id = instance_id;
+      daemon.serves_by_peering = serves_by_peering;
+    });
+  }
+
+  void mark_down(uint32_t id, fb::DownReason reason = fb::DownReason::Reports) {
+    change_daemon(id, [&](fb::DaemonT& daemon) {
+      daemon.up = false;
+      daemon.down_reason = reason;
+    });
+  }
+
+  feed::TimePoint now{1h};
+  EpochState state;
+  std::map<uint32_t, fb::DaemonT> daemons;
+  DaemonProcesses processes;
+};
+
+TEST_F(BarrierTest, WaitsForNoTimeAfterAFirstBootOrAnOldFailure) {
+  boot_daemon(0, "a");
+  mark_down(0);
+  now += kStopDelay;
+  boot_daemon(1, "a");
+  Barrier barrier(processes, now);
+  barrier.record_confirmation(1, "other", now);
+  EXPECT_THAT(barrier.list_pending_daemons(), ElementsAre(1));
+  barrier.record_confirmation(1, "a", now);
+  EXPECT_FALSE(barrier.has_pending_daemons());
+  EXPECT_THAT(barrier.list_stopping_daemons(), IsEmpty());
+  EXPECT_LE(barrier.get_stop_time(), now);
+}
+
+TEST_F(BarrierTest, NamesAndOutlastsAReplacedProcessUnlessItConfirms) {
+  boot_daemon(0, "old");
+  boot_daemon(0, "new");
+  const feed::TimePoint replacement_time = std::exchange(now, now + 1s);
+  Barrier barrier(processes, now);
+  barrier.record_confirmation(0, "new", now);
+  EXPECT_THAT(barrier.list_stopping_daemons(), ElementsAre(0));
+  EXPECT_EQ(barrier.get_stop_time(), replacement_time + kStopDelay);
+  barrier.record_confirmation(0, "old", now);
+  barrier.update_processes();
+  EXPECT_LE(barrier.get_stop_time(), now);
+}
+
+TEST_F(BarrierTest, CountsFreshnessFromTheStartAndALeaseFromTheLastConfirmation) {
+  for (const bool serves_by_peering : {false, true}) {
+    now += 1min;
+    for (const uint32_t id : {0, 1}) boot_daemon(id, "a", serves_by_peering);
+    const feed::TimePoint start_time = now;
+    Barrier barrier(processes, now);
+    barrier.record_confirmation(0, "a", now += 1s);
+    now += 5s;
+    mark_down(1);
+    barrier.update_processes();
+    EXPECT_FALSE(barrier.has_pending_daemons());
+    EXPECT_EQ(barrier.get_stop_time(), start_time + (serves_by_peering ? 1s : 0s) + kStopDelay);
+  }
+}
+
+TEST_F(BarrierTest, OutlastsTheProcessesThatASnapshotMayHide) {
+  boot_daemon(0, "a");
+  processes.handle_snapshot(state, now += 1min);
+  EXPECT_EQ(Barrier(processes, now).get_stop_time(), now + kStopDelay);
+}
+
+TEST_F(BarrierTest, ChecksThePoolsInWhichDownDaemonsCouldServeAlone) {
+  const auto list_pools = [this] { return Barrier(processes, now).make_peering_query(state.records).pool_ids(); };
+  for (const uint32_t id : {0, 1, 2, 3}) boot_daemon(id, "a", /*serves_by_peering=*/id != 0);
+  mark_down(0);
+  mark_down(1, fb::DownReason::Shutdown);
+  mark_down(2);
+  EXPECT_THAT(list_pools(), IsEmpty());
+  mark_down(3);
+  EXPECT_THAT(list_pools(), ElementsAre(1));
+
+  Barrier barrier(processes, now);
+  EXPECT_EQ(barrier.make_peering_query(state.records).epoch(), state.epoch);
+  barrier.record_confirmation(2, "a", now);
+  EXPECT_THAT(barrier.make_peering_query(state.records).pool_ids(), IsEmpty());
+  change_daemon(3, [this](fb::DaemonT& daemon) { daemon.lost_epoch = state.epoch; });
+  EXPECT_THAT(list_pools(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace clustermap::gateway
