@@ -9,6 +9,7 @@ import time
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from harness import wait_until
 from machines.group import MEMBER_COUNT, Group
 from reference.measurement import USAGE_MARGIN_S, Result, Run
 from reference.resources import compute_usage, sample_usage
@@ -35,6 +36,9 @@ class MachineRun:
         def kill_process_group() -> None:
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(process.pid, signal.SIGKILL)
+            # The next run needs their ports.
+            command = ["pgrep", "--pgroup", str(process.pid), "--runstates", "D,R,S,T"]
+            wait_until(lambda: subprocess.run(command, capture_output=True).returncode, "the exit of every process")
 
         self.stack.enter_context(process)
         self.stack.callback(kill_process_group)

@@ -14,7 +14,7 @@ LOAD_ROLE = "load"
 AGENT_ROLE = "agent"
 READER_ROLE = "reader"
 FLEET_ROLES = (LOAD_ROLE, AGENT_ROLE, READER_ROLE)
-CLUSTERMAP_ROLES = ("replica", "gateway", "relay", "controller", "worker", AGENT_ROLE)
+CLUSTERMAP_ROLES = ("replica", "canary", "gateway", "relay", "controller", "worker", AGENT_ROLE)
 BYTES_PER_ATTACHED_SUBSCRIBER = 1500 << 10
 TOUCH_TIMEOUT_S = 600
 
