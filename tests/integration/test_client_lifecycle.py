@@ -8,6 +8,7 @@ import time
 import pytest
 
 from harness import wait_until
+from harness.epochs import advance_epoch
 from harness.library import ClientError, wait_for_updates
 from harness.subscribers import create_daemon
 
@@ -24,10 +25,6 @@ def cluster(create_cluster):
 def open_daemon(cluster, open_client, public_key):
     create_daemon(cluster, 0, public_key=public_key)
     return lambda: open_client(client_name="", daemon_id=0)
-
-
-def advance_epoch(cluster):
-    return cluster.apply_command({"type": "flag.set", "flag": "noout", "scope": "cluster"})["epoch"]
 
 
 def get_daemon(cluster):

@@ -11,6 +11,7 @@ import pytest
 
 from clustermap.subscriber import Subscriber, SubscriptionError
 from harness import BINARY_DIRECTORY, wait_until
+from harness.epochs import advance_epoch
 from harness.subscribers import encode_public_key, expect_event, grant_client, send_hello
 
 
@@ -22,10 +23,6 @@ def shared_cluster(open_cluster):
 
 def subscribe(cluster, credentials, *ports):
     return Subscriber(cluster.client_config_file, credentials, addresses=[("127.0.0.1", port) for port in ports])
-
-
-def advance_epoch(cluster):
-    return cluster.apply_command({"type": "flag.set", "flag": "noout", "scope": "cluster"})["epoch"]
 
 
 def expect_only_deltas(subscriber, epoch):

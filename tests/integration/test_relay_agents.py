@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import wait_until
+from harness.epochs import advance_epoch
 from harness.signed_hello import SignedConnection, add_agent
 from harness.subscribers import create_daemon, encode_public_key, expect_event, grant_client, send_hello
 
@@ -34,10 +35,6 @@ def connect(cluster):
             return connection
 
         yield open_connection
-
-
-def advance_epoch(cluster):
-    return cluster.apply_command({"type": "flag.set", "flag": "noout", "scope": "cluster"})["epoch"]
 
 
 def get_cursor(cluster):

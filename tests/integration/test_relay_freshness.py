@@ -10,6 +10,7 @@ from functools import partial
 import pytest
 
 from harness import wait_until
+from harness.epochs import advance_epoch
 from harness.freshness import MAX_FRESH_AGE_S, EpochLog, restart_behind_link
 from harness.relay_connection import is_stale
 from harness.slow_link import SlowLink
@@ -106,7 +107,7 @@ def test_client_is_refused_as_soon_as_its_fence_is_acknowledged(create_cluster):
     cluster = create_cluster(member_count=3, settings={"replica": {"entry_interval_ms": 100}})
     client = grant_client(cluster, "vm")
     for index, member in enumerate(cluster.members * 3):
-        cluster.apply_command({"type": "flag.set", "flag": "noout", "scope": "cluster"})
+        advance_epoch(cluster)
         credentials = dataclasses.replace(client, instance_id=f"boot{index}")
         cluster.apply_command({"type": "blocklist.add", "client": "vm", "instance_id": credentials.instance_id})
         with contextlib.closing(send_hello(cluster, member.subscriber_port, credentials)) as connection:

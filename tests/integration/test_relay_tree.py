@@ -5,6 +5,7 @@ import contextlib
 import pytest
 
 from harness import wait_until
+from harness.epochs import advance_epoch
 from harness.signed_hello import send_relay_hello
 from harness.subscribers import create_daemon, expect_event, grant_client, send_hello
 
@@ -12,10 +13,6 @@ from harness.subscribers import create_daemon, expect_event, grant_client, send_
 def set_upstream_ports(relay, *ports):
     addresses = ", ".join(f'"127.0.0.1:{port}"' for port in ports)
     relay.config_file.write_text(f"upstream_relays = [{addresses}]\n{relay.config_file.read_text()}")
-
-
-def advance_epoch(cluster):
-    return cluster.apply_command({"type": "flag.set", "flag": "noout", "scope": "cluster"})["epoch"]
 
 
 def wait_for_event(connection, predicate):
