@@ -185,7 +185,7 @@ class CommandLine {
         ->check(CLI::ExistingDirectory);
     restore
         ->add_option("--member-dir", restore_options_.member_directories,
-                     "A directory with another member's counters.bin and revocations.bin; may be repeated")
+                     "Another member's directory, or a copy of its *.bin files and data; may be repeated")
         ->check(CLI::ExistingDirectory);
     restore->add_option("--min-epoch", restore_options_.min_epoch, "An epoch that the new one must exceed")
         ->check(CLI::Range(uint64_t{0}, kMaxMinEpoch));

@@ -8,6 +8,7 @@
 #include "client/high_water_mark.h"
 #include "file_owner.h"
 #include "initial_records.h"
+#include "later_restrictions.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
 #include "map/revocation_record.h"
@@ -16,6 +17,7 @@
 #include "node.h"
 #include "replica/restore.h"
 #include "replica/server/member_files.h"
+#include "replica/server/recorded_tokens.h"
 #include "replica/server/revocations.h"
 #include "sandbox/activation.h"
 #include "sandbox/embedded_module.h"
@@ -93,20 +95,25 @@ PoolId find_last_pool_id(const RecordSet& records) {
 class RestorePlan {
  public:
   RestorePlan(const NodeConfig& config, const replica::MemberRestore& restore, EpochNumber min_epoch)
-      : config_(config), source_(restore.get_source()), records_(source_.get_installed_records()) {
+      : config_(config), restore_(restore), source_(restore.get_source()), records_(source_.get_installed_records()) {
     history_.time_ms = net::get_unix_time_ms();
     observations_.push_back({{.epoch = min_epoch}, history_.time_ms});
-    add_member_directory(config.file.parent_path());
     add_observation(records_, source_.get_counters(), restore.get_source_time_ms());
     observations_.back().is_source = true;
-    restore.visit_surviving_stores([&](const store::StateStore& store, int64_t time_ms) {
+    add_member_directory(config.file.parent_path(), replica::get_data_directory(config).get_path());
+  }
+
+  void add_member_directory(const fs::path& directory, const fs::path& data_directory) {
+    restore_.visit_surviving_stores(data_directory, [&](const store::StateStore& store, int64_t time_ms) {
       add_observation(store.get_installed_records(), store.get_counters(), time_ms);
+      survivors_.push_back(
+          {store.get_installed_records(), store.get_state().installed_command_index(), store.get_installed_epoch()});
       const auto& removed_ids = store.get_state().removed_member_ids();
       history_.former_member_ids.insert(removed_ids.begin(), removed_ids.end());
     });
-  }
-
-  void add_member_directory(const fs::path& directory) {
+    if (auto [command_index, records] = replica::read_recorded_tokens(directory); command_index != 0) {
+      survivors_.push_back({std::move(records), command_index});
+    }
     if (const auto observation = replica::read_counter_observation(directory)) observations_.push_back(*observation);
     const pb::WriteSet write_set = replica::read_recorded_revocations(directory);
     for (const pb::Write& write : write_set.writes()) add_revocation(write.key(), write.value());
@@ -129,6 +136,7 @@ class RestorePlan {
 
   replica::NewHistory make_history() {
     history_.counters = replica::compute_first_counters(observations_, history_.time_ms);
+    keep_later_restrictions();
     pause_cluster();
     replace_members();
     restore_revocations();
@@ -156,10 +164,11 @@ class RestorePlan {
         newest.counters.epoch > restored_epoch
             ? fmt::format(" (an earlier history reached epoch {})", uint64_t{newest.counters.epoch})
             : ""));
-    print_warning(
-        fmt::format("review the tokens with `clustermapctl token list`: they are those of epoch {}, so a token "
-                    "that was revoked later is valid again, and a newer one is unknown",
-                    source_epoch_));
+    for (const std::string& description : restriction_descriptions_) print_warning(description);
+    print_warning(fmt::format(
+        "review the tokens with `clustermapctl token list`: one that was created after epoch {} is unknown, "
+        "and one whose revocation no member's directory shows is valid again",
+        source_epoch_));
   }
 
  private:
@@ -202,13 +211,27 @@ class RestorePlan {
       if (records_.find_record(key) != value) write_record(key, value);
       return true;
     });
+    rebuild_derived_records();
+  }
+
+  void keep_later_restrictions() {
+    LaterRestrictions restrictions =
+        find_later_restrictions({records_, source_index_, cache_epoch_.value_or(source_epoch_)}, survivors_,
+                                history_.counters.command_index, history_.time_ms);
+    if (restrictions.writes.empty()) return;
+    add_writes(restrictions.writes);
+    restriction_descriptions_ = std::move(restrictions.descriptions);
+    rebuild_derived_records();
+  }
+
+  void rebuild_derived_records() {
     auto derived = sandbox::rebuild_derived_records(records_, sandbox::get_embedded_module());
     if (!derived && derived.error().code == ErrorCode::kFailedPrecondition) {
-      print_warning(
-          "the cache has records that the source's module would misread, so the restore finalizes the upgrade");
+      print_warning("the source's module would misread later records, so the restore finalizes the upgrade");
       derived = sandbox::activate_embedded_module(records_, sandbox::get_embedded_module());
     }
-    if (!derived) throw std::runtime_error("cannot rebuild the indexes of the cache's map: " + derived.error().message);
+    if (!derived)
+      throw std::runtime_error("cannot rebuild the indexes of the restored map: " + derived.error().message);
     add_writes(derived->writes());
   }
 
@@ -264,14 +287,20 @@ class RestorePlan {
     write_record(module::kTotalsKey, map::encode_record(totals));
     write_record(map::join_parts({map::kLostPoolIdsPrefix, map::format_key_number(totals.last_pool_id)}),
                  map::format_key_number(first_id));
+    write_record(map::join_parts({kRestoreSourceKeyPrefix, map::format_key_number(totals.last_pool_id)}),
+                 std::to_string(source_index_));
   }
 
   const NodeConfig& config_;
+  const replica::MemberRestore& restore_;
   const store::StateStore& source_;  // Valid until the restore finishes.
   const uint64_t source_epoch_ = source_.get_installed_epoch();
+  const uint64_t source_index_ = source_.get_state().installed_command_index();
   RecordSet records_;  // Those of the source, with the writes of `history_`.
   std::vector<replica::CounterObservation> observations_;
   RecordSet revocations_;
+  std::vector<SurvivingRecords> survivors_;
+  std::vector<std::string> restriction_descriptions_;
   std::optional<uint64_t> cache_epoch_;
   replica::NewHistory history_;
 };
@@ -288,7 +317,7 @@ void restore_cluster(NodeConfig config, const RestoreOptions& options) {
   config.members = find_last_voters(config);
   replica::MemberRestore restore(config, options.backup_file);
   RestorePlan plan(config, restore, options.min_epoch);
-  for (const fs::path& directory : options.member_directories) plan.add_member_directory(directory);
+  for (const fs::path& directory : options.member_directories) plan.add_member_directory(directory, directory / "data");
   plan.add_caches(caches);
   restore.finish_restore(plan.make_history());
   fmt::print("{}\n", plan.describe_restore(Json::object()).dump(2));

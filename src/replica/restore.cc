@@ -108,10 +108,11 @@ void MemberRestore::import_backup(const fs::path& backup_file) {
   buffer.submit_batch();
 }
 
-void MemberRestore::visit_surviving_stores(const StoreVisitor& visitor) const {
-  for (const fs::path& path : fs::directory_iterator(directory_.get_path())) {
+void MemberRestore::visit_surviving_stores(const fs::path& data_directory, const StoreVisitor& visitor) const {
+  if (!fs::exists(data_directory)) return;
+  for (const fs::path& path : fs::directory_iterator(data_directory)) {
     std::error_code ignored_error;
-    if (path == staging_.path || !fs::exists(path / "CURRENT", ignored_error)) continue;
+    if (path.filename() == staging_.path.filename() || !fs::exists(path / "CURRENT", ignored_error)) continue;
     try {
       store::BlockingDatabase database(path, store::RocksTables::Mode::kReadOnly);
       visitor(store::StateStore(database.get_buffer()), read_change_time_ms(path));

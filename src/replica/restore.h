@@ -36,8 +36,8 @@ class MemberRestore {
 
   const store::StateStore& get_source() const { return rewriter_->get_store(); }
   int64_t get_source_time_ms() const { return source_time_ms_; }
-  // Visits the member's own store and its archived stores, except those that cannot be read.
-  void visit_surviving_stores(const StoreVisitor& visitor) const;
+  // Visits the store and the archived stores in `data_directory`, except those that cannot be read.
+  void visit_surviving_stores(const std::filesystem::path& data_directory, const StoreVisitor& visitor) const;
 
   // Fills in the members from `config.members`. The previous store is kept in the data directory.
   void finish_restore(NewHistory history);

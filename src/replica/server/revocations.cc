@@ -6,6 +6,7 @@
 #include "os/files.h"
 #include "paxos/configuration.h"
 #include "replica/server/handshake.h"
+#include "replica/server/recorded_tokens.h"
 
 namespace clustermap::replica {
 namespace {
@@ -43,6 +44,7 @@ void Revocations::record_revocations() try {
   const std::string contents = write_set.SerializeAsString();
   const std::filesystem::path file = config_.file.parent_path() / kFileName;
   if (contents != read_contents(file)) os::write_file(file, contents);
+  record_tokens(config_.file.parent_path(), node_.get_store());
   recorded_index_ = installed_index;
 } catch (const std::system_error& error) {
   spdlog::error("revocations_not_recorded error={}", error.what());

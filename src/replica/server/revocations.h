@@ -14,7 +14,7 @@ class Revocations {
   // Returns `revoked` for a denied key and for a removed node.
   Status check_peer(const net::PeerIdentity& peer) const;
   Status check_own_certificate() const { return check_peer(net::PeerIdentity(tls_context_.get_own_identity())); }
-  // Copies the revocation records to a file beside config.toml, where a restore from an older backup finds them.
+  // Copies the revocations and the tokens to files beside config.toml, where a restore from an older backup finds them.
   void record_revocations();
 
  private:

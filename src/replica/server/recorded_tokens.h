@@ -1,0 +1,20 @@
+#pragma once
+
+#include <filesystem>
+
+#include "store/state_store.h"
+
+// A member's copy of the token records, beside config.toml, where a restore from an older backup finds it.
+namespace clustermap::replica {
+
+struct RecordedTokens {
+  CommandIndex command_index = 0;  // At which `records` were current. 0 if the member has recorded none.
+  RecordSet records;               // Those with a prefix of base/system_keys.h.
+};
+
+// Writes the file if `store` has other tokens and is not older. Throws std::system_error.
+void record_tokens(const std::filesystem::path& member_directory, const store::StateStore& store);
+// Throws std::runtime_error if the file is damaged.
+RecordedTokens read_recorded_tokens(const std::filesystem::path& member_directory);
+
+}  // namespace clustermap::replica

@@ -1,0 +1,77 @@
+"""Access that was withdrawn after a backup stays withdrawn if a member's directory shows it."""
+
+import shutil
+
+from harness import wait_until
+from harness.clustermapctl import Clustermapctl
+from test_restore import list_items, restore_cluster, run_backup_command, save_backup
+
+
+def run_commands(ctl, *commands):
+    for command in commands:
+        ctl.run_command(command)
+
+
+def test_revoked_and_rotated_tokens_stay_invalid_without_any_store(create_cluster, tmp_path):
+    cluster = create_cluster(member_count=1)
+    ctl, tokens_file = Clustermapctl(cluster), cluster.members[0].directory / "tokens.bin"
+    secrets = {name: ctl.get_json(f"token create {name} --role reader")["token"] for name in ("revoked", "rotated")}
+    backup_file = save_backup(cluster, tmp_path / "backup")
+    ctl.run_command("token revoke revoked --yes")
+    secrets["successor"] = ctl.get_json("token rotate rotated --yes")["token"]
+    ctl.run_command("token create marker --role reader")
+    wait_until(lambda: b"marker" in tokens_file.read_bytes(), "the recorded tokens")
+
+    # The second restore has only the file of the first one's history.
+    for _ in range(2):
+        assert "stay revoked (1): revoked" in restore_cluster(cluster, "--file", backup_file).stderr
+        for name, exit_code in [("revoked", 3), ("rotated", 3), ("successor", 0)]:
+            ctl.run_command("flag list", exit_code, env={"CLUSTERMAP_TOKEN": secrets[name]})
+        wait_until(lambda: b"marker" not in tokens_file.read_bytes(), "the tokens of the new history")
+
+
+def test_store_of_another_member_supplies_revocations_and_fences(create_cluster, tmp_path):
+    cluster = create_cluster(member_count=3)
+    ctl = Clustermapctl(cluster)
+    key = ctl.get_json("key generate new.pem")["public_key"]
+    run_commands(
+        ctl, "key generate old.pem", "pool create volumes --pg-count 8 --size 3", "token create leaked --role admin",
+        "agent add host1 --public-key old.pem", "daemon create 1 --host host1 --rack r --weight 1 --public-key old.pem",
+        *(f"client grant {name} --public-key old.pem --pool volumes:rw" for name in ("kept", "moved", "revoked")),
+    )
+    backup_file = save_backup(cluster, tmp_path / "backup")
+    run_commands(
+        ctl, "token revoke leaked --yes", "client revoke revoked --yes", "pool create later --pg-count 8 --size 3",
+        "client grant moved --public-key new.pem --pool volumes:r,later:rw", "client assign moved b",
+        "agent remove host1 --yes", "daemon replace 1 --public-key new.pem --yes --force", "blocklist add 192.0.2.7",
+    )
+    cluster.wait_for_convergence()
+    cluster.kill_nodes()
+    shutil.copytree(cluster.members[1].data_directory, tmp_path / "survivor/data")
+
+    arguments = ["--file", backup_file, "--member-dir", tmp_path / "survivor"]
+    restore_cluster(cluster, *arguments, erased_names=["data", "tokens.bin"])
+    assert [token["name"] for token in list_items(cluster, "tokens")] == ["admin"]
+    kept, moved = list_items(cluster, "clients?pool=volumes")
+    assert kept["pools"] == {"volumes": "rw"}
+    assert (moved["public_keys"], moved["pools"], moved["instance_ids"]) == ([key], {"volumes": "r"}, ["b"])
+    assert [feature["feature"] for feature in list_items(cluster, "features")] == ["client_assignment"]
+    assert [entry["address"] for entry in list_items(cluster, "blocklist")] == ["192.0.2.7"]
+    assert list_items(cluster, "agents") == [] and list_items(cluster, "daemons")[0]["public_key"] is None
+
+
+def test_history_from_an_older_backup_revokes_nothing_of_a_newer_one(create_cluster, tmp_path):
+    cluster = create_cluster(member_count=1)
+    ctl = Clustermapctl(cluster)
+    older_file = save_backup(cluster, tmp_path / "older")
+    run_commands(
+        ctl, "key generate key.pem", "pool create volumes --pg-count 8 --size 3", "token create later --role reader",
+        "client grant vm --public-key key.pem --pool volumes:rw",
+    )
+    newer_file = save_backup(cluster, tmp_path / "newer")
+    restore_cluster(cluster, "--file", older_file)
+    cluster.kill_nodes()
+    run_backup_command(cluster.members[0], "restore", "--file", newer_file)
+    cluster.start()
+    assert [token["name"] for token in list_items(cluster, "tokens")] == ["admin", "later"]
+    assert [client["name"] for client in list_items(cluster, "clients")] == ["vm"]
