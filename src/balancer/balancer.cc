@@ -7,6 +7,7 @@
 #include <ranges>
 #include <set>
 
+#include "map/keys.h"
 #include "map/record_codec.h"
 
 namespace clustermap::balancer {
@@ -146,22 +147,39 @@ OverrideChange describe_change(const PgTable& table, const PgTable::Pg& pg) {
   return change;
 }
 
+std::vector<PoolMovement> measure_changes(const RecordReader& records, std::span<const OverrideChange> changes) {
+  ChangedRecords changed_records(records);
+  for (const OverrideChange& change : changes) {
+    fb::OverrideT entry;
+    entry.pool_id = change.pool_id;
+    entry.pg = change.pg;
+    entry.daemons.assign(change.daemons.begin(), change.daemons.end());
+    changed_records.set_record(map::make_override_key(change.pool_id, change.pg),
+                               entry.daemons.empty() ? std::nullopt : std::optional(map::encode_record(entry)));
+  }
+  return compute_movement(changed_records);
+}
+
 }  // namespace
 
 Result<BalancePlan> plan_balance(const RecordReader& records, double step_ratio) {
   Result<PgTable> table = PgTable::build_table(records);
   if (!table) return table.error();
   BalancePlan plan{.copy_count = table->copy_count, .deviation = table->get_max_deviation()};
-  const auto max_step_count =
-      std::max<size_t>(1, static_cast<size_t>(step_ratio * static_cast<double>(plan.copy_count)));
+  std::vector<uint64_t> remaining_counts;  // By pool index.
+  for (const PgTable::Pool& pool : table->pools) {
+    remaining_counts.push_back(compute_step_limit(uint64_t{pool.record->pg_count()} * pool.record->size(), step_ratio));
+  }
   Balancer balancer(*table);
   std::set<uint32_t> changed_indexes;
-  for (std::optional<uint32_t> index; plan.move_count < max_step_count && (index = balancer.make_move());
-       ++plan.move_count) {
+  while (const std::optional<uint32_t> index = balancer.make_move()) {
     changed_indexes.insert(*index);
+    ++plan.move_count;
+    if (--remaining_counts[table->pgs[*index].pool_index] == 0) break;
   }
   plan.step_move_count = plan.move_count;
   for (const uint32_t index : changed_indexes) plan.step_changes.push_back(describe_change(*table, table->pgs[index]));
+  plan.step_movement = measure_changes(records, plan.step_changes);
   while (balancer.make_move()) ++plan.move_count;
   plan.final_deviation = table->get_max_deviation();
   return plan;

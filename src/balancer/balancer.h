@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "balancer/movement.h"
 #include "balancer/pg_table.h"
 
 // Plans overrides that bring the number of PG copies on each daemon to within one of its share by weight.
@@ -24,9 +25,10 @@ struct BalancePlan {
   double final_deviation = 0;
   size_t step_move_count = 0;
   std::vector<OverrideChange> step_changes;  // Of the first step.
+  std::vector<PoolMovement> step_movement;
 };
 
-// The first step moves at most `step_ratio` of all copies, but at least one if any must move.
+// The first step moves at most `step_ratio` of each pool's copies, but at least one if any must move.
 Result<BalancePlan> plan_balance(const RecordReader& records, double step_ratio);
 
 }  // namespace clustermap::balancer

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "feed/release.h"
 #include "map/keys.h"
 
 namespace clustermap::feed {
@@ -32,6 +33,7 @@ void merge_unattached_subscribers(pb::FleetStatus& sum, const pb::FleetStatus& t
 void merge_relay_status(std::map<uint64_t, pb::FleetStatus::Relay>& relays, const pb::FleetStatus::Relay& process) {
   pb::FleetStatus::Relay& relay = relays.try_emplace(process.name_hash(), process).first->second;
   relay.set_stale(relay.stale() || process.stale());
+  if (is_earlier_release(process.release(), relay.release())) relay.set_release(process.release());
   relay.set_certificate_day_count(std::min(relay.certificate_day_count(), process.certificate_day_count()));
 }
 

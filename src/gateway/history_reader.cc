@@ -5,9 +5,9 @@
 namespace clustermap::gateway {
 
 void HistoryReader::serve_read(const ExchangePtr& exchange, std::optional<pb::ReplicaRequest> request, Renderer render,
-                               std::optional<pb::ReplicaRequest> second_request) {
+                               FollowUp make_second_request) {
   const auto [queue, is_new] = queues_.try_emplace(exchange->caller.principal);
-  queue->second.push_back({exchange, std::move(request), std::move(render), std::move(second_request)});
+  queue->second.push_back({exchange, std::move(request), std::move(render), std::move(make_second_request)});
   if (is_new) start_read(queue);
 }
 
@@ -15,9 +15,9 @@ void HistoryReader::start_read(Queues::iterator queue, std::optional<pb::Replica
   Read& read = queue->second.front();
   const auto handle_reply = [this, queue, &read, first_reply = std::move(first_reply)](pb::ReplicaEvent& reply) {
     if (reply.has_error()) return finish_read(queue, make_error_response(*read.exchange, 503, reply.error()));
-    if (read.second_request) {
-      read.request = std::exchange(read.second_request, std::nullopt);
-      return start_read(queue, std::move(reply));
+    if (!first_reply && read.make_second_request) {
+      read.request = read.make_second_request(reply);
+      if (read.request) return start_read(queue, std::move(reply));
     }
     if (first_reply) reply.MergeFrom(*first_reply);
     background_.run_task(std::bind_front(std::move(read.render), std::move(reply)),

@@ -14,21 +14,23 @@ class HistoryReader {
  public:
   // Runs on the background thread, so it must use only what it owns.
   using Renderer = std::function<Response(const pb::ReplicaEvent& reply)>;
+  // Returns a further request, if the first reply shows that `Renderer` needs one.
+  using FollowUp = std::function<std::optional<pb::ReplicaRequest>(const pb::ReplicaEvent& first_reply)>;
 
   HistoryReader(ReplicaClient& replica, net::BackgroundThread& background)
       : replica_(replica), background_(background) {}
 
   // Sends `request` to the replica and responds with what `render` makes of the reply. Without a request, the reply is
-  // empty. With `second_request`, `render` gets the merge of both replies.
+  // empty. After a second request, `render` gets the merge of both replies.
   void serve_read(const ExchangePtr& exchange, std::optional<pb::ReplicaRequest> request, Renderer render,
-                  std::optional<pb::ReplicaRequest> second_request = {});
+                  FollowUp make_second_request = {});
 
  private:
   struct Read {
     ExchangePtr exchange;
     std::optional<pb::ReplicaRequest> request;
     Renderer render;
-    std::optional<pb::ReplicaRequest> second_request;
+    FollowUp make_second_request;
   };
   using Queues = std::map<std::string, std::deque<Read>>;
 

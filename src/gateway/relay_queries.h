@@ -36,6 +36,7 @@ class RelayQueries {
   std::map<std::string, double> get_metrics(MemberId member_id) const;
   // Of the busiest process.
   double get_max_subscriber_count() const;
+  const std::vector<std::string>& get_outdated_relays() const { return fleet_.get_outdated_relays(); }
   // Those about relays, agents and diverged subscribers.
   void append_warnings(std::vector<Warning>& warnings) const;
 

@@ -293,6 +293,8 @@ const ItemType* find_item_type(std::string_view key) {
   return type == std::end(kItemTypes) ? nullptr : type;
 }
 
+bool is_item_kind(std::string_view kind) { return std::ranges::count(kItemTypes, kind, &ItemType::kind) > 0; }
+
 void write_item(JsonWriter& writer, const RecordReader& records, std::string_view key, std::string_view value,
                 const ItemDetails* details) {
   const ItemType* type = find_item_type(key);

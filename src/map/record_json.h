@@ -13,6 +13,7 @@ namespace clustermap::map {
 
 // Returns null if the records with this key have no item.
 const ItemType* find_item_type(std::string_view key);
+bool is_item_kind(std::string_view kind);
 
 // Writes the record's `item`, or {"undecodable": true} if its kind is unknown or its value is malformed.
 // `details` adds the fields that come from other records, for a `value` that is itself from `records`.

@@ -31,6 +31,12 @@ def test_reconciler_does_not_fail_a_fence_with_if_version(ctl):
     ctl.run_command(f"client assign reconciled --none --if-version {first['log_index']}")
 
 
+def test_repeated_cluster_operations_make_no_epoch(ctl):
+    address = ctl.get_json("member list")["items"][0]["address"]
+    for command in (f"revocation add {'ab' * 32} --yes", f"member update 1 {address}"):
+        assert apply_alone(ctl, command)["epoch"] == apply_alone(ctl, command)["epoch"]
+
+
 def test_retry_after_a_token_rotation_is_not_applied_again(ctl):
     grant_client(ctl, "moved")
     secrets = [ctl.get_json("token create nova --role orchestrator")["token"]]

@@ -7,7 +7,6 @@ import subprocess
 
 import pytest
 
-from clustermapctl.steps import plan_weight_steps
 from harness import BINARY_DIRECTORY, REPOSITORY_DIRECTORY, wait_until
 from harness.clustermapctl import Clustermapctl
 from harness.subscribers import create_daemon, expect_event, grant_client, send_hello
@@ -127,27 +126,6 @@ def test_host_is_added_and_drained_in_steps(ctl):
     # Each small step would pass the guards.
     assert "unsafe_change" in ctl.run_command("daemon drain 0-11 --step 1 --yes", 4).stderr
     assert list_weights(ctl, "") == [2] * DAEMON_COUNT
-
-
-def test_weight_steps_are_bounded_and_take_failed_daemons_first():
-    daemons = [{"id": index, "weight": 4, "up": index != 2, "up_from_epoch": 1} for index in range(3)]
-    assert plan_weight_steps(daemons, 0, 8) == [{0: 0, 1: 0, 2: 0}]
-    assert plan_weight_steps(daemons, 0, 3) == [{0: 1, 2: 0}, {0: 0}, {1: 1}, {1: 0}]
-    assert plan_weight_steps(daemons, 6, 5) == [{0: 6, 1: 6}, {2: 6}]
-    assert plan_weight_steps(daemons, 4, 1) == []
-
-
-def test_next_step_waits_until_every_pg_is_reported_clean(create_cluster):
-    ctl = Clustermapctl(create_cluster(member_count=1))
-    daemons = ReportingDaemons(ctl.cluster)
-    daemons.report_state("DEGRADED")
-    arguments = "daemon fill 0 1 --weight 2 --step 20 --yes"
-    assert "1 PG not clean" in ctl.run_command(f"{arguments} --wait-timeout 2s", 5).stderr
-    assert list_weights(ctl, "") == [2, 1, 1]
-    with ctl.start_process(arguments, stdout=subprocess.PIPE) as process:
-        daemons.report_until("CLEAN", lambda: process.poll() is not None, "the last step")
-        assert process.returncode == 0 and "every PG is clean" in process.stdout.read()
-    assert list_weights(ctl, "") == [2, 2, 1]
 
 
 def test_maintenance_needs_a_safe_stop_and_ends_when_the_daemons_are_up(create_cluster):

@@ -197,6 +197,8 @@ def test_fault_is_reproduced_and_its_sender_is_revoked(site):
 
 def test_upgrade_is_finalized_and_rolled_back(site):
     site.install_cluster()
+    with pytest.raises(subprocess.CalledProcessError):
+        site.run_runbook("upgrade", slice(0, 1), hosts="(unreachable)")
     for program in ["clustermapd-next", "clustermapd"]:
         site.run_runbook("upgrade", hosts=site.format_hosts(1, 2, 3, 4, 5), packages=program)
         module_hash = subprocess.check_output([BINARY_DIRECTORY / program, "--version"], text=True).split()[-1]

@@ -130,6 +130,22 @@ class _SchemaBuilder:
             "responses": {"200": success, "default": _make_reference("Failure", "responses")},
         }
 
+    def add_change_variants(self, module: Json) -> None:
+        """Types the items of a change by its kind. The last variant is for the kinds without a route."""
+        items = {route["item"]["kind"]: route["item"]["name"] for route in module["routes"] if route["item"]}
+        undecodable = self.add_schema(
+            "UndecodableItem",
+            {"type": "object", "required": ["undecodable"], "properties": {"undecodable": {"type": "boolean"}}},
+        )
+        variants = []
+        for kind, name in items.items():
+            item = {"oneOf": [_make_reference(name), undecodable, {"type": "null"}]}
+            properties = {"kind": {"const": kind}, "item": item, "previous_item": item}
+            variant = {"type": "object", "required": ["kind", "item"], "properties": properties}
+            variants.append(self.add_schema(f"{name}Change", variant))
+        variants.append({"type": "object", "properties": {"kind": {"not": {"enum": list(items)}}}})
+        self.schemas["Change"] = self.schemas["Change"] | {"oneOf": variants}
+
 
 def _add_integer_formats(node: Any) -> Any:
     """Without a format, code generators choose 32 bits, which an epoch or a timestamp exceeds."""
@@ -151,5 +167,6 @@ def generate_document(module: Json, gateway: Json) -> Json:
         paths.setdefault(path, {}).update(operations)
     for name, schema in gateway["components"]["schemas"].items():
         builder.add_schema(name, schema)
+    builder.add_change_variants(module)
     components = gateway["components"] | {"schemas": builder.schemas}
     return dict(_add_integer_formats(gateway | {"paths": paths, "components": components}))

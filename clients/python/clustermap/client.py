@@ -138,17 +138,23 @@ class Client(Transport):
         """Returns epochs in ascending order from `since`, by default the latest."""
         return cast(Page[responses.Epoch], self.read_list("/v1/epochs", {"since": since, "changes": changes}, limit))
 
-    def poll_epochs(self, since: int) -> Page[responses.Epoch]:
-        """Returns epochs from `since` with their changes, or no items if none appears within 2 s."""
-        parameters = {"since": since, "changes": True, "wait_ms": _POLL_WAIT_MS}
-        return cast(Page[responses.Epoch], self.read_json("/v1/epochs", parameters, _POLL_WAIT_MS / 1000))
+    def poll_epochs(self, since: int, *, kinds: Sequence[str] = (), name: str | None = None) -> Page[responses.Epoch]:
+        """Returns epochs from `since` with their changes, or no items if none appears within 2 s.
 
-    def watch_epochs(self, since: int) -> Iterator[responses.Epoch]:
-        """Yields every epoch from `since` once, in order, and waits for new ones."""
+        `kinds` and `name` select changes, and epochs without one are omitted, so continue at `next_cursor`.
+        """
+        parameters = {"since": since, "changes": True, "wait_ms": _POLL_WAIT_MS}
+        filters = {"kind": ",".join(kinds) or None, "name": name}
+        return cast(Page[responses.Epoch], self.read_json("/v1/epochs", parameters | filters, _POLL_WAIT_MS / 1000))
+
+    def watch_epochs(
+        self, since: int, *, kinds: Sequence[str] = (), name: str | None = None
+    ) -> Iterator[responses.Epoch]:
+        """Yields every epoch that `poll_epochs` selects from `since` once, in order, and waits for new ones."""
         while True:
-            for epoch in self.poll_epochs(since)["items"]:
-                yield epoch
-                since = epoch["epoch"] + 1
+            page = self.poll_epochs(since, kinds=kinds, name=name)
+            yield from page["items"]
+            since = int(page["next_cursor"] or since)
 
     def list_faults(self, *, limit: int | None = 100) -> responses.FaultPage:
         return cast(responses.FaultPage, self.read_list("/v1/faults", limit=limit))

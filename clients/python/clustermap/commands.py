@@ -19,6 +19,7 @@ class ClientGrant(TypedDict):
     pools: dict[str, Access]
     sections: NotRequired[list[SectionName]]
     owner: NotRequired[str]
+    if_not_removed_after: NotRequired[int]
     if_version: NotRequired[int]
     force: NotRequired[bool]
 
@@ -106,6 +107,7 @@ class DaemonReweight(TypedDict):
     type: Literal["daemon.reweight"]
     id: int
     weight: float
+    draining: NotRequired[bool]
     if_version: NotRequired[int]
     force: NotRequired[bool]
 
@@ -311,6 +313,7 @@ class RelayAdd(TypedDict):
     name: str
     address: str
     rack: NotRequired[str]
+    if_not_removed_after: NotRequired[int]
     if_version: NotRequired[int]
     force: NotRequired[bool]
 
@@ -327,6 +330,7 @@ class AgentAdd(TypedDict):
     host: str
     public_key: str
     rack: NotRequired[str]
+    if_not_removed_after: NotRequired[int]
     if_version: NotRequired[int]
     force: NotRequired[bool]
 

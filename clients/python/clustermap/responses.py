@@ -195,6 +195,7 @@ class Result(TypedDict):
 class Change(TypedDict):
     key: str
     kind: str
+    name: NotRequired[str]
     operation: Literal["put", "delete"]
     item: dict[str, Any] | None
     previous_item: NotRequired[dict[str, Any] | None]
@@ -366,12 +367,33 @@ class Usage(State):
     daemons: list[DaemonUsage]
 
 
+class CopyChange(TypedDict):
+    id: int
+    count: int
+
+
+class PoolMovement(TypedDict):
+    pool: str
+    copy_count: int
+    move_count: int
+    moved_pg_count: int
+    copy_changes: list[CopyChange]
+
+
+class ReweightPlan(State):
+    movement: list[PoolMovement]
+    step_movement: list[PoolMovement]
+    is_repair: bool
+    commands: list[commands.Command]
+
+
 class BalancePlan(State):
     copy_count: int
     move_count: int
     deviation: float
     final_deviation: float
     step_move_count: int
+    step_movement: list[PoolMovement]
     commands: list[commands.Command]
 
 
@@ -409,6 +431,7 @@ class Upgrade(State):
     active_module: str
     offered_module: str
     pending: bool
+    outdated_relays: NotRequired[list[str]]
     can_finalize: bool
     members: list[MemberStatus]
 
@@ -429,3 +452,91 @@ class FaultPage(Page[Fault]):
 class SessionPage(Page[Session]):
     complete: bool
     truncated: bool
+
+
+class UndecodableItem(TypedDict):
+    undecodable: bool
+
+
+class DaemonChange(TypedDict):
+    kind: Literal["daemon"]
+    item: Daemon | UndecodableItem | None
+    previous_item: NotRequired[Daemon | UndecodableItem | None]
+
+
+class ClientChange(TypedDict):
+    kind: Literal["client"]
+    item: Client | UndecodableItem | None
+    previous_item: NotRequired[Client | UndecodableItem | None]
+
+
+class BlocklistEntryChange(TypedDict):
+    kind: Literal["blocklist"]
+    item: BlocklistEntry | UndecodableItem | None
+    previous_item: NotRequired[BlocklistEntry | UndecodableItem | None]
+
+
+class OverrideChange(TypedDict):
+    kind: Literal["override"]
+    item: Override | UndecodableItem | None
+    previous_item: NotRequired[Override | UndecodableItem | None]
+
+
+class PoolChange(TypedDict):
+    kind: Literal["pool"]
+    item: Pool | UndecodableItem | None
+    previous_item: NotRequired[Pool | UndecodableItem | None]
+
+
+class FlagChange(TypedDict):
+    kind: Literal["flag"]
+    item: Flag | UndecodableItem | None
+    previous_item: NotRequired[Flag | UndecodableItem | None]
+
+
+class AttributeChange(TypedDict):
+    kind: Literal["attribute"]
+    item: Attribute | UndecodableItem | None
+    previous_item: NotRequired[Attribute | UndecodableItem | None]
+
+
+class MemberChange(TypedDict):
+    kind: Literal["member"]
+    item: Member | UndecodableItem | None
+    previous_item: NotRequired[Member | UndecodableItem | None]
+
+
+class RelayChange(TypedDict):
+    kind: Literal["relay"]
+    item: Relay | UndecodableItem | None
+    previous_item: NotRequired[Relay | UndecodableItem | None]
+
+
+class AgentChange(TypedDict):
+    kind: Literal["agent"]
+    item: Agent | UndecodableItem | None
+    previous_item: NotRequired[Agent | UndecodableItem | None]
+
+
+class RevocationChange(TypedDict):
+    kind: Literal["revocation"]
+    item: Revocation | UndecodableItem | None
+    previous_item: NotRequired[Revocation | UndecodableItem | None]
+
+
+class TokenChange(TypedDict):
+    kind: Literal["token"]
+    item: Token | UndecodableItem | None
+    previous_item: NotRequired[Token | UndecodableItem | None]
+
+
+class ActingGroupChange(TypedDict):
+    kind: Literal["acting_group"]
+    item: ActingGroup | UndecodableItem | None
+    previous_item: NotRequired[ActingGroup | UndecodableItem | None]
+
+
+class RequiredFeatureChange(TypedDict):
+    kind: Literal["feature"]
+    item: RequiredFeature | UndecodableItem | None
+    previous_item: NotRequired[RequiredFeature | UndecodableItem | None]

@@ -110,11 +110,12 @@ def watch_epochs(invocation: Invocation) -> None:
     client, options = invocation.client, invocation.options
     current_epoch = client.get_status()["epoch"]
     next_epoch = options.since or current_epoch + 1
-    end_epoch = next_epoch + (options.count or 1 << 63)
+    remaining_count = options.count or 1 << 63
     previous_warning = None
-    while next_epoch < end_epoch:
+    while remaining_count > 0:
         try:
-            page = client.poll_epochs(next_epoch)
+            page = client.poll_epochs(next_epoch, kinds=options.kind or (), name=options.name)
+            next_epoch = int(page["next_cursor"] or next_epoch)
             epochs, warning = page["items"], "no member has quorum" if page["stale"] else None
         except UnavailableError as error:
             epochs, warning = [], str(error)
@@ -122,9 +123,9 @@ def watch_epochs(invocation: Invocation) -> None:
         if warning != previous_warning:
             output.print_diagnostic(f"warning: {warning}; retrying" if warning else "the cluster is available again")
         previous_warning = warning
-        for epoch in epochs[:end_epoch - next_epoch]:
+        for epoch in epochs[:remaining_count]:
             if options.output == "json":
                 output.print_json(epoch, is_compact=True)
             else:
                 output.print_lines(views.render_epoch(epoch))
-            next_epoch = epoch["epoch"] + 1
+        remaining_count -= len(epochs)

@@ -9,6 +9,7 @@ from clustermap.transport import quote_segment
 from clustermapctl import epochs
 from clustermapctl.operation import Invocation, UsageError
 from clustermapctl.record_names import RECORD_KINDS, format_changed_name, format_record_name
+from clustermapctl.undo import may_write_record
 
 
 def _parse_identity(kind: str, words: list[str]) -> dict[str, str]:
@@ -57,18 +58,42 @@ def _follow_versions(client: Client, kind: str, item: Any, key: str | None, look
         item, key = change.get("previous_item"), change["key"]
 
 
+def _iterate_replacements(client: Client, kind: str, lookback: int) -> Iterator[tuple[int, Any]]:
+    """Yields the epoch and each change that replaced or deleted a record of `kind`, newest first for each key.
+
+    An epoch that release 0.1 stored has no `previous_item`, so the record's preceding change supplies it.
+    """
+    incomplete_changes: dict[str, tuple[int, Any]] = {}
+    for epoch, change in epochs.iterate_changes_backwards(client, client.get_status()["epoch"], lookback):
+        if change["kind"] != kind:
+            continue
+        if (later := incomplete_changes.pop(change["key"], None)) and change["item"]:
+            yield later[0], later[1] | {"previous_item": change["item"]}
+        if "previous_item" not in change:
+            incomplete_changes[change["key"]] = (epoch, change)
+        elif change["previous_item"]:
+            yield epoch, change
+
+
+def _find_author(results: list[Any], change: Any) -> Any:
+    """Returns the one of an epoch's `results` that can have made `change`, or None if that is ambiguous."""
+    if change["item"]:
+        return next((result for result in results if result["log_index"] == change["item"]["version"]), None)
+    if len(results) > 1:
+        results = [result for result in results if may_write_record(result, format_changed_name(change))]
+    return results[0] if len(results) == 1 else None
+
+
 def _iterate_changes(client: Client, kind: str, identity: dict[str, str], lookback: int) -> Iterator[Any]:
     if item := _find_current_item(client, kind, identity):
         yield from _follow_versions(client, kind, item, None, lookback)
         return
     record_name = format_record_name(kind, identity)
-    for epoch, change in epochs.iterate_changes_backwards(client, client.get_status()["epoch"], lookback):
-        if change["kind"] == kind and format_changed_name(change) == record_name:
-            if change["item"] is None:
-                results = epochs.list_epoch_results(client, epoch, change["previous_item"]["version"])
-                yield _describe_change(epoch, change, results[0] if len(results) == 1 else None)
-            item = change["item"] or change["previous_item"]
-            yield from _follow_versions(client, kind, item, change["key"], lookback)
+    for epoch, change in _iterate_replacements(client, kind, lookback):
+        if format_record_name(kind, change["previous_item"]) == record_name:
+            results = epochs.list_epoch_results(client, epoch, change["previous_item"]["version"])
+            yield _describe_change(epoch, change, _find_author(results, change))
+            yield from _follow_versions(client, kind, change["previous_item"], change["key"], lookback)
             return
     message = f"{record_name} does not exist, and none of the last {lookback} epochs (--lookback) has deleted it"
     raise NotFoundError({"error": {"code": "not_found", "message": message, "retryable": False}})

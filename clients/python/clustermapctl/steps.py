@@ -1,5 +1,6 @@
 """Changes that move much data, applied in steps that each wait for the recovery of the previous one."""
 
+import functools
 import math
 import time
 from collections.abc import Callable
@@ -7,7 +8,7 @@ from typing import Any
 
 from clustermap import RejectedError, UnavailableError
 from clustermapctl import arguments as shared
-from clustermapctl import selection, values
+from clustermapctl import capacity, selection, values
 from clustermapctl.declared import COMMAND_ROUTE
 from clustermapctl.operation import Argument, Invocation, Operation, UsageError
 from clustermapctl.output import format_count, print_diagnostic
@@ -53,14 +54,23 @@ def _wait_for_recovery(invocation: Invocation) -> bool:
     return has_reports
 
 
-def _pause_between_steps(invocation: Invocation) -> None:
-    if not _wait_for_recovery(invocation) and not invocation.options.pause:
+def _wait_before_step(invocation: Invocation, completed_step_count: int) -> None:
+    """The first step waits too, because it may follow that of an interrupted command."""
+    has_reports = _wait_for_recovery(invocation)
+    if completed_step_count == 0:
+        return
+    if not has_reports and not invocation.options.pause:
         print_diagnostic("no daemon reports its status, so the next step follows at once; see --pause")
     time.sleep(invocation.options.pause)
 
 
+def _check_capacity(invocation: Invocation, movement: list[Any]) -> None:
+    if not invocation.options.force:
+        capacity.check_capacity(invocation.client.get_usage(), movement)
+
+
 def _make_batch(invocation: Invocation, commands: list[Any]) -> Any:
-    return {"type": "batch", "commands": commands} | ({"force": True} if vars(invocation.options).get("force") else {})
+    return {"type": "batch", "commands": commands} | ({"force": True} if invocation.options.force else {})
 
 
 def _apply_commands(invocation: Invocation, commands: list[Any]) -> None:
@@ -69,9 +79,9 @@ def _apply_commands(invocation: Invocation, commands: list[Any]) -> None:
         invocation.client.submit_command(_make_batch(invocation, commands[start:start + values.MAX_BATCH_SIZE]))
 
 
-def _read_plan(invocation: Invocation) -> Any:
-    parameters = {"step_percent": invocation.options.step_percent, "consistency": "linearizable"}
-    return invocation.client.read_json("/v1/balance", parameters, _PLAN_WAIT_S)
+def _read_plan(invocation: Invocation, path: str = "/v1/balance", **parameters: Any) -> Any:
+    parameters |= {"step_percent": invocation.options.step_percent, "consistency": "linearizable"}
+    return invocation.client.read_json(path, parameters, _PLAN_WAIT_S)
 
 
 def run_balancer(invocation: Invocation) -> Any:
@@ -82,9 +92,10 @@ def run_balancer(invocation: Invocation) -> Any:
         return summary | {"status": "dry_run" if invocation.options.dry_run else "applied"}
     confirm_action(invocation, f"balancing moves {plan['move_count']} of {plan['copy_count']} PG copies")
     move_count = step_count = rejection_count = 0
-    if _wait_for_recovery(invocation):
-        plan = _read_plan(invocation)
     while plan["commands"] and step_count != invocation.options.steps:
+        _wait_before_step(invocation, step_count)
+        plan = _read_plan(invocation)
+        _check_capacity(invocation, plan["step_movement"])
         try:
             _apply_commands(invocation, plan["commands"])
             move_count += plan["step_move_count"]
@@ -94,64 +105,53 @@ def run_balancer(invocation: Invocation) -> Any:
             if (rejection_count := rejection_count + 1) > _MAX_REJECTION_COUNT:
                 raise
         plan = _read_plan(invocation)
-        if plan["commands"] and step_count != invocation.options.steps:
-            _pause_between_steps(invocation)
-            plan = _read_plan(invocation)
     totals = {"move_count": move_count, "step_count": step_count, "final_deviation": plan["deviation"]}
     return summary | totals | {"status": "applied"}
 
 
-def plan_weight_steps(daemons: list[Any], weight: float, step_weight: float) -> list[dict[int, float]]:
-    """Returns the new weights of each step, whose changes add up to at most `step_weight`.
-
-    Down daemons that lose weight are all in the first step, because their PGs cannot become clean before it.
-    """
-    steps: list[dict[int, float]] = [{}]
-    remaining_weight = step_weight
-    for daemon in daemons:
-        current_weight = daemon["weight"]
-        if not daemon["up"] and daemon["up_from_epoch"] and weight < current_weight:
-            steps[0][daemon["id"]] = current_weight = weight
-        while current_weight != weight:
-            change = min(abs(weight - current_weight), step_weight)
-            if change > remaining_weight + 1e-9:
-                steps.append({})
-                remaining_weight = step_weight
-            remaining_weight -= change
-            is_last = abs(weight - current_weight) <= step_weight + 1e-6
-            current_weight = weight if is_last else current_weight + math.copysign(change, weight - current_weight)
-            steps[-1][daemon["id"]] = current_weight
-    return [step for step in steps if step]
+def _count_moved_pgs(movement: list[Any]) -> int:
+    return sum(pool["moved_pg_count"] for pool in movement)
 
 
-def _make_reweights(weights: dict[int, float]) -> list[Any]:
-    return [{"type": "daemon.reweight", "id": daemon_id, "weight": weight} for daemon_id, weight in weights.items()]
+def _estimate_step_count(invocation: Invocation, plan: Any) -> int:
+    if plan["step_movement"] == plan["movement"]:
+        return int(bool(plan["commands"]))
+    step_ratio = invocation.options.step_percent / 100
+    counts: list[float] = [pool["move_count"] / max(1, pool["copy_count"] * step_ratio) for pool in plan["movement"]]
+    return math.ceil(max(2, *counts))
 
 
 def reweight_in_steps(invocation: Invocation) -> Any:
-    client, options = invocation.client, invocation.options
-    weight = vars(options).get("weight", 0)
+    """Plans each step on the current map, so a repeated command continues where the previous one ended."""
+    options, weight = invocation.options, vars(invocation.options).get("weight", 0)
     ids = selection.list_selected_ids(invocation)
+    id_list = ",".join(map(str, ids))
+    read_plan = functools.partial(_read_plan, invocation, "/v1/reweight", daemons=id_list, weight=weight)
     # The guards judge the whole change, which small steps would pass unnoticed.
-    preview = client.preview_command(_make_batch(invocation, _make_reweights(dict.fromkeys(ids, weight))))
-    items = client.read_list("/v1/daemons", {"consistency": "linearizable"})["items"]
-    all_daemons = {item["id"]: item for item in items}
-    daemons = [all_daemons[daemon_id] for daemon_id in ids]
-    other_weight = sum(item["weight"] for item in items if item["in"] and item["id"] not in ids)
-    total_weight = other_weight + max(sum(daemon["weight"] for daemon in daemons), weight * len(daemons))
-    steps = plan_weight_steps(daemons, weight, total_weight * options.step_percent / 100)[:options.steps]
-    summary = {"daemon_count": len(ids), "moved_pg_count": preview["moved_pg_count"], "step_count": len(steps)}
+    reweights = [{"type": "daemon.reweight", "id": daemon_id, "weight": weight} for daemon_id in ids]
+    invocation.client.preview_command(_make_batch(invocation, reweights))
+    plan = read_plan()
+    _check_capacity(invocation, plan["movement"])
+    moved_count, estimated_count = _count_moved_pgs(plan["movement"]), _estimate_step_count(invocation, plan)
+    summary = {"daemon_count": len(ids), "moved_pg_count": moved_count, "step_count": estimated_count}
     if options.dry_run:
         return summary | {"status": "dry_run"}
-    if steps:
-        confirm_action(invocation, f"weight {weight:g} for {format_count(len(ids), 'daemon')} moves "
-                                   f"{format_count(preview['moved_pg_count'], 'PG')}")
-    for number, step in enumerate(steps, 1):
-        if number > 1:
-            _pause_between_steps(invocation)
-        _apply_commands(invocation, _make_reweights(step))
-        print_diagnostic(f"step {number} of {len(steps)}: reweighted {format_count(len(step), 'daemon')}")
-    return summary | {"status": "applied", "is_recovered": _wait_for_recovery(invocation)}
+    if plan["commands"]:
+        description = f"weight {weight:g} for {format_count(len(ids), 'daemon')}"
+        confirm_action(invocation, f"{description} moves {format_count(moved_count, 'PG')}")
+    moved_count = step_count = 0
+    while plan["commands"] and step_count != options.steps:
+        if not plan["is_repair"]:
+            _wait_before_step(invocation, step_count)
+            plan = read_plan()
+        _check_capacity(invocation, plan["step_movement"])
+        _apply_commands(invocation, plan["commands"])
+        step_count += 1
+        moved_count += (count := _count_moved_pgs(plan["step_movement"]))
+        print_diagnostic(f"step {step_count} of about {estimated_count}: moving {format_count(count, 'PG')}")
+        plan = read_plan()
+    totals = {"moved_pg_count": moved_count, "step_count": step_count}
+    return summary | totals | {"status": "applied", "is_recovered": _wait_for_recovery(invocation)}
 
 
 def _describe_steps(summary: Any, noun: str, count: int) -> str:
@@ -189,7 +189,7 @@ def _parse_weight(text: str) -> float:
 def _list_step_options(is_field: bool) -> list[Argument]:
     return [
         Argument(
-            "--step-percent --step", f"the share of the data that one step may move (default: {_DEFAULT_STEP_PERCENT})",
+            "--step-percent --step", f"the share of a pool that one step may move (default: {_DEFAULT_STEP_PERCENT})",
             is_field=is_field, type=_parse_percent, default=_DEFAULT_STEP_PERCENT, metavar="N",
         ),
         shared.make_integer("--steps", "stop after N steps", True, is_field=False),
@@ -202,10 +202,11 @@ def _list_step_options(is_field: bool) -> list[Argument]:
             is_field=False, type=values.parse_duration, default=86400, metavar="DURATION",
         ),
         shared.make_switch("--dry-run", "show how much would move; commit nothing"),
+        shared.FORCE,
     ]
 
 
-_REWEIGHT_OPTIONS = [*_list_step_options(is_field=False), shared.FORCE]
+_REWEIGHT_OPTIONS = _list_step_options(is_field=False)
 
 OPERATIONS = [
     Operation(

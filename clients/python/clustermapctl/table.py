@@ -68,6 +68,8 @@ _OVERVIEW = [
         "watch", "Print each new epoch and its changes", "/v1/epochs",
         make_integer("--since", "the first epoch (default: the next)", True),
         make_integer("--count", "exit after N epochs", True, is_field=False),
+        Argument("--kind", "only changes of this kind of record, such as client; repeatable", action="append"),
+        Argument("--name", "only changes of records whose name starts with these words, such as vm-17"),
         run=reads.watch_epochs,
     ),
     _define_read(

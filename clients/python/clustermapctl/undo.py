@@ -45,6 +45,7 @@ _WRITE_COMMANDS = {
     "relay": ("relay.add", "address rack"),
 }
 _CONTAINER_KINDS = ("daemon", "pool")
+_CREDENTIAL_TYPES = ("agent.add", "client.grant", "relay.add")
 _CONTROLLER_PRINCIPALS = ("@controller", "@peering")
 # A command that omits one of these fields keeps its value.
 _UNRESTRICTED_VALUES = {"sections": ["topology", "pools", "access"], "rack": ""}
@@ -74,6 +75,11 @@ def _list_targets(commands: list[Any] | None) -> set[str]:
 
 def _has_overlap(names: set[str], targets: set[str]) -> bool:
     return any(name in targets or name.split()[0] in targets for name in names)
+
+
+def may_write_record(result: Any, record_name: str) -> bool:
+    """`result` is an entry of the audit trail."""
+    return _has_overlap({record_name}, _list_targets(_parse_commands(result)))
 
 
 def _read_own_changes(client: Client, result: Any, targets: set[str]) -> list[Any]:
@@ -231,15 +237,20 @@ def _check_pools_empty(client: Client, plan: list[Any]) -> None:
             raise _make_rejection("unsafe_change", message)
 
 
-def _check_no_later_command(client: Client, log_index: int, plan: list[Any]) -> None:
-    """`if_version` misses a record that was created and deleted again, and a command that repeated the change."""
+def _check_no_later_command(client: Client, log_index: int, plan: list[Any]) -> int:
+    """Returns the last log index that it has checked.
+
+    `if_version` misses a record that was created and deleted again, and a command that repeated the change.
+    """
     names = {name for name in _list_targets(plan) if name not in RECORD_KINDS}
     for result in epochs.iterate_results(client, log_index + 1):
+        log_index = result["log_index"]
         if result["status"] != "applied" or result["principal"] in _CONTROLLER_PRINCIPALS:
             continue
         if changed_names := names & _list_targets(_parse_commands(result)):
             description = output.format_names(sorted(changed_names))
-            raise _make_rejection("version_mismatch", f"the later command {result['log_index']} has set {description}")
+            raise _make_rejection("version_mismatch", f"the later command {log_index} has set {description}")
+    return log_index
 
 
 def undo_command(invocation: Invocation) -> Any:
@@ -252,5 +263,8 @@ def undo_command(invocation: Invocation) -> Any:
         writes.confirm_action(invocation, f"undo {options.log_index} sends {output.format_names(descriptions)}")
         options.yes = True
     # After the confirmation, which can take any time.
-    _check_no_later_command(invocation.client, options.log_index, plan)
+    checked_index = _check_no_later_command(invocation.client, options.log_index, plan)
+    for command in plan:
+        if command["type"] in _CREDENTIAL_TYPES and command.get("if_version") == 0:
+            command["if_not_removed_after"] = checked_index
     return writes.submit_and_wait(invocation, writes.combine_commands(plan)) | {"commands": plan}

@@ -104,6 +104,7 @@ def render_health(health: Any) -> list[str]:
 
 def render_upgrade(upgrade: Any) -> list[str]:
     fields = {name: upgrade[name] for name in ("active_module", "pending", "can_finalize")}
+    fields |= {"outdated_relays": upgrade["outdated_relays"]} if upgrade.get("outdated_relays") else {}
     return [*format_fields(fields), "", *format_table(upgrade["members"], _MEMBER_COLUMNS)]
 
 

@@ -3,6 +3,7 @@
 
 #include "feed/name_hash.h"
 #include "feed/publisher/publisher.h"
+#include "feed/release.h"
 #include "map/keys.h"
 
 namespace clustermap::feed {
@@ -51,6 +52,7 @@ pb::FleetStatus Publisher::collect_fleet_status() const {
     pb::FleetStatus::Relay relay;
     relay.set_name_hash(hash_name(context_.settings.relay_name));
     relay.set_stale(is_stale());
+    relay.set_release(std::string(get_release()));
     relay.set_certificate_day_count(context_.host.count_certificate_days());
     merge_relay_status(relays, relay);
   }

@@ -1,12 +1,47 @@
-// The route that plans the balancer's next step.
+// The routes that plan the next step of the balancer, a drain or a fill.
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
 #include "balancer/balancer.h"
+#include "balancer/reweight_plan.h"
 #include "gateway/routes/routes.h"
+#include "module/map_limits.h"
+#include "sandbox/engine.h"
 
 namespace clustermap::gateway {
 namespace {
 
 constexpr size_t kMaxPlanCount = 4;
 constexpr uint64_t kDefaultStepPercent = 5;
+
+Json describe_movement(std::span<const balancer::PoolMovement> pools) {
+  Json::array_t items;
+  for (const balancer::PoolMovement& pool : pools) {
+    Json::array_t changes;
+    for (const auto& [id, count] : pool.copy_changes) changes.push_back({{"id", uint32_t{id}}, {"count", count}});
+    items.push_back({{"pool", pool.pool_name},
+                     {"copy_count", pool.copy_count},
+                     {"move_count", pool.moved_count},
+                     {"moved_pg_count", pool.moved_pg_count},
+                     {"copy_changes", std::move(changes)}});
+  }
+  return items;
+}
+
+Json describe_plan(const balancer::ReweightPlan& plan) {
+  Json::array_t commands;
+  for (const balancer::WeightChange& change : plan.step_changes) {
+    Json& command =
+        commands.emplace_back(Json{{"type", "daemon.reweight"},
+                                   {"id", uint32_t{change.id}},
+                                   {"weight", static_cast<double>(change.weight) / module::kWeightUnitsPerTib}});
+    if (change.is_draining) command["draining"] = true;
+  }
+  return {{"movement", describe_movement(plan.movement)},
+          {"step_movement", describe_movement(plan.step_movement)},
+          {"is_repair", plan.is_repair},
+          {"commands", std::move(commands)}};
+}
 
 Json describe_plan(const balancer::BalancePlan& plan) {
   Json::array_t commands;
@@ -23,23 +58,23 @@ Json describe_plan(const balancer::BalancePlan& plan) {
           {"deviation", round_deviation(plan.deviation)},
           {"final_deviation", round_deviation(plan.final_deviation)},
           {"step_move_count", plan.step_move_count},
+          {"step_movement", describe_movement(plan.step_movement)},
           {"commands", std::move(commands)}};
 }
 
-}  // namespace
-
-void handle_plan_balance(Services& services, const ExchangePtr& exchange) {
+// Calls `make_plan` with the records and the step ratio on the planner's thread.
+void serve_plan(Services& services, const ExchangePtr& exchange, auto make_plan) {
   const uint64_t step_percent =
       find_integer(exchange->parameters, "step_percent", 1, 100).value_or(kDefaultStepPercent);
   if (services.plan_count >= kMaxPlanCount) {
-    throw Error{ErrorCode::kOverloaded, std::to_string(kMaxPlanCount) + " balance plans are already in progress"};
+    throw Error{ErrorCode::kOverloaded, std::to_string(kMaxPlanCount) + " plans are already in progress"};
   }
   ++services.plan_count;
   const EpochState& state = services.replica.get_state();
   services.planner.run_task(
-      [records = state.records, fields = describe_state(state, exchange->is_stale),
-       step_percent]() mutable -> Result<Response> {
-        const auto plan = balancer::plan_balance(records, static_cast<double>(step_percent) / 100);
+      [records = state.records, fields = describe_state(state, exchange->is_stale), step_percent,
+       make_plan]() mutable -> Result<Response> {
+        const auto plan = make_plan(records, static_cast<double>(step_percent) / 100);
         if (!plan) return plan.error();
         fields.update(describe_plan(*plan));
         return make_json_response(fields);
@@ -47,6 +82,36 @@ void handle_plan_balance(Services& services, const ExchangePtr& exchange) {
       [&services, exchange](Result<Response> response) {
         --services.plan_count;
         response ? exchange->send_response(*std::move(response)) : send_error(*exchange, response.error());
+      });
+}
+
+}  // namespace
+
+void handle_plan_balance(Services& services, const ExchangePtr& exchange) {
+  serve_plan(services, exchange, balancer::plan_balance);
+}
+
+void handle_plan_reweight(Services& services, const ExchangePtr& exchange) {
+  std::set<DaemonId> ids;
+  for (const absl::string_view text : absl::StrSplit(exchange->parameters["daemons"], ',')) {
+    ids.emplace(parse_integer("daemons", std::string(text), 0, module::kMaxDaemonId));
+  }
+  double weight_tib = 0;
+  if (!absl::SimpleAtod(exchange->parameters["weight"], &weight_tib) ||
+      !(weight_tib >= 0 && weight_tib <= module::kMaxWeightTib)) {
+    throw_invalid_parameter("weight", "must be a number of TiB from 0 to " + std::to_string(module::kMaxWeightTib));
+  }
+  // The module of release 0.2 lacks the field `draining`.
+  const std::string_view wasm = services.replica.get_state().records.find_record(kModuleCodeKey).value_or("");
+  const bool can_mark_draining = sandbox::read_module_description(wasm).record_format >= 3;
+  serve_plan(
+      services, exchange,
+      [ids = std::vector(ids.begin(), ids.end()), can_mark_draining,
+       weight = std::llround(weight_tib * module::kWeightUnitsPerTib)](const RecordReader& records, double step_ratio) {
+        auto plan = balancer::plan_reweight(records, ids, weight, step_ratio);
+        if (!plan) return plan;
+        for (balancer::WeightChange& change : plan->step_changes) change.is_draining &= can_mark_draining;
+        return plan;
       });
 }
 

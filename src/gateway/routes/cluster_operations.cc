@@ -1,5 +1,5 @@
 // Operations on the map service itself. They do not run the active module, so they work when it is defective.
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "gateway/routes/routes.h"
 #include "map/keys.h"
@@ -78,10 +78,11 @@ pb::Command make_address_operation(pb::Command::Kind kind, std::string_view type
   return command;
 }
 
-std::string encode_revocation_write(const std::string& subject, const std::string& reason) {
+std::string encode_revocation_write(const std::string& subject, const std::string& reason,
+                                    int64_t revoked_at_ms = net::get_unix_time_ms()) {
   pb::WriteSet write_set;
   add_write(*write_set.mutable_writes(), make_revocation_key(subject),
-            map::encode_revocation(subject, reason, net::get_unix_time_ms()));
+            map::encode_revocation(subject, reason, revoked_at_ms));
   return write_set.SerializeAsString();
 }
 
@@ -109,6 +110,14 @@ int64_t get_budget_limit(const Json& fields, const std::string& name, int64_t mi
     throw_invalid_field(name, fmt::format("must be an integer from {} to {}", minimum, kMaxBudgetLimit));
   }
   return value;
+}
+
+// Such a relay would not enforce the restrictions that the new module can write.
+void check_relays_upgraded(const Services& services) {
+  const std::vector<std::string>& names = services.relays.get_outdated_relays();
+  if (names.empty() || get_active_module(services.replica.get_state()) == services.offered_module) return;
+  throw Error{ErrorCode::kUpgradeBlocked,
+              fmt::format("these relays run an earlier release: {}; upgrade or stop them", fmt::join(names, ", "))};
 }
 
 void roll_back_upgrade(Services& services, const ExchangePtr& exchange) {
@@ -152,6 +161,7 @@ void handle_set_budget(Services& services, const ExchangePtr& exchange) {
 
 void handle_finalize_upgrade(Services& services, const ExchangePtr& exchange) {
   if (get_switch(parse_fields(exchange->body, {"rollback"}), "rollback")) return roll_back_upgrade(services, exchange);
+  check_relays_upgraded(services);
   auto command = make_operation(pb::Command::ACTIVATE_MODULE,
                                 {{"type", "upgrade.finalize"}, {"module", services.offered_module}}, 0);
   command.set_body(std::string(services.offered_wasm));
@@ -167,7 +177,14 @@ void handle_add_member(Services& services, const ExchangePtr& exchange) {
 void handle_update_member(Services& services, const ExchangePtr& exchange) {
   Json fields = parse_fields(exchange->body, {"address"});
   const MemberId id = parse_integer("id", exchange->path_argument, 1, kMaxMemberId);
-  submit_command(services, exchange, make_address_operation(pb::Command::UPDATE_MEMBER, "member.update", id, fields));
+  auto command = make_address_operation(pb::Command::UPDATE_MEMBER, "member.update", id, fields);
+  // Writing the stored value makes no epoch.
+  const auto value = services.replica.get_state().records.find_record(map::make_member_key(id));
+  if (const auto* member = map::decode_record<fb::Member>(value.value_or(""));
+      member != nullptr && map::to_view(member->address()) == command.member_address()) {
+    command.set_body(encode_member_write(id, std::string(*value)));
+  }
+  submit_command(services, exchange, std::move(command));
 }
 
 void handle_remove_member(Services& services, const ExchangePtr& exchange) {
@@ -191,11 +208,13 @@ void handle_add_revocation(Services& services, const ExchangePtr& exchange) {
     throw_invalid_field("reason", fmt::format("must be a string of at most {} bytes", kMaxReasonBytes));
   }
   const RecordReader& records = services.replica.get_state().records;
-  if (!records.find_record(make_revocation_key(*key))) check_revocation_count(records);
+  const auto* previous = map::find_decoded<fb::Revocation>(records, make_revocation_key(*key));
+  if (previous == nullptr) check_revocation_count(records);
 
   auto command =
       make_operation(pb::Command::REPAIR, {{"type", "revocation.add"}, {"key_sha256", *key}, {"reason", reason}}, 0);
-  command.set_body(encode_revocation_write(*key, reason));
+  command.set_body(
+      encode_revocation_write(*key, reason, previous == nullptr ? net::get_unix_time_ms() : previous->revoked_at_ms()));
   submit_command(services, exchange, std::move(command));
 }
 

@@ -1,8 +1,11 @@
 // Recorded results and past epochs, which the replica reads from its store.
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include "base/encoding.h"
+#include "gateway/record_namer.h"
 #include "gateway/routes/routes.h"
+#include "map/keys.h"
 #include "map/record_json.h"
 #include "protocol/quarantine.h"
 
@@ -11,19 +14,15 @@ namespace {
 
 enum class Detail : uint8_t { kSummary, kChanges, kPreviousItems };
 
-// By key. Nullopt means that the record did not exist.
-using PreviousValues = std::map<std::string, std::optional<std::string>>;
+struct EpochQuery {
+  Detail detail = Detail::kChanges;
+  uint32_t limit = 1;
+  std::set<std::string, std::less<>> kinds{};  // Empty means all.
+  std::string name{};                          // Empty means all.
+  net::Clock::time_point deadline{};           // Of the wait for the first matching epoch.
 
-// Returns the values in the epoch before the page's first.
-PreviousValues parse_previous_values(const pb::HistoryPage& page) {
-  PreviousValues values;
-  for (const std::string& section : page.previous_records()) {
-    pb::WriteSet write_set;
-    if (!write_set.ParseFromString(section)) return {};
-    for (const pb::Write& write : write_set.writes()) values.try_emplace(write.key(), get_written_value(write));
-  }
-  return values;
-}
+  bool has_filter() const { return !kinds.empty() || !name.empty(); }
+};
 
 // Writes the record, or for a quarantined one an empty value, which is formatted as undecodable.
 void write_guarded(std::string_view key, std::optional<std::string_view> value, const auto& write_value) {
@@ -31,66 +30,151 @@ void write_guarded(std::string_view key, std::optional<std::string_view> value, 
   write_value(value ? std::optional<std::string_view>("") : std::nullopt);
 }
 
-// Adds `previous_item` if `previous_values` have the key, and then updates them.
-void write_change(map::JsonWriter& writer, const RecordSet& records, const pb::Write& write,
-                  PreviousValues& previous_values) {
-  writer.begin_object();
-  write_guarded(write.key(), get_written_value(write),
-                [&](auto value) { map::write_change_fields(writer, records, write.key(), value); });
-  if (const auto previous = previous_values.find(write.key()); previous != previous_values.end()) {
-    writer.write_key("previous_item");
-    write_guarded(write.key(), previous->second, [&](auto value) {
-      value ? map::write_item(writer, records, write.key(), *value) : writer.write_value(std::nullopt);
-    });
-    previous->second = get_written_value(write);
+// Describes the consecutive epochs of one page. The changes of one epoch can be megabytes, so they are written as text
+// without a tree.
+class EpochWriter {
+ public:
+  // `records` supplies pool names.
+  EpochWriter(const RecordSet& records, const EpochQuery& query, const pb::HistoryPage& page)
+      : records_(records), query_(query), namer_(records) {
+    for (const std::string& section : page.previous_records()) {
+      pb::WriteSet write_set;
+      if (!write_set.ParseFromString(section)) continue;
+      for (const pb::Write& write : write_set.writes()) {
+        if (previous_values_.try_emplace(write.key(), get_written_value(write)).second) namer_.observe_write(write);
+      }
+    }
   }
-  writer.end_object();
-}
 
-// Returns a JSON object. The changes of one epoch can be megabytes, so they are written as text without a tree.
-// `records` supplies pool names.
-std::string describe_epoch(const pb::EpochDelta& delta, const RecordSet& records, bool include_changes,
-                           PreviousValues& previous_values) {
-  std::string text = fmt::format(R"({{"epoch":{},"hash":"{}","parent_hash":"{}","change_count":{})", delta.epoch(),
-                                 encode_hex(delta.hash()), encode_hex(delta.parent_hash()), delta.writes_size());
-  if (include_changes) {
+  // Returns a JSON object, or nullopt if the query's filter selects no change of `delta`.
+  std::optional<std::string> describe_epoch(const pb::EpochDelta& delta) {
+    std::string text = fmt::format(R"({{"epoch":{},"hash":"{}","parent_hash":"{}","change_count":{})", delta.epoch(),
+                                   encode_hex(delta.hash()), encode_hex(delta.parent_hash()), delta.writes_size());
+    if (query_.detail == Detail::kSummary) return text + '}';
     map::JsonWriter writer;
     writer.begin_array();
-    for (const pb::Write& write : delta.writes()) write_change(writer, records, write, previous_values);
+    for (const pb::Write& write : delta.writes()) {
+      namer_.observe_write(write);
+      const auto previous = previous_values_.find(write.key());
+      const bool has_previous = query_.detail == Detail::kPreviousItems && previous != previous_values_.end();
+      if (const std::string name = namer_.format_name(write.key()); matches_filter(write.key(), name)) {
+        write_change(writer, write, name, has_previous ? &previous->second : nullptr);
+      }
+      if (has_previous) previous->second = get_written_value(write);
+    }
     writer.end_array();
-    text.append(R"(,"changes":)").append(writer.get_text());
+    if (query_.has_filter() && writer.get_text() == "[]") return std::nullopt;
+    return text.append(R"(,"changes":)").append(writer.get_text()) + '}';
   }
-  return text + '}';
+
+ private:
+  // The filter's name selects the records whose names start with those words.
+  bool matches_filter(std::string_view key, std::string_view name) const {
+    const map::ItemType* type = map::find_item_type(key);
+    if (!query_.kinds.empty() && (type == nullptr || !query_.kinds.contains(type->kind))) return false;
+    return query_.name.empty() || name == query_.name || name.starts_with(query_.name + ' ');
+  }
+
+  void write_change(map::JsonWriter& writer, const pb::Write& write, std::string_view name,
+                    const std::optional<std::string>* previous_value) const {
+    writer.begin_object();
+    write_guarded(write.key(), get_written_value(write),
+                  [&](auto value) { map::write_change_fields(writer, records_, write.key(), value); });
+    writer.write_field("name", name);
+    if (previous_value != nullptr) {
+      writer.write_key("previous_item");
+      write_guarded(write.key(), *previous_value, [&](auto value) {
+        value ? map::write_item(writer, records_, write.key(), *value) : writer.write_value(std::nullopt);
+      });
+    }
+    writer.end_object();
+  }
+
+  const RecordSet& records_;
+  const EpochQuery& query_;
+  RecordNamer namer_;
+  // By key, before the next epoch. Nullopt means that the record did not exist.
+  std::map<std::string, std::optional<std::string>> previous_values_;
+};
+
+// The key of a pool has only its id, so the name of a deleted one needs the previous values too.
+std::optional<pb::ReplicaRequest> make_rewind_request(EpochNumber first_epoch, const EpochQuery& query,
+                                                      const pb::ReplicaEvent& reply) {
+  const auto deletes_pool = [](const pb::EpochDelta& delta) {
+    return std::ranges::any_of(delta.writes(), [](const pb::Write& write) {
+      return !write.has_value() && write.key().starts_with(map::kPoolPrefix);
+    });
+  };
+  if (query.detail == Detail::kSummary ||
+      (query.detail == Detail::kChanges && std::ranges::none_of(reply.epochs().deltas(), deletes_pool))) {
+    return std::nullopt;
+  }
+  pb::ReplicaRequest request = make_epochs_request(first_epoch, query.limit);
+  request.mutable_get_epochs()->set_rewinds(true);
+  return request;
 }
 
-Response render_epochs(const EpochState& state, bool is_stale, EpochNumber first_epoch, bool include_changes,
-                       const pb::ReplicaEvent& reply) {
+// Sets `resume_epoch` to the next epoch if the page has no item.
+Response render_epochs(const EpochState& state, bool is_stale, EpochNumber first_epoch, const EpochQuery& query,
+                       const std::shared_ptr<std::optional<EpochNumber>>& resume_epoch, const pb::ReplicaEvent& reply) {
   const EpochNumber oldest_epoch = reply.epochs().oldest_epoch();
   if (first_epoch < oldest_epoch) return make_trimmed_response(first_epoch, oldest_epoch);
   std::vector<std::string> items;
-  PreviousValues previous_values = parse_previous_values(reply.epochs());
+  EpochWriter writer(state.records, query, reply.epochs());
+  uint64_t count = 0;
   for (const pb::EpochDelta& delta : reply.epochs().deltas()) {
     // The next page starts where the previous values end.
-    if (delta.epoch() > state.epoch || (!items.empty() && items.size() == reply.epochs().rewound_count())) break;
-    items.push_back(describe_epoch(delta, state.records, include_changes, previous_values));
+    if (delta.epoch() > state.epoch || (count > 0 && count == reply.epochs().rewound_count())) break;
+    if (auto item = writer.describe_epoch(delta)) items.push_back(std::move(*item));
+    ++count;
   }
-  const EpochNumber next_epoch = first_epoch + items.size();
+  if (items.empty() && count > 0) *resume_epoch = first_epoch + count;
   return merge_json_response(describe_state(state, is_stale),
                              fmt::format(R"({{"items":[{}],"next_cursor":"{}","oldest_epoch":{}}})",
-                                         fmt::join(items, ","), next_epoch, oldest_epoch));
+                                         fmt::join(items, ","), first_epoch + count, oldest_epoch));
 }
 
-void send_epochs(Services& services, const ExchangePtr& exchange, EpochNumber first_epoch, uint32_t limit,
-                 Detail detail) {
+void wait_for_epochs(Services& services, const ExchangePtr& exchange, const EpochQuery& query, EpochNumber first_epoch);
+
+void send_epochs(Services& services, const ExchangePtr& exchange, const EpochQuery& query, EpochNumber first_epoch) {
   // Quorum may have been lost during a long poll.
   const bool is_stale = exchange->is_stale || services.replica.is_stale();
-  std::optional<pb::ReplicaRequest> rewind_request;
-  if (detail == Detail::kPreviousItems)
-    rewind_request.emplace(make_epochs_request(first_epoch, limit)).mutable_get_epochs()->set_rewinds(true);
+  const auto resume_epoch = std::make_shared<std::optional<EpochNumber>>();
+  const auto page_exchange = std::make_shared<Exchange>(*exchange);
+  page_exchange->send_response = [&services, exchange, query, resume_epoch](Response response) {
+    if (!*resume_epoch || net::Clock::now() >= query.deadline) return exchange->send_response(std::move(response));
+    wait_for_epochs(services, exchange, query, **resume_epoch);
+  };
   services.history.serve_read(
-      exchange, make_epochs_request(first_epoch, limit),
-      std::bind_front(render_epochs, services.replica.get_state(), is_stale, first_epoch, detail != Detail::kSummary),
-      std::move(rewind_request));
+      page_exchange, make_epochs_request(first_epoch, query.limit),
+      std::bind_front(render_epochs, services.replica.get_state(), is_stale, first_epoch, query, resume_epoch),
+      std::bind_front(make_rewind_request, first_epoch, query));
+}
+
+void wait_for_epochs(Services& services, const ExchangePtr& exchange, const EpochQuery& query,
+                     EpochNumber first_epoch) {
+  const auto send_page = [&services, exchange, query, first_epoch] {
+    send_epochs(services, exchange, query, first_epoch);
+  };
+  if (first_epoch <= services.replica.get_state().epoch) return send_page();
+  const auto wait_time = std::chrono::ceil<std::chrono::milliseconds>(query.deadline - net::Clock::now());
+  services.epoch_waiters.wait_for_epoch(first_epoch, std::max(wait_time, {}), send_page);
+}
+
+EpochQuery parse_epoch_query(Parameters& parameters) {
+  EpochQuery query{.limit = get_limit(parameters), .name = parameters["name"]};
+  query.deadline =
+      net::Clock::now() + std::chrono::milliseconds(find_integer(parameters, "wait_ms", 0, 60'000).value_or(0));
+  for (const absl::string_view text : absl::StrSplit(parameters["kind"], ',', absl::SkipEmpty())) {
+    const std::string kind(text);
+    if (!map::is_item_kind(kind)) {
+      throw_invalid_parameter("kind", fmt::format("must list kinds such as client,blocklist, not {:.64?}", kind));
+    }
+    query.kinds.insert(kind);
+  }
+  if (!get_boolean(parameters, "changes") && !query.has_filter()) query.detail = Detail::kSummary;
+  if (get_boolean(parameters, "previous_items")) query.detail = Detail::kPreviousItems;
+  return query;
 }
 
 }  // namespace
@@ -148,37 +232,29 @@ void handle_get_epoch(Services& services, const ExchangePtr& exchange) {
               {}, {ErrorCode::kNotFound,
                    fmt::format("epoch {} does not exist yet; this member has epoch {}", epoch, state.epoch)});
         }
-        PreviousValues previous_values;
-        return merge_json_response({{"stale", is_stale}},
-                                   describe_epoch(reply.epochs().deltas(0), state.records, true, previous_values));
-      });
+        const EpochQuery query;
+        EpochWriter writer(state.records, query, reply.epochs());
+        return merge_json_response({{"stale", is_stale}}, *writer.describe_epoch(reply.epochs().deltas(0)));
+      },
+      std::bind_front(make_rewind_request, epoch, EpochQuery()));
 }
 
 void handle_list_epochs(Services& services, const ExchangePtr& exchange) {
-  const Parameters& parameters = exchange->parameters;
-  const uint32_t limit = get_limit(parameters);
-  const std::chrono::milliseconds wait_time(find_integer(parameters, "wait_ms", 0, 60'000).value_or(0));
-  Detail detail = get_boolean(parameters, "changes") ? Detail::kChanges : Detail::kSummary;
-  if (get_boolean(parameters, "previous_items")) detail = Detail::kPreviousItems;
-  const auto send_from = [&services, exchange, limit, detail](EpochNumber epoch) {
-    send_epochs(services, exchange, std::max<EpochNumber>(epoch, 1), limit, detail);
+  const EpochQuery query = parse_epoch_query(exchange->parameters);
+  const auto send_from = [&services, exchange, query](EpochNumber epoch) {
+    wait_for_epochs(services, exchange, query, std::max<EpochNumber>(epoch, 1));
   };
-  const EpochNumber current_epoch = services.replica.get_state().epoch;
-  auto first_epoch = find_integer(parameters, "cursor");
-  if (!first_epoch) first_epoch = find_integer(parameters, "since");
+  auto first_epoch = find_integer(exchange->parameters, "cursor");
+  if (!first_epoch) first_epoch = find_integer(exchange->parameters, "since");
+  if (first_epoch) return send_from(*first_epoch);
 
-  if (!first_epoch) {
-    // The latest `limit` epochs, or those of them that are retained. The first request only learns the oldest epoch.
-    const EpochNumber earliest_epoch = current_epoch + 1 - std::min<EpochNumber>(limit, current_epoch);
-    services.replica.send_request(make_epochs_request(kMaxInteger, 1),
-                                  [send_from, earliest_epoch](const pb::ReplicaEvent& reply) {
-                                    send_from(std::max<EpochNumber>(earliest_epoch, reply.epochs().oldest_epoch()));
-                                  });
-  } else if (*first_epoch > current_epoch) {
-    services.epoch_waiters.wait_for_epoch(*first_epoch, wait_time, std::bind_front(send_from, *first_epoch));
-  } else {
-    send_from(*first_epoch);
-  }
+  // The latest `limit` epochs, or those of them that are retained. The first request only learns the oldest epoch.
+  const EpochNumber current_epoch = services.replica.get_state().epoch;
+  const EpochNumber earliest_epoch = current_epoch + 1 - std::min<EpochNumber>(query.limit, current_epoch);
+  services.replica.send_request(make_epochs_request(kMaxInteger, 1),
+                                [send_from, earliest_epoch](const pb::ReplicaEvent& reply) {
+                                  send_from(std::max<EpochNumber>(earliest_epoch, reply.epochs().oldest_epoch()));
+                                });
 }
 
 }  // namespace clustermap::gateway

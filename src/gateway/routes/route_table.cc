@@ -18,7 +18,7 @@ std::vector<Route> make_routes() {
       {"GET /v1/epochs",
        kToken,
        handle_list_epochs,
-       {"since", "cursor", "limit", "changes", "previous_items", "wait_ms"}},
+       {"since", "cursor", "limit", "changes", "previous_items", "wait_ms", "kind", "name"}},
       {"GET /v1/epochs/{epoch}", kToken, handle_get_epoch},
       {"GET /v1/faults", kToken, handle_list_faults, {"cursor", "limit"}},
       {"GET /v1/faults/{id}", kToken, handle_get_fault},
@@ -28,6 +28,7 @@ std::vector<Route> make_routes() {
       {"GET /v1/safe-to-stop", kToken, handle_safe_to_stop, {"daemons", "host", "rack", "erase"}},
       {"GET /v1/usage", kToken, handle_get_usage},
       {"GET /v1/balance", kToken, handle_plan_balance, {"step_percent"}},
+      {"GET /v1/reweight", kToken, handle_plan_reweight, {"daemons", "weight", "step_percent"}},
       {"GET /v1/barrier", kToken, handle_barrier, {"epoch", "timeout_ms"}},
 
       {"GET /v1/status", kStatus, handle_get_status},

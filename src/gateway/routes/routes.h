@@ -36,7 +36,7 @@ RouteHandler handle_list_sessions, handle_barrier;
 RouteHandler handle_safe_to_stop, handle_get_usage;
 
 // balance.cc
-RouteHandler handle_plan_balance;
+RouteHandler handle_plan_balance, handle_plan_reweight;
 
 // instances.cc
 RouteHandler handle_get_instance;

@@ -154,7 +154,9 @@ void handle_get_upgrade(Services& services, const ExchangePtr& exchange) {
   body.update({{"active_module", active_module},
                {"offered_module", services.offered_module},
                {"pending", is_pending},
-               {"can_finalize", is_offered_by_all && services.offered_module != active_module},
+               {"can_finalize", is_offered_by_all && services.offered_module != active_module &&
+                                    services.relays.get_outdated_relays().empty()},
+               {"outdated_relays", services.relays.get_outdated_relays()},
                {"members", describe_members(status)}});
   exchange->send_response(make_json_response(body));
 }

@@ -1,3 +1,4 @@
+#include "module/commands/removal_marks.h"
 #include "module/commands/table.h"
 
 namespace clustermap::module {
@@ -12,6 +13,7 @@ Status add_agent(Transaction& transaction, const Command& command) {
   const auto* previous = map::find_decoded<fb::Agent>(transaction, key);
   agent.rack = command.fields.get_text("rack", previous == nullptr ? "" : map::to_view(previous->rack()));
   RETURN_IF_ERROR(check_record_version<fb::Agent>(transaction, command, key));
+  RETURN_IF_ERROR(check_removal_condition(transaction, command, key));
   RETURN_IF_ERROR(check_spelling(command, "host"));
   RETURN_IF_ERROR(check_spelling(command, "rack"));
   const fb::Daemon* daemon =
@@ -25,6 +27,7 @@ Status add_agent(Transaction& transaction, const Command& command) {
 
 Status remove_agent(Transaction& transaction, const Command& command) {
   const std::string_view host = command.fields.get_text("host");
+  mark_removal(transaction, map::make_agent_key(host));
   return delete_existing_record<fb::Agent>(transaction, command, map::make_agent_key(host), "host",
                                            "the agent of host ", host);
 }
@@ -34,7 +37,8 @@ constexpr Field kAgentFields[] = {
     {"public_key", kPublicKey, "The agent's public key"},
     {"rack", kNameOrEmpty,
      "The rack whose relays it prefers; empty for none (default: unchanged). A host with daemons is in their rack",
-     kOptional}};
+     kOptional},
+    kRemovalCondition};
 
 constexpr CommandType kAgentTypes[] = {
     {.name = "agent.add",

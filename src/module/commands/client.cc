@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "module/commands/feature.h"
+#include "module/commands/removal_marks.h"
 #include "module/commands/table.h"
 #include "module/token_scope.h"
 
@@ -57,6 +58,7 @@ Status grant_client(Transaction& transaction, const Command& command) {
   client.name = command.fields.get_text("name");
   const std::string key = map::make_client_key(client.name);
   RETURN_IF_ERROR(check_record_version<fb::Client>(transaction, command, key));
+  RETURN_IF_ERROR(check_removal_condition(transaction, command, key));
   assign_public_keys(client, command);
   for (const JsonValue& grant : command.fields.get_member("pools").children) {
     const auto pool = get_pool(transaction, grant.key, "pools");
@@ -114,6 +116,7 @@ Status set_client_keys(Transaction& transaction, const Command& command) {
 
 Status revoke_client(Transaction& transaction, const Command& command) {
   const std::string_view name = command.fields.get_text("name");
+  mark_removal(transaction, map::make_client_key(name));
   return delete_existing_record<fb::Client>(transaction, command, map::make_client_key(name), "name", "client ", name);
 }
 
@@ -138,6 +141,7 @@ constexpr Field kGrantFields[] = {
     {"sections", kList<map::kSectionChoice, map::kSectionNames.size()>,
      "The sections that the client may receive (default: unchanged, or all for a new client)", kOptional},
     {"owner", kName, "For an operator: the orchestrator token that owns the client (default: unchanged)", kOptional},
+    kRemovalCondition,
 };
 constexpr Field kAssignFields[] = {
     kClientName,

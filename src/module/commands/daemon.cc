@@ -114,6 +114,7 @@ uint64_t compute_drained_weight(const Transaction& transaction, const Command& c
   const fb::Daemon* initial = command.is_forced ? nullptr : find_initial_daemon(transaction, daemon);
   const uint64_t nominal_weight =
       initial != nullptr ? get_nominal_weight(*initial) : std::max(daemon.weight, daemon.drained_weight);
+  if (!daemon.is_empty && weight < nominal_weight && command.fields.get_number("draining") != 0) return nominal_weight;
   if (daemon.is_empty || weight * kMaxWeightFactor >= nominal_weight) return 0;
   if (weight == 0) return nominal_weight;
   if (command.is_forced) return 0;
@@ -246,7 +247,11 @@ constexpr Field kRelocateFields[] = {
     {"host", kName, "The new host", kOptional},
     {"rack", kName, "The rack of that host (default: its current one, or for a new host the daemon's)", kOptional},
 };
-constexpr Field kReweightFields[] = {kDaemonIdField, kWeightField};
+constexpr Field kReweightFields[] = {
+    kDaemonIdField,
+    kWeightField,
+    {"draining", kBoolean, "This is a step towards 0, so the guards count the daemon as drained already", kOptional},
+};
 constexpr Field kMoveFields[] = {kHostField, {"rack", kName, "The new rack"}};
 
 constexpr CommandType kDaemonTypes[] = {

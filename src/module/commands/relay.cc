@@ -1,4 +1,5 @@
 #include "base/revocation.h"
+#include "module/commands/removal_marks.h"
 #include "module/commands/table.h"
 
 namespace clustermap::module {
@@ -28,6 +29,7 @@ Status add_relay(Transaction& transaction, const Command& command) {
   relay.rack = command.fields.get_text("rack", previous == nullptr ? "" : map::to_view(previous->rack()));
   (relay.rack.empty() ? relay.address : relay.rack_address) = command.fields.get_text("address");
   RETURN_IF_ERROR(check_record_version<fb::Relay>(transaction, command, key));
+  RETURN_IF_ERROR(check_removal_condition(transaction, command, key));
   RETURN_IF_ERROR(check_spelling(command, "rack"));
   if (!transaction.find_record(key) && HostRecords::count_keys(map::kRelayPrefix, kMaxRelayCount) == kMaxRelayCount) {
     return make_error(kLimitExceeded, "name", "the map already has the maximum of ", kMaxRelayCount, " relays");
@@ -48,6 +50,7 @@ Status remove_relay(Transaction& transaction, const Command& command) {
   const std::string_view name = command.fields.get_text("name");
   RETURN_IF_ERROR(
       delete_existing_record<fb::Relay>(transaction, command, map::make_relay_key(name), "name", "relay ", name));
+  mark_removal(transaction, map::make_relay_key(name));
   fb::RevocationT revocation;
   revocation.subject = make_relay_name(name);
   revocation.reason = "removed";
@@ -66,7 +69,8 @@ constexpr Field kRelayFields[] = {
     {"name", kName, "The relay name"},
     {"address", kEndpoint, "Its address for subscribers"},
     {"rack", kNameOrEmpty, "The only rack that it serves and may speak for; empty for all (default: unchanged, or all)",
-     kOptional}};
+     kOptional},
+    kRemovalCondition};
 
 constexpr CommandType kRelayTypes[] = {
     {.name = "relay.add",

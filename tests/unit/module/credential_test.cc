@@ -97,6 +97,20 @@ TEST_F(CredentialTest, RelayAndAgentKeepAnOmittedRack) {
   }
 }
 
+TEST_F(CredentialTest, ConditionDetectsASecondRevocation) {
+  const auto grant_and_revoke = [&] {
+    map.apply_valid_command(grant);
+    map.apply_valid_command({{"type", "client.revoke"}, {"name", "vm-1"}});
+    return uint64_t{map.command_index};
+  };
+  const uint64_t first_index = grant_and_revoke();
+  const uint64_t second_index = grant_and_revoke();
+  grant["if_not_removed_after"] = first_index;
+  EXPECT_EQ(apply_json(grant), "version_mismatch if_not_removed_after");
+  grant["if_not_removed_after"] = second_index;
+  EXPECT_EQ(apply_json(grant), "applied");
+}
+
 TEST_F(CredentialTest, ProvisionerOnlyAddsAgents) {
   map.apply_valid_command({{"type", "token.create"},
                            {"name", "provisioner"},

@@ -34,7 +34,7 @@ TEST_F(RecordLifetimeTest, BatchWithoutNetEffectKeepsTheVersion) {
       {"type", "client.grant"}, {"name", "vm-0"}, {"public_keys", client["public_keys"]}, {"pools", client["pools"]}};
   const auto result = map.apply_command(make_batch({{{"type", "client.revoke"}, {"name", "vm-0"}}, grant}));
   EXPECT_EQ(describe_result(result), "applied");
-  EXPECT_EQ(result.writes_size(), 0);
+  for (const pb::Write& write : result.writes()) EXPECT_EQ(get_section(write.key()), Section::kSystem) << write.key();
   EXPECT_EQ(get_item("/v1/clients/vm-0"), client);
 }
 

@@ -1,0 +1,43 @@
+"""Predicts from the status reports how full a movement of PG copies leaves each daemon."""
+
+import collections
+from typing import Any
+
+from clustermap import RejectedError
+
+# Below the ratio at which a daemon is flagged as full, because PGs differ in size and clients keep writing.
+MAX_FILL_RATIO = 0.9
+
+
+def _estimate_copy_sizes(usage: Any, movement: list[Any]) -> dict[str, float]:
+    """Returns the bytes of one copy by pool, scaled up to what the daemons use, which includes their overhead."""
+    sizes = {}
+    for pool in usage["pools"]:
+        reported_count = pool["clean_pg_count"] + pool["degraded_pg_count"] + pool["inactive_pg_count"]
+        sizes[pool["name"]] = pool["used_bytes"] / max(1, reported_count)
+    if not any(sizes.values()):
+        sizes = dict.fromkeys(sizes, 1)
+    pool_bytes = sum(sizes.get(pool["pool"], 0) * pool["copy_count"] for pool in movement)
+    scale = max(1, sum(daemon["used_bytes"] for daemon in usage["daemons"]) / max(1, pool_bytes))
+    return {name: size * scale for name, size in sizes.items()}
+
+
+def check_capacity(usage: Any, movement: list[Any]) -> None:
+    """Raises `unsafe_change` if a daemon that gains data would exceed MAX_FILL_RATIO. `usage` is that of /v1/usage."""
+    copy_sizes = _estimate_copy_sizes(usage, movement)
+    added_bytes: dict[int, float] = collections.defaultdict(float)
+    for pool in movement:
+        for change in pool["copy_changes"]:
+            added_bytes[change["id"]] += change["count"] * copy_sizes.get(pool["pool"], 0)
+    ratios = [
+        ((daemon["used_bytes"] + added_bytes[daemon["id"]]) / daemon["capacity_bytes"], daemon["id"])
+        for daemon in usage["daemons"]
+        if daemon["capacity_bytes"] and added_bytes[daemon["id"]] > 0
+    ]
+    ratio, daemon_id = max(ratios, default=(0, 0))
+    if ratio > MAX_FILL_RATIO:
+        message = (
+            f"daemon {daemon_id} would be {ratio:.0%} full, and the limit is {MAX_FILL_RATIO:.0%}; "
+            "add capacity to its failure domain, or pass --force"
+        )
+        raise RejectedError({"error": {"code": "unsafe_change", "message": message, "retryable": False}})
