@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "feed/release.h"
 #include "protocol/framing.h"
 
 namespace clustermap::feed {
@@ -30,7 +31,7 @@ Subscriber::Subscriber(SubscriberContext& context, pb::SubscriberHello hello, Ve
   hello_.set_accepts_compression(true);
   hello_.set_accepts_merged_delta(true);
   hello_.set_reports_delivery(true);
-  hello_.set_release(CLUSTERMAP_VERSION);
+  hello_.set_release(std::string(get_release()));
   // It costs a lookup per write, and saves bytes that matter only in a fleet of direct subscribers.
   hello_.set_accepts_suffix_reuse(hello_.has_daemon_id() || hello_.has_client_name());
   if (timing_.keeps_standby) context_.relays.set_owner(hello_);

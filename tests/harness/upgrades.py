@@ -78,9 +78,19 @@ def list_records(member: Member) -> dict[str, list[Any]]:
 
 
 def contains_fields(items: list[Any], expected_items: list[Any]) -> bool:
-    """A later release may add fields."""
+    """A later release may add fields, also to the changes of an epoch and their items."""
+
+    def has_field(item: Any, name: str, expected: Any) -> bool:
+        if name == "changes":
+            return contains_fields(item[name], expected)
+        if name == "item" and item[name] and expected:
+            return contains_fields([item[name]], [expected])
+        return name in item and item[name] == expected
+
     return len(items) == len(expected_items) and all(
-        expected.items() <= item.items() for item, expected in zip(items, expected_items)
+        has_field(item, name, value)
+        for item, expected in zip(items, expected_items)
+        for name, value in expected.items()
     )
 
 

@@ -127,3 +127,8 @@ def test_repeated_import_names_a_missing_record_that_it_must_not_restore(ctl, tm
     ctl.run_command("daemon remove 70 --yes")
     assert ctl.get_json(command, 11)["missing_records"] == ["daemon 70", "client vm"]
     ctl.run_command("client show vm", 7)
+
+
+def test_submit_names_the_line_of_an_invalid_command(ctl):
+    lines = '{"type": "flag.set", "flag": "noin", "scope": "cluster"}\n\n{"type": "flag.set", "flag": "noin"}\n'
+    assert "line 3" in ctl.run_command("command submit -", 3, lines).stderr

@@ -2,10 +2,9 @@
 
 import contextlib
 import ctypes
-import os
 
 from harness import wait_until
-from harness.signed_hello import SignedConnection
+from harness.signed_hello import send_relay_hello
 from harness.upgrades import finalize_upgrade, replace_program
 
 
@@ -17,19 +16,22 @@ def hash_name(name):
 
 def test_finalization_is_refused_while_a_relay_of_an_earlier_release_is_connected(create_cluster):
     cluster = create_cluster(member_count=1)
-    member, relay = cluster.members[0], cluster.create_relay("edge")
-    cluster.apply_command({"type": "relay.add", "name": "edge", "address": f"127.0.0.1:{relay.port}"})
+    member, relay = cluster.members[0], cluster.add_relay("edge")
     replace_program(member, "clustermapd-next")
-    connection = SignedConnection(cluster, member.subscriber_port, None, relay.directory / "identity.pem")
 
-    def report_and_read_upgrade(**fields):
+    def connect_as_relay():
+        connection = send_relay_hello(cluster, member.subscriber_port, "edge", relay.directory / "identity.pem")
+        return connection.close() if connection.receive_event().HasField("disconnect") else connection
+
+    connection = wait_until(connect_as_relay, "the admission")
+
+    def report_and_read_upgrade():
         """Release 0.2 reports no `release`."""
-        status = {"name_hash": hash_name("edge"), "certificate_day_count": 1000} | fields
+        status = {"name_hash": hash_name("edge"), "certificate_day_count": 1000}
         connection.send_request(report={"fleet_status": {"relays": [status]}})
         return member.get("/v1/upgrade").json
 
     with contextlib.closing(connection):
-        connection.send_request(signed_hello=connection.sign_hello(os.urandom(32), relay_name="edge"))
         wait_until(lambda: report_and_read_upgrade().get("outdated_relays") == ["edge"], "the outdated relay")
         assert not report_and_read_upgrade()["can_finalize"]
         error = finalize_upgrade(member)["error"]

@@ -13,10 +13,10 @@ import time
 from collections.abc import Iterator
 from typing import Any
 
-from clustermap import Client, NotFoundError, RequestError
+from clustermap import Client, NotFoundError
 from clustermap.transport import encode_body, generate_request_id
 from clustermapctl import output
-from clustermapctl.command_files import Entry, read_commands
+from clustermapctl.command_files import Entry, locate_errors, read_commands
 from clustermapctl.import_state import DaemonInventory, list_missing_records
 from clustermapctl.operation import EXIT_MISSING_RECORDS, Invocation
 from clustermapctl.values import MAX_BATCH_SIZE
@@ -71,20 +71,6 @@ def _build_batch(batch: list[Entry], is_forced: bool) -> Any:
 
 
 @contextlib.contextmanager
-def _locate_errors(path: str, batch: list[Entry], applied_count: int) -> Iterator[None]:
-    """Adds the line of the failed command and `applied_count` to a RequestError."""
-    try:
-        yield
-    except RequestError as error:
-        line_number = batch[min(error.command_index or 0, len(batch) - 1)].line_number
-        message = f"{path} line {line_number}: {error.message}"
-        if applied_count:
-            message += f"; the commands before line {batch[0].line_number} are applied, and a rerun resumes there"
-        details = {"error": error.response["error"] | {"message": message, "line": line_number}}
-        raise type(error)(error.response | details | {"applied_count": applied_count}) from error
-
-
-@contextlib.contextmanager
 def _keep_import_id(invocation: Invocation) -> Iterator[str]:
     """Yields --request-id, or else an id that is stored until the import of this file to this cluster succeeds."""
     if invocation.options.request_id:
@@ -117,7 +103,7 @@ def _apply_batches(
     next_log_time = 0.0
     for index, batch in enumerate(batches):
         digest = hashlib.sha256(encode_body([import_id, index, _build_batch(batch, invocation.options.force)]))
-        with _locate_errors(invocation.options.file, batch, applied_count):
+        with locate_errors(invocation.options.file, batch, applied_count):
             request_id, applied_epoch = _read_attempts(invocation.client, f"import-{digest.hexdigest()[:24]}")
         if applied_epoch is None:
             pending = [entry for entry in batch if not inventory.is_in_map(entry.command)]
@@ -126,7 +112,7 @@ def _apply_batches(
         else:
             pending = [entry for entry in batch if inventory.concerns_missing_daemon(entry.command)]
         if pending:
-            with _locate_errors(invocation.options.file, pending, applied_count):
+            with locate_errors(invocation.options.file, pending, applied_count):
                 command = _build_batch(pending, invocation.options.force)
                 result = invocation.client.submit_command(command, request_id)
             applied_epoch = result["epoch"]
@@ -161,7 +147,7 @@ def _preview_batches(invocation: Invocation, batches: list[list[Entry]]) -> Any:
         output.print_diagnostic(f"warning: each of the {len(batches)} batches is previewed without the earlier ones")
     previews: list[Any] = []
     for batch in batches:
-        with _locate_errors(invocation.options.file, batch, applied_count=0):
+        with locate_errors(invocation.options.file, batch, applied_count=0):
             previews.append(invocation.client.preview_command(_build_batch(batch, invocation.options.force)))
     return previews[0] | {
         "changes": [change for preview in previews for change in preview["changes"]],

@@ -1,5 +1,6 @@
 """Reads commands from JSON lines, a JSON array, or a CSV table of daemons."""
 
+import contextlib
 import csv
 import difflib
 import io
@@ -11,6 +12,7 @@ import sys
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NamedTuple
 
+from clustermap import RequestError
 from clustermapctl.operation import UsageError
 from clustermapctl.output import print_diagnostic
 from clustermapctl.values import parse_integer, parse_weight
@@ -182,3 +184,17 @@ def _parse_daemon(names: list[str], cells: list[str]) -> dict[str, Any]:
         except ValueError as error:
             raise ValueError(f"column {name}: {error}") from error
     return command
+
+
+@contextlib.contextmanager
+def locate_errors(path: str, batch: list[Entry], applied_count: int) -> Iterator[None]:
+    """Adds the line of the failed command and `applied_count` to a RequestError."""
+    try:
+        yield
+    except RequestError as error:
+        line_number = batch[min(error.command_index or 0, len(batch) - 1)].line_number
+        message = f"{path} line {line_number}: {error.message}"
+        if applied_count:
+            message += f"; the commands before line {batch[0].line_number} are applied, and a rerun resumes there"
+        details = {"error": error.response["error"] | {"message": message, "line": line_number}}
+        raise type(error)(error.response | details | {"applied_count": applied_count}) from error

@@ -7,9 +7,9 @@ import sys
 from collections.abc import Sequence
 from typing import Any
 
-from clustermap import BarrierTimeoutError, RejectedError, RequestError, UnknownOutcomeError
+from clustermap import BarrierTimeoutError, RefusedError, RejectedError, RequestError, UnknownOutcomeError
 from clustermapctl import output
-from clustermapctl.command_files import flatten_commands, read_commands
+from clustermapctl.command_files import flatten_commands, locate_errors, read_commands
 from clustermapctl.fence_targets import list_unknown_targets
 from clustermapctl.keys import write_private_file
 from clustermapctl.operation import EXIT_UNKNOWN_TARGET, Invocation, UsageError
@@ -146,8 +146,14 @@ def submit_token_secret(invocation: Invocation) -> Any:
 
 
 def submit_file(invocation: Invocation) -> Any:
-    commands = [entry.command for entry in read_commands(invocation.options.file)]
-    return submit_and_wait(invocation, combine_commands(commands))
+    entries = read_commands(invocation.options.file)
+    try:
+        return submit_and_wait(invocation, combine_commands([entry.command for entry in entries]))
+    except (RefusedError, RejectedError) as error:
+        if error.command_index is None and len(entries) > 1:
+            raise
+        with locate_errors(invocation.options.file, entries, applied_count=0):
+            raise
 
 
 def run_cluster_operation(invocation: Invocation) -> Any:
