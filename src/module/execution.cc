@@ -25,7 +25,7 @@ constexpr Field kBatchFields[] = {{"commands", kCommandList}};
 
 Status authorize_command(Role role, const CommandType& type) {
   if (role == type.role || (role <= Role::kAdmin && role > type.role)) return {};
-  if (role == Role::kAdmin && type.role == Role::kProvisioner) return {};
+  if (role == Role::kAdmin && type.role == Role::kEnroller) return {};
   if (type.role == Role::kController) return make_error(kForbidden, "type", "only the controller sends ", type.name);
   return make_error(kForbidden, "type", type.name, " requires the role ",
                     map::kRoleNames[static_cast<size_t>(type.role)]);

@@ -37,7 +37,7 @@ Conversion downgrade_table(std::string_view key, std::string_view value,
 namespace format_2 {
 
 Conversion downgrade_token(std::string_view, const fb::Token& token) {
-  if (token.role() != fb::Role::Provisioner) return keep_record();
+  if (token.role() != fb::Role::Enroller) return keep_record();
   return make_rollback_error("not know the role of token ", map::to_view(token.name()), "; revoke it");
 }
 

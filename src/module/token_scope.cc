@@ -51,7 +51,7 @@ Status check_agent_is_new(const RecordReader& records, const JsonValue& fields) 
 
 Status check_token_scope(const RecordReader& records, const Caller& caller, std::string_view type_name,
                          const JsonValue& fields) {
-  if (caller.role == Role::kProvisioner) return check_agent_is_new(records, fields);
+  if (caller.role == Role::kEnroller) return check_agent_is_new(records, fields);
   if (caller.role != Role::kOrchestrator) return {};
   const fb::Token& token = *caller.token;
   const std::string_view prefix = to_view(token.client_prefix());

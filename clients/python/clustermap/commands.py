@@ -276,7 +276,7 @@ class AttributeRemove(TypedDict):
     force: NotRequired[bool]
 
 
-Role = Literal["reader", "orchestrator", "operator", "admin", "provisioner"]
+Role = Literal["reader", "orchestrator", "operator", "admin", "enroller"]
 
 
 class TokenCreate(TypedDict):

@@ -42,7 +42,7 @@ constexpr Field kAgentFields[] = {
 
 constexpr CommandType kAgentTypes[] = {
     {.name = "agent.add",
-     .role = Role::kProvisioner,
+     .role = Role::kEnroller,
      .summary = "Authorize a host's agent, or replace its key and rack",
      .details = "The host need not have a daemon",
      .fields = kAgentFields,

@@ -111,20 +111,20 @@ TEST_F(CredentialTest, ConditionDetectsASecondRevocation) {
   EXPECT_EQ(apply_json(grant), "applied");
 }
 
-TEST_F(CredentialTest, ProvisionerOnlyAddsAgents) {
+TEST_F(CredentialTest, EnrollerOnlyAddsAgents) {
   map.apply_valid_command({{"type", "token.create"},
-                           {"name", "provisioner"},
-                           {"role", "provisioner"},
-                           {"token_sha256", make_token_hash("provisioner")}});
+                           {"name", "enroller"},
+                           {"role", "enroller"},
+                           {"token_sha256", make_token_hash("enroller")}});
   for (const auto& [principal, body] : make_sample_commands()) {
-    if (body["type"] != "agent.add") EXPECT_EQ(apply_json(body, "provisioner"), "forbidden type") << body;
+    if (body["type"] != "agent.add") EXPECT_EQ(apply_json(body, "enroller"), "forbidden type") << body;
   }
   json addition{{"type", "agent.add"}, {"host", "host-0"}, {"public_key", make_public_key(1)}};
   EXPECT_EQ(apply_json(addition, "operator"), "forbidden type");
-  EXPECT_EQ(apply_json(addition, "provisioner"), "applied");
-  EXPECT_EQ(apply_json(addition, "provisioner"), "applied");
+  EXPECT_EQ(apply_json(addition, "enroller"), "applied");
+  EXPECT_EQ(apply_json(addition, "enroller"), "applied");
   addition["public_key"] = make_public_key(2);
-  EXPECT_EQ(apply_json(addition, "provisioner"), "forbidden host");
+  EXPECT_EQ(apply_json(addition, "enroller"), "forbidden host");
   EXPECT_EQ(apply_json(addition), "applied");
   EXPECT_FALSE(map.migrate_records({3, 2}));
 }
