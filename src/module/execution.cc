@@ -5,6 +5,7 @@
 #include "module/commands/change_guard.h"
 #include "module/commands/deleted_overrides.h"
 #include "module/commands/evidence_guard.h"
+#include "module/commands/relay.h"
 #include "module/commands/table.h"
 #include "module/dependent_records.h"
 #include "module/inject.h"
@@ -85,6 +86,7 @@ class Execution {
     }
     RETURN_IF_ERROR(finish_batch());
     RETURN_IF_ERROR(guard.check_changes());
+    RETURN_IF_ERROR(check_relay_count(transaction_));
     if (is_batch_) transaction_.restore_unchanged_versions();
     return remove_deleted_acting_daemons(transaction_);
   }

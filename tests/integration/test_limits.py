@@ -200,4 +200,4 @@ def test_relays_have_a_limit(create_cluster):
     def make_relays(index):
         return make_batch([{"type": "relay.add", "name": f"{index}-{n}", "address": "192.0.2.1:1"} for n in range(100)])
 
-    assert "the maximum of 1000 relays" in send_until_error(member, make_relays)["message"]
+    assert "the maximum of 4000 relays" in send_until_error(member, make_relays)["message"]

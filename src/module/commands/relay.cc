@@ -1,3 +1,7 @@
+#include "module/commands/relay.h"
+
+#include <algorithm>
+
 #include "base/revocation.h"
 #include "module/commands/removal_marks.h"
 #include "module/commands/table.h"
@@ -31,9 +35,6 @@ Status add_relay(Transaction& transaction, const Command& command) {
   RETURN_IF_ERROR(check_record_version<fb::Relay>(transaction, command, key));
   RETURN_IF_ERROR(check_removal_condition(transaction, command, key));
   RETURN_IF_ERROR(check_spelling(command, "rack"));
-  if (!transaction.find_record(key) && HostRecords::count_keys(map::kRelayPrefix, kMaxRelayCount) == kMaxRelayCount) {
-    return make_error(kLimitExceeded, "name", "the map already has the maximum of ", kMaxRelayCount, " relays");
-  }
   if (const std::string revocation_key = make_relay_revocation_key(relay.name);
       transaction.find_record(revocation_key)) {
     RETURN_IF_ERROR(transaction.delete_record(revocation_key));
@@ -90,6 +91,17 @@ constexpr CommandType kRelayTypes[] = {
 };
 
 }  // namespace
+
+Status check_relay_count(const Transaction& transaction) {
+  const auto adds_relay = [](const Transaction::Change& change) {
+    return !change.previous_value && change.key.starts_with(map::kRelayPrefix);
+  };
+  if (std::ranges::none_of(transaction.get_changes(), adds_relay) ||
+      HostRecords::count_keys(map::kRelayPrefix, kMaxRelayCount + 1) <= kMaxRelayCount) {
+    return {};
+  }
+  return make_error(kLimitExceeded, "name", "the map would exceed the maximum of ", kMaxRelayCount, " relays");
+}
 
 const CommandFamily kRelayCommands{"Relays", kRelayTypes};
 
