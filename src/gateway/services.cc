@@ -39,9 +39,6 @@ ReplicaClient::Handlers make_replica_handlers(Services& services) {
     services.epoch_waiters.notify_waiters(services.replica.get_state().epoch);
   };
   handlers.on_update = [&services](const pb::StateUpdate& update) {
-    size_t published_bytes = 0;
-    for (const pb::Write& write : update.delta().writes()) published_bytes += write.key().size() + write.value().size();
-    services.change_limiter.record_epoch(published_bytes, net::Clock::now());
     services.daemon_processes.handle_delta(services.replica.get_state(), update.delta(), os::BootClock::now());
     services.workers.refresh_records();
     services.epoch_waiters.notify_waiters(services.replica.get_state().epoch);
@@ -78,8 +75,6 @@ Services::Services(net::EventLoop& event_loop, const NodeConfig& node_config, st
       workers(loop, config.module_directory, settings.worker_count, replica),
       quorum_gate(loop, replica),
       submitter(loop, replica, quorum_gate),
-      change_limiter(settings.relay_capacity),
-      capacity_timer(loop),
       faults(loop, replica),
       relays(loop, replica),
       controller(loop, replica),
@@ -89,11 +84,6 @@ Services::Services(net::EventLoop& event_loop, const NodeConfig& node_config, st
       background(loop),
       planner(loop),
       history(replica, background),
-      server(loop, tls, net::get_https_endpoint(config.listen), settings, make_http_handlers(*this)) {
-  capacity_timer.start_periodic(std::chrono::milliseconds(250), [this] {
-    change_limiter.update_capacity(relays.get_max_subscriber_count(), replica.get_status().members_size(),
-                                   net::Clock::now());
-  });
-}
+      server(loop, tls, net::get_https_endpoint(config.listen), settings, make_http_handlers(*this)) {}
 
 }  // namespace clustermap::gateway

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "base/token_bucket.h"
-#include "gateway/change_limiter.h"
 #include "gateway/controller_queries.h"
 #include "gateway/daemon_processes.h"
 #include "gateway/epoch_waiters.h"
@@ -34,8 +33,6 @@ struct Services {
   WorkerPool workers;
   QuorumGate quorum_gate;
   Submitter submitter;
-  ChangeLimiter change_limiter;
-  net::Timer capacity_timer;
   FaultTracker faults;
   RelayQueries relays;
   ControllerQueries controller;

@@ -9,9 +9,9 @@ Settings load_settings(RoleSettings table) {
       .max_connections = static_cast<size_t>(table.take_integer("max_connections", 4096, 8, 1'000'000)),
       .request_timeout = milliseconds(table.take_integer("request_timeout_ms", 10'000, 100, 600'000)),
       .idle_timeout = milliseconds(table.take_integer("idle_timeout_ms", 300'000, 100, 86'400'000)),
-      .relay_capacity = table.take_integer("relay_capacity", 2'240'000, 1, 1'000'000'000),
   };
   table.take_integer("fault_burst", 1, 1, 1'000'000'000);  // The replica enforces it.
+  table.ignore_removed_setting("relay_capacity");
   table.reject_unknown_settings();
   return settings;
 }

@@ -12,7 +12,6 @@ struct Settings {
   size_t max_connections;
   std::chrono::milliseconds request_timeout;
   std::chrono::milliseconds idle_timeout;
-  int64_t relay_capacity;
 };
 
 // Throws std::runtime_error for an unknown or out-of-range setting.

@@ -66,7 +66,9 @@ pb::CommandError make_fault_refusal(const std::string& principal, Duration delay
 AdmissionQueue::Ticket::Ticket(const pb::Command& command)
     : fuel_limit_(command.fuel_limit() == 0 ? kDefaultFuelLimit : command.fuel_limit()),
       counted_fuel_(fuel_limit_),
-      size_bytes_(command.body().size() + command.description().size()) {}
+      size_bytes_(command.body().size() + command.description().size()),
+      // A dry run that ends in a conflict omits writes that the command may make in the log.
+      published_bytes_(std::max<uint64_t>(command.published_bytes(), command.body().size())) {}
 
 AdmissionQueue::Flow& AdmissionQueue::get_flow(const pb::Command& command) {
   const std::pair key(command.principal(), command.is_priority());
@@ -121,7 +123,19 @@ std::optional<pb::CommandError> AdmissionQueue::push_command(const pb::Command& 
   return std::nullopt;
 }
 
+bool AdmissionQueue::can_publish(const Flow& flow) const {
+  return flow.is_priority ||
+         publication_limiter_.can_admit(flow.publication_tokens, flow.queue.front()->published_bytes_);
+}
+
+std::string AdmissionQueue::describe_timeout(const Flow& flow) const {
+  if (can_publish(flow)) return "behind other work";
+  return fmt::format("because the daemons apply only {:.0f} bytes of bulk changes per second; see GET /v1/propagation",
+                     publication_limiter_.get_rate());
+}
+
 AdmissionQueue::Ticket* AdmissionQueue::take_command(Duration now) {
+  publication_limiter_.advance_time(now);
   const auto get_finish_fuel = [this](const Flow* flow) {
     return flow->virtual_fuel + get_work(*flow->queue.front()).fuel;
   };
@@ -132,6 +146,7 @@ AdmissionQueue::Ticket* AdmissionQueue::take_command(Duration now) {
     const Work& unresolved = flow->unresolved;
     if (unresolved.command_count >= flow->window_size || get_fault_delay(flow->fault_tokens, now) > 0s) continue;
     if (unresolved.command_count > 0 && !is_within_limits(unresolved, ticket, kFlowPercent)) continue;
+    if (!can_publish(*flow)) continue;
     if (next == nullptr || get_finish_fuel(flow) < get_finish_fuel(next)) next = flow;
     if (flow->is_priority && is_within_limits(unresolved, ticket, kFlowReservePercent) &&
         is_within_limits(unresolved_, ticket, kPercentWithReserve) &&
@@ -148,6 +163,7 @@ AdmissionQueue::Ticket* AdmissionQueue::take_command(Duration now) {
   virtual_fuel_ = std::max(virtual_fuel_, next->virtual_fuel);
   next->virtual_fuel = get_finish_fuel(next);
   Ticket* ticket = pop_ticket(*next);
+  if (!next->is_priority) publication_limiter_.charge_command(next->publication_tokens, ticket->published_bytes_);
   count_unresolved(*ticket, 1);
   return ticket;
 }
@@ -162,6 +178,7 @@ AdmissionQueue::Ticket* AdmissionQueue::pop_ticket(Flow& flow) {
 }
 
 std::vector<std::pair<AdmissionQueue::Ticket*, pb::CommandError>> AdmissionQueue::take_expired_commands(Duration now) {
+  publication_limiter_.advance_time(now);
   std::vector<std::pair<Ticket*, pb::CommandError>> expired;
   for (Flow* flow : std::vector(waiting_flows_)) {
     const Duration delay = get_fault_delay(flow->fault_tokens, now);
@@ -169,8 +186,8 @@ std::vector<std::pair<AdmissionQueue::Ticket*, pb::CommandError>> AdmissionQueue
       if (delay > kMaxFaultDelay || (delay > 0s && flow->queue.size() > 1)) {
         expired.emplace_back(pop_ticket(*flow), make_fault_refusal(flow->principal, delay));
       } else if (flow->queue.front()->deadline_ <= now) {
-        const std::string message =
-            fmt::format("the command waited {} ms for the log, behind other work", settings_.result_timeout / 1ms);
+        const std::string message = fmt::format("the command waited {} ms for the log, {}",
+                                                settings_.result_timeout / 1ms, describe_timeout(*flow));
         expired.emplace_back(pop_ticket(*flow), make_error(ErrorCode::kOverloaded, message));
       } else {
         break;

@@ -5,6 +5,7 @@
 
 #include "base/token_bucket.h"
 #include "replica/outcome.h"
+#include "replica/publication_limiter.h"
 #include "replica/settings.h"
 
 namespace clustermap::replica {
@@ -28,6 +29,7 @@ class AdmissionQueue {
     uint64_t fuel_limit_;
     uint64_t counted_fuel_;  // The limit, until record_execution() lowers it.
     uint64_t size_bytes_;
+    uint64_t published_bytes_;
     Flow* flow_ = nullptr;
     bool is_exempt_ = false;
     paxos::Duration deadline_{};
@@ -41,6 +43,8 @@ class AdmissionQueue {
   Ticket* take_command(paxos::Duration now);
   // Removes the commands that have waited too long, and returns each with its refusal.
   std::vector<std::pair<Ticket*, pb::CommandError>> take_expired_commands(paxos::Duration now);
+
+  PublicationLimiter& get_publication_limiter() { return publication_limiter_; }
 
   // For the controller's commands and cluster operations, which do not wait and delay no admission.
   std::optional<pb::CommandError> check_exempt_command(const pb::Command& command);
@@ -62,6 +66,7 @@ class AdmissionQueue {
     bool is_priority;
     TokenBucket fault_tokens;
     uint64_t window_size;  // Unresolved commands. No fuel limit bounds the cost of a command that crashes workers.
+    TokenBucket publication_tokens = PublicationLimiter::make_flow_bucket();
     std::deque<Ticket*> queue{};
     Work queued{};
     Work unresolved{};
@@ -73,6 +78,8 @@ class AdmissionQueue {
   Flow& get_flow(const pb::Command& command);
   Work get_work(const Ticket& ticket) const;
   bool is_within_limits(const Work& work, const Ticket& ticket, uint64_t percent) const;
+  bool can_publish(const Flow& flow) const;
+  std::string describe_timeout(const Flow& flow) const;
   Ticket* pop_ticket(Flow& flow);
   void count_unresolved(const Ticket& ticket, int sign);
   void remove_idle_flows(paxos::Duration now);
@@ -84,6 +91,7 @@ class AdmissionQueue {
   }
 
   const Settings& settings_;
+  PublicationLimiter publication_limiter_;
   std::map<std::pair<std::string, bool>, Flow> flows_;
   std::vector<Flow*> waiting_flows_;
   std::array<Work, 2> queued_{};  // Indexed by Flow::is_priority.

@@ -20,6 +20,8 @@ class Leader {
   Proposer& get_proposer() { return proposer_; }
   const Proposer& get_proposer() const { return proposer_; }
 
+  PublicationLimiter& get_publication_limiter() { return queue_.get_publication_limiter(); }
+
   // Returns the reason if `submit` cannot be handled now but probably can soon.
   std::optional<pb::CommandError> find_reason_to_decline(const pb::ReplicaRequest::Submit& submit) const;
   void handle_forward(MemberId origin_id, pb::Forward forward);

@@ -50,6 +50,10 @@ class Node {
   void wait_for_read_barrier(Stage stage, paxos::Urgency urgency, BarrierHandler handler) {
     (stage == Stage::kChosen ? chosen_publisher_ : synced_publisher_).add_barrier(urgency, std::move(handler));
   }
+  // Ignored unless this member leads.
+  void record_daemon_delays(PublicationLimiter::SourceId source_id, pb::DaemonDelays delays) {
+    if (leader_) leader_->get_publication_limiter().record_delays(source_id, std::move(delays), context_.now);
+  }
   Status transfer_leadership() { return core_->transfer_leadership(); }
 
   void flush_effects();

@@ -165,7 +165,8 @@ class ScriptedReplica:
 
     def _handle_request(self, request):
         if request.HasField("routed_message"):
-            self.routed_messages.put(request.routed_message)
+            if request.routed_message.role:  # The role 0 is the leader itself, which gets the daemons' delays.
+                self.routed_messages.put(request.routed_message)
         elif request.HasField("get_epochs") and self.history_error_count > 0:
             self.history_error_count -= 1
             self.send_event(tag=request.tag, error={"code": b"recovering"})

@@ -1,19 +1,14 @@
 """The gateway while quorum, its replica or its workers are unavailable."""
 
 import contextlib
-import itertools
 import os
 import signal
 import socket
-import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from clustermap.subscriber import Subscriber
 from harness import wait_until
-from harness.subscribers import grant_client
-from harness.tokens import create_token
 
 COMMAND = {"type": "blocklist.add", "address": "192.0.2.1"}
 
@@ -99,45 +94,6 @@ def test_a_request_that_runs_for_10_seconds_times_out_and_causes_no_fault(create
     assert (request.result().status, request.result().json["error"]["code"]) == (503, "worker_timeout")
     assert member.send_command(COMMAND).status == 200
     assert member.get("/v1/faults").json["items"] == []
-
-
-def test_changes_above_the_relay_capacity_refuse_only_the_busy_principal(create_cluster):
-    cluster = create_cluster(member_count=3, settings={"gateway": {"relay_capacity": 10}})
-    member = cluster.members[0]
-    token = create_token(cluster, "busy", "operator")
-    batch_numbers = itertools.count()
-
-    def send_batch():
-        prefix = f"2001:db8:{next(batch_numbers):x}::"
-        commands = [COMMAND | {"address": f"{prefix}{index}"} for index in range(1000)]
-        return member.send_command({"type": "batch", "commands": commands}, token=token)
-
-    with Subscriber(cluster.client_config_file, grant_client(cluster, "vm")) as subscriber:
-        subscriber.wait_for_epoch(1)
-        error = wait_until(lambda: send_batch().json.get("error"), "a refusal")
-        assert (error["code"], error["retryable"]) == ("overloaded", True)
-        assert "only 10 map changes per second" in error["message"]
-        assert member.send_command(COMMAND).status == 200
-    wait_until(lambda: send_batch().status == 200, "admission without subscribers")
-
-
-def test_a_host_move_is_charged_for_every_daemon_that_it_publishes(create_cluster):
-    cluster = create_cluster(member_count=1, settings={"gateway": {"relay_capacity": 10}})
-    [member] = cluster.members
-    token = create_token(cluster, "mover", "operator")
-    daemons = [{"type": "daemon.create", "id": id, "host": "moved", "rack": "r", "weight": 1} for id in range(400)]
-    cluster.apply_command({"type": "batch", "commands": daemons})
-    with Subscriber(cluster.client_config_file, grant_client(cluster, "vm")) as subscriber:
-        subscriber.wait_for_epoch(1)
-        errors = []
-        # At most 5 commands per second, which is far below the guaranteed rate if each counts as one change.
-        for index in range(100):
-            command = {"type": "host.move", "host": "moved", "rack": f"r{index}", "force": True}
-            if error := member.send_command(command, token=token).json.get("error"):
-                errors.append(error["code"])
-                break
-            time.sleep(0.2)
-        assert errors == ["overloaded"]
 
 
 def test_a_member_without_records_serves_only_its_status(create_cluster):

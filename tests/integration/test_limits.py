@@ -6,7 +6,6 @@ from concurrent.futures import ThreadPoolExecutor, as_completed
 
 import pytest
 
-from clustermap.subscriber import Subscriber
 from harness import wait_until
 from harness.floods import (
     create_overrides,
@@ -20,7 +19,7 @@ from harness.load import list_items
 from harness.poison import make_poison
 from harness.replica_connection import ReplicaConnection, make_local_command
 from harness.stability import restart_cluster
-from harness.subscribers import boot_daemon, connect_daemon, grant_client
+from harness.subscribers import boot_daemon, connect_daemon
 from harness.tokens import create_token
 
 FENCE = {"type": "blocklist.add", "address": "192.0.2.1"}
@@ -165,20 +164,6 @@ def test_few_of_many_concurrent_worker_crashes_enter_the_log(create_cluster):
         wait_until(lambda: list_items(cluster.members[0], "/v1/faults"), "the first fault")
         cluster.apply_command(FENCE)
     assert 0 < answer_counts["rejected fault"] <= 40
-
-
-def test_4000_fences_pass_an_exhausted_change_budget(create_cluster):
-    cluster = create_cluster(member_count=3, settings={"gateway": {"relay_capacity": 10}})
-    member = cluster.members[0]
-    token = create_token(cluster, "orchestrator", "orchestrator")
-    with Subscriber(cluster.client_config_file, grant_client(cluster, "vm")) as subscriber:
-        subscriber.wait_for_epoch(1)
-        # Each batch rewrites the same clients, and the budget applies once the gateway has counted the subscriber.
-        bulk_command = make_grants(0, 20, pool_count=0)
-        error = wait_until(lambda: member.send_command(bulk_command, token=token).json.get("error"), "a refusal")
-        assert error["code"] == "overloaded"
-        for first_index in range(0, 4000, 250):
-            assert member.send_command(make_fences(first_index, 250), token=token).json["status"] == "applied"
 
 
 def test_the_long_polls_of_one_principal_leave_connections_for_fences(create_cluster):

@@ -2,7 +2,7 @@
 
 #include "feed/name_hash.h"
 #include "map/keys.h"
-#include "map/record_codec.h"
+#include "map/racks.h"
 #include "protocol/daemon_delays.h"
 
 namespace clustermap::feed {
@@ -29,8 +29,8 @@ uint32_t to_milliseconds(Duration duration) { return static_cast<uint32_t>(std::
 uint64_t find_rack_hash(const RecordReader& records, const Downstream& downstream) {
   for (const auto& [id, session] : downstream.sessions) {
     if (!session.identity.is_daemon()) continue;
-    const auto* daemon = map::find_decoded<fb::Daemon>(records, map::make_daemon_key(session.identity.daemon_id));
-    if (daemon != nullptr) return hash_name(map::to_view(daemon->rack()));
+    const std::string_view rack = map::find_daemon_rack(records, session.identity.daemon_id);
+    if (!rack.empty()) return hash_name(rack);
   }
   return 0;
 }
@@ -39,9 +39,18 @@ uint64_t find_rack_hash(const RecordReader& records, const Downstream& downstrea
 
 void DeliveryReporter::handle_relay_report(Downstream& relay, const pb::DownstreamReport& report) {
   if (report.fleet_status().has_delivery()) monitor_.add_subtree_delays(relay, report.fleet_status().delivery());
-  if (report.has_agent_statuses()) context_.upstream.report_agent_statuses(report.agent_statuses());
+  // The relay of a rack speaks for that rack alone, and the leader ignores one rack.
+  const std::string_view rack = map::find_relay_rack(context_.get_records(), relay.identity.name);
+  if (report.has_agent_statuses()) {
+    pb::AgentStatuses statuses = report.agent_statuses();
+    if (!rack.empty()) statuses.set_relay_name(relay.identity.name);
+    context_.upstream.report_agent_statuses(statuses);
+  }
   if (!report.has_daemon_delays()) return;
   relay.subtree->daemon_delays = report.daemon_delays();
+  for (pb::DaemonDelays::Rack& reported : *relay.subtree->daemon_delays.mutable_racks()) {
+    if (!rack.empty()) reported.set_name_hash(hash_name(rack));
+  }
   relay.subtree->daemon_delay_time = context_.host.get_time();
 }
 

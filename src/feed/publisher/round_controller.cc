@@ -28,7 +28,7 @@ constexpr double kPersistentErrorGain = 0.25;
 // Less than a write takes, so the round goes out at once.
 constexpr double kMinWriteSpacing = 5e-6;
 // A few slow receivers cannot be slow because of the write rate.
-constexpr double kMaxWriteSpacing = 1e-3;
+constexpr double kMaxWriteSpacing = 2e-3;
 // Confirmations go with the rounds, and a subscriber whose confirmation is late turns stale.
 constexpr Duration kMaxRoundTime = 800ms;
 // Without reports, a rate that the slowest links carry.

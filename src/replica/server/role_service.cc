@@ -213,6 +213,11 @@ void RoleService::route_message(SessionId id, pb::RoutedMessage message) {
 }
 
 void RoleService::deliver_routed_message(pb::RoutedMessage message) {
+  if (pb::DaemonDelays delays; message.scope() == pb::RoutedMessage::LEADER && message.role() == pb::ROLE_REPLICA &&
+                               parse_message(message.payload(), delays)) {
+    return node_.record_daemon_delays({message.source().member_id(), message.source().connection_id()},
+                                      std::move(delays));
+  }
   pb::ReplicaEvent event;
   const pb::RoutedMessage& routed = *event.mutable_routed_message() = std::move(message);
   for (const auto& [id, session] : sessions_) {

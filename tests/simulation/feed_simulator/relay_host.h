@@ -17,6 +17,8 @@ class RelayHost : public ListeningHost, public feed::Upstream, feed::PublisherHo
   void poll_barrier(EpochNumber epoch, const std::function<void(const feed::Identity&)>& on_confirmed);
   const EpochState& get_state() const override { return epoch_->state; }
 
+  std::function<void(const pb::DaemonDelays&)> on_daemon_delays = [](const auto&) {};
+
  protected:
   void start_process() override;
   void stop_process() override;
@@ -58,7 +60,7 @@ class RelayHost : public ListeningHost, public feed::Upstream, feed::PublisherHo
   void report_attachment(const feed::SessionRecord& /*session*/) override {}
   void report_held_epoch(const feed::SessionRecord& /*daemon*/) override {}
   void report_detachment(const feed::SessionRecord& /*session*/) override {}
-  void report_daemon_delays(const pb::DaemonDelays& /*delays*/) override {}
+  void report_daemon_delays(const pb::DaemonDelays& delays) override { on_daemon_delays(delays); }
   void report_agent_statuses(const pb::AgentStatuses& /*statuses*/) override {}
   void forward_notice(const feed::SessionRecord& /*daemon*/, const pb::DaemonNotice& /*notice*/) override {}
 

@@ -87,7 +87,8 @@ void Socket::close_socket() {
 
 void Socket::receive_bytes(std::string bytes) {
   if (!is_open()) return send_close();
-  if (host_.processor == nullptr) return deliver_input(std::move(bytes));
+  // The first byte stands for the kernel's answer to a connection attempt.
+  if (!std::exchange(has_received_bytes_, true) || host_.processor == nullptr) return deliver_input(std::move(bytes));
   const bool awaits_read = !input_.empty();
   input_ += bytes;
   if (awaits_read) return;

@@ -135,6 +135,7 @@ class Socket {
   Socket* peer_ = nullptr;
   std::string input_;  // Waits for the host's processor.
   size_t unread_bytes_ = 0;
+  bool has_received_bytes_ = false;
   bool is_closed_ = false;
 };
 

@@ -65,6 +65,25 @@ TEST_F(RoundControlTest, KeepsTheQueueOfASlowLinkShort) {
   EXPECT_LT(measure_max_lag_ms(), 200 * 0.1 * 1.5);
 }
 
+TEST_F(RoundControlTest, ExceedsTheIntervalIfTheLinkCannotCarryIt) {
+  start_fleet(200);
+  fleet->service.epochs_per_second = 25;  // So that a round still fits into one packet.
+  get_member().packet_time = 700us;
+  fleet->scheduler.run_for(5s);
+  EXPECT_LT(measure_median_link_delay(), 20ms);
+  EXPECT_LT(measure_max_lag_ms(), 200 * 0.7 * 1.6);
+  EXPECT_EQ(std::ranges::count_if(fleet->subscriber_hosts, [](auto& host) { return host.get_process().is_stale(); }),
+            0);
+}
+
+TEST_F(RoundControlTest, KeepsTheQueueOfASharedProcessorShort) {
+  start_fleet(100);
+  share_processor(300us);
+  fleet->scheduler.run_for(2s);
+  EXPECT_LT(measure_max_lag_ms(), 100 * 0.3 * 1.75);
+  EXPECT_LT(processor.get_queueing_delay(fleet->scheduler.get_time()), 10ms);
+}
+
 TEST_F(RoundControlTest, ReturnsToImmediateWritesAfterCongestion) {
   start_fleet(100);
   get_member().packet_time = 500us;

@@ -1,0 +1,136 @@
+// The leader's control loop, with the relays' loops and a CPU cost for each daemon.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "feed_simulator/fleet.h"
+#include "replica/publication_limiter.h"
+
+namespace clustermap::simulation::feeds {
+namespace {
+
+using replica::PublicationLimiter;
+
+constexpr size_t kChangeBytes = 128;
+constexpr size_t kDaemonCount = 12;
+constexpr size_t kRackSize = 3;
+
+class PublicationControlTest : public testing::Test {
+ protected:
+  struct Figures {
+    double bulk_rate;  // Changes per second.
+    Duration max_normal_wait;
+    Duration max_lag;  // Of the last daemon, and so of a fence.
+  };
+
+  // Each daemon applies about `capacity` changes per second.
+  void start_fleet(int capacity) {
+    spdlog::set_level(spdlog::level::off);
+    fleet.emplace(1, FleetOptions{.member_count = 3, .daemon_count = kDaemonCount, .epochs_per_second = 0});
+    for (size_t index = 0; index < kDaemonCount; ++index) {
+      fb::DaemonT daemon = test::make_daemon(index, 1, kRackSize);
+      const std::string key = get_signing_key().get_public_key();
+      daemon.public_key.assign(key.begin(), key.end());
+      fleet->service.put_object(daemon);
+      fleet->subscriber_hosts[index].processor = &processors_[index];
+      set_capacity(index, capacity);
+    }
+    for (uint32_t index = 0; index < fleet->member_hosts.size(); ++index) {
+      fleet->member_hosts[index].on_daemon_delays = [this, index](const pb::DaemonDelays& delays) {
+        limiter_.record_delays({index, 0}, delays, fleet->scheduler.get_time());
+      };
+    }
+    fleet->scheduler.run_for(3s);
+  }
+
+  void set_capacity(size_t index, int capacity) {
+    fleet->subscriber_hosts[index].kib_time = Duration(1s) * 1024 / (capacity * kChangeBytes);
+  }
+
+  // One flow sends 200 changes per second, and another offers up to 10,000 in batches of `batch_size`.
+  Figures run_load(Duration duration, size_t batch_size) {
+    Scheduler& scheduler = fleet->scheduler;
+    Figures figures{};
+    const Duration start_time = scheduler.get_time();
+    Duration normal_time = start_time;
+    Duration bulk_time = start_time;
+    for (Duration now = start_time; now < start_time + duration; scheduler.run_for(5ms), now = scheduler.get_time()) {
+      limiter_.advance_time(now);
+      for (; normal_time <= now && try_publish(normal_tokens_, 1); normal_time += 5ms) {
+        figures.max_normal_wait = std::max(figures.max_normal_wait, now - normal_time);
+      }
+      for (bulk_time = std::max(bulk_time, now - 5ms); bulk_time <= now && try_publish(bulk_tokens_, batch_size);) {
+        bulk_time += 100us * batch_size;
+        figures.bulk_rate += static_cast<double>(batch_size) / (duration / 1.0s);
+      }
+      commit_times_.try_emplace(fleet->service.get_head()->state.epoch, now);
+      for (const SubscriberHost& host : fleet->subscriber_hosts) {
+        const auto missing = commit_times_.upper_bound(host.cached_epoch->state.epoch);
+        if (missing != commit_times_.end()) figures.max_lag = std::max(figures.max_lag, now - missing->second);
+      }
+    }
+    RecordProperty("bulk_rate", static_cast<int>(figures.bulk_rate));
+    RecordProperty("max_lag_ms", static_cast<int>(figures.max_lag / 1ms));
+    EXPECT_LE(figures.max_normal_wait, 10ms);
+    return figures;
+  }
+
+  std::optional<Fleet> fleet;
+
+ private:
+  bool try_publish(TokenBucket& tokens, size_t change_count) {
+    if (!limiter_.can_admit(tokens, change_count * kChangeBytes)) return false;
+    limiter_.charge_command(tokens, change_count * kChangeBytes);
+    std::string value(change_count * kChangeBytes, '\0');
+    std::ranges::generate(value, [this] { return static_cast<char>(fleet->scheduler.draw_number()); });
+    fleet->service.put_record(fmt::format("p/load/{}", ++command_count_ % 1000), std::move(value));
+    return true;
+  }
+
+  std::array<Resource, kDaemonCount> processors_;
+  PublicationLimiter limiter_;
+  TokenBucket normal_tokens_ = PublicationLimiter::make_flow_bucket();
+  TokenBucket bulk_tokens_ = PublicationLimiter::make_flow_bucket();
+  std::map<uint64_t, Duration> commit_times_;
+  uint64_t command_count_ = 0;
+};
+
+TEST_F(PublicationControlTest, AdmitsAllOfABurstThatTheFleetCanApply) {
+  start_fleet(100'000);
+  const Figures figures = run_load(2s, 20);
+  EXPECT_GT(figures.bulk_rate, 8500);
+  EXPECT_LT(figures.max_lag, 50ms);
+}
+
+TEST_F(PublicationControlTest, HoldsTheDelayNearItsTargetAtTheFleetsCapacity) {
+  start_fleet(3000);
+  EXPECT_LT(run_load(1s, 20).max_lag, 250ms);
+  const Figures figures = run_load(6s, 20);
+  EXPECT_GT(figures.bulk_rate, 2000);
+  EXPECT_LT(figures.max_lag, 200ms);
+}
+
+TEST_F(PublicationControlTest, BoundsTheDelayOfAFleetThatIsShortOfCpu) {
+  start_fleet(800);
+  EXPECT_LT(run_load(8s, 1).max_lag, 1s);
+}
+
+TEST_F(PublicationControlTest, OneLargeBatchAtATimePrecedesAFence) {
+  start_fleet(2000);
+  EXPECT_LT(run_load(8s, 1000).max_lag, 1s);
+}
+
+TEST_F(PublicationControlTest, IgnoresTheWorstRackAndAStalledHost) {
+  start_fleet(100'000);
+  for (size_t index = 0; index <= kRackSize; ++index) set_capacity(index, 100);
+  EXPECT_GT(run_load(2s, 20).bulk_rate, 8500);
+}
+
+TEST_F(PublicationControlTest, IgnoresAStalledRelay) {
+  start_fleet(100'000);
+  fleet->member_hosts[&fleet->member_hosts[0] == fleet->service.get_leader() ? 1 : 0].pause();
+  EXPECT_GT(run_load(2s, 20).bulk_rate, 8500);
+}
+
+}  // namespace
+}  // namespace clustermap::simulation::feeds
