@@ -80,6 +80,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The p99 of command latency exceeds 250 ms; check fsync time and the network between members.
+      - alert: ClustermapSlowPropagation
+        expr: histogram_quantile(0.99, sum by (le) (rate(clustermap_propagation_seconds_bucket[5m]))) > 0.5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The p99 of propagation exceeds 500 ms; `clustermapctl propagation` names who lags.
       - alert: ClustermapFrequentElections
         expr: max(increase(clustermap_replica_ballot_changes_total[15m])) > 5
         labels: {severity: warning}

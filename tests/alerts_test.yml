@@ -65,3 +65,17 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations:
               summary: No member has quorum, so the map cannot change and failed daemons are not marked down.
+
+  - name: Propagation is slow once more than 1% of the subscribers lag
+    interval: 1m
+    input_series:
+      - {series: 'clustermap_propagation_seconds_bucket{le="0.1"}', values: 0+1000x60}
+      - {series: 'clustermap_propagation_seconds_bucket{le="2.5"}', values: 0+1005x30 31200+1050x29}
+      - {series: 'clustermap_propagation_seconds_bucket{le="+Inf"}', values: 0+1005x30 31200+1050x29}
+    alert_rule_test:
+      - {eval_time: 30m, alertname: ClustermapSlowPropagation}
+      - eval_time: 50m
+        alertname: ClustermapSlowPropagation
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: The p99 of propagation exceeds 500 ms; `clustermapctl propagation` names who lags.}

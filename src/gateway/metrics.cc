@@ -5,6 +5,27 @@
 #include "gateway/metric_descriptions.h"
 
 namespace clustermap::gateway {
+namespace {
+
+prometheus::MetricFamily make_propagation_family(const feed::DelayHistogram& delays) {
+  prometheus::ClientMetric metric;
+  prometheus::ClientMetric::Histogram& histogram = metric.histogram;
+  histogram.sample_sum = delays.get_sum_seconds();
+  for (size_t index = 0; index < feed::DelayHistogram::kBucketCount; ++index) {
+    histogram.sample_count += delays.get_bucket_count(index);
+    // The bounds 1, 2.5 and 5 of each decade, from 1 ms on.
+    if (const size_t step = index % 10; index < 10 || (step != 0 && step != 4 && step != 7)) continue;
+    histogram.bucket.push_back(
+        {histogram.sample_count, std::chrono::duration<double>(feed::DelayHistogram::get_upper_bound(index)).count()});
+  }
+  histogram.bucket.back().upper_bound = std::numeric_limits<double>::infinity();
+  return {"clustermap_propagation_seconds",
+          "Time from the seal until a subscriber below this member holds the epoch; sampled.",
+          prometheus::MetricType::Histogram,
+          {std::move(metric)}};
+}
+
+}  // namespace
 
 Metrics::Metrics()
     : response_counts_(prometheus::BuildCounter()
@@ -37,7 +58,7 @@ void Metrics::record_fault(const pb::Fault& fault) {
   fault_counts_.Add({{"stage", fault.stage()}, {"fault", fault.kind()}}).Increment();
 }
 
-std::string Metrics::serialize_with(const std::vector<Sample>& samples) const {
+std::string Metrics::serialize_with(const std::vector<Sample>& samples, const feed::DelayHistogram& propagation) const {
   std::map<std::string, prometheus::MetricFamily> sampled_families;
   for (const Sample& sample : samples) {
     prometheus::MetricFamily& family = sampled_families[sample.name];
@@ -47,6 +68,7 @@ std::string Metrics::serialize_with(const std::vector<Sample>& samples) const {
     family.metric.push_back({.label = sample.labels, .counter = {sample.value}, .gauge = {sample.value}});
   }
   std::vector<prometheus::MetricFamily> families = registry_.Collect();
+  families.push_back(make_propagation_family(propagation));
   for (auto& [name, family] : sampled_families) families.push_back(std::move(family));
   return prometheus::TextSerializer().Serialize(families);
 }

@@ -4,6 +4,7 @@
 #include <prometheus/histogram.h>
 #include <prometheus/registry.h>
 
+#include "feed/delay_histogram.h"
 #include "gateway/exchange.h"
 #include "net/event_loop.h"
 #include "protocol/command.pb.h"
@@ -24,8 +25,8 @@ class Metrics {
 
   void record_response(const Exchange& exchange, int status, net::Clock::duration duration);
   void record_fault(const pb::Fault& fault);
-  // Returns the recorded metrics and `samples` in the Prometheus text format.
-  std::string serialize_with(const std::vector<Sample>& samples) const;
+  // Returns the recorded metrics, `samples` and `propagation` in the Prometheus text format.
+  std::string serialize_with(const std::vector<Sample>& samples, const feed::DelayHistogram& propagation) const;
 
  private:
   struct RouteMetrics {

@@ -18,8 +18,10 @@ RelayQueries::RelayQueries(net::EventLoop& loop, ReplicaClient& replica)
   poll_timer_.start_periodic(1s, [this] { poll_metrics(); });
 }
 
+bool RelayQueries::can_start_query() const { return queries_.size() < kMaxQueryCount; }
+
 Status RelayQueries::start_query(pb::RelayQuery query, std::unique_ptr<Collector> collector) {
-  if (queries_.size() >= kMaxQueryCount) {
+  if (!can_start_query()) {
     return Error{ErrorCode::kOverloaded,
                  fmt::format("{} barrier and session requests are already in progress", kMaxQueryCount)};
   }
@@ -36,6 +38,7 @@ void RelayQueries::handle_answer(const pb::RoutedMessage::Address& source, const
   if (answer.query_id() == 0) {
     processes_[process_id] = {answer, net::Clock::now()};
     add_counter_increases(process_id, answer);
+    propagation_.record_answer(source.member_id(), answer, net::Clock::now());
   }
   const auto entry = queries_.find(answer.query_id());
   if (entry != queries_.end() && entry->second.collector->add_answer(process_id, answer)) queries_.erase(entry);
@@ -68,12 +71,10 @@ void RelayQueries::add_counter_increases(const ProcessId& process_id, const pb::
   }
 }
 
-double RelayQueries::get_max_subscriber_count() const {
-  double count = 0;
-  for (const auto& [id, process] : processes_) {
-    count = std::max(count, process.find_metric("relay_process_subscribers_max").value_or(0));
-  }
-  return count;
+bool RelayQueries::can_list_every_agent() const {
+  return replica_.get_status().quorum() && std::ranges::all_of(processes_, [](const auto& entry) {
+           return entry.second.metrics_answer.fleet_status().has_delivery();
+         });
 }
 
 void RelayQueries::append_warnings(std::vector<Warning>& warnings) const {

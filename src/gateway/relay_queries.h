@@ -4,6 +4,7 @@
 #include <set>
 
 #include "gateway/fleet_monitor.h"
+#include "gateway/propagation_monitor.h"
 #include "protocol/relay_control.pb.h"
 #include "replica_client/replica_client.h"
 
@@ -28,15 +29,17 @@ class RelayQueries {
 
   // Returns `overloaded` if too many queries are in progress.
   Status start_query(pb::RelayQuery query, std::unique_ptr<Collector> collector);
+  bool can_start_query() const;
   void handle_answer(const pb::RoutedMessage::Address& source, const pb::RelayAnswer& answer);
 
   // The processes that answered a recent poll.
   std::set<ProcessId> get_processes() const;
   // Summed over the processes that `member_id` feeds. A counter includes those that it has fed, and never falls.
   std::map<std::string, double> get_metrics(MemberId member_id) const;
-  // Of the busiest process.
-  double get_max_subscriber_count() const;
   const std::vector<std::string>& get_outdated_relays() const { return fleet_.get_outdated_relays(); }
+  const PropagationMonitor& get_propagation() const { return propagation_; }
+  // False without quorum, and while a member runs release 0.2.
+  bool can_list_every_agent() const;
   // Those about relays, agents and diverged subscribers.
   void append_warnings(std::vector<Warning>& warnings) const;
 
@@ -76,6 +79,7 @@ class RelayQueries {
   std::map<uint64_t, Counters> process_counters_;
   std::map<MemberId, std::map<std::string, double>> counter_totals_;
   FleetMonitor fleet_;
+  PropagationMonitor propagation_;
 };
 
 }  // namespace clustermap::gateway

@@ -65,6 +65,7 @@ def test_the_page_follows_the_cluster_and_shows_user_text_as_text(create_cluster
     browser.find_element(By.ID, "token").send_keys(f" {token} \n")
     wait_for_text(browser, "members", "leader")
     wait_for_text(browser, "racks", "north: 0/1 up")
+    wait_for_text(browser, "propagation", "0/0 subscribers are current")
     wait_for_text(browser, "epochs", member.get_status()["hash"][:12])
     wait_for_text(browser, "faults", MARKUP)
     assert browser.find_elements(By.TAG_NAME, "img") == []

@@ -166,7 +166,10 @@ def generate_document(module: Json, gateway: Json) -> Json:
     for path, operations in gateway["paths"].items():
         paths.setdefault(path, {}).update(operations)
     for name, schema in gateway["components"]["schemas"].items():
-        builder.add_schema(name, schema)
+        if list(schema) == ["properties"]:  # Fields that the gateway adds to an item of the module.
+            builder.schemas[name]["properties"] |= schema["properties"]
+        else:
+            builder.add_schema(name, schema)
     builder.add_change_variants(module)
     components = gateway["components"] | {"schemas": builder.schemas}
     return dict(_add_integer_formats(gateway | {"paths": paths, "components": components}))

@@ -168,6 +168,9 @@ class Client(Transport):
     def list_sessions(self, *, client: str | None = None) -> responses.SessionPage:
         return cast(responses.SessionPage, self.read_json("/v1/sessions", {"client": client}))
 
+    def get_propagation(self) -> responses.Propagation:
+        return cast(responses.Propagation, self.read_json("/v1/propagation"))
+
     def has_seen_instance(self, client: str, instance_id: str) -> bool:
         """True if the answering member has heard of a session, current or past, of this instance."""
         return bool(self.read_json("/v1/instances", {"client": client, "instance_id": instance_id})["seen"])

@@ -130,6 +130,11 @@ class Agent(TypedDict):
     public_key: str
     rack: str | None
     version: int
+    state: NotRequired[Literal["current", "lagging", "stale", "silent", "disconnected", "unknown"]]
+    epoch: NotRequired[int | None]
+    lag_ms: NotRequired[int | None]
+    release: NotRequired[str | None]
+    relay: NotRequired[str | None]
 
 
 class Revocation(TypedDict):
@@ -324,6 +329,20 @@ class Session(TypedDict):
 class PendingPg(TypedDict):
     pool: str
     pg: int
+
+
+class DownstreamLag(TypedDict):
+    kind: str
+    name: str
+    lag_ms: int
+
+
+class Propagation(State):
+    subscriber_count: int
+    current_count: int
+    p50_ms: float
+    p99_ms: float
+    slowest: list[DownstreamLag]
 
 
 class Barrier(State):

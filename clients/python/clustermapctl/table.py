@@ -51,6 +51,10 @@ _OVERVIEW = [
         run=reads.get_health, render=views.render_health,
     ),
     _define_read(
+        "propagation", "Show how long epochs take to reach the subscribers, and who lags", "/v1/propagation",
+        render=views.render_propagation,
+    ),
+    _define_read(
         "usage", "Show the reported usage of pools and daemons, and the states of the PGs", "/v1/usage",
         run=reads.get_usage, render=views.render_usage,
     ),
@@ -143,6 +147,9 @@ _CUSTOMIZATIONS = {
     ),
     "pool delete": _WITH_CONFIRMED_POOL,
     "pool revoke-grants": _WITH_CONFIRMED_POOL,
+    "agent list": Customization(
+        render=views.make_table_renderer("host rack state epoch lag_ms release relay public_key version")
+    ),
     "client list": Customization(render=views.make_table_renderer("name version sections instance_ids pools")),
     "client grant": Customization(
         [

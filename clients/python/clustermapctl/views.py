@@ -67,6 +67,11 @@ def render_usage(usage: Any) -> list[str]:
     return [*pool_lines, "", *format_table(daemons, "id used used_bytes capacity_bytes full")]
 
 
+def render_propagation(document: Any) -> list[str]:
+    slowest_lines = format_table(document["slowest"], "kind name lag_ms")
+    return [*render_record(_omit_fields(document, "slowest")), "", *slowest_lines]
+
+
 def render_barrier(barrier: Any) -> list[str]:
     return [f"every up daemon holds epoch {barrier['barrier_epoch']}"]
 

@@ -131,6 +131,16 @@ function createHealth(status) {
   return [createTable(["Warning", "Cause", "Remedy"], rows, "No warnings.")];
 }
 
+function createPropagation(propagation) {
+  const {current_count: currentCount, subscriber_count: count, p50_ms: p50, p99_ms: p99} = propagation;
+  const times = p99 > 0 ? `; an epoch takes ${p50} ms at p50 and ${p99} ms at p99` : "";
+  const rows = propagation.slowest.map((item) => [item.kind, item.name, `${item.lag_ms} ms`]);
+  return [
+    createElement("p", "", createLabel(currentCount === count ? "good" : "warning", `${currentCount}/${count} subscribers are current`), times),
+    createTable(["Slowest", "Name", "Lag"], rows, "Nobody lags."),
+  ];
+}
+
 function createMembers(status) {
   const rows = status.members.map((member) => [
     member.id,
@@ -208,7 +218,7 @@ function signOut(message) {
   showError(message);
 }
 
-function renderPage([status, upgrade, topology, epochs, faults]) {
+function renderPage([status, upgrade, topology, propagation, epochs, faults]) {
   if (status.error?.code === "unauthorized") return signOut(status.error.message);
   if (status.error) throw new Error(status.error.message);
   renderSummary(status, upgrade, topology);
@@ -216,6 +226,7 @@ function renderPage([status, upgrade, topology, epochs, faults]) {
   renderSection("#members", status, createMembers, !status.quorum);
   renderSection("#epochs", epochs, createEpochs);
   getElement("#pause").textContent = selectedEpoch === null ? "Pause" : "Resume";
+  renderSection("#propagation", propagation, createPropagation);
   renderSection("#racks", topology, createRacks);
   renderSection("#faults", faults, createFaults);
   updateContent("#updated", [`Member ${status.member_id}, ${formatTime(Date.now())}`], true);
@@ -241,7 +252,7 @@ async function refreshPage() {
   try {
     const openKeys = [...document.querySelectorAll("#racks > [open]")].map((details) => details.dataset.key);
     const responses = await Promise.all([
-      ...["/v1/status", "/v1/upgrade", "/v1/topology"].map(fetchJson), fetchEpochs(),
+      ...["/v1/status", "/v1/upgrade", "/v1/topology", "/v1/propagation"].map(fetchJson), fetchEpochs(),
       fetchJson(`/v1/faults?limit=${faultsByCause.size === 0 ? MAX_ROW_COUNT : 50}`), ...openKeys.map(loadDetails),
     ]);
     if (count === refreshCount) renderPage(responses);

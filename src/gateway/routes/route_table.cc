@@ -24,6 +24,7 @@ std::vector<Route> make_routes() {
       {"GET /v1/faults/{id}", kToken, handle_get_fault},
       {"GET /v1/faults/{id}/bundle", kAdmin, handle_get_fault_bundle},
       {"GET /v1/sessions", kToken, handle_list_sessions, {"client"}},
+      {"GET /v1/propagation", kToken, handle_get_propagation},
       {"GET /v1/instances", kToken, handle_get_instance, {"client", "instance_id"}},
       {"GET /v1/safe-to-stop", kToken, handle_safe_to_stop, {"daemons", "host", "rack", "erase"}},
       {"GET /v1/usage", kToken, handle_get_usage},
@@ -53,7 +54,9 @@ std::vector<Route> make_routes() {
       {"GET /dom.js", kPublic, handle_get_script},
       {"GET /status.css", kPublic, handle_get_stylesheet},
   };
-  for (const std::string_view name : kModuleRouteNames) routes.push_back({name, kQuery, handle_query});
+  for (const std::string_view name : kModuleRouteNames) {
+    routes.push_back({name, kQuery, name == "GET /v1/agents" ? handle_list_agents : handle_query});
+  }
   return routes;
 }
 

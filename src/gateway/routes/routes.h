@@ -32,6 +32,9 @@ RouteHandler handle_list_faults, handle_get_fault, handle_get_fault_bundle;
 // subscribers.cc
 RouteHandler handle_list_sessions, handle_barrier;
 
+// propagation.cc
+RouteHandler handle_get_propagation, handle_list_agents;
+
 // usage.cc
 RouteHandler handle_safe_to_stop, handle_get_usage;
 

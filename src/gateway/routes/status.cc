@@ -168,7 +168,10 @@ void handle_get_metrics(Services& services, const ExchangePtr& exchange) {
         std::bind_front(count_daemons, records), [&services, exchange](std::vector<Metrics::Sample> samples) {
           std::ranges::move(collect_samples(services), std::back_inserter(samples));
           exchange->send_response(
-              {200, services.metrics.serialize_with(samples), "text/plain; version=0.0.4; charset=utf-8"});
+              {200,
+               services.metrics.serialize_with(
+                   samples, services.relays.get_propagation().get_member_histogram(services.config.member_id)),
+               "text/plain; version=0.0.4; charset=utf-8"});
         });
   });
 }
