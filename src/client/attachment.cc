@@ -113,7 +113,6 @@ Status Attachment::handle_frame(std::string_view payload) {
 
 // The socket is shut down first, which a barrier relies on; see Dispatcher::report_held_epoch().
 void Attachment::handle_close(const Error& error) {
-  const Error reason = error;
   if (socket_) socket_->shut_down();
   if (socket_ && os::BootClock::now() >= link_.connect_time + kRetryDelay.maximum) failure_count_ = 0;
   socket_.reset();
@@ -124,7 +123,7 @@ void Attachment::handle_close(const Error& error) {
   std::minstd_rand random_engine(os::BootClock::now().time_since_epoch().count());
   const feed::Duration delay(std::uniform_int_distribution(max_delay.count() / 2, max_delay.count())(random_engine));
   start_timer(delay, [this] { connect_to_agent(); });
-  report_disconnect(reason);
+  report_disconnect(error);
 }
 
 void Attachment::report_disconnect(const Error& error) {

@@ -129,7 +129,7 @@ std::string issue_agent_credential(SSL_CTX* context, std::string_view cluster_id
 
   credential.set_certificate(encode_certificate(SSL_CTX_get0_certificate(context)));
   STACK_OF(X509)* chain = nullptr;
-  SSL_CTX_get0_chain_certs(context, &chain);
+  SSL_CTX_get0_chain_certs(context, static_cast<void*>(&chain));
   for (int index = 0; index < sk_X509_num(chain); ++index)
     credential.add_chain(encode_certificate(sk_X509_value(chain, index)));
 

@@ -1,12 +1,11 @@
 // What the records cost a process and its host, beside their contents.
 #include <fmt/core.h>
 #include <sys/mman.h>
-#include <sys/resource.h>
 #include <sys/stat.h>
 
+#include <bit>
 #include <fstream>
 #include <random>
-#include <set>
 
 #include "unit/records/record_model.h"
 #include "unit/records/store_support.h"
@@ -42,9 +41,8 @@ std::vector<Mapping> list_store_mappings() {
     if (line.find("/memfd:clustermap") != std::string::npos) {
       size_t dash_index = 0;
       const uintptr_t start = std::stoull(line, &dash_index, 16);
-      // NOLINTNEXTLINE(performance-no-int-to-ptr): the kernel prints the address.
-      mappings.push_back(
-          {reinterpret_cast<char*>(start), std::stoull(line.substr(dash_index + 1), nullptr, 16) - start});
+      const size_t byte_count = std::stoull(line.substr(dash_index + 1), nullptr, 16) - start;
+      mappings.push_back({std::bit_cast<char*>(start), byte_count});
       is_in_store = true;
     } else if (line.starts_with("VmFlags:") && std::exchange(is_in_store, false)) {
       mappings.back().is_dumped = line.find(" dd") == std::string::npos;
