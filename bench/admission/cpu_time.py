@@ -12,7 +12,7 @@ from harness import Cluster
 from reads.support import run_valid_load, start_loaded_cluster
 
 DURATION_S = 10
-ROLES = ("gateway", "replica", "worker", "relay", "controller")
+ROLES = ("gateway", "replica", "worker", "relay", "controller", "canary")
 
 
 def get_command_count(cluster: Cluster) -> float:

@@ -9,12 +9,11 @@
 #include "agent/state_directory.h"
 #include "base/encoding.h"
 #include "client/attachment.h"
-#include "client/map_state.h"
+#include "client/epoch_indexer.h"
 #include "client/session.h"
 #include "clustermap/private_key.h"
 #include "map/keys.h"
 #include "os/system_call.h"
-#include "protocol/quarantine.h"
 #include "records/shared_store.h"
 
 namespace clustermap::agent {
@@ -53,7 +52,9 @@ class Agent final : Environment, client::SessionListener {
     const std::filesystem::path socket_path =
         options.socket_path.empty() ? client::get_agent_socket_path(config.cluster_id) : options.socket_path;
     server_.emplace(poller_, dispatcher_, socket_path, config.cluster_id, net::SigningKey(key.get_seed()));
-    if (cached_epoch) dispatcher_.handle_epoch(cached_epoch);
+    if (cached_epoch && indexer_.try_index_cached_epoch(cached_epoch, state_directory_.get_cache(), get_time())) {
+      dispatcher_.handle_epoch(cached_epoch);
+    }
     admission_ = state_directory_.load_admission();
     start_service_if_ready();
     session_.emplace(group_,
@@ -98,8 +99,8 @@ class Agent final : Environment, client::SessionListener {
   }
 
   bool publish_epoch(const feed::VerifiedEpochPtr& epoch) override {
-    map_ = client::advance_map(map_, epoch);
-    const bool is_new_generation = store_.publish_epoch(map_.get_state().contents);
+    store_.set_failing(false);
+    const bool is_new_generation = store_.publish_epoch(indexer_.get_map().get_state().contents);
     if (is_new_generation) log_generation(epoch->delta ? "compaction" : "snapshot");
     return is_new_generation;
   }
@@ -124,15 +125,44 @@ class Agent final : Environment, client::SessionListener {
   }
 
   bool is_peer_closed(SubscriberId id) const override { return server_->is_peer_closed(id); }
-  void close_connection(SubscriberId id, const Error& reason) override { server_->close_connection(id, reason); }
 
-  void handle_epoch(const feed::VerifiedEpochPtr& epoch) override {
-    dispatcher_.handle_epoch(epoch);
-    state_directory_.store_epoch(epoch);
-    if (!server_->is_serving()) start_service_if_ready();
+  // A subscriber that is refused for the agent's staleness would connect directly, and index the same epoch.
+  void close_connection(SubscriberId id, const Error& reason) override {
+    server_->close_connection(id,
+                              reason.code == ErrorCode::kUnavailable && is_failing() ? indexer_.get_error() : reason);
   }
 
+  bool is_failing() const { return indexer_.get_state() == client::EpochIndexer::State::kFailed; }
+
+  void handle_epoch(const feed::VerifiedEpochPtr& epoch) override {
+    indexer_.add_epoch(epoch);
+    advance_indexer();
+  }
+
+  void handle_status_change() override { advance_indexer(); }
+
   void handle_confirmation() override {
+    advance_indexer();
+    forward_confirmation();
+  }
+
+  void advance_indexer() {
+    const client::EpochIndexer::State previous_state = indexer_.get_state();
+    if (indexer_.try_advance(session_->has_caught_up(), get_time())) {
+      dispatcher_.handle_epoch(indexer_.get_epoch());
+      indexer_.drain_epochs(std::bind_front(&StateDirectory::store_epoch, &state_directory_));
+      if (!server_->is_serving()) start_service_if_ready();
+    }
+    if (indexer_.get_state() == previous_state) return;
+    if (!is_failing()) return forward_confirmation();
+    was_sampled_stale_ = true;
+    spdlog::error("index_failed reason={}", indexer_.get_error().message);
+    store_.set_failing(true);
+    report_metrics();
+  }
+
+  void forward_confirmation() {
+    if (!indexer_.is_current()) return;
     // An earlier confirmation does not show that this process holds all that its predecessor published.
     const feed::TimePoint time = session_->get_confirmation_time();
     dispatcher_.handle_confirmation(time < start_time_ ? feed::kNeverConfirmed : time);
@@ -201,7 +231,7 @@ class Agent final : Environment, client::SessionListener {
 
   void report_metrics_periodically() {
     metrics_timer_.start_at(net::Clock::now() + kMetricsInterval, [this] {
-      was_sampled_stale_ = session_->is_connected() && session_->is_stale();
+      was_sampled_stale_ = session_->is_connected() && (session_->is_stale() || is_failing());
       report_metrics();
       on_progress_();
       report_metrics_periodically();
@@ -214,8 +244,8 @@ class Agent final : Environment, client::SessionListener {
   std::function<void()> on_progress_;
   StateDirectory state_directory_;
   std::optional<StateDirectory::Admission> admission_;
-  ClusterMap map_;
   StoreWriter store_;
+  client::EpochIndexer indexer_{ClusterMap(), [this] { store_.set_failing(true); }};
   net::Poller poller_;
   net::Poller::Timer timer_{poller_};
   feed::TimePoint timer_time_ = feed::TimePoint::max();

@@ -24,6 +24,8 @@ class StateDirectory {
   feed::VerifiedEpochPtr load_epoch();
   std::optional<Admission> load_admission() const;
 
+  // Only for its thread-safe functions.
+  const client::MapCache& get_cache() const { return cache_; }
   void store_epoch(feed::VerifiedEpochPtr epoch);
   // nullopt deletes it.
   void store_admission(const std::optional<Admission>& admission);

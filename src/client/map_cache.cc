@@ -12,6 +12,7 @@ namespace {
 using Path = std::filesystem::path;
 
 constexpr std::string_view kPartialSnapshotPrefix = "snapshot.";
+constexpr std::string_view kIndexingMarkName = "indexing";
 constexpr size_t kMinCompactionBytes = 1 << 20;
 constexpr auto kRetryInterval = std::chrono::seconds(5);
 
@@ -20,20 +21,23 @@ Path create_mark_path(const Path& directory) {
   return directory / kMarkName;
 }
 
-std::shared_ptr<const std::string> get_snapshot_frames(const VerifiedEpoch& epoch) {
-  if (epoch.snapshot_frames) return epoch.snapshot_frames;
-  const auto frames = std::make_shared<std::string>();
-  for (SnapshotEncoder encoder(epoch.state, epoch.state.sections); !encoder.is_done();) {
-    append_frame(*frames, encoder.encode_next_chunk());
-  }
-  return frames;
-}
-
+// Encodes one chunk at a time, because all subscribers of a host do this at once when their agent fails.
 size_t write_snapshot(const Path& path, const VerifiedEpoch& epoch, const std::set<Path>& obsolete_paths) {
-  const std::shared_ptr<const std::string> contents = get_snapshot_frames(epoch);
-  os::write_file(path, *contents);
+  size_t byte_count = 0;
+  os::replace_file(path, [&](const os::File& file) {
+    const auto write_frames = [&](std::string_view frames) {
+      file.write_all(frames);
+      byte_count += frames.size();
+    };
+    if (epoch.snapshot_frames) return write_frames(*epoch.snapshot_frames);
+    for (SnapshotEncoder encoder(epoch.state, epoch.state.sections); !encoder.is_done();) {
+      std::string frame;
+      append_frame(frame, encoder.encode_next_chunk());
+      write_frames(frame);
+    }
+  });
   for (const Path& obsolete_path : obsolete_paths) std::filesystem::remove(obsolete_path);
-  return contents->size();
+  return byte_count;
 }
 
 }  // namespace
@@ -57,6 +61,17 @@ VerifiedEpochPtr MapCache::load_epoch(SectionMask sections) {
     if ((sections & to_mask(section)) == 0 && state.records.get_section_digest(section) != Digest{}) return nullptr;
   }
   return state.epoch == 0 ? nullptr : std::make_shared<VerifiedEpoch>(VerifiedEpoch{std::move(state)});
+}
+
+// A directory needs no data block and no descriptor. If the disk refuses it, the map is indexed all the same.
+bool MapCache::try_mark_indexing() const {
+  std::error_code error;
+  return std::filesystem::create_directory(directory_ / kIndexingMarkName, error) || error;
+}
+
+void MapCache::clear_indexing_mark() const {
+  std::error_code error;
+  std::filesystem::remove(directory_ / kIndexingMarkName, error);
 }
 
 void MapCache::store_epoch(const VerifiedEpoch& epoch) {
@@ -112,7 +127,7 @@ void MapCache::poll_snapshot() {
   }
   try {
     snapshot_bytes_ = pending_snapshot_.get();
-  } catch (const std::system_error& error) {
+  } catch (const std::exception& error) {
     record_error(error);
   }
 }
@@ -134,7 +149,7 @@ void MapCache::start_snapshot(const VerifiedEpoch& epoch) {
                                  list_files(directory_, kSegmentPrefix));
 }
 
-void MapCache::record_error(const std::system_error& error) {
+void MapCache::record_error(const std::exception& error) {
   error_ = error.what();
   retry_time_ = std::chrono::steady_clock::now() + kRetryInterval;
 }

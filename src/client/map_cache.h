@@ -19,6 +19,11 @@ class MapCache {
 
   // Returns the newest intact epoch, or nullptr. Call it before store_epoch().
   VerifiedEpochPtr load_epoch(SectionMask sections);
+  // A process marks the loaded epoch before it indexes it, and clears the mark once it has indexed any epoch. Returns
+  // false if an earlier process has not cleared it, so that a map which ends each process is not indexed at each start.
+  // Both are thread-safe.
+  bool try_mark_indexing() const;
+  void clear_indexing_mark() const;
   // Appends the delta of `epoch`, which must follow the last loaded or stored epoch. Starts a snapshot on another
   // thread if `epoch` has no delta, or the deltas have outgrown the last snapshot.
   void store_epoch(const VerifiedEpoch& epoch);
@@ -43,7 +48,7 @@ class MapCache {
  private:
   void append_deltas(EpochNumber first_epoch, std::string_view frames);
   void start_snapshot(const VerifiedEpoch& epoch);
-  void record_error(const std::system_error& error);
+  void record_error(const std::exception& error);
 
   std::filesystem::path directory_;
   double compaction_ratio_;

@@ -145,7 +145,10 @@ class Session::Implementation final : public LinkOwner {
     link.send_request(request);
   }
 
-  void perform_effect(const effect::SendRequest& effect) { (*find_link(effect.link_id))->send_request(effect.request); }
+  void perform_effect(const effect::SendRequest& effect) {
+    if (effect.request.has_held_epoch() && !listener_.holds_session_epoch()) return;
+    (*find_link(effect.link_id))->send_request(effect.request);
+  }
 
   void perform_effect(const effect::SetLinkExpensive& effect) {
     (*find_link(effect.link_id))->set_expensive(effect.is_expensive);

@@ -6,7 +6,7 @@
 #include <mutex>
 #include <random>
 
-#include "client/read_scheduler.h"
+#include "base/check.h"
 #include "os/boot_id.h"
 
 namespace clustermap::client {
@@ -60,103 +60,20 @@ std::string describe_daemon(const feed::DaemonState& state) {
 
 }  // namespace
 
-bool is_denial(ErrorCode code) {
-  return code == ErrorCode::kRevoked || code == ErrorCode::kBlocklisted || code == ErrorCode::kUnauthenticated;
-}
-
-// A session with a relay, on the subscription's poller.
-class Subscription::DirectConnection final : private SessionListener {
- public:
-  DirectConnection(Subscription& owner, SectionMask sections, VerifiedEpochPtr cached_epoch)
-      : owner_(owner),
-        group_(owner.config_, sections, {.fixed_relays = owner.options_.fixed_relays}),
-        session_(group_,
-                 {.daemon_id = owner.options_.daemon_id,
-                  .client_name = owner.options_.client_name,
-                  .instance_id = owner.options_.instance_id,
-                  .private_key = owner.options_.private_key,
-                  .cached_epoch = std::move(cached_epoch),
-                  .source_address = owner.options_.source_address},
-                 *this),
-        reads_(
-            owner.poller_, group_.get_descriptor(), [this] { return group_.process_events({}) > 0; },
-            std::bind_front(&Subscription::check_idleness, &owner)) {}
-
-  Session& get_session() { return session_; }
-  const net::Endpoint& get_relay() const { return relay_; }
-  void resume_reads() { reads_.start_watching(); }
-
-  void report_agent_error(const std::string& message) {
-    if (!session_.is_connected() || message == reported_agent_error_) return;
-    pb::SubscriberRequest request;
-    request.set_agent_error(reported_agent_error_ = message);
-    session_.send_request(std::move(request));
-  }
-
- private:
-  void handle_epoch(const VerifiedEpochPtr& epoch) override {
-    if (owner_.cache_) owner_.cache_->store_epoch(*epoch);
-    owner_.install_epoch(epoch);
-    owner_.publish_state();
-  }
-  void handle_status_change() override { owner_.publish_state(); }
-  void handle_confirmation() override { owner_.publish_state(); }
-  void handle_feed_start(const feed::FeedStart& start) override {
-    relay_ = start.relay;
-    reported_agent_error_.clear();
-    owner_.on_change_();
-  }
-  void handle_disconnect(const Error& error) override {
-    if (!owner_.is_fallback_pending_) owner_.record_failure(error, std::exchange(relay_epoch_, 0));
-    owner_.publish_state();
-  }
-  void handle_history_page(const pb::HistoryPage& page) override { owner_.handle_history_page(page); }
-  void handle_relay_event(const pb::RelayEvent& event) override {
-    if (!event.has_disconnect()) return;
-    relay_epoch_ = event.disconnect().epoch();
-    const SectionMask permitted_sections = event.disconnect().permitted_sections() & kPublishedSections;
-    if (permitted_sections != 0 && owner_.options_.sections == kPublishedSections) {
-      owner_.schedule_direct_connection({}, permitted_sections);
-    }
-  }
-
-  Subscription& owner_;
-  net::Endpoint relay_;  // The last one that has fed the session.
-  EpochNumber relay_epoch_ = 0;
-  std::string reported_agent_error_;
-  SessionGroup group_;
-  Session session_;
-  ReadScheduler reads_;
-};
-
 Subscription::Subscription(const ClientConfig& config, SubscriptionOptions options)
     : config_(config),
       options_(complete_options(std::move(options), config)),
       fork_count_(start_counting_forks()),
       cache_(open_cache(options_.cache_directory, config.cluster_id)),
       source_(options_.sections),
-      newest_map_(source_.get_map()),
       past_maps_(std::bind_front(&Subscription::request_history, this)) {
-  past_maps_.record_map(newest_map_);
+  past_maps_.record_map(get_map());
   if (options_.daemon_id) {
     notices_.emplace(*options_.daemon_id, options_.instance_id, std::bind_front(&Subscription::send_notice, this));
     peering_requests_.emplace(*options_.daemon_id, std::bind_front(&Subscription::send_notice, this));
   }
   try {
-    if (!options_.agent_socket->empty()) {
-      attachment_.emplace(poller_, config_,
-                          AttachmentOptions{.socket_path = *options_.agent_socket,
-                                            .daemon_id = options_.daemon_id,
-                                            .client_name = options_.client_name,
-                                            .instance_id = options_.instance_id,
-                                            .private_key = options_.private_key,
-                                            .source_address = options_.source_address,
-                                            .sections = options_.sections},
-                          static_cast<AttachmentListener&>(*this));
-      update_notifications();
-    }
-    std::error_code error;
-    if (!std::filesystem::is_socket(*options_.agent_socket, error)) connect_directly(options_.sections);
+    start_connections();
   } catch (const std::runtime_error& error) {
     throw ClientError(get_name(ErrorCode::kInvalidArgument), error.what());
   }
@@ -164,6 +81,51 @@ Subscription::Subscription(const ClientConfig& config, SubscriptionOptions optio
 
 Subscription::~Subscription() {
   if (cache_ && reader_) cache_->try_raise_mark(get_map().get_epoch(), false);
+}
+
+void Subscription::start_connections() {
+  set_state(SourceState::kAttaching);
+  if (!options_.agent_socket->empty()) {
+    attachment_.emplace(poller_, config_,
+                        AttachmentOptions{.socket_path = *options_.agent_socket,
+                                          .daemon_id = options_.daemon_id,
+                                          .client_name = options_.client_name,
+                                          .instance_id = options_.instance_id,
+                                          .private_key = options_.private_key,
+                                          .source_address = options_.source_address,
+                                          .sections = options_.sections},
+                        static_cast<AttachmentListener&>(*this));
+    update_notifications();
+  }
+  std::error_code error;
+  if (!std::filesystem::is_socket(*options_.agent_socket, error))
+    connect_directly(get_map().get_state().contents.sections);
+}
+
+void Subscription::run_or_restart(const std::function<void()>& work) try {
+  work();
+} catch (const std::exception& error) {
+  restart_connections(error.what());
+}
+
+// The exception has left a connection in an unknown state.
+void Subscription::restart_connections(const char* cause) {
+  attachment_.reset();
+  set_state(SourceState::kAwaitingFallback);
+  source_.set_confirmation_time(feed::kNeverConfirmed);
+  fallback_timer_.start_at(net::Clock::now() + kAgentRestartTime, [this] { start_connections(); });
+  record_failure({ErrorCode::kIoError, cause}, 0);
+  on_change_();
+}
+
+void Subscription::set_state(SourceState state) {
+  if (std::exchange(state_, state) != state) fallback_timer_.cancel();
+  if (state != SourceState::kDirect) direct_.reset();
+  if (state == SourceState::kAttached || !reader_) return;
+  source_.detach_reader();
+  source_.set_confirmation_time(feed::kNeverConfirmed);
+  reader_.reset();
+  if (cache_) cache_->try_raise_mark(get_map().get_epoch(), false);
 }
 
 bool Subscription::is_forked() const { return process_fork_count.load(std::memory_order_relaxed) != fork_count_; }
@@ -237,7 +199,7 @@ void Subscription::change_notices(const NoticeChange& change) {
   const ClusterMap map = get_map();
   change(*notices_, map.get_state().contents.records);
   // A report is sent by `change` itself, and repeating all notices for each of many reports would flood the relay.
-  if (!std::exchange(are_notices_started_, true) || get_daemon_state() != daemon_state_) repeat_notices();
+  if (notice_state_ == NoticeState::kUnused || get_daemon_state() != daemon_state_) repeat_notices();
 }
 
 DaemonId Subscription::get_daemon_id() const {
@@ -271,14 +233,10 @@ Status Subscription::handle_generation(std::vector<UniqueDescriptor> descriptors
     const bool may_be_older = reader->get_confirmation_time() < start_time_ - attachment_->get_clock_offset();
     const bool was_confirmed = reader->get_confirmation_time() != feed::kNeverConfirmed;
     if (cache_ && !cache_->try_defer_mark_to_agent(reader->get_epoch(), may_be_older, was_confirmed)) {
-      return Error{ErrorCode::kUnavailable,
+      return Error{reader->is_writer_failing() ? ErrorCode::kIndexFailed : ErrorCode::kUnavailable,
                    "its map is unconfirmed, and may be older than one that this client has seen"};
     }
-    has_tried_agent_ = true;
-    is_fallback_pending_ = false;
-    fallback_timer_.cancel();
-    direct_.reset();
-    newest_map_ = {};
+    set_state(SourceState::kAttached);
     for (const pb::HistoryQuery& query : unanswered_queries_) attachment_->request_history(query);
   }
   reader_ = *std::move(reader);
@@ -299,29 +257,28 @@ Status Subscription::handle_epoch(std::string_view roots, const pb::EpochDelta* 
 }
 
 void Subscription::handle_disconnect(const Error& error) {
-  const bool was_attached = reader_.has_value();
-  has_tried_agent_ = true;
-  if (was_attached) {
-    source_.detach_reader();
-    source_.set_confirmation_time(feed::kNeverConfirmed);
-    reader_.reset();
-    if (cache_) cache_->try_raise_mark(get_map().get_epoch(), false);
-  }
+  const bool is_agent_failing = reader_ && reader_->is_writer_failing() && !is_denial(error.code);
+  const Error cause = is_agent_failing ? make_agent_failure() : error;
+  const SourceState previous_state = state_;
+  set_state(get_state_after_disconnect(state_, cause.code));
   if (direct_) {
     // The attachment fails again every second, so a relay that starts to feed learns the cause too.
     direct_->report_agent_error(attachment_->get_error());
     return on_change_();
   }
-  record_failure(error, 0);
-  if (is_denial(error.code)) {
-    is_fallback_pending_ = false;
-    fallback_timer_.cancel();
-  } else if (!is_fallback_pending_) {
-    const bool may_restart = was_attached && error.code != ErrorCode::kTimeout;
+  if (state_ != SourceState::kAgentFailing || cause.code == ErrorCode::kIndexFailed) record_failure(cause, 0);
+  if (state_ == SourceState::kAwaitingFallback && previous_state != state_) {
+    const bool may_restart = previous_state == SourceState::kAttached && error.code != ErrorCode::kTimeout;
     const auto delay = kAgentRestartTime + std::random_device()() % kAgentRestartTime.count() * 1ms;
     schedule_direct_connection(may_restart ? delay : 0ms, get_map().get_state().contents.sections);
   }
   publish_state();
+}
+
+Error Subscription::make_agent_failure() const {
+  return {ErrorCode::kIndexFailed,
+          fmt::format("agent {}: it cannot index the epochs after {}; its log names the record",
+                      options_.agent_socket->string(), get_map().get_epoch())};
 }
 
 void Subscription::handle_history_page(const pb::HistoryPage& page) {
@@ -330,42 +287,29 @@ void Subscription::handle_history_page(const pb::HistoryPage& page) {
 }
 
 void Subscription::schedule_direct_connection(net::Clock::duration delay, SectionMask sections) {
-  is_fallback_pending_ = true;
-  fallback_timer_.start_at(net::Clock::now() + delay, [this, sections] {
-    is_fallback_pending_ = false;
-    try {
-      connect_directly(sections);
-    } catch (const std::runtime_error& error) {
-      record_failure({ErrorCode::kIoError, error.what()}, 0);
-      schedule_direct_connection(kAgentRestartTime, sections);
-      publish_state();
-    }
-  });
+  fallback_timer_.start_at(net::Clock::now() + delay, [this, sections] { connect_directly(sections); });
 }
 
 void Subscription::connect_directly(SectionMask sections) {
-  if (!options_.allows_direct_connection) return;
-  direct_.reset();
-  newest_map_ = get_map();
-  const EpochState state = newest_map_.get_state().contents;
-  VerifiedEpochPtr epoch;
-  if (state.epoch > 0 && state.sections == sections) {
-    epoch = std::make_shared<VerifiedEpoch>(VerifiedEpoch{state});
-    if (cache_) cache_->store_epoch(*epoch);
-  } else if (state.epoch == 0 && cache_) {
-    epoch = cache_->load_epoch(sections);
-    if (epoch) install_epoch(epoch);
+  if (!options_.allows_direct_connection) {
+    if (state_ != SourceState::kAttaching) set_state(SourceState::kAwaitingAgent);
+    return;
   }
-  cached_epoch_ = newest_map_.get_epoch();
-  direct_ = std::make_unique<DirectConnection>(*this, sections, std::move(epoch));
-  if (cache_ && !cache_->is_mark_known()) direct_->get_session().request_confirmation();
+  set_state(SourceState::kAwaitingFallback);
+  direct_ = std::make_unique<DirectConnection>(static_cast<DirectConnection::Owner&>(*this), poller_, config_, options_,
+                                               sections, get_map(), cache_.get());
+  set_state(SourceState::kDirect);
+  if (direct_->get_map().get_epoch() > get_map().get_epoch()) past_maps_.record_map(direct_->get_map());
   for (const pb::HistoryQuery& query : unanswered_queries_) direct_->get_session().request_history(query);
   publish_state();
 }
 
-void Subscription::install_epoch(const VerifiedEpochPtr& epoch) {
-  newest_map_ = advance_map(newest_map_, epoch);
-  past_maps_.record_map(newest_map_);
+void Subscription::update_failure() {
+  std::optional<Error> error;
+  if (reader_ && reader_->is_writer_failing()) error = make_agent_failure();
+  if (direct_ && direct_->find_index_error() != nullptr) error = *direct_->find_index_error();
+  if (!error && is_connected()) failure_.error.reset();
+  if (error && (!failure_.error || failure_.error->code != error->code)) record_failure(*error, 0);
 }
 
 void Subscription::record_failure(const Error& error, EpochNumber relay_epoch) {
@@ -383,32 +327,31 @@ bool Subscription::is_connected() const {
   return direct_ ? direct_->get_session().is_connected() : reader_.has_value();
 }
 
-bool Subscription::try_release_map(EpochNumber published_epoch) {
-  const EpochNumber epoch = newest_map_.get_epoch();
-  const Session& session = direct_->get_session();
-  // A relay reuses its snapshots, so one may predate this client's own grant.
-  if (published_epoch == 0 && epoch != cached_epoch_ && !session.has_caught_up()) return false;
-  // An earlier process may have seen any epoch that was acknowledged before this one started.
-  return !cache_ || cache_->try_raise_mark(epoch, session.get_confirmation_time() < start_time_);
+void Subscription::publish_direct_map() {
+  const ClusterMap& map = direct_->get_map();
+  const EpochNumber published_epoch = get_map().get_epoch();
+  const bool is_released = map.get_epoch() == published_epoch || direct_->try_release_map(published_epoch, start_time_);
+  if (is_released && map.get_epoch() > published_epoch) source_.publish_map(map);
+  source_.set_confirmation_time(is_released ? direct_->get_confirmation_time() : feed::kNeverConfirmed);
+  if (is_released) announce_map(map);
+  if (cache_) cache_->poll_snapshot();
 }
 
 void Subscription::publish_state() {
-  if (is_connected()) failure_.error.reset();
+  CHECK_INVARIANT(reader_.has_value() == (state_ == SourceState::kAttached));
+  CHECK_INVARIANT((direct_ != nullptr) == (state_ == SourceState::kDirect));
+  update_failure();
   if (direct_) {
-    const EpochNumber published_epoch = get_map().get_epoch();
-    const bool is_released = newest_map_.get_epoch() == published_epoch || try_release_map(published_epoch);
-    if (is_released && newest_map_.get_epoch() > published_epoch) source_.publish_map(newest_map_);
-    source_.set_confirmation_time(is_released ? direct_->get_session().get_confirmation_time() : feed::kNeverConfirmed);
-    if (is_released) announce_map(newest_map_);
-    if (cache_) cache_->poll_snapshot();
+    publish_direct_map();
   } else if (reader_ && attachment_->get_clock_offset() != clock_offset_) {
     attach_reader();
   }
-  if (are_notices_started_) {
-    const bool had_caught_up = std::exchange(had_caught_up_, has_caught_up());
+  if (notice_state_ != NoticeState::kUnused) {
+    const bool was_repeating = std::exchange(notice_state_, get_notice_state()) == NoticeState::kRepeating;
     const bool was_up = std::exchange(daemon_state_, get_daemon_state()).phase == Phase::kUp;
     // The notices must see this process's own boot, or they would take the id back from a successor.
-    if (had_caught_up_ && (!had_caught_up || (!was_up && daemon_state_.phase == Phase::kUp))) return repeat_notices();
+    const bool has_booted = !was_up && daemon_state_.phase == Phase::kUp;
+    if (notice_state_ == NoticeState::kRepeating && (!was_repeating || has_booted)) return repeat_notices();
     update_notifications();
   }
   on_change_();
@@ -447,13 +390,14 @@ void Subscription::send_notice(const pb::DaemonNotice& notice) {
 }
 
 bool Subscription::has_caught_up() const {
-  return direct_ ? direct_->get_session().has_caught_up() && newest_map_.get_epoch() == get_map().get_epoch()
+  return direct_ ? direct_->has_caught_up() && direct_->get_map().get_epoch() == get_map().get_epoch()
                  : reader_.has_value();
 }
 
 void Subscription::repeat_notices() {
-  had_caught_up_ = has_caught_up();
-  if (had_caught_up_) notices_->repeat_notices(get_map().get_state().contents.records, os::BootClock::now());
+  notice_state_ = get_notice_state();
+  if (notice_state_ == NoticeState::kRepeating)
+    notices_->repeat_notices(get_map().get_state().contents.records, os::BootClock::now());
   notice_timer_.start_at(net::Clock::now() + feed::DaemonNotices::kRepeatInterval, [this] { repeat_notices(); });
   publish_state();
 }

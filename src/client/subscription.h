@@ -1,11 +1,11 @@
 #pragma once
 
 #include "client/attachment.h"
-#include "client/map_cache.h"
+#include "client/direct_connection.h"
 #include "client/map_source.h"
 #include "client/past_maps.h"
 #include "client/peering_requests.h"
-#include "client/session.h"
+#include "client/source_state.h"
 #include "client/status_sender.h"
 #include "client/subscription_options.h"
 #include "client/subscription_status.h"
@@ -18,7 +18,7 @@ inline constexpr char kForkedMessage[] = "the client was created before fork(); 
 // The core of the library, which Client, the C interface and the Python subscriber wrap. It reads the store of the
 // host's agent if there is one, and otherwise connects to a relay. It starts no thread and never waits for the network.
 // Use it from one thread at a time, except for the functions marked thread-safe.
-class Subscription final : private AttachmentListener {
+class Subscription final : private AttachmentListener, private DirectConnection::Owner {
  public:
   using NoticeChange = std::function<void(feed::DaemonNotices&, const RecordReader&)>;
   // The last failure of a connection or an attempt. A denial stands until the identity is accepted again.
@@ -35,7 +35,11 @@ class Subscription final : private AttachmentListener {
 
   // Readable while process_events() has work. All callbacks run from the constructor or from process_events().
   int get_descriptor() const { return poller_.get_descriptor(); }
-  void process_events() { poller_.process_events(); }
+  void process_events() {
+    run_or_restart([this] { poller_.process_events(); });
+  }
+  // An exception from `work`, as for a lack of memory, becomes the failure `io_error`, and the connections start again.
+  void run_or_restart(const std::function<void()>& work);
 
   // These six are thread-safe, and also work in a child of fork(), where the map is stale.
   ClusterMap get_map() const { return source_.get_map(); }
@@ -62,7 +66,7 @@ class Subscription final : private AttachmentListener {
   void prefetch_map() const { source_.prefetch_map(); }
   const Failure& get_failure() const { return failure_; }
   // True until the agent has either admitted or failed this subscriber for the first time.
-  bool is_attaching() const { return attachment_ && !direct_ && !has_tried_agent_; }
+  bool is_attaching() const { return attachment_ && state_ == SourceState::kAttaching; }
   // `handler` is called whenever the map or the status may have changed.
   void set_change_handler(std::function<void()> handler) { on_change_ = std::move(handler); }
   // While set, each epoch from an agent causes a call of that handler.
@@ -82,7 +86,8 @@ class Subscription final : private AttachmentListener {
   void change_peering_requests(const std::function<void(PeeringRequests&)>& change);
 
  private:
-  class DirectConnection;
+  // A daemon's notices depend on its own record, so they are repeated only on a map that has caught up.
+  enum class NoticeState : uint8_t { kUnused, kAwaitingMap, kRepeating };
 
   HeldEpoch get_held_epoch() const override;
   Status handle_generation(std::vector<UniqueDescriptor> descriptors, SectionMask sections) override;
@@ -92,23 +97,33 @@ class Subscription final : private AttachmentListener {
   void handle_disconnect(const Error& error) override;
   void handle_history_page(const pb::HistoryPage& page) override;
 
+  void handle_direct_map(const ClusterMap& map) override { past_maps_.record_map(map); }
+  void handle_direct_change() override { publish_state(); }
+  void handle_direct_failure(const Error& error, EpochNumber epoch) override { record_failure(error, epoch); }
+  void handle_permitted_sections(SectionMask sections) override { schedule_direct_connection({}, sections); }
+  // Returns true if nothing would notice that an epoch is read late.
+  bool check_idleness() override;
+
+  void start_connections();
+  void restart_connections(const char* cause);
+  // Releases what `state` does not use. The caller creates `reader_` or `direct_`.
+  void set_state(SourceState state);
   void schedule_direct_connection(net::Clock::duration delay, SectionMask sections);
   // Replaces an earlier direct connection.
   void connect_directly(SectionMask sections);
-  void install_epoch(const VerifiedEpochPtr& epoch);
+  Error make_agent_failure() const;
+  void update_failure();
   void record_failure(const Error& error, EpochNumber relay_epoch);
   bool is_connected() const;
   bool has_caught_up() const;
-  // Returns true if nothing would notice that an epoch is read late.
-  bool check_idleness();
-  // Returns whether the application may see newest_map_, and if so raises the cache's high-water mark.
-  bool try_release_map(EpochNumber published_epoch);
+  void publish_direct_map();
   void publish_state();
   void attach_reader();
   void announce_map(const ClusterMap& map);
   void update_notifications();
   void request_history(const pb::HistoryQuery& query);
   void send_notice(const pb::DaemonNotice& notice);
+  NoticeState get_notice_state() const { return has_caught_up() ? NoticeState::kRepeating : NoticeState::kAwaitingMap; }
   void repeat_notices();
   void send_peering_requests();
   void send_status_notices();
@@ -123,17 +138,14 @@ class Subscription final : private AttachmentListener {
   net::Poller poller_;
   std::unique_ptr<MapCache> cache_;
   MapSource source_;
-  ClusterMap newest_map_;  // Of the direct connection; unpublished until try_release_map() succeeds.
-  EpochNumber cached_epoch_ = 0;
+  SourceState state_ = SourceState::kAttaching;
   EpochNumber announced_epoch_ = 0;
   PastMaps past_maps_;
   HistoryQuerySet unanswered_queries_;
   Failure failure_;
-  bool has_tried_agent_ = false;
   bool is_waiting_ = false;
   net::Clock::time_point map_request_time_;
-  bool are_notices_started_ = false;
-  bool had_caught_up_ = false;
+  NoticeState notice_state_ = NoticeState::kUnused;
   feed::DaemonState daemon_state_;
   std::optional<feed::DaemonNotices> notices_;
   net::Poller::Timer notice_timer_{poller_};
@@ -143,13 +155,10 @@ class Subscription final : private AttachmentListener {
   StatusSender status_sender_;
   net::Poller::Timer status_timer_{poller_};
   net::Poller::Timer fallback_timer_{poller_};
-  bool is_fallback_pending_ = false;
-  std::optional<StoreReader> reader_;
+  std::optional<StoreReader> reader_;  // Exactly in kAttached.
   feed::Duration clock_offset_{};
   std::optional<Attachment> attachment_;
-  std::unique_ptr<DirectConnection> direct_;
+  std::unique_ptr<DirectConnection> direct_;  // Exactly in kDirect.
 };
-
-bool is_denial(ErrorCode code);
 
 }  // namespace clustermap::client

@@ -57,9 +57,9 @@ void SubscriptionThread::run() {
     const bool has_waiters = waiter_count_ > 0;
     lock.unlock();
     subscription_.set_waiting(has_waiters);
-    for (const Task& task : tasks) task(subscription_);
+    for (const Task& task : tasks) subscription_.run_or_restart([&] { task(subscription_); });
     started_task_count_ += tasks.size();
-    publish_status();
+    subscription_.run_or_restart([this] { publish_status(); });
   }
 }
 

@@ -44,13 +44,18 @@ void sync_parent_directory(const std::filesystem::path& path) {
 }
 
 void write_file(const std::filesystem::path& path, std::string_view contents, mode_t permissions) {
+  replace_file(path, [contents](const File& file) { file.write_all(contents); }, permissions);
+}
+
+void replace_file(const std::filesystem::path& path, const std::function<void(const File&)>& write_contents,
+                  mode_t permissions) {
   const std::string temporary_path = path.string() + ".tmp" + std::to_string(gettid());
   try {
     const File file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC, permissions);
-    file.write_all(contents);
+    write_contents(file);
     file.sync_to_disk();
     std::filesystem::rename(temporary_path, path);
-  } catch (const std::system_error&) {
+  } catch (...) {
     unlink(temporary_path.c_str());
     throw;
   }

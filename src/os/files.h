@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <string_view>
 
@@ -35,5 +36,8 @@ std::string read_file(const std::filesystem::path& path);
 void sync_parent_directory(const std::filesystem::path& path);
 // Replaces `path` atomically and durably.
 void write_file(const std::filesystem::path& path, std::string_view contents, mode_t permissions = 0600);
+// The same with the contents that `write_contents` writes.
+void replace_file(const std::filesystem::path& path, const std::function<void(const File&)>& write_contents,
+                  mode_t permissions = 0600);
 
 }  // namespace clustermap::os

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/token_bucket.h"
+#include "replica/fault_history.h"
 #include "replica/outcome.h"
 #include "replica/publication_limiter.h"
 #include "replica/settings.h"
@@ -30,6 +31,7 @@ class AdmissionQueue {
     uint64_t counted_fuel_;  // The limit, until record_execution() lowers it.
     uint64_t size_bytes_;
     uint64_t published_bytes_;
+    size_t body_hash_;
     Flow* flow_ = nullptr;
     bool is_exempt_ = false;
     paxos::Duration deadline_{};
@@ -65,6 +67,7 @@ class AdmissionQueue {
     std::string principal;
     bool is_priority;
     TokenBucket fault_tokens;
+    FaultHistory faults;
     uint64_t window_size;  // Unresolved commands. No fuel limit bounds the cost of a command that crashes workers.
     TokenBucket publication_tokens = PublicationLimiter::make_flow_bucket();
     std::deque<Ticket*> queue{};

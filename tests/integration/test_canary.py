@@ -8,6 +8,7 @@ import pytest
 
 from harness import wait_until
 from harness.agents import Host
+from harness.pools import create_pool, delete_pool, get_pool_id
 from harness.stability import expect_stable_cluster, restart_cluster
 from harness.subscribers import create_daemon, expect_event, grant_client, send_hello
 
@@ -23,19 +24,6 @@ def cluster(create_cluster):
 def host(cluster):
     with Host(cluster, "host0", "clustermapd-faults") as host:
         yield host
-
-
-def create_pool(cluster, name):
-    command = {"type": "pool.create", "name": name, "pg_count": 8, "size": 1, "force": True}
-    return cluster.apply_command(command)["epoch"]
-
-
-def delete_pool(cluster, name):
-    return cluster.apply_command({"type": "pool.delete", "name": name, "confirm": name, "force": True})["epoch"]
-
-
-def get_pool_id(cluster, name):
-    return cluster.members[0].get(f"/v1/pools/{name}?consistency=linearizable").json["item"]["id"]
 
 
 def add_fence(cluster, instance_id):

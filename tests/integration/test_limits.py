@@ -157,6 +157,25 @@ def test_retries_of_a_faulted_command_are_not_charged(create_cluster):
     assert response.json["status"] == "applied"
 
 
+def test_a_repeated_poison_body_is_refused_and_the_valid_commands_of_its_token_apply(create_cluster):
+    cluster = create_cluster("clustermapd-faults", member_count=3)
+    token = create_token(cluster, "mixed", "orchestrator")
+
+    def send_round(index, poison):
+        fences = [{"type": "blocklist.add", "client": "vm", "instance_id": f"{index}.{part}"} for part in range(6)]
+        with ThreadPoolExecutor(len(fences)) as executor:
+            responses = list(executor.map(lambda fence: cluster.members[0].send_command(fence, token=token), fences))
+        assert [response.status for response in responses] == [200] * len(fences)
+        return cluster.members[index % 3].send_command(poison, token=token).json
+
+    poison = make_poison("unbounded_allocation", "apply")
+    indexes = itertools.count()
+    wait_until(lambda: send_round(next(indexes), poison)["status"] == "refused", "the refusal of the body")
+    answers = [send_round(next(indexes), poison) for _ in range(30)]
+    assert {(answer["status"], answer["error"]["code"]) for answer in answers} == {("refused", "fault_rate_limited")}
+    assert send_round(next(indexes), poison | {"instance_id": "other"})["status"] == "rejected"
+
+
 def test_few_of_many_concurrent_worker_crashes_enter_the_log(create_cluster):
     cluster = create_cluster("clustermapd-faults", member_count=3)
     token = create_token(cluster, "flooder", "orchestrator")

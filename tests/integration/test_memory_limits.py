@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import BINARY_DIRECTORY
+from harness import BINARY_DIRECTORY, wait_until
 from harness.agents import Host, create_key_file
 from harness.floods import make_batch
 
@@ -79,3 +79,11 @@ def test_readers_copy_no_map_when_their_agent_dies(cluster):
         host.agent.start()
         for reader in readers:
             reader.wait_until_attached()
+
+
+def test_a_client_without_address_space_reports_it_and_recovers(cluster, driver, key_file):
+    limit_address_space(driver, 100 * MIB)
+    driver.call_method("open_client", config_file=cluster.client_config_file, key_file=key_file, client_name="vm")
+    wait_until(lambda: driver.call_method("get_status")["error_code"] == "io_error", "the error")
+    resource.prlimit(driver.pid, resource.RLIMIT_AS, (resource.RLIM_INFINITY, resource.RLIM_INFINITY))
+    assert driver.call_method("wait_until_fresh")["epoch"] > 0

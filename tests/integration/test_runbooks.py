@@ -195,6 +195,15 @@ def test_fault_is_reproduced_and_its_sender_is_revoked(site):
     assert site.list_values("token", "name") == ["admin"]
 
 
+def test_record_that_holds_the_feed_is_repaired(site):
+    site.install_cluster("clustermapd-faults")
+    name = "inject.index.abort"
+    site.run_clustermapctl(f"pool create {name} --pg-count 8 --size 3")
+    wait_until(lambda: "feed_held" in site.run_script("clustermapctl status || true"), "the hold")
+    assert "p/pool/" in site.run_runbook("repair-record", repair=f"(pool delete {name} --confirm {name} --yes)")
+    wait_until(lambda: "feed_held" not in site.run_script("clustermapctl status || true"), "the end of the hold")
+
+
 def test_upgrade_is_finalized_and_rolled_back(site):
     site.install_cluster()
     with pytest.raises(subprocess.CalledProcessError):

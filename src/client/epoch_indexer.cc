@@ -1,0 +1,67 @@
+#include "client/epoch_indexer.h"
+
+#include <fmt/core.h>
+
+#include "protocol/quarantine.h"
+
+namespace clustermap::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Each attempt scans the daemons.
+constexpr feed::Duration kRetryInterval = 250ms;
+// Between two records an agent may have to copy a whole section, on a host that is many times slower than usual.
+constexpr std::chrono::milliseconds kCpuLimit = 30s;
+
+VerifiedEpochPtr remove_delta(const VerifiedEpochPtr& epoch) {
+  return epoch->delta ? std::make_shared<const VerifiedEpoch>(epoch->state) : epoch;
+}
+
+}  // namespace
+
+EpochIndexer::EpochIndexer(ClusterMap map, std::function<void()> on_failure)
+    : state_(map.get_epoch() > 0 ? State::kFollowing : State::kSkipping),
+      on_failure_(std::move(on_failure)),
+      map_(std::move(map)) {}
+
+bool EpochIndexer::try_index_cached_epoch(VerifiedEpochPtr epoch, const MapCache& cache, feed::TimePoint now) {
+  newest_epoch_ = std::move(epoch);
+  marked_cache_ = &cache;
+  return cache.try_mark_indexing() && try_index_epoch(newest_epoch_, now);
+}
+
+void EpochIndexer::add_epoch(VerifiedEpochPtr epoch) {
+  // A failure may last for any number of epochs, so the cache gets a snapshot after it.
+  if (state_ == State::kFailed) epoch = remove_delta(epoch);
+  if (!epoch->delta) uncached_epochs_.clear();
+  uncached_epochs_.push_back(epoch);
+  newest_epoch_ = std::move(epoch);
+}
+
+bool EpochIndexer::try_advance(bool has_caught_up, feed::TimePoint now) {
+  if (state_ != State::kFollowing && !has_caught_up) return false;
+  if (state_ == State::kFailed && now < retry_time_) return false;
+  const bool is_advanced = newest_epoch_ && try_index_epoch(newest_epoch_, now);
+  if (is_current()) state_ = State::kFollowing;
+  return is_advanced;
+}
+
+bool EpochIndexer::try_index_epoch(VerifiedEpochPtr epoch, feed::TimePoint now) try {
+  if (state_ != State::kFollowing) epoch = remove_delta(epoch);
+  run_index_step([&] { map_ = advance_map(map_, epoch); }, kCpuLimit, on_failure_);
+  epoch_ = std::move(epoch);
+  newest_epoch_ = nullptr;
+  if (marked_cache_ != nullptr) std::exchange(marked_cache_, nullptr)->clear_indexing_mark();
+  return true;
+} catch (const std::exception& error) {
+  const bool is_resource_error = dynamic_cast<const std::system_error*>(&error) != nullptr ||
+                                 dynamic_cast<const std::bad_alloc*>(&error) != nullptr;
+  error_ = {is_resource_error ? ErrorCode::kIoError : ErrorCode::kIndexFailed,
+            fmt::format("cannot index epoch {}: {}", newest_epoch_->state.epoch, error.what())};
+  state_ = State::kFailed;
+  retry_time_ = now + kRetryInterval;
+  return false;
+}
+
+}  // namespace clustermap::client

@@ -1,0 +1,126 @@
+"""A record that the members' canaries pass, and that an agent or a library of another release fails on."""
+
+import signal
+import subprocess
+import time
+
+import pytest
+
+from harness import wait_until
+from harness.agents import Host
+from harness.pools import create_pool, delete_pool, get_pool_id
+from harness.subscribers import create_daemon
+
+READER = "agent-reader-faults"
+# The library connects directly within 2 s of its agent's exit.
+FALLBACK_TIMEOUT_S = 3
+
+
+@pytest.fixture(scope="module")
+def cluster(open_cluster):
+    with open_cluster(member_count=1) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def host(cluster, request):
+    with Host(cluster, request.node.name[:40].replace("[", "_"), "clustermapd-faults") as host:
+        host.grant_client("vm")
+        yield host
+
+
+def start_direct_reader(host, program=READER, **options):
+    return host.start_reader(program=program, socket_path=host.agent.directory / "absent", **options)
+
+
+def expect_crash(start_reader):
+    with pytest.raises((AssertionError, BrokenPipeError), match="status -6|Broken pipe"):
+        assert start_reader().process.wait(60) != -signal.SIGABRT, "status -6"
+
+
+def test_a_restarted_library_skips_the_epochs_that_ended_it(cluster, host, tmp_path):
+    host.agent.stop()
+    options = {"client_name": "vm", "cache_directory": tmp_path}
+    first_epoch = create_pool(cluster, "data")
+    reader = start_direct_reader(host, **options)
+    reader.wait_for_epoch(first_epoch)
+    wait_until(lambda: (tmp_path / cluster.cluster_id / "snapshot").exists(), "the cache's snapshot")
+    create_pool(cluster, "inject.index.abort")
+    assert reader.process.wait(60) == -signal.SIGABRT
+    expect_crash(lambda: start_direct_reader(host, **options))
+
+    epoch = delete_pool(cluster, "inject.index.abort")
+    reader = start_direct_reader(host, **options)
+    reader.wait_for_epoch(epoch)
+    pg_range = {"pool_id": get_pool_id(cluster, "data"), "first_epoch": first_epoch, "last_epoch": epoch}
+    assert wait_until(lambda: reader.call_method("fetch_past_intervals", **pg_range), "intervals") == [first_epoch]
+
+
+def test_a_cached_map_ends_a_library_only_once(cluster, host, tmp_path):
+    host.agent.stop()
+    options = {"client_name": "vm", "cache_directory": tmp_path}
+    epoch = create_pool(cluster, "inject.index.abort")
+    with start_direct_reader(host, program="agent-reader", **options) as reader:
+        reader.wait_for_epoch(epoch)
+        wait_until(lambda: (tmp_path / cluster.cluster_id / "snapshot").exists(), "the cache's snapshot")
+    expect_crash(lambda: start_direct_reader(host, **options))
+    epoch = delete_pool(cluster, "inject.index.abort")
+    start_direct_reader(host, **options).wait_for_epoch(epoch)
+
+
+def test_an_exception_is_an_error_of_the_library_and_fails_barriers(cluster, host):
+    host.agent.stop()
+    create_daemon(cluster, 0, public_key=host.public_key)
+    daemon = start_direct_reader(host, daemon_id=0)
+    daemon.call_method("boot_daemon")
+    daemon.wait_for_status(is_up=True)
+    barrier = "/v1/barrier?epoch={}&timeout_ms={}".format
+    assert cluster.members[0].get(barrier(daemon.get_epoch(), 30000)).status == 200
+
+    bad_epoch = create_pool(cluster, "inject.index.throw")
+    status = daemon.wait_for_status(error="index_failed", is_stale=True)
+    assert f"epoch {bad_epoch}" in status["error_message"] and daemon.get_epoch() == bad_epoch - 1
+    assert cluster.members[0].get(barrier(bad_epoch, 1000)).status == 504
+    daemon.wait_for_epoch(delete_pool(cluster, "inject.index.throw"))
+    daemon.wait_for_status(error="ok", is_stale=False)
+    assert cluster.members[0].get(barrier(bad_epoch, 30000)).status == 200
+
+
+@pytest.mark.parametrize("kind", ["abort", "infinite_loop"])
+def test_readers_of_a_failing_agent_keep_their_map_and_do_not_connect(cluster, kind):
+    poison = f"inject.index.{kind}"
+    with Host(cluster, kind, "clustermapd-faults") as host:
+        agent = host.agent
+        reader = host.attach_client("vm", program=READER)
+        wait_until(lambda: (agent.cache_directory / "snapshot").exists(), "the agent's cache")
+        bad_epoch = create_pool(cluster, poison)
+        assert agent.process.wait(60) == -signal.SIGABRT
+        agent.stop()
+        reader.wait_for_status(error="index_failed")
+        time.sleep(FALLBACK_TIMEOUT_S)
+        assert subprocess.run(agent.make_command("clustermapd-faults"), timeout=60).returncode == -signal.SIGABRT
+
+        agent.start("clustermapd-faults")
+        key = f"p/pool/{get_pool_id(cluster, poison):010}"
+        wait_until(lambda: key in agent.log_file.read_text().partition("index_failed")[2], "the agent's error")
+        host.grant_client(f"later-{kind}")
+        later_reader = host.start_reader(client_name=f"later-{kind}", program=READER)
+        later_reader.wait_for_status(error="index_failed")
+        reader.wait_for_status(error="index_failed", is_stale=True)
+        assert reader.get_epoch() == bad_epoch - 1
+
+        epoch = delete_pool(cluster, poison)
+        for each_reader in (reader, later_reader):
+            each_reader.wait_until_attached().wait_for_epoch(epoch)
+        assert agent.process.poll() is None
+
+
+def test_an_agent_takes_the_newest_map_after_a_crash_on_a_delta(cluster, host):
+    reader = host.attach_client("vm", program=READER)
+    # The indexes of a whole map do not read this record.
+    epoch = host.grant_client("inject.index.null_dereference")
+    assert host.agent.process.wait(60) == -signal.SIGSEGV
+    host.agent.stop()
+    host.agent.start("clustermapd-faults")
+    reader.wait_until_attached().wait_for_epoch(epoch)
+    reader.wait_for_epoch(create_pool(cluster, "later"))

@@ -1,0 +1,85 @@
+// The work of indexing one epoch, in CPU time relative to one pass over the daemons and in copies of the section.
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+#include <ctime>
+#include <random>
+
+#include "client/map_state.h"
+#include "records/shared_store.h"
+#include "unit/client/epoch_builder.h"
+
+namespace clustermap::client {
+namespace {
+
+using namespace test;
+
+constexpr DaemonId kDaemonCount = 40'000;
+constexpr PoolId kClassCount = 1000;
+
+// The least of three runs.
+double measure_cpu_seconds(const ClusterMap& previous, const VerifiedEpochPtr& epoch) {
+  std::clock_t least_ticks = std::numeric_limits<std::clock_t>::max();
+  for (int run = 0; run < 3; ++run) {
+    const std::clock_t start = std::clock();
+    advance_map(previous, epoch);
+    least_ticks = std::min(least_ticks, std::clock() - start);
+  }
+  return static_cast<double>(least_ticks) / CLOCKS_PER_SEC;
+}
+
+void put_daemon(EpochBuilder& builder, DaemonId id, PoolId class_index) {
+  fb::DaemonT daemon = make_daemon(id);
+  daemon.device_class = "class" + std::to_string(class_index % kClassCount);
+  builder.put_object(daemon);
+}
+
+TEST(IndexCostTest, AThousandNewDeviceClassesCostAboutOnePassOverTheDaemons) {
+  EpochBuilder builder;
+  for (DaemonId id = 0; id < kDaemonCount; ++id) put_daemon(builder, id, id);
+  const ClusterMap without_pools = advance_map({}, builder.seal_delta());
+  builder.put_object(make_pool(kClassCount + 1, 8, 3));
+  VerifiedEpochPtr epoch = builder.seal_delta();
+  const double pass_seconds = measure_cpu_seconds(without_pools, epoch);
+  ClusterMap map = advance_map(without_pools, epoch);
+
+  for (PoolId id = 1; id <= kClassCount; ++id) {
+    fb::PoolT pool = make_pool(id, 8, 3);
+    pool.device_class = "class" + std::to_string(id % kClassCount);
+    builder.put_object(pool);
+  }
+  epoch = builder.seal_delta();
+  const double pools_seconds = measure_cpu_seconds(map, epoch);
+  map = advance_map(map, epoch);
+  EXPECT_EQ(get_topology(map.get_state().contents.records, "class7").get_daemon_count(), kDaemonCount / kClassCount);
+
+  for (DaemonId id = 0; id < kClassCount; ++id) put_daemon(builder, id, id + 1);
+  const double moves_seconds = measure_cpu_seconds(map, builder.seal_delta());
+  RecordProperty("milliseconds", fmt::format("{} {} {}", 1e3 * pass_seconds, 1e3 * pools_seconds, 1e3 * moves_seconds));
+  EXPECT_LT(pools_seconds, 20 * pass_seconds);
+  EXPECT_LT(moves_seconds, 5 * pass_seconds);
+}
+
+TEST(IndexCostTest, ReweightsAmongManyHostsRarelyCopyTheSection) {
+  constexpr int kEpochCount = 1500;
+  EpochBuilder builder;
+  for (DaemonId id = 0; id < kDaemonCount; ++id) builder.put_object(make_daemon(id, 1));
+  builder.put_object(make_pool(1, 8, 3));
+  ClusterMap map;
+  StoreWriter writer;
+  std::mt19937 random(1);
+  int generation_count = 0;
+  for (int index = 0; index < kEpochCount; ++index) {
+    fb::DaemonT daemon = make_daemon(random() % kDaemonCount, 1);
+    daemon.weight += index;
+    builder.put_object(daemon);
+    map = advance_map(map, builder.seal_delta());
+    generation_count += writer.publish_epoch(map.get_state().contents) ? 1 : 0;
+    // An epoch replaces a sixteenth of the hosts, and a compaction starts after garbage of half the section.
+    ASSERT_LT(generation_count, 5 + index / 20);
+  }
+  RecordProperty("generation_count", generation_count);
+}
+
+}  // namespace
+}  // namespace clustermap::client
