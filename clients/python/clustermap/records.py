@@ -111,6 +111,7 @@ class Daemon(Record):
     fullness: Annotated[str, _make_scalar_reader("B", convert=_FULLNESS_NAMES.__getitem__)] = "unreported"
     down_reason: Annotated[DownReason, _make_scalar_reader("B", convert=_get_down_reason)] = "unknown"
     down_reporters: Annotated[tuple[int, ...], _make_vector_reader("I")] = ()
+    serves_by_peering: _Bool = False
 
 
 @dataclass(frozen=True)
