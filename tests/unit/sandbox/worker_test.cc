@@ -34,12 +34,13 @@ pid_t find_newest_child(pid_t parent_id) {
 pid_t find_zygote() { return find_newest_child(getpid()); }
 pid_t find_executor() { return find_newest_child(find_zygote()); }
 
-// The permissions and the inode of each store mapping of the executor.
+// The permissions and the inode of each accessible store mapping of the executor.
 std::vector<std::pair<std::string, ino_t>> list_store_mappings() {
   std::istringstream lines(os::read_file(get_process_directory(find_executor()) / "maps"));
   std::vector<std::pair<std::string, ino_t>> mappings;
   for (std::string line; std::getline(lines, line);) {
     if (line.find("memfd:clustermap ") == std::string::npos) continue;
+    if (line.find(" ---s ") != std::string::npos) continue;
     auto& [permissions, inode] = mappings.emplace_back();
     std::string ignored_field;
     std::istringstream(line) >> ignored_field >> permissions >> ignored_field >> ignored_field >> inode;
