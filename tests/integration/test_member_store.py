@@ -19,7 +19,7 @@ def list_store_mappings(process_id):
         for line in Path(f"/proc/{process_id}/maps").read_text().splitlines():
             addresses, permissions, _, _, inode, *name = line.split()
             start, end = (int(address, 16) for address in addresses.split("-"))
-            if name[:1] == ["/memfd:clustermap"] and end - start > os.sysconf("SC_PAGESIZE"):
+            if name[:1] == ["/memfd:clustermap"] and permissions != "---s" and end - start > os.sysconf("SC_PAGESIZE"):
                 mappings[inode] = permissions
     return mappings
 
