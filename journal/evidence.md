@@ -1,6 +1,6 @@
 # Evidence that the module checks at apply
 
-Status: current. Commit: @HASH@.
+Status: current. Commit: 747f2ca.
 
 ## The problem
 

@@ -34,6 +34,16 @@ tests:
           - exp_labels: {severity: critical, rack: r1}
             exp_annotations: {summary: Most daemons of rack r1 are down.}
 
+  - name: A rack in maintenance is no failure
+    interval: 1m
+    input_series:
+      - {series: 'clustermap_daemons{rack="r1",state="down_maintenance"}', values: 200x20}
+      - {series: 'clustermap_daemons{rack="r1",state="down_in"}', values: 0x20}
+      - {series: 'clustermap_daemons{rack="r1",state="up_in"}', values: 0x20}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: ClustermapRackDown}
+      - {eval_time: 20m, alertname: ClustermapDaemonsDown}
+
   - name: Attached subscribers count, and those that move to an agent are not lost
     interval: 1m
     input_series:

@@ -45,12 +45,17 @@ void PgSurveyor::set_inputs(RecordSet records, StatusTable table) {
   reader.scan_records(map::kDaemonPrefix, {}, [&](std::string_view, std::string_view value) {
     const auto* daemon = map::decode_record<fb::Daemon>(value);
     if (daemon == nullptr) return true;
-    daemons_[daemon->id()] = daemon;
+    daemons_.insert({daemon->id(), {daemon, daemon->up_from_epoch()}});
     has_recorded_reports_ |= daemon->fullness() != fb::Fullness::Unreported;
     has_failed_daemon_ |= has_failed(daemon->id());
     if (map::may_hold_data(*daemon)) used_classes.insert({"", map::to_view(daemon->device_class())});
     return true;
   });
+  for (const auto& [id, report] : table_.get_reports()) {
+    const auto daemon = daemons_.find(id);
+    if (daemon != daemons_.end() && daemon->second.up_from_epoch == report->up_from_epoch)
+      daemon->second.report = report.get();
+  }
   std::map<PoolId, Pool> previous_pools = std::exchange(pools_, {});
   reader.scan_records(map::kPoolPrefix, {}, [&](std::string_view, std::string_view value) {
     if (const auto* record = map::decode_record<fb::Pool>(value)) {
@@ -62,9 +67,14 @@ void PgSurveyor::set_inputs(RecordSet records, StatusTable table) {
   });
 }
 
-const fb::Daemon* PgSurveyor::find_daemon(std::optional<DaemonId> id) const {
+const PgSurveyor::Daemon* PgSurveyor::find_entry(std::optional<DaemonId> id) const {
   const auto entry = id ? daemons_.find(*id) : daemons_.end();
-  return entry == daemons_.end() ? nullptr : entry->second;
+  return entry == daemons_.end() ? nullptr : &entry->second;
+}
+
+const fb::Daemon* PgSurveyor::find_daemon(std::optional<DaemonId> id) const {
+  const Daemon* daemon = find_entry(id);
+  return daemon == nullptr ? nullptr : daemon->record;
 }
 
 // A daemon that has never booted has not failed.
@@ -74,17 +84,15 @@ bool PgSurveyor::has_failed(std::optional<DaemonId> id) const {
 }
 
 const PgReport* PgSurveyor::find_report(PoolId pool_id, const map::Placement& placement) const {
-  const fb::Daemon* primary = find_daemon(placement.primary);
-  const auto daemon = primary == nullptr ? table_.get_reports().end() : table_.get_reports().find(primary->id());
-  if (daemon == table_.get_reports().end() || daemon->second->up_from_epoch != primary->up_from_epoch()) return nullptr;
-  const auto entry = daemon->second->pgs.find({pool_id, placement.pg});
-  return entry == daemon->second->pgs.end() ? nullptr : &entry->second;
+  const Daemon* primary = find_entry(placement.primary);
+  if (primary == nullptr || primary->report == nullptr) return nullptr;
+  const auto entry = primary->report->pgs.find({pool_id, placement.pg});
+  return entry == primary->report->pgs.end() ? nullptr : &entry->second;
 }
 
 bool PgSurveyor::is_complete(const PgReport& report, std::optional<DaemonId> id) const {
-  const fb::Daemon* daemon = find_daemon(id);
-  return daemon != nullptr && daemon->up_from_epoch() <= report.epoch &&
-         std::ranges::count(report.complete_ids, *id) > 0;
+  const Daemon* daemon = find_entry(id);
+  return daemon != nullptr && daemon->up_from_epoch <= report.epoch && std::ranges::count(report.complete_ids, *id) > 0;
 }
 
 PgSurveyor::PgSummary PgSurveyor::summarize_pg(const fb::Pool& pool, const map::Placement& placement) const {
@@ -140,13 +148,13 @@ bool PgSurveyor::try_update_pgs() {
 std::vector<pb::DaemonUsage> PgSurveyor::list_daemon_usage() const {
   std::vector<pb::DaemonUsage> daemons;
   for (const auto& [id, report] : table_.get_reports()) {
-    const fb::Daemon* daemon = find_daemon(id);
-    if (daemon == nullptr || daemon->up_from_epoch() != report->up_from_epoch) continue;
+    const Daemon* daemon = find_entry(id);
+    if (daemon == nullptr || daemon->report == nullptr) continue;
     pb::DaemonUsage& usage = daemons.emplace_back();
     usage.set_id(id);
     usage.set_used_bytes(report->used_bytes);
     usage.set_capacity_bytes(report->capacity_bytes);
-    usage.set_is_full(daemon->fullness() == fb::Fullness::Full);
+    usage.set_is_full(daemon->record->fullness() == fb::Fullness::Full);
   }
   return daemons;
 }

@@ -65,6 +65,14 @@ class PgSurveyor {
   bool is_complete(const PgReport& report, std::optional<DaemonId> id) const;
 
  private:
+  // What the examination of a PG reads, so that it touches no record.
+  struct Daemon {
+    const fb::Daemon* record;
+    EpochNumber up_from_epoch;
+    const DaemonReport* report = nullptr;  // Of its latest boot.
+  };
+
+  const Daemon* find_entry(std::optional<DaemonId> id) const;
   bool has_failed(std::optional<DaemonId> id) const;
   DaemonFilter find_changed_reports() const;
   PgSummary summarize_pg(const fb::Pool& pool, const map::Placement& placement) const;
@@ -72,7 +80,7 @@ class PgSurveyor {
 
   RecordSet records_;
   StatusTable table_;
-  absl::flat_hash_map<DaemonId, const fb::Daemon*> daemons_;
+  absl::flat_hash_map<DaemonId, Daemon> daemons_;
   std::map<PoolId, Pool> pools_;
   bool has_recorded_reports_ = false;
   bool has_failed_daemon_ = false;

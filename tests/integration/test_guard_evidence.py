@@ -138,6 +138,21 @@ def test_paused_gateway_does_not_erase_a_second_copy(fleet, is_forced):
     assert fleet.list_down_ids() == [1]
 
 
+def test_concurrent_commands_that_are_safe_together_are_all_applied(fleet):
+    fleet.start_recorded_reports()
+    with concurrent.futures.ThreadPoolExecutor(3) as executor:
+        # All are judged before the first is applied, so the log finds the evidence of the others stale.
+        with pause_process(fleet.leader, "controller"):
+            responses = [
+                executor.submit(member.send_command, make_command("replace", daemon_id), request_id=str(daemon_id))
+                for member, daemon_id in zip(fleet.cluster.members, (0, 5, 6))
+            ]
+            time.sleep(0.2)
+    assert [get_outcome(response.result()) for response in responses] == ["applied"] * 3
+    assert fleet.list_down_ids() == [0, 5, 6]
+    assert not any("error" in item for item in fleet.leader.get("/v1/commands?principal=admin").json["items"])
+
+
 def test_only_one_of_concurrent_maintenances_starts_and_it_is_no_failure(fleet):
     fleet.start_recorded_reports()
     ctl = Clustermapctl(fleet.cluster)

@@ -42,6 +42,8 @@ def check_upgrade(member, expected, source):
     assert member.get_status()["active_module"] == expected["module"]
     check_records(member, expected, source)
     member.cluster.apply_command({"type": "flag.set", "flag": "noin", "scope": "host:host0"})
+    answer = member.send_command({"type": "daemon.mark_down", "id": 0}).json
+    assert answer["status"] == "refused" and "upgrade finalize" in answer["error"]["message"]
     replace_program(member, "clustermapd-next")
     switch_module(member)
     member.cluster.apply_command({"type": "flag.unset", "flag": "noin", "scope": "host:host0"})

@@ -149,6 +149,7 @@ class Agent(Record):
 class Flag(Record):
     flag: _String
     scope: _String
+    is_maintenance: _Bool = False
 
 
 @dataclass(frozen=True)
@@ -196,6 +197,7 @@ class ActingGroup(Record):
     pg_offsets: Annotated[bytes, _read_bytes]
     end_indexes: Annotated[tuple[int, ...], _make_vector_reader("H")]
     daemons: Annotated[tuple[int, ...], _make_vector_reader("I")]
+    change_count: _UInt32 = 0
 
     def get_acting_sets(self) -> dict[int, tuple[int | None, ...]]:
         """Returns the daemons by PG, with None for an erasure shard without a daemon."""

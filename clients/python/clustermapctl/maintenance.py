@@ -13,9 +13,11 @@ from clustermapctl.steps import wait_until
 
 def _get_scope(invocation: Invocation) -> str:
     options = invocation.options
-    if bool(options.host) == bool(options.rack):
-        raise UsageError("expected either --host or --rack")
-    return f"host:{options.host}" if options.host else f"rack:{options.rack}"
+    scopes = [options.scope, options.host and f"host:{options.host}", options.rack and f"rack:{options.rack}"]
+    given_scopes: list[str] = [scope for scope in scopes if scope]
+    if len(given_scopes) != 1 or not given_scopes[0].startswith(("host:", "rack:")):
+        raise UsageError("expected either --host, --rack, host:NAME or rack:NAME")
+    return given_scopes[0]
 
 
 def _list_scope_daemons(invocation: Invocation, scope: str) -> list[Any]:
@@ -24,16 +26,23 @@ def _list_scope_daemons(invocation: Invocation, scope: str) -> list[Any]:
     return list(invocation.client.read_list("/v1/daemons", parameters)["items"])
 
 
-def enter_maintenance(invocation: Invocation) -> Any:
-    client, scope, is_forced = invocation.client, _get_scope(invocation), bool(invocation.options.force)
-    command: Any = {"type": "maintenance.enter", "scope": scope, "force": is_forced}
+def _submit_command(invocation: Invocation, flag_command_type: str | None) -> Any:
+    """The module of release 0.2 has only the flag, so `flag_command_type` serves until the upgrade is finalized."""
+    fields = invocation.get_fields() | {"scope": _get_scope(invocation), "force": bool(invocation.options.force)}
+    command: Any = {"type": invocation.operation.command_type} | fields
     request_id = invocation.begin_write()
     try:
-        return client.submit_command(command, request_id)
+        return invocation.client.submit_command(command, request_id)
+    except RefusedError as error:
+        if flag_command_type is None or (error.code, error.field) != ("invalid_argument", "type"):
+            raise
+    return invocation.client.submit_command(command | {"type": flag_command_type, "flag": "noout"}, request_id)
+
+
+def enter_maintenance(invocation: Invocation) -> Any:
+    try:
+        return _submit_command(invocation, "flag.set" if invocation.options.force else None)
     except (RefusedError, RejectedError) as error:
-        # Until an upgrade from release 0.2 is finalized, the module has only the flag.
-        if is_forced and error.field == "type" and error.code == "invalid_argument":
-            return client.submit_command({"type": "flag.set", "flag": "noout", "scope": scope}, request_id)
         if error.code != "unsafe_change":
             raise
         invocation.exit_code = EXIT_UNHEALTHY
@@ -50,9 +59,7 @@ def exit_maintenance(invocation: Invocation) -> Any:
 
     if not invocation.options.force:
         wait_until(invocation, "daemons_down", describe_obstacle)
-    # Unlike maintenance.exit, this also works before the finalization of an upgrade.
-    command: Any = {"type": "flag.unset", "flag": "noout", "scope": scope}
-    return invocation.client.submit_command(command, invocation.begin_write())
+    return _submit_command(invocation, "flag.unset")
 
 
 def render_outcome(document: Any) -> list[str]:
@@ -60,13 +67,18 @@ def render_outcome(document: Any) -> list[str]:
 
 
 _SCOPE_OPTIONS = [
-    Argument("--host", "the host", is_field=False), Argument("--rack", "the rack", is_field=False), shared.REQUEST_ID
+    Argument("scope", "host:NAME or rack:NAME, instead of an option", nargs="?"),
+    Argument("--host", "the host", is_field=False),
+    Argument("--rack", "the rack", is_field=False),
+    shared.IF_VERSION,
+    shared.REQUEST_ID,
 ]
 
 OPERATIONS = [
     Operation(
         "maintenance enter", "If a host or rack is safe to stop, keep its daemons from being marked out", COMMAND_ROUTE,
         [*_SCOPE_OPTIONS, shared.make_switch("--force", "skip the check")], enter_maintenance, render_outcome,
+        "maintenance.enter",
     ),
     Operation(
         "maintenance exit", "Wait until its daemons are up, and end its maintenance", COMMAND_ROUTE,
@@ -78,6 +90,6 @@ OPERATIONS = [
                 is_field=False, type=values.parse_duration, default=600, metavar="DURATION",
             ),
         ],
-        exit_maintenance, render_outcome,
+        exit_maintenance, render_outcome, "maintenance.exit",
     ),
 ]
