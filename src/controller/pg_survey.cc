@@ -57,8 +57,9 @@ void PgSurveyor::set_inputs(RecordSet records, StatusTable table) {
       daemon->second.report = report.get();
   }
   std::map<PoolId, Pool> previous_pools = std::exchange(pools_, {});
-  reader.scan_records(map::kPoolPrefix, {}, [&](std::string_view, std::string_view value) {
-    if (const auto* record = map::decode_record<fb::Pool>(value)) {
+  reader.scan_records(map::kPoolPrefix, {}, [&](std::string_view key, std::string_view value) {
+    const auto* record = map::decode_record<fb::Pool>(value);
+    if (record != nullptr && key == map::make_pool_key(record->id())) {
       Pool& pool = pools_[record->id()] = std::move(previous_pools[record->id()]);
       pool.record = record;
       pool.is_unused = !used_classes.contains(map::to_view(record->device_class()));

@@ -159,7 +159,7 @@ void PlacementTable::update_placements(const RecordSet& records) {
   std::map<PoolId, PoolPlacements> previous_pools = std::exchange(pools_, {});
   GuardedRecords(records).scan_records(map::kPoolPrefix, {}, [&](std::string_view key, std::string_view value) {
     const auto* pool = map::decode_record<fb::Pool>(value);
-    if (pool == nullptr) return true;
+    if (pool == nullptr || key != map::make_pool_key(pool->id())) return true;
     pools.push_back(pool);
     auto node = previous_pools.extract(pool->id());
     if (node && has_same_rule(map::find_decoded<fb::Pool>(records_, key), *pool)) {
@@ -172,7 +172,8 @@ void PlacementTable::update_placements(const RecordSet& records) {
   });
   mark_pinned_pgs(records, changes);
   for (const fb::Pool* pool : pools) update_pool(records, *pool, changes);
-  records_ = records;
+  // The other sections are larger, and this table may not be updated again for a long time.
+  for (const Section section : {Section::kTopology, Section::kPools}) records_.copy_section(section, records);
 }
 
 }  // namespace clustermap::controller
