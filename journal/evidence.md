@@ -60,4 +60,22 @@ format that old libraries read.
 
 ## The survey
 
-@SURVEY@
+Each survey placed every PG, and waited 25 times its duration before the next. The controller now keeps the placements,
+and places a PG again only if the placement filter or one of its own records says that it may have changed. A change of
+`up` alone needs no filter. It keeps a summary of each PG too, and renews it when its placement or its primary's report
+changes. One survey answers all waiting reads of the usage, and commands have their own limit and go first.
+
+CPU time of one survey with all PGs reported, as the range of three runs on a heavily loaded machine:
+
+| | Reference map | 10 times the size |
+| --- | --- | --- |
+| ad3a4a8: every survey and every query | 280 to 350 ms | 8.8 to 10.3 s |
+| The first survey of a leader | 370 to 380 ms | 5.1 to 7.1 s |
+| No change | 10 ms | 77 to 104 ms |
+| A fifth of the daemons have reported again, as in each second | 29 to 35 ms | 315 to 510 ms |
+| After a mark-out | 47 to 48 ms | 280 to 400 ms |
+| The check of a stop | 20 to 22 ms | 120 to 180 ms |
+
+A table with each daemon's boot epoch and report, in place of reading its record and an ordered map, took the fourth row from
+820 to 1,010 ms down to that figure at 10 times the size. Diffing the records costs 10 ms, but needs no stream of deltas to
+the survey's thread, and also serves for maps that never existed.
