@@ -125,6 +125,8 @@ class Controller {
     if (is_scan_due) {
       next_scan_time_ = now + kScanInterval;
       tracker_.scan_daemons(now);
+      // Releases old versions while no epoch arrives, and the memory of a replica process that was replaced.
+      add_epoch(std::vector<std::string_view>());
     }
     if (!is_leader) return;
     status_.advance_time(now);
