@@ -75,6 +75,15 @@ uint32_t Workload::draw_zipf(uint32_t count) {
   return count == 1 ? 0 : absl::zipf_distribution<uint32_t>(count - 1, kZipfExponent)(random_engine_);
 }
 
+uint64_t Workload::draw_new_value(const std::string& key, const std::function<uint64_t()>& draw_value) {
+  uint64_t& last_value = last_values_.try_emplace(key, UINT64_MAX).first->second;
+  // The attempts are bounded because the smallest map permits only one override.
+  for (int attempt = 0; attempt < 100; ++attempt) {
+    if (const uint64_t value = draw_value(); value != last_value) return last_value = value;
+  }
+  return last_value;
+}
+
 Command Workload::generate_valid() {
   constexpr std::pair<uint32_t, Command (Workload::*)()> kPercentages[] = {{25, &Workload::toggle_blocklist_entry},
                                                                            {15, &Workload::generate_override},
@@ -130,22 +139,26 @@ Command Workload::generate_grant() {
   const std::string key = map::make_client_key(name);
   const auto* client = map::find_decoded<fb::Client>(records_, key);
   if (client == nullptr) throw std::runtime_error(fmt::format("client '{}' is missing from the map", name));
-  const uint32_t pool_index = draw_zipf(kPoolCount);
+  if (flatbuffers::VectorLength(client->grants()) > 0) {
+    last_values_.try_emplace(key,
+                             std::ranges::find(pool_ids_, client->grants()->Get(0)->pool_id()) - pool_ids_.begin());
+  }
+  const uint32_t pool_index = draw_new_value(key, [this] { return draw_zipf(kPoolCount); });
   return {.body = format_client_grant(name, encode_base64(map::to_view(client->public_keys())), pool_index),
           .effects = {{kPut, key, pool_ids_[pool_index]}}};
 }
 
 Command Workload::generate_override() {
   const uint32_t index = draw_zipf(size_.override_count);
-  const DaemonId first_daemon_id = draw_uniform(size_.daemon_count - 2);
-  return {.body = format_override_set(index, first_daemon_id),
-          .effects = {{kPut, make_indexed_override_key(pool_ids_, index), first_daemon_id}}};
+  const std::string key = make_indexed_override_key(pool_ids_, index);
+  const DaemonId first_daemon_id = draw_new_value(key, [this] { return draw_uniform(size_.daemon_count - 2); });
+  return {.body = format_override_set(index, first_daemon_id), .effects = {{kPut, key, first_daemon_id}}};
 }
 
 Command Workload::generate_reweight() { return generate_daemon_reweight(draw_zipf(size_.daemon_count)); }
 
 Command Workload::generate_daemon_reweight(DaemonId id) {
-  const uint64_t hundredths = 600 + draw_uniform(165);
+  const uint64_t hundredths = draw_new_value(map::make_daemon_key(id), [this] { return 600 + draw_uniform(165); });
   return {.body = fmt::format(R"({{"type":"daemon.reweight","id":{},"weight":{}.{:02}}})", id, hundredths / 100,
                               hundredths % 100),
           .effects = {{kPut, map::make_daemon_key(id), hundredths * 10'000}}};
@@ -172,7 +185,8 @@ Command Workload::generate_batch() {
 }
 
 Command Workload::generate_spare_change() {
-  switch (draw_uniform(4)) {
+  // In this order, each command changes the daemon.
+  switch (spare_change_count_++ % 4) {
     case 0:
       return {fmt::format(R"({{"type":"daemon.mark_in","id":{}}})", kSpareDaemonId)};
     case 1:
@@ -182,7 +196,7 @@ Command Workload::generate_spare_change() {
           fmt::format(R"({{"type":"daemon.replace","id":{},"public_key":"{}"}})", kSpareDaemonId, kUnusedPublicKey)};
     default:
       return {fmt::format(R"({{"type":"host.move","host":"{}","rack":"{}","force":true}})", kSpareHostName,
-                          make_rack_name(draw_uniform(kMinDaemonCount)))};
+                          make_rack_name(spare_change_count_ / 4 % kMinDaemonCount))};
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <random>
 #include <unordered_map>
 
@@ -33,6 +34,9 @@ class Workload {
  private:
   uint32_t draw_uniform(size_t count);
   uint32_t draw_zipf(uint32_t count);
+  // Differs from the previous value for `key`: a command that changes nothing makes no epoch, and would count as
+  // propagated at once.
+  uint64_t draw_new_value(const std::string& key, const std::function<uint64_t()>& draw_value);
   // Returns the addition if the previous command on `key` removed it, and otherwise the removal.
   Command toggle_record(Effect addition, std::string add_body, std::string remove_body);
 
@@ -61,6 +65,8 @@ class Workload {
   bool supports_injection_;
   std::mt19937_64 random_engine_;
   std::unordered_map<std::string, bool> is_present_;
+  std::unordered_map<std::string, uint64_t> last_values_;
+  uint32_t spare_change_count_ = 0;
 };
 
 }  // namespace clustermap::sim
