@@ -91,13 +91,13 @@ void FleetMonitor::check_relays(const RecordReader& records, Answers answers) {
   }
   const FailurePolls previous_failures = std::exchange(relay_failures_, {});
   relay_warnings_.clear();
-  outdated_relays_.clear();
   visit_names(records, map::kRelayPrefix, [&](std::string_view name, uint64_t hash) {
     const auto entry = relays.find(hash);
     const bool is_connected = entry != relays.end();
     if (is_connected) {
       if (feed::is_earlier_release(entry->second.release(), std::string(feed::get_release()))) {
-        outdated_relays_.emplace_back(name);
+        relay_warnings_.push_back(make_warning("relay_outdated", fmt::format("relay {} runs an earlier release", name),
+                                               "upgrade or stop it"));
       }
       check_expiry(entry->second.certificate_day_count(), fmt::format("the certificate of relay {}", name),
                    "run `clustermapd certificate issue` and replace its identity file; no restart is needed",

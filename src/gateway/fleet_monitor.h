@@ -20,8 +20,6 @@ class FleetMonitor {
   const std::vector<Warning>& get_relay_warnings() const { return relay_warnings_; }
   const std::optional<Warning>& get_agent_warning() const { return agent_warning_; }
   const std::optional<Warning>& get_attachment_warning() const { return attachment_warning_; }
-  // The connected relays that run an earlier release than this process.
-  const std::vector<std::string>& get_outdated_relays() const { return outdated_relays_; }
 
  private:
   // By the hash of the name: the first of the consecutive polls in which it was not working.
@@ -38,7 +36,6 @@ class FleetMonitor {
   FailurePolls relay_failures_;
   FailurePolls agent_failures_;
   std::vector<Warning> relay_warnings_;
-  std::vector<std::string> outdated_relays_;
   std::optional<Warning> agent_warning_;
   uint64_t unattached_poll_count_ = 0;  // Consecutive ones.
   std::optional<Warning> attachment_warning_;

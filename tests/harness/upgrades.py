@@ -83,7 +83,7 @@ def contains_fields(items: list[Any], expected_items: list[Any]) -> bool:
     def has_field(item: Any, name: str, expected: Any) -> bool:
         if name == "changes":
             return contains_fields(item[name], expected)
-        if name == "item" and item[name] and expected:
+        if name in ("item", "previous_item") and item[name] and expected:
             return contains_fields([item[name]], [expected])
         return name in item and item[name] == expected
 

@@ -63,7 +63,7 @@ Json describe_plan(const balancer::BalancePlan& plan) {
 }
 
 // Calls `make_plan` with the records and the step ratio on the planner's thread.
-void serve_plan(Services& services, const ExchangePtr& exchange, auto make_plan) {
+void serve_plan(Services& services, const ExchangePtr& exchange, const auto& make_plan) {
   const uint64_t step_percent =
       find_integer(exchange->parameters, "step_percent", 1, 100).value_or(kDefaultStepPercent);
   if (services.plan_count >= kMaxPlanCount) {
@@ -88,7 +88,7 @@ void serve_plan(Services& services, const ExchangePtr& exchange, auto make_plan)
 }  // namespace
 
 void handle_plan_balance(Services& services, const ExchangePtr& exchange) {
-  serve_plan(services, exchange, balancer::plan_balance);
+  serve_plan(services, exchange, &balancer::plan_balance);
 }
 
 void handle_plan_reweight(Services& services, const ExchangePtr& exchange) {

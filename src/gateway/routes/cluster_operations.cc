@@ -114,10 +114,9 @@ int64_t get_budget_limit(const Json& fields, const std::string& name, int64_t mi
 
 // Such a relay would not enforce the restrictions that the new module can write.
 void check_relays_upgraded(const Services& services) {
-  const std::vector<std::string>& names = services.relays.get_outdated_relays();
-  if (names.empty() || get_active_module(services.replica.get_state()) == services.offered_module) return;
-  throw Error{ErrorCode::kUpgradeBlocked,
-              fmt::format("these relays run an earlier release: {}; upgrade or stop them", fmt::join(names, ", "))};
+  const std::vector<std::string> messages = describe_outdated_relays(services);
+  if (messages.empty() || get_active_module(services.replica.get_state()) == services.offered_module) return;
+  throw Error{ErrorCode::kUpgradeBlocked, fmt::format("{}; upgrade or stop each of them", fmt::join(messages, "; "))};
 }
 
 void roll_back_upgrade(Services& services, const ExchangePtr& exchange) {
@@ -130,6 +129,14 @@ void roll_back_upgrade(Services& services, const ExchangePtr& exchange) {
 }
 
 }  // namespace
+
+std::vector<std::string> describe_outdated_relays(const Services& services) {
+  std::vector<std::string> messages;
+  for (const Warning& warning : services.health.get_warnings()) {
+    if (warning.code() == "relay_outdated") messages.push_back(warning.message());
+  }
+  return messages;
+}
 
 void handle_get_budget(Services& services, const ExchangePtr& exchange) {
   const EpochState& state = services.replica.get_state();

@@ -14,6 +14,8 @@ RouteHandler handle_command, handle_cancel, handle_query;
 void submit_command(Services& services, const ExchangePtr& exchange, pb::Command command);
 
 // cluster_operations.cc
+// Returns the messages of the warnings about relays that block a finalization.
+std::vector<std::string> describe_outdated_relays(const Services& services);
 RouteHandler handle_get_budget, handle_set_budget;
 RouteHandler handle_finalize_upgrade, handle_add_member, handle_update_member, handle_remove_member,
     handle_transfer_leader, handle_add_revocation, handle_remove_revocation;

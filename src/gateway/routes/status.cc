@@ -150,14 +150,15 @@ void handle_get_upgrade(Services& services, const ExchangePtr& exchange) {
     is_offered_by_all &= member.offered_module() == services.offered_module;
     is_pending |= !member.offered_module().empty() && member.offered_module() != active_module;
   }
+  const std::vector<std::string> outdated_relays = describe_outdated_relays(services);
   Json body = describe_state(services.replica.get_state(), exchange->is_stale);
-  body.update({{"active_module", active_module},
-               {"offered_module", services.offered_module},
-               {"pending", is_pending},
-               {"can_finalize", is_offered_by_all && services.offered_module != active_module &&
-                                    services.relays.get_outdated_relays().empty()},
-               {"outdated_relays", services.relays.get_outdated_relays()},
-               {"members", describe_members(status)}});
+  body.update(
+      {{"active_module", active_module},
+       {"offered_module", services.offered_module},
+       {"pending", is_pending},
+       {"can_finalize", is_offered_by_all && services.offered_module != active_module && outdated_relays.empty()},
+       {"outdated_relays", outdated_relays},
+       {"members", describe_members(status)}});
   exchange->send_response(make_json_response(body));
 }
 

@@ -72,6 +72,9 @@ void HandshakeListener::handle_hello(std::list<Handshake>::iterator handshake, s
     return on_accept_(hello.role(), std::move(channel));
   }
   spdlog::warn("connection_refused certificate={} reason={}", connection.get_peer_name(), status.error().message);
+  if (!is_local && hello.role() == pb::ROLE_RELAY && check_peer_(connection.get_peer())) {
+    relay_refusal_times_[connection.get_peer().name] = net::Clock::now();
+  }
   // The connection stays open until its deadline, so that the refusal is delivered.
   handshake->channel->on_frame = [](std::string_view) {};
   const pb::CommandError error = make_error(status.error().code, status.error().message);
@@ -84,6 +87,15 @@ void HandshakeListener::handle_hello(std::list<Handshake>::iterator handshake, s
     *event.mutable_error() = error;
     connection.send_message(event);
   }
+}
+
+std::vector<std::string> HandshakeListener::list_outdated_relays() const {
+  constexpr std::chrono::seconds kMaxRetryInterval{5};
+  std::vector<std::string> names;
+  for (const auto& [name, time] : relay_refusal_times_) {
+    if (net::Clock::now() - time < kMaxRetryInterval) names.push_back(name);
+  }
+  return names;
 }
 
 Status HandshakeListener::check_hello(const pb::Hello& hello, const net::PeerIdentity& peer, bool is_local) const {

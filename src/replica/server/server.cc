@@ -195,6 +195,12 @@ pb::ReplicaStatus Server::get_status() const {
     add_warning(status, "certificate_revoked", certificate.error().message,
                 "stop a removed member; for a denied key, run `clustermapd certificate issue` and copy identity.pem");
   }
+  if (const auto names = listener_.list_outdated_relays(); !names.empty()) {
+    add_warning(
+        status, "relay_outdated",
+        fmt::format("relays of an earlier release cannot connect: {:.500}", fmt::to_string(fmt::join(names, ", "))),
+        "upgrade or stop them");
+  }
   if (worker_.is_interpreting()) {
     add_warning(status, "module_interpreted",
                 "this member has no native build of the active module and applies commands slowly",

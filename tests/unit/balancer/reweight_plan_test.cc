@@ -1,0 +1,48 @@
+#include "balancer/reweight_plan.h"
+
+#include <gtest/gtest.h>
+
+#include "unit/placement/map_builder.h"
+
+namespace clustermap::balancer {
+namespace {
+
+// 24 daemons of equal weight, four to a host, and one pool of size 3.
+class ReweightPlanTest : public testing::Test {
+ protected:
+  ReweightPlanTest() {
+    for (DaemonId id = 0; id < 24; ++id) test::put_object(records, test::make_daemon(id, 4, 1));
+    test::put_object(records, fb::PoolT{.id = 1, .name = "volumes", .pg_count = 256, .size = 3});
+  }
+
+  RecordSet records;
+  const std::vector<DaemonId> ids{0, 1, 2};
+};
+
+TEST_F(ReweightPlanTest, FailedDaemonIsDrainedFirstAndAtOnce) {
+  fb::DaemonT daemon = test::make_daemon(2, 4, 1);
+  daemon.up = false;
+  daemon.up_from_epoch = 1;
+  test::put_object(records, daemon);
+  const ReweightPlan plan = *plan_reweight(records, ids, 0, 0.01);
+  EXPECT_TRUE(plan.is_repair);
+  ASSERT_EQ(plan.step_changes.size(), 1);
+  EXPECT_EQ(plan.step_changes[0].id, ids[2]);
+  EXPECT_EQ(plan.step_changes[0].weight, 0);
+}
+
+TEST_F(ReweightPlanTest, StepLowersAllDaemonsWithinTheLimit) {
+  const ReweightPlan plan = *plan_reweight(records, ids, 0, 0.02);
+  EXPECT_FALSE(plan.is_repair);
+  ASSERT_EQ(plan.step_changes.size(), ids.size());
+  EXPECT_TRUE(plan.step_changes[0].is_draining);
+  EXPECT_GT(plan.step_movement[0].moved_count, 0);
+  EXPECT_LE(plan.step_movement[0].moved_count, 15);
+}
+
+TEST_F(ReweightPlanTest, ReachedWeightNeedsNoStep) {
+  EXPECT_TRUE(plan_reweight(records, ids, test::make_daemon(0, 4, 1).weight, 0.02)->step_changes.empty());
+}
+
+}  // namespace
+}  // namespace clustermap::balancer
