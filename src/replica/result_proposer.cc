@@ -37,8 +37,8 @@ std::optional<Misprediction> ResultProposer::pop_confirmed_predictions() {
   for (; !predictions_.empty(); predictions_.pop_front(), wait_start_time_ = context_.now) {
     const Prediction& prediction = predictions_.front();
     const CommandIndex index = tally_.get_decided_index() + 1;
-    // The core has seen the entry in the log of a follower, whose report may never arrive.
-    if (prediction.log_index <= context_.core.get_last_index()) {
+    // The core may have seen the entry in the log of a follower, whose report never arrives.
+    if (prediction.log_index <= context_.core.get_last_index() || tally_.has_two_reports(prediction.chain_hash)) {
       tally_.advance_decided_index(to_view(prediction.chain_hash));
       continue;
     }

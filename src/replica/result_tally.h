@@ -17,6 +17,10 @@ class ResultTally {
   std::optional<pb::Execution> decide_next_result();
   // Decides that command without regard to the reports.
   pb::Execution impose_rejection(pb::CommandError error);
+  // Whether two members have reported `chain_hash` for that command.
+  bool has_two_reports(const Digest& chain_hash) const {
+    return !votes_.empty() && std::ranges::count(votes_.front(), to_view(chain_hash), &Vote::get_chain_hash) >= 2;
+  }
   // Decides that command by its chain hash, which two members are known to have computed.
   void advance_decided_index(std::string_view chain_hash);
   // Returns this member's result for the undecided command `index` if it follows `chain_hash`, which it then extends,
