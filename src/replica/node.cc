@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/check.h"
 #include "base/revocation.h"
 #include "protocol/past_epoch.h"
 
@@ -288,12 +289,15 @@ void Node::add_accepted_entries() {
 }
 
 void Node::apply_chosen_entry(const pb::PaxosEntry& entry, std::vector<paxos::OutgoingMessage>& messages) {
+  CHECK_INVARIANT(entry.index() == store_.get_state().applied_index() + 1);
   is_state_changed_ = true;
   const Installation* installation = sequencer_.apply_chosen_entry(entry, [&](const Installation& results) {
     if (leader_) leader_->handle_installation(results);
     send_messages(messages);
   });
   if (entry.has_configuration() || (installation != nullptr && may_change_access(*installation))) ++access_version_;
+  // A correct leader proposes no results that the sequencer must ignore.
+  CHECK_INVARIANT(installation != nullptr || entry.payload().empty() || Sequencer::holds_commands(entry));
   if (installation == nullptr) return;
   executor_.handle_installation(*installation);
   for (const pb::CommandResult& result : installation->block.results()) {

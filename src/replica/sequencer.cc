@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace clustermap::replica {
 namespace {
 
@@ -43,6 +45,7 @@ void Sequencer::reload_state() {
     for (const pb::Command& command : batch->entry.commands()) {
       if (index++ > get_installed_index()) unresolved_.push_back({batch, &command});
     }
+    CHECK_INVARIANT(index == get_accepted_index() + 1);
   }
   committed_count_ = unresolved_.size();
 }
@@ -60,7 +63,10 @@ void Sequencer::commit_commands(const pb::PaxosEntry& entry) {
   CommandBatch& batch = *unresolved_[committed_count_].batch;
   if (batch.log_index != entry.index()) return;
   batch.row_number = store_.get_history().append_commands(entry);
+  // The accepted commands of a replaced entry must have been dropped.
+  CHECK_INVARIANT(batch.entry_hash == entry.hash() && batch.entry.first_command_index() == get_committed_index() + 1);
   committed_count_ += batch.entry.commands_size();
+  CHECK_INVARIANT(committed_count_ <= unresolved_.size());
 }
 
 Installation* Sequencer::apply_chosen_entry(const pb::PaxosEntry& entry,
@@ -101,6 +107,8 @@ Installation* Sequencer::apply_chosen_entry(const pb::PaxosEntry& entry,
     store_.get_history().append_results(installation_.block);
     on_results(installation_);
     store_.install_writes(installation_.write_set);
+    // The answers have named this epoch.
+    CHECK_INVARIANT(installed_epoch == store_.get_installed_epoch());
   }
   if (results.seal() && store_.has_unsealed_writes()) {
     installation_.update = std::make_shared<pb::StateUpdate>(store_.seal_writes());
@@ -123,6 +131,7 @@ bool Sequencer::continues_installed_results(const pb::Results& results) const {
 }
 
 void Sequencer::add_result(const pb::Execution& execution, EpochNumber& installed_epoch) {
+  CHECK_INVARIANT(committed_count_ > 0 && unresolved_.front().batch->log_index < store_.get_state().applied_index());
   const CommandBatch& batch = *unresolved_.front().batch;
   const pb::Command& command = *unresolved_.front().command;
   decode_outcome(execution, outcome_);

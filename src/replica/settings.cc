@@ -13,7 +13,7 @@ Settings parse_settings(const NodeConfig& config) {
     value = std::chrono::milliseconds(table.take_integer(name, default_value.count(), minimum_ms, maximum_ms));
   };
   Settings settings;
-  table.take_integer("seal_interval_ms", 0, 0, 250);  // Ignored. A configuration of release 0.2 may have it.
+  table.ignore_removed_setting("seal_interval_ms");
   take_duration("entry_interval_ms", settings.entry_interval, 0, 100);
   take_duration("busy_poll_ms", settings.busy_poll_time, 0, 100);
   take_duration("result_timeout_ms", settings.result_timeout, 100, 600'000);

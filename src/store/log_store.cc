@@ -1,5 +1,7 @@
 #include "store/log_store.h"
 
+#include "base/check.h"
+
 namespace clustermap::store {
 namespace {
 
@@ -43,6 +45,7 @@ void LogStore::write_state(const paxos::Write& write) {
                           encode_number(write.checkpoint->position().index() + 1)});
   }
   for (const paxos::EntryPointer& entry : write.entries) {
+    CHECK_INVARIANT(entry->index() > last_index_);
     buffer_.put_row(Table::kLog, encode_number(entry->index()), entry->SerializeAsString());
     last_index_ = entry->index();
   }

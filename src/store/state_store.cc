@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/check.h"
 #include "protocol/quarantine.h"
 #include "store/rewind.h"
 
@@ -81,6 +82,8 @@ pb::StateUpdate StateStore::seal_writes() {
     next_sampled_key_ = rewind.next_sampled_key();
     history_.append_epoch(std::move(stored), rewind);
   }
+  CHECK_INVARIANT(has_unsealed_published_writes_ || delta.writes().empty());
+  CHECK_INVARIANT(sealed_.epoch == state_.epoch() && sealed_.hash == state_.hash());
   state_.set_system_digest(std::string(to_view(sealed_.records.get_section_digest(Section::kSystem))));
   state_.set_seal_count(state_.seal_count() + 1);
   clear_unsealed_writes();
@@ -88,6 +91,7 @@ pb::StateUpdate StateStore::seal_writes() {
 }
 
 void StateStore::seal_writes_after_gap(EpochNumber epoch) {
+  CHECK_INVARIANT(epoch > state_.epoch());
   state_.set_epoch(epoch - 1);
   has_unsealed_published_writes_ = true;
   history_.discard_rows_before(Series::kEpochs, history_.get_range(Series::kEpochs).end());
@@ -109,6 +113,8 @@ void StateStore::clear_unsealed_writes() {
 }
 
 void StateStore::write_state() {
+  CHECK_INVARIANT(stored_unsealed_bytes_ <= unsealed_writes_.size() &&
+                  (stored_unsealed_bytes_ > 0) == (unsealed_row_count_ > 0));
   if (stored_unsealed_bytes_ < unsealed_writes_.size()) {
     buffer_.put_row(Table::kState, make_unsealed_key(unsealed_row_count_++),
                     unsealed_writes_.substr(stored_unsealed_bytes_));
@@ -121,6 +127,8 @@ void StateStore::write_state() {
 StateSnapshot StateStore::take_snapshot() const { return {state_, sealed_, parse_row<pb::WriteSet>(unsealed_writes_)}; }
 
 void StateStore::install_snapshot(StateSnapshot snapshot) {
+  CHECK_INVARIANT(snapshot.sealed.epoch == snapshot.state.epoch() && snapshot.state.epoch() >= state_.epoch() &&
+                  snapshot.state.installed_command_index() >= state_.installed_command_index());
   const RecordSet& new_records = snapshot.sealed.records;
   sealed_.records.scan_records({}, {}, [&](std::string_view key, std::string_view) {
     if (!new_records.find_record(key)) write_record(std::string(key), std::nullopt);

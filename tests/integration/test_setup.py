@@ -58,7 +58,7 @@ def test_init_names_a_bad_address_and_writes_nothing(tmp_path, members, expected
         ("lisen = 1", "lisen: unknown key; expected cluster_id, member_id, listen"),
         ("relay.proces_count = 1", "relay.proces_count: unknown key"),
         ("controller.down_out_seconds = 0", "controller.down_out_seconds: 0 is outside"),
-        ("replica.seal_interval_ms = '50'", "replica.seal_interval_ms: expected an integer"),
+        ("replica.entry_interval_ms = '50'", "replica.entry_interval_ms: expected an integer"),
         ("[unclosed", "line 1"),
     ],
 )

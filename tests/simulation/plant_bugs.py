@@ -122,6 +122,14 @@ def find_failure(program: list[str], seed_count: int, job_count: int) -> str | N
     return failure
 
 
+def find_unit_test_failure(build_directory: Path) -> str | None:
+    """For the bugs whose order of events is too rare for the random simulation."""
+    subprocess.run(["ninja", "--quiet", "paxos_test"], cwd=build_directory, check=True)
+    output = subprocess.run([build_directory / "test-bin/paxos_test"], stdout=subprocess.PIPE, text=True, check=False)
+    failed_lines = [line for line in output.stdout.splitlines() if line.startswith("[  FAILED  ]")]
+    return f"no seed failed, but a unit test did: {failed_lines[0]}" if failed_lines else None
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", default=[*BUGS, *FEED_BUGS], help="the bugs to plant; default: all")
@@ -145,6 +153,8 @@ def main() -> int:
             subprocess.run(["ninja", "--quiet", "simulate"], cwd=build_directory, check=True)
             program = [str(build_directory / "test-bin/simulate"), *(["--feed"] if name in FEED_BUGS else [])]
             failure = find_failure(program, options.seed_count, options.job_count)
+            if failure is None and relative_path.startswith("paxos/"):
+                failure = find_unit_test_failure(build_directory)
             print(f"{name}: {failure or 'NOT CAUGHT'}", flush=True)
             missed_count += failure is None
             source_file.write_text(source)

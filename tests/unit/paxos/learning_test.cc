@@ -52,5 +52,60 @@ TEST_F(Learning, ReadWaitsForAnEntryThatOnlyFollowersKnowToBeChosen) {
   EXPECT_EQ(members[1].confirmed_ticket, ticket);
 }
 
+TEST_F(Learning, FollowersDoNotLearnAnEntryOfAnEarlierBallot) {
+  settings.max_message_bytes = 1;
+  start_cluster();
+  partition_network({});
+  propose(1, "a");
+  const LogIndex index = get_core(1).get_last_index();
+  get_core(1).renew_ballot();
+  is_delivered = [&](const Packet& packet) {
+    const auto& entries = packet.message.accept().segment().entries();
+    return entries.empty() || entries[0].index() <= index;
+  };
+  run_for(200ms);
+  for (const auto& [id, member] : members) {
+    EXPECT_GE(member.core->get_last_index(), index);
+    EXPECT_THAT(member.chosen_payloads, IsEmpty());
+  }
+}
+
+TEST_F(Learning, VoteOfAnEarlierIncarnationDoesNotCount) {
+  start_cluster();
+  for (const MemberId id : {1, 3, 5}) members[id].is_disk_stalled = true;
+  propose(1, "a");
+  is_delivered = [](const Packet& packet) { return packet.sender_id != 4 || packet.message.recovering(); };
+  wipe_member(4);
+  run_for(100ms);
+  members[3].is_disk_stalled = false;
+  deliver_messages();
+  EXPECT_THAT(members[2].chosen_payloads, IsEmpty());
+}
+
+TEST_F(Learning, ReadWaitsForWhatARestartedFollowerMayHaveVotedFor) {
+  start_cluster();
+  is_delivered = [](const Packet& packet) {
+    return packet.receiver_id == 2 || (packet.sender_id == 1 && packet.receiver_id != 5);
+  };
+  propose(1, "a");
+  ASSERT_THAT(members[2].chosen_payloads, ElementsAre("a"));
+  // Member 4 returns with a new incarnation, and has not yet synced the entry again.
+  partition_network({});
+  members[5].is_disk_stalled = true;
+  withheld_packets.clear();
+  const ReadTicket ticket = get_core(1).request_read();
+  deliver_messages();
+  for (const MemberId id : {4, 5}) deliver_withheld_messages(1, id);
+  for (Packet& packet : withheld_packets) {
+    if (packet.sender_id != 4) continue;
+    packet.message.mutable_accepted()->clear_durable_index();
+    pb::ProgressMark& mark = *packet.message.mutable_marks()->rbegin();
+    mark.set_incarnation(mark.incarnation() + 1);
+  }
+  for (const MemberId id : {4, 5}) deliver_withheld_messages(id, 1);
+  ASSERT_THAT(members[1].chosen_payloads, IsEmpty());
+  EXPECT_LT(members[1].confirmed_ticket, ticket);
+}
+
 }  // namespace
 }  // namespace clustermap::paxos
