@@ -39,8 +39,6 @@ class RelayQueries {
   const PropagationMonitor& get_propagation() const { return propagation_; }
   // False without quorum, and while a member runs release 0.2.
   bool can_list_every_agent() const;
-  // Of the busiest process.
-  double get_max_subscriber_count() const;
   // Those about relays, agents and diverged subscribers.
   void append_warnings(std::vector<Warning>& warnings) const;
 

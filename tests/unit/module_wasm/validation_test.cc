@@ -46,6 +46,7 @@ bool is_exception(const json& type, std::string_view path, std::string_view valu
   const bool is_unsigned = value == "9223372036854775808";
   if (path == "/instance_id" || path.starts_with("/instance_ids/")) return is_unsigned;
   if (path == "/instance_ids") return value == "[]";
+  if (path == "/rack") return value == R"("")" && (type == "relay.add" || type == "agent.add");
   if (path == "/key") return value == R"("a/b")";
   if (path == "/value") return is_unsigned || (value.starts_with('"') && value.size() < 100);
   return path == "/device_class" && value == R"("")" && (type == "daemon.update" || type == "pool.update");
