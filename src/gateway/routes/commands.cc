@@ -133,7 +133,7 @@ class AdmissionDriver : public std::enable_shared_from_this<AdmissionDriver> {
           make_result_request(exchange_->caller.principal, exchange_->request_id),
           [this, owner](const pb::ReplicaEvent& reply) {
             const auto& results = reply.results().results();
-            dispatch_effect(admission_.handle_recorded_result(results.empty() ? nullptr : &results[0]));
+            dispatch_effect(admission_.handle_recorded_result(results.empty() ? nullptr : &results.Get(0)));
           });
     };
     exchange_->is_stale ? services_.quorum_gate.wait_for_read_barrier(request_result) : request_result(true);
