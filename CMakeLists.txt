@@ -26,7 +26,7 @@ endforeach()
 
 add_subdirectories(apps/*)
 add_custom_target(installed_programs)
-add_dependencies(installed_programs clustermapd clustermapctl clustermap_shared)
+add_dependencies(installed_programs clustermapd clustermap-agent clustermapctl clustermap_shared)
 add_custom_target(programs)
 add_dependencies(programs installed_programs clustermapd-faults clustermapd-next clustermap-sim)
 if(BUILD_TESTING)

@@ -1,11 +1,19 @@
-file(GLOB sources CONFIGURE_DEPENDS *.cc)
+set(agent_sources agent_command.cc logging.cc service_manager.cc)
+add_library(clustermapd_agent STATIC ${agent_sources})
+target_compile_definitions(clustermapd_agent PUBLIC CLUSTERMAP_VERSION="${PROJECT_VERSION}")
+target_link_libraries(clustermapd_agent PUBLIC clustermap_agent CLI11::CLI11)
+add_executable(clustermap-agent agent/main.cc)
+target_link_libraries(clustermap-agent PRIVATE clustermapd_agent)
+install(TARGETS clustermap-agent)
+
+file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cc)
+list(REMOVE_ITEM sources ${agent_sources})
 add_library(clustermapd_objects OBJECT ${sources})
-target_compile_definitions(clustermapd_objects PRIVATE CLUSTERMAP_VERSION="${PROJECT_VERSION}")
 target_link_libraries(clustermapd_objects PUBLIC clustermap_replica clustermap_sandbox clustermap_gateway
-                      clustermap_canary clustermap_relay clustermap_controller clustermap_agent absl::strings CLI11::CLI11)
+                      clustermap_canary clustermap_relay clustermap_controller clustermapd_agent absl::strings)
 # glibc's malloc takes a quarter of a busy gateway's time. AddressSanitizer has its own allocator.
 if(NOT CMAKE_CXX_FLAGS_RELEASE MATCHES "-fsanitize=address")
-  target_link_libraries(clustermapd_objects PUBLIC PkgConfig::jemalloc)
+  target_link_libraries(clustermapd_agent PUBLIC PkgConfig::jemalloc)
 endif()
 
 function(add_server_program name embedded_module)

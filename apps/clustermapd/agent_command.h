@@ -4,6 +4,7 @@
 
 namespace clustermap::server {
 
-void add_agent_command(CLI::App& app);
+// For `clustermapd agent` and for `clustermap-agent`, which has none of a member's libraries.
+void define_agent_command(CLI::App& command);
 
 }  // namespace clustermap::server

@@ -55,7 +55,7 @@ class CommandLine {
     });
     add_setup_commands();
     add_server_commands();
-    add_agent_command(app_);
+    define_agent_command(*app_.add_subcommand("agent"));
     add_admin_commands();
     add_backup_commands();
     add_child_commands();

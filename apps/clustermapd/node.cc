@@ -17,7 +17,7 @@
 #include "initial_records.h"
 #include "logging.h"
 #include "net/connection.h"
-#include "protocol/quarantine.h"
+#include "quarantine_file.h"
 #include "relay/relay.h"
 #include "replica/replica.h"
 #include "sandbox/embedded_module.h"
@@ -130,12 +130,6 @@ void run_node(const NodeConfig& config) {
   // Some tools fail to copy a directory that holds a socket.
   std::filesystem::remove(config.replica_socket);
   std::filesystem::remove(canary_socket);
-}
-
-void load_quarantine(const std::filesystem::path& file) {
-  for (const QuarantinedInput& input : enable_quarantine(file)) {
-    spdlog::error("record_quarantined message={}", describe_input(input));
-  }
 }
 
 int run_role(const NodeConfig& config, const std::string& role) {

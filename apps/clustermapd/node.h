@@ -21,7 +21,4 @@ int run_role(const NodeConfig& config, const std::string& role);
 // With `base_port` 0, it selects unused ports.
 void run_development_cluster(const std::filesystem::path& directory, uint16_t base_port);
 
-// Enables the quarantine of records for this process, and logs those that are in it.
-void load_quarantine(const std::filesystem::path& file);
-
 }  // namespace clustermap::server

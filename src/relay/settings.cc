@@ -3,14 +3,15 @@
 #include <sys/resource.h>
 
 #include <algorithm>
-#include <thread>
+
+#include "os/cores.h"
 
 namespace clustermap::relay {
 namespace {
 
 // A member leaves cores to its other roles.
 int get_default_process_count(const NodeConfig& config) {
-  const int core_count = static_cast<int>(std::thread::hardware_concurrency());
+  const int core_count = os::count_usable_cores();
   return config.member_id == 0 ? std::clamp(core_count * 3 / 4, 1, 16) : std::clamp(core_count / 2, 1, 4);
 }
 

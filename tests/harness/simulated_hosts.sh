@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Replaces the commands with which the runbooks administer machines, so that they run without privileges.
 # A host is a loopback address and the directory $HOSTS_DIRECTORY/ADDRESS. A package is a file that holds the path of a
-# clustermapd build. Each host runs one unit, whose process id is in its file `pid`.
+# program. Each host runs one unit, whose process id is in its file `pid`.
 
 ssh() (
   cd "$HOSTS_DIRECTORY/$1" || exit
@@ -21,7 +21,7 @@ chown() { test -e "$2"; }
 apt-get() {
   [[ $1 == install && $PWD == "$HOSTS_DIRECTORY"/* ]] || return 0
   mkdir -p member relay agent
-  ln -sf "$(<"${!#}")" clustermapd
+  ln -sf "$(<"${!#}")" program
   [[ ! -e pid ]] || systemctl restart "$(<unit)"
 }
 
@@ -30,11 +30,11 @@ start_unit() {
   case $1 in
     clustermap-relay) arguments=(relay --config relay/config.toml) ;;
     clustermap-agent)
-      arguments=(agent --config agent/client.toml --key agent/key.pem --state-dir agent --socket agent/agent.sock
+      arguments=(--config agent/client.toml --key agent/key.pem --state-dir agent --socket agent/agent.sock
         --host "$(sed -n 's/^AGENT_HOST=//p' agent/environment)")
       ;;
   esac
-  setsid ./clustermapd "${arguments[@]}" </dev/null >>log 2>&1 &
+  setsid "$(readlink program)" "${arguments[@]}" </dev/null >>log 2>&1 &
   echo $! >pid
   echo "$1" >unit
 }

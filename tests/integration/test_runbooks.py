@@ -37,7 +37,8 @@ class Site:
             self.get_state_directory(host).mkdir(parents=True, exist_ok=True)
         for program in ["clustermapd", "clustermapd-faults", "clustermapd-next"]:
             (directory / program).mkdir()
-            (directory / program / "clustermap-agent_1.deb").touch()
+            agent_file = BINARY_DIRECTORY.resolve() / "clustermap-agent"
+            (directory / program / "clustermap-agent_1.deb").write_text(str(agent_file))
             (directory / program / "clustermap-server_1.deb").write_text(str(BINARY_DIRECTORY.resolve() / program))
 
     def get_state_directory(self, host):
@@ -104,18 +105,26 @@ def site(tmp_path):
     shutil.rmtree(tmp_path, ignore_errors=True)
 
 
-def test_agent_is_added_and_removed(site):
+def test_agents_are_added_given_new_keys_and_removed(site):
     site.install_cluster()
-    site.run_runbook("add-agent", slice(0, -1), host=site.relay_host)
-    log_file = site.get_state_directory(site.relay_host) / "log"
-    wait_until(lambda: "feed_started" in log_file.read_text(), "the agent's connection")
-    old_keys = site.list_values("agent", "public_key")
-    site.run_runbook("add-agent", slice(1, -1), host=site.relay_host)
-    (public_key,) = site.list_values("agent", "public_key")
-    assert [public_key] != old_keys
-    wait_until(lambda: "feed_started" in log_file.read_text().partition(public_key)[2], "a connection with the new key")
-    site.run_runbook("add-agent", slice(-1, None), host=site.relay_host)
-    assert site.list_values("agent", "host") == []
+    hosts = [site.hosts[6], site.relay_host]
+    (site.directory / "agents.txt").write_text(f"compute-1 {hosts[0]} rack1\r\n\nstorage-17 {hosts[1]}")
+    keys = []
+    _, loop, install, create_keys, start, remove = read_blocks("add-agent")
+    for blocks in ([install, create_keys, start], [create_keys, start]):
+        site.run_script("agents=agents.txt packages=clustermapd", loop, *blocks)
+        old_keys, keys = keys, site.list_values("agent", "public_key")
+        assert len(keys) == 2 and not set(keys) & set(old_keys)
+        for host, key in zip(hosts, keys):
+            log_file = site.get_state_directory(host) / "log"
+            wait_until(lambda: "feed_started" in log_file.read_text().partition(key)[2], "a connection with that key")
+    site.run_script(f"name=storage-17 host={hosts[1]}", remove)
+    assert site.list_values("agent", "rack") == ["rack1"]
+
+    (site.directory / "agents.txt").write_text("absent 127.0.1.99\n")
+    with pytest.raises(subprocess.CalledProcessError):
+        site.run_script("agents=agents.txt packages=clustermapd", loop, install)
+    assert (site.directory / "failed.txt").read_text().split() == ["absent", "127.0.1.99"]
 
 
 def test_relay_follows_a_member_replacement_and_is_removed(site):

@@ -13,7 +13,7 @@ from harness import BINARY_DIRECTORY, REPOSITORY_DIRECTORY, wait_until
 def test_agent_feeds_the_watchdog_and_gives_the_journal_priorities(create_cluster, tmp_path):
     cluster = create_cluster(member_count=1, start=False)
     subprocess.run(["openssl", "genpkey", "-algorithm", "ed25519", "-out", tmp_path / "key.pem"], check=True)
-    command = [BINARY_DIRECTORY / "clustermapd", "agent", "--config", cluster.client_config_file, "--host", "host1"]
+    command = [BINARY_DIRECTORY / "clustermap-agent", "--config", cluster.client_config_file, "--host", "host1"]
     command += ["--key", tmp_path / "key.pem", "--state-dir", tmp_path, "--socket", tmp_path / "agent.sock"]
     log_file = tmp_path / "log"
     with contextlib.ExitStack() as stack:

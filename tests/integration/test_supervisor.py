@@ -33,3 +33,10 @@ def test_the_directory_of_a_stopped_member_can_be_copied(create_cluster, tmp_pat
     cluster.members[0].terminate()
     copy_directory = shutil.copytree(cluster.directory / "member-1", tmp_path / "copy")
     assert (copy_directory / "data").is_dir()
+
+
+def test_relay_process_count_follows_the_cpu_affinity(create_cluster):
+    cluster = create_cluster(member_count=1, start=False, settings={"relay": {}})
+    cluster.members[0].start(command_prefix=["taskset", "--cpu-list", str(min(os.sched_getaffinity(0)))])
+    cluster.wait_for_leader()
+    assert len(cluster.members[0].find_process_ids("relay")) == 1
