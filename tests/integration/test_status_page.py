@@ -167,6 +167,7 @@ def test_epoch_is_found_under_load_with_only_its_principals(create_cluster, brow
         browser.find_element(By.ID, "older").click()
         press_enter(browser, f"epoch:{epoch}")
         wait_for_text(browser, "epochs", "carol")
+        assert "admin" not in browser.find_element(By.ID, "epochs").text
         browser.find_element(By.ID, "pause").click()
         wait_until(lambda: int(list_epochs()[0].removeprefix("epoch:")) > epoch + 20, "the newest epochs again")
 

@@ -228,6 +228,7 @@ class AuditEntry(TypedDict):
     error: NotRequired[Error]
     principal: str
     timestamp_ms: int
+    has_published_writes: NotRequired[bool]
     body: str
 
 

@@ -52,6 +52,7 @@ void send_results(Services& services, const ExchangePtr& exchange, pb::ReplicaRe
           Json& item = items.emplace_back(describe_result(result));
           item["principal"] = result.principal();
           item["timestamp_ms"] = result.timestamp_ms();
+          if (result.has_has_published_writes()) item["has_published_writes"] = result.has_published_writes();
           add_command_body(item, result.body(), caller);
         }
         const CommandIndex next_index = reply.results().next_command_index();
