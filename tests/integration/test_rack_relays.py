@@ -11,6 +11,7 @@ import pytest
 
 from harness import wait_until
 from harness.agents import Agent, Host
+from harness.epochs import advance_epoch
 from harness.relay_connection import FrameStream
 from harness.scripted_replica import get_message_type
 from harness.signed_hello import send_relay_hello
@@ -28,10 +29,6 @@ def cluster(create_cluster):
 def stack():
     with contextlib.ExitStack() as exit_stack:
         yield exit_stack
-
-
-def advance_epoch(cluster):
-    return cluster.apply_command({"type": "flag.set", "flag": "noout", "scope": "cluster"})["epoch"]
 
 
 def start_relay(cluster, name, **fields):
