@@ -164,7 +164,8 @@ IndexSources update_indexes(RecordSet& output, const IndexInput& input, const De
   const auto needs_index = [&](Section section, bool has_index_change) {
     if ((input.sections & to_mask(section)) == 0) return false;
     if ((changes.sections & to_mask(section)) == 0) output.copy_section(section, base.output);
-    return has_index_change || !output.try_restore_index(section, base.output.find_index(section));
+    const void* const stored = base.output.find_index(section);
+    return has_index_change || (stored != nullptr && !output.try_restore_index(section, stored));
   };
   if (needs_index(Section::kTopology, changes.has_pool_change || changes.topologies.has_changes())) {
     if (changes.has_pool_change) select_topologies(records, changes.topologies);

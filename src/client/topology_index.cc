@@ -27,6 +27,15 @@ std::pair<uint64_t, uint64_t> get_host_key(const Change& change) {
   return {change.entry.host_hash, change.entry.rack_hash};
 }
 
+// `changes` are in order of host.
+size_t count_hosts(std::span<const Change> changes) {
+  size_t count = 0;
+  for (size_t index = 0; index < changes.size(); ++index) {
+    count += index == 0 || get_host_key(changes[index]) != get_host_key(changes[index - 1]);
+  }
+  return count;
+}
+
 // Removes the first elements of `changes` for which `predicate` holds, and returns them.
 std::span<const Change> take_changes(std::span<const Change>& changes, const auto& predicate) {
   const size_t count = std::ranges::find_if_not(changes, predicate) - changes.begin();
@@ -63,11 +72,7 @@ Host append_changed_host(Segment& segment, std::span<const Daemon> stored, std::
 void append_bucket(Segment& segment, TopologyView& view, size_t bucket_index, std::span<const Change> changes,
                    bool copies_daemons) {
   const std::span<const Host> stored = view.get_buckets()[bucket_index];
-  size_t max_host_count = stored.size();
-  for (size_t index = 0; index < changes.size(); ++index) {
-    max_host_count += index == 0 || get_host_key(changes[index]) != get_host_key(changes[index - 1]);
-  }
-  Host* const first = allocate_objects<Host>(segment, max_host_count);
+  Host* const first = allocate_objects<Host>(segment, stored.size() + count_hosts(changes));
   Host* end = first;
   auto next = stored.begin();
   const auto copy_hosts_before = [&](auto position) {
@@ -187,10 +192,10 @@ void TopologyIndexEditor::write_index(RecordSet& output) {
     }
   }
   for (auto& [device_class, changes] : changes_) {
-    max_byte_count += changes.size() * (sizeof(Host) + sizeof(Daemon));
     std::ranges::sort(changes, {}, [](const Change& change) {
       return std::tuple(change.entry.host_hash, change.entry.rack_hash, change.entry.daemon.id, change.is_insertion);
     });
+    max_byte_count += count_hosts(changes) * sizeof(Host) + changes.size() * sizeof(Daemon);
   }
   output.write_index(Section::kTopology, max_byte_count, [&](Segment& segment) {
     std::vector<RelativeSpan<TopologyView>> views;

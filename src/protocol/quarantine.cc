@@ -12,7 +12,7 @@
 #include <csignal>
 #include <cstring>
 #include <ctime>
-#include <set>
+#include <map>
 #include <tuple>
 
 #include "os/files.h"
@@ -25,8 +25,16 @@ using namespace std::chrono_literals;
 using std::chrono::milliseconds;
 
 constexpr std::array kStepNames{"epoch", "delta", "snapshot", "index", "response", "timer"};
+constexpr std::array<const char*, kStepNames.size()> kStepConsequences{
+    "subscribers need a snapshot after its epoch",
+    "subscribers need a snapshot after its epoch",
+    "the feed is blocked for every subscriber that needs a snapshot, and backups fail",
+    "no later epoch is published",
+    "its item is undecodable",
+    "a fence there does not expire, and a daemon's state does not change automatically"};
 constexpr int64_t kRecentFailureSeconds = 60;
-// More recent failures of one step suspend it for all records of that kind, so that their number does not matter.
+// More recent failures of one step on single records suspend it for all records of that kind, so that their number does
+// not matter.
 constexpr size_t kMaxRecentFailureCount = 6;
 constexpr milliseconds kCpuTickInterval = 25ms;
 constexpr milliseconds kDefaultCpuLimit = 2s;
@@ -60,15 +68,54 @@ struct Failure {
   QuarantinedInput get_input() const { return {step, std::string(get_key()), record_count}; }
 };
 
-using InputId = std::pair<NativeStep, uint64_t>;
+bool is_recent(const Failure& failure) { return std::abs(time(nullptr) - failure.time_s) < kRecentFailureSeconds; }
+
+// Such as "a/block/".
+std::string_view get_kind(std::string_view key) { return key.substr(0, key.find('/', 2) + 1); }
+
+// The failures of one step, in the order of the file.
+class StepFailures {
+ public:
+  // Several processes may fail on one input at once, so only its first two failures count.
+  void add_failure(const Failure& failure) {
+    latest_ = failure;
+    const int count = ++counts_[failure.input_hash];
+    if (count == 2) quarantined_.push_back(failure);
+    if (count <= 2 && failure.record_count == 1) single_failures_.push_back(failure);
+  }
+
+  bool is_empty() const { return !latest_; }
+  bool has_recent_failure() const { return latest_ && is_recent(*latest_); }
+  bool is_quarantined(uint64_t input_hash) const {
+    const auto entry = counts_.find(input_hash);
+    return entry != counts_.end() && entry->second >= 2;
+  }
+  // One failure of each input that has two.
+  const std::vector<Failure>& get_quarantined() const { return quarantined_; }
+
+  // Indexing ends at the first quarantined record, so the number of such records does not matter to it.
+  std::optional<std::string_view> find_suspended_kind() const {
+    if (single_failures_.size() <= kMaxRecentFailureCount || latest_->step == NativeStep::kIndex ||
+        !is_recent(single_failures_[single_failures_.size() - 1 - kMaxRecentFailureCount])) {
+      return std::nullopt;
+    }
+    return get_kind(single_failures_.back().get_key());
+  }
+
+ private:
+  std::optional<Failure> latest_;
+  std::map<uint64_t, int> counts_;  // By input hash.
+  std::vector<Failure> quarantined_;
+  std::vector<Failure> single_failures_;
+};
+using Steps = std::array<StepFailures, kStepNames.size()>;
 
 // Most failures end the process. Only the thread that seals epochs changes this after enable_quarantine(), and only
 // the element of kEpoch, which no other thread reads.
 struct Quarantine {
   std::string file;
   int64_t executable_time_ns = 0;
-  std::array<std::vector<Failure>, kStepNames.size()> failures{};
-  std::array<std::set<uint64_t>, kStepNames.size()> input_hashes{};
+  Steps steps;
 };
 Quarantine* quarantine = nullptr;
 
@@ -211,51 +258,32 @@ std::vector<Failure> read_failures(const std::filesystem::path& file) try {
   return {};
 }
 
-// Returns one failure of each input that has at least two.
-std::vector<Failure> select_repeated_failures(const std::vector<Failure>& failures) {
-  std::multiset<InputId> ids;
-  std::vector<Failure> repeated;
-  for (const Failure& failure : failures) {
-    if (ids.count(*ids.emplace(failure.step, failure.input_hash)) == 2) repeated.push_back(failure);
-  }
-  return repeated;
+Steps load_steps(const std::filesystem::path& file) {
+  Steps steps;
+  for (const Failure& failure : read_failures(file)) steps[static_cast<size_t>(failure.step)].add_failure(failure);
+  return steps;
 }
 
-const std::vector<Failure>& get_failures(NativeStep step) { return quarantine->failures[static_cast<size_t>(step)]; }
-
-bool is_recent(const Failure& failure) { return std::abs(time(nullptr) - failure.time_s) < kRecentFailureSeconds; }
-
-// Such as "a/block/".
-std::string_view get_kind(std::string_view key) { return key.substr(0, key.find('/', 2) + 1); }
-
-bool is_hash_quarantined(NativeStep step, uint64_t input_hash) {
-  return quarantine->input_hashes[static_cast<size_t>(step)].contains(input_hash);
-}
-
-void add_failure(const Failure& failure) {
-  const auto step_index = static_cast<size_t>(failure.step);
-  std::vector<Failure>& failures = quarantine->failures[step_index];
-  if (std::ranges::count(failures, failure.input_hash, &Failure::input_hash) > 0) {
-    quarantine->input_hashes[step_index].insert(failure.input_hash);
-  }
-  failures.push_back(failure);
-}
+StepFailures& get_failures(NativeStep step) { return quarantine->steps[static_cast<size_t>(step)]; }
 
 // Returns false if `writes` are quarantined. Otherwise `run_input` takes them, and before that, after a recent failure
 // and if `isolates_writes`, each write by itself. Stops when it returns false.
 bool try_run_writes(NativeStep step, const Writes& writes, bool isolates_writes, const auto& run_input) {
   const Input input{step, writes[0].key(), {}, &writes};
-  if (const std::vector<Failure>& failures = get_failures(step); !failures.empty()) {
-    const auto is_write_quarantined = [step](const pb::Write& write) {
-      return is_quarantined(step, write.key(), write.value());
-    };
-    if (std::ranges::any_of(writes, is_write_quarantined) || is_hash_quarantined(step, hash_input(input))) return false;
-    for (int index = 0; isolates_writes && is_recent(failures.back()) && index < writes.size(); ++index) {
-      const Writes single(writes.begin() + index, writes.begin() + index + 1);
-      if (!run_input(Input{step, single[0].key(), {}, &single})) return false;
-    }
+  const StepFailures& failures = get_failures(step);
+  if (failures.is_empty()) return run_input(input);
+  const auto is_write_quarantined = [step](const pb::Write& write) {
+    return is_quarantined(step, write.key(), write.value());
+  };
+  if (std::ranges::any_of(writes, is_write_quarantined)) return false;
+  // Two processes may have failed on all of them, before either could name the record.
+  const bool is_set_quarantined = failures.is_quarantined(hash_input(input));
+  isolates_writes &= is_set_quarantined || failures.has_recent_failure();
+  for (int index = 0; isolates_writes && index < writes.size(); ++index) {
+    const Writes single(writes.begin() + index, writes.begin() + index + 1);
+    if (!run_input(Input{step, single[0].key(), {}, &single})) return false;
   }
-  return run_input(input);
+  return !is_set_quarantined && run_input(input);
 }
 
 // Returns false after an overrun, which it records.
@@ -270,7 +298,7 @@ bool try_serialize_message(Input input, const google::protobuf::MessageLite& mes
   // The handler has SA_NODEFER, so the signal mask need not be saved.
   if (sigsetjmp(target, 0) != 0) {
     set_current_input(nullptr);
-    add_failure(record_failure(input));
+    get_failures(input.step).add_failure(record_failure(input));
     return false;
   }
   run_step(input, serialize);
@@ -284,11 +312,11 @@ void (*inject_native_bug)(NativeStep, std::string_view, std::string_view) = null
 std::string_view get_name(NativeStep step) { return kStepNames.at(static_cast<size_t>(step)); }
 
 std::vector<QuarantinedInput> enable_quarantine(const std::filesystem::path& file) {
-  quarantine = new Quarantine{file, get_executable_time_ns()};  // Threads may outlive main().
-  const std::vector<Failure> failures = read_failures(file);
-  std::ranges::for_each(failures, add_failure);
+  quarantine = new Quarantine{file, get_executable_time_ns(), load_steps(file)};  // Threads may outlive main().
   std::vector<QuarantinedInput> inputs;
-  for (const Failure& failure : select_repeated_failures(failures)) inputs.push_back(failure.get_input());
+  for (const StepFailures& failures : quarantine->steps) {
+    for (const Failure& failure : failures.get_quarantined()) inputs.push_back(failure.get_input());
+  }
 
   struct sigaction action = {};
   action.sa_sigaction = handle_fatal_signal;
@@ -303,13 +331,9 @@ std::vector<QuarantinedInput> enable_quarantine(const std::filesystem::path& fil
 }
 
 bool is_quarantined(NativeStep step, std::string_view key, std::string_view value) {
-  if (quarantine == nullptr || get_failures(step).empty()) return false;
-  const std::vector<Failure>& failures = get_failures(step);
-  if (is_hash_quarantined(step, hash_record(key, value))) return true;
-  // Indexing ends at the first quarantined record, so the number of such records does not matter to it.
-  return step != NativeStep::kIndex && failures.size() > kMaxRecentFailureCount &&
-         get_kind(failures.back().get_key()) == get_kind(key) &&
-         is_recent(failures[failures.size() - 1 - kMaxRecentFailureCount]);
+  if (quarantine == nullptr || get_failures(step).is_empty()) return false;
+  const StepFailures& failures = get_failures(step);
+  return failures.is_quarantined(hash_record(key, value)) || failures.find_suspended_kind() == get_kind(key);
 }
 
 bool try_process_record(NativeStep step, std::string_view key, std::string_view value,
@@ -344,15 +368,16 @@ void run_index_step(const std::function<void()>& process, milliseconds cpu_limit
 std::optional<std::string> try_serialize_epoch(const pb::EpochDelta& delta) {
   if (quarantine == nullptr || delta.writes().empty()) return delta.SerializeAsString();
   std::string output;
+  bool has_overrun = false;
   const auto serialize = [&](const Input& input) {
-    if (input.writes == &delta.writes()) return try_serialize_message(input, delta, output);
-    return try_serialize_message(input, (*input.writes)[0], output);
+    has_overrun = input.writes == &delta.writes() ? !try_serialize_message(input, delta, output)
+                                                  : !try_serialize_message(input, (*input.writes)[0], output);
+    return !has_overrun;
   };
-  // Each round succeeds, adds a failure, or finds an input that has two.
-  for (size_t failure_count = SIZE_MAX; std::exchange(failure_count, get_failures(NativeStep::kEpoch).size()) !=
-                                        get_failures(NativeStep::kEpoch).size();) {
+  // Each overrun is recorded, so a later round finds the input quarantined.
+  do {
     if (try_run_writes(NativeStep::kEpoch, delta.writes(), /*isolates_writes=*/true, serialize)) return output;
-  }
+  } while (std::exchange(has_overrun, false));
   return std::nullopt;
 }
 
@@ -363,19 +388,29 @@ QuarantineError::QuarantineError(NativeStep step)
 
 std::vector<QuarantinedInput> list_quarantined_inputs(const std::filesystem::path& file, const RecordReader& records) {
   std::vector<QuarantinedInput> inputs;
-  for (const Failure& failure : select_repeated_failures(read_failures(file))) {
-    const auto value = records.find_record(failure.get_key());
-    if (value && (failure.record_count > 1 || hash_record(failure.get_key(), *value) == failure.input_hash)) {
-      inputs.push_back(failure.get_input());
+  for (const StepFailures& failures : load_steps(file)) {
+    const std::vector<Failure>& quarantined = failures.get_quarantined();
+    for (auto failure = quarantined.begin(); failure != quarantined.end(); ++failure) {
+      const auto value = records.find_record(failure->get_key());
+      if (!value) continue;
+      // A later failure on a single record has named the cause of one on several.
+      const bool is_current = failure->record_count == 1
+                                  ? hash_record(failure->get_key(), *value) == failure->input_hash
+                                  : std::ranges::count(failure, quarantined.end(), 1U, &Failure::record_count) == 0;
+      if (is_current) inputs.push_back(failure->get_input());
     }
+    const std::optional<std::string_view> kind = failures.find_suspended_kind();
+    if (kind && !quarantined.empty()) inputs.push_back({quarantined[0].step, std::string(*kind), 0});
   }
   return inputs;
 }
 
 std::string describe_input(const QuarantinedInput& input) {
-  return fmt::format("native code failed twice in the step '{}', which now skips {} {:?}", get_name(input.step),
-                     input.record_count == 1 ? "the record" : fmt::format("{} records from", input.record_count),
-                     input.first_key);
+  const std::string subject = input.record_count == 0   ? "for a minute all records under"
+                              : input.record_count == 1 ? "the record"
+                                                        : fmt::format("{} records from", input.record_count);
+  return fmt::format("native code failed twice in the step '{}', which now skips {} {:?}, so {}", get_name(input.step),
+                     subject, input.first_key, kStepConsequences.at(static_cast<size_t>(input.step)));
 }
 
 }  // namespace clustermap

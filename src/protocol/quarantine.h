@@ -28,7 +28,7 @@ std::string_view get_name(NativeStep step);
 struct QuarantinedInput {
   NativeStep step;
   std::string first_key;
-  size_t record_count;
+  size_t record_count;  // 0 for all records whose keys start with `first_key`.
 };
 
 // Loads the failures in `file`, and appends to it those of this process: an exception that is no lack of a resource, a
@@ -75,7 +75,8 @@ struct QuarantineError : std::system_error {
   explicit QuarantineError(NativeStep step);
 };
 
-// Lists the inputs in `file` that `records` still contain. Several records count while their first exists.
+// Lists the inputs in `file` that `records` still contain. Several records count while their first exists and
+// none of them has been named.
 std::vector<QuarantinedInput> list_quarantined_inputs(const std::filesystem::path& file, const RecordReader& records);
 std::string describe_input(const QuarantinedInput& input);
 

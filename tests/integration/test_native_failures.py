@@ -1,5 +1,6 @@
 """A committed record that makes native code fail is quarantined, and an operator can remove it."""
 
+import contextlib
 import shutil
 import subprocess
 
@@ -128,6 +129,29 @@ def test_snapshots_pause_until_the_record_is_removed_and_deltas_continue(cluster
                 subprocess.run(backup, check=True)
 
 
+def test_health_says_that_a_record_blocks_the_feed_and_one_command_repairs_it(create_cluster):
+    """Several relay processes fail on the same chunk at once."""
+    cluster = create_cluster("clustermapd-faults", member_count=1, settings={"relay": {"process_count": 4}})
+    member = cluster.members[0]
+    poison = "inject.epoch.abort.inject.snapshot.abort"
+    credentials = grant_client(cluster, "vm")
+    with contextlib.ExitStack() as stack:
+        subscribers = [stack.enter_context(Subscriber(cluster.client_config_file, credentials)) for _ in range(12)]
+        for subscriber in subscribers:
+            check_subscriber(cluster, subscriber)
+        add_poison(cluster, poison)
+
+        def is_feed_reported_blocked():
+            assert [subscriber.receive_update(0.01) for subscriber in subscribers] == [None] * len(subscribers)
+            messages = [warning["message"] for warning in member.get_status().get("health", [])]
+            return any(poison in message and "the feed is blocked" in message for message in messages)
+
+        wait_until(is_feed_reported_blocked, "the warning")
+        epoch = remove_poison(cluster, make_fence(poison, "blocklist.remove"))
+        for subscriber in subscribers:
+            subscriber.wait_for_epoch(epoch)
+
+
 def test_member_with_an_empty_disk_recovers_once_the_record_is_removed(cluster):
     poison = "inject.snapshot.abort"
     add_poison(cluster, poison)
@@ -158,7 +182,7 @@ def test_controller_skips_the_record_and_serves_the_others(cluster):
     wait_for_quarantine(cluster.members, "timer", "t/daemon/")
     leader = cluster.wait_for_leader()
     cluster.apply_command(make_fence("inject.timer.throw", ttl_seconds=1))
-    wait_for_quarantine([leader], "timer", "inject.timer.throw")
+    wait_for_quarantine([leader], "timer", 'inject.timer.throw", so a fence there does not expire')
     cluster.apply_command(make_fence("other", ttl_seconds=1))
     wait_until(lambda: len(list_items(leader, "/v1/blocklist")) == 1, "the expiry of the other fence")
     boot_and_fail_daemon(cluster, leader.subscriber_port, 0)
@@ -171,6 +195,7 @@ def test_a_thousand_such_records_cost_a_bounded_number_of_restarts(cluster):
     leader = cluster.wait_for_leader()
     cluster.apply_command(make_batch(f"inject.timer.throw.{index}" for index in range(1000)))
     wait_until(lambda: get_restart_count(leader, "controller") == 7, "the suspension of the blocklist scan")
+    wait_until(lambda: "all records under" in str(leader.get_status()["health"]), "its warning")
     boot_and_fail_daemon(cluster, leader.subscriber_port, 0)
     assert get_restart_count(leader, "controller") == 7
 
@@ -183,7 +208,7 @@ def test_production_build_has_no_injection_and_another_executable_starts_without
     for member in cluster.members:
         member.start("clustermapd")
     with expect_stable_cluster(cluster):
-        epoch = cluster.apply_command(make_fence(poison, ttl_seconds=60))["epoch"]
+        epoch = cluster.apply_command(make_fence(poison, "blocklist.remove"))["epoch"]
         cluster.wait_for_convergence()
         assert [member.get(f"/v1/epochs/{epoch}").status for member in cluster.members] == [200] * 3
     assert b"injected exception" not in (BINARY_DIRECTORY / "clustermapd").read_bytes()

@@ -57,7 +57,7 @@ TEST(IndexCostTest, AThousandNewDeviceClassesCostAboutOnePassOverTheDaemons) {
   const double moves_seconds = measure_cpu_seconds(map, builder.seal_delta());
   RecordProperty("milliseconds", fmt::format("{} {} {}", 1e3 * pass_seconds, 1e3 * pools_seconds, 1e3 * moves_seconds));
   EXPECT_LT(pools_seconds, 20 * pass_seconds);
-  EXPECT_LT(moves_seconds, 5 * pass_seconds);
+  EXPECT_LT(moves_seconds, 3 * pass_seconds);
 }
 
 TEST(IndexCostTest, ReweightsAmongManyHostsRarelyCopyTheSection) {

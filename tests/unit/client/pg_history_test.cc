@@ -295,5 +295,30 @@ TEST_P(RandomPgHistoryTest, DaemonPgsEqualTheFullComputation) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomPgHistoryTest, testing::Range(0U, 6U));
 
+TEST(QuarantinedIntervalsTest, ContinueThroughAWithheldEpochUnlessADaemonHasConfirmedIt) {
+  for (const bool is_confirmed : {false, true}) {
+    test::EpochBuilder builder;
+    builder.put_object(test::make_daemon(0));
+    builder.put_object(test::make_pool(1, 1, 1));
+    client::PastIntervals intervals({{1, 0}}, 1, 4);
+    const auto add_epoch = [&](const std::vector<std::string>& quarantined_keys) {
+      intervals.add_map(client::advance_map({}, builder.seal_delta()), quarantined_keys);
+    };
+    add_epoch({});
+    builder.put_object(test::make_daemon(1));
+    add_epoch({map::make_daemon_key(1)});
+    const fb::AliveGroupT group{.epochs = {is_confirmed ? 2U : 1U}};
+    builder.write_record(map::make_alive_group_key(0), map::encode_record(group));
+    add_epoch({map::make_daemon_key(1)});
+    builder.write_record(map::make_daemon_key(1), std::nullopt);
+    add_epoch({});
+    if (is_confirmed) {
+      EXPECT_THROW(intervals.list_intervals(), ClientError);
+    } else {
+      EXPECT_EQ(intervals.list_intervals().at(0).size(), 1);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace clustermap::client

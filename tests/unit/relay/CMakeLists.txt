@@ -1,0 +1,1 @@
+add_clustermap_test(relay clustermap_relay)
