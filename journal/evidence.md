@@ -79,3 +79,23 @@ CPU time of one survey with all PGs reported, as the range of three runs on a he
 A table with each daemon's boot epoch and report, in place of reading its record and an ordered map, took the fourth row from
 820 to 1,010 ms down to that figure at 10 times the size. Diffing the records costs 10 ms, but needs no stream of deltas to
 the survey's thread, and also serves for maps that never existed.
+
+## The rules, as of release 0.3
+
+| Step | Is safe if |
+| --- | --- |
+| Stopping | Each PG that an up daemon of the selection serves, is assigned or holds is reported as active, and keeps `min_size` complete copies in its acting set without the selection and the daemons in maintenance. For a daemon that is out or drained, and just after a leader change, every PG must be reported |
+| Erasing | The same holds for its down daemons too, and every other PG is reported as active, because an inactive PG may be waiting for any daemon |
+
+The verdict travels with the command as **evidence**, and the module checks at apply that it still holds:
+
+- It is less than 10 s old by the log's time.
+- Each daemon whose copy it counted has stayed up, and is neither newly out nor in maintenance.
+- No affected pool has a higher `min_size`, and no other guarded request has passed.
+
+Otherwise the gateway checks the request again. If that goes on for 10 s, the outcome is `unknown` with the code
+`stale_evidence`: retry with the same request id. No other traffic invalidates evidence.
+
+If no daemon has ever reported, only the map can tell. `daemon.mark_down` passes, and `maintenance.enter` does not. An
+erasure passes unless too few other daemons of one of its PGs are up to read it, with every down daemon counted as in at
+its full weight: nothing shows that it handed over its data.

@@ -83,3 +83,30 @@ recreates missing daemons, which start down and out, and only names other missin
 its revocation. Variants of the sample files (149, as spreadsheets and editors save them) gave no silent misread in the
 parser; a class with a stray period became a separate class. Reading the parser found two ways to lose rows: an unclosed
 quote, and rows above the header.
+
+## The rules, as of release 0.3
+
+| Change | Is safe only if |
+| --- | --- |
+| Marking out or draining | At least 75% of the weight stays in |
+| `daemon.mark_down`, `daemon.replace` | At least 30% of the weight stays up |
+| Marking out, weight 0, `host.move`, `daemon.update` | It empties no failure domain of a pool that then has fewer than its `size` |
+| A new or raised `weight` | It is at most 10 times the largest other weight, both before and after the request |
+| `daemon.remove` | The daemon is down and out, and was so before the request |
+| `pool.create`, `pool.update` | `size` is not 1, and neither `size` nor `min_size` falls. A lower `pg_count` is refused even with `force` |
+| `daemon.mark_down`, `daemon.replace`, `daemon.remove` | Each temporary acting set with the daemon keeps `min_size` daemons up |
+| `daemon.mark_lost` | Never |
+| More PGs, or another class for them | The PG copies (`pg_count` times `size`) of all pools, and of the pool's class, are at most 500 per daemon or 65,536 in all. Every subscriber places each PG after a change of the topology |
+| `pool.update` of `failure_domain` or `device_class` | It is not from `rack` to `host`, and the pool then has `size` failure domains. Clearing the class is always safe |
+| `pool.create` with `id` | The id is among those that a restore skipped |
+| `pool.delete` | The pool has no grants, and had none before the request |
+| A new name of a host, rack or device class | It does not differ only in case or a final period from one that a daemon has |
+| `blocklist.add` of an address or range | It is at most a /16 (IPv6: /48), and contains no address that a daemon publishes or last connected from |
+
+A cut to less than a tenth of its weight *drains* a daemon: it counts as out, with its earlier weight, until the weight is
+back above that tenth. Smaller steps drain nothing unless they have `draining`, nor does a cut that stays above a tenth of the largest other weight.
+A forced weight other than 0 counts as the daemon's new capacity.
+
+The in ratio ignores daemons that have never been in with a weight, so an expansion does not lower it. Daemons that are
+out count until they are removed. The up ratio counts only daemons that are in and have booted. A ratio that is already
+low forbids only changes that lower it.

@@ -54,3 +54,16 @@ directory that has the cluster id as its name.
 RocksDB reports `EIO` from opening, reading and compacting alike, the last as a failed write. Counting failures was rejected:
 the scrubber needs 17 minutes per 4 GiB to reach the same sector again. After any such failure the replica instead reads the
 closed store itself, which costs one sequential read per rejoin, also after a full disk.
+
+## The numbers after a restore, as of release 0.3
+
+| Number | Continues above | Why |
+| --- | --- | --- |
+| Epoch | The Unix time in milliseconds, and `--min-epoch` | Subscribers download a snapshot and never go backwards |
+| `log_index` and versions | The Unix time in microseconds | An `if_version` of the lost history matches nothing |
+| Pool id | Four per second since 2026, and 65,536 above every id of a cache or a member's files | A new pool never meets the objects of a lost one. `pool.create` with `id` recreates a lost pool |
+
+Each also exceeds what the source, the caches, the member's `counters.bin` and old stores, and each `--member-dir` show.
+That option names another member's directory, and may be repeated. A number that was
+ahead of the clock keeps its lead, and no restore adds to it. If the clock is behind and nothing shows the lost epochs,
+subscribers that are ahead stay stale and health is critical: restore again with one of their caches or `--min-epoch`.

@@ -73,3 +73,37 @@ only until the leader has executed the command; see [commit-path.md](commit-path
 **Counting only the fuel used was too little.** A batch of wide grants spends most of its time after its execution, in
 replication and sealing, so such batches queued ahead of another principal's fence: the slowest fence took 4.1 s (up to
 16 s in other runs on a busy machine). Counting 16 times the fuel used, up to the limit, gave 0.35 and 0.34 s.
+
+## The rules, as of release 0.3
+
+A record costs 108 units to
+read, 208 to find and 408 to write. A command gets 100,000 units, 200 per byte of its body, and an amount that depends on
+its type and the records that it affects, up to 100 million. The module rejects a request that needs over 60 million with
+`limit_exceeded`. A query or a dry run gets 2 billion.
+
+The leader admits commands by the fuel limit of their dry run. Once its own worker has executed one without a fault, that
+command counts as 16 times the fuel that it used, between 50,000 units and its limit. A *flow* is the priority commands, or
+the other commands, of one principal. The others wait at the leader, where flows take turns by fuel.
+
+| Commands without a result | Limit |
+| --- | --- |
+| All flows | `max_unresolved_fuel`, `max_unresolved_commands` and `max_unresolved_bytes` of the table `[replica]`: 190 million, 16,384 and 16 MiB |
+| One flow | 75% of these, or one command |
+| Reserve for priority commands | A further 25%; 6% for one flow |
+| One flow, by number | 32 at first. It doubles with each round trip while the flow needs more, and is 1 after a costly fault |
+| The controller, and each principal's cluster operations | They never wait. 16,384 commands or 64 MiB, then `overloaded` |
+
+Some faults after commit take longer than any valid command. The leader charges each result to its flow, whether or not
+the sender still waits. A flow has `fault_burst` tokens (table `[gateway]`, default 64), which grow by 6 a second and by one
+for every ten applied commands; the first 24 of each second earn one more each. A body that keeps faulting between the
+flow's valid commands, more than twice a second, is refused for a minute, so that it uses no more of their tokens.
+While the tokens are negative, one command of the flow at a time is delayed, by up to 3 s, and one
+that is concurrent or would wait longer gets `fault_rate_limited`. A new leader starts every flow with all its tokens.
+
+| Result | Tokens |
+| --- | --- |
+| `sandbox_failure` | 16 |
+| `divergent` | 8 |
+| `memory_exhausted` | 4, and its fuel |
+| `fuel_exhausted`, `timeout` | 1 for each 500,000 units of fuel: about 0.4 for a small command, 200 for the largest |
+| Any other | 0 |

@@ -32,3 +32,22 @@ counts the keys under the old one, and that keeps the other order recoverable.
 
 The shared object of a `host_v2` module has a new symbol name. With the old name, an old binary would have loaded the kept
 file and run it at the old prices, without a budget.
+
+## The rules, as of release 0.3
+
+| Answer to the finalization | Cause | Remedy |
+| --- | --- | --- |
+| `refused`, `upgrade_blocked` | A member offers another module. Offline members count | Upgrade and start that member, or remove it |
+| `refused`, `upgrade_blocked`, naming relays | They run an earlier release, and would not enforce the new module's restrictions | Upgrade or stop them |
+| `rejected`, a fault in the stage `check_map` | The new module failed on the record that the message names. The old module stays active, on an unchanged map | `GET /v1/faults` has the cause. Correct the record, or put the old binaries back |
+| `refused`, `upgrade_blocked` or `overloaded`, after that | The map has not changed since, or less than ten times the duration of the failed attempt has passed | The same, and wait for `Retry-After` |
+| `rejected`, `timeout` | It took over 60 s, or over 5 s after a change of leader | Repeat it |
+| `refused`, `migrating` | Another finalization is in progress | Wait for it |
+
+The result switches the module. If the writes exceed 2 MiB, the leader commits the remaining steps as `upgrade.migrate`
+commands, and continues after a restart. Until the last, health shows `migrating`, and queries and new commands get that
+retryable error.
+
+A member keeps the native builds of the active module, its own and the two newest others. They are versioned by symbol
+name (`src/sandbox/native_interface.h`), and one with an unknown version is interpreted. The module's hash depends on its
+sources and on the versions of the compiler, wabt and the header-only libraries, but not on the build directory or type.

@@ -37,3 +37,13 @@ one, and requests on different connections have no order in the log.
 The first CSV reader refused every unknown column, which rejects an ordinary inventory with a `remarks` column. Ignoring
 them all would drop the keys in a column named `pubkey`. An unknown column is now an error only if its name resembles an
 absent optional column.
+
+## The rules, as of release 0.3
+
+Columns may be in any order, and the last two are optional. Other columns are ignored with a warning. The delimiter is a
+comma, a semicolon, a tab or `|`. With commas, an integer weight that is followed by digits, as in `6,82`, is refused as
+ambiguous: write `6.82`, or `6.0,82`.
+
+Every run also compares the file with the map. It skips the creation of a daemon that exists with the same fields. Without
+`--request-id`, it repeats the commands for a daemon that an earlier run created and that no longer exists. Any other
+missing daemon, pool, client, token, relay or agent is named, with exit code 11, and not restored: it may have been revoked.

@@ -77,3 +77,26 @@ probably when the deltas reach 2 GiB. The limit on the number of epochs was not 
 | Store, MiB | 123 | 370 | 720 | 814 | 906 | 927 | 1,034 | 1,181 | 946 | 980 |
 | Replica memory, MiB | 150 | 172 | 167 | 160 | 172 | 169 | 170 | 178 | 169 | 158 |
 | Restart of one member, s | 0.88 | 0.84 | 0.83 | 0.70 | 0.64 | 0.87 | 0.77 | 0.91 | 0.73 | 0.89 |
+
+## Syncing, scrubbing and downloads, as of release 0.3
+
+A separate thread writes it, so a slow `fsync` never stops the replica's event
+loop, and all writes that arrive during one share the next. The records are in memory. Results and past epochs are read on
+the event loop, so a disk that is slow to read delays that member. So is a repeated request id; a filter of 4 MiB
+recognizes most new ones.
+
+A member's gateway and controller get an epoch only after its own disk has synced it, so it never answers a read from an
+older epoch after a restart. That sync waits up to 10 ms to share the `fsync` of a later command, unless a read needs it
+or the epoch holds a fence, a revocation or a cluster operation. Relays get the epoch as soon as a majority has stored
+it, because a subscriber never goes back by itself. A slow disk therefore delays the reads of that member, but no write
+and no subscriber. After a delay of 2 s the member reports that it is stale.
+
+Every read verifies checksums. A background thread also reads the whole store at 4 MiB/s, after each start and then
+with a pause of one hour between passes. After an I/O error the member reads all its files before it rejoins. A sector
+counts as unreadable if it fails four times in 3 s while the disk takes writes; a transient error, or a disk that fails as
+a whole, costs no data. Keep `data/damaged-TIME/` until you replace the disk: it occupies the
+bad sector.
+
+A member that is further behind than the retained log downloads a snapshot: the history rows that it lacks, then the
+records. It requests one chunk at a time, and only while its disk keeps up. A change of leader does not interrupt the
+download, and a change of sender repeats only the records.

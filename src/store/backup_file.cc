@@ -1,3 +1,8 @@
+// The file format, in which `size` is a big-endian 64-bit integer:
+//
+//   backup   = "clustermap backup\n" frame(BackupHeader) frame(TransferChunk)+
+//   frame(M) = size M checksum
+//   checksum = SHA-256(previous checksum, M), where the first previous checksum is 32 zero bytes
 #include "store/backup_file.h"
 
 #include <fmt/format.h>
