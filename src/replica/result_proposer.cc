@@ -8,6 +8,11 @@ namespace {
 constexpr int kMaxEntryResults = 512;
 // Sealed at once, whatever else waits, so that a delta fits in a frame.
 constexpr size_t kMaxUnsealedBytes = 16 << 20;
+// An epoch costs each replica a copy of the changed tree nodes, and every process of every member a wakeup. After one
+// of many commands, the next waits in proportion, so the interval grows only above 5,000 commands per second.
+constexpr uint64_t kMinCommandsToDeferSeal = 16;
+constexpr Duration kSealDelayPerCommand = std::chrono::microseconds(200);
+constexpr Duration kMaxSealDelay = std::chrono::milliseconds(25);
 
 }  // namespace
 
@@ -17,6 +22,7 @@ ResultProposer::ResultProposer(const Context& context, std::optional<Mispredicti
       tally_(context),
       pacer_(context.settings),
       sealed_epoch_(context.sequencer.get_store().get_state().epoch()),
+      sealed_index_(tally_.get_decided_index()),
       unsealed_bytes_(context.sequencer.get_store().get_unsealed_bytes()),
       has_unsealed_published_writes_(context.sequencer.get_store().get_installed_epoch() > sealed_epoch_) {
   for (CommandIndex index = tally_.get_decided_index() + 1; index <= context.sequencer.get_accepted_index(); ++index) {
@@ -72,7 +78,8 @@ void ResultProposer::propose_entries(bool may_predict) {
 }
 
 std::optional<Duration> ResultProposer::get_ready_time() const {
-  return entry_.results().executions().empty() ? std::nullopt : std::optional(pacer_.get_ready_time());
+  if (!entry_.results().executions().empty()) return pacer_.get_ready_time();
+  return unsealed_bytes_ > 0 ? std::optional(next_seal_time_) : std::nullopt;
 }
 
 std::optional<pb::CommandError> ResultProposer::find_imposed_error() const {
@@ -122,12 +129,19 @@ bool ResultProposer::is_entry_full() const {
   return entry_bytes_ >= kMaxEntryBytes || entry_.results().executions_size() >= kMaxEntryResults;
 }
 
+void ResultProposer::record_seal(CommandIndex last_index) {
+  if (std::exchange(has_unsealed_published_writes_, false)) ++sealed_epoch_;
+  unsealed_bytes_ = 0;
+  const uint64_t command_count = last_index - std::exchange(sealed_index_, last_index);
+  if (command_count < kMinCommandsToDeferSeal) return;
+  next_seal_time_ = context_.now + std::min<Duration>(command_count * kSealDelayPerCommand, kMaxSealDelay);
+}
+
 bool ResultProposer::propose_entry() {
   const CommandIndex last_index = get_collected_index();
   pb::Results& results = *entry_.mutable_results();
-  results.set_seal((has_unsealed_writes() && last_index >= last_single_epoch_index_) ||
-                   unsealed_bytes_ >= kMaxUnsealedBytes);
-  const bool has_priority = !priority_indexes_.empty() && priority_indexes_.front() <= last_index;
+  results.set_seal((is_seal_due() && last_index >= last_single_epoch_index_) || unsealed_bytes_ >= kMaxUnsealedBytes);
+  const bool has_priority = has_priority_result();
   const bool is_due = results.executions().empty()
                           ? results.seal()
                           : has_priority || context_.now >= pacer_.get_ready_time() || is_entry_full();
@@ -144,9 +158,9 @@ bool ResultProposer::propose_entry() {
     prediction->log_index = *log_index;
   }
   if (results.seal()) {
-    if (has_unsealed_published_writes_) ++sealed_epoch_;
-    has_unsealed_published_writes_ = false;
-    unsealed_bytes_ = 0;
+    record_seal(last_index);
+  } else if (has_priority) {
+    next_seal_time_ = {};
   }
   priority_indexes_.erase(priority_indexes_.begin(), std::ranges::upper_bound(priority_indexes_, last_index));
   pacer_.charge_entry(results.executions_size(), context_.now);

@@ -14,8 +14,9 @@ struct Misprediction {
   std::optional<pb::CommandError> imposed_error{};  // If the decision was a rejection without matching reports.
 };
 
-// Proposes the Results entries of one ballot, and seals each into an epoch unless a single-epoch entry is unfinished.
-// It predicts results from this member's report, in tentative entries. See docs/result-agreement.md.
+// Proposes the Results entries of one ballot, and seals each into an epoch, except under heavy load or while a
+// single-epoch entry is unfinished. It predicts results from this member's report, in tentative entries. See
+// docs/result-agreement.md.
 class ResultProposer {
  public:
   // All entries of earlier ballots must be applied. `misprediction` ended the previous ballot of this leader.
@@ -33,8 +34,8 @@ class ResultProposer {
 
   // These describe the state after all collected results and proposed seals.
   EpochNumber get_sealed_epoch() const { return sealed_epoch_; }
-  bool has_unsealed_writes() const { return unsealed_bytes_ > 0; }
-  // When the pacer allows the collected results to be proposed, if there are any.
+  bool is_seal_due() const { return unsealed_bytes_ > 0 && (context_.now >= next_seal_time_ || has_priority_result()); }
+  // When the collected results, or else a seal, may be proposed.
   std::optional<Duration> get_ready_time() const;
 
  private:
@@ -54,6 +55,10 @@ class ResultProposer {
   std::optional<pb::Execution> take_next_result(bool may_predict);
   void collect_results(bool may_predict);
   bool is_entry_full() const;
+  bool has_priority_result() const {
+    return !priority_indexes_.empty() && priority_indexes_.front() <= get_collected_index();
+  }
+  void record_seal(CommandIndex last_index);
   // Returns true if it proposed an entry.
   bool propose_entry();
 
@@ -69,6 +74,8 @@ class ResultProposer {
   size_t entry_bytes_ = 0;
   EntryPacer pacer_;
   EpochNumber sealed_epoch_;
+  CommandIndex sealed_index_;
+  Duration next_seal_time_{};
   size_t unsealed_bytes_;
   bool has_unsealed_published_writes_;
 };

@@ -63,6 +63,24 @@ TEST_P(Commit, OverlappingCommandsDoNotWaitForEachOther) {
   EXPECT_EQ(count_crossings(), std::pair(2L, 2L));
 }
 
+TEST_P(Commit, HeavyLoadSharesEpochsAndDelaysNoFence) {
+  cluster.get_network().set_conditions({});
+  const Checker& checker = cluster.get_checker();
+  EpochNumber first_epoch = 0;
+  for (int step = 0; step < 200; ++step) {
+    if (step == 100) first_epoch = checker.get_published_epoch();  // The flow's window has grown.
+    for (int i = 0; i < 20; ++i) client.submit_command(*leader, make_map_command("t/0"));
+    scheduler.run_for(1ms);
+  }
+  EXPECT_LT(checker.get_published_epoch() - first_epoch, 10);
+
+  scheduler.run_until([&, epoch = checker.get_published_epoch()] { return checker.get_published_epoch() > epoch; }, 1s);
+  pb::Command fence = make_map_command("t/1");
+  fence.set_is_priority(true);
+  const auto& request = run_command(*leader, fence);
+  EXPECT_GE(checker.get_published_epoch(), request.result.value_or(pb::CommandResult()).epoch());
+}
+
 TEST_P(Commit, SlowWorkerOnTheLeaderCostsOneRoundTrip) {
   leader->stall_worker(10s);
   EXPECT_EQ(count_crossings(), std::pair(4L, 4L));
