@@ -15,16 +15,16 @@ constexpr Duration kStableDuration = 2s;
 
 }  // namespace
 
-void FailoverDetector::observe_links(const SubscriberLink* feeding, const SubscriberLink* standby,
-                                     EpochNumber held_epoch, TimePoint now) {
+void FailoverDetector::observe_links(const SubscriberLink* feeding, const SubscriberLink* standby, TimePoint now) {
   if (feeding == nullptr || standby == nullptr) return discard_evidence();
-  if (missing_epoch_ <= held_epoch || feeding->has_backlog(held_epoch)) {
-    const bool is_behind = standby->get_announced_epoch() > held_epoch && !feeding->has_backlog(held_epoch);
+  const EpochNumber fed_epoch = feeding->get_received_epoch();
+  if (missing_epoch_ <= fed_epoch || feeding->has_backlog(fed_epoch)) {
+    const bool is_behind = standby->get_announced_epoch() > fed_epoch && !feeding->has_backlog(fed_epoch);
     const bool has_kept_up =
         missing_epoch_ == 0 || now < announcement_time_ - announcement_age_ + kBarrierDelay.initial;
     if (has_kept_up && feeding->get_confirmation_time() >= switch_time_ + kStableDuration) switch_count_ = 0;
     // A feed that has just started has not had the time to deliver an overdue epoch.
-    const bool is_overdue = is_behind && standby->get_overdue_epoch() > held_epoch && !feeding->is_catching_up();
+    const bool is_overdue = is_behind && standby->get_overdue_epoch() > fed_epoch && !feeding->is_catching_up();
     missing_epoch_ = is_overdue  ? standby->get_overdue_epoch()
                      : is_behind ? standby->get_announced_epoch()
                                  : EpochNumber{};
@@ -40,7 +40,7 @@ void FailoverDetector::observe_links(const SubscriberLink* feeding, const Subscr
 }
 
 TimePoint FailoverDetector::get_barrier_time(TimePoint now) const {
-  return now >= get_barrier_request_time() ? announcement_time_ : kNeverConfirmed;
+  return is_feed_overdue(now) ? announcement_time_ : kNeverConfirmed;
 }
 
 TimePoint FailoverDetector::get_deadline(TimePoint now) const {

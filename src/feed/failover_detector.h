@@ -6,7 +6,8 @@ namespace clustermap::feed {
 
 // Decides when a subscriber leaves its feeding link for its standby. It needs evidence that the standby is better and
 // has quorum, and never acts on age alone, so neither an election nor a loss of quorum moves a subscriber:
-// - An epoch is still missing 150 ms after the standby had it, and the standby has passed a read barrier since its
+// - The feeding link still lacks an epoch 150 ms after the standby had it, and the standby has passed a read barrier
+// since its
 //   announcement.
 // - Or the standby has stayed confirmed for a while during which the feeding link was suspect. This covers a cluster
 //   without new epochs, where the daemons' notices would otherwise be lost.
@@ -16,8 +17,9 @@ class FailoverDetector {
   explicit FailoverDetector(const SubscriberTiming& timing) : timing_(timing) {}
 
   // Call it after every change of either link, with nullptr unless both are admitted.
-  void observe_links(const SubscriberLink* feeding, const SubscriberLink* standby, EpochNumber held_epoch,
-                     TimePoint now);
+  void observe_links(const SubscriberLink* feeding, const SubscriberLink* standby, TimePoint now);
+  // The feeding link has not delivered an epoch that the standby has had for a while.
+  bool is_feed_overdue(TimePoint now) const { return now >= get_barrier_request_time(); }
   // Whether a new epoch can change what observe_links() finds.
   bool awaits_epoch() const { return missing_epoch_ != 0; }
   // The time for which the standby should pass a barrier at `now`, or kNeverConfirmed.

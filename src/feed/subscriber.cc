@@ -66,13 +66,13 @@ void Subscriber::handle_frame(LinkId link_id, std::string_view payload, TimePoin
   link.record_input(now);
   const auto previous_times = get_link_confirmation_times();
   const bool is_steady = &link == feeding_.get() && status_.has_caught_up && !failover_detector_.awaits_epoch();
-  EpochBatch epochs = &link == feeding_.get() && epoch_ && link.is_admitted()
+  EpochBatch epochs = (&link == feeding_.get() || link.is_mirror()) && epoch_ && link.is_admitted()
                           ? context_.verifier->try_verify_payload(*epoch_, payload)
                           : nullptr;
   bool has_deltas = epochs != nullptr;
   Status status;
   if (has_deltas) {
-    status = install_epochs(std::move(epochs));
+    status = install_epochs(link, std::move(epochs));
   } else if (pb::RelayEvent event; parse_message(payload, event)) {
     has_deltas = event.has_delta() || event.has_compressed_deltas();
     status = handle_event(link, event, payload, now);
@@ -154,7 +154,6 @@ Status Subscriber::handle_event(SubscriberLink& link, pb::RelayEvent& event, std
   }
   if (!link.is_admitted())
     return Error{ErrorCode::kMalformed, "an event precedes the heartbeat that accepts the hello"};
-  if (event.has_confirmation()) return link.handle_confirmation(event.confirmation(), get_held());
   if (event.has_report_delivery()) {
     // The driver performs this effect after those that deliver the epochs.
     pb::SubscriberRequest request;
@@ -162,6 +161,12 @@ Status Subscriber::handle_event(SubscriberLink& link, pb::RelayEvent& event, std
     effects_.emplace_back(effect::SendRequest{link.get_id(), std::move(request)});
     return {};
   }
+  if (event.has_confirmation()) {
+    if (is_feeding) advance_confirmation(*event.mutable_confirmation());
+    return link.handle_confirmation(event.confirmation(), get_held());
+  }
+  if (link.may_repeat_epochs() && (event.has_delta() || event.has_compressed_deltas()))
+    return handle_repeatable_deltas(link, event, payload);
   return is_feeding ? handle_feed_event(event, payload, now) : Status();
 }
 
@@ -169,7 +174,7 @@ Status Subscriber::handle_feed_event(pb::RelayEvent& event, std::string_view pay
   if (event.has_delta() || event.has_compressed_deltas()) {
     if (!epoch_) return Error{ErrorCode::kEpochGap, "a delta precedes the first snapshot"};
     auto epochs = context_.verifier->verify_deltas(*epoch_, std::move(event), payload);
-    return epochs ? install_epochs(*std::move(epochs)) : epochs.error();
+    return epochs ? install_epochs(*feeding_, *std::move(epochs)) : epochs.error();
   }
   if (event.has_snapshot_chunk()) return handle_chunk(event.snapshot_chunk(), payload, now);
   if (event.has_merged_delta()) {
@@ -216,15 +221,24 @@ Status Subscriber::install_after_gap(VerifiedEpochPtr epoch, TimePoint now) {
   if (standby_) standby_->handle_snapshot();
   confirmation_time_ = kNeverConfirmed;
   update_status(now);
-  return install_epochs(std::make_shared<const std::vector<VerifiedEpochPtr>>(1, std::move(epoch)));
+  overtaken_epochs_.clear();
+  return install_epochs(*feeding_, std::make_shared<const std::vector<VerifiedEpochPtr>>(1, std::move(epoch)));
 }
 
-Status Subscriber::install_epochs(EpochBatch epochs) {
+Status Subscriber::install_epochs(SubscriberLink& link, EpochBatch epochs) {
   CHECK_INVARIANT(epochs->front()->state.epoch > get_held().epoch);
+  const bool is_feeding = &link == feeding_.get();
+  SubscriberLink* other_link = (is_feeding ? standby_ : feeding_).get();
   for (const VerifiedEpochPtr& epoch : *epochs) {
-    if (Status status = feeding_->handle_epoch(epoch->state); !status) return status;
-    // A standby of another history confirms nothing, and is replaced when its relay fails to pass the held epoch.
-    if (standby_) std::ignore = standby_->handle_epoch(epoch->state);
+    if (Status status = link.handle_epoch(epoch->state); !status) return status;
+    // A link to another history confirms nothing, and is replaced when its relay fails to pass the held epoch.
+    if (other_link != nullptr) std::ignore = other_link->handle_epoch(epoch->state);
+  }
+  if (is_feeding) {
+    link.record_received_epoch(epochs->back()->state.epoch);
+  } else {
+    link.record_announced_epoch(epochs->back()->state.epoch);
+    record_overtaken_epoch(get_held());
   }
   epoch_ = epochs->back();
   effects_.emplace_back(effect::DeliverEpochs{std::move(epochs)});
@@ -269,7 +283,8 @@ void Subscriber::send_confirmation_requests(TimePoint now, TimePoint due_time) {
 void Subscriber::update_state(TimePoint now) {
   CHECK_INVARIANT(is_connected() || !standby_);
   update_status(now);
-  failover_detector_.observe_links(feeding_.get(), has_standby() ? standby_.get() : nullptr, get_held().epoch, now);
+  failover_detector_.observe_links(feeding_.get(), has_standby() ? standby_.get() : nullptr, now);
+  update_mirror(now);
   schedule_.set_goal(find_goal(now), now);
   schedule_.set_outside_rack(is_outside_rack(), now);
   if (is_connected() && !is_feed_suspect(now)) schedule_.record_confirmation(feeding_->get_confirmation_time());
@@ -303,7 +318,7 @@ void Subscriber::update_deadline(TimePoint now) {
     const bool is_feeding = link == feeding_.get();
     const TimePoint barrier_time = is_feeding ? barrier_time_ : failover_detector_.get_barrier_time(now);
     time = std::min({time, get_timeout_time(*link), link->get_next_request_time(is_feeding, barrier_time)});
-    if (link->is_admitted()) add_if_future(link->get_suspect_time(is_feeding));
+    if (link->is_admitted()) add_if_future(is_feeding ? link->get_suspect_time(true) : get_standby_suspect_time(now));
   }
   if (is_connected()) time = std::min(time, rebalance_ ? rebalance_->end_time : schedule_.get_rebalance_time());
   if (is_standby_obsolete(now) || can_complete_rebalance(now)) time = now;

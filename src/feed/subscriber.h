@@ -19,7 +19,7 @@ struct SubscriberContext {
 // The subscriber's side of the protocol, without sockets or clocks: it resumes from an epoch, verifies every later one,
 // tracks their confirmation time, and moves among relays. It has at most one feeding link, one standby link and a few
 // attempts that await a greeting. The standby is permanent for an agent or a relay; any other subscriber opens one only
-// to compare its relay with another.
+// to compare its relay with another. A standby that is a mirror sends the epochs too, and the first copy counts.
 //
 // After each call, the driver performs take_effects(). It calls handle_timer() at get_deadline(), after it has passed
 // on the input that was waiting. `now` never decreases.
@@ -61,7 +61,7 @@ class Subscriber {
   Status handle_feed_event(pb::RelayEvent& event, std::string_view payload, TimePoint now);
   Status handle_chunk(const pb::SnapshotChunk& chunk, std::string_view payload, TimePoint now);
   Status install_after_gap(VerifiedEpochPtr epoch, TimePoint now);
-  Status install_epochs(EpochBatch epochs);
+  Status install_epochs(SubscriberLink& link, EpochBatch epochs);
   void start_feed(std::string_view cause, TimePoint now);
   void send_history_queries();
   void deliver_history_page(pb::RelayEvent event);
@@ -75,6 +75,13 @@ class Subscriber {
   const EpochState& get_held() const;
   bool is_connected() const { return feeding_ && feeding_->is_admitted(); }
   bool has_standby() const { return standby_ && standby_->is_admitted(); }
+
+  // The mirror, in subscriber_mirror.cc.
+  void update_mirror(TimePoint now);
+  Status handle_repeatable_deltas(SubscriberLink& link, pb::RelayEvent& event, std::string_view payload);
+  void record_overtaken_epoch(const EpochState& state);
+  // Moves a confirmation of an epoch that the mirror has overtaken to the held epoch.
+  void advance_confirmation(pb::Confirmation& confirmation) const;
 
   // Links, in subscriber_failover.cc.
   SubscriberLink* find_link(LinkId link_id) const;
@@ -92,6 +99,7 @@ class Subscriber {
   void close_attempts();
   Goal find_goal(TimePoint now) const;
   bool is_feed_suspect(TimePoint now) const { return is_connected() && now >= feeding_->get_suspect_time(true); }
+  TimePoint get_standby_suspect_time(TimePoint now) const;
   bool is_outside_rack() const;
   bool is_standby_obsolete(TimePoint now) const;
   bool can_complete_rebalance(TimePoint now) const;
@@ -122,6 +130,8 @@ class Subscriber {
   TimePoint confirmation_time_ = kNeverConfirmed;  // By any link since the last disconnect or snapshot.
   TimePoint barrier_time_ = kNeverConfirmed;       // Of the latest request_confirmation().
   EpochVerifier::ChunkVerifier verify_chunk_;      // During a snapshot.
+  // The numbers and hashes of the latest epochs whose successors came from the mirror.
+  std::vector<std::pair<EpochNumber, std::string>> overtaken_epochs_;
   HistoryQuerySet unsent_queries_;
   HistoryQuerySet requested_queries_;
   std::unique_ptr<DaemonNotices> notices_;

@@ -32,7 +32,8 @@ namespace effect {
 struct OpenLink {
   LinkId link_id;
   net::Endpoint endpoint;
-  bool is_probe;  // The subscriber has a relay, and no use for a stale one. See kProbeAlpnList.
+  // Present if the subscriber has a relay, and no use for a stale one that lacks a newer epoch. See kProbeAlpnList.
+  std::optional<EpochNumber> probe_epoch;
 };
 // The driver reports nothing more of the link.
 struct CloseLink {

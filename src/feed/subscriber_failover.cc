@@ -58,7 +58,8 @@ Status Subscriber::handle_greeting(SubscriberLink& link, const pb::RelayEvent::G
     return Error{ErrorCode::kUnsupportedVersion, "it has protocol version 1; upgrade it to release 0.2 or later"};
   }
   if (feeding_) {
-    if (greeting.stale()) return Error{ErrorCode::kUnavailable, "the relay is stale"};
+    if (greeting.stale() && greeting.epoch() <= get_held().epoch)
+      return Error{ErrorCode::kUnavailable, "the relay is stale"};
     if (schedule_.get_goal() == Goal::kStandby && greeting.member_id() != 0 &&
         !context_.relays.is_rack_relay(link.get_endpoint()) && greeting.member_id() == feeding_->get_member_id() &&
         same_member_rejection_count_++ < kMaxSameMemberRejections) {
@@ -142,7 +143,8 @@ void Subscriber::start_attempt(TimePoint now) {
   const std::optional<net::Endpoint> endpoint = schedule_.start_attempt(get_relay_order(), attempted, connected, now);
   if (!endpoint) return;
   attempts_.push_back(std::make_unique<SubscriberLink>(next_link_id_++, *endpoint, timing_, now));
-  effects_.emplace_back(effect::OpenLink{attempts_.back()->get_id(), *endpoint, feeding_ != nullptr});
+  effects_.emplace_back(effect::OpenLink{attempts_.back()->get_id(), *endpoint,
+                                         feeding_ ? std::optional(get_held().epoch) : std::nullopt});
 }
 
 void Subscriber::switch_to_standby(std::string_view cause, TimePoint now) {
@@ -155,6 +157,8 @@ void Subscriber::switch_to_standby(std::string_view cause, TimePoint now) {
   request.mutable_start_feed()->set_epoch(get_held().epoch);
   request.mutable_start_feed()->set_hash(get_held().hash);
   send_request(std::move(request));
+  feeding_->set_mirror(false);
+  feeding_->record_received_epoch(get_held().epoch);
   feeding_->start_catch_up(now);
   feeding_->expedite_request();
   start_feed(cause, now);
@@ -203,12 +207,18 @@ void Subscriber::close_attempts() {
 AttemptSchedule::Goal Subscriber::find_goal(TimePoint now) const {
   if (!feeding_) return Goal::kFeed;
   if (!feeding_->is_admitted() || (standby_ && !standby_->is_admitted())) return Goal::kNone;
-  const bool needs_standby = !standby_ || now >= standby_->get_suspect_time(false);
+  const bool needs_standby = !standby_ || now >= get_standby_suspect_time(now);
   if (is_feed_suspect(now)) return needs_standby ? Goal::kFailover : Goal::kNone;
   if (rebalance_ && !(standby_ && standby_->get_endpoint() == rebalance_->endpoint)) return Goal::kRebalance;
   // After a restart of the cluster, every feed is served before any standby.
   return needs_standby && timing_.keeps_standby && !feeding_->has_backlog(get_held().epoch) ? Goal::kStandby
                                                                                             : Goal::kNone;
+}
+
+// A permanent standby is confirmed as often as the feeding link, so it is no help once both are as old.
+TimePoint Subscriber::get_standby_suspect_time(TimePoint now) const {
+  const TimePoint time = standby_->get_suspect_time(false);
+  return timing_.keeps_standby && is_feed_suspect(now) ? time - kMaxFreshAge + timing_.suspect_age : time;
 }
 
 bool Subscriber::is_outside_rack() const {

@@ -39,7 +39,7 @@ void SubscriberLink::start_hello(pb::SubscriberHello& hello, const pb::RelayEven
   phase_ = Phase::kAwaitingAdmission;
   member_id_ = greeting.member_id();
   is_request_urgent_ = false;
-  request_epoch_ = held.epoch;
+  request_epoch_ = received_epoch_ = held.epoch;
   hello.set_protocol_version(kSubscriberProtocolVersion);
   hello.set_epoch(held.epoch);
   hello.set_hash(held.hash);

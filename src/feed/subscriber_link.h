@@ -20,7 +20,13 @@ class SubscriberLink {
   bool is_admitted() const { return phase_ == Phase::kAdmitted; }
   MemberId get_member_id() const { return member_id_; }
   TimePoint get_last_input_time() const { return last_input_time_; }
-  // That of the latest heartbeat.
+  bool is_relay_stale() const { return is_relay_stale_; }
+  bool is_mirror() const { return is_mirror_; }
+  // Whether it has been a mirror or has had one beside it, so that it may send an epoch that is held already.
+  bool may_repeat_epochs() const { return may_repeat_epochs_; }
+  // Of the feeding link: the newest that it has delivered or has started from.
+  EpochNumber get_received_epoch() const { return received_epoch_; }
+  // That of the latest heartbeat, or of a mirror's latest delta.
   EpochNumber get_announced_epoch() const { return announced_epoch_; }
   EpochNumber get_overdue_epoch() const { return overdue_epoch_; }
   // Of the subscriber's epoch, by this relay.
@@ -45,6 +51,10 @@ class SubscriberLink {
   void handle_heartbeat(const pb::RelayEvent::Heartbeat& heartbeat, TimePoint now);
   void start_catch_up(TimePoint now);
   void handle_chunk(TimePoint now);
+  void record_received_epoch(EpochNumber epoch) { received_epoch_ = std::max(received_epoch_, epoch); }
+  void record_announced_epoch(EpochNumber epoch) { announced_epoch_ = std::max(announced_epoch_, epoch); }
+  void permit_repeated_epochs() { may_repeat_epochs_ = true; }
+  void set_mirror(bool is_mirror) { is_mirror_ = is_mirror; }
   // Precedes handle_epoch() for a snapshot, which may also have skipped the epoch of a pending confirmation.
   void handle_snapshot() {
     freshness_.handle_snapshot();
@@ -74,6 +84,9 @@ class SubscriberLink {
   Phase phase_ = Phase::kConnecting;
   bool is_relay_stale_ = false;
   bool is_request_urgent_ = false;
+  bool is_mirror_ = false;
+  bool may_repeat_epochs_ = false;
+  EpochNumber received_epoch_ = 0;
   MemberId member_id_ = 0;
   const SubscriberTiming& timing_;
   EpochNumber announced_epoch_ = 0;

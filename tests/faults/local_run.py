@@ -5,7 +5,7 @@ import subprocess
 
 from faults.injection import disk_faults, network_faults, process_faults, slow_link_faults
 from faults.injection.injector import Injector
-from faults.injection.local_cluster import RELAY_NAME, LocalCluster
+from faults.injection.local_cluster import RELAY_NAME, RELAY_RACK, LocalCluster
 from faults.injection.network import LoopbackNetwork, NamespaceNetwork
 from faults.injection.overlapping_faults import overlap_random_faults
 from faults.injection.restore_faults import restore_repeatedly
@@ -82,7 +82,10 @@ def record_local_run(options):
         with create_workload(options, config_file) as workload:
             workload.start_clients()
             workload.add_relay(RELAY_NAME, cluster.relay.address)
-            cluster.relay.start()
+            for relay in cluster.rack_relays:
+                command = {"type": "relay.add", "name": relay.name, "address": relay.address, "rack": RELAY_RACK}
+                workload.context.apply_command(command)
+            cluster.start_members([cluster.relay, *cluster.rack_relays])
             hosts = start_hosts(workload, network, options)
             injector = Injector(cluster, workload, hosts, options.seed)
             injector.wait_for_hosts()

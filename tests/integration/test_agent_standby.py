@@ -29,3 +29,27 @@ def test_agent_switches_to_its_standby(create_cluster, signal_number, expected_c
         reader.wait_for_epoch(other_member.send_command(grant).json["epoch"])
         assert list_feeds()[feed_count][1] == expected_cause
         assert "relay_disconnected" not in host.agent.log_file.read_text().partition("feed_started")[2]
+
+
+def test_agent_takes_the_last_epoch_from_its_standby_without_quorum(create_cluster):
+    cluster = create_cluster(member_count=3)
+    with Host(cluster, "host") as host:
+        reader = host.attach_client("vm")
+
+        def find_member(metric):
+            return next((member for member in cluster.members if cluster.sum_metric(metric, [member])), None)
+
+        standby_member = wait_until(lambda: find_member("relay_standby_connections"), "the standby's admission")
+        feeding_member = wait_until(lambda: find_member("relay_agents"), "the agent's feed")
+        host.agent.send_signal(signal.SIGSTOP)
+        log_size = len(host.agent.log_file.read_text())
+        feeding_member.send_signal(signal.SIGSTOP)
+        (third_member,) = set(cluster.members) - {standby_member, feeding_member}
+        leader = cluster.wait_for_leader([standby_member, third_member])
+        epoch = leader.send_command({"type": "blocklist.add", "client": "vm", "instance_id": "other"}).json["epoch"]
+        wait_until(lambda: standby_member.get_status()["epoch"] >= epoch, "the epoch at the standby's member")
+        third_member.kill()
+        host.agent.send_signal(signal.SIGCONT)
+        reader.wait_for_epoch(epoch)
+        # It did not wait for the timeout of the silent feed.
+        assert "cause=connection_lost" not in host.agent.log_file.read_text()[log_size:]

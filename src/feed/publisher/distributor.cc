@@ -41,11 +41,13 @@ Distributor::Distributor(PublisherContext& context, FrameSource& frames, Mismatc
 void Distributor::add_to_tier(Downstream& downstream, Downstream::Tier tier) {
   downstream.tier = tier;
   ++get_tier(tier).size;
+  if (downstream.is_mirror) ++context_.counters.mirror_count;
   if (tier != Downstream::Tier::kStandbys) monitor_.add_downstream(downstream);
 }
 
 void Distributor::remove_from_tier(Downstream& downstream) {
   --get_tier(downstream.tier).size;
+  if (downstream.is_mirror) --context_.counters.mirror_count;
   if (downstream.tier != Downstream::Tier::kStandbys) monitor_.remove_downstream(downstream);
 }
 

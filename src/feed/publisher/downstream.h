@@ -70,6 +70,7 @@ struct Downstream {
   bool is_blocked = false;  // Set by the host while the transport has not accepted all of the last write.
   bool was_told_cannot_confirm = false;
   bool needs_hash_check = false;
+  bool is_mirror = false;  // A standby that is sent deltas, and is therefore in the tier of an active downstream.
   SectionMask sections = kPublishedSections;
   EpochNumber sent_epoch = 0;  // The newest epoch that it cached or was sent; in standby mode, was told of.
   std::optional<EpochNumber> barrier_epoch;  // Present until the held epochs are requested.
@@ -85,7 +86,7 @@ struct Downstream {
   QueueHook probe_hook;  // Linked while a probe is unanswered.
   DeliveryState delivery;
 
-  bool is_standby() const { return tier == Tier::kStandbys; }
+  bool is_standby() const { return tier == Tier::kStandbys || is_mirror; }
 };
 
 template <QueueHook Downstream::* hook>

@@ -85,6 +85,7 @@ Status Publisher::dispatch_request(Downstream& downstream, const pb::SubscriberR
   if (request.has_get_past_epoch()) return past_epochs_.request_epoch(downstream, request.get_past_epoch());
   if (request.has_get_history()) return past_epochs_.request_history(downstream, request.get_history());
   if (request.has_start_feed()) return start_feed(downstream, request.start_feed());
+  if (request.has_mirror() && downstream.is_standby()) set_mirror(downstream, request.mirror());
   if (request.has_report()) return handle_report(downstream, request.report());
   if (request.has_delivered_epoch()) {
     distributor_.get_monitor().handle_report(downstream, request.delivered_epoch(), downstream.request_time);
@@ -150,9 +151,20 @@ Status Publisher::admit_downstream(Downstream& downstream) {
 Status Publisher::start_feed(Downstream& downstream, const pb::StartFeed& request) {
   if (!downstream.is_standby()) return Error{ErrorCode::kMalformed, "start_feed was sent outside standby mode"};
   set_cursor(downstream, request.epoch(), request.hash());
-  update_tier(downstream);
+  distributor_.remove_from_tier(downstream);
+  downstream.is_mirror = false;
+  distributor_.add_to_tier(downstream, get_active_tier(downstream));
   accept_request(downstream);
   return {};
+}
+
+void Publisher::set_mirror(Downstream& downstream, const pb::Mirror& request) {
+  distributor_.remove_from_tier(downstream);
+  downstream.is_mirror = request.enabled();
+  distributor_.add_to_tier(downstream, request.enabled() ? get_active_tier(downstream) : Tier::kStandbys);
+  if (request.enabled()) set_cursor(downstream, request.epoch(), request.hash());
+  if (!request.enabled()) downstream.needs_hash_check = false;
+  distributor_.resume_feed(downstream);
 }
 
 void Publisher::set_cursor(Downstream& downstream, EpochNumber cached_epoch, const std::string& cached_hash) const {

@@ -17,8 +17,12 @@ class Publisher {
 
   // For the host. A downstream must stay allocated until the outermost call of this class has returned.
 
-  // What a greeting would say. The host then closes a probe before its handshake; see kProbeAlpnList.
+  // What a greeting would say.
   bool is_stale() const { return refusal_ || context_.upstream.is_stale(); }
+  // The host then closes the probe of a subscriber that holds `epoch` before its handshake; see kProbeAlpnList.
+  bool declines_probe(EpochNumber epoch) const {
+    return refusal_ || (is_stale() && history_.get_newest_epoch() <= epoch);
+  }
   // Sends the greeting.
   void add_downstream(Downstream& downstream);
   // Disconnects a downstream whose request is invalid. Ignores a request of an unknown kind.
@@ -72,6 +76,7 @@ class Publisher {
   void finish_admission(DownstreamId id);
   Status admit_downstream(Downstream& downstream);
   Status start_feed(Downstream& downstream, const pb::StartFeed& request);
+  void set_mirror(Downstream& downstream, const pb::Mirror& request);
   // Answers a hello or a start_feed.
   void accept_request(Downstream& downstream);
   void set_cursor(Downstream& downstream, EpochNumber cached_epoch, const std::string& cached_hash) const;

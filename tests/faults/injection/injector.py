@@ -35,7 +35,7 @@ class Injector:
 
     def start_processes(self):
         """Starts every stopped process and resumes every paused one."""
-        nodes = [*self.cluster.members, self.cluster.relay]
+        nodes = [*self.cluster.members, self.cluster.relay, *self.cluster.rack_relays]
         for node in nodes:
             node.send_signal(signal.SIGCONT)
         self.cluster.start_members(nodes)

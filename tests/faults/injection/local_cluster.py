@@ -12,6 +12,8 @@ MEMBER_COUNT = 5
 SLOW_FSYNC_LIBRARY = BINARY_DIRECTORY.parent / "bench-bin/libslow_fsync.so"
 SHIFTED_CLOCK_LIBRARY = REPOSITORY_DIRECTORY / "build/release/test-bin/libshifted_clock.so"
 RELAY_NAME = "standalone"
+# That of the last subscriber host. Its relays share the machines of the first two.
+RELAY_RACK = "host-3"
 TMPFS_BYTES = 8 << 30
 
 
@@ -42,8 +44,9 @@ class LocalMember(Member):
 
 
 class LocalRelay(Node):
-    def __init__(self, cluster, address):
-        super().__init__(cluster, f"relay-{RELAY_NAME}", int(address.rpartition(":")[2]))
+    def __init__(self, cluster, name, address):
+        super().__init__(cluster, f"relay-{name}", int(address.rpartition(":")[2]))
+        self.name = name
         self.address = address
 
     def start(self, program=None):
@@ -64,14 +67,14 @@ class LocalCluster:
         addresses = network.member_addresses[:MEMBER_COUNT]
         self._run_program("init", "--members", ",".join(addresses))
         self.members = [LocalMember(self, member_id, address) for member_id, address in enumerate(addresses, 1)]
-        self._run_program("init-relay", "--name", RELAY_NAME, "--address", network.relay_address)
-        self.relay = LocalRelay(self, network.relay_address)
+        self.relay = self._create_relay(RELAY_NAME, network.relay_address)
+        self.rack_relays = list(map(self._create_relay, ("rack-a", "rack-b"), network.subscriber_addresses))
 
     def __enter__(self):
         return self
 
     def __exit__(self, *exception_info):
-        self.relay.kill()
+        self.kill_members([self.relay, *self.rack_relays])
         for member in list(self.members):
             self.delete_member(member)
 
@@ -102,6 +105,10 @@ class LocalCluster:
         if member.has_tmpfs:
             subprocess.run(["umount", "--lazy", member.directory], check=True)
         shutil.rmtree(member.directory)
+
+    def _create_relay(self, name, address):
+        self._run_program("init-relay", "--name", name, "--address", address)
+        return LocalRelay(self, name, address)
 
     def _run_program(self, *arguments):
         command = [BINARY_DIRECTORY / self.program, *arguments, "--dir", self.directory]

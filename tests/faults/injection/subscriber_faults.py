@@ -129,6 +129,18 @@ def upgrade_agents(injector):
     injector.wait_for_hosts()
 
 
+def fail_rack_relays(injector):
+    """One relay of a rack stalls during fences, and then the other dies, so that its agent leaves the rack."""
+    host = injector.wait_for_hosts()[-1]
+    first_relay, second_relay = injector.random.sample(injector.cluster.rack_relays, 2)
+    first_relay.send_signal(signal.SIGSTOP)
+    fence_clients(injector.random, host)
+    second_relay.kill()
+    fence_clients(injector.random, host)
+    injector.start_processes()
+    fence_clients(injector.random, host)
+
+
 def overlap_subscriber_faults(injector):
     """Kills and pauses agents, readers, the standalone relay and one member in quick succession."""
     hosts = injector.wait_for_hosts()
@@ -151,4 +163,4 @@ def overlap_subscriber_faults(injector):
 
 
 READER_FAULTS = [fence_readers, pause_readers, kill_readers, overlap_subscriber_faults]
-AGENT_FAULTS = [kill_agents, pause_agents, corrupt_agent_caches, upgrade_agents]
+AGENT_FAULTS = [kill_agents, pause_agents, corrupt_agent_caches, upgrade_agents, fail_rack_relays]

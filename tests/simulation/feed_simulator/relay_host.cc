@@ -13,8 +13,8 @@ RelayHost::RelayHost(World& world, std::string name, size_t history_bytes)
   world.listeners[get_name()] = this;
 }
 
-void RelayHost::accept_socket(Socket& socket, bool is_probe) {
-  if (is_probe && publisher_->is_stale()) return socket.close_socket();
+void RelayHost::accept_socket(Socket& socket, std::optional<EpochNumber> probe_epoch) {
+  if (probe_epoch && publisher_->declines_probe(*probe_epoch)) return socket.close_socket();
   Connection& connection = connections_.emplace_back();
   connection.socket = &socket;
   socket.on_input = [this, &connection](std::string_view bytes) {

@@ -12,7 +12,7 @@ class RelayHost : public ListeningHost, public feed::Upstream, feed::PublisherHo
  public:
   RelayHost(World& world, std::string name, size_t history_bytes);
 
-  void accept_socket(Socket& socket, bool is_probe) override;
+  void accept_socket(Socket& socket, std::optional<EpochNumber> probe_epoch) override;
   // Calls `on_confirmed` with each daemon that a barrier for `epoch` counts.
   void poll_barrier(EpochNumber epoch, const std::function<void(const feed::Identity&)>& on_confirmed);
   const EpochState& get_state() const override { return epoch_->state; }
@@ -100,6 +100,8 @@ class ChainedRelayHost final : public RelayHost {
  public:
   ChainedRelayHost(World& world, std::string name, size_t history_bytes, std::vector<net::Endpoint> upstreams)
       : RelayHost(world, std::move(name), history_bytes), upstreams_(std::move(upstreams)) {}
+
+  const std::string& get_upstream_name() const { return process_->get_relay_name(); }
 
  private:
   void start_process() override;

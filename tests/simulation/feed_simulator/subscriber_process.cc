@@ -105,11 +105,11 @@ void SubscriberProcess::perform_effect(const effect::OpenLink& effect) {
     socket.on_input = std::bind_front(&SubscriberProcess::handle_input, this, id);
   };
   // The kernel accepts the connection for a paused process too. One byte stands for its answer.
-  socket.get_pipe().send_bytes(1, [&relay, &peer, is_probe = effect.is_probe] {
+  socket.get_pipe().send_bytes(1, [&relay, &peer, probe_epoch = effect.probe_epoch] {
     peer.bind_to_process();
     if (!relay.is_running()) return peer.close_socket();
     peer.write_bytes("a");
-    relay.run_task([&relay, &peer, is_probe] { relay.accept_socket(peer, is_probe); });
+    relay.run_task([&relay, &peer, probe_epoch] { relay.accept_socket(peer, probe_epoch); });
   });
 }
 

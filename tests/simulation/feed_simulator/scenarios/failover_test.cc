@@ -157,6 +157,8 @@ TEST_P(FailoverTest, AnElectionMovesOnlyTheSubscribersOfTheLostLeader) {
   leader.stop(true);
   fleet->scheduler.run_for(4500ms);
   fleet->wait_until_current(4s);
+  // A mirror makes a subscriber current before it switches.
+  fleet->scheduler.run_for(200ms);
   EXPECT_EQ(fleet->count_events("feed_start"), expected_count);
 }
 

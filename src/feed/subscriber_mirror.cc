@@ -1,0 +1,78 @@
+// The part of Subscriber that takes epochs from its standby too. The deltas form one hash chain and a relay has only
+// chosen epochs, so any relay may extend it, with or without quorum. See journal/rack-relays.md.
+#include <algorithm>
+
+#include "feed/subscriber.h"
+#include "protocol/compression.h"
+#include "protocol/framing.h"
+
+namespace clustermap::feed {
+namespace {
+
+// A feeding link that is further behind its mirror is about to be replaced.
+constexpr size_t kMaxOvertakenEpochs = 32;
+
+}  // namespace
+
+// A second copy is cheap inside a rack. Elsewhere it would double the load of a member, so it needs a reason.
+void Subscriber::update_mirror(TimePoint now) {
+  if (!has_standby() || !epoch_) return;
+  const bool is_enabled = context_.relays.is_rack_relay(standby_->get_endpoint()) || feeding_->is_relay_stale() ||
+                          failover_detector_.is_feed_overdue(now);
+  if (is_enabled == standby_->is_mirror()) return;
+  standby_->set_mirror(is_enabled);
+  standby_->permit_repeated_epochs();
+  feeding_->permit_repeated_epochs();
+  pb::SubscriberRequest request;
+  request.mutable_mirror()->set_enabled(is_enabled);
+  request.mutable_mirror()->set_epoch(get_held().epoch);
+  request.mutable_mirror()->set_hash(get_held().hash);
+  effects_.emplace_back(effect::SendRequest{standby_->get_id(), std::move(request)});
+}
+
+Status Subscriber::handle_repeatable_deltas(SubscriberLink& link, pb::RelayEvent& event, std::string_view payload) {
+  const auto handle_delta = [&](pb::RelayEvent& delta_event, std::string_view delta_payload) -> Status {
+    const EpochNumber epoch = delta_event.delta().epoch();
+    // A mirror skips what its relay lacks, and such frames may still be in transit when it starts to feed.
+    if (&link != feeding_.get() ? epoch != get_held().epoch + 1
+                                : link.is_catching_up() && epoch > get_held().epoch + 1) {
+      link.record_announced_epoch(epoch);
+    } else if (epoch <= get_held().epoch) {
+      link.record_received_epoch(epoch);
+    } else {
+      auto epochs = context_.verifier->verify_deltas(*epoch_, std::move(delta_event), delta_payload);
+      return epochs ? install_epochs(link, *std::move(epochs)) : epochs.error();
+    }
+    return {};
+  };
+  if (event.has_delta()) return handle_delta(event, payload);
+  const std::string decompressed = decompress_bytes(event.compressed_deltas()).value_or("");
+  std::string_view frames = decompressed;
+  do {
+    const auto frame = take_frame(frames);
+    pb::RelayEvent delta_event;
+    if (!frame || !*frame || !parse_message(**frame, delta_event) || !delta_event.has_delta()) {
+      return Error{ErrorCode::kMalformed, "compressed_deltas is not a compressed series of delta frames"};
+    }
+    if (Status status = handle_delta(delta_event, **frame); !status) return status;
+  } while (!frames.empty());
+  return {};
+}
+
+void Subscriber::record_overtaken_epoch(const EpochState& state) {
+  overtaken_epochs_.resize(kMaxOvertakenEpochs);
+  auto& [epoch, hash] = overtaken_epochs_[state.epoch % kMaxOvertakenEpochs];
+  epoch = state.epoch;
+  hash = state.hash;
+}
+
+// The held epoch descends from that epoch, so it has every command that the confirmation covers.
+void Subscriber::advance_confirmation(pb::Confirmation& confirmation) const {
+  if (overtaken_epochs_.empty() || confirmation.hash().empty()) return;
+  const auto& [epoch, hash] = overtaken_epochs_[confirmation.epoch() % kMaxOvertakenEpochs];
+  if (epoch != confirmation.epoch() || hash != confirmation.hash()) return;
+  confirmation.set_epoch(get_held().epoch);
+  confirmation.set_hash(get_held().hash);
+}
+
+}  // namespace clustermap::feed
