@@ -68,10 +68,8 @@ TimePoint FailoverDetector::get_switch_time() const {
 }
 
 TimePoint FailoverDetector::get_barrier_request_time() const {
-  return missing_epoch_ == 0
-             ? TimePoint::max()
-             : announcement_time_ - announcement_age_ +
-                   (timing_.refresh_age > 1s ? Backoff{10ms, 10min} : kBarrierDelay).get_delay(switch_count_);
+  return missing_epoch_ == 0 ? TimePoint::max()
+                             : announcement_time_ - announcement_age_ + kBarrierDelay.get_delay(switch_count_);
 }
 
 }  // namespace clustermap::feed

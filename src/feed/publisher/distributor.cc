@@ -130,7 +130,6 @@ void Distributor::update_intervals() {
   daemons.interval = std::min(clients.interval, stretch_interval(context_.settings.daemon_interval));
   standbys.interval = std::max(clients.interval, std::clamp(kRoundsPerAnnouncement * clients.interval,
                                                             kMinStandbyInterval, kMaxStandbyInterval));
-  if (!context_.settings.relay_name.empty()) standbys.interval = std::max<Duration>(clients.interval, 10ms);
 }
 
 void Distributor::add_backlog(Downstream& downstream) {
