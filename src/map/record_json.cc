@@ -87,13 +87,13 @@ constexpr ItemField<fb::Relay> kRelayFields[] = {
     {{"name", kString}, write_member<&fb::Relay::name>},
     {{"address", kString, "HOST:PORT for subscribers"},
      [](FieldWriter& writer, const fb::Relay& relay) { writer.write_value(get_relay_address(relay)); }},
-    {{"rack", kString, "The only rack that it serves", kNullable}, write_member<&fb::Relay::rack>},
+    {{"rack", kString, "The only rack that it serves", kOptional}, write_member<&fb::Relay::rack>},
 };
 
 constexpr ItemField<fb::Agent> kAgentFields[] = {
     {{"host", kString}, write_member<&fb::Agent::host>},
     {{"public_key", kString, "In base64"}, write_member<&fb::Agent::public_key>},
-    {{"rack", kString, "As given to agent.add. A host with daemons is in their rack", kNullable},
+    {{"rack", kString, "As given to agent.add. A host with daemons is in their rack", kOptional},
      write_member<&fb::Agent::rack>},
 };
 

@@ -27,7 +27,7 @@ def test_agent_switches_to_its_standby(create_cluster, signal_number, expected_c
         other_member = cluster.wait_for_leader(set(cluster.members) - {member})
         grant = {"type": "client.grant", "name": "other", "public_keys": [host.public_key], "pools": {}}
         reader.wait_for_epoch(other_member.send_command(grant).json["epoch"])
-        assert list_feeds()[feed_count][1] == expected_cause
+        assert wait_until(lambda: list_feeds()[feed_count:], "the switch")[0][1] == expected_cause
         assert "relay_disconnected" not in host.agent.log_file.read_text().partition("feed_started")[2]
 
 

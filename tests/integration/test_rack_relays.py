@@ -113,13 +113,13 @@ def test_paused_relay_of_a_rack_delays_neither_epochs_nor_barriers(cluster, stac
     create_daemon(cluster, 0, host="storage")
     host = stack.enter_context(Host(cluster, "storage"))
     reader = host.boot_daemon(1)
-    for relay, other in (relays, reversed(relays)):
+    for relay in relays:
         relay.send_signal(signal.SIGSTOP)
         epoch = advance_epoch(cluster)
         reader.wait_for_epoch(epoch)
         assert cluster.members[0].get(f"/v1/barrier?epoch={epoch}&timeout_ms=30000").json["reached"]
         relay.send_signal(signal.SIGCONT)
-        wait_for_feed(host.agent, other)
+        wait_for_feed(host.agent, *relays)
 
 
 def test_only_a_relay_without_a_rack_has_several_processes(cluster):

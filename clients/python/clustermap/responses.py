@@ -121,14 +121,14 @@ class Member(TypedDict):
 class Relay(TypedDict):
     name: str
     address: str
-    rack: str | None
+    rack: NotRequired[str]
     version: int
 
 
 class Agent(TypedDict):
     host: str
     public_key: str
-    rack: str | None
+    rack: NotRequired[str]
     version: int
     state: NotRequired[Literal["current", "lagging", "stale", "silent", "disconnected", "unknown"]]
     epoch: NotRequired[int | None]

@@ -38,8 +38,9 @@ class Liveness : public testing::Test {
     records.put_record(map::make_daemon_key(id), map::encode_record(daemons[id]));
   }
 
-  static pb::DaemonNoticeBatch::Entry make_entry(DaemonId id) {
+  pb::DaemonNoticeBatch::Entry make_entry(DaemonId id) const {
     pb::DaemonNoticeBatch::Entry entry;
+    entry.set_relay_name(relay_name);
     entry.set_daemon_id(id);
     entry.set_instance_id("instance");
     return entry;
@@ -86,6 +87,7 @@ class Liveness : public testing::Test {
   }
 
   std::array<fb::DaemonT, 12> daemons;
+  std::string relay_name;  // Of every notice.
   RecordSet records;
   LivenessTracker tracker{records, {}};
   ServiceTime now{};
@@ -104,6 +106,40 @@ TEST_F(Liveness, FailureNamesItsFirstReportersUnlessTheModuleRejectsThem) {
   error.set_field("reporters");
   tracker.handle_rejection(error, now);
   EXPECT_THAT(tracker.list_failures(now), ElementsAre(testing::Not(HasSubstr("reporters"))));
+}
+
+class LivenessWithRackRelays : public Liveness {
+ protected:
+  LivenessWithRackRelays() {
+    relay_name = "a";
+    records.put_record(map::make_relay_key("a"), map::encode_record(fb::RelayT{.name = "a", .rack = "rack1"}));
+    send_reports({4, 6});
+    EXPECT_THAT(list_confirmed_failures(), IsEmpty());
+  }
+};
+
+TEST_F(LivenessWithRackRelays, ReportsOfOneOtherRackCountWithThoseOfASecond) {
+  send_reports({8});
+  EXPECT_THAT(list_confirmed_failures(), SizeIs(1));
+}
+
+TEST_F(LivenessWithRackRelays, ReportsOfOneOtherRackCountOnceTheTargetMissesABeacon) {
+  for (const DaemonId first_beacon_sender : {0, 1}) {
+    for (int count = 0; count < 14; ++count) {
+      EXPECT_TRUE(count > 11 || tracker.list_failures(now).empty());
+      advance_time(1s, first_beacon_sender);
+      send_reports({4, 6});
+    }
+    EXPECT_THAT(tracker.list_failures(now), SizeIs(first_beacon_sender));
+  }
+}
+
+TEST_F(LivenessWithRackRelays, ReportsOfOneOtherRackCountIfTheTargetReportsThatRack) {
+  auto entry = make_entry(0);
+  entry.mutable_notice()->mutable_failure_report()->set_target_id(4);
+  entry.mutable_notice()->mutable_failure_report()->set_target_up_from_epoch(kBootEpoch);
+  tracker.add_notice(entry, now);
+  EXPECT_THAT(list_confirmed_failures(), ElementsAre(HasSubstr(R"("id":0)")));
 }
 
 TEST_F(Liveness, BootOmitsOnlyTheFieldThatTheModuleRejects) {

@@ -49,6 +49,7 @@ bool is_exception(const json& type, std::string_view path, std::string_view valu
   if (path == "/rack") return value == R"("")" && (type == "relay.add" || type == "agent.add");
   if (path == "/key") return value == R"("a/b")";
   if (path == "/value") return is_unsigned || (value.starts_with('"') && value.size() < 100);
+  if (path == "/rack" && type == "relay.add") return value == R"("")";
   return path == "/device_class" && value == R"("")" && (type == "daemon.update" || type == "pool.update");
 }
 

@@ -148,9 +148,8 @@ TEST_P(RackTest, AnEpochThatOnlyOneOfFiveMembersHoldsArrivesWithoutQuorum) {
   for (const size_t rack_count : {0, 3}) {
     for (const auto& inject_fault : {faults[0], faults[1], std::function<void(Host&)>([](Host&) {})}) {
       start_fleet({.rack_count = rack_count, .agent_count = 24, .epochs_per_second = 0});
-      const int64_t duration_ms = measure_last_epoch_ms(fleet->member_hosts[0], inject_fault);
-      std::cout << "LAST " << rack_count << " " << duration_ms << "\n";
-      EXPECT_LT(duration_ms, 5000);
+      // The simulated members notice the loss of quorum only after 2 s.
+      EXPECT_LT(measure_last_epoch_ms(fleet->member_hosts[0], inject_fault), 4500);
     }
   }
 }
