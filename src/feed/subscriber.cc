@@ -213,6 +213,8 @@ Status Subscriber::handle_chunk(const pb::SnapshotChunk& chunk, std::string_view
 
 Status Subscriber::install_after_gap(VerifiedEpochPtr epoch, TimePoint now) {
   if (epoch->state.epoch <= get_held().epoch) {
+    feeding_->record_received_epoch(epoch->state.epoch);
+    if (feeding_->may_repeat_epochs()) return {};  // A mirror was faster.
     return Error{ErrorCode::kEpochRegression, fmt::format("received epoch {} after epoch {}",
                                                           uint64_t{epoch->state.epoch}, uint64_t{get_held().epoch})};
   }
