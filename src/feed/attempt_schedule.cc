@@ -47,7 +47,8 @@ std::optional<net::Endpoint> AttemptSchedule::start_attempt(const RelayOrder& or
   if (goal_ == Goal::kRebalance) return std::exchange(rebalance_endpoint_, std::nullopt);
   const auto is_tier_full = [&](RelayTier tier) {
     const size_t count = std::ranges::count(attempts, tier, std::bind_front(&RelayOrder::get_tier, &order));
-    return count >= (tier == RelayTier::kMember ? timing_.max_member_attempts : kMaxStandaloneAttempts);
+    return attempts.size() >= kMaxStandaloneAttempts + timing_.max_member_attempts ||
+           count >= (tier == RelayTier::kMember ? timing_.max_member_attempts : kMaxStandaloneAttempts);
   };
   // A standby is not urgent, and a member that holds it would have to feed it after a failure.
   const size_t first_member_index =

@@ -34,8 +34,7 @@ Status Subscriber::handle_repeatable_deltas(SubscriberLink& link, pb::RelayEvent
   const auto handle_delta = [&](pb::RelayEvent& delta_event, std::string_view delta_payload) -> Status {
     const EpochNumber epoch = delta_event.delta().epoch();
     // A mirror skips what its relay lacks, and such frames may still be in transit when it starts to feed.
-    if (&link != feeding_.get() ? epoch != get_held().epoch + 1
-                                : link.is_catching_up() && epoch > get_held().epoch + 1) {
+    if (epoch > get_held().epoch + 1 || (epoch <= get_held().epoch && &link != feeding_.get())) {
       link.record_announced_epoch(epoch);
     } else if (epoch <= get_held().epoch) {
       link.record_received_epoch(epoch);
