@@ -13,7 +13,8 @@ _LEADING_OPTIONS = [*GLOBAL_OPTIONS, IF_VERSION, REQUEST_ID, WAIT_TIMEOUT]
 _POSITIONAL_FORMATS = {None: "{}", "?": "[{}]", "+": "{}...", "*": "[{}...]"}
 _EPILOG = """exit codes:
   0 success, 1 local failure, 2 usage, 3 refused, 4 rejected, 5 unavailable,
-  6 unknown outcome, 7 not found, 8 barrier not reached"""
+  6 unknown outcome, 7 not found, 8 barrier not reached,
+  9 unhealthy or not safe, 10 fenced instance never seen, 11 imported record missing"""
 
 
 class _Parser(argparse.ArgumentParser):
