@@ -47,7 +47,7 @@ deny list and `clustermapd token recover` are not limited.
 | --- | --- | --- |
 | Clients, blocklist entries, overrides, flags, agents, indexes | The map's budget | `limit_exceeded` |
 | Daemons; pools; tokens; relays | 100,000; 1,000; 500; 4,000 | `limit_exceeded` |
-| Denied keys; removed relays | 1,024; 1,000 | `limit_exceeded`, for the next denial or new relay |
+| Denied keys; removed relays | 1,024; 4,000 | `limit_exceeded`, for the next denial or new relay |
 | Members and removed member ids | Ids up to 65,535 | `invalid_argument` |
 | Results, request ids, command bodies, reproducers, epochs, applied log entries | The `retained_*` settings | The oldest are trimmed |
 | Writes that are not sealed | 16 MiB | They are sealed at once |
@@ -79,7 +79,6 @@ deny list and `clustermapd token recover` are not limited.
 | Replica: events for a role or a relay | 64 MiB | It is disconnected, and catches up from the history |
 | Replica: snapshot data that waits for the disk | 16 MiB | The download pauses |
 | Replica: handshakes on the peer port | 256, each with a first frame of 4 KiB | The oldest is closed |
-| Replica: connections of one relay | 64, with requests of 4 MiB | It is refused |
 | Controller: requests for acting sets | 262,144 | Further ones are dropped, and repeated by their daemons |
 | Controller: commands of one kind | One batch of 1,000 | The rest follow in the next batch |
 | Relay: subscribers, handshakes, unread data | The settings `max_subscribers`, `max_handshakes` and `stall_timeout_ms` | See there |
