@@ -1,6 +1,6 @@
 """Measures five members at the limits of docs/limits.md.
 
-Usage: scripts/build && PYTHONPATH=bench:tests:clients/python /usr/bin/python3 -m limits {floods,restart}
+Usage: scripts/build && PYTHONPATH=bench:tests:clients/python /usr/bin/python3 -m limits {floods,restart,finalization}
 """
 
 import argparse
@@ -8,6 +8,7 @@ import tempfile
 from pathlib import Path
 
 from harness import Cluster
+from limits.finalization import measure_finalization
 from limits.floods import FLOODS, measure_flood
 from limits.restart import FILLS, measure_restart
 
@@ -22,7 +23,18 @@ def main() -> None:
     restart.add_argument("--fill", choices=FILLS, default="grants")
     restart.add_argument("--finalize", action="store_true", help="the unresolved work ends with a finalization")
     restart.add_argument("--percent", type=int, default=100, help="of the default budget")
+    finalization = scenarios.add_parser("finalization", help="time the longest interval without a fence in an upgrade")
+    finalization.add_argument("--old-program", default="clustermapd")
+    finalization.add_argument("--new-program", default="clustermapd-next", help="the default adds an index of clients")
+    finalization.add_argument("--clients", type=int, default=100_000)
+    finalization.add_argument("--grants", type=int, default=2, help="of each client")
     options = parser.parse_args()
+
+    if options.scenario == "finalization":
+        with tempfile.TemporaryDirectory() as directory, Cluster(Path(directory), options.old_program) as cluster:
+            cluster.start()
+            measure_finalization(cluster, options.new_program, options.clients, options.grants)
+        return
 
     for name in options.floods if options.scenario == "floods" else [options.fill]:
         with tempfile.TemporaryDirectory() as directory, Cluster(Path(directory), "clustermapd-faults") as cluster:
