@@ -6,7 +6,7 @@
 #include "protocol/framing.h"
 #include "protocol/map_budget.h"
 #include "sandbox/budget_check.h"
-#include "sandbox/speculative_records.h"
+#include "sandbox/staged_records.h"
 
 namespace clustermap::sandbox {
 namespace {
@@ -18,43 +18,10 @@ constexpr size_t kResultBytes = 2 << 20;
 // Ends the steps of a module whose cursor stands still. It is several times what a valid module needs.
 constexpr uint64_t kFuelPerRecord = 4000;
 
-// Writes that only this activation sees.
-class StagedRecords final : public RecordView {
- public:
-  explicit StagedRecords(const RecordView& base) : base_(base), size_(base.get_size()) {}
-
-  std::optional<std::string_view> find_record(std::string_view key) const override {
-    return writes_.find_record(base_, key);
-  }
-
-  std::optional<std::string_view> seek_key(std::string_view prefix, std::string_view key) const override {
-    return writes_.skip_tombstones([&](std::string_view bound) { return base_.seek_key(prefix, bound); }, prefix, key);
-  }
-
-  MapSize get_size() const override { return size_; }
-  size_t get_written_bytes() const { return written_bytes_; }
-
-  void add_writes(const Writes& writes) {
-    for (const pb::Write& write : writes) {
-      size_.replace_record(write.key(), find_record(write.key()), get_written_value(write));
-      written_bytes_ += write.ByteSizeLong();
-      writes_.add_write(write);
-    }
-  }
-
-  void copy_changes(Writes& changes) const { WriteLayer(writes_).take_changes(base_, changes); }
-
- private:
-  const RecordView& base_;
-  WriteLayer writes_;
-  MapSize size_;
-  size_t written_bytes_ = 0;
-};
-
 // Runs steps of modules on an overlay of the records, until one fails.
 class StepRunner {
  public:
-  StepRunner(const RecordView& records, const pb::Invocation& invocation)
+  StepRunner(const SpeculativeRecords& records, const pb::Invocation& invocation)
       : records_(records),
         invocation_(invocation),
         initial_size_(records.get_size()),
@@ -170,7 +137,7 @@ std::optional<pb::Migration> read_migration(const RecordView& records) {
 
 }  // namespace
 
-Outcome activate_module(ModuleCache& modules, const RecordView& records, const pb::Invocation& invocation) {
+Outcome activate_module(ModuleCache& modules, const SpeculativeRecords& records, const pb::Invocation& invocation) {
   const pb::Command& command = invocation.command();
   // An unfinished migration is abandoned, and the steps of the new one accept the records of both its formats.
   const auto unfinished = read_migration(records);
@@ -219,7 +186,7 @@ Outcome activate_module(ModuleCache& modules, const RecordView& records, const p
   return result;
 }
 
-Outcome continue_migration(ModuleCache& modules, const RecordView& records, const pb::Invocation& invocation) {
+Outcome continue_migration(ModuleCache& modules, const SpeculativeRecords& records, const pb::Invocation& invocation) {
   const auto state = read_migration(records);
   if (!state) return {};
   const std::string_view outgoing_wasm = records.find_record(kOutgoingCodeKey).value_or("");

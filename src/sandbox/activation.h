@@ -2,15 +2,17 @@
 
 #include "records/record_set.h"
 #include "sandbox/module_cache.h"
+#include "sandbox/speculative_records.h"
 
 // Replaces the active module and migrates the records. docs/upgrades.md describes the steps.
 namespace clustermap::sandbox {
 
 // Runs every step on a private overlay, so a failure writes nothing. The result switches the module and has the writes
 // of the first steps. If more remain, it also writes kMigrationKey.
-pb::InvocationResult activate_module(ModuleCache& modules, const RecordView& records, const pb::Invocation& invocation);
+pb::InvocationResult activate_module(ModuleCache& modules, const SpeculativeRecords& records,
+                                     const pb::Invocation& invocation);
 // Returns the writes of the next steps after those that kMigrationKey records.
-pb::InvocationResult continue_migration(ModuleCache& modules, const RecordView& records,
+pb::InvocationResult continue_migration(ModuleCache& modules, const SpeculativeRecords& records,
                                         const pb::Invocation& invocation);
 
 // Returns the writes that make the derived records in `records` those of its active module. Runs `module`, which must

@@ -197,7 +197,9 @@ void HostCalls::write_record(std::string_view key, std::optional<std::string_vie
   if (key.empty() || is_host_record) throw HostTrap{FaultKind::kInvalidHostCall};
   const size_t value_size = value ? value->size() : 0;
   if (key.size() > abi::kMaxKeyBytes || value_size > abi::kMaxValueBytes) throw HostTrap{FaultKind::kOutputLimit};
-  const auto [entry, is_new] = writes_.entries.try_emplace(std::string(key));
+  const size_t entry_count = writes_.entries.size();
+  const auto entry = writes_.emplace_entry(std::string(key));
+  const bool is_new = writes_.entries.size() > entry_count;
   std::optional<std::string>& stored_value = entry->second.value;
   write_set_bytes_ += (is_new ? key.size() : 0) + value_size;
   write_set_bytes_ -= stored_value ? stored_value->size() : 0;

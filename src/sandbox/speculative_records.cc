@@ -35,7 +35,7 @@ void SpeculativeRecords::add_speculative_writes(CommandIndex command_index, cons
     speculative_size_.replace_record(write.key(), find_record(write.key()), get_written_value(write));
     const auto indexed = entries_by_key_.find(write.key());
     const bool is_new = indexed == entries_by_key_.end();
-    const auto entry = is_new ? speculative_.entries.try_emplace(write.key()).first : indexed->second;
+    const auto entry = is_new ? speculative_.emplace_entry(write.key()) : indexed->second;
     if (is_new) entries_by_key_.emplace(entry->first, entry);
     entry->second.value = get_written_value(write);
     ++entry->second.write_count;

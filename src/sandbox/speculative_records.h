@@ -27,6 +27,7 @@ class SpeculativeRecords final : public RecordView {
   void install_records(CommandIndex command_index, RecordSet committed);
   void discard_speculative_writes();
   const RecordSet& get_committed_records() const { return committed_; }
+  const WriteLayer& get_speculative_writes() const { return speculative_; }
 
  private:
   RecordSet committed_;

@@ -19,9 +19,18 @@ struct WriteLayer {
 
   using Entries = std::map<std::string, Entry, std::less<>>;
 
+  // Takes constant time for a key outside the range of the entries, as in a scan that writes an index in key order.
+  Entries::const_iterator find_lower_bound(std::string_view key) const {
+    if (entries.empty() || key <= entries.begin()->first) return entries.begin();
+    return key > entries.rbegin()->first ? entries.end() : entries.lower_bound(key);
+  }
+
+  // Returns the entry of `key`. A new entry is a tombstone. Takes constant time for a key after all others.
+  Entries::iterator emplace_entry(std::string key) { return entries.try_emplace(entries.end(), std::move(key)); }
+
   void add_write(const pb::Write& write) {
     empty_ranges.clear();
-    entries[write.key()].value = get_written_value(write);
+    emplace_entry(write.key())->second.value = get_written_value(write);
   }
 
   // Includes the entries that change nothing, which would take a lookup each to exclude.
@@ -47,8 +56,8 @@ struct WriteLayer {
 
   template <typename Base>
   std::optional<std::string_view> find_record(const Base& base, std::string_view key) const {
-    const auto entry = entries.find(key);
-    if (entry == entries.end()) return base.find_record(key);
+    const auto entry = find_lower_bound(key);
+    if (entry == entries.end() || entry->first != key) return base.find_record(key);
     return entry->second.value;
   }
 
@@ -57,7 +66,7 @@ struct WriteLayer {
   std::optional<std::string_view> seek_key(const auto& seek_base_key, std::string_view prefix, std::string_view key,
                                            size_t& tombstone_count) const {
     std::optional<std::string_view> base_key = seek_base_key(key);
-    for (auto entry = entries.lower_bound(key); entry != entries.end(); ++entry, ++tombstone_count) {
+    for (auto entry = find_lower_bound(key); entry != entries.end(); ++entry, ++tombstone_count) {
       if (!entry->first.starts_with(prefix) || (base_key && *base_key < entry->first)) break;
       if (entry->second.value) return entry->first;
       if (base_key == entry->first) base_key = seek_base_key(entry->first + '\0');
