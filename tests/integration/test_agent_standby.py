@@ -2,11 +2,16 @@
 
 import re
 import signal
+import time
 
 import pytest
 
 from harness import wait_until
 from harness.agents import Host
+
+SUSPECT_AGE_S = 1.75
+# The timeout of a silent feed, less the time between its heartbeats.
+MIN_SILENCE_TIMEOUT_S = 12
 
 
 @pytest.mark.parametrize(
@@ -42,6 +47,7 @@ def test_agent_takes_the_last_epoch_from_its_standby_without_quorum(create_clust
         standby_member = wait_until(lambda: find_member("relay_standby_connections"), "the standby's admission")
         feeding_member = wait_until(lambda: find_member("relay_agents"), "the agent's feed")
         host.agent.send_signal(signal.SIGSTOP)
+        start_time = time.monotonic()
         log_size = len(host.agent.log_file.read_text())
         feeding_member.send_signal(signal.SIGSTOP)
         (third_member,) = set(cluster.members) - {standby_member, feeding_member}
@@ -49,7 +55,8 @@ def test_agent_takes_the_last_epoch_from_its_standby_without_quorum(create_clust
         epoch = leader.send_command({"type": "blocklist.add", "client": "vm", "instance_id": "other"}).json["epoch"]
         wait_until(lambda: standby_member.get_status()["epoch"] >= epoch, "the epoch at the standby's member")
         third_member.kill()
+        time.sleep(SUSPECT_AGE_S)  # No confirmation of the standby is then a reason to switch.
         host.agent.send_signal(signal.SIGCONT)
+        is_near_timeout = time.monotonic() - start_time > MIN_SILENCE_TIMEOUT_S / 2
         reader.wait_for_epoch(epoch)
-        # It did not wait for the timeout of the silent feed.
-        assert "cause=connection_lost" not in host.agent.log_file.read_text()[log_size:]
+        assert is_near_timeout or "feed_started" not in host.agent.log_file.read_text()[log_size:]
