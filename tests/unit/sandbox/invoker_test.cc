@@ -277,10 +277,11 @@ TEST_F(InvokerTest, TheBudgetStopsADefectiveModuleAndCountsUninstalledWrites) {
 
 // The module calls nothing that host_v1 lacks, so renaming its imports gives a module of that version.
 TEST(HostInterfaceTest, EachVersionKeepsItsPricesAndLimits) {
-  const std::string second_wasm = os::read_file(WASM_DIRECTORY "/seeking/module.wasm");
-  std::string first_wasm = second_wasm;
-  for (size_t offset = 0; (offset = first_wasm.find("host_v3")) != std::string::npos;) first_wasm[offset + 6] = '1';
-  const auto run_module = [](const std::string& wasm) {
+  const auto run_module = [](char version_digit) {
+    std::string wasm = os::read_file(WASM_DIRECTORY "/seeking/module.wasm");
+    for (size_t offset = 0; (offset = wasm.find("host_v3", offset)) != std::string::npos; ++offset) {
+      wasm[offset + 6] = version_digit;
+    }
     RecordSet committed = make_module_records(wasm);
     pb::MapBudget budget;
     budget.set_max_records(1);
@@ -288,14 +289,16 @@ TEST(HostInterfaceTest, EachVersionKeepsItsPricesAndLimits) {
     SpeculativeRecords records(committed);
     return Invoker().run_invocation(records, make_invocation(pb::Invocation::APPLY, ""));
   };
-  const Outcome first = run_module(first_wasm);
+  const Outcome first = run_module('1');
   EXPECT_EQ(format_writes(first.writes()), "t/a=1;");
   EXPECT_EQ(first.fuel_limit(), 2'000'000'000);
   EXPECT_EQ(first.fuel_used(), 1 + 2 + 3 * 40);
-  const Outcome second = run_module(second_wasm);
-  EXPECT_EQ(second.error().code(), "limit_exceeded");
-  EXPECT_EQ(second.fuel_limit(), 100'000'000);
-  EXPECT_EQ(second.fuel_used(), 1 + 8 + 108 + 208 + 408);
+  for (const char version_digit : {'2', '3'}) {
+    const Outcome outcome = run_module(version_digit);
+    EXPECT_EQ(outcome.error().code(), "limit_exceeded") << version_digit;
+    EXPECT_EQ(outcome.fuel_limit(), 100'000'000) << version_digit;
+    EXPECT_EQ(outcome.fuel_used(), 1 + 8 + 108 + 208 + 408) << version_digit;
+  }
 }
 
 TEST_F(InvokerTest, WriteSetKindsCannotReplaceTheModule) {
