@@ -13,6 +13,7 @@ from faults.checker.records import (
     DAEMON_PREFIX,
     DAEMON_UP_FIELD,
     FENCED_ADDRESSES,
+    MAINTENANCE_PREFIX,
     REGISTER_PREFIX,
     find_field,
 )
@@ -232,6 +233,12 @@ def apply_acting_set_that_was_not_decided(history):
 def forget_alive_confirmation(history):
     writes, (key, _) = find_first_write(history, ALIVE_GROUP_PREFIX)
     writes.append([key, None])
+
+
+@register_corruption("guards_hold")
+def start_second_maintenance(history):
+    writes, (key, value) = find_first_write(history, MAINTENANCE_PREFIX)
+    writes.append([f"{key}-other", value])
 
 
 @register_corruption("barriers_hold")

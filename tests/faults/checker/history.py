@@ -13,6 +13,7 @@ from faults.checker.records import (
     ADDRESS_FENCE_PREFIX,
     ALIVE_GROUP_PREFIX,
     DAEMON_PREFIX,
+    MAINTENANCE_PREFIX,
     REGISTER_PREFIX,
     decode_acting_set,
     decode_alive_epochs,
@@ -146,6 +147,11 @@ class History:
     def alive_changes(self):
         """For the first daemon id of each group, every (epoch, alive epochs) that subscribers received."""
         return self._collect_changes(ALIVE_GROUP_PREFIX, int, decode_alive_epochs)
+
+    @cached_property
+    def maintenance_changes(self):
+        """For each scope, every (epoch, is_in_maintenance) that subscribers received."""
+        return self._collect_changes(MAINTENANCE_PREFIX, str, bool)
 
     @cached_property
     def published_request_ids(self):

@@ -1,7 +1,8 @@
-"""The promises about required features, acting sets and alive confirmations."""
+"""The promises about required features, acting sets, alive confirmations and guarded commands."""
 
 import itertools
 
+from faults.checker.history import find_value
 from faults.checker.records import ACTING_SEQUENCE_COUNT
 
 
@@ -31,3 +32,11 @@ def check_alive_epochs_never_fall(history):
             for index, (before, after) in enumerate(itertools.zip_longest(previous or [], current or [], fillvalue=0)):
                 if before or after:
                     yield before <= after <= epoch, ("daemon", first_id + index, "has", before, after, "in", epoch)
+
+
+def check_guards_hold(history):
+    """No epoch has two of the guarded PG's three hosts in maintenance, although all request it at the same time."""
+    changes_by_scope = history.maintenance_changes
+    for epoch in (epoch for changes in changes_by_scope.values() for epoch, is_started in changes if is_started):
+        scopes = [scope for scope, changes in changes_by_scope.items() if find_value(changes, epoch)]
+        yield len(scopes) <= 1, ("epoch", epoch, "has the maintenances", scopes)

@@ -45,6 +45,7 @@ class DaemonGroup(ClientGroup):
         fleet.start_reporters(self._background_threads)
         fleet.fail_rack()
         fleet.start_peering(self._operator_threads)
+        fleet.start_maintenances(self._operator_threads)
         self._background_threads.start_loop(fleet.request_barrier, 0.3)
 
     def record_final_state(self):

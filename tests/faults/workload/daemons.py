@@ -1,6 +1,7 @@
 """Storage daemons that boot, report failures, peer and answer barriers."""
 
 import contextlib
+import functools
 import os
 import queue
 import random
@@ -8,6 +9,7 @@ import time
 
 from harness.relay_connection import Credentials
 from faults.recorder import get_time
+from faults.workload.maintenance import GuardedPool
 from faults.workload.peering import PeeringDaemons
 from faults.workload.subscribers import ALL_FEATURES, POOLS_SECTION, Subscription
 from faults.workload.threads import ThreadGroup
@@ -98,6 +100,15 @@ class Fleet:
         wait_until(lambda: peering.decision_count > 1, "the first acting set")
         target = f"/v1/daemons/{daemon_ids[0]}"
         wait_until(lambda: self._context.read_current(target)["item"].get("alive_through_epoch"), "a confirmation")
+
+    def start_maintenances(self, threads):
+        """Returns once one has been applied."""
+        daemon_ids = REPORTER_IDS[3:6]
+        pool = GuardedPool(self._context, {daemon_id: self._daemons[daemon_id] for daemon_id in daemon_ids})
+        threads.start_loop(pool.send_report, 0.25)
+        for daemon_id in daemon_ids:
+            threads.start_loop(functools.partial(pool.run_maintenance, f"fault-test-{daemon_id}"))
+        wait_until(lambda: pool.maintenance_count, "the first maintenance")
 
     def request_barrier(self):
         """Stalls one daemon, so that a barrier that does not wait for it returns too early."""
