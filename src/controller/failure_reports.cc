@@ -203,8 +203,7 @@ bool FailureReports::may_be_forged(DaemonId target_id, Judgement& judgement) con
   return !silent_ids_.contains(target_id) && !target.reported_racks.contains(source);
 }
 
-void FailureReports::judge_reports(ServiceTime now) {
-  Judgement judgement(*this);
+void FailureReports::drop_obsolete_reports(Judgement& judgement, ServiceTime now) {
   for (auto item = targets_.begin(); item != targets_.end();) {
     auto& [id, target] = *item;
     Judgement::Daemon& daemon = judgement.get_daemon(id);
@@ -221,6 +220,11 @@ void FailureReports::judge_reports(ServiceTime now) {
     }
     ++item;
   }
+}
+
+void FailureReports::judge_reports(ServiceTime now) {
+  Judgement judgement(*this);
+  drop_obsolete_reports(judgement, now);
   for (const auto& [id, target] : targets_) {
     if (may_be_forged(id, judgement)) continue;
     Judgement::Daemon& daemon = judgement.get_daemon(id);

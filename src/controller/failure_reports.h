@@ -58,6 +58,8 @@ class FailureReports {
     std::map<DaemonId, Report> reports;  // By reporter.
   };
 
+  // Also records in `judgement` which racks each daemon reports.
+  void drop_obsolete_reports(Judgement& judgement, ServiceTime now);
   bool may_be_forged(DaemonId target_id, Judgement& judgement) const;
 
   const RecordReader& records_;

@@ -179,7 +179,7 @@ Status Subscriber::handle_feed_event(pb::RelayEvent& event, std::string_view pay
   if (event.has_snapshot_chunk()) return handle_chunk(event.snapshot_chunk(), payload, now);
   if (event.has_merged_delta()) {
     Result<VerifiedEpochPtr> epoch = verify_merged_delta(get_held(), std::move(*event.mutable_merged_delta()));
-    return epoch ? install_after_gap(*std::move(epoch), now) : epoch.error();
+    return epoch ? install_after_gap(*epoch, now) : epoch.error();
   }
   if (event.has_report_held_epoch()) {
     pb::SubscriberRequest request;
@@ -208,10 +208,10 @@ Status Subscriber::handle_chunk(const pb::SnapshotChunk& chunk, std::string_view
   if (!epoch) return epoch.error();
   if (!*epoch) return {};
   verify_chunk_ = nullptr;
-  return install_after_gap(*std::move(epoch), now);
+  return install_after_gap(*epoch, now);
 }
 
-Status Subscriber::install_after_gap(VerifiedEpochPtr epoch, TimePoint now) {
+Status Subscriber::install_after_gap(const VerifiedEpochPtr& epoch, TimePoint now) {
   if (epoch->state.epoch <= get_held().epoch) {
     feeding_->record_received_epoch(epoch->state.epoch);
     if (feeding_->may_repeat_epochs()) return {};  // A mirror was faster.
@@ -224,7 +224,7 @@ Status Subscriber::install_after_gap(VerifiedEpochPtr epoch, TimePoint now) {
   confirmation_time_ = kNeverConfirmed;
   update_status(now);
   overtaken_epochs_.clear();
-  return install_epochs(*feeding_, std::make_shared<const std::vector<VerifiedEpochPtr>>(1, std::move(epoch)));
+  return install_epochs(*feeding_, std::make_shared<const std::vector<VerifiedEpochPtr>>(1, epoch));
 }
 
 Status Subscriber::install_epochs(SubscriberLink& link, EpochBatch epochs) {
