@@ -63,9 +63,17 @@ just before quorum was lost waited for the 15 s timeout of a silent feed. Taking
 deltas form a hash chain and relays hold only chosen ones; only moving the reports does. A probe now names the
 subscriber's epoch, so that a stale relay with a newer one accepts it.
 
-In the feed's simulation the epoch arrives within 400 ms if the standby has it. If only a third member has it, it takes
-1.8 to 4 s: the subscriber searches only once its links are suspect, and the simulated members need 2 s to notice that
-quorum is lost. Searching at the first `cannot_confirm` was rejected, because every election would then end in a
+On one busy machine, with five members, one agent and its feeding member stopped, the time from the acknowledgement was:
+
+| The standby's member | s, three runs |
+| --- | --- |
+| Survives | 0.13, 0.14, 0.19 |
+| Is killed | 0.85, 1.03, 1.39 |
+| Is stopped too | 1.42, 1.62, 1.91 |
+
+The last two miss the target of 1 s: an agent replaces a lost standby within a second, and searches only once its links
+are suspect. If one member of five has the epoch and the others answer, the simulation needs up to 4 s, of which its
+members take 2 s to notice that quorum is lost. Searching at the first `cannot_confirm` was rejected, because every election would then end in a
 handshake for each agent.
 
 The simulation found three mistakes: a mirror that starts to feed may still have deltas beyond a gap in transit, a
