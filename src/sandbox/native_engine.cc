@@ -140,8 +140,10 @@ class NativeEngine final : public Engine {
 
 Result<std::unique_ptr<Engine>> load_native_engine(std::string_view contents) try {
   SharedObject shared_object(contents);
-  const void* symbol = shared_object.find_symbol(CLUSTERMAP_NATIVE_MODULE_SYMBOL);
-  if (symbol == nullptr) symbol = shared_object.find_symbol(CLUSTERMAP_NATIVE_MODULE_SYMBOL_V1);
+  const void* symbol = nullptr;
+  for (const char* name : {CLUSTERMAP_NATIVE_MODULE_SYMBOL, CLUSTERMAP_EARLIER_NATIVE_MODULE_SYMBOLS}) {
+    if (symbol == nullptr) symbol = shared_object.find_symbol(name);
+  }
   const auto* module = static_cast<const NativeModule*>(symbol);
   if (module == nullptr)
     return Error{ErrorCode::kUnsupportedModule, std::string("cannot load the shared object: ") + dlerror()};

@@ -1,6 +1,7 @@
 """This build beside the binaries and libraries of the latest release, which scripts/build-release makes."""
 
 import contextlib
+import itertools
 import os
 import socket
 import subprocess
@@ -9,11 +10,10 @@ from pathlib import Path
 
 import pytest
 
-from clustermap.subscriber import Sections, Subscriber
-from harness import wait_until
-from harness.agents import Host
+from clustermap.subscriber import Subscriber
+from harness import BINARY_DIRECTORY, wait_until
+from harness.agents import Agent, Host, create_key_file
 from harness.cluster import LIBRARY_FILE
-from harness.freshness import EpochLog, restart_behind_link
 from harness.library import LineProcess, wait_for_updates
 from harness.load import BackgroundLoad
 from harness.poison import EXPECTED_FAULTS, make_poison
@@ -46,17 +46,13 @@ while True:
         input()
         print(subscriber.state.epoch, subscriber.state.hash.hex(), subscriber.is_stale(), flush=True)
 """
-ASSIGNMENT = {"type": "client.assign", "name": "vm", "instance_ids": [], "force": True}
-NEW_REQUESTS = [
-    ("/v1/commands", {"type": "agent.add", "host": "host", "public_key": "A" * 42 + "E="}),
-    ("/v1/commands", {"type": "token.create", "name": "a", "role": "orchestrator", "token_sha256": "1" * 64,
-                      "client_prefix": "a"}),
-    ("/v1/commands", {"type": "attribute.set", "scope": "cluster", "key": "a", "value": "b"}),
-    ("/v1/commands", {"type": "daemon.update", "id": 0, "device_class": "ssd"}),
-    ("/v1/budget", {"max_records": 1_000_000}),
-    ("/v1/commands", ASSIGNMENT),
-    ("/v1/members/5", {"address": "127.0.0.1:1"}),
-    ("/v1/upgrade/finalize", {"rollback": True}),
+KEY = "A" * 42 + "E="
+NEW_COMMANDS = [
+    {"type": "agent.add", "host": "racked", "public_key": KEY, "rack": "rack0"},
+    {"type": "token.create", "name": "a", "role": "provisioner", "token_sha256": "1" * 64},
+    {"type": "token.rotate", "name": "a", "token_sha256": "2" * 64},
+    {"type": "client.set_keys", "name": "probe-20", "public_keys": [KEY]},
+    {"type": "maintenance.enter", "scope": "rack:rack0", "force": True},
 ]
 
 pytestmark = pytest.mark.skipif(
@@ -72,15 +68,14 @@ def start_relay(relay, program):
 @pytest.fixture
 def cluster(create_cluster):
     cluster = create_cluster(OLD_PROGRAM)
-    relay = cluster.create_relay("edge")
-    start_relay(relay, OLD_PROGRAM)
-    cluster.apply_command({"type": "relay.add", "name": "edge", "address": relay.address})
+    start_relay(cluster.add_relay("edge"), OLD_PROGRAM)
     return cluster
 
 
 @pytest.fixture
 def python_subscriber(cluster, open_client, key_file):
     environment = os.environ | {"PYTHONPATH": str(RELEASE_DIRECTORY / "lib/python3/dist-packages")}
+    environment["CLUSTERMAP_LIBRARY"] = str(RELEASE_DIRECTORY / "src/client/libclustermap.so")
     command = [sys.executable, "-B", "-c", PYTHON_SUBSCRIBER, cluster.client_config_file, key_file]
     with LineProcess(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, env=environment) as process:
         yield process
@@ -91,23 +86,36 @@ def list_sessions(member):
     return member.get("/v1/sessions").json["items"]
 
 
-class Deployment:
-    """Subscribers of both releases that run from the start of a test to its end."""
+class Deployment(contextlib.ExitStack):
+    """Libraries of both releases, directly and behind an agent of each, that run from a test's start to its end."""
 
-    def __init__(self, cluster, start_program, python_subscriber, key_file, public_key):
+    def __init__(self, cluster, python_subscriber):
+        super().__init__()
         self.cluster = cluster
         self.python_subscriber = python_subscriber
         self.next_daemon_id = 10
+        self.daemon_ids = set()
         self.drivers = []
-        for daemon_id, program in enumerate((OLD_DRIVER, "client-driver")):
-            create_daemon(cluster, daemon_id, public_key=public_key)
-            for identity in ({"daemon_id": daemon_id}, {"client_name": "vm", "access": False}):
-                driver = start_program(program)
-                driver.call_method("open_client", config_file=cluster.client_config_file, key_file=key_file, **identity)
-                driver.is_daemon = "daemon_id" in identity
-                if driver.is_daemon:
-                    driver.call_method("boot_daemon", addresses=["192.0.2.1:6800"])
-                self.drivers.append(driver)
+
+    def start_subscribers(self, start_program, key_file, public_key):
+        for program, agent_program in itertools.product((OLD_DRIVER, "client-driver"), (None, OLD_PROGRAM, NEW_PROGRAM)):
+            daemon_id = len(self.daemon_ids)
+            self.daemon_ids.add(daemon_id)
+            create_daemon(self.cluster, daemon_id, public_key=public_key)
+            options = {"config_file": self.cluster.client_config_file, "key_file": key_file}
+            with pytest.MonkeyPatch.context() as patch:
+                if agent_program:
+                    agent = self.enter_context(Agent(self.cluster, f"host{daemon_id}"))
+                    agent.add_to_map()
+                    agent.start(agent_program)
+                    patch.setenv("CLUSTERMAP_AGENT_SOCKET", str(agent.socket_path))
+                for identity in ({"daemon_id": daemon_id}, {"client_name": "vm", "access": False}):
+                    driver = start_program(program)
+                    driver.instance_id = driver.call_method("open_client", **options, **identity)
+                    driver.is_daemon, driver.has_agent = "daemon_id" in identity, bool(agent_program)
+                    if driver.is_daemon:
+                        driver.call_method("boot_daemon", addresses=["192.0.2.1:6800"])
+                    self.drivers.append(driver)
 
     def check_service(self):
         cluster = self.cluster
@@ -116,23 +124,28 @@ class Deployment:
         boot_and_fail_daemon(cluster, ports[self.next_daemon_id // 10 % len(ports)], self.next_daemon_id)
         self.next_daemon_id += 10
         credentials = grant_client(cluster, f"probe-{self.next_daemon_id}")
-        epoch = cluster.apply_command({"type": "blocklist.add", "address": "198.51.100.1"})["epoch"]
+        fence = {"type": "blocklist.add", "client": "vm", "instance_id": str(self.next_daemon_id)}
+        epoch = cluster.apply_command(fence)["epoch"]
         for port in ports:
             with Subscriber(cluster.client_config_file, credentials, addresses=[("127.0.0.1", port)]) as subscriber:
                 subscriber.wait_for_epoch(epoch)
         for driver in self.drivers:
             self.check_hash(**driver.call_method("wait_for_epoch", epoch=epoch))
-            # A relay of the release confirms nothing to a new library.
-            if driver.args[0] == OLD_DRIVER or all(member.program == NEW_PROGRAM for member in cluster.members):
-                driver.call_method("wait_until_fresh")
-            # The library of the release cannot verify a past epoch if it omits a section.
-            if driver.is_daemon or driver.args[0] != OLD_DRIVER:
-                self.check_hash(**driver.call_method("fetch_past_map", epoch=epoch // 2))
+            driver.call_method("wait_until_fresh")
+            self.check_hash(**driver.call_method("fetch_past_map", epoch=epoch // 2))
         self.check_hash(*wait_until(lambda: self.read_python_state(epoch), "the Python subscriber to be fresh"))
         for member in cluster.members:
             for path in ("status", "health", "upgrade", "topology", "sessions", "commands", "faults", "epochs"):
                 assert member.get(f"/v1/{path}").status == 200, (member.id, path)
-            wait_until(lambda: {0, 1} <= {session.get("daemon_id") for session in list_sessions(member)}, "sessions")
+            wait_until(lambda: self.has_all_sessions(member), "the sessions")
+        # The daemons of boot_and_fail_daemon() stay up without a process.
+        target = f"/v1/barrier?epoch={epoch}&timeout_ms=200"
+        for member in (cluster.members[0], cluster.members[-1]):
+            wait_until(lambda: self.daemon_ids.isdisjoint(member.get(target).json["pending_daemons"]), "the barrier")
+
+    def has_all_sessions(self, member):
+        sessions = {(session["instance_id"], "agent" in session) for session in list_sessions(member)}
+        return all((driver.instance_id, driver.has_agent) in sessions for driver in self.drivers)
 
     def read_python_state(self, first_epoch):
         epoch, epoch_hash, is_stale = self.python_subscriber.exchange_line("").split()
@@ -148,10 +161,9 @@ class Deployment:
             updates = wait_for_updates(driver, epoch)[1:]
             for previous, current, has_gap in updates:
                 assert current > previous and has_gap == (current > previous + 1)
-            # A restarted relay of the release sends a snapshot to a subscriber that omits a section.
             assert not driver.is_daemon or [update for update in updates if update[2]] == []
             assert not any(status["is_denied"] for status in driver.call_method("get_events")["statuses"])
-        for daemon_id in (0, 1):
+        for daemon_id in self.daemon_ids:
             assert self.cluster.members[0].get(f"/v1/daemons/{daemon_id}").json["item"]["up"]
 
     def replace_relay(self, program):
@@ -161,14 +173,16 @@ class Deployment:
 
 @pytest.fixture
 def deployment(cluster, start_program, python_subscriber, key_file, public_key):
-    return Deployment(cluster, start_program, python_subscriber, key_file, public_key)
+    with Deployment(cluster, python_subscriber) as deployment:
+        deployment.start_subscribers(start_program, key_file, public_key)
+        yield deployment
 
 
 def check_new_requests_are_refused(cluster):
     for member in cluster.members:
-        for path, body in NEW_REQUESTS:
-            response = member.send_request("POST", path, body)
-            assert response.status >= 400 and "log_index" not in response.json, (member.id, path, response.body)
+        for command in NEW_COMMANDS:
+            response = member.send_command(command)
+            assert response.status >= 400 and "log_index" not in response.json, (member.id, command, response.body)
 
 
 def test_upgrade_and_rollbacks_under_load_lose_nothing(cluster, deployment):
@@ -214,9 +228,8 @@ def test_upgrade_and_rollbacks_under_load_lose_nothing(cluster, deployment):
         load.check_writes(member)
     deployment.check_histories()
     check_equal_results(cluster)
-    assert all(member.send_request("POST", path, body).status == 200 for path, body in NEW_REQUESTS[:5])
-    # The old daemon would admit the denied instances. It ignores attributes.
-    assert "daemon 0 is up" in cluster.resolve_command(ASSIGNMENT).json["error"]["message"]
+    for command in NEW_COMMANDS:
+        cluster.apply_command(command)
     deployment.check_service()
 
 
@@ -282,45 +295,43 @@ def test_both_releases_compute_the_same_faults(create_cluster):
         replace_program(member, "clustermapd-faults", erase_disk)
     for member in (new_members[0], cluster.members[-1]):
         transfer_leadership(member)
-        # The release lacks the first kind, and the second differs between any two members.
-        for kind in EXPECTED_FAULTS.keys() - {"host_call_loop", "divergent_result"}:
+        # That kind differs between any two members.
+        for kind in EXPECTED_FAULTS.keys() - {"divergent_result"}:
             answer = member.send_command(make_poison(kind, "apply")).json
             assert (answer["status"], answer["error"]["fault"]) == ("rejected", EXPECTED_FAULTS[kind])
     cluster.apply_command({"type": "blocklist.add", "address": "192.0.2.1"})
     check_equal_results(cluster)
 
 
-def test_new_library_does_not_trust_an_old_member_behind_a_slow_link(create_cluster):
-    cluster = create_cluster(OLD_PROGRAM, member_count=3)
-    credentials = grant_client(cluster, "vm")
-    follower = cluster.members[-1]
-    follower.kill()
-    log = EpochLog(cluster.wait_for_leader())
-    with contextlib.ExitStack() as stack:
-        link = restart_behind_link(cluster, follower, stack)
-        addresses = [("127.0.0.1", follower.subscriber_port)]
-        subscriber = stack.enter_context(Subscriber(cluster.client_config_file, credentials, addresses=addresses))
-        subscriber.wait_for_epoch(1)
+def test_daemon_serves_by_peering_only_after_a_boot_that_follows_the_finalization(create_cluster, tmp_path):
+    cluster = create_cluster(OLD_PROGRAM, member_count=1)
+    [member] = cluster.members
+    create_daemon(cluster, 0, public_key=create_key_file(tmp_path / "key.pem"))
+    command = [BINARY_DIRECTORY / "object-store-daemon", cluster.client_config_file, tmp_path / "key.pem"]
+    command += [tmp_path / "data", "0", f"127.0.0.1:{cluster.ports.allocate_ports()}"]
 
-        def check_subscriber(required_epoch):
-            while subscriber.receive_update(0.01):
-                pass
-            assert subscriber.is_stale() or subscriber.state.epoch >= required_epoch
+    @contextlib.contextmanager
+    def run_daemon():
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as daemon:
+            try:
+                assert daemon.stdout.readline() == "up\n"
+                yield member.get("/v1/daemons/0").json["item"]
+            finally:
+                daemon.terminate()
 
-        link.bytes_per_second = 30_000
-        log.check_under_load(check_subscriber)
+    for program in (OLD_PROGRAM, NEW_PROGRAM):
+        replace_program(member, program)
+        with run_daemon() as item:
+            assert item["up"] and "serves_by_peering" not in item
+    switch_module(member)
 
+    def try_boot_by_peering():
+        """The controller omits a rejected field for a few seconds."""
+        with run_daemon() as item:
+            return "serves_by_peering" in item and finalize_upgrade(member, rollback=True)
 
-def test_new_relay_of_old_members_serves_past_maps_to_a_client_that_omits_a_section(cluster):
-    cluster.relays[0].terminate()
-    start_relay(cluster.relays[0], NEW_PROGRAM)
-    credentials = grant_client(cluster, "reader")
-    epoch = cluster.apply_command({"type": "blocklist.add", "address": "192.0.2.1"})["epoch"]
-    sections, addresses = Sections.TOPOLOGY | Sections.POOLS, [("127.0.0.1", cluster.relays[0].port)]
-    with Subscriber(cluster.client_config_file, credentials, sections, addresses) as subscriber:
-        subscriber.wait_for_epoch(epoch)
-        expected_hash = cluster.members[0].get(f"/v1/epochs/{epoch - 1}?consistency=linearizable").json["hash"]
-        assert subscriber.fetch_past_map(epoch - 1, timeout_s=60).hash.hex() == expected_hash
+    assert "daemon 0 serves by peering" in wait_until(try_boot_by_peering, "the boot")["error"]["message"]
+    wait_until(lambda: finalize_upgrade(member, rollback=True)["status"] == "applied", "the rollback")
 
 
 def test_old_program_runs_on_the_new_library_and_uses_an_agent(cluster, start_program, monkeypatch):
