@@ -61,15 +61,14 @@ pytestmark = pytest.mark.skipif(
 
 
 def start_relay(relay, program):
+    relay.terminate()
     relay.start(program)
     wait_until(lambda: socket.create_connection(("127.0.0.1", relay.port)), "the relay to listen").close()
 
 
 @pytest.fixture
 def cluster(create_cluster):
-    cluster = create_cluster(OLD_PROGRAM)
-    start_relay(cluster.add_relay("edge"), OLD_PROGRAM)
-    return cluster
+    return create_cluster(OLD_PROGRAM)
 
 
 @pytest.fixture
@@ -96,6 +95,11 @@ class Deployment(contextlib.ExitStack):
         self.next_daemon_id = 10
         self.daemon_ids = set()
         self.drivers = []
+        # In the release, the first uses a member's peer port, so it is upgraded before the members.
+        self.top_relay = cluster.add_relay("top")
+        self.leaf_relay = cluster.add_relay("leaf", "--upstream", self.top_relay.address)
+        for relay in cluster.relays:
+            start_relay(relay, OLD_PROGRAM)
 
     def start_subscribers(self, start_program, key_file, public_key):
         for program, agent_program in itertools.product((OLD_DRIVER, "client-driver"), (None, OLD_PROGRAM, NEW_PROGRAM)):
@@ -120,7 +124,7 @@ class Deployment(contextlib.ExitStack):
     def check_service(self):
         cluster = self.cluster
         check_cancellations(cluster)
-        ports = [cluster.relays[0].port, *(member.subscriber_port for member in cluster.members)]
+        ports = [relay.port for relay in cluster.relays] + [member.subscriber_port for member in cluster.members]
         boot_and_fail_daemon(cluster, ports[self.next_daemon_id // 10 % len(ports)], self.next_daemon_id)
         self.next_daemon_id += 10
         credentials = grant_client(cluster, f"probe-{self.next_daemon_id}")
@@ -166,10 +170,6 @@ class Deployment(contextlib.ExitStack):
         for daemon_id in self.daemon_ids:
             assert self.cluster.members[0].get(f"/v1/daemons/{daemon_id}").json["item"]["up"]
 
-    def replace_relay(self, program):
-        self.cluster.relays[0].terminate()
-        start_relay(self.cluster.relays[0], program)
-
 
 @pytest.fixture
 def deployment(cluster, start_program, python_subscriber, key_file, public_key):
@@ -186,8 +186,10 @@ def check_new_requests_are_refused(cluster):
 
 
 def test_upgrade_and_rollbacks_under_load_lose_nothing(cluster, deployment):
-    members = cluster.members
+    members, top_relay, leaf_relay = cluster.members, deployment.top_relay, deployment.leaf_relay
     with BackgroundLoad(cluster, rate=50) as load, run_command_cycles(cluster):
+        start_relay(top_relay, NEW_PROGRAM)
+        deployment.check_service()
         for member in members[:-1]:
             replace_program(member, NEW_PROGRAM, erase_disk=member is members[2])
             for leader in (member, members[-1]):
@@ -196,28 +198,28 @@ def test_upgrade_and_rollbacks_under_load_lose_nothing(cluster, deployment):
                 assert finalize_upgrade(member)["error"]["code"] == "upgrade_blocked"
                 deployment.check_service()
 
-        # The rollback before the finalization. The relay is now the only new node.
-        deployment.replace_relay(NEW_PROGRAM)
+        # The rollback before the finalization.
+        start_relay(leaf_relay, NEW_PROGRAM)
         for member in members[:-1]:
             replace_program(member, OLD_PROGRAM, erase_disk=member is members[1])
-        deployment.check_service()
+        start_relay(top_relay, OLD_PROGRAM)
         deployment.check_service()
 
-        deployment.replace_relay(OLD_PROGRAM)
+        start_relay(top_relay, NEW_PROGRAM)
         for member in members:
             replace_program(member, NEW_PROGRAM)
         check_new_requests_are_refused(cluster)
         deployment.check_service()
         switch_module(members[0])
         deployment.check_service()
-        deployment.replace_relay(NEW_PROGRAM)
-        deployment.check_service()
 
         switch_module(members[0], rollback=True)
+        start_relay(leaf_relay, OLD_PROGRAM)
         for member in members:
             replace_program(member, OLD_PROGRAM)
             deployment.check_service()
 
+        start_relay(leaf_relay, NEW_PROGRAM)
         for member in members:
             replace_program(member, NEW_PROGRAM)
         switch_module(members[0])
@@ -235,7 +237,7 @@ def test_upgrade_and_rollbacks_under_load_lose_nothing(cluster, deployment):
 
 def test_finalization_and_rollback_change_no_visible_record(cluster):
     with run_command_cycles(cluster):
-        boot_and_fail_daemon(cluster, cluster.relays[0].port, 0)
+        boot_and_fail_daemon(cluster, cluster.members[0].subscriber_port, 0)
     member = cluster.members[0]
     expected = list_records(member)
     for upgraded_member in cluster.members:
@@ -268,6 +270,7 @@ def test_old_binaries_that_return_before_the_rollback_are_repaired_by_a_finaliza
 
 def test_members_are_added_and_removed_in_a_mixed_cluster(cluster, deployment):
     new_member, other_new_member, old_member, *removed_members = cluster.members
+    start_relay(deployment.top_relay, NEW_PROGRAM)
     for member in (new_member, other_new_member):
         replace_program(member, NEW_PROGRAM)
     for removed, gateway, leader in zip(removed_members, (new_member, old_member), (old_member, new_member)):
@@ -282,6 +285,7 @@ def test_members_are_added_and_removed_in_a_mixed_cluster(cluster, deployment):
         deployment.check_service()
     for member in cluster.members:
         replace_program(member, NEW_PROGRAM)
+    start_relay(deployment.leaf_relay, NEW_PROGRAM)
     switch_module(new_member)
     switch_module(new_member, rollback=True)
     deployment.check_service()
