@@ -60,7 +60,7 @@ needed another phase. Instead a relay or an agent that is stale, or unconfirmed 
 ## Timeouts of `fetch_past_map`
 
 The review saw 89 in 14,300 calls. With the binaries of 0.2 and a timeout of 3 s, the whole fault test gave 29 in 13,385.
-Each whose message was complete began during a slow link of 8 kB/s, where one page may need a minute, while its process was
+Each began during a slow link of 8 kB/s, where one page may need a minute, while its process or its agent was
 paused, or while no reachable member could read its history. Restarts, pauses and a slow follower alone gave none in
 12,143 with a timeout of 8 s. No query was found lost. Reading found one slow path after an outage: a member that lagged behind the
 client answered a rewind with nothing, which the library took for an epoch of 0.1. It then replayed from epoch 0, or

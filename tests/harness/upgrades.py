@@ -104,7 +104,7 @@ def make_cycle(number: int) -> list[Any]:
     temporary = f"temporary-{number}"
     return [
         {"type": "batch", "commands": [daemon | {"id": daemon_id}, daemon | {"id": daemon_id + 1}]},
-        {"type": "daemon.replace", "id": daemon_id, "public_key": key},
+        {"type": "daemon.replace", "id": daemon_id, "public_key": key, "force": True},
         {"type": "daemon.reweight", "id": daemon_id, "weight": 2},
         {"type": "daemon.mark_in", "id": daemon_id},
         {"type": "host.move", "host": name, "rack": "moved"},

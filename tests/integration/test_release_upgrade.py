@@ -187,6 +187,8 @@ def check_new_requests_are_refused(cluster):
 
 def test_upgrade_and_rollbacks_under_load_lose_nothing(cluster, deployment):
     members, top_relay, leaf_relay = cluster.members, deployment.top_relay, deployment.leaf_relay
+    # This leaves daemons without features up, so that the splits of the cycles require none.
+    deployment.check_service()
     with BackgroundLoad(cluster, rate=50) as load, run_command_cycles(cluster):
         start_relay(top_relay, NEW_PROGRAM)
         deployment.check_service()
