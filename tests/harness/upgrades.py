@@ -174,7 +174,8 @@ def run_command_cycles(cluster: Cluster, first_number: int = 0) -> Iterator[None
 def boot_and_fail_daemon(cluster: Cluster, port: int, first_id: int) -> None:
     """Boots three new daemons through the relay at `port`, and has two of them report the third, which disconnects."""
     daemon_ids = range(first_id, first_id + 3)
-    connections = [send_hello(cluster, port, create_daemon(cluster, daemon_id)) for daemon_id in daemon_ids]
+    # The hellos declare every feature, as a library does. The boots declare none, which keeps splits immediate.
+    connections = [send_hello(cluster, port, create_daemon(cluster, daemon_id), features=7) for daemon_id in daemon_ids]
 
     def get_daemon(daemon_id: int) -> Any:
         return cluster.members[0].get(f"/v1/daemons/{daemon_id}").json.get("item", {})
