@@ -25,10 +25,13 @@ The design asked for a confirmed daemon in each PG. All of these were reasoned, 
 | A confirmed daemon in the current placement | After a mark-out, three new daemons confirm while the old three serve |
 | The placement with the down daemons marked in | Fails after a reweight or an override. With 50 dead disks among 4,000, about one fleet in four has a PG that fails every fence |
 | The same, with `up_from_epoch` and `alive_through_epoch` to see who served together | A daemon that restarted later is no witness, so two old failures and a rolling restart block fences |
-| **The primary reports that it has peered** | Chosen. Peering is what stops earlier intervals, so this needs no placement. The controller is asked only if `min_size` unconfirmed daemons are down |
+| **The primary reports that it has peered** | Chosen. Peering is what stops earlier intervals, so this needs no placement. The controller is asked only if an unconfirmed daemon is down |
 
 A PG below `min_size` has peered but is inactive, so its report names its complete copies. The cost is that a daemon that
-serves by peering must send status reports, and that any blocked PG of such a pool fails the barrier.
+serves by peering must send status reports, and that any blocked PG fails the barrier once `min_size` of them are down.
+My first version ignored fewer than `min_size` daemons that had been down for over 3 s. A review found the gap: their peers
+may have been cut off too, renewing their leases until just before they confirm. The barrier now needs either the reports
+or 3 s after the last confirmation.
 
 The design also had a daemon wait for the epoch of every message. Only client requests and lease grants need that: the first
 orders a replacement after the fence, and the second bounds a primary's lag. A replica that waited on every write would

@@ -56,7 +56,7 @@ std::set<DaemonId> Barrier::list_stopping_daemons() const {
   return ids;
 }
 
-pb::ControllerQuery::Peering Barrier::make_peering_query(const RecordReader& records) const {
+pb::ControllerQuery::Peering Barrier::make_peering_query(const RecordReader& records, feed::TimePoint now) const {
   pb::ControllerQuery::Peering query;
   std::map<std::string_view, uint32_t> counts;  // By device class. A pool without one uses every daemon.
   for (const auto& [id, process] : processes_.get_latest()) {
@@ -66,10 +66,12 @@ pb::ControllerQuery::Peering Barrier::make_peering_query(const RecordReader& rec
     query.set_epoch(std::max<uint64_t>(query.epoch(), process.down_epoch));
   }
   if (counts.empty()) return query;
+  const bool have_leases_expired = now >= confirmation_time_ + DaemonProcesses::kStopDelay;
   records.scan_records(map::kPoolPrefix, {}, [&](std::string_view, std::string_view value) {
     const auto* pool = map::decode_record<fb::Pool>(value);
-    if (pool != nullptr && counts[map::to_view(pool->device_class())] >= pool->min_size())
-      query.add_pool_ids(pool->id());
+    if (pool == nullptr) return true;
+    const uint32_t min_count = have_leases_expired ? pool->min_size() : 1;
+    if (counts[map::to_view(pool->device_class())] >= min_count) query.add_pool_ids(pool->id());
     return true;
   });
   return query;

@@ -49,7 +49,7 @@ while True:
 KEY = "A" * 42 + "E="
 NEW_COMMANDS = [
     {"type": "agent.add", "host": "racked", "public_key": KEY, "rack": "rack0"},
-    {"type": "token.create", "name": "a", "role": "provisioner", "token_sha256": "1" * 64},
+    {"type": "token.create", "name": "a", "role": "enroller", "token_sha256": "1" * 64},
     {"type": "token.rotate", "name": "a", "token_sha256": "2" * 64},
     {"type": "client.set_keys", "name": "probe-20", "public_keys": [KEY]},
     {"type": "maintenance.enter", "scope": "rack:rack0", "force": True},

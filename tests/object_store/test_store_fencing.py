@@ -40,8 +40,9 @@ def request_barrier(store, epoch, timeout_ms):
 
 @contextlib.contextmanager
 def cut_off_from_map(daemons):
+    """The first is cut off last, because a primary that lacks the epoch of a replica would stop serving."""
     with contextlib.ExitStack() as stack:
-        for daemon in daemons:
+        for daemon in reversed(daemons):
             stack.enter_context(daemon.map_route.cut_off())
         yield
 
@@ -85,6 +86,20 @@ def test_one_confirmed_daemon_stops_the_rest_of_its_acting_set(store):
         assert request_barrier(store, epoch, 50_000)["reached"]
         assert "result" not in primary.write_object(NAME, "second")
         assert "result" not in primary.read_object(NAME)
+
+
+def test_barrier_outlasts_the_lease_of_a_primary_whose_peers_have_just_returned(store):
+    primary, *replicas = get_acting_daemons(store)
+    write_until_acknowledged(primary, "third")
+    with contextlib.ExitStack() as stack:
+        with cut_off_from_map(replicas):
+            stack.enter_context(primary.map_route.cut_off())
+            mark_daemons(store, "daemon.mark_down", [primary])
+            epoch = store.apply_command("blocklist.add", client="vm", instance_id="third")
+            assert not request_barrier(store, epoch, 4000)["reached"]
+            write_until_acknowledged(primary, "third")
+        assert request_barrier(store, epoch, 50_000)["reached"]
+        assert "result" not in primary.send_request(type="get", name=NAME, instance_id="third")
 
 
 def test_primary_that_stops_cleanly_leaves_no_lease_to_wait_for(store):
