@@ -28,10 +28,10 @@ The design asked for a confirmed daemon in each PG. All of these were reasoned, 
 | **The primary reports that it has peered** | Chosen. Peering is what stops earlier intervals, so this needs no placement. The controller is asked only if an unconfirmed daemon is down |
 
 A PG below `min_size` has peered but is inactive, so its report names its complete copies. The cost is that a daemon that
-serves by peering must send status reports, and that any blocked PG fails the barrier once `min_size` of them are down.
+serves by peering must send status reports, and that any blocked PG fails the barrier while one of them is down.
 My first version ignored fewer than `min_size` daemons that had been down for over 3 s. A review found the gap: their peers
-may have been cut off too, renewing their leases until just before they confirm. The barrier now needs either the reports
-or 3 s after the last confirmation.
+may have been cut off too, renewing their leases until just before they confirm. A raised `min_size` would have been another gap. A large
+fleet always has several dead disks, so the threshold gained little, and is gone.
 
 The design also had a daemon wait for the epoch of every message. Only client requests and lease grants need that: the first
 orders a replacement after the fence, and the second bounds a primary's lag. A replica that waited on every write would

@@ -56,22 +56,19 @@ std::set<DaemonId> Barrier::list_stopping_daemons() const {
   return ids;
 }
 
-pb::ControllerQuery::Peering Barrier::make_peering_query(const RecordReader& records, feed::TimePoint now) const {
+pb::ControllerQuery::Peering Barrier::make_peering_query(const RecordReader& records) const {
   pb::ControllerQuery::Peering query;
-  std::map<std::string_view, uint32_t> counts;  // By device class. A pool without one uses every daemon.
+  std::set<std::string_view> device_classes{""};  // A pool without one uses every daemon.
   for (const auto& [id, process] : processes_.get_latest()) {
-    if (process.is_up || !process.may_serve_stale_map || confirmed_ids_.contains({id, process.instance_id})) continue;
-    ++counts[""];
-    if (!process.device_class.empty()) ++counts[process.device_class];
+    if (!process.may_serve_stale_map) continue;
+    device_classes.insert(process.device_class);
+    if (process.is_up || confirmed_ids_.contains({id, process.instance_id})) continue;
     query.set_epoch(std::max<uint64_t>(query.epoch(), process.down_epoch));
   }
-  if (counts.empty()) return query;
-  const bool have_leases_expired = now >= confirmation_time_ + DaemonProcesses::kStopDelay;
+  if (query.epoch() == 0) return query;
   records.scan_records(map::kPoolPrefix, {}, [&](std::string_view, std::string_view value) {
     const auto* pool = map::decode_record<fb::Pool>(value);
-    if (pool == nullptr) return true;
-    const uint32_t min_count = have_leases_expired ? pool->min_size() : 1;
-    if (counts[map::to_view(pool->device_class())] >= min_count) query.add_pool_ids(pool->id());
+    if (pool != nullptr && device_classes.contains(map::to_view(pool->device_class()))) query.add_pool_ids(pool->id());
     return true;
   });
   return query;

@@ -12,9 +12,8 @@ namespace clustermap::gateway {
 //    only from a later epoch.
 // 2. Each unconfirmed process that is no longer up has had time to stop: by freshness since it went down, or since the
 //    start if that is earlier; by peering since the last confirmation, because until then a peer could renew its lease.
-// 3. Every PG has peered, in each pool that unconfirmed down processes may serve. They may for a lease after the last
-//    confirmation, because their peers may have been cut off with them until then. If they are enough to form an acting
-//    set, no confirmed daemon stops them at all.
+// 3. If an unconfirmed down process serves by peering, every PG of the pools that such daemons serve has peered. That
+//    process may be cut off with its whole acting set, and the current map does not tell which PGs that set had.
 class Barrier {
  public:
   // The epoch is chosen before `now`. `processes` must outlive the barrier.
@@ -31,7 +30,7 @@ class Barrier {
   feed::TimePoint get_stop_time() const;
   std::set<DaemonId> list_stopping_daemons() const;
   // Condition 3 holds if the query has no pool, or if the controller finds no unpeered PG for it.
-  pb::ControllerQuery::Peering make_peering_query(const RecordReader& records, feed::TimePoint now) const;
+  pb::ControllerQuery::Peering make_peering_query(const RecordReader& records) const;
 
  private:
   using Process = DaemonProcesses::Process;

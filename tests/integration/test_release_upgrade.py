@@ -102,7 +102,8 @@ class Deployment(contextlib.ExitStack):
             start_relay(relay, OLD_PROGRAM)
 
     def start_subscribers(self, start_program, key_file, public_key):
-        for program, agent_program in itertools.product((OLD_DRIVER, "client-driver"), (None, OLD_PROGRAM, NEW_PROGRAM)):
+        agent_programs = (None, OLD_PROGRAM, NEW_PROGRAM)
+        for program, agent_program in itertools.product((OLD_DRIVER, "client-driver"), agent_programs):
             daemon_id = len(self.daemon_ids)
             self.daemon_ids.add(daemon_id)
             create_daemon(self.cluster, daemon_id, public_key=public_key)

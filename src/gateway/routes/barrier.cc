@@ -74,7 +74,7 @@ class BarrierCollector final : public RelayQueries::Collector {
 
   std::string check_peering() {
     pb::ControllerQuery query;
-    *query.mutable_peering() = barrier_.make_peering_query(services_.replica.get_state().records, os::BootClock::now());
+    *query.mutable_peering() = barrier_.make_peering_query(services_.replica.get_state().records);
     if (std::string encoded = query.SerializeAsString(); encoded != check_->encoded_query) {
       check_ = std::make_shared<PeeringCheck>(PeeringCheck{.encoded_query = std::move(encoded)});
     }

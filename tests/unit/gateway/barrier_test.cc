@@ -26,7 +26,6 @@ class BarrierTest : public testing::Test {
     fb::PoolT pool;
     pool.id = id;
     pool.name = "pool";
-    pool.min_size = 2;
     pool.device_class = device_class;
     state.records.put_record(map::make_pool_key(id), map::encode_record(pool));
   }
@@ -113,33 +112,21 @@ TEST_F(BarrierTest, OutlastsTheProcessesThatASnapshotMayHide) {
   EXPECT_EQ(Barrier(processes, now).get_stop_time(), now + kStopDelay);
 }
 
-TEST_F(BarrierTest, DoesNotTrustThatAnOldFailureHasLostItsLeases) {
-  for (const uint32_t id : {0, 1}) boot_daemon(id, "a", /*serves_by_peering=*/true);
-  mark_down(0);
-  Barrier barrier(processes, now += 1min);
-  // Daemon 1 may have renewed the leases of daemon 0 until now.
-  barrier.record_confirmation(1, "a", now += 1s);
-  EXPECT_THAT(barrier.make_peering_query(state.records, now + kStopDelay - 1ms).pool_ids(), ElementsAre(1));
-  EXPECT_THAT(barrier.make_peering_query(state.records, now + kStopDelay).pool_ids(), IsEmpty());
-}
-
-TEST_F(BarrierTest, ChecksThePoolsInWhichDownDaemonsCouldServeAlone) {
-  const auto list_pools = [this] {
-    return Barrier(processes, now).make_peering_query(state.records, now + kStopDelay).pool_ids();
-  };
-  for (const uint32_t id : {0, 1, 2, 3}) boot_daemon(id, "a", /*serves_by_peering=*/id != 0);
+TEST_F(BarrierTest, ChecksThePoolsForAsLongAsADownDaemonMayServeByPeering) {
+  const auto list_pools = [this] { return Barrier(processes, now).make_peering_query(state.records).pool_ids(); };
+  for (const uint32_t id : {0, 1, 2}) boot_daemon(id, "a", /*serves_by_peering=*/id != 0);
   mark_down(0);
   mark_down(1, fb::DownReason::Shutdown);
-  mark_down(2);
   EXPECT_THAT(list_pools(), IsEmpty());
-  mark_down(3);
+  mark_down(2);
+  now += 1h;
   EXPECT_THAT(list_pools(), ElementsAre(1));
 
   Barrier barrier(processes, now);
-  EXPECT_EQ(barrier.make_peering_query(state.records, now + kStopDelay).epoch(), state.epoch);
+  EXPECT_EQ(barrier.make_peering_query(state.records).epoch(), state.epoch);
   barrier.record_confirmation(2, "a", now);
-  EXPECT_THAT(barrier.make_peering_query(state.records, now + kStopDelay).pool_ids(), IsEmpty());
-  change_daemon(3, [this](fb::DaemonT& daemon) { daemon.lost_epoch = state.epoch; });
+  EXPECT_THAT(barrier.make_peering_query(state.records).pool_ids(), IsEmpty());
+  change_daemon(2, [this](fb::DaemonT& daemon) { daemon.lost_epoch = state.epoch; });
   EXPECT_THAT(list_pools(), IsEmpty());
 }
 
