@@ -42,6 +42,8 @@ def test_table_covers_every_route_and_parameter():
         if body := description.get("requestBody"):
             expected_names |= set(body["content"]["application/json"]["schema"].get("properties", {}))
         names = {name for item in OPERATIONS.values() if item.route == route for name in list_field_names(item)}
+        if route == "GET /v1/reweight":  # Its `daemons` are the operation's positional ids.
+            names = {"daemons" if name == "id" else name for name in names}
         assert expected_names - implicit_parameters <= names, route
 
 

@@ -137,13 +137,14 @@ class _SchemaBuilder:
             "UndecodableItem",
             {"type": "object", "required": ["undecodable"], "properties": {"undecodable": {"type": "boolean"}}},
         )
+        common_properties = self.schemas["Change"]["properties"]
         variants = []
         for kind, name in items.items():
             item = {"oneOf": [_make_reference(name), undecodable, {"type": "null"}]}
-            properties = {"kind": {"const": kind}, "item": item, "previous_item": item}
+            properties = common_properties | {"kind": {"const": kind}, "item": item, "previous_item": item}
             variant = {"type": "object", "required": ["kind", "item"], "properties": properties}
             variants.append(self.add_schema(f"{name}Change", variant))
-        variants.append({"type": "object", "properties": {"kind": {"not": {"enum": list(items)}}}})
+        variants.append({"type": "object", "properties": common_properties | {"kind": {"not": {"enum": list(items)}}}})
         self.schemas["Change"] = self.schemas["Change"] | {"oneOf": variants}
 
 

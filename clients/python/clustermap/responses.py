@@ -479,84 +479,126 @@ class UndecodableItem(TypedDict):
 
 
 class DaemonChange(TypedDict):
+    key: NotRequired[str]
     kind: Literal["daemon"]
+    name: NotRequired[str]
+    operation: NotRequired[Literal["put", "delete"]]
     item: Daemon | UndecodableItem | None
     previous_item: NotRequired[Daemon | UndecodableItem | None]
 
 
 class ClientChange(TypedDict):
+    key: NotRequired[str]
     kind: Literal["client"]
+    name: NotRequired[str]
+    operation: NotRequired[Literal["put", "delete"]]
     item: Client | UndecodableItem | None
     previous_item: NotRequired[Client | UndecodableItem | None]
 
 
 class BlocklistEntryChange(TypedDict):
+    key: NotRequired[str]
     kind: Literal["blocklist"]
+    name: NotRequired[str]
+    operation: NotRequired[Literal["put", "delete"]]
     item: BlocklistEntry | UndecodableItem | None
     previous_item: NotRequired[BlocklistEntry | UndecodableItem | None]
 
 
 class OverrideChange(TypedDict):
+    key: NotRequired[str]
     kind: Literal["override"]
+    name: NotRequired[str]
+    operation: NotRequired[Literal["put", "delete"]]
     item: Override | UndecodableItem | None
     previous_item: NotRequired[Override | UndecodableItem | None]
 
 
 class PoolChange(TypedDict):
+    key: NotRequired[str]
     kind: Literal["pool"]
+    name: NotRequired[str]
+    operation: NotRequired[Literal["put", "delete"]]
     item: Pool | UndecodableItem | None
     previous_item: NotRequired[Pool | UndecodableItem | None]
 
 
 class FlagChange(TypedDict):
+    key: NotRequired[str]
     kind: Literal["flag"]
+    name: NotRequired[str]
+    operation: NotRequired[Literal["put", "delete"]]
     item: Flag | UndecodableItem | None
     previous_item: NotRequired[Flag | UndecodableItem | None]
 
 
 class AttributeChange(TypedDict):
+    key: NotRequired[str]
     kind: Literal["attribute"]
+    name: NotRequired[str]
+    operation: NotRequired[Literal["put", "delete"]]
     item: Attribute | UndecodableItem | None
     previous_item: NotRequired[Attribute | UndecodableItem | None]
 
 
 class MemberChange(TypedDict):
+    key: NotRequired[str]
     kind: Literal["member"]
+    name: NotRequired[str]
+    operation: NotRequired[Literal["put", "delete"]]
     item: Member | UndecodableItem | None
     previous_item: NotRequired[Member | UndecodableItem | None]
 
 
 class RelayChange(TypedDict):
+    key: NotRequired[str]
     kind: Literal["relay"]
+    name: NotRequired[str]
+    operation: NotRequired[Literal["put", "delete"]]
     item: Relay | UndecodableItem | None
     previous_item: NotRequired[Relay | UndecodableItem | None]
 
 
 class AgentChange(TypedDict):
+    key: NotRequired[str]
     kind: Literal["agent"]
+    name: NotRequired[str]
+    operation: NotRequired[Literal["put", "delete"]]
     item: Agent | UndecodableItem | None
     previous_item: NotRequired[Agent | UndecodableItem | None]
 
 
 class RevocationChange(TypedDict):
+    key: NotRequired[str]
     kind: Literal["revocation"]
+    name: NotRequired[str]
+    operation: NotRequired[Literal["put", "delete"]]
     item: Revocation | UndecodableItem | None
     previous_item: NotRequired[Revocation | UndecodableItem | None]
 
 
 class TokenChange(TypedDict):
+    key: NotRequired[str]
     kind: Literal["token"]
+    name: NotRequired[str]
+    operation: NotRequired[Literal["put", "delete"]]
     item: Token | UndecodableItem | None
     previous_item: NotRequired[Token | UndecodableItem | None]
 
 
 class ActingGroupChange(TypedDict):
+    key: NotRequired[str]
     kind: Literal["acting_group"]
+    name: NotRequired[str]
+    operation: NotRequired[Literal["put", "delete"]]
     item: ActingGroup | UndecodableItem | None
     previous_item: NotRequired[ActingGroup | UndecodableItem | None]
 
 
 class RequiredFeatureChange(TypedDict):
+    key: NotRequired[str]
     kind: Literal["feature"]
+    name: NotRequired[str]
+    operation: NotRequired[Literal["put", "delete"]]
     item: RequiredFeature | UndecodableItem | None
     previous_item: NotRequired[RequiredFeature | UndecodableItem | None]

@@ -9,7 +9,6 @@ from typing import Any
 from clustermap import RejectedError, UnavailableError
 from clustermapctl import arguments as shared
 from clustermapctl import capacity, selection, values
-from clustermapctl.declared import COMMAND_ROUTE
 from clustermapctl.operation import Argument, Invocation, Operation, UsageError
 from clustermapctl.output import format_count, print_diagnostic
 from clustermapctl.writes import confirm_action
@@ -186,11 +185,11 @@ def _parse_weight(text: str) -> float:
     return round(weight, 6)
 
 
-def _list_step_options(is_field: bool) -> list[Argument]:
+def _list_step_options() -> list[Argument]:
     return [
         Argument(
             "--step-percent --step", f"the share of a pool that one step may move (default: {_DEFAULT_STEP_PERCENT})",
-            is_field=is_field, type=_parse_percent, default=_DEFAULT_STEP_PERCENT, metavar="N",
+            type=_parse_percent, default=_DEFAULT_STEP_PERCENT, metavar="N",
         ),
         shared.make_integer("--steps", "stop after N steps", True, is_field=False),
         Argument(
@@ -206,23 +205,23 @@ def _list_step_options(is_field: bool) -> list[Argument]:
     ]
 
 
-_REWEIGHT_OPTIONS = _list_step_options(is_field=False)
+_STEP_OPTIONS = _list_step_options()
 
 OPERATIONS = [
     Operation(
         "balance run", "Even out the daemons' PG counts with overrides, in steps", "GET /v1/balance",
-        _list_step_options(is_field=True), run_balancer, render_balance,
+        _STEP_OPTIONS, run_balancer, render_balance,
     ),
     Operation(
-        "daemon drain", "Lower the weight of daemons to 0, in steps", COMMAND_ROUTE,
-        [*selection.ARGUMENTS, *_REWEIGHT_OPTIONS], reweight_in_steps, render_reweight,
+        "daemon drain", "Lower the weight of daemons to 0, in steps", "GET /v1/reweight",
+        [*selection.ARGUMENTS, *_STEP_OPTIONS], reweight_in_steps, render_reweight,
     ),
     Operation(
-        "daemon fill", "Bring the weight of daemons to their capacity, in steps", COMMAND_ROUTE,
+        "daemon fill", "Bring the weight of daemons to their capacity, in steps", "GET /v1/reweight",
         [
             *selection.ARGUMENTS,
             Argument("--weight", "in TiB, or with a unit, such as 6.82 or 7.5TB", type=_parse_weight, required=True),
-            *_REWEIGHT_OPTIONS,
+            *_STEP_OPTIONS,
         ],
         reweight_in_steps, render_reweight,
     ),
