@@ -63,7 +63,9 @@ void PastMaps::handle_page(const pb::HistoryPage& page) {
     if (reconstruction.get_request().deadline < now) return true;
     const pb::HistoryQuery query = reconstruction.make_query();
     if (HistoryQueryOrder::get_key(query) != HistoryQueryOrder::get_key(page.query())) return false;
-    return continue_request(reconstruction, reconstruction.handle_page(page));
+    const Status status = guard_.run_step(reconstruction.get_next_epoch(), checkpoints_.back().get_epoch(),
+                                          [&] { return reconstruction.handle_page(page); });
+    return continue_request(reconstruction, status);
   });
 }
 

@@ -5,6 +5,7 @@
 #include <functional>
 #include <list>
 
+#include "client/crash_guard.h"
 #include "client/map_rewinder.h"
 #include "protocol/past_epoch.h"
 
@@ -31,7 +32,8 @@ class PastMaps {
   using QuerySender = std::function<void(const pb::HistoryQuery&)>;
 
   // A call of `send_query` must lead to a later call of handle_page(). One page may answer several equal queries.
-  explicit PastMaps(QuerySender send_query) : send_query_(std::move(send_query)) {}
+  explicit PastMaps(QuerySender send_query, CrashGuard guard = CrashGuard())
+      : send_query_(std::move(send_query)), guard_(std::move(guard)) {}
 
   // Takes every map in ascending order, starting with that of epoch 0.
   void record_map(const ClusterMap& map);
@@ -44,6 +46,7 @@ class PastMaps {
     Reconstruction(Request request, const std::deque<ClusterMap>& checkpoints);
 
     const Request& get_request() const { return request_; }
+    EpochNumber get_next_epoch() const { return next_epoch_; }
     bool is_done() const { return !is_rewinding_ && map_.get_epoch() == request_.epoch; }
     const ClusterMap& get_map() const { return map_; }
     pb::HistoryQuery make_query() const;
@@ -72,6 +75,7 @@ class PastMaps {
   bool continue_request(const Reconstruction& reconstruction, const Status& status) const;
 
   QuerySender send_query_;
+  CrashGuard guard_;
   std::deque<ClusterMap> checkpoints_;  // The first is epoch 0 and the last is the newest map.
   std::list<Reconstruction> reconstructions_;
 };
