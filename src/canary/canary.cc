@@ -9,6 +9,7 @@
 #include <variant>
 
 #include "canary/index_checker.h"
+#include "canary/past_states.h"
 #include "canary/probes.h"
 #include "net/background_thread.h"
 #include "protocol/canary.pb.h"
@@ -97,11 +98,28 @@ class Canary {
     state_ = Holding{
         key, std::optional<std::string>(state.records.find_record(key)),
         net::Clock::now() + std::max<net::Clock::duration>(kTickInterval, kProbeIntervalFactor * probe_duration)};
-    verdict_.Clear();
+    verdict_.clear_base_epoch();
+    verdict_.clear_epoch();
     verdict_.set_is_holding(true);
     send_verdict();
     send_warnings();
     probe_if_due();
+    if (verdict_.last_good_epoch() == 0 && !std::exchange(is_searching_, true)) search_good_epoch(key, state.epoch);
+  }
+
+  // For a relay that has started during the hold. After an error, the next probe of the map starts another search.
+  void search_good_epoch(const std::string& poison_key, EpochNumber poison_epoch) {
+    load_state_before_write(replica_, poison_key, poison_epoch, [this](const Result<EpochState>& state) {
+      is_searching_ = state && verdict_.is_holding();
+      if (!is_searching_) return;
+      map_thread_.run_task([state = *state] { return find_poison_key(state); },
+                           [this, epoch = state->epoch](const std::optional<std::string>& key) {
+                             if (key) return search_good_epoch(*key, epoch);
+                             is_searching_ = false;
+                             if (verdict_.is_holding()) verdict_.set_last_good_epoch(epoch);
+                             send_verdict();
+                           });
+    });
   }
 
   // The newest map may be later than the one that was probed.
@@ -109,7 +127,7 @@ class Canary {
     const EpochState& state = replica_.get_state();
     run_index_step([&] { state_ = Following{IndexChecker(state.records), state.records}; }, kCpuLimit);
     if (verdict_.is_holding()) spdlog::info("feed_released epoch={}", state.epoch);
-    verdict_.set_is_holding(false);
+    verdict_.Clear();
     verdict_.set_base_epoch(state.epoch);
     verdict_.set_epoch(state.epoch);
     send_verdict();
@@ -166,6 +184,7 @@ class Canary {
   net::EventLoop& loop_;
   std::variant<Unchecked, Following, Holding> state_;
   bool is_probing_ = false;
+  bool is_searching_ = false;
   pb::CanaryEvent::Verdict verdict_;
   ReplicaClient replica_;
   std::list<Relay> relays_;

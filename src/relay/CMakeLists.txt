@@ -1,1 +1,1 @@
-add_clustermap_library(relay USES replica_client client LINKS OpenSSL::Crypto)
+add_clustermap_library(relay USES canary replica_client client LINKS OpenSSL::Crypto)

@@ -28,6 +28,15 @@ void CanaryGate::handle_verdict(const Verdict& verdict) {
   release_epochs();
 }
 
+void CanaryGate::release_last_good_epoch(EpochState state) {
+  if (state_.epoch != 0 || pending_.empty()) return;
+  while (pending_.size() > 1 && pending_.front().state.epoch <= state.epoch) pop_epoch();
+  state_ = std::move(state);
+  confirmation_time_ = feed::kNeverConfirmed;
+  gap_ = Gap{.has_all_keys = false};
+  handlers_.on_snapshot();
+}
+
 void CanaryGate::release_epochs() {
   while (!pending_.empty()) {
     const EpochNumber epoch = pending_.front().state.epoch;

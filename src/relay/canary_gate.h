@@ -29,6 +29,8 @@ class CanaryGate {
   // `delta` is null for a snapshot. `confirmation_time` is that of the replica's previous epoch.
   void add_epoch(const EpochState& state, const pb::EpochDelta* delta, feed::TimePoint confirmation_time);
   void handle_verdict(const Verdict& verdict);
+  // Releases `state`, which precedes the added epochs, unless an epoch has been released. It is never confirmed.
+  void release_last_good_epoch(EpochState state);
   // Calls `on_done` once every epoch that was added is released, or the canary holds the feed, or end_waits() is called
   // with a later time than `now`.
   void wait_for_release(feed::TimePoint now, std::function<void()> on_done);

@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "canary/past_states.h"
+
 namespace clustermap::relay {
 namespace {
 
@@ -49,6 +51,12 @@ void ReplicaUpstream::handle_verdict(const CanaryGate::Verdict& verdict) {
   const feed::TimePoint confirmation_time = get_confirmation_time();
   gate_.handle_verdict(verdict);
   if (get_confirmation_time() != confirmation_time) publisher_.handle_upstream_status();
+  // The canary repeats its verdict, so an error here is retried.
+  if (get_state().epoch != 0 || verdict.last_good_epoch() == 0 || std::exchange(is_loading_good_epoch_, true)) return;
+  canary::load_past_state(replica_, verdict.last_good_epoch(), [this](Result<EpochState> state) {
+    is_loading_good_epoch_ = false;
+    if (state) gate_.release_last_good_epoch(*std::move(state));
+  });
 }
 
 void ReplicaUpstream::report_instance(const feed::Identity& identity) {

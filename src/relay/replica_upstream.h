@@ -48,6 +48,7 @@ class ReplicaUpstream final : public feed::Upstream {
   feed::Publisher& publisher_;
   CanaryGate gate_;
   std::optional<CanaryLink> canary_;
+  bool is_loading_good_epoch_ = false;
   ReplicaClient replica_;
   InstanceReporter instances_;
   std::vector<std::function<void()>> barrier_handlers_;

@@ -172,3 +172,22 @@ def test_a_paused_or_killed_canary_and_a_bug_in_one_delta_hold_nothing(cluster, 
     reader.wait_for_epoch(host.grant_client("inject.index.abort"))
     assert host.agent.process.poll() is None
     assert not any("feed_held" in member.log_file.read_text() for member in cluster.members)
+
+
+def test_a_new_subscriber_gets_the_last_good_epoch_after_all_members_restart_in_a_hold(cluster, host):
+    host.agent.stop()
+    good_epoch = host.grant_client("vm")
+    # The epoch before the write of the remaining pool has the deleted one, so the search must continue.
+    create_pool(cluster, "inject.index.abort")
+    create_pool(cluster, "other.inject.index.abort")
+    for index in range(300):
+        add_fence(cluster, f"during{index}")
+    delete_pool(cluster, "inject.index.abort")
+    restart_cluster(cluster)
+
+    reader = host.start_reader(client_name="vm", program=READER, socket_path=host.agent.directory / "absent")
+    reader.wait_for_epoch(good_epoch)
+    assert reader.get_epoch() == good_epoch and reader.call_method("get_status")["is_stale"]
+    wait_for_hold(cluster, "p/pool/")
+    reader.wait_for_epoch(delete_pool(cluster, "other.inject.index.abort"))
+    reader.wait_for_status(is_stale=False)
