@@ -139,6 +139,8 @@ class Agent final : Environment, client::SessionListener {
     advance_indexer();
   }
 
+  std::optional<EpochNumber> get_lagging_epoch() const override { return indexer_.get_lagging_epoch(); }
+
   void handle_status_change() override { advance_indexer(); }
 
   void handle_confirmation() override {
@@ -231,7 +233,7 @@ class Agent final : Environment, client::SessionListener {
 
   void report_metrics_periodically() {
     metrics_timer_.start_at(net::Clock::now() + kMetricsInterval, [this] {
-      was_sampled_stale_ = session_->is_connected() && (session_->is_stale() || is_failing());
+      was_sampled_stale_ = (session_->is_connected() && session_->is_stale()) || is_failing();
       report_metrics();
       on_progress_();
       report_metrics_periodically();

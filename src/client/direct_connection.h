@@ -54,7 +54,7 @@ class DirectConnection final : private SessionListener {
   void advance_indexer();
 
   void handle_epoch(const VerifiedEpochPtr& epoch) override;
-  bool holds_session_epoch() const override { return indexer_.is_current(); }
+  std::optional<EpochNumber> get_lagging_epoch() const override { return indexer_.get_lagging_epoch(); }
   void handle_status_change() override { advance_indexer(); }
   void handle_confirmation() override { advance_indexer(); }
   void handle_feed_start(const feed::FeedStart& start) override;

@@ -34,6 +34,10 @@ class EpochIndexer {
   State get_state() const { return state_; }
   // get_map() is the session's epoch, so the session's confirmations hold for it.
   bool is_current() const { return !newest_epoch_; }
+  // The epoch of get_map(), unless is_current().
+  std::optional<EpochNumber> get_lagging_epoch() const {
+    return is_current() ? std::nullopt : std::optional<EpochNumber>(map_.get_epoch());
+  }
   // In kFailed: `index_failed`, or `io_error` for a lack of memory.
   const Error& get_error() const { return error_; }
   const ClusterMap& get_map() const { return map_; }

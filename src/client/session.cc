@@ -145,8 +145,11 @@ class Session::Implementation final : public LinkOwner {
     link.send_request(request);
   }
 
-  void perform_effect(const effect::SendRequest& effect) {
-    if (effect.request.has_held_epoch() && !listener_.holds_session_epoch()) return;
+  void perform_effect(effect::SendRequest& effect) {
+    if (const std::optional<EpochNumber> epoch = listener_.get_lagging_epoch()) {
+      if (effect.request.has_held_epoch()) return;
+      if (effect.request.has_delivered_epoch()) effect.request.set_delivered_epoch(*epoch);
+    }
     (*find_link(effect.link_id))->send_request(effect.request);
   }
 

@@ -31,8 +31,9 @@ class SessionListener {
 
   // Epochs strictly increase. One without a delta came from a snapshot, so epochs before it may have been skipped.
   virtual void handle_epoch(const VerifiedEpochPtr& epoch) = 0;
-  // While this is false, the session confirms no barrier.
-  virtual bool holds_session_epoch() const { return true; }
+  // The listener's epoch, if it has not applied the session's. The session then reports that one as delivered, and
+  // confirms no barrier.
+  virtual std::optional<EpochNumber> get_lagging_epoch() const { return std::nullopt; }
   // is_connected(), has_caught_up() or is_stale() may have changed.
   virtual void handle_status_change() {}
   // get_confirmation_time() has changed.

@@ -124,3 +124,59 @@ def test_an_agent_takes_the_newest_map_after_a_crash_on_a_delta(cluster, host):
     host.agent.start("clustermapd-faults")
     reader.wait_until_attached().wait_for_epoch(epoch)
     reader.wait_for_epoch(create_pool(cluster, "later"))
+
+
+def test_a_failing_agent_or_library_is_not_current_and_confirms_no_barrier(create_cluster):
+    cluster = create_cluster(member_count=1)
+    (member,) = cluster.members
+    barrier = "/v1/barrier?epoch={}&timeout_ms={}".format
+
+    def wait_for_delivery(state, epoch, current_count):
+        def has_expected_status():
+            (agent,) = member.get("/v1/agents").json["items"]
+            propagation = member.get("/v1/propagation").json
+            return (agent["state"], agent["epoch"], propagation["current_count"]) == (state, epoch, current_count)
+
+        wait_until(has_expected_status, f"a {state} agent at epoch {epoch}, and {current_count} current subscribers")
+
+    with Host(cluster, "host", "clustermapd-faults") as host:
+        host.boot_daemon(0)
+        host.grant_client("vm")
+        start_direct_reader(host, client_name="vm").wait_for_status(is_stale=False)
+        good_epoch = host.grant_client("before")
+        wait_for_delivery("current", good_epoch, 2)
+        assert member.get(barrier(good_epoch, 30000)).status == 200
+
+        bad_epoch = create_pool(cluster, "inject.index.throw")
+        wait_for_delivery("stale", bad_epoch - 1, 0)
+        assert member.get(barrier(bad_epoch, 1000)).status == 504
+        wait_for_delivery("stale", bad_epoch - 1, 0)
+
+        delete_pool(cluster, "inject.index.throw")
+        assert member.get(barrier(bad_epoch, 30000)).status == 200
+        wait_until(lambda: member.get("/v1/propagation").json["current_count"] == 2, "two current subscribers")
+
+
+def test_a_past_map_ends_a_library_only_once(cluster, host, tmp_path):
+    good_epoch = create_pool(cluster, "past")
+    host.agent.stop()
+    bad_epoch = create_pool(cluster, "inject.index.abort")
+    pg_range = {"pool_id": get_pool_id(cluster, "inject.index.abort"), "first_epoch": good_epoch}
+    repair_epoch = delete_pool(cluster, "inject.index.abort")
+
+    def start_reader():
+        reader = start_direct_reader(host, client_name="vm", cache_directory=tmp_path)
+        reader.wait_for_epoch(repair_epoch)
+        return reader
+
+    def fetch_result(reader, method, **arguments):
+        return wait_until(lambda: reader.call_method(method, **arguments), f"the result of {method}")
+
+    expect_crash(lambda: fetch_result(start_reader(), "fetch_past_map", epoch=bad_epoch))
+    for _ in range(2):
+        with start_reader() as reader:
+            with pytest.raises(AssertionError, match=f"index_failed.*epoch {bad_epoch}"):
+                fetch_result(reader, "fetch_past_map", epoch=bad_epoch)
+            with pytest.raises(AssertionError, match="index_failed"):
+                fetch_result(reader, "fetch_past_intervals", **pg_range, last_epoch=bad_epoch)
+            assert fetch_result(reader, "fetch_past_map", epoch=good_epoch) == good_epoch

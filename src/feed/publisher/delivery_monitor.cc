@@ -73,6 +73,7 @@ void DeliveryMonitor::append_probe(Downstream& downstream, EpochNumber previous_
   buffer += *probe;
   probed_.push_back(downstream);
   state.probe_time = state.sample_time = now;
+  state.probed_epoch = downstream.sent_epoch;
   state.is_overdue = false;
   state.receipt_times.reset();
   if (previous_epoch >= downstream.sent_epoch) return;
@@ -86,6 +87,7 @@ void DeliveryMonitor::handle_report(Downstream& downstream, EpochNumber epoch, T
   downstream.probe_hook.unlink();
   DeliveryState& state = downstream.delivery;
   state.reported_epoch = std::min(epoch, downstream.sent_epoch);
+  state.is_failing = epoch < state.probed_epoch;
   if (!state.is_overdue) sample_queueing_delay(downstream, now);
   const Duration delay = now - (state.receipt_times ? state.receipt_times->first : state.probe_time);
   state.latest_sample = {delay, now + std::max(delay, kMinSampleLifetime)};

@@ -89,6 +89,7 @@ std::string_view DeliveryReporter::get_state_name(const Downstream& downstream, 
   static const std::string stale_metric = "agent_stale";
   if (now - downstream.request_time >= kMaxFreshAge) return "silent";
   const bool is_agent = downstream.identity.kind == Kind::kAgent;
+  if (downstream.delivery.is_failing) return "stale";
   if (context_.upstream.is_stale() || (is_agent && downstream.metrics.contains(stale_metric))) return "stale";
   return lag > kMaxCurrentLag ? "lagging" : kCurrentState;
 }
