@@ -3,9 +3,10 @@
 #include <fmt/format.h>
 #include <openssl/ssl.h>
 
+#include "gateway/memory_check.h"
 #include "gateway/responses.h"
+#include "map/keys.h"
 #include "net/certificate_expiry.h"
-#include "os/memory_limits.h"
 #include "protocol/map_budget.h"
 #include "protocol/quarantine.h"
 
@@ -65,27 +66,13 @@ void check_budget(const RecordSet& records, std::vector<Warning>& warnings) {
       "remove unused clients and blocklist entries, or add memory and run `clustermapctl budget set`"));
 }
 
-// The member's processes inherit the same limits as the gateway. docs/limits.md has the measurements.
 void check_memory_limits(const RecordSet& records, std::vector<Warning>& warnings) {
-  constexpr double kDefaultBudgetMib = 2048;
-  constexpr double kSmallestBudgetMib = 512;
-  constexpr double kSandboxAddressSpaceMib = 9 << 10;
-  // The kernel reports less than a machine's nominal memory.
-  constexpr double kTolerance = 0.9;
-  const pb::MapBudget budget = decode_map_budget(records.find_record(kMapBudgetKey));
-  const double scale = std::max(static_cast<double>(budget.max_records()) / kDefaultMapBudget.record_count,
-                                static_cast<double>(budget.max_bytes()) / kDefaultMapBudget.byte_count);
-  const double memory_mib = std::max(scale * kDefaultBudgetMib, kSmallestBudgetMib);
-  for (const auto& [limit, required_mib] :
-       {std::pair(os::read_memory_limit(), memory_mib),
-        std::pair(os::read_address_space_limit(), kSandboxAddressSpaceMib + 2 * memory_mib)}) {
-    if (static_cast<double>(limit.byte_count >> 20) >= kTolerance * required_mib) continue;
-    warnings.push_back(
-        make_warning("memory_limit_low",
-                     fmt::format("{} allows this member {} MiB, but a map at its budget needs {:.0f} MiB", limit.source,
-                                 limit.byte_count >> 20, required_mib),
-                     "raise the limit and restart the member, or lower the budget with `clustermapctl budget set`"));
-  }
+  const auto shortage =
+      describe_memory_shortage(read_memory_limits(), decode_map_budget(records.find_record(kMapBudgetKey)));
+  if (!shortage) return;
+  warnings.push_back(
+      make_warning("memory_limit_low", *shortage,
+                   "raise the limit and restart the member, or lower the budget with `clustermapctl budget set`"));
 }
 
 void check_certificates(SSL_CTX* context, std::vector<Warning>& warnings) {
@@ -141,6 +128,17 @@ std::vector<Warning> HealthMonitor::get_replica_warnings() const {
     warnings.push_back(make_no_quorum_warning());
   }
   return warnings;
+}
+
+std::optional<std::string> HealthMonitor::find_memory_shortage(const pb::MapBudget& budget) const {
+  std::map<MemberId, pb::MemoryLimits> member_limits = shared_warnings_.list_memory_limits();
+  member_limits[replica_.get_status().member_id()] = read_memory_limits();
+  for (const auto& [member_id, limits] : member_limits) {
+    if (!replica_.get_state().records.find_record(map::make_member_key(member_id))) continue;
+    const std::optional<std::string> shortage = describe_memory_shortage(limits, budget);
+    if (shortage) return fmt::format("member {}: {}", member_id, *shortage);
+  }
+  return std::nullopt;
 }
 
 std::vector<Warning> HealthMonitor::list_own_warnings() const {

@@ -4,6 +4,7 @@
 #include "gateway/relay_queries.h"
 #include "gateway/shared_warnings.h"
 #include "gateway/worker_pool.h"
+#include "protocol/module_state.pb.h"
 #include "protocol/relay_control.pb.h"
 
 namespace clustermap::gateway {
@@ -32,6 +33,8 @@ class HealthMonitor {
   void read_warnings(std::function<void(std::vector<Warning>, const EpochState& state)> on_done);
   // The subset that concerns consensus and reveals nothing of the map.
   std::vector<Warning> get_replica_warnings() const;
+  // Describes a member whose last known memory limits are too low for a map at `budget`.
+  std::optional<std::string> find_memory_shortage(const pb::MapBudget& budget) const;
   // They expire unless their sender repeats them.
   void set_controller_warnings(const pb::ControllerWarnings& warnings);
   void set_canary_warnings(const pb::MemberWarnings& warnings);

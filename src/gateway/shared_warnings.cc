@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "gateway/memory_check.h"
+
 namespace clustermap::gateway {
 namespace {
 
@@ -28,6 +30,7 @@ SharedWarnings::SharedWarnings(net::EventLoop& loop, ReplicaClient& replica,
     for (Warning& warning : list_own_warnings()) {
       if (warning.member_id() != 0) *shared.add_warnings() = std::move(warning);
     }
+    *shared.mutable_memory_limits() = read_memory_limits();
     replica.send_routed_message(pb::RoutedMessage::ALL_MEMBERS, pb::ROLE_GATEWAY, message);
   });
 }
@@ -40,6 +43,14 @@ void SharedWarnings::attribute_warning(Warning& warning, MemberId member_id) {
 
 void SharedWarnings::handle_warnings(MemberId member_id, pb::MemberWarnings warnings) {
   entries_[member_id] = {std::move(warnings), net::Clock::now()};
+}
+
+std::map<MemberId, pb::MemoryLimits> SharedWarnings::list_memory_limits() const {
+  std::map<MemberId, pb::MemoryLimits> limits;
+  for (const auto& [member_id, entry] : entries_) {
+    if (entry.message.has_memory_limits()) limits[member_id] = entry.message.memory_limits();
+  }
+  return limits;
 }
 
 void SharedWarnings::append_peer_warnings(std::vector<Warning>& warnings) const {

@@ -18,6 +18,8 @@ class SharedWarnings {
 
   void handle_warnings(MemberId member_id, pb::MemberWarnings warnings);
   void append_peer_warnings(std::vector<Warning>& warnings) const;
+  // The latest that each member has sent, however long ago.
+  std::map<MemberId, pb::MemoryLimits> list_memory_limits() const;
 
  private:
   struct Entry {

@@ -1,5 +1,6 @@
 """Members and subscribers under the resource limits of a process."""
 
+import itertools
 import re
 import resource
 import signal
@@ -87,3 +88,23 @@ def test_a_client_without_address_space_reports_it_and_recovers(cluster, driver,
     wait_until(lambda: driver.call_method("get_status")["error_code"] == "io_error", "the error")
     resource.prlimit(driver.pid, resource.RLIMIT_AS, (resource.RLIM_INFINITY, resource.RLIM_INFINITY))
     assert driver.call_method("wait_until_fresh")["epoch"] > 0
+
+
+def test_a_budget_is_not_raised_beyond_the_memory_limit_of_any_member(create_cluster):
+    cluster = create_cluster(member_count=3)
+    member, _, limited_member = cluster.members
+
+    def set_budget(mebibytes):
+        return member.send_request("POST", "/v1/budget", {"max_records": 10_000, "max_bytes": mebibytes * MIB}).json
+
+    assert set_budget(200)["status"] == "applied"
+    limited_member.terminate()
+    limited_member.start(command_prefix=LIMIT_COMMAND)
+    cluster.wait_for_leader(timeout_s=30)
+    sizes = itertools.count(201)
+    error = wait_until(lambda: set_budget(next(sizes)).get("error"), "the refusal of a larger budget")
+    assert error["code"] == "failed_precondition" and "member 3: RLIMIT_DATA allows" in error["message"]
+    for mebibytes in (150, 40, 80):
+        assert set_budget(mebibytes)["status"] == "applied"
+    assert set_budget(100)["error"]["code"] == "failed_precondition"
+    assert member.get("/v1/budget").json["max_bytes"] == 80 * MIB

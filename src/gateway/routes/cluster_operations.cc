@@ -112,6 +112,18 @@ int64_t get_budget_limit(const Json& fields, const std::string& name, int64_t mi
   return value;
 }
 
+// A map that outgrows the members' memory would end every replica at each start. Lowering a limit is always admitted.
+void check_budget_fits_memory(const Services& services, pb::MapBudget budget) {
+  const pb::MapBudget current = decode_map_budget(services.replica.get_state().records.find_record(kMapBudgetKey));
+  if (budget.max_records() <= current.max_records()) budget.clear_max_records();
+  if (budget.max_bytes() <= current.max_bytes()) budget.clear_max_bytes();
+  if (budget.max_records() == 0 && budget.max_bytes() == 0) return;
+  if (const std::optional<std::string> shortage = services.health.find_memory_shortage(budget)) {
+    throw Error{ErrorCode::kFailedPrecondition,
+                fmt::format("{}; raise that limit and restart the member first", *shortage)};
+  }
+}
+
 // Such a relay would not enforce the restrictions that the new module can write.
 void check_relays_upgraded(const Services& services) {
   const std::vector<std::string> messages = describe_outdated_relays(services);
@@ -159,6 +171,7 @@ void handle_set_budget(Services& services, const ExchangePtr& exchange) {
   if (sandbox::read_module_description(wasm).interface->version == 1) {
     throw Error{ErrorCode::kFailedPrecondition, "the active module has no budget; finalize the upgrade first"};
   }
+  check_budget_fits_memory(services, budget);
   Json description{{"type", "budget.set"}};
   description.update(fields);
   auto command = make_operation(pb::Command::SET_BUDGET, description, 0);
