@@ -163,6 +163,9 @@ asio::awaitable<ApiClient::Response> ApiClient::send_request(Member& member, Con
   member.last_response_time = get_time_ns();
   member.id = parse_member_id(response["Clustermap-Member"]);
   leader_id_ = parse_member_id(response["Clustermap-Leader"]);
+  // The leader's gateway names no leader once its own replica is silent.
+  if (std::exchange(member.is_leader, leader_id_ != 0 && leader_id_ == member.id) && leader_id_ == 0)
+    abandon_attempts(member, &connection);
   co_return response;
 }
 
@@ -197,6 +200,16 @@ asio::awaitable<Outcome> ApiClient::send_attempt(Member& member, const Command& 
   co_return outcome;
 }
 
+void ApiClient::abandon_attempts(Member& member, const Connection* answered_connection) {
+  member.avoided_until = get_time_ns() + kSilenceAvoidanceInterval;
+  for (Connection* connection : member.busy_connections) {
+    if (connection == answered_connection || retry_tokens_ < 1 || std::exchange(connection->is_abandoned, true))
+      continue;
+    --retry_tokens_;
+    connection->stream.next_layer().close();
+  }
+}
+
 asio::awaitable<void> ApiClient::watch_member(Member& member) {
   asio::steady_timer timer(io_context_);
   for (TimeNs check_time = get_time_ns(); !member.busy_connections.empty();) {
@@ -205,12 +218,7 @@ asio::awaitable<void> ApiClient::watch_member(Member& member) {
     const bool has_responded = member.last_response_time > check_time;
     check_time = has_responded ? member.last_response_time : get_time_ns();
     if (!has_responded && !member.busy_connections.empty() && co_await is_silent(member)) {
-      member.avoided_until = get_time_ns() + kSilenceAvoidanceInterval;
-      for (Connection* connection : member.busy_connections) {
-        if (retry_tokens_ < 1 || std::exchange(connection->is_abandoned, true)) continue;
-        --retry_tokens_;
-        connection->stream.next_layer().close();
-      }
+      abandon_attempts(member, nullptr);
     }
   }
   member.is_watched = false;

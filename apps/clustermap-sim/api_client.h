@@ -35,6 +35,7 @@ class ApiClient {
     TimeNs avoided_until = 0;
     TimeNs last_response_time = 0;
     TimeNs handshake_duration = 0;
+    bool is_leader = false;
     bool is_watched = false;
   };
   using Response = boost::beast::http::response<boost::beast::http::string_body>;
@@ -46,6 +47,8 @@ class ApiClient {
   boost::asio::awaitable<Response> send_request(Member& member, Connection& connection, std::string request,
                                                 TimeNs timeout);
   boost::asio::awaitable<Outcome> send_attempt(Member& member, const Command& command, TimeNs timeout);
+  // Closes their connections, as far as the retry budget permits.
+  void abandon_attempts(Member& member, const Connection* answered_connection);
   // Ends the attempts at `member` when it is silent. Runs while there are any.
   boost::asio::awaitable<void> watch_member(Member& member);
   boost::asio::awaitable<bool> is_silent(Member& member);

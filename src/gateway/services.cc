@@ -56,7 +56,7 @@ HttpServer::Handlers make_http_handlers(Services& services) {
   };
   handlers.get_common_headers = [&services] {
     return fmt::format("Clustermap-Member: {}\r\nClustermap-Leader: {}\r\n", services.config.member_id,
-                       services.replica.get_status().leader_id());
+                       services.replica.is_status_overdue() ? 0 : services.replica.get_status().leader_id());
   };
   handlers.on_response = std::bind_front(&Metrics::record_response, &services.metrics);
   return handlers;

@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 
 constexpr auto kReconnectDelay = 20ms;
 constexpr auto kTickInterval = 100ms;
+constexpr int kOverdueAfterSilentTicks = 400ms / kTickInterval;
 constexpr int kStaleAfterSilentTicks = 1500ms / kTickInterval;
 constexpr int kDisconnectAfterSilentTicks = 10s / kTickInterval;
 // Rounded up to whole ticks.
@@ -258,6 +259,8 @@ void ReplicaClient::adopt_state_if_caught_up() {
   is_state_verified_ = true;
   handlers_.on_snapshot();
 }
+
+bool ReplicaClient::is_status_overdue() const { return silent_tick_count_ >= kOverdueAfterSilentTicks; }
 
 void ReplicaClient::check_liveness() {
   if (++silent_tick_count_ == kStaleAfterSilentTicks) {

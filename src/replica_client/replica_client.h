@@ -42,6 +42,8 @@ class ReplicaClient {
   const EpochState& get_state() const { return state_; }
   // The latest status. While the replica is disconnected or silent, `quorum` is false and `leader_id` is 0.
   const pb::ReplicaStatus& get_status() const { return status_; }
+  // An earlier and less certain sign of silence, for callers that can try another member at little cost.
+  bool is_status_overdue() const;
   // True without quorum, and unless get_state() has every command that was acknowledged 2 s ago. Periodic read barriers
   // establish that, so a slow link or a pause of this process cannot hide it.
   bool is_stale() const;

@@ -252,3 +252,18 @@ def test_retry_budget_limits_repeated_requests_to_a_tenth():
     for _ in range(55):
         members.record_response(members.gateways[0])
     assert sum(members.take_retry_token() for _ in range(1000)) == 5
+
+
+def test_write_moves_on_when_only_the_replica_of_the_leader_is_silent(ctl):
+    with Client(ctl.cluster.client_config_file, timeout_s=60) as client:
+
+        def find_preferred_leader():
+            client.submit_command(COMMAND | {"name": f"pool{os.urandom(4).hex()}"})
+            status = client.get_status()
+            return status["member_id"] == status["leader_id"] and ctl.cluster.members[status["leader_id"] - 1]
+
+        leader = wait_until(find_preferred_leader, "a write at the leader")
+        os.kill(leader.find_process_ids("replica")[0], signal.SIGSTOP)
+        wait_until(lambda: leader.get("/livez").headers["Clustermap-Leader"] == "0", "the end of the leader's header")
+        assert client.submit_command(COMMAND)["status"] == "applied"
+        assert client.get_status()["member_id"] != leader.id

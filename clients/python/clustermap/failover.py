@@ -91,13 +91,16 @@ class Failover:
     def _run_attempt(self, gateway: Gateway) -> Response | None:
         """Returns None once the attempt has failed, or `gateway` is silent."""
         is_repeated = gateway in self._open_attempts
+        was_leader = gateway.leader_id is not None and gateway.leader_id == gateway.member_id
         if not is_repeated:
             self._start_attempt(gateway)
         while gateway in self._open_attempts:
             if response := self._receive_outcome(PROBE_INTERVAL_S):
                 return response
             may_leave = gateway in self._open_attempts and len(self._members.gateways) > 1
-            if may_leave and gateway.is_silent() and (is_repeated or self._members.take_retry_token()):
+            # The leader's gateway names no leader once its own replica is silent.
+            is_silent = may_leave and (gateway.is_silent() or (was_leader and gateway.leader_id is None))
+            if is_silent and (is_repeated or self._members.take_retry_token()):
                 self._causes[gateway] = "timeout waiting for the response"
                 break
         return None
