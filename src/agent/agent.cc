@@ -14,6 +14,8 @@
 #include "clustermap/private_key.h"
 #include "map/keys.h"
 #include "os/system_call.h"
+#include "protocol/past_epoch.h"
+#include "protocol/quarantine.h"
 #include "records/shared_store.h"
 
 namespace clustermap::agent {
@@ -200,7 +202,13 @@ class Agent final : Environment, client::SessionListener {
   }
 
   void handle_history_page(const pb::HistoryPage& page) override {
-    dispatcher_.handle_history_page(std::make_shared<pb::HistoryPage>(page));
+    const auto answer = std::make_shared<pb::HistoryPage>(page);
+    // A reader would run the code that has ended this agent's predecessors.
+    const pb::WriteSet records = list_page_records(page);
+    for (const pb::Write& record : records.writes()) {
+      if (is_quarantined(NativeStep::kIndex, record.key(), record.value())) *answer->add_quarantined_records() = record;
+    }
+    dispatcher_.handle_history_page(answer);
   }
 
   void handle_relay_event(const pb::RelayEvent& event) override {

@@ -12,6 +12,7 @@
 #include "map/keys.h"
 #include "map/record_codec.h"
 #include "os/system_call.h"
+#include "protocol/past_epoch.h"
 #include "protocol/quarantine.h"
 
 namespace clustermap::canary {
@@ -68,13 +69,13 @@ class SingleRecordMap final : public RecordReader {
 };
 
 // Continues at `next_index`, which names the record after a failure.
-void index_each_record(const std::vector<const pb::Write*>& writes, volatile size_t& next_index) {
+void index_each_record(const Writes& writes, volatile int& next_index) {
   const SingleRecordMap empty_map(nullptr);
   const IndexChecker empty_checker(empty_map);
   pb::EpochDelta delta;
   pb::Write& write = *delta.add_writes();
   for (; next_index < writes.size(); next_index = next_index + 1) {
-    write = *writes[next_index];
+    write = writes[next_index];
     IndexChecker(empty_checker).check_delta(delta, empty_map, SingleRecordMap(&write));
   }
 }
@@ -98,27 +99,17 @@ std::optional<std::string> find_poison_key(const EpochState& state) {
 }
 
 pb::WriteSet list_poison_records(const pb::HistoryPage& page) {
-  pb::WriteSet previous_records;
-  for (const std::string& encoded : page.previous_records()) previous_records.MergeFromString(encoded);
-  std::vector<const pb::Write*> writes;
-  const auto add_writes = [&](const Writes& added) {
-    for (const pb::Write& write : added) {
-      if (write.has_value()) writes.push_back(&write);
-    }
-  };
-  add_writes(previous_records.writes());
-  for (const pb::EpochDelta& delta : page.deltas()) add_writes(delta.writes());
+  const pb::WriteSet records = list_page_records(page);
+  const Writes& writes = records.writes();
 
-  void* const memory = mmap(nullptr, sizeof(size_t), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  void* const memory = mmap(nullptr, sizeof(int), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   check_system_call(memory == MAP_FAILED ? -1 : 0, "mmap");
-  const std::shared_ptr<size_t> next_index(static_cast<size_t*>(memory),
-                                           [](size_t* page) { munmap(page, sizeof *page); });
+  const std::shared_ptr<int> next_index(static_cast<int*>(memory), [](int* page) { munmap(page, sizeof *page); });
   pb::WriteSet poison_records;
-  std::optional<size_t> failed_index;
+  std::optional<int> failed_index;
   while (*next_index < writes.size()) {
     if (try_run_child([&] { index_each_record(writes, *next_index); }) || *next_index == writes.size()) break;
-    if (std::exchange(failed_index, *next_index) == *next_index)
-      *poison_records.add_writes() = *writes[(*next_index)++];
+    if (std::exchange(failed_index, *next_index) == *next_index) *poison_records.add_writes() = writes[(*next_index)++];
   }
   return poison_records;
 }

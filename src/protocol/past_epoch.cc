@@ -1,5 +1,7 @@
 #include "protocol/past_epoch.h"
 
+#include <algorithm>
+
 namespace clustermap {
 
 std::optional<SectionDigests> get_section_digests(const pb::EpochDelta& delta) {
@@ -30,6 +32,16 @@ std::vector<std::string> QuarantinedRecords::list_keys(const RecordReader& recor
     if (records.find_record(key) == value) keys.push_back(key);
   }
   return keys;
+}
+
+pb::WriteSet list_page_records(const pb::HistoryPage& page) {
+  pb::WriteSet records;
+  for (const std::string& encoded : page.previous_records()) records.MergeFromString(encoded);
+  Writes& writes = *records.mutable_writes();
+  for (const pb::EpochDelta& delta : page.deltas()) writes.MergeFrom(delta.writes());
+  writes.erase(std::remove_if(writes.begin(), writes.end(), [](const pb::Write& write) { return !write.has_value(); }),
+               writes.end());
+  return records;
 }
 
 pb::HistoryQuery make_history_query(EpochNumber first_epoch, uint64_t limit, SectionMask sections) {

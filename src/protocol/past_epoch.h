@@ -37,6 +37,9 @@ class QuarantinedRecords {
   std::multimap<std::string, std::string, std::less<>> values_;
 };
 
+// Returns the records with a value in the previous records and the deltas of `page`.
+pb::WriteSet list_page_records(const pb::HistoryPage& page);
+
 pb::HistoryQuery make_history_query(EpochNumber first_epoch, uint64_t limit, SectionMask sections = 0);
 
 // Returns `query` with those of its sections that are in `permitted_sections`, or with all of these if there is none.

@@ -33,6 +33,10 @@ def start_direct_reader(host, program=READER, **options):
     return host.start_reader(program=program, socket_path=host.agent.directory / "absent", **options)
 
 
+def fetch_result(reader, method, **arguments):
+    return wait_until(lambda: reader.call_method(method, **arguments), f"the result of {method}")
+
+
 def expect_crash(start_reader):
     with pytest.raises((AssertionError, BrokenPipeError), match="status -6|Broken pipe"):
         assert start_reader().process.wait(60) != -signal.SIGABRT, "status -6"
@@ -112,6 +116,8 @@ def test_readers_of_a_failing_agent_keep_their_map_and_do_not_connect(cluster, k
         epoch = delete_pool(cluster, poison)
         for each_reader in (reader, later_reader):
             each_reader.wait_until_attached().wait_for_epoch(epoch)
+        with pytest.raises(AssertionError, match=f"index_failed.*{key}"):
+            fetch_result(reader, "fetch_past_map", epoch=bad_epoch)
         assert agent.process.poll() is None
 
 
@@ -168,9 +174,6 @@ def test_a_past_map_ends_a_library_only_once(cluster, host, tmp_path):
         reader = start_direct_reader(host, client_name="vm", cache_directory=tmp_path)
         reader.wait_for_epoch(repair_epoch)
         return reader
-
-    def fetch_result(reader, method, **arguments):
-        return wait_until(lambda: reader.call_method(method, **arguments), f"the result of {method}")
 
     expect_crash(lambda: fetch_result(start_reader(), "fetch_past_map", epoch=bad_epoch))
     for _ in range(2):
