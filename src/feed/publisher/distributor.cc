@@ -6,17 +6,17 @@ namespace {
 using namespace std::chrono_literals;
 using Phase = Downstream::Phase;
 
-// Few, because newer epochs and delivery reports are read only between slices.
-constexpr size_t kWritesPerSlice = 32;
-// The remainder of a slice keeps clients from starving on a relay that its daemons saturate.
-constexpr size_t kDaemonWritesPerSlice = 28;
+constexpr size_t kWritesPerSlice = 64;
+// A newer epoch is read only between slices, which matters while rounds are short.
+constexpr size_t kWritesPerShortRoundSlice = 16;
+constexpr Duration kMaxShortRound = 10ms;
 constexpr size_t kStandbyWritesPerSlice = 8;
 // Writes that are due within this part of their interval share one wakeup, and reach the network as one burst.
 constexpr int kSlicesPerRound = 100;
 constexpr Duration kMinTimerSlack = 200us;
 constexpr Duration kMaxTimerSlack = 1ms;
 // The rest of the interval is a reserve for late timers.
-constexpr int kPacingPercent = 85;
+constexpr int kPacingPercent = 75;
 // Each announcement wakes the standby's process, and a failover waits for one.
 constexpr Duration kMinStandbyInterval = 100ms;
 constexpr Duration kMaxStandbyInterval = 200ms;
@@ -97,7 +97,9 @@ void Distributor::run_slice() {
   update_freshness();
   if (now >= check_time_) check_intervals(now);
   auto& [daemons, clients, standbys] = tiers_;
-  serve_due(clients, kWritesPerSlice - serve_due(daemons, kDaemonWritesPerSlice, now), now);
+  const size_t max_count = clients.interval <= kMaxShortRound ? kWritesPerShortRoundSlice : kWritesPerSlice;
+  // The remainder of a slice keeps clients from starving on a relay that its daemons saturate.
+  serve_due(clients, max_count - serve_due(daemons, max_count * 7 / 8, now), now);
   serve_due(standbys, kStandbyWritesPerSlice, now);
   if (Downstream* downstream = frames_.start_snapshot_transfer(now)) add_backlog(*downstream);
   serve_backlogs();

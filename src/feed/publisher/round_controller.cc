@@ -9,22 +9,31 @@ namespace {
 using namespace std::chrono_literals;
 using Seconds = std::chrono::duration<double>;
 
+// A write may wait for `base_delay`, and for as long as `write_count` writes take at the present rate.
 struct QueueLimit {
   double write_count;
+  Seconds base_delay;
   // Beyond `client_interval`, a round grows only while the queueing delay exceeds this part of it.
   double round_fraction;
 };
 
-constexpr QueueLimit kQueueLimit{.write_count = 32, .round_fraction = 0.25};
-// A member's Paxos messages wait in the same queue as its writes to other machines.
-constexpr QueueLimit kMemberLinkQueueLimit{.write_count = 8, .round_fraction = 0.05};
-// The median of this many samples ignores a few stalled or distant receivers.
+constexpr QueueLimit kRemoteQueueLimit{.write_count = 32, .base_delay = 0ms, .round_fraction = 0.25};
+// A member's Paxos messages wait in the same queue as its writes to other machines. The relays of a few racks do not
+// fill it, and pacing them would delay every subscriber.
+constexpr int64_t kMaxSmallFanOut = 32;
+constexpr QueueLimit kMemberLinkQueueLimit{.write_count = 8, .base_delay = 0ms, .round_fraction = 0.1};
+// A process waits for about one time slice even on a machine with spare CPU.
+constexpr QueueLimit kLocalQueueLimit{.write_count = 16, .base_delay = 3ms, .round_fraction = 0.5};
+// A queue in the network delays every write, and the median ignores slow or distant machines. A machine that is short
+// of CPU still runs most woken processes at once, so for local receivers the shortage shows only in the tail.
+constexpr double kRemoteQuantile = 0.5;
+constexpr double kLocalQuantile = 0.9;
 constexpr size_t kMinSampleCount = 5;
-constexpr double kMaxError = 4;
-// The logarithm of the round changes by this times the error. The part of the error that is above 1 in two consecutive
-// updates is no noise, and has the larger gain: a queue grows by several times the time that the loop takes to react.
+// The logarithm of the round changes by this times the error. The error is bounded above, because a large epoch delays
+// a few rounds whatever their length, and the last subscriber would pay for a longer one afterwards.
 constexpr double kGain = 0.08;
-constexpr double kPersistentErrorGain = 0.25;
+constexpr double kMaxError = 0.7;
+constexpr double kMinError = -4;
 // Less than a write takes, so the round goes out at once.
 constexpr double kMinWriteSpacing = 5e-6;
 // A few slow receivers cannot be slow because of the write rate.
@@ -49,31 +58,37 @@ void RoundController::update_round_time(TimePoint now) {
   write_rate_ =
       (write_rate_ * kWriteRateTimeConstant.count() + added_count) / (kWriteRateTimeConstant + elapsed_time).count();
 
-  if (errors_.size() < kMinSampleCount) return;
-  const auto median = errors_.begin() + std::ssize(errors_) / 2;
-  std::ranges::nth_element(errors_, median);
-  const double error = std::clamp(*median, -kMaxError, kMaxError);
-  errors_.clear();
-  const auto [low_error, high_error] = std::minmax({error, std::exchange(previous_error_, error)});
-  const double persistent_error = std::max(low_error - 1, 0.0) + std::min(high_error + 1, 0.0);
-  const double factor = std::exp(kGain * error + kPersistentErrorGain * persistent_error);
-  const double max_spacing =
-      Seconds(kMaxRoundTime).count() / static_cast<double>(std::max<int64_t>(downstream_count_, 1));
-  write_spacing_ = std::clamp(write_spacing_ * factor, kMinWriteSpacing,
-                              std::clamp(max_spacing, kMinWriteSpacing, kMaxWriteSpacing));
+  if (samples_.size() < kMinSampleCount) return;
+  const bool is_mostly_local = 2 * std::ranges::count_if(samples_, &Sample::is_local) > std::ssize(samples_);
+  const double rank = (is_mostly_local ? kLocalQuantile : kRemoteQuantile) * static_cast<double>(samples_.size());
+  const auto sample = samples_.begin() + static_cast<ptrdiff_t>(rank);
+  std::ranges::nth_element(samples_, sample, {}, &Sample::error);
+  const Sample previous = std::exchange(previous_sample_, *sample);
+  const auto count = static_cast<double>(std::max<int64_t>(downstream_count_, 1));
+  write_spacing_ *= std::exp(kGain * std::clamp(sample->error, kMinError, kMaxError));
+  // The gain is too low for a sudden overload. A round that is shorter than a lasting queue only adds to it.
+  if (sample->error > 0 && previous.error > 0) {
+    write_spacing_ = std::max(write_spacing_, std::min(sample->delay_seconds, previous.delay_seconds) / count);
+  }
+  const double max_spacing = std::clamp(Seconds(kMaxRoundTime).count() / count, kMinWriteSpacing, kMaxWriteSpacing);
+  write_spacing_ = std::clamp(write_spacing_, kMinWriteSpacing, max_spacing);
+  samples_.clear();
 }
 
 void RoundController::add_sample(const Downstream& downstream, Duration queueing_delay) {
-  const bool shares_member_link = context_.settings.relay_name.empty() && !downstream.is_local;
-  const QueueLimit& limit = shares_member_link ? kMemberLinkQueueLimit : kQueueLimit;
+  const bool protects_paxos = context_.settings.relay_name.empty() && downstream_count_ > kMaxSmallFanOut;
+  const QueueLimit& remote_limit = protects_paxos ? kMemberLinkQueueLimit : kRemoteQueueLimit;
+  const QueueLimit& limit = downstream.is_local ? kLocalQueueLimit : remote_limit;
   const auto count = static_cast<double>(std::max<int64_t>(downstream_count_, 1));
   const double round_time = write_spacing_ * count;
   const double interval = Seconds(context_.settings.client_interval).count();
-  // A rare epoch is still a burst of `count` writes, so it is judged as one round in each interval.
-  const double write_rate = std::max(write_rate_, count / std::max(interval, round_time));
-  const double max_delay =
-      std::max(limit.write_count / write_rate, round_time >= interval ? limit.round_fraction * round_time : 0);
-  errors_.push_back(std::log(Seconds(std::max<Duration>(queueing_delay, 1us)).count() / max_delay));
+  // A rare epoch is still a burst of `count` writes, so it is judged as one round in each interval. Writes beyond the
+  // rounds, such as those to standbys, are left out, or a small change of the delay would change the round by much.
+  const double write_rate = std::clamp(write_rate_, count / std::max(interval, round_time), count / round_time);
+  const double max_delay = std::max(limit.base_delay.count() + limit.write_count / write_rate,
+                                    round_time >= interval ? limit.round_fraction * round_time : 0);
+  const double delay_seconds = Seconds(std::max<Duration>(queueing_delay, 1us)).count();
+  samples_.push_back({std::log(delay_seconds / max_delay), delay_seconds, downstream.is_local});
 }
 
 Duration RoundController::get_round_time() const {

@@ -26,14 +26,20 @@ class RoundController {
   Duration get_round_time() const;
 
  private:
+  struct Sample {
+    double error;  // The natural logarithm of the queueing delay over its limit.
+    double delay_seconds;
+    bool is_local;
+  };
+
   const PublisherContext& context_;
   int64_t downstream_count_ = 0;
   int64_t unmeasured_count_ = 0;  // Downstreams that send no delivery reports.
   // Seconds between two writes. The initial value spreads a large fleet over its interval until samples arrive.
   double write_spacing_ = 32e-6;
-  std::vector<double> errors_;  // Of the new samples: the natural logarithm of the queueing delay over its limit.
-  double previous_error_ = 0;
-  double write_rate_ = 0;  // Per second.
+  std::vector<Sample> samples_;  // Since the last update.
+  Sample previous_sample_{};     // That decided the last update.
+  double write_rate_ = 0;        // Per second.
   uint64_t counted_write_count_ = 0;
   TimePoint count_time_;
 };
