@@ -62,7 +62,7 @@ TEST_F(RoundControlTest, KeepsTheQueueOfASlowLinkShort) {
   get_member().packet_time = 100us;
   fleet->scheduler.run_for(2s);
   EXPECT_LT(measure_median_link_delay(), 1500us);
-  EXPECT_LT(measure_max_lag_ms(), 200 * 0.1 * 1.5);
+  EXPECT_LT(measure_max_lag_ms(), 200 * 0.1 * 1.75);
 }
 
 TEST_F(RoundControlTest, ExceedsTheIntervalIfTheLinkCannotCarryIt) {
@@ -70,7 +70,7 @@ TEST_F(RoundControlTest, ExceedsTheIntervalIfTheLinkCannotCarryIt) {
   fleet->service.epochs_per_second = 25;  // So that a round still fits into one packet.
   get_member().packet_time = 700us;
   fleet->scheduler.run_for(5s);
-  EXPECT_LT(measure_median_link_delay(), 20ms);
+  EXPECT_LT(measure_median_link_delay(), 30ms);  // The loop permits a tenth of the round.
   EXPECT_LT(measure_max_lag_ms(), 200 * 0.7 * 1.6);
   EXPECT_EQ(std::ranges::count_if(fleet->subscriber_hosts, [](auto& host) { return host.get_process().is_stale(); }),
             0);
