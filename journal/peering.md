@@ -100,3 +100,13 @@ A lookup now also searches for its PG's group. Building each key with one alloca
 `client-benchmark` on the busy machine, the least of 14 alternating runs: `locate_object` took 1.05 us before, takes 0.93 us
 now, and 1.06 us while one PG in seven has an acting set. The medians are 1.42, 1.08 and 1.24 us. `get_map()` is unchanged,
 because the new records need no index.
+
+## Constants
+
+A batch waits for 5 ms, plus 0.25 ms for each pending or recent request, up to 250 ms, so a drained daemon's PGs are blocked
+only briefly and a failed rack makes few epochs. It has up to 10,000 PGs and writes about 96 KiB at most. The controller checks
+16,000 stored sets or erasure shards a second for removal; readers ignore a set without an up daemon at once. One record holds the
+sets of 256 PGs: about 15 bytes for each set of three, and one byte for each PG, which remains. Sets get no reserve of the budget,
+so they cannot displace a fence. An alive confirmation is not part of the daemon's record, so it changes neither its `version` nor
+`changed_daemon_ids`. Neither `daemon.replace` nor a boot changes `lost_epoch`. In a split by more than a factor of two, a PG first
+moves with its parent and later by itself.
