@@ -31,7 +31,7 @@ feed::TimePoint Dispatcher::handle_opening() {
 void Dispatcher::add_subscriber(SubscriberId id, Application application) {
   const feed::TimePoint now = environment_.get_time();
   const bool may_be_admitted = confirmation_time_ >= application.opening_time;
-  applicants_.emplace(id, Applicant{std::move(application), now});
+  pending_admissions_.emplace(id, PendingAdmission{std::move(application), now});
   environment_.request_confirmation();
   environment_.schedule_timer(may_be_admitted ? now : now + kAdmissionDelay);
 }
@@ -78,7 +78,7 @@ void Dispatcher::handle_writable(SubscriberId id) {
 }
 
 void Dispatcher::remove_subscriber(SubscriberId id) {
-  applicants_.erase(id);
+  pending_admissions_.erase(id);
   if (subscribers_.erase(id) == 0) return;
   notified_ids_.erase(id);
   past_epochs_.remove_subscriber(id);
@@ -116,7 +116,7 @@ void Dispatcher::handle_epoch(const feed::VerifiedEpochPtr& epoch) {
 
   if (may_change_access || is_new_generation) send_all_pending_events();
   send_epoch_events();
-  if (!applicants_.empty()) decide_applications();
+  if (!pending_admissions_.empty()) decide_applications();
 }
 
 void Dispatcher::handle_confirmation(feed::TimePoint time) {
@@ -137,7 +137,7 @@ void Dispatcher::handle_feed_start() {
     reporter_.report_attached(id, subscriber.reader, subscriber.connected_at_ms);
     subscriber.reported_epoch = 0;
   }
-  if (!applicants_.empty()) environment_.request_confirmation();
+  if (!pending_admissions_.empty()) environment_.request_confirmation();
 }
 
 void Dispatcher::handle_barrier(EpochNumber epoch) {
@@ -159,22 +159,22 @@ void Dispatcher::decide_applications() {
   // The first epoch calls this function again.
   if (!epoch_) return;
   const feed::TimePoint now = environment_.get_time();
-  for (auto entry = applicants_.begin(); entry != applicants_.end();) {
+  for (auto entry = pending_admissions_.begin(); entry != pending_admissions_.end();) {
     const feed::TimePoint hello_time = entry->second.hello_time;
     Application& application = entry->second.application;
     application.reader.set_agent_addresses(source_addresses_);
     // A refusal needs the later barrier: the subscriber may have received a grant or an epoch since its opening.
     const bool is_confirmed = confirmation_time_ >= hello_time ||
-                              (confirmation_time_ >= application.opening_time && judge_application(application, true));
+                              (confirmation_time_ >= application.opening_time && decide_admission(application, true));
     const feed::TimePoint deadline = std::max(hello_time + kAdmissionDelay, confirmation_time_ + feed::kMaxFreshAge);
     if (!is_confirmed && now < deadline) {
       environment_.schedule_timer(deadline);
       ++entry;
       continue;
     }
-    const auto node = applicants_.extract(entry++);
+    const auto node = pending_admissions_.extract(entry++);
     const SubscriberId id = node.key();
-    const Result<SectionMask> sections = judge_application(application, is_confirmed);
+    const Result<SectionMask> sections = decide_admission(application, is_confirmed);
     if (!sections) {
       environment_.close_connection(id, sections.error());
       continue;
@@ -190,7 +190,7 @@ void Dispatcher::decide_applications() {
   }
 }
 
-Result<SectionMask> Dispatcher::judge_application(const Application& application, bool is_confirmed) const {
+Result<SectionMask> Dispatcher::decide_admission(const Application& application, bool is_confirmed) const {
   Result<SectionMask> sections = authorize_reader(epoch_->state.records, application.reader, host_);
   if (!sections && !is_confirmed) {
     return Error{ErrorCode::kUnavailable, fmt::format("the agent's map is stale, and in its epoch {}, {}",

@@ -51,7 +51,7 @@ class Dispatcher {
   void handle_timer();
 
  private:
-  struct Applicant {
+  struct PendingAdmission {
     Application application;
     feed::TimePoint hello_time;
   };
@@ -75,7 +75,7 @@ class Dispatcher {
   };
 
   void decide_applications();
-  Result<SectionMask> judge_application(const Application& application, bool is_confirmed) const;
+  Result<SectionMask> decide_admission(const Application& application, bool is_confirmed) const;
   Status check_held_epoch(const Application& application, bool is_confirmed) const;
   void reauthorize_subscribers(const SubscriberIds& ids, const RecordReader& records);
   void start_generation();
@@ -95,7 +95,7 @@ class Dispatcher {
   std::deque<Digest> recent_hashes_;  // Of consecutive epochs; the last is that of `epoch_`.
   feed::TimePoint confirmation_time_ = feed::kNeverConfirmed;
   EpochNumber barrier_epoch_ = 0;
-  std::map<SubscriberId, Applicant> applicants_;
+  std::map<SubscriberId, PendingAdmission> pending_admissions_;
   std::map<SubscriberId, Subscriber> subscribers_;
   std::set<SubscriberId> notified_ids_;  // Those that asked for an event at each epoch.
   ReaderSet readers_;

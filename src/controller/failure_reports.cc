@@ -22,7 +22,7 @@ const fb::Daemon* find_daemon(const RecordReader& records, DaemonId id) {
 }  // namespace
 
 // The graph of the current reports, summed by daemon and by rack.
-class FailureReports::Judgement {
+class FailureReports::ReportGraph {
  public:
   struct Rack {
     std::string_view name;
@@ -46,7 +46,7 @@ class FailureReports::Judgement {
     bool is_up() const { return record != nullptr && record->up(); }
   };
 
-  explicit Judgement(const FailureReports& reports)
+  explicit ReportGraph(const FailureReports& reports)
       : reports_(reports), required_host_count_(reports.up_host_count_ <= 2 ? 1 : kReporterHostCount) {}
 
   Daemon& get_daemon(DaemonId id) {
@@ -191,22 +191,22 @@ BatchSchedule::Evidence FailureReports::get_evidence() const {
 
 // The relay of one rack could have written all of these reports. They count against a daemon of another rack only if
 // the daemon supports them: it has missed a beacon, or cannot reach that rack either.
-bool FailureReports::may_be_forged(DaemonId target_id, Judgement& judgement) const {
-  const Judgement::Daemon& target = judgement.get_daemon(target_id);
-  const Judgement::Rack* source = nullptr;
+bool FailureReports::may_be_forged(DaemonId target_id, ReportGraph& graph) const {
+  const ReportGraph::Daemon& target = graph.get_daemon(target_id);
+  const ReportGraph::Rack* source = nullptr;
   for (const auto& [reporter_id, report] : targets_.at(target_id).reports) {
     if (report.is_void) continue;
-    const Judgement::Rack* rack = judgement.get_daemon(reporter_id).rack;
+    const ReportGraph::Rack* rack = graph.get_daemon(reporter_id).rack;
     if (!report.is_from_rack_relay || rack == target.rack || (source != nullptr && rack != source)) return false;
     source = rack;
   }
   return !silent_ids_.contains(target_id) && !target.reported_racks.contains(source);
 }
 
-void FailureReports::drop_obsolete_reports(Judgement& judgement, ServiceTime now) {
+void FailureReports::drop_obsolete_reports(ReportGraph& graph, ServiceTime now) {
   for (auto item = targets_.begin(); item != targets_.end();) {
     auto& [id, target] = *item;
-    Judgement::Daemon& daemon = judgement.get_daemon(id);
+    ReportGraph::Daemon& daemon = graph.get_daemon(id);
     std::erase_if(target.reports,
                   [&](const auto& report) { return now - report.second.last_time >= report_lifetime_; });
     if (target.reports.empty() || !daemon.is_up() || daemon.record->up_from_epoch() != target.up_from_epoch) {
@@ -214,7 +214,7 @@ void FailureReports::drop_obsolete_reports(Judgement& judgement, ServiceTime now
       continue;
     }
     for (auto& [reporter_id, report] : target.reports) {
-      Judgement::Daemon& reporter = judgement.get_daemon(reporter_id);
+      ReportGraph::Daemon& reporter = graph.get_daemon(reporter_id);
       report.is_void |= !reporter.is_up();
       if (!report.is_void) reporter.reported_racks.insert(daemon.rack);
     }
@@ -222,16 +222,16 @@ void FailureReports::drop_obsolete_reports(Judgement& judgement, ServiceTime now
   }
 }
 
-void FailureReports::judge_reports(ServiceTime now) {
-  Judgement judgement(*this);
-  drop_obsolete_reports(judgement, now);
+void FailureReports::evaluate_reports(ServiceTime now) {
+  ReportGraph graph(*this);
+  drop_obsolete_reports(graph, now);
   for (const auto& [id, target] : targets_) {
-    if (may_be_forged(id, judgement)) continue;
-    Judgement::Daemon& daemon = judgement.get_daemon(id);
+    if (may_be_forged(id, graph)) continue;
+    ReportGraph::Daemon& daemon = graph.get_daemon(id);
     for (const auto& [reporter_id, report] : target.reports) {
-      if (!report.is_void) daemon.reporters.emplace_back(&judgement.get_daemon(reporter_id), report.first_time);
+      if (!report.is_void) daemon.reporters.emplace_back(&graph.get_daemon(reporter_id), report.first_time);
     }
-    judgement.count_reporters(daemon);
+    graph.count_reporters(daemon);
   }
 
   failed_ids_.clear();
@@ -239,16 +239,16 @@ void FailureReports::judge_reports(ServiceTime now) {
   isolated_ids_.clear();
   absl::node_hash_map<DaemonId, std::string_view> first_unreachable_hosts;
   for (const auto& [id, target] : targets_) {
-    const Judgement::Daemon& daemon = judgement.get_daemon(id);
+    const ReportGraph::Daemon& daemon = graph.get_daemon(id);
     if (!daemon.reporters.empty()) reported_ids_.insert(id);
-    if (judgement.has_failed(daemon, now)) {
+    if (graph.has_failed(daemon, now)) {
       failed_ids_.push_back(id);
       continue;
     }
     for (const auto& [reporter_id, report] : target.reports) {
       if (!report.is_void) continue;
       const std::string_view first_host = first_unreachable_hosts.try_emplace(reporter_id, daemon.host).first->second;
-      if (first_host != daemon.host || judgement.get_required_host_count() == 1) isolated_ids_.insert(reporter_id);
+      if (first_host != daemon.host || graph.get_required_host_count() == 1) isolated_ids_.insert(reporter_id);
     }
   }
 }

@@ -34,7 +34,7 @@ class FailureReports {
   void set_silent_ids(std::set<DaemonId> ids) { silent_ids_ = std::move(ids); }
 
   // Drops obsolete reports, and updates the answers of the functions below.
-  void judge_reports(ServiceTime now);
+  void evaluate_reports(ServiceTime now);
   const std::vector<DaemonId>& get_failed_ids() const { return failed_ids_; }
   // It is conclusive if some daemons are reported and each of them has failed.
   BatchSchedule::Evidence get_evidence() const;
@@ -45,7 +45,7 @@ class FailureReports {
   bool is_isolated(DaemonId id) const { return isolated_ids_.contains(id); }
 
  private:
-  class Judgement;
+  class ReportGraph;
 
   struct Report {
     ServiceTime first_time{};
@@ -58,9 +58,9 @@ class FailureReports {
     std::map<DaemonId, Report> reports;  // By reporter.
   };
 
-  // Also records in `judgement` which racks each daemon reports.
-  void drop_obsolete_reports(Judgement& judgement, ServiceTime now);
-  bool may_be_forged(DaemonId target_id, Judgement& judgement) const;
+  // Also records in `graph` which racks each daemon reports.
+  void drop_obsolete_reports(ReportGraph& graph, ServiceTime now);
+  bool may_be_forged(DaemonId target_id, ReportGraph& graph) const;
 
   const RecordReader& records_;
   ServiceTime report_lifetime_;

@@ -138,7 +138,7 @@ CommandBodies LivenessTracker::list_failures(ServiceTime now) {
     return daemon == nullptr || !daemon->up() || daemon->up_from_epoch() != item.second.up_from_epoch ||
            !(item.second.is_shutting_down || item.second.has_beacon_timed_out);
   });
-  reports_.judge_reports(now);
+  reports_.evaluate_reports(now);
   std::map<DaemonId, json> commands;
   for (const DaemonId id : reports_.get_failed_ids()) commands[id] = {{"reason", "reports"}};
   for (const auto& [id, evidence] : evidence_) {

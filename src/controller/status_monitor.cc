@@ -118,7 +118,7 @@ std::optional<EpochNumber> StatusMonitor::get_oldest_needed_epoch() const {
 }
 
 // An unreported PG may hold any amount, so it can keep a pool full but never make it so.
-std::optional<bool> StatusMonitor::judge_pool_fullness(const fb::Pool& pool, const pb::PoolUsage& usage) const {
+std::optional<bool> StatusMonitor::evaluate_pool_fullness(const fb::Pool& pool, const pb::PoolUsage& usage) const {
   if (pool.quota_bytes() != 0 && usage.byte_count() >= pool.quota_bytes()) return true;
   return pool.quota_bytes() == 0 || usage.unreported_count() == 0 ? std::optional(false) : std::nullopt;
 }
@@ -137,7 +137,7 @@ CommandBodies StatusMonitor::list_fullness_changes() const {
   }
   for (const auto& [id, survey] : survey_.pools) {
     const auto* pool = map::find_decoded<fb::Pool>(records_, map::make_pool_key(id));
-    const std::optional<bool> is_full = pool == nullptr ? std::nullopt : judge_pool_fullness(*pool, survey.usage);
+    const std::optional<bool> is_full = pool == nullptr ? std::nullopt : evaluate_pool_fullness(*pool, survey.usage);
     if (!is_full || pool->is_full() == *is_full) continue;
     bodies.push_back(json{
         {"type", "pool.set_full"}, {"name", pool->name()->str()}, {"full", *is_full}, {"if_version", pool->version()}}

@@ -52,7 +52,7 @@ class StatusMonitor {
   void start_survey();
   void answer_peering_query(const pb::ControllerQuery& query, std::function<void(pb::ControllerAnswer)> on_answer);
   void send_answer(uint64_t query_id, std::optional<pb::ControllerAnswer> answer);
-  std::optional<bool> judge_pool_fullness(const fb::Pool& pool, const pb::PoolUsage& usage) const;
+  std::optional<bool> evaluate_pool_fullness(const fb::Pool& pool, const pb::PoolUsage& usage) const;
 
   const EpochState& state_;
   const RecordReader& records_;

@@ -41,7 +41,7 @@ constexpr auto kTimeoutCheckInterval = 250ms;
 constexpr char kTlsHandshakeRecordType = 0x16;
 constexpr std::string_view kContinueResponse = "HTTP/1.1 100 Continue\r\n\r\n";
 
-class Session;
+class HttpConnection;
 
 }  // namespace
 
@@ -51,14 +51,14 @@ struct HttpServer::State {
   Handlers handlers;
   Acceptor acceptor;
   std::unique_ptr<net::Timer> timer;
-  std::list<Session*> sessions{};      // Ordered by the time of the latest request.
-  std::list<Session*> new_sessions{};  // Without a complete request so far; oldest first.
+  std::list<HttpConnection*> connections{};      // Ordered by the time of the latest request.
+  std::list<HttpConnection*> new_connections{};  // Without a complete request so far; oldest first.
   asio::thread_pool handshake_threads{kHandshakeThreadCount};
   BufferBudget budget{};
   std::array<char, 64 << 10> discarded_input{};
   bool is_accepting = false;
 
-  size_t get_connection_count() const { return sessions.size() + new_sessions.size(); }
+  size_t get_connection_count() const { return connections.size() + new_connections.size(); }
 };
 
 namespace {
@@ -91,20 +91,20 @@ bool has_unambiguous_length(const http::request<http::string_body>& request) {
 }
 
 // One connection. Its pending operation or its unanswered request owns it.
-class Session : public std::enable_shared_from_this<Session> {
+class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
  public:
-  Session(std::shared_ptr<HttpServer::State> server, Socket socket)
+  HttpConnection(std::shared_ptr<HttpServer::State> server, Socket socket)
       : server_(std::move(server)),
         stream_(std::move(socket), SSL_new(server_->tls.get_current())),
-        list_(&server_->new_sessions),
+        list_(&server_->new_connections),
         list_entry_(list_->insert(list_->end(), this)) {}
-  Session(const Session&) = delete;
-  ~Session() { list_->erase(list_entry_); }
+  HttpConnection(const HttpConnection&) = delete;
+  ~HttpConnection() { list_->erase(list_entry_); }
 
   void start() {
     enter_phase(Phase::kHandshake, server_->settings.request_timeout);
     stream_.next_layer().async_receive(asio::buffer(&first_byte_, 1), Socket::message_peek,
-                                       continue_with(&Session::check_protocol));
+                                       continue_with(&HttpConnection::check_protocol));
   }
 
   void check_timeout(Clock::time_point now) {
@@ -116,7 +116,7 @@ class Session : public std::enable_shared_from_this<Session> {
         {ErrorCode::kRequestTimeout, fmt::format("the request was incomplete after {} ms", timeout.count())});
   }
 
-  // Answers with `error` in place of reading a request. Returns false if the session is past that point.
+  // Answers with `error` in place of reading a request. Returns false if the connection is past that point.
   bool interrupt_request(const Error& error) {
     if (interruption_ || phase_ > Phase::kReading) return false;
     interruption_ = error;
@@ -131,28 +131,28 @@ class Session : public std::enable_shared_from_this<Session> {
     return (phase_ == Phase::kHandling || phase_ == Phase::kWriting) && exchange_ && exchange_->is_write();
   }
 
-  // Makes every operation fail, which ends the session. Unlike close(), this is safe during the handshake.
+  // Makes every operation fail, which ends the connection. Unlike close(), this is safe during the handshake.
   void shut_down_socket() {
     is_shut_down_ = true;
     ::shutdown(stream_.next_layer().native_handle(), SHUT_RDWR);
   }
 
-  // Ends the session without a response to its request.
+  // Ends the connection without a response to its request.
   void abandon_request() { const auto self = std::move(self_); }
 
  private:
   enum class Phase { kHandshake, kIdle, kReading, kHandling, kWriting, kLingering };
 
-  // A completion handler that runs `step` on success and otherwise ends the session.
+  // A completion handler that runs `step` on success and otherwise ends the connection.
   struct Continuation {
-    std::shared_ptr<Session> session;
-    void (Session::*step)();
+    std::shared_ptr<HttpConnection> connection;
+    void (HttpConnection::*step)();
     void operator()(error_code error, size_t /*byte_count*/ = 0) const {
-      if (!error && !session->is_shut_down_) (*session.*step)();
+      if (!error && !connection->is_shut_down_) (*connection.*step)();
     }
   };
 
-  Continuation continue_with(void (Session::*step)()) { return {shared_from_this(), step}; }
+  Continuation continue_with(void (HttpConnection::*step)()) { return {shared_from_this(), step}; }
 
   void enter_phase(Phase phase, Clock::duration timeout) {
     phase_ = phase;
@@ -163,7 +163,7 @@ class Session : public std::enable_shared_from_this<Session> {
     if (first_byte_ == kTlsHandshakeRecordType) return start_handshake();
     const Error error{ErrorCode::kTlsRequired, "this port serves HTTPS; use an https:// URL"};
     output_ = serialize_response(make_error_response({}, error), server_->handlers.get_common_headers(), false, false);
-    asio::async_write(stream_.next_layer(), asio::buffer(output_), continue_with(&Session::start_lingering));
+    asio::async_write(stream_.next_layer(), asio::buffer(output_), continue_with(&HttpConnection::start_lingering));
   }
 
   // A handshake costs as much CPU time as dozens of commands. Other threads own `stream_` until it ends.
@@ -171,7 +171,7 @@ class Session : public std::enable_shared_from_this<Session> {
     const auto executor = server_->handshake_threads.get_executor();
     auto on_done = [self = shared_from_this()](error_code error) mutable {
       const auto main_executor = self->stream_.get_executor();
-      asio::post(main_executor, std::bind_front(Continuation{std::move(self), &Session::read_header}, error));
+      asio::post(main_executor, std::bind_front(Continuation{std::move(self), &HttpConnection::read_header}, error));
     };
     asio::post(executor, [this, handler = asio::bind_executor(executor, std::move(on_done))]() mutable {
       stream_.async_handshake(asio::ssl::stream_base::server, std::move(handler));
@@ -215,7 +215,7 @@ class Session : public std::enable_shared_from_this<Session> {
       exchange_->request_id = key != request.end() ? std::string(key->value()) : generate_id();
     }
     if (!error && !parser_->is_done() && boost::beast::iequals(request[http::field::expect], "100-continue")) {
-      return asio::async_write(stream_, asio::buffer(kContinueResponse), continue_with(&Session::read_body));
+      return asio::async_write(stream_, asio::buffer(kContinueResponse), continue_with(&HttpConnection::read_body));
     }
     // A small body arrives with its header, so parsing it here saves an event loop iteration.
     if (!error && !parser_->is_done() && !parser_->chunked()) error = parse_input();
@@ -250,8 +250,8 @@ class Session : public std::enable_shared_from_this<Session> {
 
   void dispatch_request() {
     phase_ = Phase::kHandling;
-    server_->sessions.splice(server_->sessions.end(), *list_, list_entry_);
-    list_ = &server_->sessions;
+    server_->connections.splice(server_->connections.end(), *list_, list_entry_);
+    list_ = &server_->connections;
     self_ = shared_from_this();
     exchange_->body = std::move(parser_->get().body());
     exchange_->send_response = [this, start_time = Clock::now()](Response response) {
@@ -270,7 +270,7 @@ class Session : public std::enable_shared_from_this<Session> {
     keep_alive_ = keep_alive;
     output_ = serialize_response(response, server_->handlers.get_common_headers(), keep_alive,
                                  parser_->get().method() == http::verb::head);
-    asio::async_write(stream_, asio::buffer(output_), continue_with(&Session::finish_response));
+    asio::async_write(stream_, asio::buffer(output_), continue_with(&HttpConnection::finish_response));
     server_->handlers.on_response(*exchange_, response.status, duration);
   }
 
@@ -293,14 +293,14 @@ class Session : public std::enable_shared_from_this<Session> {
 
   void discard_input() {
     stream_.next_layer().async_read_some(asio::buffer(server_->discarded_input),
-                                         continue_with(&Session::discard_input));
+                                         continue_with(&HttpConnection::discard_input));
   }
 
   std::shared_ptr<HttpServer::State> server_;
-  std::shared_ptr<Session> self_;  // Set in Phase::kHandling.
+  std::shared_ptr<HttpConnection> self_;  // Set in Phase::kHandling.
   asio::ssl::stream<Socket> stream_;
-  std::list<Session*>* list_;
-  std::list<Session*>::iterator list_entry_;
+  std::list<HttpConnection*>* list_;
+  std::list<HttpConnection*>::iterator list_entry_;
   Phase phase_ = Phase::kHandshake;
   Clock::time_point deadline_;
   char first_byte_ = 0;
@@ -314,10 +314,10 @@ class Session : public std::enable_shared_from_this<Session> {
   std::optional<Error> interruption_;
 };
 
-// Calls `visitor` until it returns true, first on the sessions that have never completed a request. Returns whether it
-// did. `visitor` may end the session that it receives.
-bool visit_sessions(const HttpServer::State& server, const std::function<bool(Session&)>& visitor) {
-  for (const auto* list : {&server.new_sessions, &server.sessions}) {
+// Calls `visitor` until it returns true, first on the connections that have never completed a request. Returns
+// whether it did. `visitor` may end the connection that it receives.
+bool visit_connections(const HttpServer::State& server, const std::function<bool(HttpConnection&)>& visitor) {
+  for (const auto* list : {&server.new_connections, &server.connections}) {
     for (auto entry = list->begin(); entry != list->end();) {
       if (visitor(**entry++)) return true;
     }
@@ -328,16 +328,17 @@ bool visit_sessions(const HttpServer::State& server, const std::function<bool(Se
 // At the limit, a new connection replaces one without a request in progress, so idle or slow clients exclude nobody.
 void admit_connection(const std::shared_ptr<HttpServer::State>& server, Socket socket) {
   const size_t limit = server->settings.max_connections;
-  const auto session = std::make_shared<Session>(server, std::move(socket));
-  session->start();
+  const auto connection = std::make_shared<HttpConnection>(server, std::move(socket));
+  connection->start();
   if (server->get_connection_count() <= limit) return;
   const Error error{ErrorCode::kTooManyConnections, fmt::format("this member has reached max_connections {}", limit)};
-  if (!visit_sessions(*server,
-                      [&](Session& other) { return &other != session.get() && other.interrupt_request(error); })) {
-    session->interrupt_request(error);
+  if (!visit_connections(*server, [&](HttpConnection& other) {
+        return &other != connection.get() && other.interrupt_request(error);
+      })) {
+    connection->interrupt_request(error);
   }
   if (server->get_connection_count() <= limit + kMaxExcessConnections) return;
-  visit_sessions(*server, [](Session& other) {
+  visit_connections(*server, [](HttpConnection& other) {
     if (!other.is_interrupted()) return false;
     other.shut_down_socket();
     return true;
@@ -371,8 +372,8 @@ HttpServer::HttpServer(net::EventLoop& loop, net::TlsContext& tls, const net::En
   accept_connections(state_);
   state_->timer->start_periodic(kTimeoutCheckInterval, [this] {
     if (!state_->is_accepting) accept_connections(state_);
-    visit_sessions(*state_, [now = Clock::now()](Session& session) {
-      session.check_timeout(now);
+    visit_connections(*state_, [now = Clock::now()](HttpConnection& connection) {
+      connection.check_timeout(now);
       return false;
     });
   });
@@ -381,16 +382,16 @@ HttpServer::HttpServer(net::EventLoop& loop, net::TlsContext& tls, const net::En
 HttpServer::~HttpServer() {  // NOLINT(bugprone-exception-escape): an exception from any handler ends the process.
   state_->timer.reset();
   start_draining();
-  visit_sessions(*state_, [](Session& session) {
-    session.shut_down_socket();
+  visit_connections(*state_, [](HttpConnection& connection) {
+    connection.shut_down_socket();
     return false;
   });
   // A handshake needs the event loop to end.
   asio::io_context& io_context = state_->acceptor.get_executor().context();
-  for (; !state_->new_sessions.empty(); io_context.restart()) io_context.run_one();
+  for (; !state_->new_connections.empty(); io_context.restart()) io_context.run_one();
   state_->handshake_threads.join();
-  visit_sessions(*state_, [](Session& session) {
-    session.abandon_request();
+  visit_connections(*state_, [](HttpConnection& connection) {
+    connection.abandon_request();
     return false;
   });
 }
@@ -402,6 +403,8 @@ void HttpServer::start_draining() {
   std::ignore = state_->acceptor.close(ignored);
 }
 
-bool HttpServer::has_unanswered_writes() const { return visit_sessions(*state_, &Session::has_unanswered_write); }
+bool HttpServer::has_unanswered_writes() const {
+  return visit_connections(*state_, &HttpConnection::has_unanswered_write);
+}
 
 }  // namespace clustermap::gateway

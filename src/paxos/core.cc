@@ -11,10 +11,10 @@ Core::Core(const StartOptions& options, StoredState stored)
     : context_(options, std::move(stored)),
       run_id_(context_.random()),
       delivered_index_(options.applied_index),
-      role_(std::in_place_type<Recovery>, context_) {}
+      state_(std::in_place_type<Recovery>, context_) {}
 
 void Core::handle_message(MemberId sender_id, pb::PaxosMessage message) {
-  if (get_role() == Role::kHalted || sender_id == context_.member_id) return;
+  if (get_state() == State::kHalted || sender_id == context_.member_id) return;
   if (!check_history(sender_id, message) || !merge_marks(sender_id, message)) return;
   context_.record_contact(sender_id, message);
   adopt_promise(message.promised_ballot(), message.elected_ballot());
@@ -39,7 +39,7 @@ bool Core::check_history(MemberId sender_id, const pb::PaxosMessage& message) {
 void Core::halt(MemberId peer_id) {
   halt_reason_ = fmt::format("member {} has a different history of chosen entries at or before log index {}", peer_id,
                              get_commit_index());
-  role_.emplace<Halted>();
+  state_.emplace<Halted>();
 }
 
 bool Core::merge_marks(MemberId sender_id, pb::PaxosMessage& message) {
@@ -51,7 +51,7 @@ bool Core::merge_marks(MemberId sender_id, pb::PaxosMessage& message) {
     if (mark.member_id() == context_.member_id) {
       context_.acceptor.record_rollback(mark);
       context_.is_recovering = true;
-      role_.emplace<Recovery>(context_);
+      state_.emplace<Recovery>(context_);
     } else if (context_.acceptor.record_peer_mark(mark)) {
       void_votes(mark.member_id());
     }
@@ -66,10 +66,10 @@ bool Core::merge_marks(MemberId sender_id, pb::PaxosMessage& message) {
 }
 
 void Core::void_votes(MemberId peer_id) {
-  if (auto* leader = std::get_if<Leader>(&role_)) leader->void_votes(peer_id);
-  if (auto* follower = std::get_if<Follower>(&role_)) follower->void_votes(peer_id);
-  if (auto* candidate = std::get_if<Candidate>(&role_)) candidate->void_votes(peer_id);
-  if (auto* recovery = std::get_if<Recovery>(&role_)) recovery->void_votes(peer_id);
+  if (auto* leader = std::get_if<Leader>(&state_)) leader->void_votes(peer_id);
+  if (auto* follower = std::get_if<Follower>(&state_)) follower->void_votes(peer_id);
+  if (auto* candidate = std::get_if<Candidate>(&state_)) candidate->void_votes(peer_id);
+  if (auto* recovery = std::get_if<Recovery>(&state_)) recovery->void_votes(peer_id);
 }
 
 void Core::adopt_promise(Ballot ballot, Ballot elected_ballot) {
@@ -78,20 +78,20 @@ void Core::adopt_promise(Ballot ballot, Ballot elected_ballot) {
   context_.acceptor.raise_promise(ballot);
   const bool is_renewal =
       std::exchange(context_.elected_ballot, elected_ballot) == elected_ballot && elected_ballot != 0;
-  if (auto* follower = std::get_if<Follower>(&role_); follower != nullptr && is_renewal)
+  if (auto* follower = std::get_if<Follower>(&state_); follower != nullptr && is_renewal)
     return follower->handle_renewal();
   // The ballot may belong to a failed candidate, so its proposer gets less than the election timeout to appear.
-  if (get_role() != Role::kRecovering) role_.emplace<Follower>(context_, 2 * context_.settings.heartbeat_interval);
+  if (get_state() != State::kRecovering) state_.emplace<Follower>(context_, 2 * context_.settings.heartbeat_interval);
 }
 
 void Core::dispatch_message(MemberId sender_id, pb::PaxosMessage& message) {
-  auto* follower = std::get_if<Follower>(&role_);
+  auto* follower = std::get_if<Follower>(&state_);
   switch (message.body_case()) {
     case pb::PaxosMessage::kRecover:
       answer_recover(sender_id, message.recover().nonce());
       break;
     case pb::PaxosMessage::kRecoverReply:
-      if (auto* recovery = std::get_if<Recovery>(&role_)) recovery->handle_reply(sender_id, message);
+      if (auto* recovery = std::get_if<Recovery>(&state_)) recovery->handle_reply(sender_id, message);
       break;
     case pb::PaxosMessage::kPreVote:
       answer_pre_vote(sender_id, message);
@@ -116,12 +116,12 @@ void Core::dispatch_message(MemberId sender_id, pb::PaxosMessage& message) {
 }
 
 void Core::dispatch_ballot_message(MemberId sender_id, pb::PaxosMessage& message) {
-  if (auto* leader = std::get_if<Leader>(&role_)) {
+  if (auto* leader = std::get_if<Leader>(&state_)) {
     if (message.has_accepted()) leader->handle_accepted(sender_id, message);
     if (message.has_read_request()) leader->handle_read_request(sender_id, message.read_request());
-  } else if (auto* candidate = std::get_if<Candidate>(&role_)) {
+  } else if (auto* candidate = std::get_if<Candidate>(&state_)) {
     if (message.has_promise()) candidate->handle_promise(sender_id, message);
-  } else if (auto* follower = std::get_if<Follower>(&role_)) {
+  } else if (auto* follower = std::get_if<Follower>(&state_)) {
     if (message.has_accepted()) follower->handle_accepted(sender_id, message.accepted());
     if (message.has_prepare()) follower->handle_prepare();
     if (message.has_accept() && !follower->handle_accept(message)) halt(sender_id);
@@ -140,7 +140,7 @@ void Core::answer_recover(MemberId sender_id, uint64_t nonce) {
 }
 
 void Core::answer_pre_vote(MemberId sender_id, const pb::PaxosMessage& message) {
-  auto* follower = std::get_if<Follower>(&role_);
+  auto* follower = std::get_if<Follower>(&state_);
   // A proposer that asks for a pre-vote has stepped down.
   if (follower != nullptr && message.promised_ballot() == get_ballot()) follower->handle_peer_loss(sender_id);
   pb::PaxosMessage::PreVoteReply& reply = *context_.queue_message(sender_id).mutable_pre_vote_reply();
@@ -154,13 +154,13 @@ void Core::start_election() {
 }
 
 void Core::renew_ballot() {
-  if (get_role() == Role::kLeader) start_phase_one();
+  if (get_state() == State::kLeader) start_phase_one();
 }
 
 void Core::start_phase_one() {
   const uint64_t round = get_ballot() / (kMaxMemberId + 1) + 1;
   context_.acceptor.raise_promise(round * (kMaxMemberId + 1) + context_.member_id);
-  role_.emplace<Candidate>(context_);
+  state_.emplace<Candidate>(context_);
 }
 
 void Core::advance_time(Duration elapsed_time) {
@@ -169,15 +169,15 @@ void Core::advance_time(Duration elapsed_time) {
 
 void Core::report_disconnected(MemberId peer_id) {
   context_.failure_detector.record_disconnection(peer_id);
-  if (auto* follower = std::get_if<Follower>(&role_)) follower->handle_peer_loss(peer_id);
+  if (auto* follower = std::get_if<Follower>(&state_)) follower->handle_peer_loss(peer_id);
 }
 
 void Core::report_partial_message(MemberId peer_id) {
   if (!context_.is_reachable(peer_id)) return;
   context_.failure_detector.record_contact(peer_id, context_.now);
   log_fetcher_.handle_partial_message(peer_id);
-  if (auto* follower = std::get_if<Follower>(&role_)) follower->handle_partial_message(peer_id);
-  if (auto* leader = std::get_if<Leader>(&role_)) leader->handle_partial_message(peer_id);
+  if (auto* follower = std::get_if<Follower>(&state_)) follower->handle_partial_message(peer_id);
+  if (auto* leader = std::get_if<Leader>(&state_)) leader->handle_partial_message(peer_id);
 }
 
 Error Core::make_not_leader_error() const {
@@ -185,30 +185,31 @@ Error Core::make_not_leader_error() const {
 }
 
 Result<LogIndex> Core::propose(std::string payload, const std::optional<MembershipChange>& change) {
-  if (auto* leader = std::get_if<Leader>(&role_))
+  if (auto* leader = std::get_if<Leader>(&state_))
     return leader->propose(std::move(payload), change, /*is_tentative=*/false);
   return make_not_leader_error();
 }
 
 Result<LogIndex> Core::propose_tentatively(std::string payload) {
-  if (auto* leader = std::get_if<Leader>(&role_)) return leader->propose(std::move(payload), {}, /*is_tentative=*/true);
+  if (auto* leader = std::get_if<Leader>(&state_))
+    return leader->propose(std::move(payload), {}, /*is_tentative=*/true);
   return make_not_leader_error();
 }
 
 bool Core::can_propose_tentatively() const {
-  const auto* leader = std::get_if<Leader>(&role_);
+  const auto* leader = std::get_if<Leader>(&state_);
   return leader != nullptr && leader->can_propose_tentatively();
 }
 
 Status Core::check_membership_change(const MembershipChange& change) const {
-  const auto* leader = std::get_if<Leader>(&role_);
+  const auto* leader = std::get_if<Leader>(&state_);
   if (leader == nullptr) return make_not_leader_error();
   const Result<pb::PaxosConfiguration> configuration = leader->plan_membership_change(change);
   return configuration ? Status{} : configuration.error();
 }
 
 Status Core::transfer_leadership(MemberId target_id) {
-  if (auto* leader = std::get_if<Leader>(&role_)) return leader->transfer_leadership(target_id);
+  if (auto* leader = std::get_if<Leader>(&state_)) return leader->transfer_leadership(target_id);
   return make_not_leader_error();
 }
 
@@ -229,7 +230,7 @@ pb::PaxosCheckpoint Core::make_checkpoint(LogIndex index) const {
 
 bool Core::install_snapshot(const pb::PaxosCheckpoint& checkpoint) {
   const pb::PaxosPosition& position = checkpoint.position();
-  if (get_role() == Role::kHalted || position.index() <= get_commit_index()) return false;
+  if (get_state() == State::kHalted || position.index() <= get_commit_index()) return false;
   if (Log(checkpoint, {}).contradicts(context_.get_log().get_position(get_commit_index()))) return false;
   adopt_promise(checkpoint.promised_ballot(), /*elected_ballot=*/0);
   context_.acceptor.accept_tentative_entries(position.index(), position.hash());
@@ -244,32 +245,32 @@ bool Core::install_snapshot(const pb::PaxosCheckpoint& checkpoint) {
 }
 
 void Core::advance_role() {
-  if (auto* recovery = std::get_if<Recovery>(&role_); recovery != nullptr && recovery->advance_rounds()) {
+  if (auto* recovery = std::get_if<Recovery>(&state_); recovery != nullptr && recovery->advance_rounds()) {
     context_.acceptor.finish_recovery();
     context_.is_recovering = false;
-    role_.emplace<Follower>(context_, Duration::zero());
+    state_.emplace<Follower>(context_, Duration::zero());
   }
-  if (auto* follower = std::get_if<Follower>(&role_)) {
+  if (auto* follower = std::get_if<Follower>(&state_)) {
     follower->send_messages();
     if (follower->has_won_pre_vote()) start_election();
   }
-  if (auto* candidate = std::get_if<Candidate>(&role_)) {
+  if (auto* candidate = std::get_if<Candidate>(&state_)) {
     const bool has_own_log = get_proposer_id(context_.get_log().get_last_position().ballot()) == context_.member_id;
     if (!has_own_log) context_.elected_ballot = get_ballot();
     if (candidate->has_succeeded()) {
-      role_.emplace<Leader>(context_, read_tracker_);
+      state_.emplace<Leader>(context_, read_tracker_);
     } else if (candidate->reaches_majority() && !context_.is_disk_backlogged()) {
       candidate->send_requests();
     } else {
-      role_.emplace<Follower>(context_, Duration::zero());
+      state_.emplace<Follower>(context_, Duration::zero());
     }
   }
-  if (auto* leader = std::get_if<Leader>(&role_)) {
+  if (auto* leader = std::get_if<Leader>(&state_)) {
     leader->send_messages();
     if (leader->must_step_down()) {
       // As a follower, this member would be the second witness of its own entries.
       context_.acceptor.drop_tentative_entries();
-      role_.emplace<Follower>(context_, Duration::zero());
+      state_.emplace<Follower>(context_, Duration::zero());
     }
   }
 }
@@ -277,7 +278,7 @@ void Core::advance_role() {
 void Core::send_read_request() {
   const auto request = read_tracker_.poll_request();
   if (!request) return;
-  if (auto* leader = std::get_if<Leader>(&role_)) {
+  if (auto* leader = std::get_if<Leader>(&state_)) {
     leader->handle_read_request(context_.member_id, *request);
   } else {
     *context_.queue_message(get_leader_id()).mutable_read_request() = *request;
@@ -287,7 +288,7 @@ void Core::send_read_request() {
 Effects Core::take_effects() {
   if (!lacks_active_leader()) send_read_request();
   advance_role();
-  if (lacks_active_leader() && get_role() != Role::kHalted) log_fetcher_.request_segment();
+  if (lacks_active_leader() && get_state() != State::kHalted) log_fetcher_.request_segment();
   Effects effects = std::exchange(context_.effects, {});
   effects.write = context_.acceptor.take_write();
   while (delivered_index_ < get_commit_index()) effects.chosen_entries.push_back(get_entry(++delivered_index_));
@@ -296,13 +297,13 @@ Effects Core::take_effects() {
 }
 
 MemberId Core::get_leader_id() const {
-  if (const auto* follower = std::get_if<Follower>(&role_)) return follower->get_leader_id();
-  const bool is_renewing = get_role() == Role::kCandidate && get_elected_ballot() != get_ballot();
-  return get_role() == Role::kLeader || is_renewing ? context_.member_id : 0;
+  if (const auto* follower = std::get_if<Follower>(&state_)) return follower->get_leader_id();
+  const bool is_renewing = get_state() == State::kCandidate && get_elected_ballot() != get_ballot();
+  return get_state() == State::kLeader || is_renewing ? context_.member_id : 0;
 }
 
 bool Core::has_quorum() const {
-  const auto* follower = std::get_if<Follower>(&role_);
+  const auto* follower = std::get_if<Follower>(&state_);
   return get_leader_id() != 0 && context_.get_log().get_position(delivered_index_).ballot() >= get_elected_ballot() &&
          (follower == nullptr || follower->is_caught_up());
 }

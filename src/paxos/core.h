@@ -19,7 +19,7 @@ namespace clustermap::paxos {
 // message per peer.
 class Core {
  public:
-  // Starts in Role::kRecovering. Throws std::runtime_error if `stored` has a gap or a wrong chain hash, or does not
+  // Starts in State::kRecovering. Throws std::runtime_error if `stored` has a gap or a wrong chain hash, or does not
   // contain options.applied_index.
   Core(const StartOptions& options, StoredState stored);
   Core(const Core&) = delete;
@@ -71,7 +71,7 @@ class Core {
 
   [[nodiscard]] Effects take_effects();
 
-  Role get_role() const { return static_cast<Role>(role_.index()); }
+  State get_state() const { return static_cast<State>(state_.index()); }
   // 0 unless this member leads, or has heard from the leader within the election timeout.
   MemberId get_leader_id() const;
   // The promised ballot; the leader's ballot if get_leader_id() is not 0.
@@ -121,7 +121,7 @@ class Core {
   void start_election();
   void start_phase_one();
   // There is no leader, or this member is in phase 1 of a renewal.
-  bool lacks_active_leader() const { return get_leader_id() == 0 || get_role() == Role::kCandidate; }
+  bool lacks_active_leader() const { return get_leader_id() == 0 || get_state() == State::kCandidate; }
   void halt(MemberId peer_id);
   // Sends the role's due messages and makes the transitions that have become possible.
   void advance_role();
@@ -133,7 +133,7 @@ class Core {
   ReadTracker read_tracker_{context_};
   uint64_t run_id_;
   LogIndex delivered_index_;
-  std::variant<Recovery, Follower, Candidate, Leader, Halted> role_;  // In the order of Role.
+  std::variant<Recovery, Follower, Candidate, Leader, Halted> state_;  // In the order of State.
   std::string halt_reason_;
 };
 

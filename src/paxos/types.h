@@ -110,7 +110,7 @@ enum class Urgency : uint8_t {
   kPeriodic,  // The next regular heartbeat confirms it, which saves two messages for each follower.
 };
 
-enum class Role {
+enum class State {
   kRecovering,  // Neither promises nor accepts.
   kFollower,
   kCandidate,

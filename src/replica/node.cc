@@ -36,7 +36,7 @@ Node::Node(NodeOptions options, store::Database& database, Host& host)
       core_(start_core()),
       sequencer_(store_),
       context_{options_.member_id, options_.settings, host, *core_, sequencer_, members_, clock_},
-      executor_(sequencer_, host),
+      command_runner_(sequencer_, host),
       forwarder_(context_, options_.random_seed,
                  [this](MemberId leader_id, const pb::PeerMessage& message) {
                    if (leader_id == options_.member_id) return handle_forward(leader_id, message.forward());
@@ -115,7 +115,7 @@ void Node::handle_write_progress(const store::WriteProgress& progress) {
 void Node::handle_worker_result(pb::InvocationResult result) {
   const bool is_fault = result.verdict() == pb::InvocationResult::FAULT;
   const uint64_t fuel_used = result.fuel_used();
-  const auto index = executor_.handle_worker_result(std::move(result));
+  const auto index = command_runner_.handle_worker_result(std::move(result));
   // Nothing may follow a fault into the log before its flow is charged for it.
   if (index && leader_ && !is_fault) leader_->record_execution(*index, fuel_used);
 }
@@ -161,7 +161,7 @@ void Node::install_snapshot(store::TransferReceiver::Completion completion) {
   sequencer_.reload_state();
   last_accepted_entry_.reset();
   host_.reload_records();
-  executor_.restart_execution();
+  command_runner_.restart_execution();
   buffer_.request_sync(store::Sync::kImmediate);
   add_sealed_state(nullptr);
   ++counters_.installed_snapshots;
@@ -186,7 +186,7 @@ void Node::flush_effects() {
     const auto progress = std::pair(store_.get_state().applied_index(), sequencer_.get_accepted_index());
     handle_core_effects();
     execute_commands();
-    chosen_publisher_.publish_states(buffer_.get_open_sequence());
+    chosen_seal_announcer_.publish_states(buffer_.get_open_sequence());
     host_.flush_output();
     has_effects = progress != std::pair(store_.get_state().applied_index(), sequencer_.get_accepted_index());
   }
@@ -199,20 +199,20 @@ void Node::flush_effects() {
 }
 
 void Node::publish_states() {
-  chosen_publisher_.publish_states(buffer_.get_open_sequence());
-  synced_publisher_.publish_states(synced_sequence_);
+  chosen_seal_announcer_.publish_states(buffer_.get_open_sequence());
+  synced_seal_announcer_.publish_states(synced_sequence_);
   update_quorum();
-  for (Publisher* publisher : {&chosen_publisher_, &synced_publisher_}) {
-    publisher->finish_barriers(context_.now - last_leader_time_ < kElectionWaitTimeout);
+  for (SealAnnouncer* seal_announcer : {&chosen_seal_announcer_, &synced_seal_announcer_}) {
+    seal_announcer->finish_barriers(context_.now - last_leader_time_ < kElectionWaitTimeout);
   }
-  const bool is_awaited = synced_publisher_.is_barrier_blocked() || !has_quorum();
+  const bool is_awaited = synced_seal_announcer_.is_barrier_blocked() || !has_quorum();
   if (is_awaited && std::exchange(has_deferred_seal_, false)) buffer_.request_sync(store::Sync::kImmediate);
 }
 
 // Ends what belongs to an earlier ballot.
 void Node::update_leader() {
   const bool is_new_ballot = std::exchange(ballot_, core_->get_ballot()) != core_->get_ballot();
-  if (is_new_ballot) executor_.repeat_reports();
+  if (is_new_ballot) command_runner_.repeat_reports();
   if (std::exchange(elected_ballot_, core_->get_elected_ballot()) < core_->get_elected_ballot()) {
     ++counters_.ballot_changes;
   } else if (is_new_ballot) {
@@ -235,13 +235,13 @@ void Node::handle_core_effects() {
   for (const paxos::EntryPointer& entry : effects.chosen_entries) apply_chosen_entry(*entry, effects.messages);
   send_messages(effects.messages);
   if (effects.confirmed_read_ticket) {
-    chosen_publisher_.confirm_barriers(*effects.confirmed_read_ticket);
-    synced_publisher_.confirm_barriers(*effects.confirmed_read_ticket);
+    chosen_seal_announcer_.confirm_barriers(*effects.confirmed_read_ticket);
+    synced_seal_announcer_.confirm_barriers(*effects.confirmed_read_ticket);
   }
   if (effects.snapshot_source_id) snapshots_.start_download(*effects.snapshot_source_id);
 
   add_accepted_entries();
-  if (core_->get_role() != paxos::Role::kLeader || !core_->is_ballot_established()) return;
+  if (core_->get_state() != paxos::State::kLeader || !core_->is_ballot_established()) return;
   if (!leader_) leader_.emplace(context_, std::bind_front(&Node::send_forward_reply, this));
   leader_->get_proposer().finish_renewal();
 }
@@ -274,7 +274,7 @@ void Node::drop_truncated_commands() {
   last_accepted_entry_.reset();
   sequencer_.drop_accepted_commands();
   host_.discard_speculative_writes();
-  executor_.restart_execution();
+  command_runner_.restart_execution();
 }
 
 void Node::add_accepted_entries() {
@@ -299,7 +299,7 @@ void Node::apply_chosen_entry(const pb::PaxosEntry& entry, std::vector<paxos::Ou
   // A correct leader proposes no results that the sequencer must ignore.
   CHECK_INVARIANT(installation != nullptr || entry.payload().empty() || Sequencer::holds_commands(entry));
   if (installation == nullptr) return;
-  executor_.handle_installation(*installation);
+  command_runner_.handle_installation(*installation);
   for (const pb::CommandResult& result : installation->block.results()) {
     if (result.error().code() == ErrorCode::kFuelUnderestimated) continue;
     ++(result.has_error() ? counters_.rejected_commands : counters_.applied_commands);
@@ -314,21 +314,21 @@ void Node::apply_chosen_entry(const pb::PaxosEntry& entry, std::vector<paxos::Ou
 void Node::add_sealed_state(const std::shared_ptr<const pb::StateUpdate>& update) {
   has_deferred_seal_ = !std::exchange(is_next_seal_urgent_, false);
   buffer_.request_sync(has_deferred_seal_ ? store::Sync::kDeferred : store::Sync::kImmediate);
-  chosen_publisher_.add_sealed_state(buffer_.get_open_sequence(), update);
-  synced_publisher_.add_sealed_state(buffer_.get_open_sequence(), update);
+  chosen_seal_announcer_.add_sealed_state(buffer_.get_open_sequence(), update);
+  synced_seal_announcer_.add_sealed_state(buffer_.get_open_sequence(), update);
 }
 
 // A member that is catching up executes nothing: the results of its commands may be later in the log.
 void Node::execute_commands() {
   if (!core_->has_quorum()) return;
-  executor_.execute_commands(options_.settings.apply_at_accept ? sequencer_.get_accepted_index()
-                                                               : sequencer_.get_committed_index());
+  command_runner_.execute_commands(options_.settings.apply_at_accept ? sequencer_.get_accepted_index()
+                                                                     : sequencer_.get_committed_index());
 }
 
 void Node::verify_tentative_entries() {
-  if (core_->get_role() != paxos::Role::kFollower) return;
+  if (core_->get_state() != paxos::State::kFollower) return;
   const std::deque<paxos::EntryPointer>& entries = core_->get_tentative_entries();
-  while (!entries.empty() && executor_.verify_entry(*entries.front())) {
+  while (!entries.empty() && command_runner_.verify_entry(*entries.front())) {
     core_->accept_tentative_entries(entries.front()->index());
   }
 }
@@ -336,7 +336,7 @@ void Node::verify_tentative_entries() {
 void Node::report_results() {
   const MemberId leader_id = core_->get_leader_id();
   if (!core_->is_ballot_established() || (leader_id == options_.member_id && !leader_)) return;
-  while (auto report = executor_.take_report()) {
+  while (auto report = command_runner_.take_report()) {
     if (leader_) {
       leader_->get_proposer().add_report(leader_id, std::move(*report));
     } else {
@@ -361,8 +361,8 @@ void Node::update_quorum() {
 }
 
 bool Node::has_quorum() const {
-  return quorum_seal_count_ && synced_publisher_.get_seal_count() >= *quorum_seal_count_ &&
-         synced_publisher_.get_state().epoch > 0 && synced_publisher_.get_delay() < kMaxPublicationDelay &&
+  return quorum_seal_count_ && synced_seal_announcer_.get_seal_count() >= *quorum_seal_count_ &&
+         synced_seal_announcer_.get_state().epoch > 0 && synced_seal_announcer_.get_delay() < kMaxPublicationDelay &&
          !core_->is_suspect();
 }
 
@@ -378,7 +378,7 @@ void Node::send_member_status() {
 
   // A report may have been lost if no result was installed for a whole interval.
   const CommandIndex installed_index = sequencer_.get_installed_index();
-  if (std::exchange(index_at_last_status_, installed_index) == installed_index) executor_.repeat_reports();
+  if (std::exchange(index_at_last_status_, installed_index) == installed_index) command_runner_.repeat_reports();
 }
 
 void Node::submit_writes() {

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "replica/executor.h"
+#include "replica/command_runner.h"
 #include "replica/forwarder.h"
 #include "replica/leader.h"
-#include "replica/publisher.h"
+#include "replica/seal_announcer.h"
 #include "replica/snapshot_exchange.h"
 #include "store/log_store.h"
 
@@ -39,7 +39,7 @@ class Node {
   void handle_peer_disconnection(MemberId peer_id);
   void handle_write_progress(const store::WriteProgress& progress);
   void handle_worker_result(pb::InvocationResult result);
-  void handle_worker_loss(bool is_fault) { executor_.handle_worker_loss(is_fault); }
+  void handle_worker_loss(bool is_fault) { command_runner_.handle_worker_loss(is_fault); }
   // The database takes no more writes. From now on this Node does not vote and serves only what it has published.
   void handle_storage_failure(std::string reason);
 
@@ -48,7 +48,8 @@ class Node {
     forwarder_.add_submission(std::move(submit), std::move(on_reply));
   }
   void wait_for_read_barrier(Stage stage, paxos::Urgency urgency, BarrierHandler handler) {
-    (stage == Stage::kChosen ? chosen_publisher_ : synced_publisher_).add_barrier(urgency, std::move(handler));
+    (stage == Stage::kChosen ? chosen_seal_announcer_ : synced_seal_announcer_)
+        .add_barrier(urgency, std::move(handler));
   }
   // Ignored unless this member leads.
   void record_daemon_delays(PublicationLimiter::SourceId source_id, pb::DaemonDelays delays) {
@@ -73,7 +74,7 @@ class Node {
   uint64_t get_access_version() const { return access_version_; }
   pb::ReplicaStatus get_status() const;
   const EpochState& get_published_state(Stage stage = Stage::kSynced) const {
-    return (stage == Stage::kChosen ? chosen_publisher_ : synced_publisher_).get_state();
+    return (stage == Stage::kChosen ? chosen_seal_announcer_ : synced_seal_announcer_).get_state();
   }
   // Answers up to the published epoch.
   pb::EncodedEpochsEvent::Epochs read_epochs(Stage stage, const pb::HistoryQuery& query) const;
@@ -121,10 +122,10 @@ class Node {
   MemberTable members_;
   ClusterClock clock_{options_.member_id, host_};
   Context context_;
-  Executor executor_;
+  CommandRunner command_runner_;
   Forwarder forwarder_;
-  Publisher chosen_publisher_{context_, Stage::kChosen};
-  Publisher synced_publisher_{context_, Stage::kSynced};
+  SealAnnouncer chosen_seal_announcer_{context_, Stage::kChosen};
+  SealAnnouncer synced_seal_announcer_{context_, Stage::kSynced};
   SnapshotExchange snapshots_;
   std::optional<Leader> leader_;
 

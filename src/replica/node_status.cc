@@ -39,19 +39,19 @@ void add_warning(pb::ReplicaStatus& status, const char* code, std::string messag
 }
 
 pb::MemberStatus Node::make_member_status() const {
-  const paxos::Role role = core_->get_role();
+  const paxos::State role = core_->get_state();
   const pb::PaxosMember* member = context_.find_member(options_.member_id);
   pb::MemberStatus status;
   status.set_offered_module(options_.offered_module_hash);
   status.set_epoch(is_suspect() ? EpochNumber{} : get_published_state().epoch);
   status.set_key_sha256(host_.get_key_sha256());
   status.set_executes_commands(quorum_seal_count_.has_value());
-  if (storage_failure_ || role == paxos::Role::kHalted) {
+  if (storage_failure_ || role == paxos::State::kHalted) {
     status.set_state("failed");
   } else if (core_->get_leader_id() == options_.member_id) {
     status.set_state("leader");
   } else {
-    const bool is_voter = role != paxos::Role::kRecovering && member != nullptr && !member->learner();
+    const bool is_voter = role != paxos::State::kRecovering && member != nullptr && !member->learner();
     status.set_state(is_voter ? "follower" : "recovering");
   }
   return status;
@@ -98,7 +98,7 @@ void Node::add_warnings(pb::ReplicaStatus& status) const {
     add_warning(status, "storage_failed", "this member cannot write and does not vote: " + *storage_failure_,
                 "free disk space or repair the disk; the member then rejoins by itself");
   }
-  if (core_->get_role() == paxos::Role::kHalted) {
+  if (core_->get_state() == paxos::State::kHalted) {
     add_warning(status, "history_diverged", core_->get_halt_reason(),
                 "keep a copy of this member's data directory, then empty the directory and restart the member");
   }
@@ -140,16 +140,16 @@ void Node::add_warnings(pb::ReplicaStatus& status) const {
   if (snapshots_.is_receiving()) {
     add_warning(status, "catching_up", "this member is receiving a snapshot", "wait until the transfer has finished");
   }
-  if (synced_publisher_.get_delay() >= kSlowDiskDelay && !storage_failure_) {
+  if (synced_seal_announcer_.get_delay() >= kSlowDiskDelay && !storage_failure_) {
     add_warning(status, "slow_disk",
                 fmt::format("an epoch has waited {} ms for fsync",
-                            synced_publisher_.get_delay() / std::chrono::milliseconds(1)),
+                            synced_seal_announcer_.get_delay() / std::chrono::milliseconds(1)),
                 "check the disk that holds the data directory");
   }
-  if (executor_.get_divergence_count() > 0) {
+  if (command_runner_.get_divergence_count() > 0) {
     add_warning(status, "result_diverged",
                 fmt::format("this member computed {} results that differ from the committed ones, last at log_index {}",
-                            executor_.get_divergence_count(), executor_.get_last_divergent_index()),
+                            command_runner_.get_divergence_count(), command_runner_.get_last_divergent_index()),
                 "check this machine's memory and binary; a restart of the member clears this warning");
   }
 }
@@ -162,7 +162,7 @@ void Node::add_metrics(pb::ReplicaStatus& status) const {
   set_metric("replica_applied_commands_total", counters_.applied_commands);
   set_metric("replica_rejected_commands_total", counters_.rejected_commands);
   set_metric("replica_faulted_commands_total", counters_.faulted_commands);
-  set_metric("replica_divergent_results_total", executor_.get_divergence_count());
+  set_metric("replica_divergent_results_total", command_runner_.get_divergence_count());
   set_metric("replica_ballot_changes_total", counters_.ballot_changes);
   set_metric("replica_ballot_renewals_total", counters_.ballot_renewals);
   set_metric("replica_installed_snapshots_total", counters_.installed_snapshots);

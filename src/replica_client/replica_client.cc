@@ -29,7 +29,7 @@ pb::ReplicaEvent make_error_event(ErrorCode code, const std::string& message) {
   return event;
 }
 
-pb::RoutedMessage make_routed_message(pb::RoutedMessage::Scope scope, pb::Role role,
+pb::RoutedMessage make_routed_message(pb::RoutedMessage::Scope scope, pb::ProcessRole role,
                                       const google::protobuf::MessageLite& payload) {
   pb::RoutedMessage message;
   message.set_scope(scope);
@@ -40,7 +40,7 @@ pb::RoutedMessage make_routed_message(pb::RoutedMessage::Scope scope, pb::Role r
 
 }  // namespace
 
-ReplicaClient::ReplicaClient(net::EventLoop& loop, const NodeConfig& config, pb::Role role, SectionMask sections,
+ReplicaClient::ReplicaClient(net::EventLoop& loop, const NodeConfig& config, pb::ProcessRole role, SectionMask sections,
                              Handlers handlers)
     : loop_(loop),
       config_(config),
@@ -124,7 +124,7 @@ void ReplicaClient::send_routed_message(pb::RoutedMessage message) {
   connection_->send_message(request);
 }
 
-void ReplicaClient::send_routed_message(pb::RoutedMessage::Scope scope, pb::Role role,
+void ReplicaClient::send_routed_message(pb::RoutedMessage::Scope scope, pb::ProcessRole role,
                                         const google::protobuf::MessageLite& payload) {
   send_routed_message(make_routed_message(scope, role, payload));
 }

@@ -36,7 +36,8 @@ class ReplicaClient {
   static constexpr std::chrono::seconds kMaxConfirmationAge{2};
 
   // With `sections` 0 there is no feed.
-  ReplicaClient(net::EventLoop& loop, const NodeConfig& config, pb::Role role, SectionMask sections, Handlers handlers);
+  ReplicaClient(net::EventLoop& loop, const NodeConfig& config, pb::ProcessRole role, SectionMask sections,
+                Handlers handlers);
 
   // Epoch 0 until the first snapshot of a bootstrapped cluster.
   const EpochState& get_state() const { return state_; }
@@ -62,7 +63,8 @@ class ReplicaClient {
   void wait_for_read_barrier(BarrierHandler handler);
   // Dropped while disconnected.
   void send_routed_message(pb::RoutedMessage message);
-  void send_routed_message(pb::RoutedMessage::Scope scope, pb::Role role, const google::protobuf::MessageLite& payload);
+  void send_routed_message(pb::RoutedMessage::Scope scope, pb::ProcessRole role,
+                           const google::protobuf::MessageLite& payload);
   // See ReplicaRequest.oldest_needed_epoch.
   void defer_trimming(EpochNumber oldest_needed_epoch);
   // Sends `payload` to the gateway at `source`.
@@ -87,7 +89,7 @@ class ReplicaClient {
 
   net::EventLoop& loop_;
   NodeConfig config_;
-  pb::Role role_;
+  pb::ProcessRole role_;
   SectionMask sections_;
   Handlers handlers_;
 

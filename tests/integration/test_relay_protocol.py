@@ -44,7 +44,7 @@ def replica(create_replica):
     return create_replica()
 
 
-class Session:
+class Feed:
     """An admitted connection with its verified map."""
 
     def __init__(self, replica, credentials=CLIENT, state=None, **options):
@@ -73,7 +73,7 @@ class Session:
 
 
 def open_current_session(*arguments, **options):
-    session = Session(*arguments, **options)
+    session = Feed(*arguments, **options)
     session.catch_up()
     return session
 
@@ -121,7 +121,7 @@ def test_large_deltas_and_one_shared_snapshot_reach_many_subscribers(replica):
     assert live_session.catch_up() == 0
     replica.stop_relay()
     replica.start_relay()
-    sessions = [Session(replica) for _ in range(40)]
+    sessions = [Feed(replica) for _ in range(40)]
     # The last one is served although the others, which started first, do not read.
     assert [session.catch_up() for session in reversed(sessions)] == [1] * 40
     assert replica.get_metric("snapshots_encoded_total") == 1
@@ -133,7 +133,7 @@ def test_compressed_deltas_hold_every_epoch_in_fewer_bytes(replica, sections):
     for value_bytes in [1000] * 200 + [1 << 20] + [1000] * 5:
         replica.publish_epoch({b"p/x": bytes(value_bytes), b"t/x": os.urandom(8)})
     open_current_session(replica)
-    connection = Session(replica, state=state, accepts_compression=True).connection
+    connection = Feed(replica, state=state, accepts_compression=True).connection
     batch_sizes = []
     while state.epoch < replica.epoch:
         batch = expect_event(connection, "compressed_deltas")
@@ -153,7 +153,7 @@ def test_resuming_needs_no_snapshot(replica, restarts_relay):
     if restarts_relay:
         replica.stop_relay()
         replica.start_relay()
-    assert Session(replica, state=state).catch_up() == 0
+    assert Feed(replica, state=state).catch_up() == 0
 
 
 def test_interrupted_history_load_is_repeated(replica):
@@ -162,7 +162,7 @@ def test_interrupted_history_load_is_repeated(replica):
     publish_random_epochs(replica, 10)
     replica.history_error_count = 3
     replica.start_relay()
-    assert Session(replica, state=state).catch_up() == 0
+    assert Feed(replica, state=state).catch_up() == 0
 
 
 def test_resuming_before_the_history_gets_a_snapshot(create_replica):
@@ -170,7 +170,7 @@ def test_resuming_before_the_history_gets_a_snapshot(create_replica):
     state = open_current_session(replica).state
     publish_random_epochs(replica, 10, value_bytes=1000)
     open_current_session(replica)
-    assert Session(replica, state=state).catch_up() == 1
+    assert Feed(replica, state=state).catch_up() == 1
 
 
 @pytest.mark.parametrize("is_same_history", [True, False])

@@ -43,10 +43,10 @@ BUGS = {
     "one_report_decides_a_result": ("replica/result_tally.cc", "std::min<size_t>(2, majority_size)", "1"),
     "unanswered_command_is_reported_as_refused": (
         "replica/forwarder.cc", "*answer.mutable_unknown() = std::move(error)", "*answer.mutable_refused() = error"),
-    "read_does_not_wait_for_the_seal": ("replica/publisher.cc", "store.has_unsealed_writes()", "false"),
+    "read_does_not_wait_for_the_seal": ("replica/seal_announcer.cc", "store.has_unsealed_writes()", "false"),
     # The steps of docs/result-agreement.md.
     "step_1_follower_accepts_another_result": (
-        "replica/executor.cc", "return to_view(chain_hash) == claim_.chain_hash;", "return true;"),
+        "replica/command_runner.cc", "return to_view(chain_hash) == claim_.chain_hash;", "return true;"),
     "step_1_leader_accepts_its_own_prediction": (
         "replica/result_proposer.cc", "(first_unconfirmed_index - 1)", "(kUnproposedIndex)"),
     "step_1_former_leader_verifies_its_own_entries": (
@@ -59,8 +59,8 @@ BUGS = {
         "set_promised_ballot(ballot);\n"
         "if (get_proposer_id(ballot) == state_.mark().member_id()) drop_tentative_entries();"),
     "step_4_prediction_is_replaced_within_its_ballot": (
-        "paxos/core.cc", "if (get_role() == Role::kLeader) start_phase_one();",
-        "context_.acceptor.drop_tentative_entries();\n role_.emplace<Leader>(context_, read_tracker_);"),
+        "paxos/core.cc", "if (get_state() == State::kLeader) start_phase_one();",
+        "context_.acceptor.drop_tentative_entries();\n state_.emplace<Leader>(context_, read_tracker_);"),
     "step_5_renewal_continues_after_another_leader": (
         "paxos/core.cc", "if (!has_own_log) context_.elected_ballot = get_ballot();", ""),
     "step_6_dropped_commands_are_not_proposed_again": ("replica/proposer.cc", "if (is_dropped)", "if (false)"),

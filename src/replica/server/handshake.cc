@@ -113,7 +113,7 @@ Status HandshakeListener::check_hello(const pb::Hello& hello, const net::PeerIde
   }
   const MemberId member_id = parse_member_name(peer.name);
   const bool is_peer = hello.role() == pb::ROLE_REPLICA && member_id != 0 && member_id != config_.member_id;
-  const bool is_local_role = is_local && hello.role() != pb::ROLE_REPLICA && pb::Role_IsValid(hello.role());
+  const bool is_local_role = is_local && hello.role() != pb::ROLE_REPLICA && pb::ProcessRole_IsValid(hello.role());
   if (is_peer || is_local_role) return check_peer_(peer);
   if (hello.role() == pb::ROLE_RELAY) {
     return Error{ErrorCode::kUnsupportedVersion,

@@ -26,7 +26,7 @@ class HandshakeListener {
     net::Callback on_close;
     net::Callback on_partial_frame = [] {};
   };
-  using AcceptHandler = std::function<void(pb::Role role, std::unique_ptr<Channel> channel)>;
+  using AcceptHandler = std::function<void(pb::ProcessRole role, std::unique_ptr<Channel> channel)>;
 
   HandshakeListener(net::EventLoop& loop, net::TlsContext& tls_context, const NodeConfig& config, PeerCheck check_peer,
                     AcceptHandler on_accept);

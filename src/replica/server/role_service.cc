@@ -19,7 +19,7 @@ constexpr size_t kMaxQueuedBytesForOptionalEvents = 8 << 20;
 constexpr std::chrono::microseconds kCatchUpStepInterval{200};
 constexpr std::chrono::milliseconds kBlockedFeedInterval{2};
 
-Status check_permission(pb::Role role, const Request& request) {
+Status check_permission(pb::ProcessRole role, const Request& request) {
   const auto is_repair = [role](const pb::Command& command) {
     return command.kind() == pb::Command::REPAIR && !(role == pb::ROLE_GATEWAY && writes_only_revocations(command));
   };
@@ -61,37 +61,38 @@ RoleService::RoleService(net::EventLoop& loop, MemberId member_id, Node& node, P
       on_node_input_(std::move(on_node_input)),
       on_barrier_passed_(std::move(on_barrier_passed)),
       // A message for a connection of an earlier process must reach nobody.
-      last_session_id_(SessionId{std::random_device()()} << 20),
+      last_role_connection_id_(SessionId{std::random_device()()} << 20),
       feed_timer_(loop),
       relay_reads_(loop) {}
 
-void RoleService::adopt_channel(pb::Role role, std::unique_ptr<Channel> channel, pb::ReplicaStatus status) {
-  const SessionId id = ++last_session_id_;
+void RoleService::adopt_channel(pb::ProcessRole role, std::unique_ptr<Channel> channel, pb::ReplicaStatus status) {
+  const SessionId id = ++last_role_connection_id_;
   channel->on_frame = [this, id](std::string_view payload) { handle_frame(id, payload); };
-  channel->on_close = [this, id] { sessions_.erase(id); };
+  channel->on_close = [this, id] { role_connections_.erase(id); };
   status_event_ = make_status_event(std::move(status));
-  send_status(sessions_.emplace(id, Session{role, std::move(channel), std::nullopt, {}}).first->second);
+  send_status(role_connections_.emplace(id, RoleConnection{role, std::move(channel), std::nullopt, {}}).first->second);
 }
 
 void RoleService::handle_frame(SessionId id, std::string_view payload) {
-  Session& session = sessions_.at(id);
+  RoleConnection& role_connection = role_connections_.at(id);
   Request request;
-  if (!parse_message(payload, request) || session.channel->connection->get_queued_bytes() > kMaxBacklogBytes) {
+  if (!parse_message(payload, request) || role_connection.channel->connection->get_queued_bytes() > kMaxBacklogBytes) {
     spdlog::warn("role_disconnected role={} reason=it sent a malformed request or reads no replies",
-                 pb::Role_Name(session.role));
-    sessions_.erase(id);
-  } else if (const Status status = check_permission(session.role, request); !status) {
+                 pb::ProcessRole_Name(role_connection.role));
+    role_connections_.erase(id);
+  } else if (const Status status = check_permission(role_connection.role, request); !status) {
     send_reply(id, request.tag(), make_error_event(make_error(status.error().code, status.error().message)));
   } else {
-    handle_request(id, session, request);
+    handle_request(id, role_connection, request);
   }
 }
 
-void RoleService::handle_request(SessionId id, Session& session, Request& request) {
+void RoleService::handle_request(SessionId id, RoleConnection& role_connection, Request& request) {
   const uint64_t tag = request.tag();
   switch (request.body_case()) {
     case Request::kSubscribe:
-      session.feed.emplace(node_, session.get_stage(), *session.channel->connection, request.subscribe());
+      role_connection.feed.emplace(node_, role_connection.get_stage(), *role_connection.channel->connection,
+                                   request.subscribe());
       return send_feed_events();
     case Request::kRoutedMessage:
       return route_message(id, std::move(*request.mutable_routed_message()));
@@ -103,20 +104,20 @@ void RoleService::handle_request(SessionId id, Session& session, Request& reques
       });
       return on_node_input_();
     case Request::kReadBarrier:
-      node_.wait_for_read_barrier(session.get_stage(),
+      node_.wait_for_read_barrier(role_connection.get_stage(),
                                   request.is_periodic() ? paxos::Urgency::kPeriodic : paxos::Urgency::kImmediate,
                                   std::bind_front(&RoleService::finish_barrier, this, id, tag));
       return on_node_input_();
     case Request::kOldestNeededEpoch:
       return node_.set_oldest_needed_epoch(request.oldest_needed_epoch());
     default:
-      if (request.has_get_epochs()) return queue_epoch_read(id, session.role, request);
-      return send_reply(id, tag, read_history(session, request));
+      if (request.has_get_epochs()) return queue_epoch_read(id, role_connection.role, request);
+      return send_reply(id, tag, read_history(role_connection, request));
   }
 }
 
 // Relays ask on behalf of any number of subscribers, which must not slow down commits.
-void RoleService::queue_epoch_read(SessionId id, pb::Role role, const Request& request) {
+void RoleService::queue_epoch_read(SessionId id, pb::ProcessRole role, const Request& request) {
   if (role != pb::ROLE_RELAY) return send_epochs(id, request);
   if (relay_reads_.get_size() >= kMaxQueuedRelayReads) {
     const std::string message =
@@ -127,16 +128,16 @@ void RoleService::queue_epoch_read(SessionId id, pb::Role role, const Request& r
 }
 
 void RoleService::send_epochs(SessionId id, const Request& request) {
-  if (!sessions_.contains(id)) return;
-  Session& session = sessions_.at(id);
-  if (node_.is_suspect()) return send_reply(id, request.tag(), read_history(session, request));
+  if (!role_connections_.contains(id)) return;
+  RoleConnection& role_connection = role_connections_.at(id);
+  if (node_.is_suspect()) return send_reply(id, request.tag(), read_history(role_connection, request));
   pb::EncodedEpochsEvent event;
   event.set_tag(request.tag());
-  *event.mutable_epochs() = node_.read_epochs(session.get_stage(), request.get_epochs());
-  session.channel->connection->send_message(event);
+  *event.mutable_epochs() = node_.read_epochs(role_connection.get_stage(), request.get_epochs());
+  role_connection.channel->connection->send_message(event);
 }
 
-pb::ReplicaEvent RoleService::read_history(Session& session, const Request& request) const {
+pb::ReplicaEvent RoleService::read_history(RoleConnection& role_connection, const Request& request) const {
   if (node_.is_suspect()) {
     return make_error_event(
         make_error(ErrorCode::kRecovering,
@@ -158,7 +159,7 @@ pb::ReplicaEvent RoleService::read_history(Session& session, const Request& requ
       results.clear_next_command_index();
     }
   } else if (request.has_backup()) {
-    auto chunk = node_.get_snapshot_exchange().make_chunk(session.backup_sender, request.backup());
+    auto chunk = node_.get_snapshot_exchange().make_chunk(role_connection.backup_sender, request.backup());
     if (!chunk) return make_error_event(make_error(chunk.error().code, chunk.error().message));
     *event.mutable_backup_chunk() = std::move(*chunk);
   } else {
@@ -174,25 +175,26 @@ void RoleService::finish_barrier(SessionId id, uint64_t tag, bool is_passed) {
   pb::ReplicaEvent event;
   event.set_tag(tag);
   event.set_read_barrier_passed(true);
-  const auto session = sessions_.find(id);
-  if (session == sessions_.end() || !session->second.feed) return send_reply(id, tag, std::move(event));
-  session->second.feed->add_reply(std::move(event));
+  const auto role_connection = role_connections_.find(id);
+  if (role_connection == role_connections_.end() || !role_connection->second.feed)
+    return send_reply(id, tag, std::move(event));
+  role_connection->second.feed->add_reply(std::move(event));
   send_feed_events();
 }
 
-void RoleService::send_status(const Session& session) {
+void RoleService::send_status(const RoleConnection& role_connection) {
   if (!status_event_.status().suspect()) {
-    const EpochState& state = node_.get_published_state(session.get_stage());
+    const EpochState& state = node_.get_published_state(role_connection.get_stage());
     status_event_.mutable_status()->set_epoch(state.epoch);
     status_event_.mutable_status()->set_hash(state.hash);
   }
-  send_optional_event(*session.channel, status_event_);
+  send_optional_event(*role_connection.channel, status_event_);
 }
 
 void RoleService::send_reply(SessionId id, uint64_t tag, pb::ReplicaEvent event) {
   event.set_tag(tag);
-  if (const auto session = sessions_.find(id); session != sessions_.end()) {
-    session->second.channel->connection->send_message(event);
+  if (const auto role_connection = role_connections_.find(id); role_connection != role_connections_.end()) {
+    role_connection->second.channel->connection->send_message(event);
   }
 }
 
@@ -220,17 +222,17 @@ void RoleService::deliver_routed_message(pb::RoutedMessage message) {
   }
   pb::ReplicaEvent event;
   const pb::RoutedMessage& routed = *event.mutable_routed_message() = std::move(message);
-  for (const auto& [id, session] : sessions_) {
+  for (const auto& [id, role_connection] : role_connections_) {
     const bool is_addressed = routed.scope() == pb::RoutedMessage::CONNECTION
                                   ? id == routed.destination().connection_id()
-                                  : session.role == routed.role();
-    if (is_addressed) send_optional_event(*session.channel, event);
+                                  : role_connection.role == routed.role();
+    if (is_addressed) send_optional_event(*role_connection.channel, event);
   }
 }
 
 void RoleService::publish_status(pb::ReplicaStatus status) {
   status_event_ = make_status_event(std::move(status));
-  for (const auto& [id, session] : sessions_) send_status(session);
+  for (const auto& [id, role_connection] : role_connections_) send_status(role_connection);
   send_feed_events();
 }
 
@@ -248,43 +250,43 @@ void RoleService::publish_update(Stage stage, const pb::StateUpdate& update) {
     return event;
   };
   std::map<SectionMask, std::shared_ptr<pb::EncodedUpdateEvent>> events;
-  for (auto& [id, session] : sessions_) {
-    if (!session.feed || session.get_stage() != stage) continue;
+  for (auto& [id, role_connection] : role_connections_) {
+    if (!role_connection.feed || role_connection.get_stage() != stage) continue;
     const SectionMask sections =
-        session.feed->get_sections() & (update.system_writes().empty() ? kPublishedSections : kAllSections);
+        role_connection.feed->get_sections() & (update.system_writes().empty() ? kPublishedSections : kAllSections);
     auto& event = events[sections];
     if (!event) event = make_event(sections);
-    if (event->has_update()) session.feed->add_update(event);
+    if (event->has_update()) role_connection.feed->add_update(event);
   }
   send_feed_events();
 }
 
 void RoleService::publish_snapshot(Stage stage) {
-  for (auto& [id, session] : sessions_) {
-    if (session.feed && session.get_stage() == stage) session.feed->restart_feed();
+  for (auto& [id, role_connection] : role_connections_) {
+    if (role_connection.feed && role_connection.get_stage() == stage) role_connection.feed->restart_feed();
   }
   send_feed_events();
 }
 
 void RoleService::send_feed_events() {
   std::optional<net::Clock::duration> retry_delay;
-  for (auto next = sessions_.begin(); next != sessions_.end();) {
+  for (auto next = role_connections_.begin(); next != role_connections_.end();) {
     const auto position = next++;
-    Session& session = position->second;
-    if (!session.feed) continue;
-    const bool was_blocked = !session.feed->is_writable();
+    RoleConnection& role_connection = position->second;
+    if (!role_connection.feed) continue;
+    const bool was_blocked = !role_connection.feed->is_writable();
     try {
-      if (!session.feed->send_events()) continue;
+      if (!role_connection.feed->send_events()) continue;
     } catch (const QuarantineError& error) {
-      spdlog::warn("role_disconnected role={} error={}", pb::Role_Name(session.role), error.what());
-      sessions_.erase(position);
+      spdlog::warn("role_disconnected role={} error={}", pb::ProcessRole_Name(role_connection.role), error.what());
+      role_connections_.erase(position);
       continue;
     }
     if (!retry_delay || !was_blocked) retry_delay = was_blocked ? kBlockedFeedInterval : kCatchUpStepInterval;
-    if (session.feed->get_backlog_bytes() > kMaxBacklogBytes) {
-      spdlog::warn("role_disconnected role={} backlog_bytes={}", pb::Role_Name(session.role),
-                   session.feed->get_backlog_bytes());
-      sessions_.erase(position);
+    if (role_connection.feed->get_backlog_bytes() > kMaxBacklogBytes) {
+      spdlog::warn("role_disconnected role={} backlog_bytes={}", pb::ProcessRole_Name(role_connection.role),
+                   role_connection.feed->get_backlog_bytes());
+      role_connections_.erase(position);
     }
   }
   if (retry_delay) feed_timer_.start_once(*retry_delay, [this] { send_feed_events(); });

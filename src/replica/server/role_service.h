@@ -14,7 +14,7 @@ class RoleService {
   RoleService(net::EventLoop& loop, MemberId member_id, Node& node, PeerNetwork& peers, net::Callback on_node_input,
               net::Callback on_barrier_passed);
 
-  void adopt_channel(pb::Role role, std::unique_ptr<Channel> channel, pb::ReplicaStatus status);
+  void adopt_channel(pb::ProcessRole role, std::unique_ptr<Channel> channel, pb::ReplicaStatus status);
   void publish_status(pb::ReplicaStatus status);
   void publish_update(Stage stage, const pb::StateUpdate& update);
   void publish_snapshot(Stage stage);
@@ -23,25 +23,25 @@ class RoleService {
 
  private:
   using SessionId = uint64_t;
-  struct Session {
+  struct RoleConnection {
     // Subscribers never go back to an older epoch by themselves, so a relay need not wait for this member's disk.
     Stage get_stage() const { return role == pb::ROLE_RELAY ? Stage::kChosen : Stage::kSynced; }
 
-    pb::Role role;
+    pb::ProcessRole role;
     std::unique_ptr<Channel> channel;
     std::optional<Feed> feed;
     store::TransferSender backup_sender;
   };
 
   void handle_frame(SessionId id, std::string_view payload);
-  void handle_request(SessionId id, Session& session, pb::ReplicaRequest& request);
-  void queue_epoch_read(SessionId id, pb::Role role, const pb::ReplicaRequest& request);
+  void handle_request(SessionId id, RoleConnection& role_connection, pb::ReplicaRequest& request);
+  void queue_epoch_read(SessionId id, pb::ProcessRole role, const pb::ReplicaRequest& request);
   void send_epochs(SessionId id, const pb::ReplicaRequest& request);
-  pb::ReplicaEvent read_history(Session& session, const pb::ReplicaRequest& request) const;
+  pb::ReplicaEvent read_history(RoleConnection& role_connection, const pb::ReplicaRequest& request) const;
   void finish_barrier(SessionId id, uint64_t tag, bool is_passed);
-  void send_status(const Session& session);
+  void send_status(const RoleConnection& role_connection);
   void route_message(SessionId id, pb::RoutedMessage message);
-  // Does nothing if the session has ended.
+  // Does nothing if the connection has ended.
   void send_reply(SessionId id, uint64_t tag, pb::ReplicaEvent event);
   void send_feed_events();
 
@@ -50,8 +50,8 @@ class RoleService {
   PeerNetwork& peers_;
   net::Callback on_node_input_;
   net::Callback on_barrier_passed_;
-  std::map<SessionId, Session> sessions_;
-  SessionId last_session_id_;
+  std::map<SessionId, RoleConnection> role_connections_;
+  SessionId last_role_connection_id_;
   pb::ReplicaEvent status_event_;
   net::Timer feed_timer_;
   PacedQueue relay_reads_;

@@ -97,7 +97,7 @@ PeerNetwork::Handlers Server::make_peer_handlers() {
           .check_peer = check_peer_};
 }
 
-void Server::adopt_channel(pb::Role role, std::unique_ptr<Channel> channel) {
+void Server::adopt_channel(pb::ProcessRole role, std::unique_ptr<Channel> channel) {
   if (role == pb::ROLE_REPLICA) return peers_.adopt_channel(std::move(channel));
   roles_.adopt_channel(role, std::move(channel), get_status());
 }

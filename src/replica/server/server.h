@@ -37,7 +37,7 @@ class Server final : private Host {
   store::DiskDatabase::Handlers make_database_handlers();
   WorkerClient::Handlers make_worker_handlers();
   PeerNetwork::Handlers make_peer_handlers();
-  void adopt_channel(pb::Role role, std::unique_ptr<Channel> channel);
+  void adopt_channel(pb::ProcessRole role, std::unique_ptr<Channel> channel);
   void handle_storage_failure(const std::exception_ptr& failure);
 
   // Flushes the Node once, after all input that is ready in this iteration of the event loop.

@@ -66,7 +66,7 @@ TEST_P(DiskLoss, UnnoticedRollbackIsRepairedFromTheOnlyReachableHolder) {
   }
   witness->start_process();
   restart_with_lagging_members(old_image);
-  ASSERT_TRUE(scheduler.run_until([&] { return get_core(victim).get_role() != paxos::Role::kRecovering; }, 5s));
+  ASSERT_TRUE(scheduler.run_until([&] { return get_core(victim).get_state() != paxos::State::kRecovering; }, 5s));
   crash_machines({witness});
   ASSERT_TRUE(wait_for_quorum(*victim));
   EXPECT_TRUE(has_write(*victim));
@@ -83,7 +83,7 @@ TEST_P(DiskLoss, UnnoticedRollbackHaltsTheOldHistoryWithoutOverwritingIt) {
   scheduler.run_for(5s);
   EXPECT_TRUE(wait_for_write(1s));
   for (Machine* machine : {leader, witness}) {
-    EXPECT_EQ(get_core(machine).get_role(), paxos::Role::kHalted);
+    EXPECT_EQ(get_core(machine).get_state(), paxos::State::kHalted);
     EXPECT_FALSE(machine->get_node()->has_quorum());
     crash_machines({machine});
     machine->start_process();

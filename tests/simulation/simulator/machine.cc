@@ -215,16 +215,17 @@ void Machine::run_step() {
 void Machine::track_recovery() {
   const paxos::Core& core = node_->get_core();
   if (core.is_suspect()) has_recovered_ = false;
-  if (process_.role == paxos::Role::kRecovering) process_.recovery_sequence = disk_.get_last_sequence();
-  if (std::exchange(process_.role, core.get_role()) != core.get_role()) {
+  if (process_.role == paxos::State::kRecovering) process_.recovery_sequence = disk_.get_last_sequence();
+  if (std::exchange(process_.role, core.get_state()) != core.get_state()) {
     constexpr std::array kEventNames{"became_recovering", "became_follower", "became_candidate", "became_leader",
                                      "halted"};
-    const bool is_renewal = process_.role == paxos::Role::kCandidate && core.get_leader_id() == member_id_;
-    scheduler_.record_event(is_renewal ? "ballot_renewed" : kEventNames.at(static_cast<size_t>(core.get_role())),
+    const bool is_renewal = process_.role == paxos::State::kCandidate && core.get_leader_id() == member_id_;
+    scheduler_.record_event(is_renewal ? "ballot_renewed" : kEventNames.at(static_cast<size_t>(core.get_state())),
                             "member={} ballot={:#x} commit_index={} last_index={}", member_id_, core.get_ballot(),
                             core.get_commit_index(), core.get_last_index());
   }
-  if (process_.role != paxos::Role::kRecovering && disk_.get_progress().synced_sequence >= process_.recovery_sequence) {
+  if (process_.role != paxos::State::kRecovering &&
+      disk_.get_progress().synced_sequence >= process_.recovery_sequence) {
     has_recovered_ = true;
     if (std::exchange(has_lost_data_, false)) cluster_.get_checker().check_durability();
   }

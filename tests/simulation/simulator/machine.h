@@ -86,7 +86,7 @@ class Machine final : private replica::Host {
     bool is_tick_scheduled = false;
     bool is_sync_scheduled = false;
     bool is_invocation_scheduled = false;
-    paxos::Role role = paxos::Role::kRecovering;
+    paxos::State role = paxos::State::kRecovering;
     size_t tentative_count = 0;
     uint64_t recovery_sequence = 0;  // The last batch that recovery wrote.
   } process_;

@@ -15,9 +15,9 @@ using namespace test;
 using namespace std::chrono_literals;
 
 // An agent whose daemon 0 has the epoch's number as its up_from_epoch.
-class Publisher {
+class SharedEpochSource {
  public:
-  Publisher() {
+  SharedEpochSource() {
     builder_.put_object(make_pool(1, 64, 3));
     for (DaemonId id = 1; id < 100; ++id) builder_.put_object(make_daemon(id, 3, 2));
     publish_epoch();
@@ -45,7 +45,7 @@ bool is_consistent(const ClusterMap& map) {
 }
 
 TEST(MapSourceTest, FollowsAReaderAndLeavesSavedMapsUnchanged) {
-  Publisher agent;
+  SharedEpochSource agent;
   MapSource source;
   EXPECT_EQ(source.get_map().get_epoch(), 0);
   source.attach_reader(open_reader(agent.writer));
@@ -63,8 +63,8 @@ TEST(MapSourceTest, FollowsAReaderAndLeavesSavedMapsUnchanged) {
 }
 
 TEST(MapSourceTest, KeepsItsMapWhileTheNewOriginIsBehind) {
-  Publisher first;
-  Publisher second;
+  SharedEpochSource first;
+  SharedEpochSource second;
   for (int count = 0; count < 2; ++count) first.publish_epoch();
   MapSource source;
   source.attach_reader(open_reader(first.writer));
@@ -78,7 +78,7 @@ TEST(MapSourceTest, KeepsItsMapWhileTheNewOriginIsBehind) {
 }
 
 TEST(MapSourceTest, TranslatesAndKeepsTheConfirmationTime) {
-  Publisher agent;
+  SharedEpochSource agent;
   MapSource source;
   source.attach_reader(open_reader(agent.writer), -5s);
   EXPECT_EQ(source.get_confirmation_time(), os::BootClock::time_point::min());
@@ -93,7 +93,7 @@ TEST(MapSourceTest, TranslatesAndKeepsTheConfirmationTime) {
 }
 
 TEST(MapSourceTest, ForkedChildFollowsTheWriter) {
-  Publisher agent;
+  SharedEpochSource agent;
   MapSource source;
   source.attach_reader(open_reader(agent.writer));
   const pid_t child = fork();
@@ -110,7 +110,7 @@ TEST(MapSourceTest, ForkedChildFollowsTheWriter) {
 
 // The agents are at different epochs, and each goes on publishing while the source leaves it.
 TEST(MapSourceTest, EpochsNeverDecreaseBetweenThreadsWhileGenerationsAndOriginsChange) {
-  std::array<Publisher, 2> agents;
+  std::array<SharedEpochSource, 2> agents;
   std::mutex agents_mutex;
   MapSource source;
   source.publish_map(agents[0].map);
@@ -132,7 +132,7 @@ TEST(MapSourceTest, EpochsNeverDecreaseBetweenThreadsWhileGenerationsAndOriginsC
   threads.emplace_back([&] {
     for (int count = 0; count < 40'000; ++count) {
       const std::lock_guard lock(agents_mutex);
-      Publisher& agent = agents[count / 7 % 2];
+      SharedEpochSource& agent = agents[count / 7 % 2];
       if (count % 500 == 0) agent.writer.revoke_generation();
       agent.publish_epoch();
     }

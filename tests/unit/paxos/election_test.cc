@@ -74,7 +74,7 @@ TEST_F(Election, DeposedLeaderConfirmsNoRead) {
   for (const MemberId id : {2, 3, 4}) get_core(id).report_disconnected(1);
   deliver_messages();
   propose(2, "a");
-  ASSERT_EQ(get_core(1).get_role(), Role::kLeader);
+  ASSERT_EQ(get_core(1).get_state(), State::kLeader);
   for (const MemberId id : {1, 5}) get_core(id).request_read();
   run_for(1s);
   for (const MemberId id : {1, 5}) EXPECT_EQ(members[id].confirmed_ticket, 0);

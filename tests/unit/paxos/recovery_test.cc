@@ -11,7 +11,7 @@ TEST_F(DiskRecovery, NewClusterWaitsForAllMembers) {
   add_seed_members(5);
   for (const MemberId id : {1, 2, 3, 4}) start_member(id);
   run_for(10s);
-  EXPECT_EQ(get_core(1).get_role(), Role::kRecovering);
+  EXPECT_EQ(get_core(1).get_state(), State::kRecovering);
   start_member(5);
   run_for(500ms);
   EXPECT_NE(find_leader(), 0);
@@ -81,7 +81,7 @@ TEST_F(DiskRecovery, AcceptanceBeforeAWipeIsVoided) {
   partition_network({{2, 3, 4, 5}});
   wipe_member(2);
   run_for(200ms);
-  ASSERT_EQ(get_core(2).get_role(), Role::kFollower);
+  ASSERT_EQ(get_core(2).get_state(), State::kFollower);
   // Members 2, 4 and 5 are a majority without the entry, so the acceptance of member 3 must not choose it.
   partition_network({{1, 3}});
   deliver_withheld_messages(1, 3);
@@ -101,7 +101,7 @@ TEST_F(DiskRecovery, PromiseBeforeAWipeIsVoided) {
   ASSERT_LT(get_core(1).get_ballot(), get_core(5).get_ballot());
   partition_network({{2, 5}});
   deliver_withheld_messages(5, 2);
-  EXPECT_EQ(get_core(5).get_role(), Role::kCandidate);
+  EXPECT_EQ(get_core(5).get_state(), State::kCandidate);
 }
 
 // Member 3 asks members 1 and 2 while each is wiped, although one of them holds the entry at every moment.
@@ -174,7 +174,7 @@ TEST_F(DiskRecovery, ConflictWithATrimmedHistoryHaltsBeforeAnySnapshot) {
   EXPECT_FALSE(get_core(1).install_snapshot(leader.make_checkpoint(leader.get_commit_index())));
   heal_network();
   run_for(1s);
-  EXPECT_EQ(get_core(1).get_role(), Role::kHalted);
+  EXPECT_EQ(get_core(1).get_state(), State::kHalted);
   EXPECT_EQ(members[1].disk.entries.back()->payload(), "a");
   EXPECT_TRUE(leader.get_peer_status(1).has_conflicting_history);
   EXPECT_TRUE(leader.has_quorum());

@@ -48,7 +48,7 @@ void TestCluster::wipe_member(MemberId member_id) {
 MemberId TestCluster::find_leader() {
   std::pair<Ballot, MemberId> leader{};
   for (const auto& [id, member] : members) {
-    if (member.core->get_role() == Role::kLeader && member.core->has_quorum()) {
+    if (member.core->get_state() == State::kLeader && member.core->has_quorum()) {
       leader = std::max(leader, std::pair(member.core->get_ballot(), id));
     }
   }

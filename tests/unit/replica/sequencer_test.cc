@@ -1,4 +1,4 @@
-#include "replica/executor.h"
+#include "replica/command_runner.h"
 #include "unit/store/test_store.h"
 
 namespace clustermap::replica {
@@ -58,23 +58,23 @@ class SequencerTest : public testing::Test {
   void install_result(const pb::Execution& execution) {
     const Installation* installation = sequencer.apply_chosen_entry(make_result(execution));
     ASSERT_NE(installation, nullptr);
-    executor.handle_installation(*installation);
+    command_runner.handle_installation(*installation);
   }
 
   std::vector<CommandIndex> execute_commands() {
-    executor.execute_commands(sequencer.get_accepted_index());
+    command_runner.execute_commands(sequencer.get_accepted_index());
     return std::exchange(host.invoked_indexes, {});
   }
 
   void answer_invocation(std::string_view value) {
     pb::InvocationResult result;
     add_write(*result.mutable_writes(), "t/key", value);
-    executor.handle_worker_result(result);
+    command_runner.handle_worker_result(result);
   }
 
   std::vector<pb::Outcome> take_reported_outcomes() {
     const auto results =
-        store::parse_row<pb::Results>(executor.take_report().value_or(pb::ResultReport()).executions());
+        store::parse_row<pb::Results>(command_runner.take_report().value_or(pb::ResultReport()).executions());
     std::vector<pb::Outcome> outcomes;
     for (const pb::Execution& execution : results.executions()) decode_outcome(execution, outcomes.emplace_back());
     return outcomes;
@@ -83,7 +83,7 @@ class SequencerTest : public testing::Test {
   store::TestStore store;
   Sequencer sequencer{*store};
   RecordingHost host;
-  Executor executor{sequencer, host};
+  CommandRunner command_runner{sequencer, host};
   paxos::LogIndex last_log_index = 0;
 };
 
@@ -122,7 +122,7 @@ TEST_F(SequencerTest, ExecutesOnlyCommandsWithoutAResultAfterRestart) {
   install_result(make_execution("1"));
   store.reopen_store();
   const Sequencer restarted(*store);
-  Executor(restarted, host).execute_commands(restarted.get_accepted_index());
+  CommandRunner(restarted, host).execute_commands(restarted.get_accepted_index());
   EXPECT_THAT(host.invoked_indexes, ElementsAre(2, 3));
   EXPECT_EQ(restarted.get_chain_hash(), sequencer.get_chain_hash());
 }
@@ -133,9 +133,9 @@ TEST_F(SequencerTest, RecomputesLaterResultsAfterADivergence) {
   answer_invocation("wrong");
   answer_invocation("2");
   install_result(make_execution("1"));
-  EXPECT_EQ(executor.get_divergence_count(), 1);
+  EXPECT_EQ(command_runner.get_divergence_count(), 1);
   EXPECT_EQ(host.reload_count, 1);
-  EXPECT_FALSE(executor.take_report());
+  EXPECT_FALSE(command_runner.take_report());
   EXPECT_THAT(execute_commands(), ElementsAre(2, 3));
 }
 
@@ -145,9 +145,9 @@ TEST_F(SequencerTest, ChecksAResultThatArrivesAfterItsInstallation) {
   install_result(make_execution("1"));
   install_result(make_execution("2"));
   answer_invocation("1");
-  EXPECT_EQ(executor.get_divergence_count(), 0);
+  EXPECT_EQ(command_runner.get_divergence_count(), 0);
   answer_invocation("wrong");
-  EXPECT_EQ(executor.get_last_divergent_index(), 2);
+  EXPECT_EQ(command_runner.get_last_divergent_index(), 2);
 }
 
 TEST_F(SequencerTest, RaisesNoAlarmForAnImposedRejection) {
@@ -156,7 +156,7 @@ TEST_F(SequencerTest, RaisesNoAlarmForAnImposedRejection) {
   pb::Execution timeout = encode_rejection(make_error(ErrorCode::kTimeout, ""));
   timeout.set_imposed(true);
   install_result(timeout);
-  EXPECT_EQ(executor.get_divergence_count(), 0);
+  EXPECT_EQ(command_runner.get_divergence_count(), 0);
   EXPECT_EQ(host.discard_count, 1);
   EXPECT_THAT(execute_commands(), ElementsAre(2));
 }
@@ -165,15 +165,15 @@ TEST_F(SequencerTest, ReportsSandboxFailureOnlyAfterAFaultAlone) {
   sequencer.apply_chosen_entry(make_commands(3));
   execute_commands();
   answer_invocation("1");
-  executor.handle_worker_loss(/*is_fault=*/true);
+  command_runner.handle_worker_loss(/*is_fault=*/true);
   EXPECT_THAT(execute_commands(), ElementsAre(1));
   answer_invocation("1");
   install_result(make_execution("1"));
   EXPECT_THAT(execute_commands(), ElementsAre(2));
-  executor.handle_worker_loss(/*is_fault=*/false);
+  command_runner.handle_worker_loss(/*is_fault=*/false);
   EXPECT_THAT(execute_commands(), ElementsAre(2));
-  EXPECT_FALSE(executor.take_report());
-  executor.handle_worker_loss(/*is_fault=*/true);
+  EXPECT_FALSE(command_runner.take_report());
+  command_runner.handle_worker_loss(/*is_fault=*/true);
   EXPECT_THAT(execute_commands(), ElementsAre(3));
   EXPECT_EQ(take_reported_outcomes().at(0).error().fault().kind(), kSandboxFailure);
 }
@@ -182,7 +182,7 @@ TEST_F(SequencerTest, ReportsACancellationInOrderWithoutTheWorker) {
   sequencer.apply_chosen_entry(make_commands(1));
   sequencer.apply_chosen_entry(make_commands(1, pb::Command::CANCEL));
   EXPECT_THAT(execute_commands(), ElementsAre(1));
-  EXPECT_FALSE(executor.take_report());
+  EXPECT_FALSE(command_runner.take_report());
   answer_invocation("1");
   EXPECT_EQ(take_reported_outcomes().at(1).error().code(), "cancelled");
 }

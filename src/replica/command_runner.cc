@@ -1,4 +1,4 @@
-#include "replica/executor.h"
+#include "replica/command_runner.h"
 
 #include <spdlog/spdlog.h>
 
@@ -14,17 +14,17 @@ constexpr int kSandboxFailureFaultCount = 2;
 
 }  // namespace
 
-int Executor::get_worker_fault_count(CommandIndex index) const {
+int CommandRunner::get_worker_fault_count(CommandIndex index) const {
   const auto count = worker_fault_counts_.find(index);
   return count == worker_fault_counts_.end() ? 0 : count->second;
 }
 
-bool Executor::needs_worker(CommandIndex index) const {
+bool CommandRunner::needs_worker(CommandIndex index) const {
   return sequencer_.get_command(index).command->kind() != pb::Command::CANCEL &&
          get_worker_fault_count(index) < kSandboxFailureFaultCount;
 }
 
-void Executor::execute_commands(CommandIndex last_index) {
+void CommandRunner::execute_commands(CommandIndex last_index) {
   while (started_index_ < last_index && unanswered_indexes_.size() < kMaxUnansweredInvocations &&
          computed_bytes_ < kMaxComputedBytes) {
     const CommandIndex index = started_index_ + 1;
@@ -37,7 +37,7 @@ void Executor::execute_commands(CommandIndex last_index) {
   }
 }
 
-void Executor::invoke_worker(CommandIndex index) {
+void CommandRunner::invoke_worker(CommandIndex index) {
   const UnresolvedCommand& unresolved = sequencer_.get_command(index);
   pb::Invocation invocation;
   invocation.set_operation(pb::Invocation::APPLY);
@@ -49,7 +49,7 @@ void Executor::invoke_worker(CommandIndex index) {
   host_.invoke(std::move(invocation));
 }
 
-void Executor::add_result(pb::Execution execution) {
+void CommandRunner::add_result(pb::Execution execution) {
   const Digest& parent_hash = computed_.empty() ? sequencer_.get_chain_hash() : computed_.back().chain_hash;
   const uint64_t entry_hash = sequencer_.get_command(get_computed_index() + 1).batch->entry_hash;
   const Digest chain_hash = extend_chain_hash(parent_hash, entry_hash, execution);
@@ -57,7 +57,7 @@ void Executor::add_result(pb::Execution execution) {
   computed_.push_back({std::move(execution), chain_hash});
 }
 
-void Executor::add_results_without_worker() {
+void CommandRunner::add_results_without_worker() {
   while (get_computed_index() < started_index_ && !needs_worker(get_computed_index() + 1)) {
     const bool is_cancellation =
         sequencer_.get_command(get_computed_index() + 1).command->kind() == pb::Command::CANCEL;
@@ -68,7 +68,7 @@ void Executor::add_results_without_worker() {
   }
 }
 
-std::optional<CommandIndex> Executor::handle_worker_result(pb::InvocationResult result) {
+std::optional<CommandIndex> CommandRunner::handle_worker_result(pb::InvocationResult result) {
   if (unanswered_indexes_.empty()) return std::nullopt;
   const CommandIndex index = unanswered_indexes_.front();
   unanswered_indexes_.pop_front();
@@ -96,14 +96,14 @@ std::optional<CommandIndex> Executor::handle_worker_result(pb::InvocationResult 
   return std::nullopt;
 }
 
-void Executor::handle_worker_loss(bool is_fault) {
+void CommandRunner::handle_worker_loss(bool is_fault) {
   if (is_fault && !unanswered_indexes_.empty() && expected_outcomes_.empty()) {
     ++worker_fault_counts_[unanswered_indexes_.front()];
   }
   forget_results();
 }
 
-void Executor::handle_installation(const Installation& installation) {
+void CommandRunner::handle_installation(const Installation& installation) {
   const CommandIndex installed_index = sequencer_.get_installed_index();
   // The worker's own writes stand for those of the commands that it has received. New records would cost this thread a
   // copy of each changed tree node, which a seal has made anyway.
@@ -141,7 +141,7 @@ void Executor::handle_installation(const Installation& installation) {
 }
 
 // The zygote's memory may be what is wrong, so it is replaced too.
-void Executor::handle_divergence(CommandIndex index) {
+void CommandRunner::handle_divergence(CommandIndex index) {
   spdlog::error("result_diverged command_index={}", index);
   ++divergence_count_;
   last_divergent_index_ = index;
@@ -149,12 +149,12 @@ void Executor::handle_divergence(CommandIndex index) {
   forget_results();
 }
 
-void Executor::restart_execution() {
+void CommandRunner::restart_execution() {
   worker_fault_counts_.clear();
   forget_results();
 }
 
-void Executor::forget_results() {
+void CommandRunner::forget_results() {
   computed_.clear();
   computed_bytes_ = 0;
   reported_count_ = 0;
@@ -164,7 +164,7 @@ void Executor::forget_results() {
   expected_outcomes_.clear();
 }
 
-bool Executor::verify_entry(const pb::PaxosEntry& entry) {
+bool CommandRunner::verify_entry(const pb::PaxosEntry& entry) {
   if (entry.payload().empty() || Sequencer::holds_commands(entry)) return true;
   if (claim_.entry_hash != entry.hash()) {
     pb::LogPayload payload;
@@ -180,7 +180,7 @@ bool Executor::verify_entry(const pb::PaxosEntry& entry) {
   return to_view(chain_hash) == claim_.chain_hash;
 }
 
-std::optional<pb::ResultReport> Executor::take_report() {
+std::optional<pb::ResultReport> CommandRunner::take_report() {
   if (reported_count_ == computed_.size()) return std::nullopt;
   pb::ResultReport report;
   report.set_first_command_index(sequencer_.get_installed_index() + reported_count_ + 1);

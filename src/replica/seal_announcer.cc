@@ -1,4 +1,4 @@
-#include "replica/publisher.h"
+#include "replica/seal_announcer.h"
 
 #include "base/check.h"
 
@@ -9,19 +9,19 @@ constexpr Duration kBarrierTimeout = std::chrono::milliseconds(1500);
 
 }  // namespace
 
-Publisher::Publisher(const Context& context, Stage stage)
+SealAnnouncer::SealAnnouncer(const Context& context, Stage stage)
     : context_(context),
       stage_(stage),
       state_(context.sequencer.get_store().get_sealed_state()),
       seal_count_(context.sequencer.get_store().get_state().seal_count()) {}
 
-void Publisher::add_sealed_state(uint64_t sequence, std::shared_ptr<const pb::StateUpdate> update) {
+void SealAnnouncer::add_sealed_state(uint64_t sequence, std::shared_ptr<const pb::StateUpdate> update) {
   const store::StateStore& store = context_.sequencer.get_store();
   pending_.push_back(
       {sequence, store.get_state().seal_count(), context_.now, store.get_sealed_state(), std::move(update)});
 }
 
-void Publisher::publish_states(uint64_t sequence) {
+void SealAnnouncer::publish_states(uint64_t sequence) {
   for (; !pending_.empty() && pending_.front().sequence <= sequence; pending_.pop_front()) {
     PendingState& pending = pending_.front();
     CHECK_INVARIANT(pending.state.epoch >= state_.epoch);
@@ -36,13 +36,13 @@ void Publisher::publish_states(uint64_t sequence) {
   }
 }
 
-void Publisher::add_barrier(paxos::Urgency urgency, BarrierHandler handler) {
+void SealAnnouncer::add_barrier(paxos::Urgency urgency, BarrierHandler handler) {
   const Duration deadline = context_.now + kBarrierTimeout;
   barriers_.push_back({context_.core.request_read(urgency), deadline, std::move(handler)});
   if (urgency == paxos::Urgency::kImmediate) last_immediate_ticket_ = barriers_.back().ticket;
 }
 
-void Publisher::confirm_barriers(paxos::ReadTicket ticket) {
+void SealAnnouncer::confirm_barriers(paxos::ReadTicket ticket) {
   const store::StateStore& store = context_.sequencer.get_store();
   const uint64_t required_seal_count = store.get_state().seal_count() + (store.has_unsealed_writes() ? 1 : 0);
   while (confirmed_barrier_count_ < barriers_.size() && barriers_[confirmed_barrier_count_].ticket <= ticket) {
@@ -50,7 +50,7 @@ void Publisher::confirm_barriers(paxos::ReadTicket ticket) {
   }
 }
 
-void Publisher::finish_barriers(bool may_wait) {
+void SealAnnouncer::finish_barriers(bool may_wait) {
   while (!barriers_.empty()) {
     const bool is_passed = barriers_.front().required_seal_count <= seal_count_;
     if (!is_passed && may_wait && context_.now < barriers_.front().deadline) return;

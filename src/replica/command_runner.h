@@ -8,9 +8,9 @@
 namespace clustermap::replica {
 
 // Runs the unresolved commands on this replica's worker, in order, and compares its results with the committed ones.
-class Executor {
+class CommandRunner {
  public:
-  Executor(const Sequencer& sequencer, Host& host)
+  CommandRunner(const Sequencer& sequencer, Host& host)
       : sequencer_(sequencer), host_(host), started_index_(sequencer.get_installed_index()) {}
 
   // Invokes the worker for the commands up to `last_index` that it has not received yet.

@@ -8,9 +8,9 @@ namespace clustermap::replica {
 using BarrierHandler = std::function<void(bool is_passed)>;
 
 // Publishes each seal once it has reached one Stage, and passes the read barriers that wait for it.
-class Publisher {
+class SealAnnouncer {
  public:
-  Publisher(const Context& context, Stage stage);
+  SealAnnouncer(const Context& context, Stage stage);
 
   // Queues the store's sealed state, which write batch `sequence` makes durable. Without `update`, it is a snapshot.
   void add_sealed_state(uint64_t sequence, std::shared_ptr<const pb::StateUpdate> update);
