@@ -28,7 +28,7 @@ struct CommandMix {
       "infinite_loop", "deep_recursion", "invalid_map",      "unbounded_allocation", "oversized_output"};
 };
 
-// The command line. docs/simulator.md describes each option.
+// The command line. --help describes each option.
 struct Options {
   std::filesystem::path config_file;
   std::filesystem::path report_file;

@@ -31,7 +31,7 @@ class FleetControl:
         self._simulator = simulator
 
     def send_command(self, command: str) -> FleetStatus:
-        """The commands are in docs/simulator.md."""
+        """The commands are in apps/clustermap-sim/README.md."""
         assert self._simulator.stdin is not None and self._simulator.stdout is not None
         print(command, file=self._simulator.stdin, flush=True)
         for line in self._simulator.stdout:

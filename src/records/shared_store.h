@@ -11,7 +11,7 @@
 #include "os/descriptors.h"
 #include "records/epoch_state.h"
 
-// Shares epochs with the other processes of a machine, without copying their records. docs/shared-store.md specifies
+// Shares epochs with the other processes of a machine, without copying their records. README.md specifies
 // the layout.
 namespace clustermap {
 

@@ -90,7 +90,7 @@ FEED_BUGS = {
     "confirmation_of_a_lower_epoch_counts": (
         "feed/freshness.cc", "pending.hash.empty() ? pending.epoch <= epoch :", "pending.epoch < epoch ? true :"),
     "standby_confirms_an_epoch_that_is_not_held": (
-        "feed/subscriber.cc", "standby_->get_confirmation_time()", "standby_->get_relay_confirmation_time()"),
+        "feed/subscriber.cc", "standby_->get_confirmation_time());", "standby_->get_relay_confirmation_time());"),
     "switch_resumes_without_an_epoch": (
         "feed/subscriber_failover.cc", "set_epoch(get_held().epoch)", "set_epoch(0)"),
     "snapshot_keeps_the_confirmation": ("feed/freshness.h", "{ confirmation_time_ = kNeverConfirmed; }", "{}"),
