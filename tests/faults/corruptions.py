@@ -422,4 +422,4 @@ def delay_quorum(history):
 
 @register_corruption("roles_never_crash")
 def report_segmentation_fault(history):
-    find_event(history, "member_log").exit_signals.append(11)
+    find_event(history, "member_log").exits.add(("replica", 11))

@@ -4,6 +4,7 @@ import contextlib
 import subprocess
 
 from faults.injection import disk_faults, network_faults, process_faults, slow_link_faults
+from faults.injection.hold_faults import hold_feed
 from faults.injection.injector import Injector
 from faults.injection.local_cluster import RELAY_NAME, RELAY_RACK, LocalCluster
 from faults.injection.network import LoopbackNetwork, NamespaceNetwork
@@ -74,7 +75,7 @@ def record_local_run(options):
     faults = [fault for fault in faults if not options.faults or fault.__name__ in options.faults]
     faults = [fault for fault in faults if not (options.without_agents and fault in AGENT_FAULTS)]
     if options.restores:
-        faults = [restore_repeatedly]
+        faults = [restore_repeatedly, hold_feed]
     network = NamespaceNetwork() if has_namespaces else LoopbackNetwork()
     with LocalCluster(options.directory / "cluster", network, has_namespaces) as cluster:
         cluster.start_members(cluster.members)

@@ -56,3 +56,13 @@ def lose_epoch_that_survivor_served(history):
 def delay_quorum(history):
     for attempt in history.get_events("attempt"):
         attempt.time = find_event(history, "restore").time + 31
+
+
+@register_corruption("held_epochs_reach_nobody")
+def send_held_epoch(history):
+    find_event(history, "update").epoch = find_event(history, "hold").epoch
+
+
+@register_corruption("held_epochs_reach_nobody")
+def pass_held_epoch_to_callback(history):
+    find_event(history, "sample").callback_epochs.append(find_event(history, "hold").repair_epoch - 1)

@@ -9,6 +9,7 @@ ANSWER_TIMEOUT_S = 2
 QUORUM_TIMEOUT_S = 30
 # Exceeds the clients' timeouts.
 MAX_REQUEST_DURATION_S = 30
+SIGABRT = 6
 SIGKILL = 9
 
 
@@ -118,6 +119,7 @@ def check_quorum_after_restart(history):
 
 
 def check_roles_never_crash(history):
-    """No replica, gateway, relay or controller ends with a signal other than the injected SIGKILL."""
+    """No role ends with a signal other than the injected SIGKILL, except for the canary in a run with a hold."""
+    expected_exits = {("canary", SIGABRT)} if history.get_events("hold") else set()
     for log in history.get_events("member_log"):
-        yield set(log.exit_signals) <= {SIGKILL}, (log.file, "reports the signals", set(log.exit_signals))
+        yield all(signal == SIGKILL for _, signal in log.exits - expected_exits), (log.file, "reports", log.exits)

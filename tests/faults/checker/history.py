@@ -34,8 +34,9 @@ def load_events(directory):
         with file.open() as lines:
             events += (SimpleNamespace(**json.loads(line)) for line in lines)
     for file in [*directory.rglob("member-*.log"), *directory.rglob("relay-*.log")]:
-        signals = re.findall(r"role_exited role=\w+ signal=(\d+)", file.read_text(errors="replace"))
-        events.append(SimpleNamespace(type="member_log", time=0, file=file.name, exit_signals=list(map(int, signals))))
+        matches = re.findall(r"role_exited role=(\w+) signal=(\d+)", file.read_text(errors="replace"))
+        exits = {(role, int(signal)) for role, signal in matches}
+        events.append(SimpleNamespace(type="member_log", time=0, file=file.name, exits=exits))
     return events
 
 

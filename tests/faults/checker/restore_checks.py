@@ -1,4 +1,4 @@
-"""The promises of a restore.
+"""The promises of a restore, and of a hold of the feed, after which subscribers also lack some epochs.
 
 A `restore` event is recorded before any member starts again. Its `stop_time` follows the stop of the last member,
 `epoch` is the first of the new history, and `source_epoch` that of the backup, the survivor or the newer cache.
@@ -94,3 +94,13 @@ def check_quorum_after_restore(history):
     for restore in history.get_events("restore"):
         duration_s = measure_restart(history, restore)
         yield duration_s <= QUORUM_TIMEOUT_S, ("the first command after", restore, "took", duration_s, "s")
+
+
+def check_held_epochs_reach_nobody(history):
+    """No subscriber gets an epoch with a record on which its code aborts, live or from a relay's history."""
+    events = history.get_events("update") + history.get_events("sample")
+    for hold in history.get_events("hold"):
+        held_epochs = range(hold.epoch, hold.repair_epoch)
+        for event in events:
+            epochs = [event.epoch, *getattr(event, "callback_epochs", ())]
+            yield not any(epoch in held_epochs for epoch in epochs), (event, "has an epoch of", hold)

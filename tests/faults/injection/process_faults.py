@@ -6,6 +6,7 @@ import signal
 import threading
 import time
 
+from faults.checker.freshness_checks import MAX_AGE_S
 from faults.injection.local_cluster import NEW_PROGRAM, OLD_PROGRAM
 from faults.recorder import get_time
 from harness import wait_until
@@ -68,6 +69,14 @@ def pause_replica(injector):
     member = injector.choose_member()
     signal_role(member, "replica", signal.SIGSTOP)
     injector.hold_outage([member])
+
+
+def pause_canary(injector):
+    """The member's relays get no epoch, and must not report fresh. The canary is then killed."""
+    member = injector.choose_member()
+    signal_role(member, "canary", signal.SIGSTOP)
+    time.sleep(MAX_AGE_S + 1)
+    signal_role(member, "canary", signal.SIGKILL)
 
 
 def transfer_leadership(injector):
@@ -159,6 +168,7 @@ FAULTS = [
     kill_roles,
     pause_role,
     pause_replica,
+    pause_canary,
     transfer_leadership,
     shift_clocks,
     replace_member,
