@@ -3,6 +3,8 @@
 A `restore` event is recorded before any member starts again. Its `stop_time` follows the stop of the last member,
 `epoch` is the first of the new history, and `source_epoch` that of the backup, the survivor or the newer cache.
 `backup_start_time` precedes the backup, and is 0 for another source. `survivor_id` is None unless that is a survivor.
+
+A `hold` has the `epoch` that added a record on which the canary aborts, and the `repair_epoch` that removed it.
 """
 
 import bisect
