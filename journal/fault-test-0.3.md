@@ -37,7 +37,7 @@ then takes about 50 ms, so at 300 commands per second each loss finds commands a
 
 ## First run, at 87ae827
 
-Four minutes. 31 power losses: 12 of all members, 7 of the leader, 4 of a follower, 3 of relays (one silent) and 5 of a
+Four minutes. 31 power losses: 12 of all members, 8 of the member that was usually made the leader, 4 of another, 3 of relays (one silent) and 4 of a
 subscribers' host. Also two partitions, both one-way partitions of the leader, a paused leader, two slow links, two clocks 2 h
 ahead and then behind, and three restores, two of them with a wrong clock.
 

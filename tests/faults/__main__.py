@@ -110,7 +110,7 @@ def parse_options():
     for command in (run, check):
         command.add_argument("--skip", nargs="+", default=(), choices=ALL_CHECKS, metavar="CHECK", help="omit these")
     for command in (run, record, check):
-        command.add_argument("--restores", action="store_true", help="the scenario whose faults are restores and held epochs")
+        command.add_argument("--restores", action="store_true", help="the scenario with restores and held epochs")
     return parser.parse_args()
 
 
