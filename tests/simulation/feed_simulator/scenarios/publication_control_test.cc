@@ -61,7 +61,7 @@ class PublicationControlTest : public testing::Test {
       }
       for (bulk_time = std::max(bulk_time, now - 5ms); bulk_time <= now && try_publish(bulk_tokens_, batch_size);) {
         bulk_time += 100us * batch_size;
-        figures.bulk_rate += static_cast<double>(batch_size) / (duration / 1.0s);
+        figures.bulk_rate += static_cast<double>(batch_size) / std::chrono::duration<double>(duration).count();
       }
       commit_times_.try_emplace(fleet->service.get_head()->state.epoch, now);
       for (const SubscriberHost& host : fleet->subscriber_hosts) {
