@@ -120,7 +120,13 @@ class SubscriberProcess {
     if (assignment_.machine_count > 0) {
       const uint32_t rack_index = get_host_rack(unit_index);
       if (rack_index % assignment_.machine_count != assignment_.machine_index) return false;
+      const bool is_storage_host = unit_index < kDaemonHostCount;
       unit_index = get_index_in_rack(unit_index) + rack_index / assignment_.machine_count;
+      // A process observes nothing while it kills and restarts a failed rack's storage hosts, so on separate machines
+      // those have a process of their own.
+      if (assignment_.machine_count > 1 && assignment_.process_count > 1) {
+        return assignment_.process_index == (is_storage_host ? 0 : 1 + unit_index % (assignment_.process_count - 1));
+      }
     }
     return unit_index % assignment_.process_count == assignment_.process_index;
   }

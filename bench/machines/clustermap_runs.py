@@ -71,6 +71,7 @@ def measure_clustermap(machine: MachineRun, binary_directory: Path, arguments: l
     report_file = run.directory / "report.json"
     if "--load-only" not in arguments:
         process_count = math.ceil(run.subscriber_count / len(group.rack_hosts) / SUBSCRIBERS_PER_PROCESS)
+        process_count += "--rack-relays" in arguments  # For the storage hosts.
         arguments = [*arguments, "--listen", f"0.0.0.0:{port}", "--processes", process_count * len(group.rack_hosts)]
         if group.rack_index is not None:
             machine.start_process(*simulator, "--join", f"{group.hosts[0]}:{port}", "--processes", process_count)

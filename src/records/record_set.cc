@@ -26,6 +26,8 @@ constexpr size_t kCompactionRatio = 8;
 // A segment's address space, which RLIMIT_AS counts: the contents, as much garbage, and the changes during a
 // compaction.
 constexpr size_t kCapacityRatio = 3;
+// A snapshot starts in a segment of this size. If it nearly filled one, a whole fleet would compact at the same time.
+constexpr size_t kMinCapacity = 32 << 20;
 // Every reader of a host may have an overlay at the same time, so it tolerates less garbage than a segment.
 constexpr size_t kMinOverlayGarbageBytes = 1 << 20;
 // A compaction starts once a fence would copy more than this; see Segment::start_extent().
@@ -185,8 +187,8 @@ class RecordSet::SectionEditor {
     if (required_bytes > Segment::kMaxCapacity / 2) {
       throw std::system_error(ENOMEM, std::generic_category(), "a section of the map exceeds 16 GiB");
     }
-    auto next = std::make_shared<Segment>(
-        std::min(kCapacityRatio * std::max(required_bytes, kMinGarbageBytes), Segment::kMaxCapacity));
+    auto next =
+        std::make_shared<Segment>(std::clamp(kCapacityRatio * required_bytes, kMinCapacity, Segment::kMaxCapacity));
     next->set_index_size(index_size);
     if (segment_ != nullptr && segment_->is_writable() && !segment_->get_extents().empty()) next->start_extent();
     next_lock_ = next->acquire_lock();

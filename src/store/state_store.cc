@@ -58,6 +58,7 @@ pb::StateUpdate StateStore::seal_writes() {
     (is_published(write) ? delta.add_writes() : update.add_system_writes())->Swap(&write);
   }
   const RecordSet previous_records = std::exchange(sealed_.records, get_installed_records());
+  CHECK_INVARIANT(has_unsealed_published_writes_ || delta.writes().empty());
   if (has_unsealed_published_writes_) {
     if (!next_sampled_key_) next_sampled_key_ = history_.read_next_sampled_key();
     sealed_.epoch = state_.epoch() + 1;
@@ -82,7 +83,6 @@ pb::StateUpdate StateStore::seal_writes() {
     next_sampled_key_ = rewind.next_sampled_key();
     history_.append_epoch(std::move(stored), rewind);
   }
-  CHECK_INVARIANT(has_unsealed_published_writes_ || delta.writes().empty());
   CHECK_INVARIANT(sealed_.epoch == state_.epoch() && sealed_.hash == state_.hash());
   state_.set_system_digest(std::string(to_view(sealed_.records.get_section_digest(Section::kSystem))));
   state_.set_seal_count(state_.seal_count() + 1);
