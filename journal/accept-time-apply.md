@@ -1,5 +1,7 @@
 # Applying at accept time, and the cost of a commit
 
+Status: partly superseded by [Commit in one round trip](one-round-trip.md). Commit: 2d9c2c6.
+
 ## Problem
 
 A command needs two log entries, one for itself and one for its result. In sequence, that is two rounds of `fsync` where

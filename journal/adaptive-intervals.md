@@ -1,5 +1,7 @@
 # Fixed or adaptive intervals
 
+Status: superseded by [One delivery delay and two control loops](delivery-delay.md) and [Commit in one round trip](one-round-trip.md). Commit: 1d6d51a.
+
 ## Problem
 
 With a 10 ms seal interval and writes 22 ms apart, a fleet of 2,200 connections waited 39 to 43 ms for an epoch that its

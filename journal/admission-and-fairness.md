@@ -1,5 +1,7 @@
 # Admission and fairness in the gateway
 
+Status: partly superseded by [Admission at the leader](leader-admission.md). Commit: b182bea.
+
 ## Problem
 
 The gateway must let one principal use the whole cluster when it is alone, and must keep one principal's poison or heavy

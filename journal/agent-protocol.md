@@ -1,5 +1,7 @@
 # The agent's local protocol
 
+Status: current. Commit: 397ba42.
+
 ## Problem
 
 A subscriber must trust a map that it does not verify, from a process that it has not started. A barrier must know what

@@ -1,5 +1,7 @@
 # Assignments, attributes, relocation and undo
 
+Status: current. Commit: e91366f.
+
 ## Assignments
 
 An assignment is two fields of the client's record, not a record of its own. Relays and agents already authorize a session

@@ -1,5 +1,7 @@
 # The balancer
 
+Status: current. Commit: 7327528.
+
 ## The problem
 
 With about 100 PG copies per daemon, pseudorandom placement gives 65 to 134. The fullest daemon decides when the cluster

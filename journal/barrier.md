@@ -1,5 +1,6 @@
 # What a barrier means, and serving without the map service
-Status: current. Commit: 51cbc62.
+
+Status: current. Commit: f492795.
 
 ## Problem
 

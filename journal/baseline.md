@@ -1,5 +1,7 @@
 # Baseline
 
+Status: superseded by [The reference workload after the fan-out work](reference-benchmark.md). Commit: 22d7e79.
+
 The tag `baseline` is commit `87bee46ef9f0`: the first that ran the main job end to end. It seals every 50 ms, writes
 each epoch to every subscriber at once through `SSL_write`, and compresses no delta.
 

@@ -1,5 +1,7 @@
 # Limiting the rate of map changes
 
+Status: superseded by [One delivery delay and two control loops](delivery-delay.md). Commit: 1d6538e.
+
 ## Problem
 
 With 64,000 subscribers, 3,000 commands/s from one principal need 7 GB/s from the relays, and raised another principal's

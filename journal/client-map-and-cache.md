@@ -1,5 +1,7 @@
 # The client's map and cache
 
+Status: partly superseded by [One copy of the map per machine](shared-store.md). Commit: 6b7ca59.
+
 ## Problem
 
 A subscriber gets up to 20 epochs per second of a map with 84,000 records. Applications want immutable maps, placement needs an index of the daemons, and a restarted process must not see an older epoch than it saw before. None of this may cost time in proportion to the map at each epoch.

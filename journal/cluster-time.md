@@ -1,5 +1,7 @@
 # Time for fences
 
+Status: current. Commit: fe07a93.
+
 **Problem.** The leader's wall clock both stamped `blocklist.add` and expired it. With one member's clock 2 h off, a leader
 change deleted a one-hour fence within 15 s.
 

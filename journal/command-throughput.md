@@ -1,5 +1,7 @@
 # Command throughput through HTTPS
 
+Status: partly superseded by [Commit throughput: batches, the fuel bound and the leader's loop](commit-throughput.md). Commit: 39ddf1a.
+
 ## Problem
 
 With 1,000 writers the cluster committed about 9,600 commands/s on a loaded machine, and in one run a gateway fell to 118.

@@ -1,6 +1,6 @@
 # Commands that change nothing, and records that are absent twice
 
-Status: current. Commit: 93d1f00.
+Status: current. Commit: e6d058a.
 
 **Problem.** Every write set a new version, so a reconciler made epochs and failed concurrent fences that had `if_version`.
 

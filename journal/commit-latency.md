@@ -1,5 +1,7 @@
 # Commit latency: hop by hop
 
+Status: partly superseded by [Commit in one round trip](one-round-trip.md). Commit: 66d6dd0.
+
 ## Problem
 
 At 200 commands/s the commit p99 was 1.3 to 1.56 times etcd's, and commit and seal were half of the propagation time at

@@ -1,5 +1,7 @@
 # The commit path: admission, wakeups, and what is left
 
+Status: partly superseded by [Commit latency: hop by hop](commit-latency.md) and [Commit throughput: batches, the fuel bound and the leader's loop](commit-throughput.md). Commit: 66d6dd0.
+
 [commit-latency.md](commit-latency.md) and [commit-throughput.md](commit-throughput.md) continue this entry, and replace its
 fuel bound and its conclusions.
 

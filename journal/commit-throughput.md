@@ -1,5 +1,7 @@
 # Commit throughput: batches, the fuel bound and the leader's loop
 
+Status: current. Commit: 66d6dd0.
+
 ## Problem
 
 1,000 writers got 16,700 commands/s against etcd's 48,000 to 51,000. [commit-path.md](commit-path.md) had blamed the serial

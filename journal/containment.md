@@ -1,5 +1,7 @@
 # Containing a bug in the map code
 
+Status: current. Commit: bf9b63c.
+
 A command that crashes the apply code crashes every replica, at every restart. Containing the crash is not enough: the
 outcome must also be the same everywhere, or the replicas diverge.
 

@@ -1,5 +1,7 @@
 # Batching failure reports, and the controller's clock
 
+Status: current. Commit: df27321.
+
 ## Batching
 
 Three targets conflict: 600 reports over 2 s may make at most 4 epochs, the last must be in every cache within 1 s of

@@ -1,5 +1,7 @@
 # Keeping a daemon's PGs
 
+Status: current. Commit: d7efbd1.
+
 ## Problem
 
 Placement has no inverse, so a daemon placed all 131,072 PGs after each change: 170 ms, or 4 cores under the reference load.

@@ -1,5 +1,7 @@
 # Declaring each schema once
 
+Status: current. Commit: e91366f.
+
 ## Problem
 
 A command was written in nine files: its handler, two lists in the module, the OpenAPI document, the Python types, the

@@ -1,6 +1,6 @@
 # One delivery delay and two control loops
 
-Status: current. Commit: cbfa2c0.
+Status: current. Commit: e0a5f1d.
 
 ## Problem
 

@@ -1,5 +1,7 @@
 # The tail latency of direct fleets
 
+Status: current. Commit: 7ac3773.
+
 Figures are from `bench/run` on an idle 32-core machine unless marked otherwise. Steal is in cores.
 
 ## 64,000 connections

@@ -1,5 +1,7 @@
 # Elections
 
+Status: current. Commit: 0c039a1.
+
 ## Problem
 
 Writes must resume in at most half the best peer's time after the leader is lost, yet a busy machine, a 500 ms fsync or a 100 ms round trip must neither cause nor prevent an election. One timeout cannot serve all of these.

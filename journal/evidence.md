@@ -1,6 +1,6 @@
 # Evidence that the module checks at apply
 
-Status: current. Commit: 747f2ca.
+Status: current. Commit: bce3e5d.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # When a subscriber changes its relay
 
+Status: partly superseded by [Two relays in each rack, and the first copy of each epoch](rack-relays.md). Commit: cad8dc2.
+
 ## Problem
 
 A subscriber left a paused member after 5 s of silence and up to 4 s of jitter. It tried relays strictly one after

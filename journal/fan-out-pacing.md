@@ -1,5 +1,7 @@
 # Pacing and packet loss
 
+Status: superseded by [One delivery delay and two control loops](delivery-delay.md). Commit: 4e86809.
+
 ## Problem
 
 Across virtual machines, a burst of 12,800 writes overflowed the sender's transmit queue even at 2 epochs per second.

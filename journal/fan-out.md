@@ -1,5 +1,7 @@
 # Fan-out: how many writes, and when
 
+Status: partly superseded by [One delivery delay and two control loops](delivery-delay.md) and [Commit in one round trip](one-round-trip.md). Commit: f021994.
+
 ## Problem
 
 64,000 subscribers need every epoch. Unless stated otherwise, figures are from `bench/run` on one otherwise idle 32-core

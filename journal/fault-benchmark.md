@@ -1,5 +1,7 @@
 # Measuring faults, and waiting for subscribers
 
+Status: current. Commit: c879838.
+
 ## Problem
 
 The benchmark had three fault cases. Its latency under a fault left out the subscribers that had lost their relay, which

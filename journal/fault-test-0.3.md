@@ -1,5 +1,6 @@
 # The fault test of release 0.3
-Status: current. Commit: 87ae827.
+
+Status: current. Commit: 8130179.
 
 ## Problem
 

@@ -1,5 +1,7 @@
 # The fault test
 
+Status: current. Commit: 3781976.
+
 ## Problem
 
 The simulation has no RocksDB, TLS, sandbox, gateway or relay, and the integration tests inject one fault into a mostly

@@ -1,6 +1,6 @@
 # How long a finalization delays fences
 
-Status: current. Commit: b32f3b7.
+Status: current. Commit: 07d8ad4.
 
 ## Problem
 

@@ -1,5 +1,7 @@
 # Health of relays and agents
 
+Status: current. Commit: e9ec422.
+
 **Problem.** Health said `ok` with a dead relay or agent. The metrics had only counts, which name nobody, and which an
 operator had to compare with the map by hand. The check must cost little with 22,000 agents and nothing per epoch.
 

@@ -1,5 +1,7 @@
 # Checking freshness, clocks and agents in the fault test
 
+Status: current. Commit: c9338ac.
+
 The fault test passed on release 0.1, although that release reported fresh for minutes behind a slow link. It had no
 link that was slow without loss, no standalone relay and no process on the real library, and it compared `stale` only with
 outages, never with acknowledgements.

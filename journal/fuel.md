@@ -1,5 +1,7 @@
 # Fuel and call depth
 
+Status: current. Commit: b182bea.
+
 An endless loop must end at the same instruction on every replica and in both engines. A CPU timer cannot do that, and on a
 starved machine a wall-clock timer would reject valid commands.
 

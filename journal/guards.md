@@ -1,5 +1,7 @@
 # Guards against ordinary mistakes
 
+Status: current. Commit: 9e02805.
+
 ## Problem
 
 The first guards counted daemons and judged each command alone. Without `force` they applied weight 6820 for 6.82, weight

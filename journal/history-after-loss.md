@@ -1,5 +1,7 @@
 # The loss of a majority, and the numbers after a restore
 
+Status: current. Commit: 4f8bba1.
+
 ## Problem
 
 Two members were stopped, a fence was added, and the other three disks were erased. Recovery ended as soon as all members

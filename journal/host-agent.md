@@ -1,5 +1,7 @@
 # What an agent costs, and 2,200 of them on one machine
 
+Status: current. Commit: c435486.
+
 ## Problem
 
 The target is a propagation p99 of 30 ms for 64,000 subscribers on 2,200 agent processes, all on 32 cores. A throwaway

@@ -1,5 +1,7 @@
 # What a directly connected client costs its host
 
+Status: current. Commit: 0271302.
+
 ## Problem
 
 Thirty direct clients on one host used 0.55 cores, against 0.25 with version 0.1. The cost of an epoch had not grown:

@@ -1,5 +1,7 @@
 # Admission at the leader
 
+Status: current. Commit: f8f6704.
+
 ## Problem
 
 The leader bounded only the sum of all fuel limits, at 16 billion, and refused everyone at that bound. Each gateway charged

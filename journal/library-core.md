@@ -1,5 +1,7 @@
 # One core under the C++, C and Python clients
 
+Status: current. Commit: eaf0e9c.
+
 **Problem.** `Client` owned its thread, its mutex and its staleness bit, and the Python subscriber repeated the protocol
 with other rules. Measured on 0.1: after SIGSTOP, `wait_until_fresh()` returned epoch 2 when 102 was acknowledged; a forked
 child never got as far as a client of its own; a blocked `on_epoch` was then called 1,025 times before it reached the

@@ -1,5 +1,7 @@
 # A budget for the map
 
+Status: current. Commit: b182bea.
+
 ## Problem
 
 A 120 KB batch of 48 grants with 256 pools writes 12,336 records, and nothing refused it. Under a memory limit all five

@@ -1,5 +1,7 @@
 # A whole fleet downloads the map
 
+Status: current. Commit: 3d00ace.
+
 ## Problem
 
 After a restore, or a start without caches, 2,200 agents each need a snapshot: 84,000 records, 2.6 MB compressed. On one

@@ -1,5 +1,7 @@
 # Measuring propagation with 64,000 subscribers on the servers' machine
 
+Status: current. Commit: 6f73749.
+
 ## Problem
 
 The figure is the time until the **last** subscriber holds a verified epoch. The subscribers share 32 cores with the

@@ -1,5 +1,7 @@
 # Membership change
 
+Status: current. Commit: 0c039a1.
+
 ## Problem
 
 Operators replace a member when one is already down, and they mistype addresses. No change may cost the quorum.

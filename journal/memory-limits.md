@@ -1,6 +1,6 @@
 # Memory under limits
 
-Status: current. Commit: c99872c.
+Status: current. Commit: c2a8e94.
 
 ## Problem
 

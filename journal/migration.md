@@ -1,5 +1,7 @@
 # Activations that write
 
+Status: current. Commit: b182bea.
+
 ## Problem
 
 An activation could only check. One stale index entry therefore blocked the release that fixed its cause, and no release

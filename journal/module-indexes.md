@@ -1,5 +1,7 @@
 # Indexes and fuel in the module
 
+Status: current. Commit: 723764a.
+
 ## Problem
 
 One worker applies every command in series, in a fresh instance that keeps nothing in memory. Several commands depend on records that they do not name: `pool.delete` on grants and overrides, `daemon.remove` and `host.move` on overrides, `blocklist.add` on daemon addresses, and the ratio checks on every daemon. A scan costs about 0.5 us per record, so scanning 600,000 clients would stop all commands for 0.3 s. Each command also needs a fuel limit of at least 10 times its need before its handler runs.

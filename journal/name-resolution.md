@@ -1,5 +1,7 @@
 # Name resolution
 
+Status: current. Commit: a053b10.
+
 ## Problem
 
 Asio resolves on one hidden thread per event loop, with `getaddrinfo`, and a queued lookup cannot be cancelled. The 2 s

@@ -1,5 +1,7 @@
 # Native code that fails on a committed record
 
+Status: partly superseded by [The canary, and subscribers that fail on an epoch](canary.md). Commit: 63656e1.
+
 The sandbox contains the module. But replicas, relays, agents, gateways and controllers also handle committed records, in
 native code, and all members run the same code on the same bytes. With a bug injected into the encoding of an epoch, every
 replica replays the chosen entry at each start and exits again, so no quorum lasts long enough to commit a repair.

@@ -1,5 +1,7 @@
 # The example object store and its tests
 
+Status: partly superseded by [What a barrier means, and serving without the map service](barrier.md). Commit: 4ad0057.
+
 ## Problem
 
 The API had to be shown sufficient for a store that stays linearizable and available, in an example short enough to read.

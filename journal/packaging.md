@@ -1,5 +1,7 @@
 # Packaging and the member list outside the log
 
+Status: current. Commit: d658489.
+
 ## Stale member lists
 
 The membership is in the log, but `nodes.toml`, `client.toml` and every `config.toml` hold copies. After a member

@@ -1,5 +1,7 @@
 # Deciding which side of a data-network partition goes down
 
+Status: current. Commit: fe07a93.
+
 **Problem.** Two reporting hosts marked a daemon down. When one rack lost its data network but still reached the service,
 both sides reported each other, and all 12 healthy daemons of three racks went down (2,254 of 3,800 at full size).
 The guard for mass silence restarted its own timeout, so a dead host of two stayed up for good.

@@ -1,5 +1,7 @@
 # Rebuilding a past map
 
+Status: current. Commit: 4ad0057.
+
 ## Problem
 
 A restarted daemon needs past maps to peer. The library replayed deltas from epoch 0, one request per epoch: 19 s at 50,000

@@ -1,5 +1,7 @@
 # Acting sets, alive confirmations and splits
 
+Status: current. Commit: cf2e2cd.
+
 ## Problem
 
 A replicated store on the public library blocked 9 of 32 PGs when one healthy daemon was marked out, stayed blocked on an

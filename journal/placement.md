@@ -1,5 +1,7 @@
 # Placement
 
+Status: current. Commit: 23474c9.
+
 ## Problem
 
 On 20 racks of 10 hosts of 20 daemons, Ceph's CRUSH moves twice the minimum when a host is added, and maps about 100,000 PGs per second. We wanted its balance, less movement and 5 times its speed, in integer code that gives the same results natively and in WebAssembly.

@@ -1,6 +1,6 @@
 # Two relays in each rack, and the first copy of each epoch
 
-Status: current. Commit: dba951b.
+Status: current. Commit: 095b7f7.
 
 ## Problem
 

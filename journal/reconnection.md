@@ -1,5 +1,7 @@
 # The cost of a reconnection
 
+Status: current. Commit: 85c5eef.
+
 ## Problem
 
 In the first demo, on a machine that was busy with builds, 16,000 subscribers took 37 s to become current after a full

@@ -1,5 +1,7 @@
 # The record set, the epoch hash and the message format
 
+Status: current. Commit: 7493a94.
+
 These were decided by reasoning before any part was built, because every part depends on them. No alternative was
 measured.
 

@@ -1,5 +1,7 @@
 # Recovery of a member that may have lost its disk
 
+Status: current. Commit: e4ab227.
+
 ## Problem
 
 Paxos assumes that an acceptor never forgets. A member with an empty or restored disk, together with two lagging members, is a majority that never saw an acknowledged write.

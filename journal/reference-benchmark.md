@@ -1,5 +1,7 @@
 # The reference workload after the fan-out work
 
+Status: partly superseded by [What an agent costs, and 2,200 of them on one machine](host-agent.md) and [The tail latency of direct fleets](direct-fleets.md). Commit: e6ad137.
+
 Commit `dd2c3a1`, 64,000 subscribers, on a machine like that of [the baseline](baseline.md). No run had a violation, and
 steal was at most 0.17 cores.
 

@@ -1,5 +1,7 @@
 # Freshness and aggregation in a tree of relays
 
+Status: partly superseded by [Two relays in each rack, and the first copy of each epoch](rack-relays.md). Commit: f568a63.
+
 ## Confirming the top of the tree
 
 `quorum` in the replica's status was true for a follower behind a 30 kB/s link, because the commit index reaches it as

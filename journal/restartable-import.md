@@ -1,5 +1,7 @@
 # Restartable import
 
+Status: current. Commit: e675e82.
+
 ## Problem
 
 A map with 600,000 clients takes about 680 batches. An import can be killed between a batch's commit and its answer,

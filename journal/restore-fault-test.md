@@ -1,5 +1,7 @@
 # Restores, features and peering in the fault test
 
+Status: current. Commit: 7819ffd.
+
 ## Problem
 
 The fault test assumed that no acknowledged command is ever discarded, so it could not include a restore. Restores,

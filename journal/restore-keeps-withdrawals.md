@@ -1,6 +1,6 @@
 # A restore keeps every withdrawal that a member knows
 
-Status: current. Commit: 78c85a2.
+Status: current. Commit: 09554bd.
 
 **Problem.** A restore made revoked tokens valid again, and likewise client keys, assignments and fences, although a member's
 directory showed better.

@@ -1,5 +1,7 @@
 # Result agreement
 
+Status: partly superseded by [Commit in one round trip](one-round-trip.md). Commit: c4e7701.
+
 ## Problem
 
 In a replicated state machine every replica executes every chosen command, also at restart. A command that crashes the

@@ -1,5 +1,7 @@
 # Revocation, CA rotation and token scopes
 
+Status: partly superseded by [Two relays in each rack, and the first copy of each epoch](rack-relays.md). Commit: 6e53cd7.
+
 ## Problem
 
 Any certificate from the CA was trusted until it expired. A removed member could fetch a snapshot and forward commands

@@ -1,5 +1,7 @@
 # Fan-out across separate machines
 
+Status: partly superseded by [One delivery delay and two control loops](delivery-delay.md) and [Two relays in each rack, and the first copy of each epoch](rack-relays.md). Commit: 0d221ad.
+
 ## Problem
 
 The targets: a propagation p99 of 60 ms at 64,000 subscribers on 2,200 agents, and 150 ms at 640,000 on 22,000, with

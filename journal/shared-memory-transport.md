@@ -1,5 +1,7 @@
 # Below the TCP floor: shared memory
 
+Status: superseded by [What an agent costs, and 2,200 of them on one machine](host-agent.md). Commit: 4e86809.
+
 ## Problem
 
 Four fifths of a relay's time is the kernel's TCP path. A relay on a hypervisor could feed its VMs without it.

@@ -1,5 +1,7 @@
 # One copy of the map per machine
 
+Status: partly superseded by [Memory under limits](memory-limits.md). Commit: bf9b63c.
+
 ## Problem
 
 Every subscriber held, received and verified the whole map: 25 MiB and 0.8% of a core each. A member held 15 copies, which at

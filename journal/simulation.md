@@ -1,5 +1,7 @@
 # Making the simulation find bugs
 
+Status: current. Commit: e4ab227.
+
 ## Problem
 
 The first simulator reported no consensus safety violation in 46,000 seeds. That says nothing unless it would notice one, so `tests/simulation/plant_bugs.py` plants 17 bugs, one at a time, in a copy of the source.

@@ -1,5 +1,7 @@
 # The two slowest reads
 
+Status: current. Commit: 9039b7f.
+
 Figures are median milliseconds from `PYTHONPATH=bench:tests python3 -m reads`, on the reference map and at 10 times its
 size. The builds before and after ran once, at the same time, on a loaded machine. Each change affects only its own rows.
 

@@ -1,5 +1,7 @@
 # Status reports and required features
 
+Status: partly superseded by [Evidence that the module checks at apply](evidence.md). Commit: 747f2ca.
+
 ## The problem
 
 Health was empty while a PG was blocked, and `daemon.replace` of its only copy was applied: the service knew nothing of

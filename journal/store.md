@@ -1,5 +1,7 @@
 # The store
 
+Status: current. Commit: 66d6dd0.
+
 ## Problem
 
 A replica must sync the log without stalling its event loop, keep millions of results and epochs in bounded space,

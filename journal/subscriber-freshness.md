@@ -1,5 +1,7 @@
 # How a subscriber knows that it is fresh
 
+Status: current. Commit: 6d18735.
+
 ## Problem
 
 `stale` was a bit in the heartbeat, plus a timer on silence. Both travel with or behind the data. With the link between a

@@ -1,5 +1,7 @@
 # TLS state per connection
 
+Status: current. Commit: 0101ea2.
+
 ## Problem
 
 With one OpenSSL session per subscriber, relays held 2,240 MiB for 64,000 connections and spent 22% of their time in

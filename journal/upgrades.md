@@ -1,5 +1,7 @@
 # Upgrading the map code
 
+Status: current. Commit: 77274b4.
+
 In a rolling upgrade, new code must accept no command that old code cannot apply. The options were compared by argument;
 only the last was built.
 
