@@ -87,18 +87,3 @@ execution. Both remain on the path, and the followers' votes add twelve messages
 - **Random nondeterminism was too random.** The simulated poison differed on every member, so no prediction was both outvoted
   and verified. A command with three possible results now produces that case, and the checker counts its witnesses.
 - **Wrong guess:** that predictions would cost throughput. Without them it was 3 to 10% lower.
-
-## Open: seed 93021
-
-Of seeds 1 to 100,000 on 9045218, this one fails its liveness check. No safety check fails, and no tentative entry is involved.
-
-Of three members, member 1 is rolled back, and starts the suspect incarnation K + 2^20, whose only message is delayed by 3 s.
-It is rolled back again with its progress file, which nobody can notice, recovers as intact in incarnation K + 1, and leads.
-Then member 2 loses its disk. The delayed mark arrives, is ahead of member 1's disk, and so two of three members count as
-having lost data: no recovery ends, and health shows `data_lost` until an operator restores a survivor.
-
-| Fix | Why it was not made |
-| --- | --- |
-| A recovering member's mark counts as no data | It supersedes the mark that proves a real loss, so a second wipe would go unnoticed |
-| Intact members skip as far as suspect ones | A suspect member would no longer exceed an incarnation that voted with a bare majority |
-| Ignore a mark that cannot descend from an incarnation which all peers confirmed | Probably right. It needs that confirmation on disk, an argument and a review |

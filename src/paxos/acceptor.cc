@@ -195,6 +195,11 @@ void Acceptor::finish_recovery() {
   schedule_write();
 }
 
+void Acceptor::record_full_round(bool is_second_round) {
+  has_finished_full_round_ = true;
+  if (is_second_round) state_.set_confirmed_incarnation(state_.mark().incarnation());
+}
+
 void Acceptor::start_incarnation() {
   const uint64_t increment = is_intact() ? 1 : kSuspectIncarnationIncrement;
   state_.mutable_mark()->set_incarnation(state_.mark().incarnation() + increment);
@@ -203,10 +208,20 @@ void Acceptor::start_incarnation() {
   schedule_write();
 }
 
+// Such an incarnation was started on a suspect disk before the confirmed one, and never voted: the confirmed one would
+// have seen it. One that was started afterwards adds the whole increment to at least the confirmed incarnation.
+bool Acceptor::is_abandoned_incarnation(uint64_t incarnation) const {
+  // Until then, the mark may have replaced one at the peers that would expose a rollback of this disk.
+  if (!has_finished_full_round_) return false;
+  const uint64_t confirmed = state_.confirmed_incarnation();
+  return incarnation / kSuspectIncarnationIncrement > confirmed / kSuspectIncarnationIncrement &&
+         incarnation < confirmed + kSuspectIncarnationIncrement;
+}
+
 void Acceptor::record_rollback(const pb::ProgressMark& mark) {
   state_.set_intact(false);
   // After a restore, whatever the disk lacks belongs to an earlier history.
-  state_.set_lost_data(mark.write_sequence() > 0);
+  state_.set_lost_data(mark.write_sequence() > 0 && (has_lost_data() || !is_abandoned_incarnation(mark.incarnation())));
   *state_.mutable_mark() = mark;
   has_new_incarnation_ = false;
   drop_tentative_entries();

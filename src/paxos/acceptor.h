@@ -65,6 +65,8 @@ class Acceptor {
   void reset_log(const pb::PaxosCheckpoint& checkpoint);
 
   void finish_recovery();
+  // A round of recovery has ended with the replies that a suspect disk needs. The second confirms the incarnation.
+  void record_full_round(bool is_second_round);
   void start_incarnation();
   // A peer has seen this member reach `mark`, which is ahead of its disk.
   void record_rollback(const pb::ProgressMark& mark);
@@ -85,6 +87,7 @@ class Acceptor {
     pb::ProgressMark mark;
   };
 
+  bool is_abandoned_incarnation(uint64_t incarnation) const;
   Write& schedule_write();
   WriteSummary summarize_state() const;
   void append(EntryPointer entry);
@@ -97,7 +100,8 @@ class Acceptor {
   pb::PaxosState state_;
   // Until start_incarnation(), the own mark stays as stored, so that writes do not hide a rollback.
   bool has_new_incarnation_ = false;
-  uint64_t incarnation_version_ = 0;  // Counts changes of any member's incarnation.
+  bool has_finished_full_round_ = false;  // In this process.
+  uint64_t incarnation_version_ = 0;      // Counts changes of any member's incarnation.
   size_t appended_bytes_ = 0;
   WriteSequence write_sequence_ = 0;
   LogIndex written_index_ = 0;  // Earlier Writes hold the entries up to here.

@@ -95,6 +95,7 @@ bool Recovery::advance_rounds() {
     return !context_.is_recent(context_.peers[reply.first].reply_time) && find_adopted_reply(reply.first) == nullptr;
   });
   if (phase_ == Phase::kProbing && (has_voting_majority() || has_complete_replies() || poll_bare_majority())) {
+    if (has_voting_majority() || has_complete_replies()) context_.acceptor.record_full_round(/*is_second_round=*/false);
     context_.acceptor.start_incarnation();
     phase_ = Phase::kSyncingIncarnation;
   }
@@ -103,12 +104,13 @@ bool Recovery::advance_rounds() {
     start_round();
   }
   if (phase_ == Phase::kAnnouncing) {
-    if (has_voting_majority() || poll_bare_majority()) return true;
     // Replies from suspect members are complete only if no member lost its disk while the round collected them.
-    if (has_complete_replies()) {
-      if (!has_peer_restarted()) return true;
-      start_round();
+    if (has_voting_majority() || (has_complete_replies() && !has_peer_restarted())) {
+      context_.acceptor.record_full_round(/*is_second_round=*/true);
+      return true;
     }
+    if (poll_bare_majority()) return true;
+    if (has_complete_replies()) start_round();
   }
   send_requests();
   return false;

@@ -36,6 +36,8 @@ BUGS = {
         "paxos/recovery.cc", "reply != nullptr && reply->is_voting",
         "member_id == context_.member_id || (reply != nullptr && reply->is_voting)"),
     "votes_of_an_earlier_incarnation_stay_valid": ("paxos/core.cc", "void_votes(mark.member_id());", ""),
+    "abandoned_incarnation_hides_a_rollback": (
+        "paxos/acceptor.cc", "if (!has_finished_full_round_) return false;", ""),
     "leader_answers_reads_without_a_majority": ("paxos/leader.cc", "if (!is_confirmed) return;", ""),
     "new_leader_reads_at_its_old_commit_index": (
         "paxos/leader.cc", "min_read_index_(first_index_)", "min_read_index_(0)"),

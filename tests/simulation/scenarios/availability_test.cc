@@ -165,6 +165,12 @@ TEST_P(Availability, FenceIsPublishedWithoutWaitingForTheEntryInterval) {
       10ms));
 }
 
+// A member is rolled back twice, and the mark of its first attempt to recover arrives after another has lost its disk.
+TEST(RandomSimulation, AbandonedIncarnationIsNoLossOfData) {
+  spdlog::set_level(spdlog::level::off);
+  EXPECT_NO_THROW(run_random_simulation(93021));
+}
+
 TEST(RandomSimulation, SeedDeterminesTheRun) {
   spdlog::set_level(spdlog::level::off);
   for (uint64_t seed = 1; seed <= 10; ++seed) EXPECT_EQ(run_random_simulation(seed), run_random_simulation(seed));
