@@ -9,6 +9,7 @@ names the last commit that changed its substance.
 - [Elections](elections.md)
 - [Membership change](membership.md)
 - [Recovery of a member that may have lost its disk](recovery.md)
+- [The mark of an abandoned incarnation](abandoned-incarnations.md)
 - [The loss of a majority, and the numbers after a restore](history-after-loss.md)
 - [A restore keeps every withdrawal that a member knows](restore-keeps-withdrawals.md)
 - [The store](store.md)

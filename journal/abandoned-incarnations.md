@@ -1,6 +1,6 @@
 # The mark of an abandoned incarnation
 
-Status: current. Commit: the one that added this file.
+Status: current. Commit: 0dc3f06.
 
 ## Problem
 

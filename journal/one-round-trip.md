@@ -1,6 +1,6 @@
 # Commit in one round trip
 
-Status: current. Commit: c28ce2f.
+Status: current. Commit: 0dc3f06.
 
 ## Problem
 
