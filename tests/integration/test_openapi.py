@@ -22,6 +22,7 @@ TARGETS = {
     "/v1/instances": "/v1/instances?client=vm-1&instance_id=1",
     "/v1/safe-to-stop": "/v1/safe-to-stop?daemons=1",
     "/v1/barrier": "/v1/barrier?epoch=1",
+    "/v1/reweight": "/v1/reweight?daemons=1&weight=2",
 }
 
 
