@@ -6,7 +6,7 @@
 #include "map/schema.h"
 #include "module/abi.h"
 
-// The limits that docs/commands.md lists. Together they keep every valid command within the host's limits.
+// The limits that docs/limits.md lists. Together they keep every valid command within the host's limits.
 namespace clustermap::module {
 
 inline constexpr size_t kMaxBatchSize = 1000;

@@ -13,7 +13,7 @@ namespace clustermap::replica {
 
 // Decides when each command may enter the log, where every later command waits for its execution. It bounds the
 // unresolved work of each flow and of all, shares that bound fairly, and charges each result to its flow. A flow is the
-// priority commands, or the other commands, of one principal. Does no I/O. docs/limits.md has the rules.
+// priority commands, or the other commands, of one principal. Does no I/O.
 class AdmissionQueue {
  private:
   struct Flow;

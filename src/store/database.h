@@ -11,7 +11,7 @@
 
 #include "store/history_counters.h"
 
-// The only interface through which a replica reaches its disk. docs/storage.md describes the rows.
+// The only interface through which a replica reaches its disk. database.cc describes the rows.
 namespace clustermap::store {
 
 // Covers the rows, the transfer stream and the backup file.

@@ -112,6 +112,7 @@ void DeliveryMonitor::sample_overdue_probes(TimePoint now) {
   for (Downstream& downstream : probed_) {
     DeliveryState& state = downstream.delivery;
     if (now < state.probe_time + kOverdueProbeAge) return;
+    if (downstream.tier == Downstream::Tier::kStandbys) continue;  // A former mirror has left the rounds.
     const bool is_repeated = now >= state.sample_time + std::max(get_probe_interval(downstream), kOverdueProbeAge);
     // A downstream that has stopped is no sign of congestion.
     if ((!std::exchange(state.is_overdue, true) || is_repeated) && now < downstream.request_time + kMaxFreshAge) {

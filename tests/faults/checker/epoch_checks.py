@@ -9,7 +9,7 @@ from faults.checker.freshness_checks import MAX_AGE_S
 from faults.checker.history import find_value
 from faults.checker.records import MapHasher
 
-# From docs/liveness.md: reports that arrive over 2 s make at most 4 epochs, and batches are 750 ms apart.
+# From docs/liveness.md: reports that arrive over 2 s make at most 4 epochs, and each further 750 ms may add one.
 REPORT_COUNT = 600
 REPORT_DURATION_S = 2
 MAX_FAILURE_EPOCH_COUNT = 4

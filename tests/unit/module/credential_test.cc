@@ -93,7 +93,7 @@ TEST_F(CredentialTest, RelayAndAgentKeepAnOmittedRack) {
     EXPECT_EQ(list_field(path, "rack"), json::array({"rack-0"}));
     addition["rack"] = "";
     map.apply_valid_command(addition);
-    EXPECT_EQ(list_field(path, "rack"), json::array({nullptr}));
+    EXPECT_FALSE(map.run_query(path).at("items").at(0).contains("rack"));
   }
 }
 

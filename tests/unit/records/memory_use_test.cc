@@ -168,7 +168,8 @@ TEST_F(MemoryUseTest, ReaderThatChangesItsRecordsSharesTheUnchangedOnes) {
   };
   const size_t data_bytes = read_status_bytes("VmData");
   change_records(40'000, 500);
-  EXPECT_LT(read_status_bytes("VmData"), data_bytes + 16 * kMebibyte);
+  // AddressSanitizer keeps freed heap memory, which VmData counts.
+  if (!__has_feature(address_sanitizer)) EXPECT_LT(read_status_bytes("VmData"), data_bytes + 16 * kMebibyte);
   expect_equal_to_model(records, model);
 
   // Once most records have changed, the reader releases the writer's memory.
