@@ -52,7 +52,7 @@ One idle machine of 32 cores, 1,000 writers, commands/s in three alternating rou
 | 0.2 | 28,264 | 26,628 | 27,901 |
 | All steps, with an epoch for each entry | 25,315 | 27,354 | 26,131 |
 
-A second session varied one thing at a time (commit 20a50e5). Its second round lost up to 2.7 cores to other tenants.
+A second session varied one thing at a time, with temporary switches. Its second round lost up to 2.7 cores to other tenants.
 
 | Variation | Round 1 | Round 2 | Round 3 |
 | --- | --: | --: | --: |
