@@ -26,8 +26,11 @@ constexpr size_t kCompactionRatio = 8;
 // A segment's address space, which RLIMIT_AS counts: the contents, as much garbage, and the changes during a
 // compaction.
 constexpr size_t kCapacityRatio = 3;
-// A snapshot starts in a segment of this size. If it nearly filled one, a whole fleet would compact at the same time.
-constexpr size_t kMinCapacity = 32 << 20;
+// A snapshot outgrows its first segment, and then gets a roomy one. If it nearly filled a segment, a whole fleet would
+// compact at the same time.
+constexpr size_t kMinCapacity = 2 * kMinGarbageBytes;
+constexpr size_t kSmallSectionCapacityRatio = 8;
+constexpr size_t kMaxSmallSectionCapacity = 32 << 20;
 // Every reader of a host may have an overlay at the same time, so it tolerates less garbage than a segment.
 constexpr size_t kMinOverlayGarbageBytes = 1 << 20;
 // A compaction starts once a fence would copy more than this; see Segment::start_extent().
@@ -187,8 +190,10 @@ class RecordSet::SectionEditor {
     if (required_bytes > Segment::kMaxCapacity / 2) {
       throw std::system_error(ENOMEM, std::generic_category(), "a section of the map exceeds 16 GiB");
     }
+    const size_t min_capacity =
+        std::clamp(kSmallSectionCapacityRatio * required_bytes, kMinCapacity, kMaxSmallSectionCapacity);
     auto next =
-        std::make_shared<Segment>(std::clamp(kCapacityRatio * required_bytes, kMinCapacity, Segment::kMaxCapacity));
+        std::make_shared<Segment>(std::clamp(kCapacityRatio * required_bytes, min_capacity, Segment::kMaxCapacity));
     next->set_index_size(index_size);
     if (segment_ != nullptr && segment_->is_writable() && !segment_->get_extents().empty()) next->start_extent();
     next_lock_ = next->acquire_lock();
