@@ -64,6 +64,8 @@ names the last commit that changed its substance.
 - [Pacing and packet loss](fan-out-pacing.md)
 - [Fixed or adaptive intervals](adaptive-intervals.md)
 - [One delivery delay and two control loops](delivery-delay.md)
+- [Rack relays and both loops, beside etcd](beside-etcd.md)
+- [Leaving a silent member](client-failover.md)
 - [The tail latency of direct fleets](direct-fleets.md)
 - [What a directly connected client costs its host](idle-clients.md)
 - [Freshness and aggregation in a tree of relays](relay-tree.md)
