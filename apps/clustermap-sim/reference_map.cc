@@ -121,7 +121,7 @@ std::string format_batch(const std::vector<std::string>& bodies) {
   return fmt::format(R"({{"type":"batch","commands":[{}]}})", fmt::join(bodies, ","));
 }
 
-std::vector<std::string> plan_topology(const ClusterAccess& access, const MapSize& size, const RecordReader& records) {
+std::vector<std::string> plan_pools(const MapSize& size, const RecordReader& records) {
   BatchPlan plan;
   const PoolIds pool_ids = read_pool_ids(records);
   for (uint32_t index = 0; index < kPoolCount; ++index) {
@@ -133,6 +133,11 @@ std::vector<std::string> plan_topology(const ClusterAccess& access, const MapSiz
       plan.add_command(fmt::format(R"({{"type":"pool.update",{}}})", fields));
     }
   }
+  return plan.take_batches();
+}
+
+std::vector<std::string> plan_daemons(const ClusterAccess& access, const MapSize& size, const RecordReader& records) {
+  BatchPlan plan;
   if (!records.find_record(map::make_daemon_key(kSpareDaemonId))) {
     plan.add_command(format_spare_daemon_create(kSpareDaemonId));
   }

@@ -50,9 +50,10 @@ std::string format_client_grant(std::string_view name, std::string_view public_k
 std::string format_spare_daemon_create(DaemonId id);
 std::string format_batch(const std::vector<std::string>& bodies);
 
-// These return the batches that add what `records` lacks. The first creates pools and daemons, and removes the daemons
-// of an earlier, larger run. The second needs the result of the first.
-std::vector<std::string> plan_topology(const ClusterAccess& access, const MapSize& size, const RecordReader& records);
+// These return the batches that add what `records` lacks. plan_daemons() also removes the daemons of an earlier, larger
+// run. Each plan needs the result of the previous one.
+std::vector<std::string> plan_daemons(const ClusterAccess& access, const MapSize& size, const RecordReader& records);
+std::vector<std::string> plan_pools(const MapSize& size, const RecordReader& records);
 std::vector<std::string> plan_contents(const ClusterAccess& access, const MapSize& size, const RecordReader& records);
 std::vector<std::string> plan_agents(const ClusterAccess& access, const std::vector<uint32_t>& hosts, bool uses_racks,
                                      const RecordReader& records);

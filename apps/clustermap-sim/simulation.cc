@@ -60,7 +60,9 @@ class Simulation {
                size.blocklist_count);
     apply_setup_commands({fmt::format(R"({{"type":"client.grant","name":"{}","public_keys":["{}"],"pools":{{}}}})",
                                       kObserverName, access_.derive_public_key(kObserverName))});
-    apply_setup_commands(plan_topology(access_, size, observer_->get_state().records));
+    apply_setup_commands(plan_daemons(access_, size, observer_->get_state().records));
+    // The limit on PG copies depends on the daemon count, and the batches of one plan commit in any order.
+    apply_setup_commands(plan_pools(size, observer_->get_state().records));
     apply_setup_commands(plan_contents(access_, size, observer_->get_state().records));
     if (options_.uses_agents) {
       // Stalled subscribers are on the hosts of the clients.
