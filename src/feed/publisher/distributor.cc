@@ -21,6 +21,8 @@ constexpr int kPacingPercent = 75;
 constexpr Duration kMinStandbyInterval = 100ms;
 constexpr Duration kMaxStandbyInterval = 200ms;
 constexpr int kRoundsPerAnnouncement = 4;
+// Local standbys compete for CPU with the receivers of the rounds.
+constexpr int kLocalRoundsPerAnnouncement = 8;
 constexpr size_t kBacklogBytesPerSlice = 8 * kMaxWriteBytes;
 constexpr auto kHeartbeatInterval = 2s;
 // A downstream that is served without receiving anything moves to the end of the heartbeat order. This bounds the
@@ -130,8 +132,9 @@ void Distributor::update_intervals() {
     return std::chrono::duration_cast<Duration>(interval * stretch);
   };
   daemons.interval = std::min(clients.interval, stretch_interval(context_.settings.daemon_interval));
-  standbys.interval = std::max(clients.interval, std::clamp(kRoundsPerAnnouncement * clients.interval,
-                                                            kMinStandbyInterval, kMaxStandbyInterval));
+  const int round_count = rounds_.is_locally_limited() ? kLocalRoundsPerAnnouncement : kRoundsPerAnnouncement;
+  standbys.interval =
+      std::max(clients.interval, std::clamp(round_count * clients.interval, kMinStandbyInterval, kMaxStandbyInterval));
 }
 
 void Distributor::add_backlog(Downstream& downstream) {

@@ -38,6 +38,9 @@ constexpr double kMinError = -4;
 constexpr double kMinWriteSpacing = 5e-6;
 // A few slow receivers cannot be slow because of the write rate.
 constexpr double kMaxWriteSpacing = 2e-3;
+// Local receivers also wait for work that no round shortens, such as handshakes and snapshots, so their delay raises
+// the spacing at once only to about the cost of a wakeup.
+constexpr double kMaxLocalJumpSpacing = 100e-6;
 // Confirmations go with the rounds, and a subscriber whose confirmation is late turns stale.
 constexpr Duration kMaxRoundTime = 800ms;
 // Without reports, a rate that the slowest links carry.
@@ -68,7 +71,9 @@ void RoundController::update_round_time(TimePoint now) {
   write_spacing_ *= std::exp(kGain * std::clamp(sample->error, kMinError, kMaxError));
   // The gain is too low for a sudden overload. A round that is shorter than a lasting queue only adds to it.
   if (sample->error > 0 && previous.error > 0) {
-    write_spacing_ = std::max(write_spacing_, std::min(sample->delay_seconds, previous.delay_seconds) / count);
+    const double queue_spacing = std::min(sample->delay_seconds, previous.delay_seconds) / count;
+    const double max_jump_spacing = is_mostly_local ? kMaxLocalJumpSpacing : kMaxWriteSpacing;
+    write_spacing_ = std::max(write_spacing_, std::min(queue_spacing, max_jump_spacing));
   }
   const double max_spacing = std::clamp(Seconds(kMaxRoundTime).count() / count, kMinWriteSpacing, kMaxWriteSpacing);
   write_spacing_ = std::clamp(write_spacing_, kMinWriteSpacing, max_spacing);

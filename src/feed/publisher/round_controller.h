@@ -24,6 +24,8 @@ class RoundController {
   void add_sample(const Downstream& downstream, Duration queueing_delay);
   // Exceeds `client_interval` only while the queueing delay is a large part of the round.
   Duration get_round_time() const;
+  // Whether receivers on this machine, rather than the network, determine the round.
+  bool is_locally_limited() const { return previous_sample_.is_local; }
 
  private:
   struct Sample {
