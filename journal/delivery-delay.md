@@ -78,10 +78,33 @@ for the slowest machine, which the signal ignores by design.
 | The same with 6 | | | 386, p50 103 |
 | A fixed round of 80 ms | | | 321, p50 88 |
 
-**These are worse than ad3a4a8, and the cause is not found.** With agents the median delay was 4 ms while the 90th percentile was 25, so the
+**These are worse than ad3a4a8.** With agents the median delay was 4 ms while the 90th percentile was 25, so the
 first rule kept a round of 13 ms on a machine without reserve. But a fixed round that leaves 12 cores idle has a long tail too, and the
 2,200 direct subscribers were written to at once in every run, so pacing is not the only cause. At 64,000 the round stayed at its interval and the
 members took 16 cores; slices were then restored to 64 writes, and pacing to 75% of the round.
+
+A second series ran beside ad3a4a8, one run of 8 s each, as p50 / p99 in ms. The steal in cores is in parentheses where it exceeded 0.1;
+those runs say little about their variant.
+
+| Variant | 2,200 direct | 64,000 direct | 2,200 agents |
+| --- | --- | --- | --- |
+| ad3a4a8 | 8.6 / 14.2 | 114 / 129 | 30 / 133 |
+| The loop | 8.2 / 27.8 | 126 / 170 | 155 / 558 (2.1) |
+| Seals at least 3; 10; 20 ms apart | 8.7 / 40.6 | 124 / 165 | 309 / 760 (5.1) |
+| A fixed round of 1; 100; 80 ms, the last with 20 ms seals | 8.5 / 13.8 | 126 / 186 | 98 / 350 (0.9) |
+| Another machine, after e459e41: a round that decays without samples | 8.3 / 26.4 | | |
+| Also no jump and no round beyond the interval for local receivers | 9.0 / 14.4 | 539 / 1,155 (4.0) | 207 / 626 (4.9) |
+| A fixed round of 25 ms | | | 56 / 271 |
+| The same with 10 ms seals and no probes | | | 79 / 464 (3.1) |
+
+- **2,200 direct: the jump.** While the fleet connects, probes wait behind handshakes and snapshots. The round jumped to 41 to 57 ms, and
+  the load's first second set the p99. For local receivers the jump now ends at 100 us per downstream, as in 0.2.
+- **Fewer epochs gain nothing** for direct fleets, so no seal interval was restored.
+- **The larger fleets lose with a fixed round too**, so the loop is not their only cause. At 64,000 the round stays at its interval, and the
+  relays take 13.2 cores against 11.0 and the receivers 10.7 against 9.9. A profile at 16,000 showed no single large new function; the
+  largest were `DeliveryReporter::collect_status` and `DeliveryMonitor::append_probe`. With agents and a round of 25 ms, the relays take 4.9
+  cores against 3.2 and the agents 12.6 against 11.7. Local standbys had up to twice the announcements of 0.2, whose interval is restored;
+  that change was not measured by itself.
 
 ### What failed
 
