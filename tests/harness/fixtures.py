@@ -138,6 +138,11 @@ class FixtureWriter(contextlib.ExitStack):
         self.apply_command("blocklist.add", client="vm", instance_id="old")
         self.apply_command("blocklist.add", address="203.0.113.0/28")
         self.apply_command("agent.add", host="host0", public_key=self.public_key)
+        self.apply_command("agent.add", host="compute", public_key=self.public_key, rack="rack0")
+        self.apply_command("relay.add", name="rack0-a", address="127.0.0.1:2", rack="rack0")
+        self.apply_command("token.create", name="enroller", role="enroller", token_sha256=hash_token("b"))
+        self.apply_command("token.rotate", name="enroller", token_sha256=hash_token("c"))
+        self.apply_command("maintenance.enter", scope="host:host3", force=True)
         self.apply_command("relay.add", name="removed", address="127.0.0.1:1")
         self.apply_command("relay.remove", name="removed")
         for path, body in (("revocations", {"key_sha256": "ab" * 32}), ("budget", {"max_records": 123_456})):

@@ -1,4 +1,4 @@
-"""The files of a killed member, a backup and a later subscriber cache that release 0.2.0 wrote.
+"""The files of a killed member, a backup and a later subscriber cache that releases 0.2.0 and 0.3.0 wrote.
 
 clustermapd-next embeds another module than the fixture, as a later release does.
 """
@@ -14,9 +14,10 @@ from harness.subscribers import grant_client
 from harness.upgrades import check_equal_results, contains_fields, replace_program, switch_module
 
 
-@pytest.fixture
-def expected(tmp_path):
-    return extract_fixture("member-backup-and-cache-v2.tar.xz", tmp_path)
+@pytest.fixture(params=[2, 3], ids="v{}".format)
+def expected(tmp_path, request):
+    version = request.param
+    return extract_fixture(f"member-backup-and-cache-v{version}.tar.xz", tmp_path) | {"version": version}
 
 
 @pytest.fixture(params=["clustermapd", "clustermapd-next"])
@@ -42,8 +43,9 @@ def check_upgrade(member, expected, source):
     assert member.get_status()["active_module"] == expected["module"]
     check_records(member, expected, source)
     member.cluster.apply_command({"type": "flag.set", "flag": "noin", "scope": "host:host0"})
-    answer = member.send_command({"type": "daemon.mark_down", "id": 0}).json
-    assert answer["status"] == "refused" and "upgrade finalize" in answer["error"]["message"]
+    if expected["version"] == 2:  # Its module checks no evidence.
+        answer = member.send_command({"type": "daemon.mark_down", "id": 0}).json
+        assert answer["status"] == "refused" and "upgrade finalize" in answer["error"]["message"]
     replace_program(member, "clustermapd-next")
     switch_module(member)
     member.cluster.apply_command({"type": "flag.unset", "flag": "noin", "scope": "host:host0"})
