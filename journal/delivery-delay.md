@@ -106,6 +106,18 @@ those runs say little about their variant.
   cores against 3.2 and the agents 12.6 against 11.7. Local standbys had up to twice the announcements of 0.2, whose interval is restored;
   that change was not measured by itself.
 
+The result then ran alternately with ad3a4a8, with the workload of `bench/run propagation --duration 8`. Time allowed three rounds only for
+the first case, and the machine was noisy. Each run is p50 / p99 in ms (steal in cores).
+
+| Case | ad3a4a8 | With both changes |
+| --- | --- | --- |
+| 2,200 direct | 22 / 63 (7.9), 17 / 31 (5.3), 8.2 / 13.3 (0) | 9.7 / 16.6 (0.4), 9.2 / 20.2 (0.8), 8.9 / 15.9 (0) |
+| 64,000 direct | 280 / 869 (4.0), 383 / 662 (6.4) | 268 / 443 (2.8), 168 / 301 (0) |
+| 2,200 agents | 64 / 194 (4.9) | 152 / 595 (4.3) |
+
+**Without steal, both direct fleets are still slower than with ad3a4a8, and the agents' p99 is three times as long at equal steal.** The cause
+for the two large fleets is not found. The relays of agents still take 4.6 cores against 2.6, which is the next thing to profile.
+
 ### What failed
 
 - **A gain for each sample, and one sample for each overdue probe.** In the simulation, a link that suddenly carried a fifth of the
