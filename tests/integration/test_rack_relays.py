@@ -128,7 +128,7 @@ def test_only_a_relay_without_a_rack_has_several_processes(cluster):
         relay.write_settings({})
         relay.start()
         wait_until(lambda: "rack_assigned" in relay.log_file.read_text(), "the relay's record")
-    expected_count = min(max(os.cpu_count() * 3 // 4, 1), 16)
+    expected_count = min(max(len(os.sched_getaffinity(0)) * 3 // 4, 1), 16)
     wait_until(lambda: len(relays[0].find_process_ids("role relay")) == expected_count, "the core relay's processes")
     assert len(relays[1].find_process_ids("role relay")) == 1
 
