@@ -31,7 +31,7 @@ recording machine. Two machines run the standalone and rack relays, two the reco
 | Racks | 1,900 subscribers on 160 agents and 40 rack relays | Four more rack relays, which lose power |
 | Restores | None | Restored after some power losses of all members |
 | Upgrade | That of 0.2: 660 subscribers on 80 agents | Starts on 0.2 and is upgraded member by member between the faults. Agents and libraries stay on 0.2 |
-| Holds, in the second run | None | A record that aborts the canary is added and removed every few seconds |
+| Holds, from the second run on | None | A record that aborts the canary is added and removed every few seconds |
 
 During the random power losses, the members' links have 4 to 8 ms of delay and their disks 1,500 operations per second. A commit
 then takes about 50 ms, so at 300 commands per second each loss finds commands at every step of it.
@@ -53,7 +53,7 @@ No disk was lost, so `lost_disk_serves_nothing` had no evidence. A new command w
 
 - **`library_epochs_increase`: the fault was wrong.** After a power loss of its host, a client served its cached epoch 21,348,
   as stale, although it had held 22,615. The high-water mark is not synced, and is trusted only within one boot of the kernel. This
-  power loss drops unsynced writes without a reboot, which no machine does. In the second run each start of a host gets a new boot id.
+  power loss drops unsynced writes without a reboot, which no machine does. From the second run on, each start of a host gets a new boot id.
   The check is unchanged, and a second person has checked the reasoning.
 - **`barriers_outlast_down_daemons`** failed only while every member ran 0.2, which does not make that promise.
 - **`expected_status`:** until the finalization, a new gateway refuses `daemon.replace` and `daemon.remove` without `force`,
@@ -62,9 +62,36 @@ No disk was lost, so `lost_disk_serves_nothing` had no evidence. A new command w
 - **A kept module is not synced.** The first power loss came within a minute of the first start, and tore the module of 0.2. The
   upgraded members detected that, and ran it in the interpreter with the same results.
 
+## Second and third runs
+
+Both repeat those faults, and add the destruction and replacement of a member's machine, whose successor starts cut off from its
+peers. The upgraded cluster is then finalized, loses power, and is rolled back to 0.2 member by member. The second run uses the
+first one's seed, and confirmed that the power loss keeps the kernel's boot id. The third has another seed and shorter gaps.
+
+| | Second, at d795ece | Third, at 978a2fd |
+| --- | --- | --- |
+| Power losses: all members, one member, relays, hosts | 13, 12, 3, 4 | 14, 17, 8, 5 |
+| Direct: applied by the recorder, by the simulator | 16,368; 63,136. Passed | 13,886; 59,964. Passed |
+| Racks | 16,504; 62,382. Passed | 13,751; 59,796. Passed |
+| Restores: three | Passed | Passed |
+| Holds | 58. Passed | 69. Passed |
+| Upgrade and rollback | 14,376; 62,476. The two failures of the first run | 12,171; 59,723. The same |
+| Slowest restart of all, until a new command is applied | 2.3 s | 2.7 s |
+| Slowest subscriber: direct, racks | 37 s, 8 s | 49 s, 9 s |
+
+**Open: the slowest direct subscriber.** In the first run it was 10.5 s behind. In the later ones its delay begins when the links
+of the standalone relay and of one member are limited to 1 Mbit/s, for 12 s, and ends during the following power losses. Subscribers that kept their
+connection were up to 25 s behind. No check bounds this time, and every recorded subscriber that lagged was stale. The pacing of relays
+changed between the runs, and so did the relay's machine, which gained a cluster and a core. The cause is not known.
+
+**Not checked on separate machines:** the barrier of daemons that serve by peering, guards of erasures, restores with a cache or
+with later fences, changes of the membership, a rack relay's authority, the limit on bulk writes, and new commands before a finalization.
+Tests on one machine cover each.
+
 ## Reviews
 
 - **The barrier returned too early** if a primary that serves by peering had been down for over 3 s, and its peers had been cut
   off with it and kept renewing its lease. Found by reading, and fixed with a test; see [barrier.md](barrier.md).
 - Reading the tentative entries, renewals, followers' votes, read confirmation and the evidence check found no wrong answer.
+- The first rule for [abandoned incarnations](abandoned-incarnations.md) could have hidden a real loss. It was corrected before it landed.
 - Of the changed tests, one had lost coverage: nothing pinned the fuel prices of `host_v2`, on which the module of 0.2 runs. It does again.
