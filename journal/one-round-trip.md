@@ -65,6 +65,9 @@ So "each entry is an epoch" holds up to 5,000 commands/s, and the last row appli
 also needed for the controller's single-epoch batches and for leaders of 0.2. Fences and revocations wait for neither the seal
 nor the pacing of entries.
 
+The released code reached 22,877, 22,668 and 22,554 commands/s on another idle machine, and 0.2 right afterwards 24,760, 25,732 and
+24,830, with 16.7 against 14.1 server cores. That is **9% worse**, and is not profiled.
+
 ## One machine: no gain
 
 | Commit p99 at 200 commands/s, ms | Round 1 | Round 2 | Round 3 |
