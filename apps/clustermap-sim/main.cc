@@ -62,6 +62,10 @@ void add_load_options(CLI::App& app, Options& options) {
   app.add_option("--writers", options.writer_count, "Closed-loop writers, instead of --rate")
       ->check(CLI::Range(0, 10'000));
   app.add_option("--burst-rate", options.burst_rate, "Commands per second of a second principal")->check(rate_range);
+  app.add_option("--reweight-at", options.mass_reweight_seconds,
+                 "A second principal reweights every daemon this many seconds into the load")
+      ->check(CLI::NonNegativeNumber)
+      ->excludes("--partition-rack-at");
   app.add_option("--duration", options.duration_seconds, "Seconds of load")->check(CLI::Range(0.01, 1e6));
   app.add_flag("--interactive", options.is_interactive, "Take commands from standard input, whose end ends the load");
   app.add_option("--malformed-percent", options.mix.malformed_percent, "Share of malformed commands")
@@ -85,8 +89,12 @@ void validate_options(const Options& options, bool is_joining) {
   if (options.rack_partition_seconds && options.daemon_count < 2 * kRackCount) {
     throw std::invalid_argument(fmt::format("--partition-rack-at needs at least {} --daemons", 2 * kRackCount));
   }
+  if (options.rack_failure_seconds && options.mass_reweight_seconds > options.rack_failure_seconds) {
+    throw std::invalid_argument("--reweight-at must not exceed --fail-rack-at");
+  }
   for (const auto& [name, seconds] : {std::pair{"--fail-rack-at", options.rack_failure_seconds},
-                                      std::pair{"--partition-rack-at", options.rack_partition_seconds}}) {
+                                      std::pair{"--partition-rack-at", options.rack_partition_seconds},
+                                      std::pair{"--reweight-at", options.mass_reweight_seconds}}) {
     if (seconds > options.duration_seconds) {
       throw std::invalid_argument(fmt::format("{} {} exceeds --duration {}", name, *seconds, options.duration_seconds));
     }

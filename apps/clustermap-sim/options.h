@@ -53,6 +53,7 @@ struct Options {
   double timeout_seconds = 60;
   std::optional<double> rack_failure_seconds;
   std::optional<double> rack_partition_seconds;
+  std::optional<double> mass_reweight_seconds;
   uint64_t seed = 1;
   uint32_t process_count = 0;  // 0 derives it from the subscriber count and the core count.
   std::string listen_address;

@@ -40,6 +40,10 @@ class Simulation {
     load_reference_map();
     start_fleet();
     start_load();
+    if (options_.mass_reweight_seconds) {
+      wait_for_load_time(*options_.mass_reweight_seconds);
+      load_->start_mass_change(MassChange::kReweight);
+    }
     if (options_.rack_failure_seconds) fail_and_restart_rack(*options_.rack_failure_seconds);
     if (options_.rack_partition_seconds) partition_rack(*options_.rack_partition_seconds);
     if (options_.is_interactive) run_input_commands();
@@ -163,7 +167,7 @@ class Simulation {
 
   void start_load() {
     const ClusterAccess burst_access{access_.config, encode_hex(access_.derive_secret("burst token"))};
-    if (options_.burst_rate > 0 || options_.is_interactive) {
+    if (options_.burst_rate > 0 || options_.mass_reweight_seconds || options_.is_interactive) {
       apply_setup_commands(
           {fmt::format(R"({{"type":"token.create","name":"sim-burst","role":"operator","token_sha256":"{}"}})",
                        encode_hex(to_view(compute_sha256({burst_access.token}))))});

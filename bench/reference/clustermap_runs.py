@@ -60,6 +60,8 @@ def add_report_figures(run: Run, result: Result, report: Any) -> None:
     if report["burst_commands"]["applied"]:
         result.figures["burst_commands_per_s"] = report["burst_commands"]["applied"] / run.duration_s
         result.figures["burst_refused_commands"] = report["burst_commands"]["refused"]
+    if report["mass_reweight_ms"]["count"]:
+        result.figures["mass_reweight_ms"] = report["mass_reweight_ms"]["max"]
     if report["rack_failure"]["report_count"]:
         result.figures["rack_down_epochs"] = report["rack_failure"]["epoch_count"]
         result.figures["rack_down_ms"] = report["rack_failure"]["latency_ms"]

@@ -122,6 +122,7 @@ def test_runs_of_different_sizes_share_a_production_cluster(cluster, start_simul
     assert report["commands"]["rejected"] > 0 and report["burst_commands"]["applied"] > 0
     report = run_simulator("--daemons", 4, "--clients", 0, "--fail-rack-at", 0)
     assert report["rack_failure"]["down_count"] == 1
+    assert run_simulator(*SMALL_FLEET, "--reweight-at", 0.5)["mass_reweight_ms"]["count"] == 40
     report = run_simulator(*SMALL_FLEET, "--load-only", "--writers", 20)
     assert report["subscriber_count"] == 0 and report["commit_ms"]["count"] > 0
 
