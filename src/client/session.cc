@@ -122,7 +122,7 @@ class Session::Implementation final : public LinkOwner {
 
   void perform_effect(const effect::OpenLink& effect) {
     links_.push_back(std::make_unique<RelayLink>(group_, *this, effect.link_id, effect.endpoint, source_, !is_client_,
-                                                 effect.probe_epoch));
+                                                 effect.probe));
   }
 
   void perform_effect(const effect::CloseLink& effect) {

@@ -19,12 +19,10 @@ constexpr size_t kOwnerPrefetchBytes = 256;
 }  // namespace
 
 RelayLink::RelayLink(SessionGroup::State& group, LinkOwner& owner, feed::LinkId id, const net::Endpoint& endpoint,
-                     const std::optional<net::SocketAddress>& source, bool is_urgent,
-                     std::optional<EpochNumber> probe_epoch)
+                     const std::optional<net::SocketAddress>& source, bool is_urgent, std::optional<RelayProbe> probe)
     : group_(group), owner_(owner), id_(id), is_expensive_(!is_urgent) {
   std::string alpn_list(is_urgent ? kDaemonAlpnList : "");
-  if (probe_epoch)
-    alpn_list += fmt::format("{}{}{:020}", kProbeAlpnList, kProbeEpochAlpnPrefix, uint64_t{*probe_epoch});
+  if (probe) alpn_list += encode_relay_probe(*probe);
   attempt_ = group.connector.connect_to(
       endpoint,
       [this, host = endpoint.host, alpn_list](Result<int> descriptor) {

@@ -65,7 +65,7 @@ class RelayLink {
  public:
   // Starts to connect. A link `is_urgent` unless it is a client's: the group and the relay serve its handshake first.
   RelayLink(SessionGroup::State& group, LinkOwner& owner, feed::LinkId id, const net::Endpoint& endpoint,
-            const std::optional<net::SocketAddress>& source, bool is_urgent, std::optional<EpochNumber> probe_epoch);
+            const std::optional<net::SocketAddress>& source, bool is_urgent, std::optional<RelayProbe> probe);
   ~RelayLink() { close_link(); }
 
   feed::LinkId get_id() const { return id_; }

@@ -17,12 +17,16 @@ constexpr Duration kMaxRebalanceDelay = 40s;
 constexpr Duration kMaxRackReturnDelay = 2s;
 // This many standalone relays are tried for a standby before any member.
 constexpr size_t kStandaloneStandbyCandidates = 6;
+// A search tries this many relays. It waits this long for a greeting, and up to as long before its first attempt.
+constexpr size_t kMaxSearchedRelays = 8;
+constexpr Duration kSearchInterval = 20ms;
 
 }  // namespace
 
 TimePoint AttemptSchedule::get_attempt_time(size_t open_attempt_count) const {
   if (goal_ == Goal::kNone) return TimePoint::max();
   if (goal_ == Goal::kRebalance) return rebalance_endpoint_ ? attempt_time_ : TimePoint::max();
+  if (goal_ == Goal::kSearch) return is_search_complete_ ? TimePoint::max() : search_time_;
   const TimePoint time = goal_ == Goal::kFeed ? attempt_time_ : std::max(attempt_time_, probe_time_);
   if (open_attempt_count == 0) return time;
   return std::max(time, last_start_time_ + timing_.parallel_attempt_delay * static_cast<int>(open_attempt_count));
@@ -32,7 +36,8 @@ void AttemptSchedule::set_goal(Goal goal, TimePoint now) {
   const Goal previous_goal = std::exchange(goal_, goal);
   if (goal == previous_goal) return;
   goal_time_ = now;
-  if (goal == Goal::kNone || goal == Goal::kFeed) return;
+  if (goal == Goal::kSearch) search_time_ = now + draw_duration({}, kSearchInterval);
+  if (goal == Goal::kNone || goal == Goal::kFeed || goal == Goal::kSearch) return;
   // A relay that is suspect only at times would otherwise restart the delay for ever.
   if (std::exchange(keeps_attempt_time_, keeps_attempt_time_ || goal == Goal::kFailover)) return;
   const Duration max_delay = goal == Goal::kStandby ? timing_.standby_delay : timing_.first_probe_delay;
@@ -50,6 +55,14 @@ std::optional<net::Endpoint> AttemptSchedule::start_attempt(const RelayOrder& or
     return attempts.size() >= kMaxStandaloneAttempts + timing_.max_member_attempts ||
            count >= (tier == RelayTier::kMember ? timing_.max_member_attempts : kMaxStandaloneAttempts);
   };
+  const auto is_excluded = [&](const net::Endpoint& endpoint) {
+    return is_tier_full(order.get_tier(endpoint)) ||
+           std::ranges::count(attempts, endpoint) + std::ranges::count(connected, endpoint) > 0;
+  };
+  if (goal_ == Goal::kSearch) {
+    search_time_ = now + kSearchInterval;
+    return continue_search(order, is_excluded);
+  }
   // A standby is not urgent, and a member that holds it would have to feed it after a failure.
   const size_t first_member_index =
       goal_ == Goal::kStandby ? order.get_rack_relays().size() +
@@ -60,8 +73,7 @@ std::optional<net::Endpoint> AttemptSchedule::start_attempt(const RelayOrder& or
     const net::Endpoint& endpoint = order.get_endpoint(order_index_ + count);
     const RelayTier tier = order.get_tier(endpoint);
     if (tier == RelayTier::kMember && order_index_ + count < first_member_index) continue;
-    if (is_tier_full(tier) || std::ranges::count(attempts, endpoint) + std::ranges::count(connected, endpoint) > 0)
-      continue;
+    if (is_excluded(endpoint)) continue;
     choice = endpoint;
     // A relay of the rack that was left for being slow is still the best standby.
     if (endpoint == failed_endpoint_ && (tier != RelayTier::kRack || goal_ != Goal::kStandby)) continue;
@@ -72,7 +84,22 @@ std::optional<net::Endpoint> AttemptSchedule::start_attempt(const RelayOrder& or
   return choice;
 }
 
+std::optional<net::Endpoint> AttemptSchedule::continue_search(
+    const RelayOrder& order, const std::function<bool(const net::Endpoint&)>& is_excluded) {
+  for (size_t index = 0; index < order.get_period() && searched_endpoints_.size() < kMaxSearchedRelays; ++index) {
+    const net::Endpoint& endpoint = order.get_endpoint(index);
+    if (!is_excluded(endpoint) && std::ranges::count(searched_endpoints_, endpoint) == 0) return endpoint;
+  }
+  is_search_complete_ = true;
+  return std::nullopt;
+}
+
 void AttemptSchedule::record_failure(const net::Endpoint& endpoint, bool was_reached, TimePoint now) {
+  if (goal_ == Goal::kSearch) {
+    searched_endpoints_.push_back(endpoint);
+    search_time_ = now;
+    return;
+  }
   failed_endpoint_ = endpoint;
   Duration max_delay = timing_.retry_delay.get_delay(failure_count_++);
   if (was_reached) max_delay = std::max(max_delay, kRefusalDelay.get_delay(refusal_count_++));
@@ -83,6 +110,7 @@ void AttemptSchedule::record_failure(const net::Endpoint& endpoint, bool was_rea
 }
 
 void AttemptSchedule::record_declined_probe(const net::Endpoint& endpoint, TimePoint now) {
+  if (goal_ == Goal::kSearch) return record_failure(endpoint, false, now);
   failed_endpoint_ = endpoint;
   last_start_time_ = {};
   if (goal_ != Goal::kRebalance) probe_time_ = now + draw_probe_delay(timing_.declined_probe_delay);
@@ -104,6 +132,9 @@ void AttemptSchedule::record_feed_end(const net::Endpoint& endpoint, TimePoint n
 
 void AttemptSchedule::record_confirmation(TimePoint confirmation_time) {
   if (goal_ == Goal::kNone && confirmation_time >= goal_time_ + kStableDuration) record_success();
+  if (confirmation_time < search_time_ + kStableDuration) return;
+  searched_endpoints_.clear();
+  resume_search();
 }
 
 void AttemptSchedule::expedite_attempt(TimePoint now) {

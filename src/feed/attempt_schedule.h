@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <random>
 
 #include "feed/relay_directory.h"
@@ -16,6 +17,7 @@ class AttemptSchedule {
     kFeed,       // There is none.
     kStandby,    // The feeding link is healthy, and the standby is missing or failing.
     kFailover,   // The feeding link is suspect, and no standby is better.
+    kSearch,     // Both links are silent or stale, so each other relay is tried once, without a backoff.
     kRebalance,  // The feeding link is healthy, but its relay is not the preferred one.
   };
   static constexpr size_t kMaxStandaloneAttempts = 2;
@@ -30,7 +32,10 @@ class AttemptSchedule {
   int get_failure_count() const { return failure_count_; }
   TimePoint get_attempt_time(size_t open_attempt_count) const;
   TimePoint get_rebalance_time() const { return rebalance_time_; }
+  bool is_search_complete() const { return is_search_complete_; }
 
+  // A greeting has ended the open attempts, whose relays a search must therefore try again.
+  void resume_search() { is_search_complete_ = false; }
   void set_goal(Goal goal, TimePoint now);
   // Returns the next relay of `order` that is neither among `attempts` nor `connected`, or nullopt if none may be
   // tried.
@@ -57,6 +62,8 @@ class AttemptSchedule {
   void set_outside_rack(bool is_outside_rack, TimePoint now);
 
  private:
+  std::optional<net::Endpoint> continue_search(const RelayOrder& order,
+                                               const std::function<bool(const net::Endpoint&)>& is_excluded);
   Duration draw_duration(Duration minimum, Duration maximum);
   Duration draw_probe_delay(const Backoff& backoff);
   void record_success();
@@ -69,6 +76,9 @@ class AttemptSchedule {
   TimePoint attempt_time_;
   bool keeps_attempt_time_ = false;  // A new goal adds no delay to it.
   bool is_outside_rack_ = false;
+  bool is_search_complete_ = false;
+  TimePoint search_time_;                          // Of the next attempt of a search.
+  std::vector<net::Endpoint> searched_endpoints_;  // They have failed or declined since the feed was last stable.
   TimePoint last_start_time_;
   TimePoint feed_start_time_;
   TimePoint probe_time_;  // No attempt beside a feeding link starts earlier.

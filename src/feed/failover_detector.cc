@@ -35,7 +35,8 @@ void FailoverDetector::observe_links(const SubscriberLink* feeding, const Subscr
     proof_time_ = std::min(proof_time_, now);
   }
   const bool is_leading =
-      now >= feeding->get_suspect_time(true) && now < standby->get_relay_confirmation_time() + timing_.suspect_age;
+      now >= std::min(feeding->get_suspect_time(true), feeding->get_silence_time()) &&
+      now < std::min(standby->get_relay_confirmation_time() + timing_.suspect_age, standby->get_outage_time());
   lead_start_time_ = is_leading ? std::min(lead_start_time_, now) : TimePoint::max();
 }
 

@@ -7,10 +7,9 @@ namespace clustermap::feed {
 // Decides when a subscriber leaves its feeding link for its standby. It needs evidence that the standby is better and
 // has quorum, and never acts on age alone, so neither an election nor a loss of quorum moves a subscriber:
 // - The feeding link still lacks an epoch 150 ms after the standby had it, and the standby has passed a read barrier
-// since its
-//   announcement.
-// - Or the standby has stayed confirmed for a while during which the feeding link was suspect. This covers a cluster
-//   without new epochs, where the daemons' notices would otherwise be lost.
+//   since its announcement.
+// - Or the standby has stayed confirmed for a while during which the feeding link was suspect or silent. This covers a
+//   cluster without new epochs, where the daemons' notices would otherwise be lost.
 // Each switch that does not help doubles these delays, because the slow part may be the subscriber itself.
 class FailoverDetector {
  public:

@@ -273,13 +273,20 @@ void Subscriber::send_history_queries() {
 
 void Subscriber::send_confirmation_requests(TimePoint now, TimePoint due_time) {
   for (SubscriberLink* link : {feeding_.get(), standby_.get()}) {
-    const bool is_feeding = link == feeding_.get();
-    const TimePoint barrier_time = is_feeding ? barrier_time_ : failover_detector_.get_barrier_time(now);
-    if (link == nullptr || link->get_next_request_time(is_feeding, barrier_time) > due_time) {
-      continue;
-    }
-    effects_.emplace_back(effect::SendRequest{link->get_id(), link->start_request(barrier_time, get_held(), now)});
+    if (link == nullptr || get_next_request_time(*link, now) > due_time) continue;
+    effects_.emplace_back(
+        effect::SendRequest{link->get_id(), link->start_request(get_barrier_time(*link, now), get_held(), now)});
   }
+}
+
+TimePoint Subscriber::get_barrier_time(const SubscriberLink& link, TimePoint now) const {
+  return &link == feeding_.get() ? barrier_time_ : failover_detector_.get_barrier_time(now);
+}
+
+TimePoint Subscriber::get_next_request_time(const SubscriberLink& link, TimePoint now) const {
+  const bool is_feeding = &link == feeding_.get();
+  return link.get_next_request_time(is_feeding, get_barrier_time(link, now), (is_feeding ? standby_ : feeding_).get(),
+                                    now);
 }
 
 void Subscriber::update_state(TimePoint now) {
@@ -318,10 +325,11 @@ void Subscriber::update_deadline(TimePoint now) {
   for (const SubscriberLink* link : {feeding_.get(), standby_.get()}) {
     if (link == nullptr) continue;
     const bool is_feeding = link == feeding_.get();
-    const TimePoint barrier_time = is_feeding ? barrier_time_ : failover_detector_.get_barrier_time(now);
-    time = std::min({time, get_timeout_time(*link), link->get_next_request_time(is_feeding, barrier_time)});
+    time = std::min({time, get_timeout_time(*link), get_next_request_time(*link, now)});
+    add_if_future(link->get_silence_time());
     if (link->is_admitted()) add_if_future(is_feeding ? link->get_suspect_time(true) : get_standby_suspect_time(now));
   }
+  add_if_future(get_outage_time());
   if (is_connected()) time = std::min(time, rebalance_ ? rebalance_->end_time : schedule_.get_rebalance_time());
   if (is_standby_obsolete(now) || can_complete_rebalance(now)) time = now;
   if (schedule_.get_goal() == Goal::kNone && !attempts_.empty()) time = now;

@@ -67,6 +67,8 @@ class Subscriber {
   void deliver_history_page(pb::RelayEvent event);
   // Sends those that are due by `due_time`.
   void send_confirmation_requests(TimePoint now, TimePoint due_time);
+  TimePoint get_barrier_time(const SubscriberLink& link, TimePoint now) const;
+  TimePoint get_next_request_time(const SubscriberLink& link, TimePoint now) const;
   // Derives the status, the goal and the deadline from the state. Every public function that changes it ends here.
   void update_state(TimePoint now);
   void update_status(TimePoint now);
@@ -100,6 +102,8 @@ class Subscriber {
   Goal find_goal(TimePoint now) const;
   bool is_feed_suspect(TimePoint now) const { return is_connected() && now >= feeding_->get_suspect_time(true); }
   TimePoint get_standby_suspect_time(TimePoint now) const;
+  // The time from which neither link is likely to supply a new epoch, or TimePoint::max().
+  TimePoint get_outage_time() const;
   bool is_outside_rack() const;
   bool is_standby_obsolete(TimePoint now) const;
   bool can_complete_rebalance(TimePoint now) const;

@@ -5,6 +5,7 @@
 #include "feed/epoch_verifier.h"
 #include "feed/freshness.h"
 #include "net/endpoint.h"
+#include "protocol/relay_probe.h"
 
 namespace clustermap::feed {
 
@@ -32,8 +33,7 @@ namespace effect {
 struct OpenLink {
   LinkId link_id;
   net::Endpoint endpoint;
-  // Present if the subscriber has a relay, and no use for a stale one that lacks a newer epoch. See kProbeAlpnList.
-  std::optional<EpochNumber> probe_epoch;
+  std::optional<RelayProbe> probe;  // Present if the subscriber has a relay.
 };
 // The driver reports nothing more of the link.
 struct CloseLink {

@@ -78,6 +78,7 @@ Status Subscriber::handle_greeting(SubscriberLink& link, const pb::RelayEvent::G
 void Subscriber::send_hello(SubscriberLink& link, const pb::RelayEvent::Greeting& greeting, TimePoint now) {
   pb::SubscriberHello hello = hello_;
   hello.set_standby(&link == standby_.get());
+  schedule_.resume_search();
   link.start_hello(hello, greeting, get_held(), now);
   effects_.emplace_back(effect::SendHello{link.get_id(), std::move(hello)});
 }
@@ -143,8 +144,13 @@ void Subscriber::start_attempt(TimePoint now) {
   const std::optional<net::Endpoint> endpoint = schedule_.start_attempt(get_relay_order(), attempted, connected, now);
   if (!endpoint) return;
   attempts_.push_back(std::make_unique<SubscriberLink>(next_link_id_++, *endpoint, timing_, now));
-  effects_.emplace_back(effect::OpenLink{attempts_.back()->get_id(), *endpoint,
-                                         feeding_ ? std::optional(get_held().epoch) : std::nullopt});
+  std::optional<RelayProbe> probe;
+  if (feeding_) {
+    // Every subscriber searches during a slow election, whose end must not cost each of them a handshake.
+    const bool may_await_election = feeding_->is_relay_stale() || (standby_ && standby_->is_relay_stale());
+    probe = {get_held().epoch, schedule_.get_goal() == Goal::kSearch && may_await_election};
+  }
+  effects_.emplace_back(effect::OpenLink{attempts_.back()->get_id(), *endpoint, probe});
 }
 
 void Subscriber::switch_to_standby(std::string_view cause, TimePoint now) {
@@ -179,7 +185,11 @@ void Subscriber::fail_link(SubscriberLink& link, const Error& cause, TimePoint n
     schedule_.record_failure(endpoint, !is_lost, now);
   }
   if (rebalance_ && rebalance_->endpoint == endpoint) end_rebalance(now);
-  if (&link == standby_.get()) return close_link(standby_);
+  if (&link == standby_.get()) {
+    // The same fault may have silenced the feeding relay.
+    if (timing_.keeps_standby && link.is_admitted()) feeding_->expedite_request();
+    return close_link(standby_);
+  }
   if (&link == feeding_.get()) {
     close_link(feeding_);
     close_link(standby_);
@@ -208,7 +218,11 @@ AttemptSchedule::Goal Subscriber::find_goal(TimePoint now) const {
   if (!feeding_) return Goal::kFeed;
   if (!feeding_->is_admitted() || (standby_ && !standby_->is_admitted())) return Goal::kNone;
   const bool needs_standby = !standby_ || now >= get_standby_suspect_time(now);
-  if (is_feed_suspect(now)) return needs_standby ? Goal::kFailover : Goal::kNone;
+  const bool has_outage = now >= get_outage_time();
+  if (has_outage && !schedule_.is_search_complete()) return Goal::kSearch;
+  if (is_feed_suspect(now) && needs_standby) return Goal::kFailover;
+  if (has_outage && !attempts_.empty() && schedule_.get_goal() == Goal::kSearch) return Goal::kSearch;
+  if (is_feed_suspect(now)) return Goal::kNone;
   if (rebalance_ && !(standby_ && standby_->get_endpoint() == rebalance_->endpoint)) return Goal::kRebalance;
   // After a restart of the cluster, every feed is served before any standby.
   return needs_standby && timing_.keeps_standby && !feeding_->has_backlog(get_held().epoch) ? Goal::kStandby
@@ -219,6 +233,11 @@ AttemptSchedule::Goal Subscriber::find_goal(TimePoint now) const {
 TimePoint Subscriber::get_standby_suspect_time(TimePoint now) const {
   const TimePoint time = standby_->get_suspect_time(false);
   return timing_.keeps_standby && is_feed_suspect(now) ? time - kMaxFreshAge + timing_.suspect_age : time;
+}
+
+TimePoint Subscriber::get_outage_time() const {
+  if (!timing_.keeps_standby || !feeding_ || feeding_->has_backlog(get_held().epoch)) return TimePoint::max();
+  return std::max(feeding_->get_outage_time(), standby_ ? standby_->get_outage_time() : TimePoint::min());
 }
 
 bool Subscriber::is_outside_rack() const {

@@ -16,6 +16,11 @@ constexpr Duration kMaxDownloadDuration = 10min;
 // Bounds the load of a fleet that has lost quorum. A heartbeat announces its return.
 constexpr Duration kStaleRequestInterval = 1s;
 constexpr Duration kBarrierTimeout = 1s;
+// A relay answers with its next write or within 40 ms. A busy one takes longer, so the timeout follows its answers.
+constexpr Duration kMinAnswerTimeout = 100ms;
+constexpr Duration kMaxAnswerTimeout = 400ms;
+// Most elections end sooner. The holder of a missing epoch has then had it for long enough to accept a probe.
+constexpr Duration kMinStaleDuration = kOverdueAge;
 
 }  // namespace
 
@@ -27,6 +32,19 @@ TimePoint SubscriberLink::get_suspect_time(bool is_feeding) const {
   // Confirmations queue behind the chunks, and another relay would start the snapshot again.
   return std::max(std::min(time + age, catch_up_start_time_ + kMaxCatchUpDuration),
                   std::min(chunk_time_ + kMaxFreshAge, catch_up_start_time_ + kMaxDownloadDuration));
+}
+
+TimePoint SubscriberLink::get_outage_time() const {
+  return is_relay_stale_ ? std::min(silence_time_, stale_time_ + kMinStaleDuration) : silence_time_;
+}
+
+Duration SubscriberLink::get_answer_timeout() const {
+  return std::clamp(2 * peak_answer_delay_, kMinAnswerTimeout, kMaxAnswerTimeout);
+}
+
+void SubscriberLink::record_answer(TimePoint now) {
+  const Duration delay = now - (std::exchange(silence_time_, TimePoint::max()) - get_answer_timeout());
+  peak_answer_delay_ = std::clamp(delay, peak_answer_delay_ * 15 / 16, kMaxAnswerTimeout);
 }
 
 void SubscriberLink::mark_connected(TimePoint now) {
@@ -50,6 +68,7 @@ void SubscriberLink::handle_heartbeat(const pb::RelayEvent::Heartbeat& heartbeat
   if (std::exchange(phase_, Phase::kAdmitted) != Phase::kAdmitted) start_catch_up(now);
   announced_epoch_ = heartbeat.epoch();
   overdue_epoch_ = heartbeat.overdue_epoch();
+  if (!is_relay_stale_) stale_time_ = now;
   if (std::exchange(is_relay_stale_, heartbeat.cannot_confirm()) && !is_relay_stale_) expedite_request();
 }
 
@@ -77,13 +96,29 @@ Status SubscriberLink::handle_confirmation(const pb::Confirmation& confirmation,
   return matches ? Status() : make_mismatch_error(held);
 }
 
-TimePoint SubscriberLink::get_next_request_time(bool is_feeding, TimePoint barrier_time) const {
+// A permanent standby is asked halfway between the requests to the feeding relay, and each relay as soon as the other
+// is silent. The loss of both is then noticed within half of `refresh_age`, without a further request in steady state.
+TimePoint SubscriberLink::get_refresh_time(bool is_feeding, const SubscriberLink* other_link, TimePoint now) const {
+  TimePoint time =
+      (is_feeding && !is_catching_up() ? get_confirmation_time() : relay_confirmation_time_) + timing_.refresh_age;
+  if (!timing_.keeps_standby || other_link == nullptr) return time;
+  if (!is_feeding && time > request_time_) {
+    time += timing_.refresh_age / 3;
+    if (request_time_ < other_link->request_time_)
+      time = std::min(time, other_link->request_time_ + timing_.refresh_age / 2);
+  }
+  const TimePoint silence_time = other_link->silence_time_;
+  return silence_time <= now && last_input_time_ < silence_time && silence_time_ == TimePoint::max()
+             ? std::min(time, silence_time)
+             : time;
+}
+
+TimePoint SubscriberLink::get_next_request_time(bool is_feeding, TimePoint barrier_time,
+                                                const SubscriberLink* other_link, TimePoint now) const {
   if (!is_admitted()) return TimePoint::max();
   if (is_request_urgent_) return request_time_;
   const Duration interval = is_relay_stale_ ? kStaleRequestInterval : timing_.request_interval;
-  const TimePoint confirmation_time =
-      is_feeding && !is_catching_up() ? get_confirmation_time() : relay_confirmation_time_;
-  const TimePoint time = std::max(request_time_ + interval, confirmation_time + timing_.refresh_age);
+  const TimePoint time = std::max(request_time_ + interval, get_refresh_time(is_feeding, other_link, now));
   if (!needs_barrier(barrier_time)) return time;
   return barrier_nonce_ == 0 ? request_time_ : std::min(time, barrier_request_time_ + kBarrierTimeout);
 }
@@ -96,6 +131,9 @@ pb::SubscriberRequest SubscriberLink::start_request(TimePoint barrier_time, cons
     request.mutable_confirmation_request()->set_barrier(true);
     barrier_nonce_ = nonce;
     barrier_request_time_ = now;
+  } else if (timing_.keeps_standby) {
+    // The answer to a barrier request may wait for an election.
+    silence_time_ = std::min(silence_time_, now + get_answer_timeout());
   }
   is_request_urgent_ = false;
   return request;

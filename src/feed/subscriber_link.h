@@ -42,8 +42,15 @@ class SubscriberLink {
   }
   // The time from which the feeding link, or else a standby, counts as failing unless more is confirmed.
   TimePoint get_suspect_time(bool is_feeding) const;
+  // The time from which the relay counts as silent, because it has sent nothing since a request, or TimePoint::max().
+  TimePoint get_silence_time() const { return silence_time_; }
+  // The time from which the relay is unlikely to supply a new epoch: it is silent, or has stayed stale.
+  TimePoint get_outage_time() const;
 
-  void record_input(TimePoint now) { last_input_time_ = now; }
+  void record_input(TimePoint now) {
+    last_input_time_ = now;
+    if (silence_time_ != TimePoint::max()) record_answer(now);
+  }
   void mark_connected(TimePoint now);
   // Completes `hello` with the version, the epoch to resume from and the first request for a confirmation.
   void start_hello(pb::SubscriberHello& hello, const pb::RelayEvent::Greeting& greeting, const EpochState& held,
@@ -67,19 +74,25 @@ class SubscriberLink {
   }
 
   // `barrier_time` is the time by which the subscriber needs a confirmation at once, or kNeverConfirmed.
-  TimePoint get_next_request_time(bool is_feeding, TimePoint barrier_time) const;
+  // `other_link` is the standby of a feeding link or the reverse, and may be null.
+  TimePoint get_next_request_time(bool is_feeding, TimePoint barrier_time, const SubscriberLink* other_link,
+                                  TimePoint now) const;
   pb::SubscriberRequest start_request(TimePoint barrier_time, const EpochState& held, TimePoint now);
   // Makes the next request due at once.
   void expedite_request() { is_request_urgent_ = true; }
 
  private:
   static Error make_mismatch_error(const EpochState& held);
+  TimePoint get_refresh_time(bool is_feeding, const SubscriberLink* other_link, TimePoint now) const;
+  Duration get_answer_timeout() const;
+  void record_answer(TimePoint now);
   bool needs_barrier(TimePoint barrier_time) const;
   uint64_t record_request(const EpochState& held, TimePoint now);
 
   // The members that every epoch touches come first, to share a cache line.
   LinkId id_;
   TimePoint last_input_time_;
+  TimePoint silence_time_ = TimePoint::max();
   Freshness freshness_;
   Phase phase_ = Phase::kConnecting;
   bool is_relay_stale_ = false;
@@ -95,6 +108,8 @@ class SubscriberLink {
   TimePoint catch_up_start_time_;
   TimePoint catch_up_confirmation_time_ = kNeverConfirmed;  // The confirmation time at `catch_up_start_time_`.
   TimePoint chunk_time_ = kNeverConfirmed;                  // Of the latest chunk of a snapshot.
+  TimePoint stale_time_;                                    // Since when `is_relay_stale_` is set.
+  Duration peak_answer_delay_{};                            // It decays with each answer.
   TimePoint request_time_;
   // The held epochs at the latest request and at the one before it.
   EpochNumber request_epoch_ = 0;

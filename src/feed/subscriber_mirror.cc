@@ -18,7 +18,7 @@ constexpr size_t kMaxOvertakenEpochs = 32;
 void Subscriber::update_mirror(TimePoint now) {
   if (!has_standby() || !epoch_) return;
   const bool is_enabled = context_.relays.is_rack_relay(standby_->get_endpoint()) || feeding_->is_relay_stale() ||
-                          failover_detector_.is_feed_overdue(now);
+                          now >= feeding_->get_silence_time() || failover_detector_.is_feed_overdue(now);
   if (is_enabled == standby_->is_mirror()) return;
   standby_->set_mirror(is_enabled);
   standby_->permit_repeated_epochs();

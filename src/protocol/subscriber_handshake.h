@@ -17,11 +17,6 @@ inline constexpr size_t kMaxAgentSessions = 4096;
 // The ALPN list of the TLS ClientHello of a daemon, an agent or a relay. It lets a busy relay serve that handshake
 // first, and grants nothing.
 inline constexpr std::string_view kDaemonAlpnList = "\021clustermap-daemon";
-// Is appended to that list by a subscriber that has a relay already. A stale relay without a newer epoch closes such a
-// connection before the handshake, so that a fleet without quorum can look for a better relay often.
-inline constexpr std::string_view kProbeAlpnList = "\020clustermap-probe";
-// Follows it, and continues with the subscriber's epoch in 20 decimal digits.
-inline constexpr std::string_view kProbeEpochAlpnPrefix = "\032epoch=";
 
 // See Heartbeat.overdue_epoch.
 inline constexpr std::chrono::milliseconds kOverdueAge{125};

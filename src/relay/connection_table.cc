@@ -7,7 +7,6 @@
 #include <unistd.h>
 
 #include <array>
-#include <charconv>
 #include <cstring>
 #include <system_error>
 
@@ -68,16 +67,6 @@ std::string peek_client_hello(int descriptor) {
   std::array<char, 4096> buffer;
   const ssize_t size = ::recv(descriptor, buffer.data(), buffer.size(), MSG_PEEK);
   return {buffer.data(), static_cast<size_t>(std::max<ssize_t>(size, 0))};
-}
-
-// A subscriber of release 0.2 names none, and has no use for any stale relay.
-EpochNumber parse_probe_epoch(std::string_view client_hello) {
-  uint64_t epoch = UINT64_MAX;
-  if (const size_t position = client_hello.find(kProbeEpochAlpnPrefix); position != std::string_view::npos) {
-    const std::string_view digits = client_hello.substr(position + kProbeEpochAlpnPrefix.size(), 20);
-    std::from_chars(digits.data(), digits.data() + digits.size(), epoch);
-  }
-  return epoch;
 }
 
 template <typename Queue>
@@ -177,8 +166,7 @@ bool ConnectionTable::accept_connection() {
 
 void ConnectionTable::queue_handshake(Connection& connection) {
   const std::string client_hello = peek_client_hello(connection.socket.get_descriptor());
-  if (client_hello.find(kProbeAlpnList) != std::string::npos &&
-      publisher_.declines_probe(parse_probe_epoch(client_hello))) {
+  if (const auto probe = find_relay_probe(client_hello); probe && publisher_.declines_probe(*probe)) {
     return close_connection(connection);
   }
   set_stage(connection, Stage::kQueued);

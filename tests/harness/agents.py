@@ -170,8 +170,8 @@ class Host(contextlib.ExitStack):
         self.grant_client(name)
         return self.start_reader(client_name=name, **options).wait_until_attached()
 
-    def boot_daemon(self, daemon_id: int) -> Reader:
-        create_daemon(self.cluster, daemon_id, host=self.agent.host, public_key=self.public_key)
+    def boot_daemon(self, daemon_id: int, **fields: Any) -> Reader:
+        create_daemon(self.cluster, daemon_id, host=self.agent.host, public_key=self.public_key, **fields)
         reader = self.start_reader(daemon_id=daemon_id).wait_until_attached()
         reader.call_method("boot_daemon")
         reader.wait_for_status(is_up=True)

@@ -96,6 +96,12 @@ void FrameSource::record_epoch() {
   }
 }
 
+EpochNumber FrameSource::find_overdue_epoch() const {
+  const auto entry = std::ranges::upper_bound(recent_epochs_, context_.host.get_time() - kOverdueAge, {},
+                                              &std::pair<TimePoint, EpochNumber>::first);
+  return entry == recent_epochs_.begin() ? overdue_epoch_ : std::prev(entry)->second;
+}
+
 Frame FrameSource::take_heartbeat(Downstream& downstream) {
   if (std::exchange(heartbeat_epoch_, history_.get_newest_epoch()) != heartbeat_epoch_) heartbeats_ = {};
   if (downstream.is_standby() && !downstream.is_mirror) downstream.sent_epoch = heartbeat_epoch_;

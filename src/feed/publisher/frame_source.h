@@ -31,6 +31,8 @@ class FrameSource {
   bool fill_buffer(Downstream& downstream, std::string& buffer);
   // Call it when the history has gained an epoch.
   void record_epoch();
+  // The newest epoch that the history has had for kOverdueAge, or 0.
+  EpochNumber find_overdue_epoch() const;
   Frame take_heartbeat(Downstream& downstream);
   // `request_time` is not before the downstream sent `nonce`.
   Frame make_confirmation(const Downstream& downstream, uint64_t nonce, TimePoint request_time) const;

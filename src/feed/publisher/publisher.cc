@@ -111,6 +111,9 @@ Status Publisher::handle_hello(Downstream& downstream, const pb::SubscriberReque
   downstream.nonce = hello->nonce();
   downstream.tier = hello->standby() ? Tier::kStandbys : get_active_tier(downstream);
   if (!hello->standby()) set_cursor(downstream, hello->epoch(), hello->hash());
+  // An agent or a relay may have come for the last epoch before a loss of quorum, and no fence applies to either.
+  if (downstream.identity.is_forwarder() && is_stale() && authorize_downstream(downstream))
+    return admit_downstream(downstream);
   pending_admissions_.push_back({downstream.id, downstream.hello_time});
   context_.upstream.wait_for_read_barrier(std::bind_front(&Publisher::finish_admission, this, downstream.id));
   return {};

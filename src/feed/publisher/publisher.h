@@ -6,6 +6,7 @@
 #include "feed/publisher/history_loader.h"
 #include "feed/publisher/past_epoch_service.h"
 #include "feed/publisher/session_table.h"
+#include "protocol/relay_probe.h"
 
 namespace clustermap::feed {
 
@@ -19,9 +20,11 @@ class Publisher {
 
   // What a greeting would say.
   bool is_stale() const { return refusal_ || context_.upstream.is_stale(); }
-  // The host then closes the probe of a subscriber that holds `epoch` before its handshake; see kProbeAlpnList.
-  bool declines_probe(EpochNumber epoch) const {
-    return refusal_ || (is_stale() && history_.get_newest_epoch() <= epoch);
+  // The host then closes the connection before its handshake.
+  bool declines_probe(const RelayProbe& probe) const {
+    if (refusal_) return true;
+    return is_stale() ? history_.get_newest_epoch() <= probe.epoch
+                      : probe.needs_overdue_epoch && frames_.find_overdue_epoch() <= probe.epoch;
   }
   // Sends the greeting.
   void add_downstream(Downstream& downstream);

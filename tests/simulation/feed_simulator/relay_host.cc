@@ -5,6 +5,9 @@ namespace {
 
 constexpr Duration kBarrierTimeout = 2s;
 constexpr Duration kConfirmationInterval = 200ms;
+// As in paxos::Settings.
+constexpr Duration kHeartbeatInterval = 50ms;
+constexpr Duration kElectionTimeout = 400ms;
 
 }  // namespace
 
@@ -13,8 +16,8 @@ RelayHost::RelayHost(World& world, std::string name, size_t history_bytes)
   world.listeners[get_name()] = this;
 }
 
-void RelayHost::accept_socket(Socket& socket, std::optional<EpochNumber> probe_epoch) {
-  if (probe_epoch && publisher_->declines_probe(*probe_epoch)) return socket.close_socket();
+void RelayHost::accept_socket(Socket& socket, std::optional<RelayProbe> probe) {
+  if (probe && publisher_->declines_probe(*probe)) return socket.close_socket();
   Connection& connection = connections_.emplace_back();
   connection.socket = &socket;
   socket.on_input = [this, &connection](std::string_view bytes) {
@@ -62,6 +65,10 @@ void RelayHost::set_confirmation_time(feed::TimePoint time) {
   world_.service.check_confirmation(*this, get_state(), time);
   publisher_->handle_upstream_status();
   end_barriers(time);
+}
+
+void RelayHost::set_has_leader(bool has_leader) {
+  if (std::exchange(has_leader_, has_leader) != has_leader) publisher_->handle_upstream_status();
 }
 
 void RelayHost::schedule_slice(feed::TimePoint time) {
@@ -112,6 +119,7 @@ void MemberHost::start_process() {
   for (EpochNumber epoch = epoch_->state.epoch + 1; service.find_epoch(epoch); ++epoch)
     send_epoch(service.find_epoch(epoch));
   poll_service();
+  check_leader(read_clock());
 }
 
 void MemberHost::request_barrier() {
@@ -140,6 +148,12 @@ pb::HistoryPage MemberHost::find_past_epochs(EpochNumber first_epoch, uint32_t l
 void MemberHost::poll_service() {
   request_barrier();
   schedule_timer(read_clock() + kConfirmationInterval, [this] { poll_service(); });
+}
+
+void MemberHost::check_leader(feed::TimePoint contact_time) {
+  if (world_.service.get_leader() != nullptr && peer_link.is_reachable() && is_reachable()) contact_time = read_clock();
+  set_has_leader(read_clock() < contact_time + kElectionTimeout);
+  schedule_timer(read_clock() + kHeartbeatInterval, [this, contact_time] { check_leader(contact_time); });
 }
 
 void MemberHost::send_to_member(size_t byte_count, uint64_t incarnation, Task task) {

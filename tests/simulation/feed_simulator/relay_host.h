@@ -12,7 +12,7 @@ class RelayHost : public ListeningHost, public feed::Upstream, feed::PublisherHo
  public:
   RelayHost(World& world, std::string name, size_t history_bytes);
 
-  void accept_socket(Socket& socket, std::optional<EpochNumber> probe_epoch) override;
+  void accept_socket(Socket& socket, std::optional<RelayProbe> probe) override;
   // Calls `on_confirmed` with each daemon that a barrier for `epoch` counts.
   void poll_barrier(EpochNumber epoch, const std::function<void(const feed::Identity&)>& on_confirmed);
   const EpochState& get_state() const override { return epoch_->state; }
@@ -24,6 +24,7 @@ class RelayHost : public ListeningHost, public feed::Upstream, feed::PublisherHo
   void stop_process() override;
   void install_epoch(const feed::VerifiedEpochPtr& epoch);
   void set_confirmation_time(feed::TimePoint time);
+  void set_has_leader(bool has_leader);
   virtual void request_barrier() = 0;
   virtual pb::HistoryPage find_past_epochs(EpochNumber /*first_epoch*/, uint32_t /*limit*/) const { return {}; }
 
@@ -53,7 +54,7 @@ class RelayHost : public ListeningHost, public feed::Upstream, feed::PublisherHo
   std::string issue_agent_credential(const feed::Identity& /*agent*/) override { return {}; }
 
   feed::TimePoint get_confirmation_time() const override { return confirmation_time_; }
-  bool is_stale() const override { return confirmation_time_ <= read_clock() - 2s; }
+  bool is_stale() const override { return !has_leader_ || confirmation_time_ <= read_clock() - 2s; }
   MemberId get_member_id() const override { return 0; }
   void wait_for_read_barrier(Task on_done) override;
   void read_history(const pb::HistoryQuery& query, HistoryHandler on_done) override;
@@ -67,6 +68,7 @@ class RelayHost : public ListeningHost, public feed::Upstream, feed::PublisherHo
   void end_barriers(feed::TimePoint time);
 
   size_t history_bytes_;
+  bool has_leader_ = true;  // Only a member can tell.
   feed::TimePoint confirmation_time_ = feed::kNeverConfirmed;
   std::multimap<feed::TimePoint, Task> barriers_;  // By their start time.
   uint64_t slice_number_ = 0;
@@ -87,6 +89,7 @@ class MemberHost final : public RelayHost {
   void request_barrier() override;
   pb::HistoryPage find_past_epochs(EpochNumber first_epoch, uint32_t limit) const override;
   void poll_service();
+  void check_leader(feed::TimePoint contact_time);
   void send_to_member(size_t byte_count, uint64_t incarnation, Task task);
   void send_epoch(const feed::VerifiedEpochPtr& epoch);
 

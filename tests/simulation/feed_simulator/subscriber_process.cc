@@ -105,11 +105,11 @@ void SubscriberProcess::perform_effect(const effect::OpenLink& effect) {
     socket.on_input = std::bind_front(&SubscriberProcess::handle_input, this, id);
   };
   // The kernel accepts the connection for a paused process too. One byte stands for its answer.
-  socket.get_pipe().send_bytes(1, [&relay, &peer, probe_epoch = effect.probe_epoch] {
+  socket.get_pipe().send_bytes(1, [&relay, &peer, probe = effect.probe] {
     peer.bind_to_process();
     if (!relay.is_running()) return peer.close_socket();
     peer.write_bytes("a");
-    relay.run_task([&relay, &peer, probe_epoch] { relay.accept_socket(peer, probe_epoch); });
+    relay.run_task([&relay, &peer, probe] { relay.accept_socket(peer, probe); });
   });
 }
 
@@ -129,6 +129,8 @@ void SubscriberProcess::perform_effect(const effect::SendHello& effect) {
 }
 
 void SubscriberProcess::perform_effect(const effect::SendRequest& effect) {
+  if (effect.request.has_confirmation_request() && host_.get_name().starts_with("agent"))
+    world_.scheduler.record_event("agent_confirmation_request", "{} link {}", host_.get_name(), effect.link_id);
   send_request(effect.link_id, effect.request);
 }
 

@@ -16,7 +16,7 @@ const net::SigningKey& get_signing_key();
 class ListeningHost : public Host {
  public:
   using Host::Host;
-  virtual void accept_socket(Socket& socket, std::optional<EpochNumber> probe_epoch) = 0;
+  virtual void accept_socket(Socket& socket, std::optional<RelayProbe> probe) = 0;
 };
 
 // What the machines of a simulation share.

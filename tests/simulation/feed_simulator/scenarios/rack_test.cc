@@ -102,7 +102,7 @@ TEST_P(RackTest, AFailedFollowerDelaysNoEpoch) {
 }
 
 TEST_P(RackTest, AgentsOutliveEveryRelayAndReturnToTheirRacks) {
-  for (const auto& [loses_power, max_lag_ms] : {std::pair{false, 400}, {true, 3500}}) {
+  for (const auto& [loses_power, max_lag_ms] : {std::pair{false, 400}, {true, 1000}}) {
     start_fleet(kRacks);
     for (Host& relay : fleet->relay_hosts) relay.stop(loses_power);
     EXPECT_LT(measure_max_lag_ms(6s), max_lag_ms);
@@ -113,6 +113,29 @@ TEST_P(RackTest, AgentsOutliveEveryRelayAndReturnToTheirRacks) {
     // The standbys have returned too.
     fleet->relay_hosts[0].pause();
     EXPECT_LT(measure_max_lag_ms(), 20);
+  }
+}
+
+TEST_P(RackTest, AgentsLeaveTwoSilentRelaysWithoutTurningStale) {
+  for (const double epochs_per_second : {0, 50}) {
+    for (const auto& inject_fault : {faults[1], faults[2]}) {
+      start_fleet({.rack_count = 3, .agent_count = 24, .epochs_per_second = epochs_per_second}, kSettlingTime);
+      const uint64_t stale_count = fleet->count_events("stale");
+      for (Host& relay : fleet->relay_hosts) inject_fault(relay);
+      EXPECT_LT(measure_max_lag_ms(2s), 1000);
+      EXPECT_EQ(count_agents_fed_by("member"), 24);
+      fleet->scheduler.run_for(4s);
+      EXPECT_EQ(fleet->count_events("stale"), stale_count);
+    }
+  }
+}
+
+TEST_P(RackTest, AnAgentSendsEachRelayAboutOneConfirmationRequestPerSecond) {
+  for (const double epochs_per_second : {0, 50}) {
+    start_fleet({.rack_count = 3, .agent_count = 24, .epochs_per_second = epochs_per_second});
+    const uint64_t request_count = fleet->count_events("agent_confirmation_request");
+    fleet->scheduler.run_for(60s);
+    EXPECT_LT(fleet->count_events("agent_confirmation_request") - request_count, 24 * 2 * 63);
   }
 }
 
@@ -146,11 +169,25 @@ TEST_P(RackTest, AnEpochThatOnlyTheStandbyHoldsArrivesWithoutQuorum) {
 
 TEST_P(RackTest, AnEpochThatOnlyOneOfFiveMembersHoldsArrivesWithoutQuorum) {
   for (const size_t rack_count : {0, 3}) {
-    for (const auto& inject_fault : {faults[0], faults[1], std::function<void(Host&)>([](Host&) {})}) {
+    for (const auto& inject_fault : {faults[0], faults[1], faults[2], std::function<void(Host&)>([](Host&) {})}) {
       start_fleet({.rack_count = rack_count, .agent_count = 24, .epochs_per_second = 0});
-      // The simulated members notice the loss of quorum only after 2 s.
-      EXPECT_LT(measure_last_epoch_ms(fleet->member_hosts[0], inject_fault), 4500);
+      EXPECT_LT(measure_last_epoch_ms(fleet->member_hosts[0], inject_fault), 1000);
     }
+  }
+}
+
+TEST_P(RackTest, ThreeSlowElectionsCostFewHandshakes) {
+  for (const size_t rack_count : {0, 3}) {
+    start_fleet({.rack_count = rack_count, .agent_count = 24}, kSettlingTime);
+    const uint64_t handshake_count = fleet->count_events("handshake");
+    for (const Duration duration : {450ms, 550ms, 650ms}) {
+      for (MemberHost& member : fleet->member_hosts) member.peer_link.is_isolated = true;
+      fleet->scheduler.run_for(duration);
+      for (MemberHost& member : fleet->member_hosts) member.peer_link.is_isolated = false;
+      fleet->scheduler.run_for(6s);
+    }
+    // Only a subscriber whose confirmations reach `suspect_age` compares its relay with another.
+    EXPECT_LE(fleet->count_events("handshake"), handshake_count + 4 + 3 * fleet->relay_hosts.size());
   }
 }
 
