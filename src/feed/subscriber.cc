@@ -64,6 +64,11 @@ void Subscriber::handle_partial_frame(LinkId link_id, TimePoint now) { find_link
 void Subscriber::handle_frame(LinkId link_id, std::string_view payload, TimePoint now) {
   SubscriberLink& link = *find_link(link_id);
   link.record_input(now);
+  if (link.may_repeat_epochs() && try_skip_delta(link, find_delta_epoch(payload))) {
+    // The second copy of what the feeding link has delivered changes nothing else.
+    if (&link == feeding_.get() || link.get_announced_epoch() > feeding_->get_received_epoch()) update_state(now);
+    return;
+  }
   const auto previous_times = get_link_confirmation_times();
   const bool is_steady = &link == feeding_.get() && status_.has_caught_up && !failover_detector_.awaits_epoch();
   EpochBatch epochs = (&link == feeding_.get() || link.is_mirror()) && epoch_ && link.is_admitted()

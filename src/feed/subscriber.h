@@ -80,6 +80,8 @@ class Subscriber {
 
   // The mirror, in subscriber_mirror.cc.
   void update_mirror(TimePoint now);
+  // Returns true, and records that the relay of `link` has `epoch`, unless that is absent or follows the held one.
+  bool try_skip_delta(SubscriberLink& link, std::optional<EpochNumber> epoch);
   Status handle_repeatable_deltas(SubscriberLink& link, pb::RelayEvent& event, std::string_view payload);
   void record_overtaken_epoch(const EpochState& state);
   // Moves a confirmation of an epoch that the mirror has overtaken to the held epoch.

@@ -30,25 +30,29 @@ void Subscriber::update_mirror(TimePoint now) {
   effects_.emplace_back(effect::SendRequest{standby_->get_id(), std::move(request)});
 }
 
+bool Subscriber::try_skip_delta(SubscriberLink& link, std::optional<EpochNumber> epoch) {
+  if (!epoch || *epoch == get_held().epoch + 1) return false;
+  // A mirror skips what its relay lacks, and such frames may still be in transit when it starts to feed.
+  if (*epoch <= get_held().epoch && &link == feeding_.get()) {
+    link.record_received_epoch(*epoch);
+  } else {
+    link.record_announced_epoch(*epoch);
+  }
+  return true;
+}
+
 Status Subscriber::handle_repeatable_deltas(SubscriberLink& link, pb::RelayEvent& event, std::string_view payload) {
   const auto handle_delta = [&](pb::RelayEvent& delta_event, std::string_view delta_payload) -> Status {
-    const EpochNumber epoch = delta_event.delta().epoch();
-    // A mirror skips what its relay lacks, and such frames may still be in transit when it starts to feed.
-    if (epoch > get_held().epoch + 1 || (epoch <= get_held().epoch && &link != feeding_.get())) {
-      link.record_announced_epoch(epoch);
-    } else if (epoch <= get_held().epoch) {
-      link.record_received_epoch(epoch);
-    } else {
-      auto epochs = context_.verifier->verify_deltas(*epoch_, std::move(delta_event), delta_payload);
-      return epochs ? install_epochs(link, *std::move(epochs)) : epochs.error();
-    }
-    return {};
+    if (try_skip_delta(link, delta_event.delta().epoch())) return {};
+    auto epochs = context_.verifier->verify_deltas(*epoch_, std::move(delta_event), delta_payload);
+    return epochs ? install_epochs(link, *std::move(epochs)) : epochs.error();
   };
   if (event.has_delta()) return handle_delta(event, payload);
   const std::string decompressed = decompress_bytes(event.compressed_deltas()).value_or("");
   std::string_view frames = decompressed;
   do {
     const auto frame = take_frame(frames);
+    if (frame && *frame && try_skip_delta(link, find_delta_epoch(**frame))) continue;
     pb::RelayEvent delta_event;
     if (!frame || !*frame || !parse_message(**frame, delta_event) || !delta_event.has_delta()) {
       return Error{ErrorCode::kMalformed, "compressed_deltas is not a compressed series of delta frames"};

@@ -28,6 +28,14 @@ std::optional<std::string_view> find_bytes(pbf_reader& reader, int field_number)
   return read_bytes(reader);
 }
 
+// Returns nullopt unless the RelayEvent in `payload` has a `delta` and no other field.
+std::optional<std::string_view> find_delta_bytes(std::string_view payload) {
+  pbf_reader reader = make_reader(payload);
+  if (!reader.next() || reader.tag_and_type() != make_bytes_tag(pb::RelayEvent::kDeltaFieldNumber)) return std::nullopt;
+  const std::string_view bytes = read_bytes(reader);
+  return reader.length() == 0 ? std::optional(bytes) : std::nullopt;
+}
+
 Delta::Write read_write(std::string_view bytes) {
   Delta::Write write;
   for (pbf_reader reader = make_reader(bytes); reader.next();) {
@@ -127,10 +135,17 @@ std::string_view Delta::get_omitted_digest(size_t index) const {
 }
 
 std::optional<Delta> parse_delta_event(std::string_view payload) try {
-  pbf_reader reader = make_reader(payload);
-  if (!reader.next() || reader.tag_and_type() != make_bytes_tag(pb::RelayEvent::kDeltaFieldNumber)) return std::nullopt;
-  const std::string_view bytes = read_bytes(reader);
-  return reader.length() == 0 ? Delta::parse_bytes(bytes) : std::nullopt;
+  const std::optional<std::string_view> bytes = find_delta_bytes(payload);
+  return bytes ? Delta::parse_bytes(*bytes) : std::nullopt;
+} catch (const protozero::exception&) {
+  return std::nullopt;
+}
+
+std::optional<EpochNumber> find_delta_epoch(std::string_view payload) try {
+  pbf_reader reader = make_reader(find_delta_bytes(payload).value_or(""));
+  std::optional<EpochNumber> epoch;
+  while (reader.next(pb::EpochDelta::kEpochFieldNumber, protozero::pbf_wire_type::varint)) epoch = reader.get_uint64();
+  return epoch;
 } catch (const protozero::exception&) {
   return std::nullopt;
 }

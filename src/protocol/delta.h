@@ -71,6 +71,8 @@ class Delta {
 
 // Returns nullopt unless `payload` is a RelayEvent that has a `delta` and no other field.
 std::optional<Delta> parse_delta_event(std::string_view payload);
+// The epoch of such a payload, whose writes it does not validate.
+std::optional<EpochNumber> find_delta_epoch(std::string_view payload);
 // Appends the frame of the EpochDelta.
 void append_frame(std::string& output, const Delta& delta);
 

@@ -69,6 +69,17 @@ TEST(Delta, ComesOnlyFromAnEventWithoutOtherFields) {
   EXPECT_FALSE(parse_delta_event(""));
 }
 
+TEST(Delta, EpochIsFoundOnlyInAnEventWithoutOtherFields) {
+  pb::RelayEvent event;
+  *event.mutable_delta() = make_message();
+  const std::string payload = event.SerializeAsString();
+  EXPECT_EQ(find_delta_epoch(payload), EpochNumber{make_message().epoch()});
+  for (size_t size = 0; size < payload.size(); ++size) EXPECT_FALSE(find_delta_epoch(payload.substr(0, size))) << size;
+  event.mutable_heartbeat()->set_epoch(1);
+  EXPECT_FALSE(find_delta_epoch(event.SerializeAsString()));
+  EXPECT_FALSE(find_delta_epoch(payload + event.SerializeAsString()));
+}
+
 TEST(Delta, AppliesMoreWritesThanOnePrefetchCovers) {
   EpochState source;
   EpochState receiver;
