@@ -7,6 +7,7 @@
 #include <system_error>
 
 #include "base/prefetch.h"
+#include "net/retransmission_timeout.h"
 #include "protocol/subscriber_handshake.h"
 
 namespace clustermap::client {
@@ -36,6 +37,7 @@ void RelayLink::handle_connect(Result<int> descriptor, const std::string& host, 
   if (!descriptor) return owner_.handle_close(id_, descriptor.error());
   const int enabled = 1;
   setsockopt(*descriptor, IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof enabled);
+  net::limit_retransmission_timeout(*descriptor);
   socket_.emplace(group_.tls_context.get_current(), *descriptor, host, alpn_list);
   group_.links.resize(std::max(group_.links.size(), static_cast<size_t>(*descriptor) + 1));
   group_.links[*descriptor] = this;

@@ -80,7 +80,7 @@ std::optional<net::Endpoint> AttemptSchedule::start_attempt(const RelayOrder& or
     order_index_ += count + 1;
     break;
   }
-  if (!choice && attempts.empty()) attempt_time_ = now + draw_probe_delay(timing_.probe_delay);
+  if (!choice && attempts.empty()) attempt_time_ = now + draw_probe_delay(timing_.probe_delay, probe_count_++);
   return choice;
 }
 
@@ -106,20 +106,21 @@ void AttemptSchedule::record_failure(const net::Endpoint& endpoint, bool was_rea
   attempt_time_ = now + draw_duration(1ms, max_delay);
   last_start_time_ = {};
   if (was_reached && goal_ != Goal::kFeed && goal_ != Goal::kRebalance)
-    probe_time_ = now + draw_probe_delay(timing_.probe_delay);
+    probe_time_ = now + draw_probe_delay(timing_.probe_delay, probe_count_++);
 }
 
 void AttemptSchedule::record_declined_probe(const net::Endpoint& endpoint, TimePoint now) {
   if (goal_ == Goal::kSearch) return record_failure(endpoint, false, now);
   failed_endpoint_ = endpoint;
   last_start_time_ = {};
-  if (goal_ != Goal::kRebalance) probe_time_ = now + draw_probe_delay(timing_.declined_probe_delay);
+  if (goal_ != Goal::kRebalance)
+    probe_time_ = now + draw_probe_delay(timing_.declined_probe_delay, declined_probe_count_++);
 }
 
 void AttemptSchedule::record_feed_start(TimePoint now) {
   feed_start_time_ = goal_time_ = probe_time_ = now;
   keeps_attempt_time_ = false;
-  probe_count_ = 0;
+  probe_count_ = declined_probe_count_ = 0;
   schedule_rebalance(now);
 }
 
@@ -144,7 +145,7 @@ void AttemptSchedule::expedite_attempt(TimePoint now) {
 
 void AttemptSchedule::record_success() {
   keeps_attempt_time_ = false;
-  failure_count_ = refusal_count_ = probe_count_ = 0;
+  failure_count_ = refusal_count_ = probe_count_ = declined_probe_count_ = 0;
   order_index_ = 0;
   probe_time_ = {};
 }
@@ -183,8 +184,8 @@ Duration AttemptSchedule::draw_duration(Duration minimum, Duration maximum) {
   return Duration(std::uniform_int_distribution(minimum.count(), maximum.count())(random_engine_));
 }
 
-Duration AttemptSchedule::draw_probe_delay(const Backoff& backoff) {
-  const Duration maximum = backoff.get_delay(probe_count_++);
+Duration AttemptSchedule::draw_probe_delay(const Backoff& backoff, int doubling_count) {
+  const Duration maximum = backoff.get_delay(doubling_count);
   return draw_duration(maximum / 4, maximum);
 }
 

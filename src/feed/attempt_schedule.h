@@ -65,7 +65,7 @@ class AttemptSchedule {
   std::optional<net::Endpoint> continue_search(const RelayOrder& order,
                                                const std::function<bool(const net::Endpoint&)>& is_excluded);
   Duration draw_duration(Duration minimum, Duration maximum);
-  Duration draw_probe_delay(const Backoff& backoff);
+  Duration draw_probe_delay(const Backoff& backoff, int doubling_count);
   void record_success();
 
   const SubscriberTiming& timing_;
@@ -88,7 +88,8 @@ class AttemptSchedule {
   std::optional<net::Endpoint> rebalance_endpoint_;
   int failure_count_ = 0;
   int refusal_count_ = 0;
-  int probe_count_ = 0;  // The consecutive relays that were reached and were no better.
+  int probe_count_ = 0;           // The consecutive relays that were reached and were no better.
+  int declined_probe_count_ = 0;  // These cost no handshake, so they do not lengthen the delay after one.
   uint64_t rebalance_count_ = 0;
 };
 

@@ -181,7 +181,7 @@ void Subscriber::fail_link(SubscriberLink& link, const Error& cause, TimePoint n
   } else {
     // A relay that answers, but cannot help, is retried much later than one that is unreachable.
     const bool is_lost = cause.code == ErrorCode::kConnectionFailed || cause.code == ErrorCode::kConnectionClosed ||
-                         (cause.code == ErrorCode::kTimeout && link.get_phase() != Phase::kAwaitingAdmission);
+                         cause.code == ErrorCode::kTimeout;
     schedule_.record_failure(endpoint, !is_lost, now);
   }
   if (rebalance_ && rebalance_->endpoint == endpoint) end_rebalance(now);
@@ -260,6 +260,8 @@ bool Subscriber::can_complete_rebalance(TimePoint now) const {
 TimePoint Subscriber::get_timeout_time(const SubscriberLink& link) const {
   if (link.is_admitted()) return link.get_last_input_time() + kSilenceTimeout;
   if (link.get_phase() == Phase::kConnecting) return link.get_last_input_time() + kConnectTimeout;
+  // No other relay is tried meanwhile, and a later admission would carry a confirmation that has expired.
+  if (&link == standby_.get()) return link.get_request_time() + kMaxFreshAge;
   return link.get_last_input_time() + kHandshakeTimeout.get_delay(schedule_.get_failure_count());
 }
 

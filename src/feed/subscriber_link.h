@@ -19,6 +19,8 @@ class SubscriberLink {
   Phase get_phase() const { return phase_; }
   bool is_admitted() const { return phase_ == Phase::kAdmitted; }
   MemberId get_member_id() const { return member_id_; }
+  // Of the latest request for a confirmation. The hello is the first.
+  TimePoint get_request_time() const { return request_time_; }
   TimePoint get_last_input_time() const { return last_input_time_; }
   bool is_relay_stale() const { return is_relay_stale_; }
   bool is_mirror() const { return is_mirror_; }

@@ -12,6 +12,7 @@
 
 #include "net/connection.h"
 #include "net/local_peer.h"
+#include "net/retransmission_timeout.h"
 #include "protocol/subscriber_handshake.h"
 
 namespace clustermap::relay {
@@ -44,6 +45,7 @@ int open_listener(const NodeConfig& config, const Settings& settings) {
   set_tcp_option(descriptor, TCP_USER_TIMEOUT, static_cast<int>(settings.stall_timeout.count()));
   // Without exponential backoff, a subscriber that loses a packet repeatedly is late by a second instead of a minute.
   set_tcp_option(descriptor, TCP_THIN_LINEAR_TIMEOUTS, 1);
+  net::limit_retransmission_timeout(descriptor);
   return descriptor;
 }
 

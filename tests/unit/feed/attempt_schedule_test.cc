@@ -33,5 +33,18 @@ TEST(AttemptSchedule, AStandbyTriesStandaloneRelaysBeforeMembers) {
   EXPECT_EQ(list_attempts(kStandby, {}, 2), "22");
 }
 
+TEST(AttemptSchedule, DeclinedProbesDoNotLengthenTheDelayAfterAHandshake) {
+  pb::SubscriberHello hello;
+  hello.set_client_name("vm");
+  std::mt19937_64 random_engine;
+  for (int run_index = 0; run_index < 10; ++run_index) {
+    AttemptSchedule schedule(get_timing(hello), random_engine);
+    schedule.set_goal(AttemptSchedule::Goal::kFailover, {});
+    for (int count = 0; count < 3; ++count) schedule.record_declined_probe({"a"}, {});
+    schedule.record_failure({"b"}, /*was_reached=*/true, {});
+    EXPECT_LE(schedule.get_attempt_time(0), TimePoint(get_timing(hello).probe_delay.initial));
+  }
+}
+
 }  // namespace
 }  // namespace clustermap::feed

@@ -71,7 +71,8 @@ class SubscriberTest : public testing::Test {
 
   TimePoint now{100s};
   test::EpochBuilder builder;
-  SubscriberContext context{RelayDirectory({{"member", 1}}), std::make_unique<EpochVerifier>(), std::mt19937_64()};
+  SubscriberContext context{RelayDirectory({{"member", 1}, {"member", 11}, {"member", 21}}),
+                            std::make_unique<EpochVerifier>(), std::mt19937_64()};
   std::optional<Subscriber> subscriber;
   VerifiedEpochPtr cached_epoch;
   LinkId link_id = 0;  // The link on which events are received.
@@ -103,6 +104,20 @@ TEST_F(SubscriberTest, ASnapshotVoidsTheConfirmation) {
   SnapshotEncoder encoder(builder.seal_snapshot()->state, kPublishedSections);
   receive_event([&](auto& event) { *event.mutable_snapshot_chunk() = encoder.encode_next_chunk(); });
   EXPECT_TRUE(status.is_connected && status.is_stale);
+}
+
+TEST_F(SubscriberTest, TriesTheNextRelayIfTheAdmissionOfAStandbyTakesSeconds) {
+  receive_greeting(2);
+  receive_heartbeat(2);
+  while (newest_link_id == link_id) advance_time(100ms);
+  subscriber->handle_connect(link_id = newest_link_id, now);
+  receive_greeting(2);
+  ASSERT_TRUE(sent_hello.standby());
+  for (int count = 0; count < 4; ++count) {
+    subscriber->handle_partial_frame(link_id, now);
+    advance_time(800ms);
+  }
+  EXPECT_GT(newest_link_id, link_id);
 }
 
 TEST_F(SubscriberTest, RefusesADeltaBeforeItsAdmission) {

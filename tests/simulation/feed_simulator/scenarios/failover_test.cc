@@ -240,6 +240,16 @@ TEST_P(FailoverTest, SilentRelaysDoNotHideTheMembers) {
   EXPECT_LT(fleet->wait_until_current(60s), 3500ms);
 }
 
+// A saturated link still carries a handshake, but takes many seconds for it.
+TEST_P(FailoverTest, SaturatedRelaysAndASaturatedMemberDoNotHideTheOtherMembers) {
+  for (const double bytes_per_second : {50, 75, 150}) {
+    start_fleet({.relay_level_count = 1, .client_count = 100, .epochs_per_second = 10});
+    for (Host& relay : fleet->relay_hosts) relay.bytes_per_second = bytes_per_second;
+    get_follower().bytes_per_second = bytes_per_second;
+    EXPECT_LT(measure_max_lag_ms(25s), 20000) << bytes_per_second;
+  }
+}
+
 TEST_P(FailoverTest, SilentRelaysDoNotDelayTheReturnToARestartedMember) {
   start_fleet({.member_count = 1, .silent_relay_count = 24, .daemon_count = 5, .agent_count = 5});
   fleet->member_hosts[0].stop();
