@@ -1,8 +1,9 @@
 #include "client/crash_guard.h"
 
 #include <fcntl.h>
-#include <fmt/core.h>
 #include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <sys/time.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -13,68 +14,94 @@
 namespace clustermap::client {
 namespace {
 
-constexpr unsigned kChildTimeoutSeconds = 30;
+using namespace std::chrono_literals;
 
-// The application's crash handlers must not run in the child.
-[[noreturn]] void run_child(const std::function<Status()>& step, int result_descriptor) noexcept {
-  prctl(PR_SET_PDEATHSIG, SIGKILL);
-  prctl(PR_SET_DUMPABLE, 0);
+// The longest step, which indexes a map at the budget, takes well under a second.
+constexpr itimerval kCpuLimit{.it_value = {.tv_sec = 10}};
+constexpr std::chrono::seconds kMaxTrialDuration = 10min;
+
+// The application's handlers must not run in the child.
+void restore_default_signals() {
   sigset_t blocked_signals;
   sigfillset(&blocked_signals);
-  for (const int signal_number : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGABRT, SIGALRM}) {
+  for (const int signal_number : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGABRT, SIGALRM, SIGVTALRM}) {
     std::signal(signal_number, SIG_DFL);
     sigdelset(&blocked_signals, signal_number);
   }
   pthread_sigmask(SIG_SETMASK, &blocked_signals, nullptr);
-  alarm(kChildTimeoutSeconds);
-  std::ignore = step();
+}
+
+[[noreturn]] void run_child(const CrashGuard::Trial& trial, int result_descriptor) noexcept {
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  prctl(PR_SET_DUMPABLE, 0);
+  // A socket or a file lock that the application closes must not stay open here.
+  syscall(SYS_close_range, 0, result_descriptor - 1, 0);
+  syscall(SYS_close_range, result_descriptor + 1, ~0U, 0);
+  restore_default_signals();
+  const auto timeout = std::chrono::ceil<std::chrono::seconds>(trial.deadline - net::Clock::now());
+  alarm(std::clamp(timeout, 1s, kMaxTrialDuration).count());
+  do {
+    setitimer(ITIMER_VIRTUAL, &kCpuLimit, nullptr);
+  } while (trial.run_step());
   std::ignore = write(result_descriptor, "", 1);
   _exit(0);
 }
 
-// The result comes through a pipe, because the application may reap the child. If no child can be started, the step
-// runs unguarded: the mark may be that of a kill.
-bool fails_in_child(const std::function<Status()>& step) {
+}  // namespace
+
+CrashGuard::~CrashGuard() {
+  for (const Child& child : children_) {
+    // The application may have reaped the child, or this process may be the result of its own fork().
+    if (waitpid(child.process_id, nullptr, WNOHANG) == 0) kill(child.process_id, SIGKILL);
+    std::ignore = reap_child(child);
+  }
+}
+
+void CrashGuard::add_trial(Trial trial) {
+  if (waiting_trials_.empty()) start_timer_.start_at(net::Clock::now(), [this] { start_next_trial(); });
+  waiting_trials_.push_back(std::move(trial));
+}
+
+void CrashGuard::start_next_trial() {
+  const Trial trial = std::move(waiting_trials_.front());
+  waiting_trials_.pop_front();
+  const net::Clock::time_point start_time = net::Clock::now();
+  const bool is_started = try_start_child(trial);
+  // fork() copies the application's page tables, so concurrent requests get half of the event loop's time for it.
+  const net::Clock::time_point now = net::Clock::now();
+  if (!waiting_trials_.empty()) start_timer_.start_at(now + (now - start_time), [this] { start_next_trial(); });
+  if (!is_started) trial.on_result({});
+}
+
+bool CrashGuard::try_start_child(const Trial& trial) {
   std::array<int, 2> descriptors{};
   if (pipe2(descriptors.data(), O_CLOEXEC | O_NONBLOCK) != 0) return false;
-  const UniqueDescriptor read_end(descriptors[0]);
+  UniqueDescriptor read_end(descriptors[0]);
   const UniqueDescriptor write_end(descriptors[1]);
   const pid_t process_id = fork();
   if (process_id < 0) return false;
-  if (process_id == 0) run_child(step, write_end.get());
-  TEMP_FAILURE_RETRY(waitpid(process_id, nullptr, 0));
-  char result = 0;
-  return read(read_end.get(), &result, 1) != 1;
+  if (process_id == 0) run_child(trial, write_end.get());
+  const auto child = children_.insert(children_.end(), {process_id, std::move(read_end), trial.on_result});
+  // epoll reports a hang-up without being asked to.
+  poller_.watch_descriptor(child->pipe.get(), 0, [this, child] {
+    const Status status = reap_child(*child);
+    const auto on_result = std::move(child->on_result);
+    children_.erase(child);
+    on_result(status);
+  });
+  return true;
 }
 
-}  // namespace
-
-Status CrashGuard::run_step(EpochNumber first_epoch, EpochNumber newest_epoch, const std::function<Status()>& step) {
-  if (path_.empty()) return step();
-  if (!file_) load_marks();
-  if (first_epoch <= last_suspect_epoch_ && fails_in_child(step)) {
-    // The record may still be in the map.
-    last_suspect_epoch_ = std::max<uint64_t>(last_suspect_epoch_, newest_epoch);
-    store_marks(0);
-    return Error{ErrorCode::kIndexFailed,
-                 fmt::format("this library crashes or hangs on the map of epoch {} or a later one", first_epoch)};
+// Success is read from the pipe, because the application may reap the child or ignore SIGCHLD.
+Status CrashGuard::reap_child(const Child& child) {
+  poller_.unwatch_descriptor(child.pipe.get());
+  int exit_status = 0;
+  TEMP_FAILURE_RETRY(waitpid(child.process_id, &exit_status, 0));
+  if (char result = 0; read(child.pipe.get(), &result, 1) == 1) return {};
+  if (WIFSIGNALED(exit_status) && (WTERMSIG(exit_status) == SIGKILL || WTERMSIG(exit_status) == SIGALRM)) {
+    return Error{ErrorCode::kUnavailable, "the child process that tried it was killed or timed out"};
   }
-  store_marks(newest_epoch);
-  const Status status = step();
-  store_marks(0);
-  return status;
-}
-
-void CrashGuard::load_marks() {
-  file_.emplace(open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
-  Marks marks;
-  std::ignore = pread(file_->get(), &marks, sizeof marks, 0);
-  last_suspect_epoch_ = std::max(marks.last_suspect_epoch, marks.running_step_epoch);
-}
-
-void CrashGuard::store_marks(uint64_t running_step_epoch) const {
-  const Marks marks{last_suspect_epoch_, running_step_epoch};
-  std::ignore = pwrite(file_->get(), &marks, sizeof marks, 0);
+  return Error{ErrorCode::kIndexFailed, "this library crashes or loops on it"};
 }
 
 }  // namespace clustermap::client

@@ -1,40 +1,50 @@
 #pragma once
 
-#include <filesystem>
 #include <functional>
-#include <optional>
+#include <list>
 
-#include "base/ids.h"
 #include "base/result.h"
-#include "os/descriptors.h"
+#include "net/poller.h"
 
 namespace clustermap::client {
 
-// Keeps a past map that only this library fails on from ending the application at every start. A mark in a file shows
-// that a process has ended during a step. Its successors first run each step on the history of that time in a child
-// process, so a kill costs time, but never causes an error. Without such a mark the library does not fork.
+// Keeps a past map that only this library fails on from ending or blocking the application: a step on such maps first
+// runs in a child of fork(). A signal handler could not replace that, because the application owns the signals, and a
+// crash may follow a stray write. Not thread-safe.
 class CrashGuard {
  public:
-  // With an empty `path`, or while it cannot be written, steps are not guarded.
-  explicit CrashGuard(std::filesystem::path path = {}) : path_(std::move(path)) {}
-
-  // Returns the result of `step`, or `index_failed`. `step` indexes maps from `first_epoch` through at most
-  // `newest_epoch`, and must change only this process's private memory.
-  Status run_step(EpochNumber first_epoch, EpochNumber newest_epoch, const std::function<Status()>& step);
-
- private:
-  // The contents of the file.
-  struct Marks {
-    uint64_t last_suspect_epoch = 0;
-    uint64_t running_step_epoch = 0;  // Its `newest_epoch`.
+  struct Trial {
+    // Is repeated until it returns false, with a limit on the CPU time of each call. It may change only private memory,
+    // and use no descriptor.
+    std::function<bool()> run_step;
+    net::Clock::time_point deadline;
+    // Takes `index_failed` if a step crashed or looped, and `unavailable` if its process was killed or has passed
+    // `deadline`. It is never called from add_trial().
+    std::function<void(const Status&)> on_result;
   };
 
-  void load_marks();
-  void store_marks(uint64_t running_step_epoch) const;
+  explicit CrashGuard(net::Poller& poller) : poller_(poller), start_timer_(poller) {}
+  CrashGuard(const CrashGuard&) = delete;
+  ~CrashGuard();
 
-  std::filesystem::path path_;
-  std::optional<UniqueDescriptor> file_;
-  uint64_t last_suspect_epoch_ = 0;
+  // If the process may not fork, the trial succeeds without running: a daemon could otherwise never peer.
+  void add_trial(Trial trial);
+
+ private:
+  struct Child {
+    pid_t process_id;
+    UniqueDescriptor pipe;  // Gets one byte after the last step, and is hung up at the child's exit.
+    std::function<void(const Status&)> on_result;
+  };
+
+  void start_next_trial();
+  bool try_start_child(const Trial& trial);
+  Status reap_child(const Child& child);
+
+  net::Poller& poller_;
+  net::Poller::Timer start_timer_;
+  std::list<Trial> waiting_trials_;
+  std::list<Child> children_;
 };
 
 }  // namespace clustermap::client

@@ -3,7 +3,6 @@
 #include <chrono>
 #include <future>
 
-#include "client/crash_guard.h"
 #include "client/high_water_mark.h"
 #include "client/session_epochs.h"
 
@@ -25,7 +24,6 @@ class MapCache {
   // Both are thread-safe.
   bool try_mark_indexing() const;
   void clear_indexing_mark() const;
-  CrashGuard make_crash_guard() const { return CrashGuard(directory_ / "past-indexing"); }
   // Appends the delta of `epoch`, which must follow the last loaded or stored epoch. Starts a snapshot on another
   // thread if `epoch` has no delta, or the deltas have outgrown the last snapshot.
   void store_epoch(const VerifiedEpoch& epoch);

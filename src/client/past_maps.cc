@@ -53,29 +53,45 @@ void PastMaps::record_map(const ClusterMap& map) {
 }
 
 void PastMaps::add_request(Request request) {
-  Reconstruction reconstruction(std::move(request), checkpoints_);
-  if (!continue_request(reconstruction, {})) reconstructions_.push_back(std::move(reconstruction));
+  continue_request(reconstructions_.emplace(reconstructions_.end(), std::move(request), checkpoints_), {});
 }
 
 void PastMaps::handle_page(const pb::HistoryPage& page) {
   const auto now = std::chrono::steady_clock::now();
-  reconstructions_.remove_if([&](Reconstruction& reconstruction) {
-    if (reconstruction.get_request().deadline < now) return true;
-    const pb::HistoryQuery query = reconstruction.make_query();
-    if (HistoryQueryOrder::get_key(query) != HistoryQueryOrder::get_key(page.query())) return false;
-    const Status status = guard_.run_step(reconstruction.get_next_epoch(), checkpoints_.back().get_epoch(),
-                                          [&] { return reconstruction.handle_page(page); });
-    return continue_request(reconstruction, status);
-  });
+  for (auto next = reconstructions_.begin(); next != reconstructions_.end();) {
+    const auto reconstruction = next++;
+    if (reconstruction->has_unindexed_epochs()) continue;
+    if (reconstruction->get_request().deadline < now) {
+      reconstructions_.erase(reconstruction);
+    } else if (const pb::HistoryQuery query = reconstruction->make_query();
+               HistoryQueryOrder::get_key(query) == HistoryQueryOrder::get_key(page.query())) {
+      const Status status = reconstruction->handle_page(page);
+      status && reconstruction->has_unindexed_epochs() ? index_epochs(reconstruction)
+                                                       : continue_request(reconstruction, status);
+    }
+  }
 }
 
-bool PastMaps::continue_request(const Reconstruction& reconstruction, const Status& status) const {
-  if (status && !reconstruction.is_done()) {
-    send_query_(reconstruction.make_query());
-    return false;
-  }
-  reconstruction.get_request().on_result(status ? Result(reconstruction.get_map()) : status.error());
-  return true;
+void PastMaps::index_epochs(Position reconstruction) {
+  const auto on_result = [this, reconstruction](Status status) {
+    if (!status) {
+      status = Error{status.error().code, fmt::format("cannot index epoch {} or a later one: {}",
+                                                      reconstruction->get_next_epoch(), status.error().message)};
+    }
+    while (status && reconstruction->has_unindexed_epochs()) status = reconstruction->index_next_epoch();
+    continue_request(reconstruction, status);
+  };
+  if (guard_ == nullptr) return on_result({});
+  const auto run_step = [reconstruction] {
+    return reconstruction->index_next_epoch() && reconstruction->has_unindexed_epochs();
+  };
+  guard_->add_trial({.run_step = run_step, .deadline = reconstruction->get_request().deadline, .on_result = on_result});
+}
+
+void PastMaps::continue_request(Position reconstruction, const Status& status) {
+  if (status && !reconstruction->is_done()) return send_query_(reconstruction->make_query());
+  reconstruction->get_request().on_result(status ? Result(reconstruction->get_map()) : status.error());
+  reconstructions_.erase(reconstruction);
 }
 
 PastMaps::Reconstruction::Reconstruction(Request request, const std::deque<ClusterMap>& checkpoints)
@@ -131,7 +147,7 @@ Status PastMaps::Reconstruction::handle_rewind_page(const pb::HistoryPage& page)
     const Result<VerifiedEpochPtr> epoch = rewinder_->add_page(page);
     if (!epoch) return epoch.error();
     if (!*epoch) return {};
-    if (Status status = set_epoch(*epoch); !status) return status;
+    add_epoch(*epoch);
   }
   is_rewinding_ = false;
   rewinder_.reset();
@@ -142,20 +158,25 @@ Status PastMaps::Reconstruction::apply_deltas(const pb::HistoryPage& page) {
   for (const pb::EpochDelta& delta : page.deltas()) {
     VerifiedEpoch next{state_, delta};
     if (Status status = apply_delta(next.state, delta); !status) return status;
-    if (Status status = set_epoch(std::make_shared<VerifiedEpoch>(std::move(next))); !status) return status;
-    if (is_done()) break;
+    add_epoch(std::make_shared<VerifiedEpoch>(std::move(next)));
+    if (state_.epoch == request_.epoch) break;
   }
   return {};
 }
 
-Status PastMaps::Reconstruction::set_epoch(const VerifiedEpochPtr& epoch) try {
+void PastMaps::Reconstruction::add_epoch(VerifiedEpochPtr epoch) {
   state_ = epoch->state;
-  if (state_.epoch != next_epoch_) return {};
-  const std::vector<std::string> keys = quarantined_.list_keys(state_.records);
+  if (state_.epoch == next_epoch_ + unindexed_epochs_.size()) unindexed_epochs_.push_back(std::move(epoch));
+}
+
+Status PastMaps::Reconstruction::index_next_epoch() try {
+  const VerifiedEpochPtr epoch = std::move(unindexed_epochs_.front());
+  unindexed_epochs_.pop_front();
+  const std::vector<std::string> keys = quarantined_.list_keys(epoch->state.records);
   RecordFilter is_skipped = request_.is_skipped;
   if (!keys.empty() && !request_.visit_map) {
     return Error{ErrorCode::kIndexFailed,
-                 fmt::format("epoch {} has the quarantined record {:?}, and was withheld", state_.epoch, keys[0])};
+                 fmt::format("epoch {} has the quarantined record {:?}, and was withheld", next_epoch_, keys[0])};
   }
   if (!quarantined_.is_empty() && request_.visit_map) {
     is_skipped = [this](std::string_view key, std::string_view value) {
@@ -165,7 +186,7 @@ Status PastMaps::Reconstruction::set_epoch(const VerifiedEpochPtr& epoch) try {
   set_map(advance_map(std::exchange(needs_rebuild_, false) ? ClusterMap() : map_, epoch, is_skipped), keys);
   return {};
 } catch (const std::exception& error) {
-  return Error{ErrorCode::kIndexFailed, fmt::format("cannot index epoch {}: {}", state_.epoch, error.what())};
+  return Error{ErrorCode::kIndexFailed, fmt::format("cannot index epoch {}: {}", next_epoch_, error.what())};
 }
 
 void PastMaps::Reconstruction::set_map(ClusterMap map, const std::vector<std::string>& quarantined_keys) {

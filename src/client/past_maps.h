@@ -32,8 +32,9 @@ class PastMaps {
   using QuerySender = std::function<void(const pb::HistoryQuery&)>;
 
   // A call of `send_query` must lead to a later call of handle_page(). One page may answer several equal queries.
-  explicit PastMaps(QuerySender send_query, CrashGuard guard = CrashGuard())
-      : send_query_(std::move(send_query)), guard_(std::move(guard)) {}
+  // Unless `guard` is null, it tries each step that indexes or visits maps first.
+  explicit PastMaps(QuerySender send_query, CrashGuard* guard = nullptr)
+      : send_query_(std::move(send_query)), guard_(guard) {}
 
   // Takes every map in ascending order, starting with that of epoch 0.
   void record_map(const ClusterMap& map);
@@ -50,19 +51,24 @@ class PastMaps {
     bool is_done() const { return !is_rewinding_ && map_.get_epoch() == request_.epoch; }
     const ClusterMap& get_map() const { return map_; }
     pb::HistoryQuery make_query() const;
+    // Verifies the epochs of `page`, and interprets no record.
     Status handle_page(const pb::HistoryPage& page);
+    // While this holds, only index_next_epoch() may follow.
+    bool has_unindexed_epochs() const { return !unindexed_epochs_.empty(); }
+    Status index_next_epoch();
 
    private:
     Status handle_rewind_page(const pb::HistoryPage& page);
     Status apply_deltas(const pb::HistoryPage& page);
     pb::HistoryQuery select_epochs() const;
-    Status set_epoch(const VerifiedEpochPtr& epoch);
+    void add_epoch(VerifiedEpochPtr epoch);
     void set_map(ClusterMap map, const std::vector<std::string>& quarantined_keys);
 
     Request request_;
-    EpochNumber next_epoch_;  // The first that the request still needs.
-    EpochState state_;        // The newest that is known and does not exceed `next_epoch_`.
-    ClusterMap map_;          // The newest that is indexed.
+    EpochNumber next_epoch_;                         // The first that the request still needs.
+    EpochState state_;                               // The newest that is known.
+    ClusterMap map_;                                 // The newest that is indexed.
+    std::deque<VerifiedEpochPtr> unindexed_epochs_;  // From `next_epoch_` through that of `state_`.
     QuarantinedRecords quarantined_;
     bool needs_rebuild_ = false;  // `quarantined_` has grown since `map_` was indexed.
     ClusterMap later_map_;
@@ -71,11 +77,14 @@ class PastMaps {
     std::optional<MapRewinder> rewinder_;  // Once the delta of `next_epoch_` has arrived.
   };
 
-  // Returns true if the request has ended; otherwise sends its next query.
-  bool continue_request(const Reconstruction& reconstruction, const Status& status) const;
+  using Position = std::list<Reconstruction>::iterator;
+
+  void index_epochs(Position reconstruction);
+  // Sends the next query, or ends and erases the request.
+  void continue_request(Position reconstruction, const Status& status);
 
   QuerySender send_query_;
-  CrashGuard guard_;
+  CrashGuard* guard_;
   std::deque<ClusterMap> checkpoints_;  // The first is epoch 0 and the last is the newest map.
   std::list<Reconstruction> reconstructions_;
 };

@@ -66,8 +66,7 @@ Subscription::Subscription(const ClientConfig& config, SubscriptionOptions optio
       fork_count_(start_counting_forks()),
       cache_(open_cache(options_.cache_directory, config.cluster_id)),
       source_(options_.sections),
-      past_maps_(std::bind_front(&Subscription::request_history, this),
-                 cache_ ? cache_->make_crash_guard() : CrashGuard()) {
+      past_maps_(std::bind_front(&Subscription::request_history, this), &crash_guard_) {
   past_maps_.record_map(get_map());
   if (options_.daemon_id) {
     notices_.emplace(*options_.daemon_id, options_.instance_id, std::bind_front(&Subscription::send_notice, this));

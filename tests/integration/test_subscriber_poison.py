@@ -3,6 +3,7 @@
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
@@ -163,23 +164,33 @@ def test_a_failing_agent_or_library_is_not_current_and_confirms_no_barrier(creat
         wait_until(lambda: member.get("/v1/propagation").json["current_count"] == 2, "two current subscribers")
 
 
-def test_a_past_map_ends_a_library_only_once(cluster, host, tmp_path):
-    good_epoch = create_pool(cluster, "past")
-    host.agent.stop()
-    bad_epoch = create_pool(cluster, "inject.index.abort")
-    pg_range = {"pool_id": get_pool_id(cluster, "inject.index.abort"), "first_epoch": good_epoch}
-    repair_epoch = delete_pool(cluster, "inject.index.abort")
+@pytest.mark.parametrize("kind", ["throw", "abort", "null_dereference", "deep_recursion", "infinite_loop"])
+def test_a_past_map_never_ends_or_blocks_a_library(cluster, kind):
+    uses_agent = kind == "null_dereference"
+    poison = f"inject.index.{kind}"
+    good_epoch = create_pool(cluster, f"past-{kind}")
+    bad_epoch = create_pool(cluster, poison)
+    bad_range = {"pool_id": get_pool_id(cluster, poison), "first_epoch": good_epoch, "last_epoch": bad_epoch}
+    repair_epoch = delete_pool(cluster, poison)
+    good_range = bad_range | {"pool_id": get_pool_id(cluster, f"past-{kind}"), "last_epoch": repair_epoch}
+    with Host(cluster, f"past-{kind}") as host:
+        host.grant_client("vm")
+        reader = host.attach_client("vm", program=READER) if uses_agent else start_direct_reader(host, client_name="vm")
+        reader.wait_for_status(is_stale=False)
+        children_files = list(Path(f"/proc/{reader.process.pid}/task").glob("*/children"))
 
-    def start_reader():
-        reader = start_direct_reader(host, client_name="vm", cache_directory=tmp_path)
-        reader.wait_for_epoch(repair_epoch)
-        return reader
+        def has_child():
+            return any(children_file.read_text() for children_file in children_files)
 
-    expect_crash(lambda: fetch_result(start_reader(), "fetch_past_map", epoch=bad_epoch))
-    for _ in range(2):
-        with start_reader() as reader:
-            with pytest.raises(AssertionError, match=f"index_failed.*epoch {bad_epoch}"):
-                fetch_result(reader, "fetch_past_map", epoch=bad_epoch)
-            with pytest.raises(AssertionError, match="index_failed"):
-                fetch_result(reader, "fetch_past_intervals", **pg_range, last_epoch=bad_epoch)
-            assert fetch_result(reader, "fetch_past_map", epoch=good_epoch) == good_epoch
+        if kind == "infinite_loop":
+            assert reader.call_method("fetch_past_map", epoch=bad_epoch) is None
+            wait_until(has_child, "the trial")
+            reader.wait_for_epoch(host.grant_client("during-trial"))
+            assert has_child()
+        with pytest.raises(AssertionError, match=f"index_failed.*epoch {bad_epoch}"):
+            fetch_result(reader, "fetch_past_map", epoch=bad_epoch)
+        with pytest.raises(AssertionError, match="index_failed"):
+            fetch_result(reader, "fetch_past_intervals", **bad_range)
+        assert fetch_result(reader, "fetch_past_map", epoch=good_epoch) == good_epoch
+        assert fetch_result(reader, "fetch_past_intervals", **good_range) == [good_epoch]
+        assert not has_child()
