@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <pthread.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -43,6 +44,8 @@ constexpr milliseconds kSuspectCpuTime = 1s;
 constexpr milliseconds kMinSerializationCpuLimit = 75ms;
 constexpr size_t kSerializedBytesPerMillisecond = 10'000;
 constexpr size_t kSignalStackBytes = 64 << 10;
+// A fault this close to address 0 is a null dereference, and one this close to the end of the stack an overflow.
+constexpr uintptr_t kGuardBytes = 64 << 10;
 
 // One record, or `writes` with the key of the first. Without a key, a failure is not recorded.
 struct Input {
@@ -52,7 +55,8 @@ struct Input {
   const Writes* writes = nullptr;
   milliseconds cpu_limit = kDefaultCpuLimit;
   const std::function<void()>* on_failure = nullptr;
-  sigjmp_buf* overrun_target = nullptr;  // If set, an overrun of `cpu_limit` continues there.
+  // If set, an overrun of `cpu_limit` continues there, and so does a signal that shows no stray access to memory.
+  sigjmp_buf* failure_target = nullptr;
 };
 
 // An entry of the file. A signal handler writes it, so its size is fixed.
@@ -121,6 +125,7 @@ Quarantine* quarantine = nullptr;
 
 thread_local std::atomic<const Input*> current_input = nullptr;
 thread_local std::atomic<int> cpu_tick_count = 0;
+thread_local std::atomic<uintptr_t> lowest_stack_address = 0;
 
 uint64_t hash_record(std::string_view key, std::string_view value) {
   const std::hash<std::string_view> hash;
@@ -163,10 +168,35 @@ void record_current_input() {
   if (!input->key.empty()) record_failure(*input);
 }
 
+bool is_stray_access(const siginfo_t& info) {
+  if (info.si_signo == SIGABRT || info.si_signo == SIGFPE) return false;
+  // The kernel reports a non-canonical address as 0, with the code SI_KERNEL.
+  if (info.si_signo != SIGSEGV || info.si_code == SI_KERNEL) return true;
+  const auto address = reinterpret_cast<uintptr_t>(info.si_addr);
+  return address >= kGuardBytes && address + kGuardBytes - lowest_stack_address >= 2 * kGuardBytes;
+}
+
 void handle_fatal_signal(int signal_number, siginfo_t* info, void* /*context*/) {
   // A signal from another process says nothing about the input.
-  if (info->si_code > 0 || info->si_pid == getpid()) record_current_input();
+  if (info->si_code > 0 || info->si_pid == getpid()) {
+    // Earlier accesses through a stray pointer may have succeeded, and a replica must not vote on corrupt memory.
+    const Input* input = current_input;
+    if (input != nullptr && input->failure_target != nullptr && !is_stray_access(*info)) {
+      siglongjmp(*input->failure_target, 1);
+    }
+    record_current_input();
+  }
   raise(signal_number);
+}
+
+// Each handler runs once. SA_NODEFER spares sigsetjmp() the system call that saves the signal mask.
+void install_fatal_signal_handlers() {
+  struct sigaction action = {};
+  action.sa_sigaction = handle_fatal_signal;
+  action.sa_flags = SA_SIGINFO | SA_ONSTACK | SA_RESETHAND | SA_NODEFER;
+  for (const int signal_number : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGABRT}) {
+    check_system_call(sigaction(signal_number, &action, nullptr), "sigaction");
+  }
 }
 
 void handle_cpu_tick(int /*signal_number*/) {
@@ -176,14 +206,26 @@ void handle_cpu_tick(int /*signal_number*/) {
   const milliseconds cpu_time = kCpuTickInterval * cpu_tick_count++;
   if (cpu_time == kSuspectCpuTime && input->on_failure != nullptr) (*input->on_failure)();
   if (cpu_time < input->cpu_limit) return;
-  if (input->overrun_target != nullptr) siglongjmp(*input->overrun_target, 1);
+  if (input->failure_target != nullptr) siglongjmp(*input->failure_target, 1);
   std::abort();
+}
+
+// Returns 0 if it is unknown.
+uintptr_t find_lowest_stack_address() {
+  pthread_attr_t attributes;
+  if (pthread_getattr_np(pthread_self(), &attributes) != 0) return 0;
+  void* address = nullptr;
+  size_t size = 0;
+  pthread_attr_getstack(&attributes, &address, &size);
+  pthread_attr_destroy(&attributes);
+  return reinterpret_cast<uintptr_t>(address);
 }
 
 // Lets the handlers see a stack overflow and an endless loop of the calling thread.
 class ThreadWatchdog {
  public:
   ThreadWatchdog() {
+    lowest_stack_address = find_lowest_stack_address();
     const stack_t stack{.ss_sp = signal_stack_.data(), .ss_size = signal_stack_.size()};
     check_system_call(sigaltstack(&stack, &previous_stack_), "sigaltstack");
     sigevent event{.sigev_signo = SIGVTALRM, .sigev_notify = SIGEV_THREAD_ID};
@@ -232,7 +274,8 @@ void run_step(const Input& input, const std::function<void()>& process) {
   try {
     inject_and_process(input, process);
   } catch (...) {
-    if (input.step != NativeStep::kIndex && !is_resource_error()) record_current_input();
+    const bool is_handled = input.step == NativeStep::kIndex || input.failure_target != nullptr;
+    if (!is_handled && !is_resource_error()) record_current_input();
     set_current_input(outer_input);
     throw;
   }
@@ -286,7 +329,7 @@ bool try_run_writes(NativeStep step, const Writes& writes, bool isolates_writes,
   return !is_set_quarantined && run_input(input);
 }
 
-// Returns false after an overrun, which it records.
+// Returns false after a failure, which it records.
 bool try_serialize_message(Input input, const google::protobuf::MessageLite& message, std::string& output) {
   output.resize(message.ByteSizeLong());
   const std::function<void()> serialize = [&] {
@@ -294,15 +337,19 @@ bool try_serialize_message(Input input, const google::protobuf::MessageLite& mes
   };
   sigjmp_buf target;
   input.cpu_limit = kMinSerializationCpuLimit + output.size() / kSerializedBytesPerMillisecond * 1ms;
-  input.overrun_target = &target;
-  // The handler has SA_NODEFER, so the signal mask need not be saved.
-  if (sigsetjmp(target, 0) != 0) {
-    set_current_input(nullptr);
-    get_failures(input.step).add_failure(record_failure(input));
-    return false;
+  input.failure_target = &target;
+  if (sigsetjmp(target, 0) == 0) {
+    try {
+      run_step(input, serialize);
+      return true;
+    } catch (...) {
+      if (is_resource_error()) throw;
+    }
   }
-  run_step(input, serialize);
-  return true;
+  set_current_input(nullptr);
+  install_fatal_signal_handlers();
+  get_failures(input.step).add_failure(record_failure(input));
+  return false;
 }
 
 }  // namespace
@@ -318,12 +365,8 @@ std::vector<QuarantinedInput> enable_quarantine(const std::filesystem::path& fil
     for (const Failure& failure : failures.get_quarantined()) inputs.push_back(failure.get_input());
   }
 
+  install_fatal_signal_handlers();
   struct sigaction action = {};
-  action.sa_sigaction = handle_fatal_signal;
-  action.sa_flags = SA_SIGINFO | SA_ONSTACK | SA_RESETHAND;
-  for (const int signal_number : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGABRT}) {
-    check_system_call(sigaction(signal_number, &action, nullptr), "sigaction");
-  }
   action.sa_handler = handle_cpu_tick;
   action.sa_flags = SA_RESTART | SA_NODEFER;
   check_system_call(sigaction(SIGVTALRM, &action, nullptr), "sigaction");
@@ -368,16 +411,16 @@ void run_index_step(const std::function<void()>& process, milliseconds cpu_limit
 std::optional<std::string> try_serialize_epoch(const pb::EpochDelta& delta) {
   if (quarantine == nullptr || delta.writes().empty()) return delta.SerializeAsString();
   std::string output;
-  bool has_overrun = false;
+  bool has_failed = false;
   const auto serialize = [&](const Input& input) {
-    has_overrun = input.writes == &delta.writes() ? !try_serialize_message(input, delta, output)
-                                                  : !try_serialize_message(input, (*input.writes)[0], output);
-    return !has_overrun;
+    has_failed = input.writes == &delta.writes() ? !try_serialize_message(input, delta, output)
+                                                 : !try_serialize_message(input, (*input.writes)[0], output);
+    return !has_failed;
   };
-  // Each overrun is recorded, so a later round finds the input quarantined.
+  // Each failure is recorded, so a later round finds the input quarantined.
   do {
     if (try_run_writes(NativeStep::kEpoch, delta.writes(), /*isolates_writes=*/true, serialize)) return output;
-  } while (std::exchange(has_overrun, false));
+  } while (std::exchange(has_failed, false));
   return std::nullopt;
 }
 

@@ -53,8 +53,9 @@ bool try_process_writes(NativeStep step, const Writes& writes, const std::functi
 void run_index_step(const std::function<void()>& process, std::chrono::milliseconds cpu_limit,
                     const std::function<void()>& on_failure = {});
 
-// Serializes `delta` as the step kEpoch, or returns nullopt if it is quarantined. An endless loop does not end the
-// process: the call is abandoned, which is safe because it takes no lock and writes only to its output.
+// Serializes `delta` as the step kEpoch, or returns nullopt if it is quarantined. Only a stray access to memory ends
+// the process. After any other failure the call is abandoned, which is safe because it takes no lock and writes only to
+// its output.
 std::optional<std::string> try_serialize_epoch(const pb::EpochDelta& delta);
 
 // Returns the encoding of `delta`, or nullopt if it is quarantined.

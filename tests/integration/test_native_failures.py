@@ -65,7 +65,9 @@ def get_restart_count(member, role):
     return wait_until(lambda: member.get_status().get("restart_counts"), "the gateway")[role]
 
 
-@pytest.mark.parametrize(("step", "kind"), [*(("epoch", kind) for kind in KINDS), ("delta", "null_dereference")])
+@pytest.mark.parametrize(
+    ("step", "kind"), [*(("epoch", kind) for kind in (*KINDS, "stray_write")), ("delta", "null_dereference")]
+)
 def test_epoch_that_cannot_be_encoded_reaches_subscribers_as_a_snapshot(cluster, step, kind):
     poison = f"inject.{step}.{kind}"
     with Subscriber(cluster.client_config_file, grant_client(cluster, "vm")) as subscriber:
@@ -85,12 +87,19 @@ def test_epoch_that_cannot_be_encoded_reaches_subscribers_as_a_snapshot(cluster,
         check_subscriber(cluster, subscriber)
 
 
-def test_endless_loop_in_the_encoding_of_an_epoch_ends_no_replica(cluster):
-    poison = "inject.epoch.infinite_loop"
+@pytest.mark.parametrize("kind", KINDS)
+def test_failure_in_the_encoding_of_an_epoch_ends_no_replica(cluster, kind):
+    poison = f"inject.epoch.{kind}"
     with expect_stable_cluster(cluster):
         cluster.apply_command(make_fence(poison))
         cluster.apply_command(make_fence("later"))
         wait_for_quarantine(cluster.members, "epoch", poison)
+
+
+def test_stray_write_in_the_encoding_of_an_epoch_restarts_the_replica(create_cluster):
+    cluster = create_cluster("clustermapd-faults", member_count=1)
+    cluster.apply_command(make_fence("inject.epoch.stray_write"))
+    wait_until(lambda: get_restart_count(cluster.members[0], "replica") == 2, "two restarts")
 
 
 def test_snapshots_pause_until_the_record_is_removed_and_deltas_continue(cluster, tmp_path):

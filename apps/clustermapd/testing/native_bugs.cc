@@ -27,6 +27,9 @@ void run_requested_bug(NativeStep step, std::string_view key, std::string_view v
   if (is_requested("abort")) std::abort();
   // NOLINTNEXTLINE(clang-analyzer-core.NullDereference): this is the injected bug.
   if (is_requested("null_dereference")) *null_pointer = 1;
+  static constexpr char kReadOnlyByte = 0;
+  char* volatile stray_pointer = const_cast<char*>(&kReadOnlyByte);
+  if (is_requested("stray_write")) *stray_pointer = 1;
   if (is_requested("deep_recursion")) zero = static_cast<char>(recurse_without_limit(&zero));
   if (!is_requested("infinite_loop")) return;
   while (zero == 0) {
