@@ -6,6 +6,7 @@
 #include "base/encoding.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
+#include "net/ed25519.h"
 
 namespace clustermap::sim {
 namespace {
@@ -20,13 +21,15 @@ constexpr const char* kPoolDeleteBody = R"({"type":"pool.delete","name":"sim-scr
 constexpr const char* kTokenRevokeBody = R"({"type":"token.revoke","name":"sim-scratch"})";
 
 // Returns a grant to the forbidden name, with `fields` added.
-std::string format_forbidden_grant(std::string_view fields) {
-  std::string body = format_client_grant(kForbiddenName, kUnusedPublicKey, 0);
+std::string format_forbidden_grant(std::string_view fields, std::string_view public_key = kUnusedPublicKey) {
+  std::string body = format_client_grant(kForbiddenName, public_key, 0);
   return body.insert(body.size() - 1, fmt::format(",{}", fields));
 }
 
+// The leader does not execute a costly body twice, so each differs from all others, also from those of earlier runs.
 std::string format_poison(std::string_view kind, std::string_view stage) {
-  return format_forbidden_grant(fmt::format(R"("inject":{{"kind":"{}","stage":"{}"}})", kind, stage));
+  return format_forbidden_grant(fmt::format(R"("inject":{{"kind":"{}","stage":"{}"}})", kind, stage),
+                                encode_base64(net::generate_challenge()));
 }
 
 }  // namespace

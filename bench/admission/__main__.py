@@ -7,20 +7,22 @@ import argparse
 import collections
 import json
 import threading
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import Cluster
+from harness.poison import make_poison
 from harness.tokens import create_token
 from reads.support import TimedConnection, run_valid_load, start_loaded_cluster
 
 Request = tuple[str, str | None]
 CONNECTIONS_PER_MEMBER = 4
 HANDSHAKE_TARGET = "/livez"  # Each request for it uses a new connection.
+UNIQUE_ID_PLACEHOLDER = "UNIQUE_ID"  # The leader would refuse a repeated body without executing it.
 
 
 def make_poison_request(kind: str, stage: str) -> Request:
-    command = {"type": "blocklist.add", "address": "192.0.2.1", "inject": {"kind": kind, "stage": stage}}
-    return "/v1/commands", json.dumps(command)
+    return "/v1/commands", json.dumps(make_poison(kind, stage) | {"instance_id": UNIQUE_ID_PLACEHOLDER})
 
 
 FLOODS: dict[str, Request | None] = {
@@ -38,9 +40,11 @@ FLOODS: dict[str, Request | None] = {
 
 def repeat_request(connection: TimedConnection, request: Request, stop_event: threading.Event) -> list[int]:
     statuses = []
+    target, body = request
     while not stop_event.is_set():
-        statuses.append(connection.send_request(*request).status)
-        if request[0] == HANDSHAKE_TARGET:
+        unique_body = body and body.replace(UNIQUE_ID_PLACEHOLDER, uuid.uuid4().hex)
+        statuses.append(connection.send_request(target, unique_body).status)
+        if target == HANDSHAKE_TARGET:
             connection.connection.close()
     return statuses
 

@@ -12,7 +12,7 @@ from typing import Any
 from harness import Cluster
 from harness.floods import create_overrides, create_wide_pools, flood_with_commands, make_fences, make_grants
 from harness.load import BackgroundLoad
-from harness.poison import flood_with_poison, make_poison
+from harness.poison import flood_with_poison, make_unique_poison
 from harness.subscribers import boot_daemon, connect_daemon
 from harness.tokens import create_token
 
@@ -66,7 +66,7 @@ FLOODS: dict[str, Callable[[Cluster, str], Flood]] = {
     "finalizations": flood_with_finalizations,
     "fences": flood_with_fences,
     "worker_crash": lambda cluster, token: flood_with_commands(
-        cluster, token, 200, lambda _: make_poison("worker_crash", "apply")
+        cluster, token, 200, lambda _: make_unique_poison("worker_crash", "apply")
     ),
     "poison": lambda cluster, token: flood_with_poison(cluster, token, CONNECTION_COUNT),
 }

@@ -15,7 +15,7 @@ from harness import Cluster, wait_until
 from harness.cluster import Member
 from harness.floods import create_overrides, create_wide_pools, make_fences, make_grants
 from harness.load import CommandSender
-from harness.poison import make_poison, signal_apply_workers
+from harness.poison import make_unique_poison, signal_apply_workers
 from harness.tokens import create_token
 
 # It does not grow the map.
@@ -73,7 +73,8 @@ def make_expensive_work(cluster: Cluster) -> list[tuple[str, Any]]:
     """Returns tokens with commands: for each of four principals, the longest loop and a window of worker crashes."""
     loop = create_overrides(cluster) | {"inject": {"kind": "infinite_loop", "stage": "apply"}}
     tokens = [create_token(cluster, f"sender-{index}", "operator") for index in range(4)]
-    return [(token, command) for command in [loop] + [make_poison("worker_crash", "apply")] * 32 for token in tokens]
+    crashes = [make_unique_poison("worker_crash", "apply") for _ in range(32)]
+    return [(token, command) for command in [loop, *crashes] for token in tokens]
 
 
 def kill_with_unresolved_work(cluster: Cluster, work: list[tuple[str, Any]], finalize: bool) -> None:

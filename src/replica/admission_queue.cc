@@ -27,6 +27,9 @@ constexpr Duration kSweepInterval = 1s;
 
 constexpr Duration kMaxFaultDelay = 3s;
 constexpr double kTokensPerSecond = 6;
+constexpr double kTokensPerAppliedCommand = 0.1;
+// The first applied commands of each second earn a whole token more, which pays for some faults with different bodies.
+const TokenBucket kBonusTokens{24, 24};
 constexpr double kSandboxFailureTokens = 16;
 constexpr double kDivergenceTokens = 8;
 constexpr double kMemoryExhaustionTokens = 4;  // Page faults use no fuel.
@@ -50,12 +53,12 @@ Duration get_fault_delay(const TokenBucket& tokens, Duration now) {
   return std::chrono::ceil<Duration>(std::max(tokens.get_ready_time(0), time) - time);
 }
 
-pb::CommandError make_fault_refusal(const std::string& principal, Duration delay, const char* subject = "commands") {
+pb::CommandError make_fault_refusal(const std::string& principal, Duration delay) {
   const auto retry_seconds = delay / 1s + 1;
-  pb::CommandError error =
-      make_error(ErrorCode::kFaultRateLimited,
-                 fmt::format("too many {} of principal '{}' faulted after commit; see GET /v1/faults and retry in {} s",
-                             subject, principal, retry_seconds));
+  pb::CommandError error = make_error(
+      ErrorCode::kFaultRateLimited,
+      fmt::format("too many commands of principal '{}' faulted after commit; see GET /v1/faults and retry in {} s",
+                  principal, retry_seconds));
   error.set_retry_after_seconds(retry_seconds);
   return error;
 }
@@ -67,15 +70,14 @@ AdmissionQueue::Ticket::Ticket(const pb::Command& command)
       counted_fuel_(fuel_limit_),
       size_bytes_(command.body().size() + command.description().size()),
       // A dry run that ends in a conflict omits writes that the command may make in the log.
-      published_bytes_(std::max<uint64_t>(command.published_bytes(), command.body().size())),
-      body_hash_(std::hash<std::string>()(command.body())) {}
+      published_bytes_(std::max<uint64_t>(command.published_bytes(), command.body().size())) {}
 
 AdmissionQueue::Flow& AdmissionQueue::get_flow(const pb::Command& command) {
   const std::pair key(command.principal(), command.is_priority());
   auto entry = flows_.find(key);
   if (entry == flows_.end()) {
     const TokenBucket fault_tokens(kTokensPerSecond, static_cast<double>(settings_.fault_burst));
-    entry = flows_.emplace(key, Flow{key.first, key.second, fault_tokens, {}, kInitialWindowSize}).first;
+    entry = flows_.emplace(key, Flow{key.first, key.second, fault_tokens, kBonusTokens, kInitialWindowSize}).first;
   }
   entry->second.is_recently_used = true;
   return entry->second;
@@ -96,9 +98,6 @@ bool AdmissionQueue::is_within_limits(const Work& work, const Ticket& ticket, ui
 
 std::optional<pb::CommandError> AdmissionQueue::push_command(const pb::Command& command, Ticket& ticket, Duration now) {
   Flow& flow = get_flow(command);
-  if (const Duration delay = flow.faults.get_refusal_duration(ticket.body_hash_, now); delay > 0s) {
-    return make_fault_refusal(flow.principal, delay, "repetitions of this command");
-  }
   const Duration delay = get_fault_delay(flow.fault_tokens, now);
   if (delay > kMaxFaultDelay || (delay > 0s && flow.queue.size() + flow.unresolved.command_count > 0)) {
     return make_fault_refusal(flow.principal, delay);
@@ -210,10 +209,7 @@ void AdmissionQueue::remove_idle_flows(Duration now) {
            flow.fault_tokens.get_ready_time(static_cast<double>(settings_.fault_burst)) <=
                TokenBucket::Clock::time_point(now);
   });
-  for (auto& [key, flow] : flows_) {
-    flow.is_recently_used = false;
-    flow.faults.remove_expired_bodies(now);
-  }
+  for (auto& [key, flow] : flows_) flow.is_recently_used = false;
 }
 
 std::optional<pb::CommandError> AdmissionQueue::check_exempt_command(const pb::Command& command) {
@@ -246,15 +242,18 @@ void AdmissionQueue::record_execution(Ticket& ticket, uint64_t fuel_used) {
   count_unresolved(ticket, 1);
 }
 
-void AdmissionQueue::charge_result(const Ticket& ticket, const pb::CommandResult& result, uint64_t fuel_used,
+bool AdmissionQueue::charge_result(const Ticket& ticket, const pb::CommandResult& result, uint64_t fuel_used,
                                    Duration now) {
   Flow& flow = *ticket.flow_;
-  if (ticket.is_exempt_) return add_work(flow.exempt, get_work(ticket), -1);
+  if (ticket.is_exempt_) {
+    add_work(flow.exempt, get_work(ticket), -1);
+    return false;
+  }
+  const TokenBucket::Clock::time_point time(now);
   const double cost = result.has_error()
                           ? get_token_cost(result.error(), fuel_used == 0 ? ticket.fuel_limit_ : fuel_used)
-                          : -flow.faults.record_applied_command(now);
-  if (cost > 1) flow.faults.record_costly_fault(ticket.body_hash_, cost, now);
-  flow.fault_tokens.take_tokens(cost, TokenBucket::Clock::time_point(now));
+                          : -kTokensPerAppliedCommand - (flow.bonus_tokens.try_take_tokens(1, time) ? 1 : 0);
+  flow.fault_tokens.take_tokens(cost, time);
   // The window of a flow that fills it doubles with each round trip.
   if (cost > 1 || get_fault_delay(flow.fault_tokens, now) > 0s) {
     flow.window_size = 1;
@@ -262,6 +261,7 @@ void AdmissionQueue::charge_result(const Ticket& ticket, const pb::CommandResult
     ++flow.window_size;
   }
   count_unresolved(ticket, -1);
+  return cost > 1 && result.error().has_fault();
 }
 
 }  // namespace clustermap::replica

@@ -4,7 +4,6 @@
 #include <map>
 
 #include "base/token_bucket.h"
-#include "replica/fault_history.h"
 #include "replica/outcome.h"
 #include "replica/publication_limiter.h"
 #include "replica/settings.h"
@@ -31,7 +30,6 @@ class AdmissionQueue {
     uint64_t counted_fuel_;  // The limit, until record_execution() lowers it.
     uint64_t size_bytes_;
     uint64_t published_bytes_;
-    size_t body_hash_;
     Flow* flow_ = nullptr;
     bool is_exempt_ = false;
     paxos::Duration deadline_{};
@@ -54,8 +52,11 @@ class AdmissionQueue {
   void add_unresolved_command(const pb::Command& command, Ticket& ticket, bool is_exempt);
   // From now on, the unresolved command counts by `fuel_used`, which it uses on every member, up to its limit.
   void record_execution(Ticket& ticket, uint64_t fuel_used);
-  // Must be called once for each unresolved command. `fuel_used` is 0 if it is unknown.
-  void charge_result(const Ticket& ticket, const pb::CommandResult& result, uint64_t fuel_used, paxos::Duration now);
+  // Must be called once for each unresolved command. `fuel_used` is 0 if it is unknown. Returns true for a fault that
+  // has delayed the log for longer than a valid command does.
+  bool charge_result(const Ticket& ticket, const pb::CommandResult& result, uint64_t fuel_used, paxos::Duration now);
+  // Replaces charge_result() for a result of take_command() that does not enter the log.
+  void release_command(const Ticket& ticket) { count_unresolved(ticket, -1); }
 
  private:
   struct Work {
@@ -67,7 +68,7 @@ class AdmissionQueue {
     std::string principal;
     bool is_priority;
     TokenBucket fault_tokens;
-    FaultHistory faults;
+    TokenBucket bonus_tokens;
     uint64_t window_size;  // Unresolved commands. No fuel limit bounds the cost of a command that crashes workers.
     TokenBucket publication_tokens = PublicationLimiter::make_flow_bucket();
     std::deque<Ticket*> queue{};

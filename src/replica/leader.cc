@@ -106,6 +106,11 @@ void Leader::admit_commands(const pb::WriteSet& bootstrap_writes) {
   while (AdmissionQueue::Ticket* ticket = queue_.take_command(context_.now)) {
     std::unique_ptr<OpenCommand> open = std::move(queued_.extract(ticket).mapped());
     pb::Command command = std::move(open->queued_command);
+    // A copy may have faulted while this one waited.
+    if (try_refuse_repetition(command, *open)) {
+      queue_.release_command(*open);
+      continue;
+    }
     track_command(command, std::move(open));
     proposer_.add_command(std::move(command));
   }
@@ -202,7 +207,17 @@ void Leader::handle_command(pb::Command& command, Waiter waiter, const std::opti
   }
 }
 
+bool Leader::try_refuse_repetition(const pb::Command& command, const OpenCommand& open) {
+  if (!faulted_commands_.contains(command)) return false;
+  const RecordSet& records = context_.sequencer.get_store().get_installed_records();
+  const auto refusal = faulted_commands_.check_repetition(command, records, context_.now);
+  if (!refusal) return false;
+  close_command(open, [&](const Waiter&, pb::SubmitAnswer& answer) { *answer.mutable_refused() = *refusal; });
+  return true;
+}
+
 void Leader::queue_command(pb::Command command, std::unique_ptr<OpenCommand> open) {
+  if (try_refuse_repetition(command, *open)) return;
   if (const auto refusal = queue_.push_command(command, *open, context_.now)) {
     return close_command(*open, [&](const Waiter&, pb::SubmitAnswer& answer) { *answer.mutable_refused() = *refusal; });
   }
@@ -230,7 +245,12 @@ void Leader::handle_installation(const Installation& installation) {
   auto underestimated_command = installation.underestimated_commands.begin();
   for (const pb::CommandResult& result : installation.block.results()) {
     OpenCommand& admitted = *admitted_.at(0);
-    queue_.charge_result(admitted, result, execution->fault_fuel_used(), context_.now);
+    if (queue_.charge_result(admitted, result, execution->fault_fuel_used(), context_.now)) {
+      const RecordSet& records = context_.sequencer.get_store().get_installed_records();
+      faulted_commands_.add_fault(result, execution->fault_reproducer(), records, context_.now);
+    } else if (!result.has_error()) {
+      faulted_commands_.remove_command(result);
+    }
     if (result.error().code() == ErrorCode::kFuelUnderestimated) {
       repeat_command(admitted, *underestimated_command++, execution->required_fuel_limit());
     } else {

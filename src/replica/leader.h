@@ -4,6 +4,7 @@
 
 #include "replica/activation_gate.h"
 #include "replica/admission_queue.h"
+#include "replica/faulted_commands.h"
 #include "replica/proposer.h"
 
 namespace clustermap::replica {
@@ -69,6 +70,8 @@ class Leader {
   void repeat_command(OpenCommand& previous, pb::Command command, uint64_t required_fuel_limit);
   // Refuses the command for its waiters if it cannot wait.
   void queue_command(pb::Command command, std::unique_ptr<OpenCommand> open);
+  // Returns true if it has refused `command` for the waiters of `open`.
+  bool try_refuse_repetition(const pb::Command& command, const OpenCommand& open);
   bool is_membership_changing() const;
   std::optional<pb::CommandError> find_reason_to_refuse(const pb::Command& command) const;
   std::optional<pb::CommandError> check_membership_change(const pb::Command& command) const;
@@ -79,6 +82,7 @@ class Leader {
   Proposer proposer_;
   CommandIndex installed_index_;
   AdmissionQueue queue_;
+  FaultedCommands faulted_commands_;
   ActivationGate activations_;
   absl::flat_hash_map<AdmissionQueue::Ticket*, std::unique_ptr<OpenCommand>> queued_;
   std::deque<std::unique_ptr<OpenCommand>> admitted_;  // From the command after installed_index_.

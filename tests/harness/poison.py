@@ -4,6 +4,7 @@ import collections
 import contextlib
 import os
 import random
+import uuid
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
@@ -36,6 +37,11 @@ def make_poison(kind: str, stage: str, **injection: str) -> dict[str, Any]:
     return command | {"inject": {"kind": kind, "stage": stage} | injection}
 
 
+def make_unique_poison(kind: str, stage: str) -> dict[str, Any]:
+    """The leader refuses to execute a body again that has caused a costly fault."""
+    return make_poison(kind, stage) | {"instance_id": uuid.uuid4().hex}
+
+
 def signal_apply_workers(members: Sequence[Member], signal_number: int) -> None:
     """Signals the zygote and the executor of each member's replica."""
     for member in members:
@@ -49,6 +55,6 @@ def flood_with_poison(
     cluster: Cluster, token: str, connection_count: int, stages: Sequence[str] = STAGES
 ) -> contextlib.AbstractContextManager[collections.Counter[str]]:
     def make_random_poison(generator: random.Random) -> dict[str, Any]:
-        return make_poison(generator.choice(list(EXPECTED_FAULTS)), generator.choice(stages))
+        return make_unique_poison(generator.choice(list(EXPECTED_FAULTS)), generator.choice(stages))
 
     return flood_with_commands(cluster, token, connection_count, make_random_poison)

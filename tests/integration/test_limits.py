@@ -16,7 +16,8 @@ from harness.floods import (
     make_grants,
 )
 from harness.load import list_items
-from harness.poison import make_poison
+from harness.poison import make_poison, make_unique_poison
+from harness.pools import create_pool, delete_pool
 from harness.replica_connection import ReplicaConnection, make_local_command
 from harness.stability import restart_cluster
 from harness.subscribers import boot_daemon, connect_daemon
@@ -93,8 +94,12 @@ def test_a_flood_of_the_longest_loops_gets_one_into_the_log(create_cluster, kind
     token = create_token(cluster, "flooder", "operator")
     command = create_overrides(cluster) | {"inject": {"kind": kind, "stage": "apply"}}
 
+    def send_loop(index):
+        unique_command = command | {"size": 4 + index // 2, "min_size": 2 + index % 2}
+        return cluster.members[index % 3].send_command(unique_command, token=token)
+
     with ThreadPoolExecutor(10) as executor:
-        responses = executor.map(lambda index: cluster.members[index % 3].send_command(command, token=token), range(10))
+        responses = executor.map(send_loop, range(10))
         cluster.apply_command(FENCE)
         boot_daemon(member, connection, 1)
         codes = sorted(response.json["error"]["code"] for response in responses)
@@ -142,7 +147,7 @@ def test_a_fault_is_charged_on_every_member_although_nobody_waits_for_it(create_
         wait_until(has_committed_command, "the commit")
         first.kill()
     wait_until(list_faults, "the result")
-    response = second.send_command(command, token=token)
+    response = second.send_command(command | {"size": 5}, token=token)
     assert (response.status, response.json["error"]["code"]) == (429, "fault_rate_limited")
     assert int(response.headers["Retry-After"]) > 3
 
@@ -170,16 +175,30 @@ def test_a_repeated_poison_body_is_refused_and_the_valid_commands_of_its_token_a
 
     poison = make_poison("unbounded_allocation", "apply")
     indexes = itertools.count()
-    wait_until(lambda: send_round(next(indexes), poison)["status"] == "refused", "the refusal of the body")
+    assert send_round(next(indexes), poison)["status"] == "rejected"
     answers = [send_round(next(indexes), poison) for _ in range(30)]
     assert {(answer["status"], answer["error"]["code"]) for answer in answers} == {("refused", "fault_rate_limited")}
     assert send_round(next(indexes), poison | {"instance_id": "other"})["status"] == "rejected"
 
 
+def test_a_poison_body_is_executed_again_once_a_record_that_it_read_has_changed(create_cluster):
+    cluster = create_cluster("clustermapd-faults", member_count=3)
+    create_pool(cluster, "trigger")
+    poison = make_poison("unbounded_allocation", "apply", if_pool_exists="trigger")
+    log_index = cluster.members[0].send_command(poison).json["log_index"]
+    for index, member in enumerate(cluster.members):
+        cluster.apply_command({"type": "blocklist.add", "client": "vm", "instance_id": str(index)})
+        response = member.send_command(poison)
+        assert response.status == 429 and f"log_index {log_index};" in response.json["error"]["message"]
+    delete_pool(cluster, "trigger")
+    assert cluster.members[0].send_command(poison).json["status"] == "applied"
+
+
 def test_few_of_many_concurrent_worker_crashes_enter_the_log(create_cluster):
     cluster = create_cluster("clustermapd-faults", member_count=3)
     token = create_token(cluster, "flooder", "orchestrator")
-    with flood_with_commands(cluster, token, 150, lambda _: make_poison("worker_crash", "apply")) as answer_counts:
+    flood = flood_with_commands(cluster, token, 150, lambda _: make_unique_poison("worker_crash", "apply"))
+    with flood as answer_counts:
         wait_until(lambda: list_items(cluster.members[0], "/v1/faults"), "the first fault")
         cluster.apply_command(FENCE)
     assert 0 < answer_counts["rejected fault"] <= 40

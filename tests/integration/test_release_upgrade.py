@@ -16,7 +16,7 @@ from harness.agents import Agent, Host, create_key_file
 from harness.cluster import LIBRARY_FILE
 from harness.library import LineProcess, wait_for_updates
 from harness.load import BackgroundLoad
-from harness.poison import EXPECTED_FAULTS, make_poison
+from harness.poison import EXPECTED_FAULTS, make_unique_poison
 from harness.subscribers import create_daemon, grant_client
 from harness.upgrades import (
     boot_and_fail_daemon,
@@ -304,7 +304,7 @@ def test_both_releases_compute_the_same_faults(create_cluster):
         transfer_leadership(member)
         # That kind differs between any two members.
         for kind in EXPECTED_FAULTS.keys() - {"divergent_result"}:
-            answer = member.send_command(make_poison(kind, "apply")).json
+            answer = member.send_command(make_unique_poison(kind, "apply")).json
             assert (answer["status"], answer["error"]["fault"]) == ("rejected", EXPECTED_FAULTS[kind])
     cluster.apply_command({"type": "blocklist.add", "address": "192.0.2.1"})
     check_equal_results(cluster)

@@ -151,33 +151,13 @@ TEST_F(AdmissionQueueTest, NeverLimitsASmallShareOfFaults) {
   }
 }
 
-// In each second, 34 valid commands arrive in pairs, and 6 that exhaust memory.
-class MixedFlowTest : public AdmissionQueueTest {
- protected:
-  // Returns the number of poison commands that were executed.
-  int run_for_a_minute(bool repeats_body) {
-    int executed_count = 0;
-    for (size_t step = 0; step < 60 * 17 && !HasFailure(); ++step, now += 1'000'000us / 17) {
-      EXPECT_EQ(push_command("s") + push_command("s"), "") << step;
-      for (take_commands(); !log.empty(); take_commands()) resolve_command();
-      if (step * 6 % 17 >= 6 || !push_command("s", kSmallFuel, false, repeats_body ? 200 : 200 + step).empty())
-        continue;
-      EXPECT_EQ(take_commands(), "s");
-      resolve_command("memory_exhausted");
-      ++executed_count;
-    }
-    return executed_count;
+// In each second of a minute, 34 valid commands arrive in pairs, and 6 that exhaust memory.
+TEST_F(AdmissionQueueTest, ValidCommandsPayForPoisonWithDifferentBodies) {
+  for (size_t step = 0; step < 60 * 17; ++step, now += 1'000'000us / 17) {
+    ASSERT_EQ(push_command("s") + push_command("s"), "") << step;
+    for (take_commands(); !log.empty(); take_commands()) resolve_command();
+    if (step * 6 % 17 < 6) ASSERT_NO_FATAL_FAILURE(run_commands(1, "memory_exhausted"));
   }
-};
-
-TEST_F(MixedFlowTest, ARepeatedPoisonBodyIsRefusedForAMinute) {
-  EXPECT_LE(run_for_a_minute(/*repeats_body=*/true), 6);
-  now += 2s;
-  EXPECT_EQ(push_command("s", kSmallFuel, false, 200), "");
-}
-
-TEST_F(MixedFlowTest, ValidCommandsPayForPoisonWithDifferentBodies) {
-  EXPECT_EQ(run_for_a_minute(/*repeats_body=*/false), 360);
 }
 
 TEST_F(AdmissionQueueTest, ChargesTheFuelThatWasUsedOrElseTheLimit) {
