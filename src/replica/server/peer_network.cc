@@ -102,7 +102,8 @@ void PeerNetwork::send_message(MemberId peer_id, const pb::PeerMessage& message)
   if (position == peers_.end()) return;
   const Peer& peer = position->second;
   if (!peer.is_outbound_open && !peer.inbound) return;
-  net::Connection& connection = peer.is_outbound_open ? *peer.outbound : *peer.inbound->connection;
+  const bool uses_outbound = peer.is_outbound_open && (!peer.inbound || config_.member_id < peer_id);
+  net::Connection& connection = uses_outbound ? *peer.outbound : *peer.inbound->connection;
   if (connection.get_queued_bytes() < kMaxQueuedBytes) connection.send_message(message);
 }
 

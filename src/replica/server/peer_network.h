@@ -5,8 +5,8 @@
 
 namespace clustermap::replica {
 
-// The connections to the other replicas. A message leaves on this member's own connection to the peer, or, while that
-// is not open, on the peer's connection to this member.
+// The connections to the other replicas. Each member of a pair opens one, so either address suffices. Both send on the
+// connection of the lower id while it is open, so that TCP's acknowledgements share the packets of the replies.
 class PeerNetwork {
  public:
   struct Handlers {
