@@ -179,11 +179,8 @@ void Node::flush_effects() {
     verify_tentative_entries();
     report_results();
     host_.flush_output();
-    if (leader_) {
-      leader_->admit_commands(options_.bootstrap_writes);
-      leader_->get_proposer().propose_entries();
-    }
     const auto progress = std::pair(store_.get_state().applied_index(), sequencer_.get_accepted_index());
+    if (leader_) propose_entries();
     handle_core_effects();
     execute_commands();
     chosen_seal_announcer_.publish_states(buffer_.get_open_sequence());
@@ -196,6 +193,17 @@ void Node::flush_effects() {
   if (storage_failure_) return;
   snapshots_.continue_transfers(buffer_.get_unwritten_bytes());
   submit_writes();
+}
+
+// The followers need the leader's prediction as soon as their own result, so its worker starts before the Accepts
+// leave.
+void Node::propose_entries() {
+  leader_->admit_commands(options_.bootstrap_writes);
+  leader_->get_proposer().propose_entries();
+  drop_truncated_commands();
+  add_accepted_entries();
+  execute_commands();
+  host_.flush_output();
 }
 
 void Node::publish_states() {

@@ -91,6 +91,7 @@ class Node {
   void install_snapshot(store::TransferReceiver::Completion completion);
 
   void update_leader();
+  void propose_entries();
   void handle_core_effects();
   void write_log(const paxos::Write& write);
   void drop_truncated_commands();

@@ -47,7 +47,7 @@ DiskDatabase::Statistics DiskDatabase::get_statistics() const {
 
 void DiskDatabase::start_write(std::shared_ptr<const WriteBatch> batch) {
   if (const std::lock_guard lock(mutex_); !has_failed_) queued_batches_.push_back(std::move(batch));
-  handlers_.schedule_wakeup([this] { writer_condition_.notify_one(); });
+  writer_condition_.notify_one();
 }
 
 void DiskDatabase::run_until_failure(const std::function<void()>& work) {

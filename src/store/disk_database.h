@@ -14,16 +14,13 @@ namespace clustermap::store {
 // Another deletes trimmed files and reads all rows in the background to find corruption.
 class DiskDatabase final : public Database {
  public:
-  // Called from the database's threads, unless stated otherwise.
+  // Called from the database's threads.
   struct Handlers {
     std::function<void(WriteProgress)> on_progress;
     // At most once; no later batch is written. Also if the store could be opened only for reading.
     std::function<void(std::exception_ptr)> on_failure;
     // After a failure, when a new DiskDatabase would be able to write.
     std::function<void()> on_writable = [] {};
-    // Called from start_write(). The write may not start until the argument is called, which wakes a thread. An owner
-    // that has messages to send calls it after those.
-    std::function<void(std::function<void()>)> schedule_wakeup = [](const auto& wake_writer) { wake_writer(); };
   };
   struct Statistics {
     uint64_t sync_count = 0;

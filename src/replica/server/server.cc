@@ -59,8 +59,7 @@ store::DiskDatabase::Handlers Server::make_database_handlers() {
               [this](const std::exception_ptr& failure) {
                 loop_.post([this, failure] { handle_storage_failure(failure); });
               },
-          .on_writable = [this] { loop_.post([this] { loop_.stop(); }); },
-          .schedule_wakeup = [this](net::Callback wake_writer) { loop_.post(std::move(wake_writer)); }};
+          .on_writable = [this] { loop_.post([this] { loop_.stop(); }); }};
 }
 
 WorkerClient::Handlers Server::make_worker_handlers() {
