@@ -296,6 +296,17 @@ Effects Core::take_effects() {
   return effects;
 }
 
+std::optional<Duration> Core::get_notice_delay() const {
+  const auto* leader = std::get_if<Leader>(&state_);
+  const auto notice_time = leader != nullptr ? leader->get_notice_time() : std::nullopt;
+  return notice_time ? std::optional(*notice_time - context_.now) : std::nullopt;
+}
+
+bool Core::is_late_voter() const {
+  const auto* follower = std::get_if<Follower>(&state_);
+  return follower != nullptr && follower->is_late_voter();
+}
+
 MemberId Core::get_leader_id() const {
   if (const auto* follower = std::get_if<Follower>(&state_)) return follower->get_leader_id();
   const bool is_renewing = get_state() == State::kCandidate && get_elected_ballot() != get_ballot();

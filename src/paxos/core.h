@@ -70,6 +70,8 @@ class Core {
   [[nodiscard]] bool install_snapshot(const pb::PaxosCheckpoint& checkpoint);
 
   [[nodiscard]] Effects take_effects();
+  // The time until take_effects() has a commit notification, if one is pending.
+  std::optional<Duration> get_notice_delay() const;
 
   State get_state() const { return static_cast<State>(state_.index()); }
   // 0 unless this member leads, or has heard from the leader within the election timeout.
@@ -83,6 +85,8 @@ class Core {
   bool has_quorum() const;
   // As has_quorum(), and all entries of earlier ballots are delivered, so no renewal is in progress.
   bool is_ballot_established() const;
+  // The leader has recently had the votes of two other followers before this member's.
+  bool is_late_voter() const;
   // The disk may have lost synced writes and recovery has not finished: the host must serve nothing.
   bool is_suspect() const { return !context_.acceptor.is_intact(); }
   // A majority of the voters lacks synced writes, so chosen entries may be lost. No recovery ends while this holds.

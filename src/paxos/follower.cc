@@ -60,6 +60,7 @@ bool Follower::handle_accept(pb::PaxosMessage& message) {
   has_leader_ = true;
   pb::PaxosMessage::Accept& accept = *message.mutable_accept();
   shares_votes_ = accept.shares_votes();
+  is_late_voter_ = accept.is_late_voter();
   pb::PaxosMessage::Segment& segment = *accept.mutable_segment();
   // Rewinds and leader changes reopen the leader's window, so it alone does not bound the queue of a stalled disk.
   if (context_.acceptor.get_unsynced_bytes() >= context_.settings.max_unsynced_bytes) {
@@ -94,6 +95,12 @@ void Follower::handle_accepted(MemberId sender_id, const pb::PaxosMessage::Accep
 bool Follower::can_learn_from_followers() const {
   const pb::PaxosPosition commit_position = context_.get_log().get_position(context_.acceptor.get_commit_index());
   return shares_votes_ && commit_position.ballot() == context_.acceptor.get_promised_ballot();
+}
+
+bool Follower::reaches_follower_majority() const {
+  return has_majority(context_.get_configuration(), [&](MemberId voter_id) {
+    return voter_id != get_proposer_id() && context_.is_reachable(voter_id);
+  });
 }
 
 void Follower::share_vote(LogIndex durable_index) {
@@ -133,6 +140,7 @@ void Follower::send_messages() {
     is_reply_due_ = false;
     reply_.set_durable_index(durable_index);
     reply_.set_takes_tentative_entries(true);
+    reply_.set_counts_votes(can_learn_from_followers() && reaches_follower_majority());
     *context_.queue_message(get_proposer_id()).mutable_accepted() = reply_;
   }
   if (has_new_vote) share_vote(durable_index);

@@ -17,6 +17,7 @@ class Follower {
   MemberId get_leader_id() const;
   // Whether the commit index has recently been level with the leader's.
   bool is_caught_up() const { return context_.is_recent(caught_up_time_); }
+  bool is_late_voter() const { return is_late_voter_; }
   bool can_grant_pre_vote() const;
   bool has_won_pre_vote() const { return pre_vote_ && pre_vote_->has_succeeded(); }
 
@@ -42,6 +43,7 @@ class Follower {
   void record_proposer_contact();
   // Whether the votes of the followers may choose entries without the leader's notice.
   bool can_learn_from_followers() const;
+  bool reaches_follower_majority() const;
   void share_vote(LogIndex durable_index);
   void advance_commit_index();
 
@@ -58,6 +60,7 @@ class Follower {
   Duration reply_time_ = kDistantPast;
   pb::PaxosMessage::Accepted reply_;
   bool shares_votes_ = false;
+  bool is_late_voter_ = false;
   std::map<MemberId, LogIndex> durable_indexes_;  // Of the followers, this one included.
 };
 

@@ -8,6 +8,9 @@
 namespace clustermap::paxos {
 namespace {
 
+// The vote that completes a majority of followers usually arrives within this time after the one that chose the entry.
+constexpr Duration kNoticeDelay = std::chrono::milliseconds(1);
+
 Result<pb::PaxosConfiguration> apply_change(pb::PaxosConfiguration configuration, const MembershipChange& change) {
   using Kind = MembershipChange::Kind;
   auto& members = *configuration.mutable_members();
@@ -150,6 +153,11 @@ void Leader::handle_accepted(MemberId sender_id, const pb::PaxosMessage& message
   const pb::PaxosMessage::Accepted& accepted = message.accepted();
   progress.reply_time = context_.now;
   progress.takes_tentative_entries = accepted.takes_tentative_entries();
+  progress.counts_votes = accepted.counts_votes();
+  if (accepted.durable_index() > progress.durable_index) {
+    const auto has_voted = [&](const auto& other) { return other.second.durable_index >= accepted.durable_index(); };
+    progress.is_late_voter = std::ranges::count_if(followers_, has_voted) >= 2;
+  }
   progress.acknowledged_round = std::max(progress.acknowledged_round, accepted.heartbeat_round());
   progress.durable_index = std::max<LogIndex>(progress.durable_index, accepted.durable_index());
   min_read_index_ = std::max(min_read_index_, progress.durable_index);
@@ -188,6 +196,22 @@ void Leader::advance_commit_index() {
   const LogIndex chosen_index = find_majority_index(context_.get_configuration(), get_durable_index);
   // A log that ends before first_index_ has not been accepted in this ballot.
   if (chosen_index >= first_index_) context_.acceptor.advance_commit_index(chosen_index);
+}
+
+void Leader::schedule_notice() {
+  const LogIndex learned_index = find_majority_index(context_.get_configuration(), [&](MemberId voter_id) {
+    const bool is_counted = voter_id != context_.member_id && followers_.at(voter_id).counts_votes;
+    return is_counted ? followers_.at(voter_id).durable_index : LogIndex(0);
+  });
+  const LogIndex commit_index = context_.acceptor.get_commit_index();
+  if (commit_index <= std::max(learned_index, notice_index_)) {
+    notice_time_.reset();
+  } else if (!notice_time_) {
+    notice_time_ = context_.now + kNoticeDelay;
+  } else if (context_.now >= *notice_time_) {
+    notice_index_ = commit_index;
+    notice_time_.reset();
+  }
 }
 
 // A follower's message may have changed the configuration or the commit index.
@@ -245,12 +269,14 @@ void Leader::send_accepts(MemberId follower_id, Progress& progress) {
            get_tentative_cursor() < proposed_index && is_window_open();
   };
   const LogIndex commit_index = context_.acceptor.get_commit_index();
+  const LogIndex notice_index = progress.counts_votes ? notice_index_ : commit_index;
   while (can_send_entries() || can_send_tentative_entries() || progress.sent_round < heartbeat_round_ ||
-         progress.sent_commit_index < std::min(commit_index, progress.sent_index)) {
+         progress.sent_commit_index < std::min(notice_index, progress.sent_index)) {
     pb::PaxosMessage::Accept& accept = *context_.queue_message(follower_id).mutable_accept();
     *accept.mutable_segment() =
         log.make_segment(progress.sent_index, can_send_entries() ? context_.settings.max_message_bytes : 0);
     accept.set_shares_votes(true);
+    accept.set_is_late_voter(progress.is_late_voter);
     accept.set_generation(progress.generation);
     accept.set_heartbeat_round(heartbeat_round_);
     progress.sent_index += accept.segment().entries_size();
@@ -318,6 +344,7 @@ void Leader::send_messages() {
   advance_commit_index();
   track_configuration();
   promote_learner();
+  schedule_notice();
   confirm_reads();
   if (context_.poll_heartbeat(heartbeat_time_)) ++heartbeat_round_;
   for (auto& [follower_id, progress] : followers_) send_accepts(follower_id, progress);

@@ -29,6 +29,7 @@ class Leader {
   void send_messages();
   // A majority has stopped answering, or this member has been removed.
   bool must_step_down() const;
+  std::optional<Duration> get_notice_time() const { return notice_time_; }
 
  private:
   struct Progress {
@@ -38,6 +39,8 @@ class Leader {
     LogIndex sent_commit_index = 0;
     LogIndex sent_tentative_index = 0;  // The entries in (sent_index, sent_tentative_index] were sent as tentative.
     bool takes_tentative_entries = false;
+    bool counts_votes = false;
+    bool is_late_voter = false;
     uint64_t generation = 0;
     uint64_t sent_round = 0;
     uint64_t acknowledged_round = 0;
@@ -66,6 +69,7 @@ class Leader {
   MemberId find_successor() const;
 
   void advance_commit_index();
+  void schedule_notice();
   void promote_learner();
   void confirm_reads();
   void send_accepts(MemberId follower_id, Progress& progress);
@@ -82,6 +86,12 @@ class Leader {
   LogIndex min_read_index_;
   std::map<MemberId, Progress> followers_;
   std::pair<LogIndex, bool> configuration_state_;  // That followers_ reflects.
+
+  // The followers that count votes are notified of the commit index only up to `notice_index_`. It advances at
+  // `notice_time_`, unless the followers' own votes have reached the commit index by then.
+  LogIndex notice_index_ = 0;
+  std::optional<Duration> notice_time_;
+
   uint64_t heartbeat_round_ = 0;
   Duration heartbeat_time_ = kDistantPast;
   std::map<MemberId, uint64_t> waiting_reads_;

@@ -181,7 +181,7 @@ bool CommandRunner::verify_entry(const pb::PaxosEntry& entry) {
 }
 
 std::optional<pb::ResultReport> CommandRunner::take_report() {
-  if (reported_count_ == computed_.size()) return std::nullopt;
+  if (!has_unreported_results()) return std::nullopt;
   pb::ResultReport report;
   report.set_first_command_index(sequencer_.get_installed_index() + reported_count_ + 1);
   // Concatenated encodings of a message parse as one message with all repeated elements.

@@ -25,6 +25,7 @@ class CommandRunner {
 
   // Whether `entry` holds no results, or this replica has computed the same ones.
   bool verify_entry(const pb::PaxosEntry& entry);
+  bool has_unreported_results() const { return reported_count_ < computed_.size(); }
   // Returns the results that were computed since the last report.
   std::optional<pb::ResultReport> take_report();
   // Makes the next report start at the oldest unresolved command.

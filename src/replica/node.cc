@@ -17,6 +17,9 @@ constexpr Duration kNeededEpochLifetime = std::chrono::minutes(10);
 constexpr Duration kMaxPublicationDelay = std::chrono::seconds(2);
 // The time for which the process was stopped must not count against a command or a peer.
 constexpr Duration kMaxTimeStep = std::chrono::milliseconds(250);
+// The leader and its two fastest followers normally decide a result, which is then installed within this time. The
+// other followers therefore report only the results that are still open after it.
+constexpr Duration kLateVoterReportDelay = std::chrono::milliseconds(5);
 
 bool may_change_access(const Installation& installation) {
   return std::ranges::any_of(installation.block.results(),
@@ -344,6 +347,9 @@ void Node::verify_tentative_entries() {
 void Node::report_results() {
   const MemberId leader_id = core_->get_leader_id();
   if (!core_->is_ballot_established() || (leader_id == options_.member_id && !leader_)) return;
+  const bool may_defer = core_->is_late_voter() && context_.now < report_time_ + kLateVoterReportDelay;
+  if (may_defer && command_runner_.has_unreported_results()) return;
+  report_time_ = context_.now;
   while (auto report = command_runner_.take_report()) {
     if (leader_) {
       leader_->get_proposer().add_report(leader_id, std::move(*report));
@@ -407,9 +413,11 @@ void Node::submit_writes() {
   }
 }
 
-std::optional<Duration> Node::get_proposal_delay() const {
-  const auto due_time = leader_ ? leader_->get_proposer().get_next_proposal_time() : std::nullopt;
-  return due_time ? std::optional(*due_time - context_.now) : std::nullopt;
+std::optional<Duration> Node::get_flush_delay() const {
+  if (!leader_) return std::nullopt;
+  const auto due_time = leader_->get_proposer().get_next_proposal_time();
+  const auto notice_delay = core_->get_notice_delay();
+  return due_time ? std::min(*due_time - context_.now, notice_delay.value_or(Duration::max())) : notice_delay;
 }
 
 pb::EncodedEpochsEvent::Epochs Node::read_epochs(Stage stage, const pb::HistoryQuery& query) const {

@@ -31,7 +31,7 @@ class Node {
   Node(NodeOptions options, store::Database& database, Host& host);
   Node(const Node&) = delete;
 
-  // Call at least every 10 ms, and after get_proposal_delay().
+  // Call at least every 10 ms, and after get_flush_delay().
   void advance_time(Duration elapsed_time);
   // Ignores `routed_message`.
   void handle_peer_message(MemberId sender_id, pb::PeerMessage message);
@@ -61,8 +61,8 @@ class Node {
   // Calls the handlers of the submissions that the leader has answered, which flush_effects() does too.
   void deliver_replies() { forwarder_.deliver_replies(); }
 
-  // The time until a paced entry is due on this leader.
-  std::optional<Duration> get_proposal_delay() const;
+  // The time until a paced entry or a commit notification is due on this leader.
+  std::optional<Duration> get_flush_delay() const;
   // True until a member whose disk was suspect has caught up. Such a member must serve no records and no history.
   bool is_suspect() const { return needs_catch_up_ || core_->is_suspect(); }
   // The published state is current, as far as this member can know without a read barrier.
@@ -152,6 +152,7 @@ class Node {
   paxos::Ballot last_led_ballot_ = 0;
   std::map<uint64_t, uint64_t> last_attempts_;  // Of each forwarding session, in those ballots.
   CommandIndex index_at_last_status_ = 0;
+  Duration report_time_{};  // When no result was last left to report.
   bool announced_quorum_ = false;
   Duration next_status_time_{};
   Duration next_trim_time_{};

@@ -127,10 +127,10 @@ void Server::flush_node() {
   const bool expects_input = node_.has_open_submissions() || node_.has_unresolved_commands();
   poll_deadline_ = node_time_ + (expects_input ? busy_poll_time_ : Duration());
   if (!is_polling_) poll_for_input();
-  if (const auto delay = node_.get_proposal_delay();
-      delay && (!proposal_timer_.is_pending() || node_time_ + *delay < proposal_time_)) {
-    proposal_time_ = node_time_ + *delay;
-    proposal_timer_.start_once(*delay, [this] { schedule_flush(); });
+  if (const auto delay = node_.get_flush_delay();
+      delay && (!flush_timer_.is_pending() || node_time_ + *delay < flush_time_)) {
+    flush_time_ = node_time_ + *delay;
+    flush_timer_.start_once(*delay, [this] { schedule_flush(); });
   }
   const std::tuple summary(node_.has_quorum(), node_.is_suspect(), node_.get_leader_id());
   if (std::exchange(published_status_, summary) != summary) {

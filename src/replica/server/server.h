@@ -66,8 +66,8 @@ class Server final : private Host {
   RoleService roles_;
   HandshakeListener listener_;
   net::Timer tick_timer_{loop_};
-  net::Timer proposal_timer_{loop_};
-  net::Clock::time_point proposal_time_;
+  net::Timer flush_timer_{loop_};
+  net::Clock::time_point flush_time_;
 
   bool is_flush_scheduled_ = false;
   bool is_polling_ = false;
