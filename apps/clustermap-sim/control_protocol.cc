@@ -14,7 +14,15 @@
 namespace clustermap::sim {
 namespace {
 
-constexpr size_t kMaxViolationCount = 100;
+constexpr int kMaxViolationsPerCheck = 100;
+
+// `violation` starts with the name of its check and a colon.
+void append_violation(std::vector<std::string>& violations, std::string violation) {
+  const std::string prefix = violation.substr(0, violation.find(':') + 1);
+  const auto is_same_check = [&](const std::string& other) { return other.starts_with(prefix); };
+  if (std::ranges::count_if(violations, is_same_check) < kMaxViolationsPerCheck)
+    violations.push_back(std::move(violation));
+}
 
 // Repeats `transfer`, which is send() or recv(), until all `size` bytes are done.
 void transfer_all(auto transfer, int descriptor, void* data, size_t size) {
@@ -62,12 +70,11 @@ void merge_measurements(Measurements& total, const Measurements& part, TimeNs cl
   total.feed_start_count += part.feed_start_count;
   total.generation_count += part.generation_count;
   total.compaction_count += part.compaction_count;
-  total.violations.insert(total.violations.end(), part.violations.begin(), part.violations.end());
-  total.violations.resize(std::min(total.violations.size(), kMaxViolationCount));
+  for (const std::string& violation : part.violations) append_violation(total.violations, violation);
 }
 
 void add_violation(std::vector<std::string>& violations, std::string_view check, std::string_view detail) {
-  if (violations.size() < kMaxViolationCount) violations.push_back(fmt::format("{}: {}", check, detail));
+  append_violation(violations, fmt::format("{}: {}", check, detail));
 }
 
 ControlChannel::~ControlChannel() { close(descriptor_); }
