@@ -21,8 +21,7 @@ Member 1 had lost nothing.
 A disk records C, its latest incarnation whose second round ended with a voting majority of peers or with all members, not
 with a bare majority. A mark is *abandoned* if its incarnation G lies in a later block of 2^20 than C, and G < C + 2^20. It
 still makes the member suspect, so the member recovers again and its next incarnation exceeds G. It only does not set
-`lost_data`, and does not clear it either. The rule applies only once the running process has finished a round of that
-kind, first or second.
+`lost_data`, and does not clear it either. The mark that G replaced is compared with the disk in its place.
 
 ## Why the disk lacks no vote of G
 
@@ -43,8 +42,17 @@ Nothing that Paxos relies on changes: the rule affects only whether a member cou
 C is written with the next write, and a missing or older C only makes the rule apply less often. Step 1 fails at one start
 in 2^20, which would miscount that one member.
 
-## What it does not recognize
+## Three more cases
 
-An abandoned incarnation still counts as a loss if it is seen before such a round, equals the live one with a higher write
-sequence, or follows a second unseen suspect start. The member cannot tell these from a real loss. They stop recovery only while
-other lost disks complete a majority.
+We first listed these as indistinguishable from a real loss. That was wrong: the review reproduced the first as a permanent
+`data_lost` with two of five disks replaced, and without any delayed message. Each now has a test that fails without its fix.
+
+| The abandoned mark | Fix |
+| --- | --- |
+| Arrives before a full round, as in a full restart | Every member keeps, and sends, the highest mark of an earlier block beside each mark. G then hides nothing, and the full round is needed only for a sender of an earlier release |
+| Has the live incarnation's number, and more writes | A confirmed incarnation adds 2^34 to its write sequence |
+| Is that of a second start, derived from an abandoned one | The first round waits until the peers have synced the mark that the start is derived from, so the live start derives at least the same number |
+
+The review proposed a second mark, the last one sent while voting, as the only proof of a loss. That fixes all three, but
+peers sync an incarnation before it votes, and may hear nothing afterwards. A majority that commits and is then rolled back to
+before that start would leave no evidence, where it now stops with `data_lost`.

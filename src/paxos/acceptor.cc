@@ -9,16 +9,6 @@
 #include "base/check.h"
 
 namespace clustermap::paxos {
-namespace {
-
-// An intact member may vote in an incarnation that only a minority has seen. A suspect one skips past all of those.
-constexpr uint64_t kSuspectIncarnationIncrement = 1 << 20;
-
-}  // namespace
-
-bool is_ahead(const pb::ProgressMark& left, const pb::ProgressMark& right) {
-  return std::pair(left.incarnation(), left.write_sequence()) > std::pair(right.incarnation(), right.write_sequence());
-}
 
 Acceptor::Acceptor(const StartOptions& options, StoredState stored)
     : log_(std::move(stored.checkpoint), std::move(stored.entries)),
@@ -67,6 +57,10 @@ const pb::ProgressMark& Acceptor::get_mark(MemberId member_id) const {
   return mark == state_.peer_marks().end() ? pb::ProgressMark::default_instance() : *mark;
 }
 
+const pb::ProgressMark* Acceptor::find_replaced_mark(MemberId member_id) const {
+  return paxos::find_replaced_mark(state_.replaced_marks(), get_mark(member_id));
+}
+
 bool Acceptor::contradicts_chosen_entry(const pb::PaxosPosition& position) const {
   return position.index() <= get_commit_index() && log_.contradicts(position);
 }
@@ -77,6 +71,7 @@ void Acceptor::fill_header(pb::PaxosMessage& message) const {
   *message.mutable_commit_position() = log_.get_position(get_commit_index());
   *message.mutable_marks() = state_.peer_marks();
   *message.add_marks() = durable_.mark;
+  *message.mutable_replaced_marks() = state_.replaced_marks();
   message.set_lost_data(has_lost_data());
 }
 
@@ -197,43 +192,50 @@ void Acceptor::finish_recovery() {
 
 void Acceptor::record_full_round(bool is_second_round) {
   has_finished_full_round_ = true;
-  if (is_second_round) state_.set_confirmed_incarnation(state_.mark().incarnation());
+  if (!is_second_round) return;
+  state_.set_confirmed_incarnation(state_.mark().incarnation());
+  schedule_write();
 }
 
 void Acceptor::start_incarnation() {
-  const uint64_t increment = is_intact() ? 1 : kSuspectIncarnationIncrement;
-  state_.mutable_mark()->set_incarnation(state_.mark().incarnation() + increment);
+  pb::ProgressMark mark = state_.mark();
+  mark.set_incarnation(mark.incarnation() + (is_intact() ? 1 : kSuspectIncarnationIncrement));
+  merge_mark(*state_.mutable_mark(), *state_.mutable_replaced_marks(), mark, nullptr);
   has_new_incarnation_ = true;
   ++incarnation_version_;
   schedule_write();
 }
 
-// Such an incarnation was started on a suspect disk before the confirmed one, and never voted: the confirmed one would
-// have seen it. One that was started afterwards adds the whole increment to at least the confirmed incarnation.
-bool Acceptor::is_abandoned_incarnation(uint64_t incarnation) const {
-  // Until then, the mark may have replaced one at the peers that would expose a rollback of this disk.
-  if (!has_finished_full_round_) return false;
-  const uint64_t confirmed = state_.confirmed_incarnation();
-  return incarnation / kSuspectIncarnationIncrement > confirmed / kSuspectIncarnationIncrement &&
-         incarnation < confirmed + kSuspectIncarnationIncrement;
-}
-
-void Acceptor::record_rollback(const pb::ProgressMark& mark) {
-  state_.set_intact(false);
+bool Acceptor::merge_own_mark(const pb::ProgressMark& mark, const pb::ProgressMark* replaced_mark) {
+  const uint64_t confirmed_incarnation = state_.confirmed_incarnation();
+  const pb::ProgressMark* disk_mark = find_replaced_mark(mark.member_id());
+  if (disk_mark == nullptr || !is_abandoned(state_.mark(), confirmed_incarnation)) disk_mark = &state_.mark();
+  // An earlier release drops the replaced mark, which may have exposed a rollback. A full round has compared it.
+  const bool is_ignored =
+      is_abandoned(mark, confirmed_incarnation) && (replaced_mark != nullptr || has_finished_full_round_);
+  const pb::ProgressMark* evidence = is_ignored ? replaced_mark : &mark;
+  const bool lacks_writes = evidence != nullptr && is_ahead(*evidence, *disk_mark);
   // After a restore, whatever the disk lacks belongs to an earlier history.
-  state_.set_lost_data(mark.write_sequence() > 0 && (has_lost_data() || !is_abandoned_incarnation(mark.incarnation())));
-  *state_.mutable_mark() = mark;
+  const bool is_data_lost = lacks_writes ? evidence->write_sequence() > 0 : has_lost_data();
+  const bool is_rollback = is_ahead(mark, state_.mark()) || is_data_lost != has_lost_data();
+  merge_mark(*state_.mutable_mark(), *state_.mutable_replaced_marks(), mark, replaced_mark);
+  if (!is_rollback) return false;
+  state_.set_intact(false);
+  state_.set_lost_data(is_data_lost);
   has_new_incarnation_ = false;
+  ++incarnation_version_;
   drop_tentative_entries();
   schedule_write();
+  return true;
 }
 
-bool Acceptor::record_peer_mark(const pb::ProgressMark& mark) {
+bool Acceptor::merge_peer_mark(const pb::ProgressMark& mark, const pb::ProgressMark* replaced_mark) {
+  if (mark.incarnation() == 0) return false;
   auto& marks = *state_.mutable_peer_marks();
   const auto found = std::ranges::find(marks, mark.member_id(), &pb::ProgressMark::member_id);
   pb::ProgressMark& known_mark = found == marks.end() ? *marks.Add() : *found;
   const bool is_new_incarnation = mark.incarnation() > known_mark.incarnation();
-  known_mark = mark;
+  merge_mark(known_mark, *state_.mutable_replaced_marks(), mark, replaced_mark);
   if (!is_new_incarnation) return false;
   ++incarnation_version_;
   schedule_write();
@@ -252,7 +254,10 @@ std::optional<Write> Acceptor::take_write() {
   if (!write) return write;
   CHECK_INVARIANT(get_commit_index() <= log_.get_last_index());
   write->sequence = ++write_sequence_;
-  if (has_new_incarnation_) state_.mutable_mark()->set_write_sequence(write_sequence_);
+  if (has_new_incarnation_) {
+    const bool is_confirmed = state_.confirmed_incarnation() == state_.mark().incarnation();
+    state_.mutable_mark()->set_write_sequence(write_sequence_ + (is_confirmed ? kConfirmedSequenceOffset : 0));
+  }
   for (LogIndex index = std::max(written_index_, log_.get_base_index()) + 1; index <= log_.get_last_index(); ++index) {
     write->entries.push_back(log_.get_entry(index));
   }

@@ -4,10 +4,9 @@
 #include <optional>
 
 #include "paxos/log.h"
+#include "paxos/progress_marks.h"
 
 namespace clustermap::paxos {
-
-bool is_ahead(const pb::ProgressMark& left, const pb::ProgressMark& right);
 
 // All state that survives a restart: the promise, the log and the progress marks. Changes take effect in memory at
 // once and are collected into the next Write; a vote may rely only on what is durable.
@@ -36,6 +35,8 @@ class Acceptor {
   bool has_lost_data() const { return state_.lost_data(); }
   // The highest known mark of this member or a peer.
   const pb::ProgressMark& get_mark(MemberId member_id) const;
+  // Null if none is known.
+  const pb::ProgressMark* find_replaced_mark(MemberId member_id) const;
   // Whether another entry than the one at `position` is known to be chosen.
   bool contradicts_chosen_entry(const pb::PaxosPosition& position) const;
 
@@ -68,10 +69,10 @@ class Acceptor {
   // A round of recovery has ended with the replies that a suspect disk needs. The second confirms the incarnation.
   void record_full_round(bool is_second_round);
   void start_incarnation();
-  // A peer has seen this member reach `mark`, which is ahead of its disk.
-  void record_rollback(const pb::ProgressMark& mark);
-  // `mark` is ahead of the known one. Returns whether the peer's incarnation increased.
-  bool record_peer_mark(const pb::ProgressMark& mark);
+  // The arguments are a peer's marks of this member. Returns whether they show a rollback, which needs a new recovery.
+  bool merge_own_mark(const pb::ProgressMark& mark, const pb::ProgressMark* replaced_mark);
+  // Returns whether the peer's incarnation increased.
+  bool merge_peer_mark(const pb::ProgressMark& mark, const pb::ProgressMark* replaced_mark);
 
   std::optional<Write> take_write();
   void report_synced(WriteSequence sequence);
@@ -87,7 +88,6 @@ class Acceptor {
     pb::ProgressMark mark;
   };
 
-  bool is_abandoned_incarnation(uint64_t incarnation) const;
   Write& schedule_write();
   WriteSummary summarize_state() const;
   void append(EntryPointer entry);

@@ -47,13 +47,12 @@ bool Core::merge_marks(MemberId sender_id, pb::PaxosMessage& message) {
   for (const pb::ProgressMark& mark : message.marks()) {
     const pb::ProgressMark& known_mark = context_.acceptor.get_mark(mark.member_id());
     if (mark.member_id() == sender_id) is_sender_current = mark.incarnation() >= known_mark.incarnation();
-    if (!is_ahead(mark, known_mark)) continue;
-    if (mark.member_id() == context_.member_id) {
-      context_.acceptor.record_rollback(mark);
+    const pb::ProgressMark* replaced_mark = find_replaced_mark(message.replaced_marks(), mark);
+    if (mark.member_id() != context_.member_id) {
+      if (context_.acceptor.merge_peer_mark(mark, replaced_mark)) void_votes(mark.member_id());
+    } else if (context_.acceptor.merge_own_mark(mark, replaced_mark)) {
       context_.is_recovering = true;
       state_.emplace<Recovery>(context_);
-    } else if (context_.acceptor.record_peer_mark(mark)) {
-      void_votes(mark.member_id());
     }
   }
   if (is_sender_current) return true;

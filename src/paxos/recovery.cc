@@ -22,11 +22,13 @@ void Recovery::send_requests() {
 
 void Recovery::handle_reply(MemberId sender_id, const pb::PaxosMessage& message) {
   const pb::PaxosMessage::RecoverReply& body = message.recover_reply();
-  if (body.nonce() != nonce_ || (phase_ == Phase::kAnnouncing && !body.durable())) return;
+  if (body.nonce() != nonce_ || !body.durable()) return;
   Reply reply{body.run_id(), body.intact(), !message.recovering(), body.reaches_majority(), message.last_position()};
   reply.has_lost_data = message.lost_data();
   const auto mark = std::ranges::find(message.marks(), sender_id, &pb::ProgressMark::member_id);
   if (mark != message.marks().end()) reply.mark = *mark;
+  if (const auto* replaced_mark = find_replaced_mark(message.replaced_marks(), reply.mark))
+    reply.replaced_mark = *replaced_mark;
   const auto earlier = replies_.find(sender_id);
   if (earlier != replies_.end() && earlier->second.is_voting == reply.is_voting &&
       earlier->second.run_id == reply.run_id && is_ahead(reply.last_position, earlier->second.last_position)) {
@@ -51,8 +53,11 @@ bool Recovery::has_voting_majority() const {
 bool Recovery::may_have_lost_data(MemberId member_id) const {
   if (member_id == context_.member_id) return context_.acceptor.has_lost_data();
   const Reply& reply = replies_.at(member_id);
+  if (reply.has_lost_data || reply.is_voting) return reply.has_lost_data;
   // The peer may have replied before it saw the mark that exposes its loss. Its next reply decides.
-  return reply.has_lost_data || (!reply.is_voting && is_ahead(context_.acceptor.get_mark(member_id), reply.mark));
+  const pb::ProgressMark* replaced_mark = context_.acceptor.find_replaced_mark(member_id);
+  return is_ahead(context_.acceptor.get_mark(member_id), reply.mark) ||
+         (replaced_mark != nullptr && reply.replaced_mark && is_ahead(*replaced_mark, *reply.replaced_mark));
 }
 
 bool Recovery::has_complete_replies() const {
@@ -90,6 +95,11 @@ bool Recovery::poll_bare_majority() {
 }
 
 bool Recovery::advance_rounds() {
+  if (phase_ == Phase::kSyncingMark) {
+    // The first round makes the peers sync the mark that the next incarnation is derived from.
+    if (!context_.acceptor.are_incarnations_durable()) return false;
+    phase_ = Phase::kProbing;
+  }
   // The log of a peer that has stopped answering cannot be adopted.
   std::erase_if(replies_, [&](const auto& reply) {
     return !context_.is_recent(context_.peers[reply.first].reply_time) && find_adopted_reply(reply.first) == nullptr;

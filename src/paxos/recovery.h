@@ -21,7 +21,7 @@ class Recovery {
   bool advance_rounds();
 
  private:
-  enum class Phase { kProbing, kSyncingIncarnation, kAnnouncing };
+  enum class Phase { kSyncingMark, kProbing, kSyncingIncarnation, kAnnouncing };
 
   struct Reply {
     uint64_t run_id = 0;
@@ -31,6 +31,7 @@ class Recovery {
     pb::PaxosPosition last_position;  // The lowest in this round, so that the target does not move under load.
     bool has_lost_data = false;
     pb::ProgressMark mark{};
+    std::optional<pb::ProgressMark> replaced_mark{};
   };
 
   void start_round();
@@ -47,7 +48,7 @@ class Recovery {
   bool poll_bare_majority();
 
   Context& context_;
-  Phase phase_ = Phase::kProbing;
+  Phase phase_ = Phase::kSyncingMark;
   uint64_t nonce_ = 0;
   Duration request_time_ = kDistantPast;
   std::optional<Duration> bare_majority_time_;

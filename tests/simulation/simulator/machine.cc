@@ -10,6 +10,7 @@ void clear_new_fields(pb::PeerMessage& peer_message) {
   if (!peer_message.has_paxos()) return;
   pb::PaxosMessage& message = *peer_message.mutable_paxos();
   message.clear_elected_ballot();
+  message.clear_replaced_marks();
   if (message.has_accepted()) message.mutable_accepted()->clear_takes_tentative_entries();
   if (!message.has_accept()) return;
   message.mutable_accept()->clear_shares_votes();

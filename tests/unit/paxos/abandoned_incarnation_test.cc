@@ -34,6 +34,101 @@ TEST_F(AbandonedIncarnation, ItsLateMarkDoesNotStopTheRecoveryOfAnotherMember) {
   EXPECT_THAT(members[2].chosen_payloads, testing::ElementsAre("a"));
 }
 
+// Only member 5 gets the marks of member 3's abandoned starts, and is then cut off while member 3 recovers.
+class AbandonedMarkOnStoppedPeer : public TestCluster {
+ protected:
+  void SetUp() override {
+    start_cluster(5);
+    image_ = members[3].disk;
+  }
+
+  // The first round reaches every member, and the new incarnation only member 5.
+  void abandon_start(bool is_suspect) {
+    const uint64_t incarnation = members[3].disk.state.mark().incarnation();
+    is_delivered = [incarnation](const Packet& packet) {
+      return packet.sender_id != 5 && (packet.sender_id != 3 || packet.receiver_id == 5 ||
+                                       packet.message.marks().rbegin()->incarnation() == incarnation);
+    };
+    start_member(3, is_suspect);
+    run_for(100ms);
+    ASSERT_GT(members[3].disk.state.mark().incarnation(), incarnation);
+  }
+
+  void recover_from_image() {
+    members[3].disk = image_;
+    start_member(3);
+    partition_network({{1, 2, 3, 4}});
+    run_for(1s);
+    propose(1, "a");
+    ASSERT_THAT(members[3].chosen_payloads, testing::Contains("a"));
+  }
+
+  void restart_with_two_empty_disks() {
+    for (const MemberId id : {1, 3, 5}) start_member(id);
+    for (const MemberId id : {2, 4}) wipe_member(id);
+    // The abandoned mark replaces that of member 1 before member 3 can compare its disk with it.
+    partition_network({{1, 5}});
+    run_for(200ms);
+    heal_network();
+    run_for(30s);
+  }
+
+  void expect_recovery() {
+    EXPECT_FALSE(get_core(1).has_majority_lost_data());
+    EXPECT_NE(find_leader(), 0);
+    EXPECT_THAT(members[2].chosen_payloads, testing::Contains("a"));
+  }
+
+  StoredState image_;
+};
+
+TEST_F(AbandonedMarkOnStoppedPeer, DoesNotStopAFullRestart) {
+  abandon_start(/*is_suspect=*/true);
+  recover_from_image();
+  restart_with_two_empty_disks();
+  expect_recovery();
+}
+
+TEST_F(AbandonedMarkOnStoppedPeer, HidesNoRollback) {
+  abandon_start(/*is_suspect=*/true);
+  recover_from_image();
+  const StoredState image = members[3].disk;
+  propose(1, "b");
+  propose(1, "c");  // Member 1 stores its marks with this write.
+  members[3].disk = image;
+  restart_with_two_empty_disks();
+  EXPECT_EQ(find_leader(), 0);
+  EXPECT_TRUE(get_core(1).has_majority_lost_data());
+}
+
+TEST_F(AbandonedMarkOnStoppedPeer, WithTheLiveIncarnationAndMoreWritesIsNoLoss) {
+  abandon_start(/*is_suspect=*/false);
+  // As if that start had adopted a long log.
+  auto& marks = *members[5].disk.state.mutable_peer_marks();
+  std::ranges::find(marks, 3, &pb::ProgressMark::member_id)->set_write_sequence(1000);
+  start_member(5);
+  recover_from_image();
+  restart_with_two_empty_disks();
+  expect_recovery();
+}
+
+TEST_F(AbandonedMarkOnStoppedPeer, OfASecondSuspectStartIsNoLoss) {
+  abandon_start(/*is_suspect=*/true);
+  const uint64_t incarnation = members[3].disk.state.mark().incarnation();
+  members[3].disk = image_;
+  start_member(3);
+  // Member 3 learns of its first start from member 5 alone, and derives the second from it.
+  is_delivered = [incarnation](const Packet& packet) {
+    if (packet.sender_id == 5 || packet.receiver_id == 5) return packet.sender_id == 3 || packet.receiver_id == 3;
+    return packet.sender_id != 3 || packet.message.marks().rbegin()->incarnation() <= incarnation;
+  };
+  run_for(200ms);
+  ASSERT_GT(members[3].disk.state.mark().incarnation(), incarnation);
+  recover_from_image();
+  restart_with_two_empty_disks();
+  expect_recovery();
+}
+
 TEST_F(AbandonedIncarnation, ItsLateMarkHidesNoRollback) {
   withhold_abandoned_mark();
   propose(1, "a");
