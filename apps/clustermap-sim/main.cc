@@ -26,6 +26,7 @@ void add_fleet_options(CLI::App& app, Options& options) {
   app.add_option("--map-scale", options.map_scale, "Multiplies the map's records, but not the subscribers")
       ->check(CLI::Range(1, 10));
   app.add_option("--fail-rack-at", options.rack_failure_seconds, "Fail one rack this many seconds into the load")
+      ->take_last()
       ->check(CLI::NonNegativeNumber);
   app.add_option("--partition-rack-at", options.rack_partition_seconds,
                  "Cut one rack's data network this many seconds into the load")

@@ -25,6 +25,9 @@ enum class Operation : uint32_t {
   // cursor of the next step, or empty after the last.
   kCheckMap,  // Checks every record and invariant, before this module is activated.
   kMigrate,   // Converts the records and rebuilds the derived ones. The body starts with a MigrationHeader.
+  // The preparation of an activation, while another module applies commands. See module/preparation.h.
+  kPrepare,
+  kTrackChanges,
 };
 
 // Neither format is newer than that of the module.
@@ -34,7 +37,7 @@ struct MigrationHeader {
 };
 
 // The host attributes a trap to the stage that the module entered last. The first is kApply under Operation::kApply,
-// kQuery under kQuery, kCheckMap under kCheckMap and kMigrate, and otherwise kValidate.
+// kQuery under kQuery, kCheckMap from kCheckMap on, and otherwise kValidate.
 enum class Stage : uint32_t { kValidate, kDryRun, kApply, kQuery, kCheckMap };
 
 // The return value of module_invoke. The host keeps writes only after kOk.

@@ -17,10 +17,11 @@ namespace clustermap::module {
 inline constexpr std::string_view kTotalsKey = "s/totals";
 inline constexpr std::string_view kIndexPrefix = "s/i/";
 // The indexes that record format 1 lacks. Its module rejects a map with an unknown entry under kIndexPrefix.
+// A further index belongs under abi::kFormatIndexPrefix, where a finalization builds it without delaying commands.
 inline constexpr std::string_view kAddedIndexPrefix = "s/x/";
 #ifdef CLUSTERMAP_NEXT
 // The clients by name. Record format 4 adds this index.
-inline constexpr std::string_view kNextIndexPrefix = "s/x/next/";
+inline constexpr std::string_view kNextIndexPrefix = "s/x/format/4/";
 #endif
 // Active daemons, as CLASS/RACK/HOST/ID.
 inline constexpr std::string_view kActiveIndexPrefix = "s/i/active/";

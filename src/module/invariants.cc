@@ -30,10 +30,10 @@ Status check_changes(const Transaction& transaction, size_t first_change_index) 
   return {};
 }
 
-Status check_stored_record(const HostRecords& records, std::string_view key) {
+Status check_stored_record(const HostRecords& records, std::string_view key, OptionalValue previous_value) {
   const RecordKind* kind = find_record_kind(key);
   const Status status =
-      kind == nullptr ? Status() : kind->check_change(records, key, std::nullopt, records.find_record(key));
+      kind == nullptr ? Status() : kind->check_change(records, key, previous_value, records.find_record(key));
   return status ? status : describe_violation(key, status.error());
 }
 

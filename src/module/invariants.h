@@ -13,8 +13,9 @@ namespace clustermap::module {
 // invariants and a placement sample. Returns `invalid_map`. The cost is proportional to the changes.
 Status check_changes(const Transaction& transaction, size_t first_change_index);
 
-// Checks one record, unless its kind is unknown. Returns `invalid_map`.
-Status check_stored_record(const HostRecords& records, std::string_view key);
+// Checks one record, or its change from `previous_value`, unless its kind is unknown. Returns `invalid_map`.
+Status check_stored_record(const HostRecords& records, std::string_view key,
+                           std::optional<std::string_view> previous_value = std::nullopt);
 // Returns the part of `key` that an error may name.
 std::string_view hide_token_hash(std::string_view key);
 

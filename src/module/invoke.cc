@@ -33,6 +33,12 @@ Status run_operation(const Request& request) {
     case abi::Operation::kMigrate:
       host_add_fuel(abi::kMaxFuel);
       return run_migration_step(request);
+    case abi::Operation::kPrepare:
+      host_add_fuel(abi::kMaxCommandFuel);
+      return run_preparation_step(request);
+    case abi::Operation::kTrackChanges:
+      host_add_fuel(abi::kMaxCommandFuel);
+      return track_changes(request);
     default:
       return run_command(request);
   }

@@ -8,19 +8,19 @@
 #include "module/host_summary.h"
 #include "module/indexes.h"
 #include "module/invariants.h"
+#include "module/preparation.h"
 #include "module/record_formats.h"
 
 namespace clustermap::module {
 namespace {
 
-constexpr uint64_t kStepFuel = 50'000'000;
-constexpr size_t kStepWriteBytes = 1 << 20;
-
 struct Step {
   Transaction transaction;
   abi::MigrationHeader formats{};
-  // The index entries that the records have, less those found so far.
-  int64_t index_entry_count = 0;
+  // The cursor is these three fields.
+  size_t pass_index = 0;
+  int64_t unmatched_entry_count = 0;  // The index entries found so far, less those that the visited records have.
+  std::string next_key{};
 
   bool is_index_kept(std::string_view key) const {
 #ifdef CLUSTERMAP_NEXT
@@ -30,11 +30,23 @@ struct Step {
   }
 };
 
-// One scan. `visit_key` must be idempotent after the earlier passes, because an activation can start over.
+// One scan. `migrate_key` must be idempotent after the earlier passes, because an activation can start over.
 struct Pass {
   std::string_view prefix;
-  Status (*visit_key)(Step&, std::string_view key);
+  Status (*migrate_key)(Step&, std::string_view key);
+  bool is_checked = false;
+  std::string_view skipped_prefix{};
   bool (*is_needed)(const Step&) = nullptr;
+
+  bool is_skipped(std::string_view key) const { return !skipped_prefix.empty() && key.starts_with(skipped_prefix); }
+
+  std::optional<std::string> seek_key(std::string_view first_key) const {
+    auto key = HostRecords::seek_key(prefix, first_key);
+    if (!key || !is_skipped(*key)) return key;
+    std::string end_key(skipped_prefix);
+    ++end_key.back();
+    return HostRecords::seek_key(prefix, end_key);
+  }
 };
 
 Status reset_totals(Step& step, std::string_view key) {
@@ -69,8 +81,9 @@ Status migrate_record(Step& step, std::string_view key) {
   const DerivedChange derived = derive_change(key, std::nullopt, value);
   for (const std::string& index_key : derived.added_keys) {
     if (!step.is_index_kept(index_key)) continue;
-    ++step.index_entry_count;
-    if (transaction.find_record(index_key) != key) transaction.send_write(index_key, key);
+    const OptionalValue entry = transaction.find_record(index_key);
+    if (entry) --step.unmatched_entry_count;
+    if (entry != key) transaction.send_write(index_key, key);
   }
   transaction.add_to_totals(derived);
   if (key.starts_with(map::kDaemonPrefix)) restore_host_summary(transaction, map::decode_record<fb::Daemon>(value));
@@ -78,18 +91,22 @@ Status migrate_record(Step& step, std::string_view key) {
 }
 
 Status count_index_entry(Step& step, std::string_view) {
-  --step.index_entry_count;
+  ++step.unmatched_entry_count;
   return {};
 }
 
-bool has_stale_index_entries(const Step& step) { return step.index_entry_count != 0; }
+bool has_stale_index_entries(const Step& step) { return step.unmatched_entry_count != 0; }
+
+// Whether the record `record_key` should have the entry `index_key`.
+bool is_index_entry_expected(const Step& step, std::string_view index_key, std::string_view record_key) {
+  const DerivedChange derived = derive_change(record_key, std::nullopt, step.transaction.find_record(record_key));
+  return step.is_index_kept(index_key) && std::ranges::count(derived.added_keys, index_key) > 0;
+}
 
 Status prune_index_entry(Step& step, std::string_view key) {
-  const std::string_view record_key = *step.transaction.find_record(key);
-  const DerivedChange derived = derive_change(record_key, std::nullopt, step.transaction.find_record(record_key));
-  if (step.is_index_kept(key) && std::ranges::count(derived.added_keys, key) > 0) return {};
+  if (is_index_entry_expected(step, key, *step.transaction.find_record(key))) return {};
   step.transaction.send_write(key, std::nullopt);
-  ++step.index_entry_count;
+  --step.unmatched_entry_count;
   return {};
 }
 
@@ -100,27 +117,42 @@ Status prune_flag(Step& step, std::string_view key) {
   return {};
 }
 
-Status check_stored_key(Step& step, std::string_view key) { return check_stored_record(step.transaction, key); }
-
 // The first byte of a key selects its section.
-constexpr Pass kMigrationPasses[] = {
-    {kTotalsKey, reset_totals},
-    {kHostSummaryPrefix, reset_summary},
-    {"t", migrate_record},
-    {"p", migrate_record},
-    {"a", migrate_record},
-    {map::kTokenPrefix, migrate_record},
-    {map::kDaemonSourcePrefix, migrate_record},
-    {kHostSummaryPrefix, prune_summary},
+constexpr Pass kPasses[] = {
+    // A preparation runs these kPreparedPassCount passes. Their records are most of the map, and add to no total.
     {kIndexPrefix, count_index_entry},
     {kAddedIndexPrefix, count_index_entry},
-    {kAddedIndexPrefix, prune_index_entry, has_stale_index_entries},
-    {kIndexPrefix, prune_index_entry, has_stale_index_entries},
+    {.prefix = "a", .migrate_key = migrate_record, .is_checked = true},
+    {.prefix = map::kOverridePrefix, .migrate_key = migrate_record, .is_checked = true},
+
+    {kTotalsKey, reset_totals},
+    {kHostSummaryPrefix, reset_summary},
+    {.prefix = "t", .migrate_key = migrate_record, .is_checked = true},
+    {.prefix = "p", .migrate_key = migrate_record, .is_checked = true, .skipped_prefix = map::kOverridePrefix},
+    {.prefix = map::kTokenPrefix, .migrate_key = migrate_record, .is_checked = true},
+    {map::kDaemonSourcePrefix, migrate_record},
+    {kHostSummaryPrefix, prune_summary},
+    {.prefix = kAddedIndexPrefix, .migrate_key = prune_index_entry, .is_needed = has_stale_index_entries},
+    {.prefix = kIndexPrefix, .migrate_key = prune_index_entry, .is_needed = has_stale_index_entries},
     {map::kFlagPrefix, prune_flag},
 };
+constexpr size_t kPreparedPassCount = 4;
 
-constexpr Pass kCheckPasses[] = {
-    {"t", check_stored_key}, {"p", check_stored_key}, {"a", check_stored_key}, {map::kTokenPrefix, check_stored_key}};
+// What one invocation does with each key of the passes, and after how much work it ends.
+struct StepPlan {
+  bool migrates = false;
+  bool checks = false;
+  size_t pass_count = std::size(kPasses);
+  uint64_t max_fuel = 50'000'000;
+  size_t max_written_bytes = 1 << 20;
+};
+
+// A fence may wait for one such step, which takes about 10 ms.
+constexpr StepPlan kPreparationPlan{.migrates = true,
+                                    .checks = true,
+                                    .pass_count = kPreparedPassCount,
+                                    .max_fuel = 10'000'000,
+                                    .max_written_bytes = 128 << 10};
 
 // Removes a number and the space after it from the start of `cursor`. Returns 0 for an empty cursor.
 int64_t take_cursor_number(std::string_view& cursor) {
@@ -130,38 +162,116 @@ int64_t take_cursor_number(std::string_view& cursor) {
   return number;
 }
 
-// A cursor is the index of the pass, Step::index_entry_count and the next key.
-Status run_passes(Step& step, std::span<const Pass> passes, std::string_view cursor) {
-  size_t pass_index = take_cursor_number(cursor);
-  step.index_entry_count = take_cursor_number(cursor);
-  for (; pass_index < passes.size(); ++pass_index, cursor = {}) {
-    const Pass& pass = passes[pass_index];
-    for (auto key = HostRecords::seek_key(pass.prefix, cursor);
-         key && (pass.is_needed == nullptr || pass.is_needed(step));
-         key = HostRecords::seek_key(pass.prefix, key->append(1, '\0'))) {
-      if (host_get_used_fuel() >= kStepFuel || step.transaction.get_written_bytes() >= kStepWriteBytes) {
-        write_output(abi::Channel::kResponse, concatenate_text(pass_index, " ", step.index_entry_count, " ", *key));
+void read_cursor(Step& step, std::string_view cursor) {
+  step.pass_index = take_cursor_number(cursor);
+  step.unmatched_entry_count = take_cursor_number(cursor);
+  step.next_key = cursor;
+}
+
+void write_cursor(const Step& step) {
+  write_output(abi::Channel::kResponse,
+               concatenate_text(step.pass_index, " ", step.unmatched_entry_count, " ", step.next_key));
+}
+
+// Returns the rest of `body`.
+std::string_view read_formats(Step& step, std::string_view body) {
+  std::memcpy(&step.formats, body.data(), sizeof step.formats);
+  return body.substr(sizeof step.formats);
+}
+
+Status run_passes(Step& step, const StepPlan& plan, std::string_view cursor) {
+  for (read_cursor(step, cursor); step.pass_index < plan.pass_count; ++step.pass_index, step.next_key.clear()) {
+    const Pass& pass = kPasses[step.pass_index];
+    if (!plan.migrates && !pass.is_checked) continue;
+    for (auto key = pass.seek_key(step.next_key); key && (pass.is_needed == nullptr || pass.is_needed(step));
+         key = pass.seek_key(key->append(1, '\0'))) {
+      if (host_get_used_fuel() >= plan.max_fuel || step.transaction.get_written_bytes() >= plan.max_written_bytes) {
+        step.next_key = std::move(*key);
+        write_cursor(step);
         return {};
       }
       write_output(abi::Channel::kRecordKey, hide_token_hash(*key));
       const HostRecords::ReadScope scope(step.transaction);
-      RETURN_IF_ERROR(pass.visit_key(step, *key));
+      if (plan.migrates) RETURN_IF_ERROR(pass.migrate_key(step, *key));
+      if (plan.checks && pass.is_checked) RETURN_IF_ERROR(check_stored_record(step.transaction, *key));
     }
   }
+  if (step.pass_index < std::size(kPasses)) write_cursor(step);
   return {};
+}
+
+// Whether the preparation's cursor has passed `key`.
+bool is_visited(const Step& step, std::string_view key) {
+  for (size_t index = 0; index < kPreparedPassCount; ++index) {
+    if (!key.starts_with(kPasses[index].prefix)) continue;
+    return index == step.pass_index ? key < step.next_key : index < step.pass_index;
+  }
+  return false;
+}
+
+// Reverses the visit of `key`, which then had `previous_value`.
+void undo_visit(Step& step, std::string_view key, std::string_view previous_value) {
+  Transaction& transaction = step.transaction;
+  const HostRecords::ReadScope scope(transaction);
+  if (is_index_key(key)) {
+    --step.unmatched_entry_count;
+    // The command has damaged the entry of a record that it need not have changed. This repair ends the preparation.
+    if (is_visited(step, previous_value) && is_index_entry_expected(step, key, previous_value)) {
+      transaction.send_write(key, previous_value);
+    }
+    return;
+  }
+  const DerivedChange derived = derive_change(key, previous_value, std::nullopt);
+  for (const std::string& index_key : derived.removed_keys) {
+    if (abi::is_later_index_key(index_key, step.formats.source_format)) {
+      transaction.send_write(index_key, std::nullopt);
+    } else {
+      ++step.unmatched_entry_count;
+    }
+  }
 }
 
 }  // namespace
 
 Status run_migration_step(const Request& request) {
   Step step{Transaction(request.header)};
-  std::memcpy(&step.formats, request.body.data(), sizeof step.formats);
-  return run_passes(step, kMigrationPasses, request.body.substr(sizeof step.formats));
+  return run_passes(step, {.migrates = true}, read_formats(step, request.body));
 }
 
 Status run_check_step(const Request& request) {
   Step step{Transaction(request.header)};
-  return run_passes(step, kCheckPasses, request.body);
+  return run_passes(step, {.checks = true}, request.body);
+}
+
+Status run_preparation_step(const Request& request) {
+  Step step{Transaction(request.header)};
+  return run_passes(step, kPreparationPlan, read_formats(step, request.body));
+}
+
+// Leaves the cursor and the new indexes as if the steps so far had run after the command.
+Status track_changes(const Request& request) {
+  Step step{Transaction(request.header)};
+  std::string_view body = read_formats(step, request.body);
+  read_cursor(step, *abi::take_field(body));
+  std::vector<std::pair<std::string, std::optional<std::string>>> previous_values;
+  while (!body.empty()) {
+    std::string key = *abi::take_field(body);
+    previous_values.emplace_back(std::move(key), abi::take_field(body));
+  }
+  // An index key may move from one record to another, so all removals go first.
+  for (const auto& [key, previous_value] : previous_values) {
+    if (previous_value && is_visited(step, key)) undo_visit(step, key, *previous_value);
+  }
+  for (const auto& [key, previous_value] : previous_values) {
+    const HostRecords::ReadScope scope(step.transaction);
+    if (is_visited(step, key) && step.transaction.find_record(key)) {
+      RETURN_IF_ERROR(is_index_key(key) ? count_index_entry(step, key) : migrate_record(step, key));
+    }
+    // Visited records may depend on one that no step has visited, as an override does on its daemons.
+    RETURN_IF_ERROR(check_stored_record(step.transaction, key, previous_value));
+  }
+  write_cursor(step);
+  return {};
 }
 
 }  // namespace clustermap::module

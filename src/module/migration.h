@@ -9,5 +9,8 @@ namespace clustermap::module {
 Status run_migration_step(const Request& request);
 // Checks the invariants of every record. Returns `invalid_map`.
 Status run_check_step(const Request& request);
+// See module/preparation.h.
+Status run_preparation_step(const Request& request);
+Status track_changes(const Request& request);
 
 }  // namespace clustermap::module

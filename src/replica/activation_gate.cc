@@ -35,7 +35,8 @@ std::optional<pb::CommandError> ActivationGate::check_activation(const pb::Comma
         "there is no module to roll back to: no finalization has followed the last rollback or bootstrap");
   }
   // Another module may replace one whose migration keeps failing.
-  if (unresolved_index_ > 0 || (is_migrating() && module_hash == context_.sequencer.get_active_module())) {
+  if (unresolved_index_ > 0 || !held_module_hash_.empty() ||
+      (is_migrating() && module_hash == context_.sequencer.get_active_module())) {
     return make_error(ErrorCode::kMigrating, "a finalization is in progress");
   }
   if (!failure_ || failure_->module_hash != module_hash) return std::nullopt;
@@ -68,6 +69,14 @@ std::optional<pb::CommandError> ActivationGate::check_offered_modules(const std:
                     fmt::format("every member must offer module {}: {}", module_hash, fmt::join(reasons, "; ")));
 }
 
+bool ActivationGate::is_one_module_offered() const {
+  const std::string& own_module = context_.members.get_status(context_.member_id).offered_module();
+  return std::ranges::all_of(context_.core.get_configuration().members(), [&](const pb::PaxosMember& member) {
+    return context_.is_reachable(member.id()) &&
+           context_.members.get_status(member.id()).offered_module() == own_module;
+  });
+}
+
 void ActivationGate::drop_redundant_module(pb::Command& command) const {
   if (command.kind() != pb::Command::ACTIVATE_MODULE || command.is_rollback()) return;
   if (compute_module_hash(command) != context_.sequencer.get_active_module()) return;
@@ -75,8 +84,22 @@ void ActivationGate::drop_redundant_module(pb::Command& command) const {
   command.clear_body();
 }
 
-std::optional<pb::Command> ActivationGate::make_continuation() const {
-  if (unresolved_index_ > 0 || context_.now < next_continuation_time_ || !is_migrating()) return std::nullopt;
+bool ActivationGate::try_hold_activation(const pb::Command& command) {
+  if (command.kind() != pb::Command::ACTIVATE_MODULE || command.is_rollback() || is_migrating()) return false;
+  held_module_hash_ = compute_module_hash(command);
+  preparer_.start_preparation(command.body());
+  return true;
+}
+
+void ActivationGate::release_activation() {
+  held_module_hash_.clear();
+  preparer_.end_preparation();
+}
+
+std::optional<pb::Command> ActivationGate::make_continuation() {
+  if (unresolved_index_ > 0) return std::nullopt;
+  if (!is_migrating()) return preparer_.has_work() && is_one_module_offered() ? preparer_.make_command() : std::nullopt;
+  if (context_.now < next_continuation_time_) return std::nullopt;
   pb::Command command;
   command.set_kind(pb::Command::CONTINUE_MIGRATION);
   command.set_principal(std::string(kLocalPrincipal));
@@ -85,6 +108,7 @@ std::optional<pb::Command> ActivationGate::make_continuation() const {
 }
 
 void ActivationGate::track_command(const pb::Command& command, CommandIndex index) {
+  preparer_.track_command(command, index);
   const bool is_continuation = command.kind() == pb::Command::CONTINUE_MIGRATION;
   if (!is_continuation && command.kind() != pb::Command::ACTIVATE_MODULE) return;
   std::string module_hash = is_continuation ? "" : compute_module_hash(command);
@@ -96,8 +120,10 @@ void ActivationGate::track_command(const pb::Command& command, CommandIndex inde
 }
 
 void ActivationGate::handle_installation(const Installation& installation) {
+  preparer_.handle_installation(installation);
   for (const pb::CommandResult& result : installation.block.results()) {
-    if (failure_ && !result.has_error() && result.kind() != pb::Command::TRANSFER_LEADER) {
+    if (failure_ && !result.has_error() && result.kind() != pb::Command::TRANSFER_LEADER &&
+        (result.kind() != pb::Command::CONTINUE_MIGRATION || is_migrating())) {
       failure_->is_map_changed = true;
     }
     if (result.command_index() != unresolved_index_) continue;

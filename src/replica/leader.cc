@@ -72,11 +72,16 @@ void Leader::track_command(const pb::Command& command, std::unique_ptr<OpenComma
   activations_.track_command(command, installed_index_ + admitted_.size());
 }
 
-Leader::OpenCommand& Leader::propose_exempt_command(pb::Command command, std::string request_key) {
-  track_command(command, open_command(command, std::move(request_key)));
-  queue_.add_unresolved_command(command, *admitted_.back(), /*is_exempt=*/true);
+void Leader::propose_command(pb::Command command, std::unique_ptr<OpenCommand> open) {
+  activations_.mark_command(command);
+  track_command(command, std::move(open));
   proposer_.add_command(std::move(command));
-  return *admitted_.back();
+}
+
+void Leader::propose_exempt_command(pb::Command command, std::unique_ptr<OpenCommand> open) {
+  if (!open) open = open_command(command, {});
+  queue_.add_unresolved_command(command, *open, /*is_exempt=*/true);
+  propose_command(std::move(command), std::move(open));
 }
 
 void Leader::add_waiter(OpenCommand& open, Waiter waiter) {
@@ -95,9 +100,23 @@ void Leader::close_command(const OpenCommand& open, const auto& write_answer) {
   open_by_request_key_.erase(open.request_key);
 }
 
+void Leader::update_held_activation() {
+  if (const auto error = is_membership_changing() ? check_membership_change(held_activation_->queued_command)
+                                                  : activations_.check_held_activation()) {
+    close_command(*std::exchange(held_activation_, nullptr),
+                  [&](const Waiter&, pb::SubmitAnswer& answer) { *answer.mutable_refused() = *error; });
+  } else if (activations_.is_held_activation_ready() && admitted_.empty()) {
+    // An unresolved command could still get its result from members that restart with an earlier release.
+    pb::Command command = std::move(held_activation_->queued_command);
+    propose_exempt_command(std::move(command), std::exchange(held_activation_, nullptr));
+  }
+  if (!held_activation_) activations_.release_activation();
+}
+
 void Leader::admit_commands(const pb::WriteSet& bootstrap_writes) {
   bootstrap_cluster(bootstrap_writes);
-  if (auto continuation = activations_.make_continuation()) propose_exempt_command(std::move(*continuation), {});
+  if (auto continuation = activations_.make_continuation()) propose_exempt_command(std::move(*continuation));
+  if (held_activation_) update_held_activation();
   for (const auto& [ticket, error] : queue_.take_expired_commands(context_.now)) {
     close_command(*queued_.extract(ticket).mapped(),
                   [&](const Waiter&, pb::SubmitAnswer& answer) { *answer.mutable_refused() = error; });
@@ -111,8 +130,7 @@ void Leader::admit_commands(const pb::WriteSet& bootstrap_writes) {
       queue_.release_command(*open);
       continue;
     }
-    track_command(command, std::move(open));
-    proposer_.add_command(std::move(command));
+    propose_command(std::move(command), std::move(open));
   }
 }
 
@@ -125,7 +143,7 @@ void Leader::bootstrap_cluster(const pb::WriteSet& bootstrap_writes) {
   command.set_principal(std::string(kLocalPrincipal));
   command.set_body(bootstrap_writes.SerializeAsString());
   command.set_description(R"({"type":"cluster.bootstrap"})");
-  propose_exempt_command(std::move(command), {});
+  propose_exempt_command(std::move(command));
 }
 
 std::optional<pb::CommandError> Leader::find_reason_to_decline(const pb::ReplicaRequest::Submit& submit) const {
@@ -199,7 +217,11 @@ void Leader::handle_command(pb::Command& command, Waiter waiter, const std::opti
   } else if (is_exempt) {
     activations_.drop_redundant_module(command);
     command.clear_fuel_limit();  // A second execution could not be in the same epoch.
-    add_waiter(propose_exempt_command(std::move(command), std::move(request_key)), std::move(waiter));
+    std::unique_ptr<OpenCommand> open = open_command(command, std::move(request_key));
+    add_waiter(*open, std::move(waiter));
+    if (!activations_.try_hold_activation(command)) return propose_exempt_command(std::move(command), std::move(open));
+    open->queued_command = std::move(command);
+    held_activation_ = std::move(open);
   } else {
     std::unique_ptr<OpenCommand> open = open_command(command, std::move(request_key));
     add_waiter(*open, std::move(waiter));

@@ -60,8 +60,11 @@ class Leader {
   std::unique_ptr<OpenCommand> open_command(const pb::Command& command, std::string request_key);
   // For a command that enters the log.
   void track_command(const pb::Command& command, std::unique_ptr<OpenCommand> open);
-  // Bypasses the queue.
-  OpenCommand& propose_exempt_command(pb::Command command, std::string request_key);
+  void propose_command(pb::Command command, std::unique_ptr<OpenCommand> open);
+  // Bypasses the queue. `open` is null for the leader's own commands.
+  void propose_exempt_command(pb::Command command, std::unique_ptr<OpenCommand> open = nullptr);
+  // Proposes or refuses `held_activation_` when that is due.
+  void update_held_activation();
   void bootstrap_cluster(const pb::WriteSet& bootstrap_writes);
   void add_waiter(OpenCommand& open, Waiter waiter);
   // Calls `write_answer` with each waiter and its answer.
@@ -84,6 +87,7 @@ class Leader {
   AdmissionQueue queue_;
   FaultedCommands faulted_commands_;
   ActivationGate activations_;
+  std::unique_ptr<OpenCommand> held_activation_;
   absl::flat_hash_map<AdmissionQueue::Ticket*, std::unique_ptr<OpenCommand>> queued_;
   std::deque<std::unique_ptr<OpenCommand>> admitted_;  // From the command after installed_index_.
   absl::flat_hash_map<std::string_view, OpenCommand*> open_by_request_key_;

@@ -5,7 +5,9 @@
 #include "protocol/epoch_codec.h"
 #include "protocol/framing.h"
 #include "protocol/map_budget.h"
+#include "protocol/preparation_record.h"
 #include "sandbox/budget_check.h"
+#include "sandbox/preparation.h"
 #include "sandbox/staged_records.h"
 
 namespace clustermap::sandbox {
@@ -15,8 +17,6 @@ using Outcome = pb::InvocationResult;
 
 // A result takes steps until their writes have this size.
 constexpr size_t kResultBytes = 2 << 20;
-// Ends the steps of a module whose cursor stands still. It is several times what a valid module needs.
-constexpr uint64_t kFuelPerRecord = 4000;
 
 // Runs steps of modules on an overlay of the records, until one fails.
 class StepRunner {
@@ -29,6 +29,7 @@ class StepRunner {
 
   const StagedRecords& get_records() const { return records_; }
   bool has_failed() const { return result_.verdict() != Outcome::OK; }
+  bool has_published_writes() const { return has_published_writes_; }
   Outcome take_result() { return std::move(result_); }
 
   // Replaces `cursor` with that of the next step, which is empty after the last.
@@ -37,8 +38,7 @@ class StepRunner {
                       std::string(reinterpret_cast<const char*>(&header), sizeof header) + cursor);
   }
 
-  void check_map(LoadedModule& module) {
-    std::string cursor;
+  void check_map(LoadedModule& module, std::string cursor) {
     do {
       cursor = run_step(module, abi::Operation::kCheckMap, cursor);
     } while (!cursor.empty() && module.get_interface().version > 1);
@@ -60,6 +60,8 @@ class StepRunner {
       Writes writes;
       host.take_writes(writes);
       records_.add_writes(writes);
+      has_published_writes_ |= std::ranges::any_of(
+          writes, [](const pb::Write& write) { return contains_key(kPublishedSections, write.key()); });
     }
     if (!has_failed() && module.get_interface().version > 1) check_limits();
     return has_failed() ? std::string() : cursor;
@@ -70,8 +72,7 @@ class StepRunner {
     const MapSize size = records_.get_size();
     const MapSize limit{initial_size_.record_count + budget_.max_records(),
                         initial_size_.byte_count + budget_.max_bytes()};
-    const uint64_t fuel_limit =
-        abi::kMaxCommandFuel + kFuelPerRecord * std::max(initial_size_.record_count, size.record_count);
+    const uint64_t fuel_limit = compute_activation_fuel_limit(std::max(initial_size_.record_count, size.record_count));
     if (const Status status = check_growth(initial_size_, size, limit); !status) {
       result_ = make_error_result(Outcome::CONFLICT, status.error());
     } else if (result_.fuel_used() > fuel_limit) {
@@ -86,6 +87,7 @@ class StepRunner {
   MapSize initial_size_;
   pb::MapBudget budget_;
   Outcome result_;
+  bool has_published_writes_ = false;
 };
 
 // The steps that convert the records of one module to those of another.
@@ -162,16 +164,20 @@ Outcome activate_module(ModuleCache& modules, const SpeculativeRecords& records,
   if (unfinished && !state.is_migrating_down()) {
     state.set_source_format(std::min(state.source_format(), unfinished->source_format()));
   }
+  state.set_cursor(find_prepared_cursor(records, command, module));
   StepRunner runner(records, invocation);
   Migration migration(state, outgoing ? outgoing->get() : nullptr, module);
   migration.run_steps(runner, kResultBytes);
   WriteLayer writes = migration.describe_progress(runner, outgoing_wasm);
   migration.run_steps(runner, SIZE_MAX);
-  if (!runner.has_failed()) runner.check_map(module);
+  // The records that the preparation has checked may depend on one that has been converted since.
+  if (!runner.has_failed()) runner.check_map(module, runner.has_published_writes() ? "" : state.cursor());
   if (runner.has_failed()) return runner.take_result();
 
   writes.entries[std::string(kModuleCodeKey)].value = command.body();
   writes.entries[std::string(kModuleHashKey)].value = module.get_hash();
+  writes.entries[std::string(kPreparationKey)].value.reset();
+  writes.entries[std::string(kIncomingCodeKey)].value.reset();
   if (command.is_rollback()) {
     writes.entries[std::string(kPreviousCodeKey)].value.reset();
   } else if (has_budget && !is_active) {

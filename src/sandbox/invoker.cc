@@ -6,6 +6,7 @@
 #include "module/evidence.h"
 #include "sandbox/activation.h"
 #include "sandbox/budget_check.h"
+#include "sandbox/preparation.h"
 
 namespace clustermap::sandbox {
 namespace {
@@ -81,6 +82,9 @@ Outcome Invoker::run_invocation(SpeculativeRecords& records, const pb::Invocatio
       case pb::Command::ACTIVATE_MODULE:
         return activate_module(modules_, records, invocation);
       case pb::Command::CONTINUE_MIGRATION:
+        if (invocation.command().preparation_action() >= pb::Command::START) {
+          return run_preparation_command(modules_, records, invocation);
+        }
         return continue_migration(modules_, records, invocation);
       case pb::Command::SET_BUDGET:
         return set_budget(records, invocation.command());
@@ -98,6 +102,10 @@ Outcome Invoker::run_invocation(SpeculativeRecords& records, const pb::Invocatio
     }
   }();
   if (invocation.operation() == pb::Invocation::APPLY) {
+    if (invocation.command().preparation_action() == pb::Command::TRACK &&
+        invocation.command().kind() != pb::Command::ACTIVATE_MODULE) {
+      track_writes(modules_, records, invocation, *result.mutable_writes());
+    }
     records.add_speculative_writes(invocation.command_index(), result.writes());
   } else if (result.preconditions().empty()) {
     result.clear_writes();

@@ -1,1 +1,3 @@
 add_clustermap_test(module_next clustermap_module_support clustermap_sandbox clustermap_embedded_module_next)
+add_dependencies(module_next_test clustermap_embedded_module)
+target_compile_definitions(module_next_test PRIVATE WASM_DIRECTORY="${PROJECT_BINARY_DIR}/wasm")
