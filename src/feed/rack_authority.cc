@@ -12,16 +12,9 @@ Status check_relay_listed(const RecordReader& records, std::string_view relay_na
                fmt::format("the map does not list relay {:?}; send relay.add", relay_name)};
 }
 
-bool may_speak_for(const RecordReader& records, std::string_view relay_name, const Identity& daemon) {
-  const fb::Relay* relay = map::find_relay(records, relay_name);
-  if (relay == nullptr) return false;
-  const std::string_view rack = map::to_view(relay->rack());
-  return rack.empty() || map::find_daemon_rack(records, daemon.daemon_id) == rack;
-}
-
 Status check_downstream_rack(const RecordReader& records, std::string_view relay_name, const Identity& downstream) {
   const std::string_view rack = map::find_relay_rack(records, relay_name);
-  if (rack.empty() || downstream.kind == Identity::Kind::kClient) return {};
+  if (rack.empty()) return {};
   if (downstream.is_daemon() && map::find_daemon_rack(records, downstream.daemon_id) == rack) return {};
   if (downstream.kind == Identity::Kind::kAgent && map::find_host_rack(records, downstream.name) == rack) return {};
   return Error{ErrorCode::kUnavailable, fmt::format("relay {} serves only the hosts of rack {}, and not {}", relay_name,

@@ -8,8 +8,6 @@ namespace clustermap::feed {
 
 // Returns `unauthenticated` unless `records` list the relay.
 Status check_relay_listed(const RecordReader& records, std::string_view relay_name);
-// Whether the relay's notices and held epochs count for `daemon`.
-bool may_speak_for(const RecordReader& records, std::string_view relay_name, const Identity& daemon);
 // For the relay `relay_name` itself: returns `unavailable` if `downstream` belongs elsewhere, so that it moves.
 Status check_downstream_rack(const RecordReader& records, std::string_view relay_name, const Identity& downstream);
 

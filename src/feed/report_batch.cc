@@ -48,6 +48,10 @@ void ReportBatch::add_daemon_delays(const pb::DaemonDelays& delays) {
   *reserve_entry(delays.ByteSizeLong()).mutable_daemon_delays() = delays;
 }
 
+void ReportBatch::add_credential_request(const pb::AgentKey& key) {
+  *reserve_entry(key.ByteSizeLong()).add_credential_requests() = key;
+}
+
 // A report holds one such entry.
 void ReportBatch::add_agent_statuses(const pb::AgentStatuses& statuses) {
   *requests_.emplace_back().mutable_report()->mutable_agent_statuses() = statuses;

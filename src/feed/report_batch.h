@@ -18,6 +18,7 @@ class ReportBatch {
   void add_metrics(const Metrics& metrics);
   void add_fleet_status(pb::FleetStatus status);
   void add_daemon_delays(const pb::DaemonDelays& delays);
+  void add_credential_request(const pb::AgentKey& key);
   void add_agent_statuses(const pb::AgentStatuses& statuses);
   void add_agent_list(const std::vector<uint64_t>& hashes);
 

@@ -16,12 +16,14 @@ constexpr size_t kMaxExampleBytes = 1024;
 
 }  // namespace
 
-void SubtreeReport::apply_report(const pb::DownstreamReport& report) {
-  if (report.has_fleet_status()) status = report.fleet_status();
+void SubtreeReport::extend_agent_list(const pb::DownstreamReport& report) {
   if (partial_agent_hashes.size() < kMaxListedAgents) {
     partial_agent_hashes.insert(partial_agent_hashes.end(), report.agent_hashes().begin(), report.agent_hashes().end());
   }
-  if (report.ends_agent_list()) agent_hashes = std::exchange(partial_agent_hashes, {});
+  if (!report.ends_agent_list()) return;
+  agent_hashes = std::exchange(partial_agent_hashes, {});
+  std::ranges::sort(agent_hashes);
+  agent_hashes.erase(std::ranges::unique(agent_hashes).begin(), agent_hashes.end());
 }
 
 void merge_unattached_subscribers(pb::FleetStatus& sum, const pb::FleetStatus& term) {

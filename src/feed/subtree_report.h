@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "base/token_bucket.h"
 #include "feed/freshness.h"
 #include "protocol/subscriber.pb.h"
 
@@ -13,13 +14,18 @@ inline constexpr Duration kMaxCurrentLag = std::chrono::milliseconds(250);
 
 // What a relay has reported about the relays and the agents below it.
 struct SubtreeReport {
+  // For each session. A DeliveryMonitor gives each a weight of 20 per second.
+  static constexpr double kMaxDelayWeightPerSecond = 40;
+  static constexpr double kMaxDelayWeightBurst = 200;
+
   pb::FleetStatus status;
-  std::vector<uint64_t> agent_hashes;  // Of the last complete list.
+  std::vector<uint64_t> agent_hashes;  // Of the last complete list; distinct.
   std::vector<uint64_t> partial_agent_hashes;
   pb::DaemonDelays daemon_delays;
   TimePoint daemon_delay_time;
+  BasicTokenBucket<os::BootClock> delay_weight_bucket{kMaxDelayWeightPerSecond, kMaxDelayWeightBurst};
 
-  void apply_report(const pb::DownstreamReport& report);
+  void extend_agent_list(const pb::DownstreamReport& report);
 };
 
 // Combines the processes of one relay, by `name_hash`: it is as bad as the worst of them.

@@ -40,14 +40,6 @@ void visit_names(const RecordReader& records, std::string_view prefix, const aut
   });
 }
 
-// Unlike a count, the sum does not let an agent with two connections hide an absent one.
-bool are_all_agents_fresh(const RecordReader& records, FleetMonitor::Answers answers) {
-  uint64_t difference = 0;
-  visit_names(records, map::kAgentPrefix, [&](std::string_view /*host*/, uint64_t hash) { difference += hash; });
-  for (const pb::RelayAnswer* answer : answers) difference -= answer->fleet_status().agent_hash_sum();
-  return difference == 0;
-}
-
 Warning make_unreachable_warning(std::string_view name) {
   return make_warning(
       "relay_unreachable", fmt::format("relay {} is not connected or is silent", name),
@@ -68,13 +60,9 @@ bool FleetMonitor::update_warnings(const RecordReader& records, Answers answers)
   ++poll_count_;
   check_relays(records, answers);
   check_attachments(answers);
-  if (std::exchange(awaits_agent_lists_, false)) check_agents(records, answers);
-  if (poll_count_ % kPollsPerAgentCheck != 0) return false;
-  awaits_agent_lists_ = !are_all_agents_fresh(records, answers);
-  if (!awaits_agent_lists_) {
-    agent_failures_.clear();
-    agent_warning_.reset();
-  }
+  if (awaits_agent_lists_) check_agents(records, answers);
+  // `agent_hash_sum` would be shorter than the lists, but the relay of one rack can give it any value.
+  awaits_agent_lists_ = poll_count_ % kPollsPerAgentCheck == 0;
   return awaits_agent_lists_;
 }
 

@@ -9,6 +9,7 @@
 #include <map>
 #include <memory>
 
+#include "base/revocation.h"
 #include "net/denied_keys.h"
 #include "net/tls_context.h"
 #include "os/files.h"
@@ -100,8 +101,12 @@ Status verify_certificate(X509* certificate, STACK_OF(X509) * chain, const std::
 }
 
 Status check_issuer(const X509* certificate, const std::filesystem::path& ca_file, const RecordReader& records) try {
-  const Status status =
-      check_revocations(get_identity(certificate), &records, read_denied_keys(get_denied_keys_file(ca_file)));
+  const PeerIdentity issuer = get_identity(certificate);
+  if (issuer.name.starts_with(kRelayNamePrefix)) {
+    return make_credential_error(
+        fmt::format("is signed by {}, not by a member; upgrade the relays and the members", issuer.name));
+  }
+  const Status status = check_revocations(issuer, &records, read_denied_keys(get_denied_keys_file(ca_file)));
   return status ? status : make_credential_error("has a revoked issuer: " + status.error().message);
 } catch (const std::runtime_error& error) {
   return make_credential_error(fmt::format("cannot be verified: {}", error.what()));

@@ -10,7 +10,7 @@
 #include "base/record_reader.h"
 #include "base/result.h"
 
-// An encoded pb::AgentCredential: a relay's statement that the map lists an agent's key.
+// An encoded pb::AgentCredential: a member's statement that the map lists an agent's key.
 namespace clustermap::net {
 
 // Bounds the time for which the key of a removed agent can deceive a subscriber.

@@ -38,7 +38,9 @@ void DaemonDelaySum::add_connection(uint64_t rack_hash, uint32_t delay_ms) {
 void DaemonDelaySum::add_report(const pb::DaemonDelays& report, uint32_t offset_ms) {
   for (const Rack& reported : report.racks()) {
     Rack& rack = racks_[reported.name_hash()];
-    const int count = static_cast<int>(std::min<uint32_t>(reported.connection_count(), kMaxDelaysPerRack));
+    // The limit covers all reports, so that no rack can raise the number of ignored delays at will.
+    const int64_t max_count = std::max<int64_t>(int64_t{kMaxDelaysPerRack} - rack.connection_count(), 0);
+    const int count = static_cast<int>(std::min<int64_t>(reported.connection_count(), max_count));
     rack.set_connection_count(rack.connection_count() + count);
     const int delay_count = offset_ms >= kMinListedDelayMs ? count : std::min(count, reported.delays_ms_size());
     for (int index = 0; index < delay_count; ++index) {

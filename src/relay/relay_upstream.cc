@@ -103,7 +103,8 @@ void RelayUpstream::handle_disconnect(const Error& error) {
     spdlog::warn("upstream_disconnected code={} reason={}", get_name(error.code), error.message);
   }
   if (error.code == ErrorCode::kRevoked) publisher_.set_revocation(error.message);
-  publisher_.set_ancestors({});
+  path_.clear_relay_names();
+  publisher_.set_feed_path(path_);
 }
 
 void RelayUpstream::handle_relay_event(const pb::RelayEvent& event) {
@@ -115,10 +116,8 @@ void RelayUpstream::handle_relay_event(const pb::RelayEvent& event) {
     agent_list_end_time_ = os::BootClock::now() + kAgentListDuration;
     publisher_.request_agent_lists();
   }
-  if (event.has_feed_path()) {
-    member_id_ = event.feed_path().member_id();
-    publisher_.set_ancestors({event.feed_path().relay_names().begin(), event.feed_path().relay_names().end()});
-  }
+  if (event.has_feed_path()) publisher_.set_feed_path(path_ = event.feed_path());
+  if (event.has_agent_credential()) publisher_.handle_agent_credential(event.agent_credential());
 }
 
 void RelayUpstream::wait_for_read_barrier(std::function<void()> on_done) {

@@ -18,7 +18,7 @@ class RelayUpstream final : public feed::Upstream, private client::SessionListen
   const EpochState& get_state() const override { return epoch_->state; }
   feed::TimePoint get_confirmation_time() const override { return session_.get_confirmation_time(); }
   bool is_stale() const override;
-  MemberId get_member_id() const override { return member_id_; }
+  MemberId get_member_id() const override { return path_.member_id(); }
   void wait_for_read_barrier(std::function<void()> on_done) override;
   void read_history(const pb::HistoryQuery& query, HistoryHandler on_done) override;
 
@@ -27,6 +27,7 @@ class RelayUpstream final : public feed::Upstream, private client::SessionListen
   void report_detachment(const feed::SessionRecord& session) override;
   void report_daemon_delays(const pb::DaemonDelays& delays) override;
   void report_agent_statuses(const pb::AgentStatuses& statuses) override;
+  void request_agent_credential(const pb::AgentKey& key) override { open_batch().add_credential_request(key); }
   void forward_notice(const feed::SessionRecord& daemon, const pb::DaemonNotice& notice) override;
 
  private:
@@ -64,7 +65,7 @@ class RelayUpstream final : public feed::Upstream, private client::SessionListen
   client::SessionGroup group_;
   client::Session session_;
   feed::VerifiedEpochPtr epoch_ = std::make_shared<feed::VerifiedEpoch>();
-  MemberId member_id_ = 0;
+  pb::RelayEvent::FeedPath path_;
   std::string last_disconnect_reason_;
   std::deque<Barrier> barriers_;
   std::list<EpochRead> epoch_reads_;

@@ -21,7 +21,8 @@ from harness.waiting import wait_until
 
 @functools.cache
 def get_message_type(name):
-    command = ["protoc", "--include_imports", "-o/dev/stdout", "protocol/peer.proto", "protocol/relay_control.proto"]
+    command = ["protoc", "--include_imports", "-o/dev/stdout"]
+    command += [f"protocol/{stem}.proto" for stem in ("agent", "peer", "relay_control")]
     schema = subprocess.check_output(command, cwd=REPOSITORY_DIRECTORY / "src")
     files = descriptor_pb2.FileDescriptorSet.FromString(schema).file
     return message_factory.GetMessages(files)[f"clustermap.pb.{name}"]

@@ -1,6 +1,7 @@
 """Connections whose hello a test composes itself, such as those of agents and relays."""
 
 import base64
+import ctypes
 import os
 from pathlib import Path
 from typing import Any
@@ -9,11 +10,17 @@ from harness.cluster import Cluster
 from harness.relay_connection import RelayConnection, get_public_key
 
 
-def add_agent(cluster: Cluster, host: str) -> bytes:
+def hash_name(name: str) -> int:
+    function = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
+    function.restype = ctypes.c_uint64
+    return int(function(name.encode(), ctypes.c_size_t(len(name))))
+
+
+def add_agent(cluster: Cluster, host: str, **fields: Any) -> bytes:
     """Returns the agent's private key."""
     private_key = os.urandom(32)
     public_key = base64.b64encode(get_public_key(private_key)).decode()
-    cluster.apply_command({"type": "agent.add", "host": host, "public_key": public_key})
+    cluster.apply_command({"type": "agent.add", "host": host, "public_key": public_key} | fields)
     return private_key
 
 

@@ -1,7 +1,6 @@
 """Health about relays and agents, and the cause that a stale subscriber gives."""
 
 import contextlib
-import ctypes
 import signal
 
 import pytest
@@ -9,16 +8,10 @@ import pytest
 from clustermap.subscriber import Subscriber
 from harness import wait_until
 from harness.agents import Agent, Host
-from harness.signed_hello import SignedConnection, add_agent
+from harness.signed_hello import SignedConnection, add_agent, hash_name
 from harness.subscribers import expect_event, grant_client, send_hello
 
 FLEET_CODES = {"agents_unavailable", "certificate_expiring", "relay_stale", "relay_unreachable"}
-
-
-def hash_name(name):
-    function = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
-    function.restype = ctypes.c_uint64
-    return function(name.encode(), ctypes.c_size_t(len(name)))
 
 
 def list_fleet_messages(member):

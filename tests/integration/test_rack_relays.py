@@ -1,20 +1,26 @@
 """The relays of a rack: who uses them, and what their certificates permit."""
 
 import contextlib
+import hashlib
+import itertools
 import os
 import re
 import signal
 import socket
 import ssl
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
 
 from harness import wait_until
 from harness.agents import Agent, Host
 from harness.epochs import advance_epoch
 from harness.relay_connection import FrameStream
 from harness.scripted_replica import get_message_type
-from harness.signed_hello import send_relay_hello
+from harness.signed_hello import add_agent, hash_name, send_relay_hello
 from harness.subscribers import create_daemon
 
 BOOT_NOTICE = {"boot": {"addresses": ["198.51.100.1:6800"]}}
@@ -51,12 +57,12 @@ def get_daemon(cluster, daemon_id):
     return cluster.members[0].get(f"/v1/daemons/{daemon_id}").json["item"]
 
 
-def connect_as_relay(stack, relay, daemons, port=None):
+def connect_as_relay(stack, relay, daemons, port=None, **hello_fields):
     """Uses the certificate of `relay`, and reports `daemons` with their ids as the session ids."""
     cluster = relay.cluster
     name = relay.directory.name.removeprefix("relay-")
     port = port or cluster.members[0].subscriber_port
-    connection = send_relay_hello(cluster, port, name, relay.directory / "identity.pem")
+    connection = send_relay_hello(cluster, port, name, relay.directory / "identity.pem", **hello_fields)
     stack.callback(connection.close)
     connection.wait_for_event("snapshot_chunk")
     attached = [
@@ -189,6 +195,124 @@ def test_certificate_of_a_rack_relay_speaks_only_for_its_rack(cluster, stack, ha
     )
     assert get_daemon(cluster, 4)["up"]
     wait_until(lambda: is_down_after_reports(4, (first, [1]), (third, [6])), "a failure that two racks report")
+
+
+@pytest.mark.parametrize("has_core_relay", [False, True])
+def test_rack_relay_describes_only_its_rack_to_operators(cluster, stack, has_core_relay):
+    member = cluster.members[0]
+    relay = cluster.add_relay("a0", rack="rack0")
+    cluster.add_relay("a1", rack="rack1")
+    add_agent(cluster, "own", rack="rack0")
+    add_agent(cluster, "other", rack="rack0")
+    create_daemon(cluster, 0, host="other", rack="rack1")
+    connection = connect_as_relay(stack, relay, [], start_relay(cluster, "core").port if has_core_relay else None)
+    hosts = ["own", "other"]
+    slowest = [("agent", "own"), ("agent", "other"), ("daemon", "0"), ("relay", "a1")]
+    status = {
+        "relays": [{"name_hash": hash_name(name), "certificate_day_count": 100} for name in ("a0", "a1")],
+        "agent_hash_sum": sum(map(hash_name, hosts)) % 2**64,
+        "delivery": {"slowest": [{"kind": kind, "name": name, "lag_ms": 10**6} for kind, name in slowest]},
+    }
+    metrics = {"agent_cache_write_errors": 1, "relay_diverged_subscribers": -5, "forged": 1}
+    report = {"fleet_status": status, "agent_hashes": list(map(hash_name, hosts)), "ends_agent_list": True}
+    counts = itertools.count(10**9, 10**9)
+
+    def list_warnings():
+        status["delivery"]["bucket_counts"] = [0] * 60 + [next(counts)]
+        connection.send_request(report=report | {"metrics": metrics})
+        return {warning["message"] for warning in member.get("/v1/health").json["warnings"]}
+
+    expected = {"relay a1 is not connected or is silent", "1 of 2 agents are not connected, silent or stale: other"}
+    wait_until(lambda: expected <= list_warnings(), "the warnings about the other rack")
+    assert [cluster.sum_metric(name) for name in metrics] == [1, 0, 0]
+    propagation = member.get("/v1/propagation").json
+    assert propagation["p99_ms"] == 0
+    assert [entry["name"] for entry in propagation["slowest"] if entry["lag_ms"] == 10**6] == ["own"]
+
+    def list_current_agents():
+        with ThreadPoolExecutor(1) as executor:
+            response = executor.submit(member.get, "/v1/agents")
+            agents = [{"host": host, "state": "current"} for host in hosts]
+            query_id = connection.wait_for_event("agent_query").query_id
+            connection.send_request(report={"agent_statuses": {"query_id": query_id, "agents": agents}})
+            return [item["host"] for item in response.result().json["items"] if item["state"] == "current"]
+
+    assert wait_until(list_current_agents, "the relay's answer") == ["own"]
+
+
+@pytest.mark.parametrize("has_core_relay", [False, True])
+def test_rack_relay_blocks_a_feature_only_for_its_own_subscribers(cluster, stack, has_core_relay):
+    member = cluster.members[0]
+    relay = cluster.add_relay("a0", rack="rack0")
+    add_agent(cluster, "own", rack="rack0")
+    add_agent(cluster, "other", rack="rack1")
+    port = start_relay(cluster, "core").port if has_core_relay else None
+    connection = connect_as_relay(stack, relay, [create_daemon(cluster, 0, rack="rack1")], port, features=7)
+
+    def attach_client(session_id, host, features):
+        session = {"id": session_id, "client_name": f"vm{session_id}", "instance_id": "1", "agent_host": host}
+        connection.send_request(report={"attached": [session | {"features": features}]})
+
+    attach_client(1, "other", features=0)
+    attach_client(2, "", features=0)
+    attach_client(3, "own", features=1)
+    wait_until(lambda: member.get("/v1/sessions?client=vm3").json["items"], "the session of the relay's own rack")
+    assert len(member.get("/v1/sessions").json["items"]) == 1
+    cluster.apply_command({"type": "feature.require", "feature": "acting_sets"})
+    refusal = cluster.resolve_command({"type": "feature.require", "feature": "client_assignment"})
+    assert b"behind relay a0" in refusal.body and b"vm3" in refusal.body
+
+
+def test_oversized_fields_of_a_rack_relay_do_not_disconnect_its_upstream(cluster, stack):
+    relay = cluster.add_relay("a0", rack="rack0")
+    daemon = create_daemon(cluster, 1)
+    core = start_relay(cluster, "core")
+    for index in range(3):
+        connection = connect_as_relay(stack, relay, [daemon], core.port)
+        metrics = {f"agent_{index}_{number}".ljust(128, "x"): 1 for number in range(250)}
+        connection.send_request(report={"metrics": metrics | {"agent_stale": 1}})
+        status = {"name_hash": hash_name("a0"), "release": "9" * 65_500}
+        connection.send_request(report={"fleet_status": {"relays": [status]}})
+    send_notices(connection, [(1, {"boot": {"addresses": ["x" * 65_500]}})])
+    wait_until(lambda: cluster.sum_metric("agent_stale") == 3, "the metrics of all connections")
+    wait_until(lambda: cluster.sum_metric("relay_notices_refused_total") == 1, "the refusal of the notice")
+    assert "code=malformed" not in core.log_file.read_text()
+
+
+def test_library_accepts_only_a_members_signature_on_the_credential_of_its_agent(cluster, stack):
+    start_relay(cluster, "core")
+    relay = start_relay(cluster, "a0", rack="rack0")
+    other_relay = cluster.add_relay("a1", rack="rack1")
+    create_daemon(cluster, 0, host="storage")
+    host = stack.enter_context(Host(cluster, "storage"))
+    host.attach_client("vm")
+    wait_for_feed(host.agent, relay)
+    wait_until((host.agent.cache_directory / "admission").exists, "the stored credential")
+    cluster.kill_nodes([*cluster.members, *cluster.relays])
+
+    def start_reader_with_issuer(node):
+        """Signs the agent's stored credential again, with the identity of `node`."""
+        host.agent.stop()
+        admission_file = host.agent.cache_directory / "admission"
+        admission = get_message_type("RelayEvent")().agent_admission
+        admission.ParseFromString(admission_file.read_bytes()[32:])
+        credential = get_message_type("AgentCredential").FromString(admission.agent_credential)
+        identity = (node.directory / "identity.pem").read_bytes()
+        credential.certificate = x509.load_pem_x509_certificate(identity).public_bytes(serialization.Encoding.DER)
+        private_key = serialization.load_pem_private_key(identity, None)
+        message = b"clustermap agent credential v1" + credential.claims
+        credential.signature = private_key.sign(message, ec.ECDSA(hashes.SHA256()))
+        admission.agent_credential = credential.SerializeToString()
+        payload = admission.SerializeToString()
+        checksum = hashlib.sha256(f"storage {host.agent.public_key}".encode() + payload).digest()
+        admission_file.write_bytes(checksum + payload)
+        host.agent.start()
+        return host.start_reader(client_name="vm")
+
+    start_reader_with_issuer(cluster.members[0]).wait_for_status(uses_agent=True)
+    reader = start_reader_with_issuer(other_relay)
+    wait_until(lambda: reader.get_epoch() > 0 or reader.call_method("get_status")["error_count"] > 3, "the attempts")
+    assert reader.get_epoch() == 0
 
 
 def test_agent_refuses_the_certificate_of_another_racks_relay(cluster, stack):

@@ -4,6 +4,7 @@
 #include "map/keys.h"
 #include "map/racks.h"
 #include "protocol/daemon_delays.h"
+#include "protocol/subscriber_handshake.h"
 
 namespace clustermap::feed {
 namespace {
@@ -15,8 +16,7 @@ constexpr std::array<std::string_view, 4> kKindNames{"client", "daemon", "agent"
 constexpr std::string_view kCurrentState = "current";
 constexpr Duration kCollectionInterval = 40ms;
 constexpr Duration kRackLookupInterval = 1s;
-// The statuses of this many agents fit into one report.
-constexpr int kMaxAgentsPerReport = 200;
+constexpr double kMaxMeanDelaySeconds = 3600;
 
 // A downstream requests confirmations more often than this, however far behind it is, unless it has stopped.
 bool is_silent(const Downstream& downstream, TimePoint now) {
@@ -35,22 +35,31 @@ uint64_t find_rack_hash(const RecordReader& records, const Downstream& downstrea
   return 0;
 }
 
+// Whether the new delays of `status` weigh no more than the sessions of a rack's relay can, in the fleet's histogram.
+bool try_admit_delays(Downstream& relay, const pb::DeliveryStatus& status, TimePoint now) {
+  const DelayHistogram increase =
+      DelayHistogram(status).subtract_histogram(DelayHistogram(relay.subtree->status.delivery()));
+  double weight = 0;
+  for (size_t index = 0; index < DelayHistogram::kBucketCount; ++index)
+    weight += static_cast<double>(increase.get_bucket_count(index));
+  const double session_weight = weight / static_cast<double>(relay.sessions.size() + kMaxAgentsPerReport);
+  return session_weight <= SubtreeReport::kMaxDelayWeightBurst &&
+         increase.get_sum_seconds() <= weight * kMaxMeanDelaySeconds &&
+         relay.subtree->delay_weight_bucket.try_take_tokens(session_weight, now);
+}
+
 }  // namespace
 
 void DeliveryReporter::handle_relay_report(Downstream& relay, const pb::DownstreamReport& report) {
-  if (report.fleet_status().has_delivery()) monitor_.add_subtree_delays(relay, report.fleet_status().delivery());
-  // The relay of a rack speaks for that rack alone, and the leader ignores one rack.
-  const std::string_view rack = map::find_relay_rack(context_.get_records(), relay.identity.name);
-  if (report.has_agent_statuses()) {
-    pb::AgentStatuses statuses = report.agent_statuses();
-    if (!rack.empty()) statuses.set_relay_name(relay.identity.name);
-    context_.upstream.report_agent_statuses(statuses);
+  const pb::DeliveryStatus& delivery = report.fleet_status().delivery();
+  if (report.fleet_status().has_delivery() &&
+      (map::find_relay_rack(context_.get_records(), relay.identity.name).empty() ||
+       try_admit_delays(relay, delivery, context_.host.get_time()))) {
+    monitor_.add_subtree_delays(relay, delivery);
   }
+  if (!report.agent_statuses().agents().empty()) context_.upstream.report_agent_statuses(report.agent_statuses());
   if (!report.has_daemon_delays()) return;
   relay.subtree->daemon_delays = report.daemon_delays();
-  for (pb::DaemonDelays::Rack& reported : *relay.subtree->daemon_delays.mutable_racks()) {
-    if (!rack.empty()) reported.set_name_hash(hash_name(rack));
-  }
   relay.subtree->daemon_delay_time = context_.host.get_time();
 }
 

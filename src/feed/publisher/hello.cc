@@ -8,8 +8,6 @@
 namespace clustermap::feed {
 namespace {
 
-constexpr size_t kMaxReleaseBytes = 32;
-
 Status check_fields(const pb::SubscriberHello& hello, const std::string& cluster_id) {
   if (hello.protocol_version() != kSubscriberProtocolVersion) {
     return Error{ErrorCode::kUnsupportedVersion, fmt::format("protocol_version is {}, but this relay supports only {}",

@@ -4,10 +4,11 @@
 
 #include "base/revocation.h"
 #include "feed/publisher/hello.h"
+#include "feed/publisher/rack_report.h"
 #include "feed/rack_authority.h"
 #include "feed/relay_directory.h"
 #include "map/keys.h"
-#include "net/agent_credential.h"
+#include "map/racks.h"
 #include "protocol/subscriber_handshake.h"
 
 namespace clustermap::feed {
@@ -44,7 +45,7 @@ Publisher::Publisher(PublisherSettings settings, PublisherHost& host, Upstream& 
                         distributor_.schedule_slice();
                       }),
       past_epochs_(context_, history_, distributor_, std::bind_front(&Publisher::disconnect_downstream, this)),
-      sessions_(context_) {}
+      sessions_(context_, racks_) {}
 
 void Publisher::add_downstream(Downstream& downstream) {
   downstream.id = ++last_id_;
@@ -136,12 +137,13 @@ Status Publisher::admit_downstream(Downstream& downstream) {
     return Error{ErrorCode::kOverloaded,
                  fmt::format("the relay process has max_subscribers ({})", context_.settings.max_subscribers)};
   }
+  if (downstream.identity.is_forwarder()) update_own_issuer_key();
   ++context_.counters.admission_count;
   downstream.phase = Phase::kAdmitted;
   context_.host.handle_phase_change(downstream);
   index_.add_downstream(downstream);
   distributor_.add_to_tier(downstream, downstream.tier);
-  if (downstream.identity.kind == Kind::kAgent) downstream.control_frames.push_back(make_agent_admission(downstream));
+  if (downstream.identity.kind == Kind::kAgent) credentials_.admit_agent(downstream);
   if (pb::RelayEvent event; downstream.identity.kind == Kind::kAgent && downstream.sent_epoch == 0 &&
                             !downstream.is_standby() &&
                             list_rack_relays(context_.get_records(), downstream.identity.name, event)) {
@@ -215,27 +217,30 @@ Status Publisher::handle_report(Downstream& downstream, const pb::DownstreamRepo
     return Error{ErrorCode::kForbidden, "only an agent or a relay may send a report"};
   }
   if (downstream.is_standby()) return {};
-  if (downstream.identity.kind == Kind::kRelay) {
+  const bool is_relay = downstream.identity.kind == Kind::kRelay;
+  const std::string_view rack = is_relay ? map::find_relay_rack(context_.get_records(), downstream.identity.name) : "";
+  std::optional<pb::DownstreamReport> rack_report;
+  if (!rack.empty()) rack_report = limit_report_to_rack(context_, racks_, downstream, rack, report);
+  const pb::DownstreamReport& permitted = rack_report ? *rack_report : report;
+  if (is_relay) {
     if (!downstream.subtree) downstream.subtree = std::make_unique<SubtreeReport>();
-    delivery_reporter_.handle_relay_report(downstream, report);
-    downstream.subtree->apply_report(report);
+    delivery_reporter_.handle_relay_report(downstream, permitted);
+    if (permitted.has_fleet_status()) downstream.subtree->status = permitted.fleet_status();
+    downstream.subtree->extend_agent_list(report);
   }
   Status status = sessions_.apply_report(downstream, report);
+  if (status && !permitted.metrics().empty()) status = replace_metrics(downstream, permitted.metrics());
   update_tier(downstream);
+  // This comes last, because a failed write closes the connection.
+  for (const pb::AgentKey& key : report.credential_requests()) {
+    if (is_relay) credentials_.handle_request(downstream, key);
+  }
   return status;
 }
 
 void Publisher::update_tier(Downstream& downstream) {
   distributor_.remove_from_tier(downstream);
   distributor_.add_to_tier(downstream, get_active_tier(downstream));
-}
-
-Frame Publisher::make_agent_admission(Downstream& agent) const {
-  agent.credential_time = context_.host.get_time();
-  pb::RelayEvent event;
-  event.mutable_agent_admission()->set_observed_address(map::format_ip_address(agent.identity.address.ip));
-  event.mutable_agent_admission()->set_agent_credential(context_.host.issue_agent_credential(agent.identity));
-  return encode_event(event);
 }
 
 Status Publisher::authorize_downstream(const Downstream& downstream) const {
@@ -329,19 +334,8 @@ void Publisher::run_periodic_checks(TimePoint now) {
   update_refusal();
   enforce_access(index_.find_by_key_prefix(map::kRelayPrefix));
   enforce_access(sessions_.list_foreign_downstreams());
-  if (context_.upstream.is_stale()) return;
-  // The previous certificate may soon be revoked, expire or lose its CA.
-  if (std::string key = context_.host.get_certificate_key(); key != certificate_key_) {
-    certificate_key_ = std::move(key);
-    certificate_time_ = now;
-  }
-  const TimePoint oldest_time = std::max(certificate_time_, now - net::kAgentCredentialRenewalInterval);
-  for (Downstream* agent : index_.find_by_key_prefix(map::kAgentPrefix)) {
-    if (agent->credential_time >= oldest_time || agent->is_blocked) continue;
-    distributor_.send_frame(*agent, make_agent_admission(*agent));
-    // Agents connect together, and a signature takes as long as several writes.
-    if (context_.host.get_time() >= now + 1ms) return;
-  }
+  update_own_issuer_key();
+  credentials_.renew_credentials(now);
 }
 
 void Publisher::handle_snapshot() {
@@ -392,9 +386,20 @@ void Publisher::handle_delta(const pb::EpochDelta& delta) {
   }
 }
 
-void Publisher::set_ancestors(std::vector<std::string> relay_names) {
-  if (std::exchange(ancestors_, std::move(relay_names)) == ancestors_) return;
+void Publisher::set_feed_path(const pb::RelayEvent::FeedPath& path) {
+  const bool has_new_issuer = credentials_.set_issuer_key(path.issuer_key());
+  if (!has_new_issuer && std::ranges::equal(ancestors_, path.relay_names())) return;
+  ancestors_.assign(path.relay_names().begin(), path.relay_names().end());
   enforce_access(index_.find_by_key_prefix(map::kRelayPrefix));
+  send_feed_paths();
+}
+
+void Publisher::update_own_issuer_key() {
+  if (context_.settings.relay_name.empty() && credentials_.set_issuer_key(context_.host.get_certificate_key()))
+    send_feed_paths();
+}
+
+void Publisher::send_feed_paths() {
   for (Downstream* relay : index_.find_by_key_prefix(map::kRelayPrefix)) {
     if (!relay->is_standby()) distributor_.send_frame(*relay, make_feed_path());
   }
@@ -404,6 +409,7 @@ Frame Publisher::make_feed_path() const {
   pb::RelayEvent event;
   pb::RelayEvent::FeedPath& path = *event.mutable_feed_path();
   path.set_member_id(context_.upstream.get_member_id());
+  path.set_issuer_key(credentials_.get_issuer_key());
   path.mutable_relay_names()->Add(ancestors_.begin(), ancestors_.end());
   if (!context_.settings.relay_name.empty()) path.add_relay_names(context_.settings.relay_name);
   return encode_event(event);

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "feed/publisher/credential_service.h"
 #include "feed/publisher/delivery_reporter.h"
 #include "feed/publisher/history_loader.h"
 #include "feed/publisher/past_epoch_service.h"
@@ -49,8 +50,9 @@ class Publisher {
   void handle_upstream_status() { distributor_.update_freshness(); }
   // While the upstream refuses this publisher as revoked, it serves no one.
   void set_revocation(std::optional<std::string> reason);
-  // The standalone relays above this one, none of which it may feed.
-  void set_ancestors(std::vector<std::string> relay_names);
+  // `path` has the standalone relays above this one, none of which it may feed.
+  void set_feed_path(const pb::RelayEvent::FeedPath& path);
+  void handle_agent_credential(const pb::AgentKey& answer) { credentials_.handle_credential(answer); }
   // Calls `on_confirmed` for each daemon that has confirmed `epoch`. Asks the others, whose answers go to
   // Upstream::report_held_epoch().
   void poll_barrier(EpochNumber epoch, const std::function<void(const SessionRecord&)>& on_confirmed);
@@ -90,8 +92,9 @@ class Publisher {
   void enforce_access(const std::vector<Downstream*>& downstreams);
   void update_refusal();
   Frame make_feed_path() const;
+  void send_feed_paths();
+  void update_own_issuer_key();
   void update_tier(Downstream& downstream);
-  Frame make_agent_admission(Downstream& agent) const;
   void handle_hash_mismatch(Downstream& downstream, const Error& reason);
   static std::string describe_divergence(const Downstream& downstream);
   void end_feed(Downstream& downstream, Downstream::Phase phase);
@@ -108,15 +111,15 @@ class Publisher {
   HistoryLoader history_loader_;
   PastEpochService past_epochs_;
   DownstreamIndex index_;
+  RackIndex racks_{context_};
   SessionTable sessions_;
+  CredentialService credentials_{context_, index_, distributor_};
   DeliveryReporter delivery_reporter_{context_, index_, distributor_};
   DownstreamId last_id_ = 0;
   std::deque<PendingAdmission> pending_admissions_;
   std::set<DownstreamId> unverified_ids_;  // Of the downstreams whose cached epoch was newer than the history.
   std::map<std::string, TimePoint> mismatch_times_;   // By the description of the refused downstream.
   std::map<DownstreamId, std::string> agent_errors_;  // Each names its subscriber.
-  std::string certificate_key_;
-  TimePoint certificate_time_;  // Agents' credentials from before it have another issuer.
   std::optional<std::string> upstream_revocation_;
   std::optional<Error> refusal_;  // While it is set, every downstream is disconnected with it.
   std::vector<std::string> ancestors_;

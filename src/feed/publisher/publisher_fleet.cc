@@ -5,6 +5,7 @@
 #include "feed/publisher/publisher.h"
 #include "feed/release.h"
 #include "map/keys.h"
+#include "map/racks.h"
 
 namespace clustermap::feed {
 namespace {
@@ -72,7 +73,9 @@ std::vector<uint64_t> Publisher::list_fresh_agents() const {
   std::vector<uint64_t> hashes = list_direct_agents();
   for (const Downstream* child : list_responsive_downstreams(map::kRelayPrefix)) {
     if (!child->subtree) continue;
-    hashes.insert(hashes.end(), child->subtree->agent_hashes.begin(), child->subtree->agent_hashes.end());
+    const std::string_view rack = map::find_relay_rack(context_.get_records(), child->identity.name);
+    std::ranges::copy_if(child->subtree->agent_hashes, std::back_inserter(hashes),
+                         [&](uint64_t hash) { return rack.empty() || racks_.has_agent(rack, hash); });
   }
   return hashes;
 }

@@ -15,7 +15,6 @@ using Kind = Identity::Kind;
 
 constexpr int kMaxListedSessions = 1000;
 constexpr size_t kMaxSessions = 1 << 20;
-constexpr size_t kMaxRackSessions = 1 << 17;
 constexpr size_t kMaxAgentMetrics = 32;
 constexpr size_t kMaxRelayMetrics = 256;
 
@@ -31,19 +30,6 @@ Result<map::SocketAddress> parse_address(std::string_view text) {
 bool is_metric_name(std::string_view name, std::string_view prefix) {
   return name.starts_with(prefix) && name.size() <= map::kMaxNameBytes &&
          name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789_") == std::string_view::npos;
-}
-
-Status replace_metrics(Downstream& forwarder, const google::protobuf::Map<std::string, double>& metrics) {
-  const bool is_agent = forwarder.identity.kind == Kind::kAgent;
-  const size_t max_count = is_agent ? kMaxAgentMetrics : kMaxRelayMetrics;
-  forwarder.metrics.clear();
-  for (const auto& [name, value] : metrics) {
-    if (!is_metric_name(name, is_agent ? "agent_" : "")) {
-      return Error{ErrorCode::kMalformed, fmt::format("the metric name {:.128?} is not permitted", name)};
-    }
-    if (forwarder.metrics.size() < max_count && std::isfinite(value)) forwarder.metrics[name] = value;
-  }
-  return {};
 }
 
 SessionRecord* find_daemon(Downstream& forwarder, uint64_t sender_id) {
@@ -65,6 +51,19 @@ void encode_identity(const SessionRecord& session, auto& message) {
 }
 
 }  // namespace
+
+Status replace_metrics(Downstream& forwarder, const google::protobuf::Map<std::string, double>& metrics) {
+  const bool is_agent = forwarder.identity.kind == Kind::kAgent;
+  const size_t max_count = is_agent ? kMaxAgentMetrics : kMaxRelayMetrics;
+  forwarder.metrics.clear();
+  for (const auto& [name, value] : metrics) {
+    if (!is_metric_name(name, is_agent ? "agent_" : "")) {
+      return Error{ErrorCode::kMalformed, fmt::format("the metric name {:.128?} is not permitted", name)};
+    }
+    if (forwarder.metrics.size() < max_count && std::isfinite(value)) forwarder.metrics[name] = value;
+  }
+  return {};
+}
 
 pb::DownstreamReport::Subscriber encode_attachment(const SessionRecord& session) {
   pb::DownstreamReport::Subscriber attached;
@@ -100,7 +99,7 @@ Status SessionTable::apply_report(Downstream& forwarder, const pb::DownstreamRep
     if (const SessionRecord* daemon = find_daemon(forwarder, entry.id())) forward_notice(*daemon, entry.notice());
   }
   for (const uint64_t id : report.detached()) remove_session(forwarder, id);
-  return report.metrics().empty() ? Status() : replace_metrics(forwarder, report.metrics());
+  return {};
 }
 
 Status SessionTable::add_attached_session(Downstream& forwarder, const pb::DownstreamReport::Subscriber& attached) {
@@ -109,7 +108,8 @@ Status SessionTable::add_attached_session(Downstream& forwarder, const pb::Downs
   const bool is_rack_relay =
       !is_agent && !map::find_relay_rack(context_.get_records(), forwarder.identity.name).empty();
   const size_t max_count = is_agent ? kMaxAgentSessions : is_rack_relay ? kMaxRackSessions : kMaxSessions;
-  if (index_.size() >= kMaxSessions || forwarder.sessions.size() >= max_count) {
+  const size_t count = is_agent ? forwarder.sessions.size() : relay_session_counts_[forwarder.identity.name];
+  if (index_.size() >= kMaxSessions || count >= max_count) {
     return Error{ErrorCode::kOverloaded, fmt::format("a relay process holds at most {} sessions, and {} of {}",
                                                      kMaxSessions, max_count, describe_identity(forwarder.identity))};
   }
@@ -119,6 +119,9 @@ Status SessionTable::add_attached_session(Downstream& forwarder, const pb::Downs
   if (!address) return Error{ErrorCode::kMalformed, "attached.address: " + address.error().message};
   if (!attached.has_daemon_id() && !map::is_valid_name(attached.client_name())) {
     return Error{ErrorCode::kMalformed, "an attached subscriber has neither daemon_id nor a valid client_name"};
+  }
+  if (!attached.agent_host().empty() && !map::is_valid_name(attached.agent_host())) {
+    return Error{ErrorCode::kMalformed, "attached.agent_host is not a valid name"};
   }
   Identity identity{.kind = attached.has_daemon_id() ? Kind::kDaemon : Kind::kClient,
                     .daemon_id = attached.daemon_id(),
@@ -132,7 +135,7 @@ Status SessionTable::add_attached_session(Downstream& forwarder, const pb::Downs
                                                   : attached.relay_name();
   add_session(forwarder, attached.id(),
               {.identity = std::move(identity),
-               .agent_host = is_agent ? forwarder.identity.name : attached.agent_host().substr(0, map::kMaxNameBytes),
+               .agent_host = is_agent ? forwarder.identity.name : attached.agent_host(),
                .relay_name = relay_name.substr(0, map::kMaxNameBytes),
                .connected_at_ms = attached.connected_at_ms()});
   return {};
@@ -141,6 +144,7 @@ Status SessionTable::add_attached_session(Downstream& forwarder, const pb::Downs
 void SessionTable::add_session(Downstream& downstream, uint64_t sender_id, SessionRecord session) {
   session.id = ++last_id_;
   session.downstream = &downstream;
+  if (downstream.identity.kind == Kind::kRelay) ++relay_session_counts_[downstream.identity.name];
   if (session.identity.is_daemon()) {
     ++downstream.daemon_session_count;
   } else {
@@ -159,6 +163,7 @@ void SessionTable::remove_session(Downstream& downstream, uint64_t sender_id) {
   const auto entry = downstream.sessions.find(sender_id);
   if (entry == downstream.sessions.end()) return;
   if (entry->second.identity.is_daemon()) --downstream.daemon_session_count;
+  if (downstream.identity.kind == Kind::kRelay) --relay_session_counts_[downstream.identity.name];
   context_.upstream.report_detachment(entry->second);
   index_.erase(&entry->second);
   downstream.sessions.erase(entry);
@@ -180,7 +185,8 @@ void SessionTable::recheck_held_epochs(EpochNumber epoch) {
 }
 
 void SessionTable::forward_notice(const SessionRecord& daemon, const pb::DaemonNotice& notice) {
-  if (!is_authorized(daemon)) {
+  // No daemon can send a larger notice, and the next relay would close the connection for a report that is too large.
+  if (!is_authorized(daemon) || notice.ByteSizeLong() > kMaxSubscriberRequestBytes) {
     ++context_.counters.refused_notice_count;
   } else if (!notice_limiter_.try_admit_notice(daemon.identity.daemon_id, notice, context_.host.get_time())) {
     ++context_.counters.dropped_notice_count;
@@ -192,19 +198,22 @@ void SessionTable::forward_notice(const SessionRecord& daemon, const pb::DaemonN
 
 // Checked at each use, because the map may gain or move the daemon after it was reported.
 bool SessionTable::is_authorized(const SessionRecord& session) const {
-  if (!session.identity.is_daemon()) return true;
   const RecordReader& records = context_.get_records();
-  const Identity& sender = session.downstream->identity;
-  return (sender.kind != Kind::kRelay || may_speak_for(records, sender.name, session.identity)) &&
+  // A standalone relay passes on all sessions of a rack's relay, with that relay's name.
+  const bool is_from_relay = session.downstream->identity.kind == Kind::kRelay;
+  const std::string_view rack = is_from_relay ? map::find_relay_rack(records, session.relay_name) : "";
+  if (!session.identity.is_daemon()) return rack.empty() || racks_.has_agent(rack, session.agent_host);
+  return (rack.empty() || map::find_daemon_rack(records, session.identity.daemon_id) == rack) &&
          (session.agent_host.empty() || is_daemon_of_host(records, session.identity, session.agent_host));
 }
 
 std::vector<Downstream*> SessionTable::list_foreign_downstreams() const {
   std::vector<Downstream*> downstreams;
   const RecordReader& records = context_.get_records();
-  if (map::find_relay_rack(records, context_.settings.relay_name).empty()) return downstreams;
+  const std::string_view rack = map::find_relay_rack(records, context_.settings.relay_name);
+  if (rack.empty()) return downstreams;
   visit_daemons([&](const SessionRecord& daemon) {
-    if (!may_speak_for(records, context_.settings.relay_name, daemon.identity) && is_authorized(daemon))
+    if (map::find_daemon_rack(records, daemon.identity.daemon_id) != rack && is_authorized(daemon))
       downstreams.push_back(daemon.downstream);
   });
   return downstreams;
@@ -230,7 +239,9 @@ std::string SessionTable::describe_feature_gap(FeatureMask features) const {
                        feature < kFeatureNames.size() ? kFeatureNames[feature] : "of a later release");
   };
   for (const SessionRecord* session : index_) {
-    if ((features & ~session->identity.features) != 0) return describe_gap(session->identity);
+    if ((features & ~session->identity.features) == 0 || !is_authorized(*session)) continue;
+    const std::string& relay_name = session->relay_name;
+    return (relay_name.empty() ? "" : fmt::format("behind relay {}, ", relay_name)) + describe_gap(session->identity);
   }
   for (const auto& [id, downstream] : context_.downstreams) {
     const bool has_gap = (features & ~downstream->identity.features) != 0;

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "feed/notice_limiter.h"
-#include "feed/publisher/context.h"
+#include "feed/publisher/rack_index.h"
 #include "protocol/relay_control.pb.h"
 
 namespace clustermap::feed {
@@ -12,7 +12,7 @@ namespace clustermap::feed {
 // The daemons and clients of a publisher's subtree, as its downstreams report them. Passes each change to the upstream.
 class SessionTable {
  public:
-  explicit SessionTable(PublisherContext& context) : context_(context) {}
+  SessionTable(PublisherContext& context, const RackIndex& racks) : context_(context), racks_(racks) {}
 
   // For a daemon or a client that is itself the downstream.
   void add_direct_session(Downstream& downstream);
@@ -31,10 +31,10 @@ class SessionTable {
   void visit_daemons(const std::function<void(const SessionRecord&)>& visitor) const;
   // At the relay of a rack: the downstreams whose daemons the map now places in another rack.
   std::vector<Downstream*> list_foreign_downstreams() const;
-  // Lists the sessions of `client_name`, or of everyone if it is empty, up to a limit.
   // Describes a subscriber, an agent or a relay below this one that lacks one of `features`, or returns an empty
   // string.
   std::string describe_feature_gap(FeatureMask features) const;
+  // Lists the sessions of `client_name`, or of everyone if it is empty, up to a limit.
   void list_sessions(const std::string& client_name, pb::RelayAnswer& answer) const;
 
  private:
@@ -52,11 +52,15 @@ class SessionTable {
   Index::const_iterator find_first(Identity identity) const;
 
   PublisherContext& context_;
+  const RackIndex& racks_;
   Index index_;
+  std::map<std::string, size_t> relay_session_counts_;  // By name, over all connections of a relay.
   NoticeLimiter notice_limiter_;
   uint64_t last_id_ = 0;
 };
 
+// Returns `malformed` for a name that `forwarder` may not report.
+Status replace_metrics(Downstream& forwarder, const google::protobuf::Map<std::string, double>& metrics);
 // Describes `session` to an upstream relay.
 pb::DownstreamReport::Subscriber encode_attachment(const SessionRecord& session);
 

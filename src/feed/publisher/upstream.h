@@ -34,6 +34,9 @@ class Upstream {
   virtual void forward_notice(const SessionRecord& daemon, const pb::DaemonNotice& notice) = 0;
   virtual void report_daemon_delays(const pb::DaemonDelays& delays) = 0;
   virtual void report_agent_statuses(const pb::AgentStatuses& statuses) = 0;
+  // Called only after Publisher::set_feed_path() with an issuer. The answer is for
+  // Publisher::handle_agent_credential().
+  virtual void request_agent_credential(const pb::AgentKey& /*key*/) {}
 };
 
 }  // namespace clustermap::feed
