@@ -6,9 +6,10 @@
 #include <openssl/ssl.h>
 
 #include <algorithm>
-#include <memory>
 #include <stdexcept>
 #include <utility>
+
+#include "net/record_cipher.h"
 
 namespace clustermap::net {
 namespace {
@@ -17,7 +18,6 @@ using namespace std::string_view_literals;
 
 constexpr size_t kHeaderBytes = SSL3_RT_HEADER_LENGTH;
 constexpr size_t kHandshakeHeaderBytes = SSL3_HM_HEADER_LENGTH;
-constexpr size_t kTagBytes = 16;
 constexpr std::string_view kHeaderPrefix = "\x17\x03\x03";
 constexpr std::string_view kKeyUpdate = "\x18\0\0\1\0"sv;
 constexpr std::string_view kKeyUpdateWithRequest = "\x18\0\0\1\1"sv;
@@ -30,35 +30,19 @@ size_t read_big_endian(std::string_view bytes) {
   return value;
 }
 
-void check_openssl(bool is_success) {
-  if (!is_success) throw std::runtime_error("OpenSSL failed to protect a TLS record");
-}
-
 // HKDF-Expand-Label with an empty context. One HMAC block holds the output.
 template <size_t size>
 std::array<unsigned char, size> expand_label(const TlsRecordLayer::Secret& secret, std::string_view label) {
   std::string input{0, static_cast<char>(size), static_cast<char>(label.size())};
   input.append(label).append("\0\1"sv);
   TlsRecordLayer::Secret block;
-  check_openssl(HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()), to_bytes(input), input.size(),
-                     block.data(), nullptr) != nullptr);
+  if (HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()), to_bytes(input), input.size(), block.data(),
+           nullptr) == nullptr) {
+    throw std::runtime_error("OpenSSL failed to derive a TLS key");
+  }
   std::array<unsigned char, size> output;
   std::copy_n(block.begin(), size, output.begin());
   return output;
-}
-
-// Setting the key of one context per thread is faster than fetching a context per connection from memory.
-EVP_CIPHER_CTX* start_cipher(bool is_encryption, const unsigned char* key, const unsigned char* nonce,
-                             const unsigned char* header) {
-  thread_local const auto context = [] {
-    std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> created(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free);
-    check_openssl(created && EVP_EncryptInit_ex2(created.get(), EVP_aes_128_gcm(), nullptr, nullptr, nullptr) == 1);
-    return created;
-  }();
-  int size = 0;
-  check_openssl(EVP_CipherInit_ex2(context.get(), nullptr, key, nonce, is_encryption ? 1 : 0, nullptr) == 1 &&
-                EVP_CipherUpdate(context.get(), nullptr, &size, header, kHeaderBytes) == 1);
-  return context.get();
 }
 
 }  // namespace
@@ -67,7 +51,7 @@ TlsRecordLayer::Direction::~Direction() { OPENSSL_cleanse(this, sizeof(*this)); 
 
 void TlsRecordLayer::Direction::set_secret(const Secret& traffic_secret) {
   secret = traffic_secret;
-  key = expand_label<16>(secret, "tls13 key");
+  key = make_cipher_key(expand_label<16>(secret, "tls13 key"));
   initialization_vector = expand_label<12>(secret, "tls13 iv");
   sequence_number = 0;
 }
@@ -110,10 +94,10 @@ Status TlsRecordLayer::decrypt_bytes(std::string_view ciphertext, std::string& p
   }
   while (ciphertext.size() >= kHeaderBytes) {
     const size_t size = read_big_endian(ciphertext.substr(kHeaderPrefix.size(), 2));
-    if (!ciphertext.starts_with(kHeaderPrefix) || size <= kTagBytes) {
+    if (!ciphertext.starts_with(kHeaderPrefix) || size <= kCipherTagBytes) {
       return record_failure(SSL_AD_UNEXPECTED_MESSAGE, "invalid record header");
     }
-    if (size > kMaxContentBytes + 1 + kTagBytes) {
+    if (size > kMaxContentBytes + 1 + kCipherTagBytes) {
       return record_failure(SSL_AD_RECORD_OVERFLOW, fmt::format("a record has {} bytes", size));
     }
     if (ciphertext.size() < kHeaderBytes + size) break;
@@ -137,35 +121,22 @@ Error TlsRecordLayer::record_failure(char alert, std::string_view reason) {
 
 void TlsRecordLayer::encrypt_record(char content_type, std::string_view content, std::string& ciphertext) {
   const size_t start_offset = ciphertext.size();
-  const size_t size = content.size() + 1 + kTagBytes;
+  const size_t size = content.size() + 1 + kCipherTagBytes;
   ciphertext.append(kHeaderPrefix).append({static_cast<char>(size >> 8), static_cast<char>(size)}).append(content);
-  ciphertext.append(1, content_type).append(kTagBytes, '\0');
-
-  auto* header = reinterpret_cast<unsigned char*>(&ciphertext[start_offset]);
-  unsigned char* body = header + kHeaderBytes;
-  unsigned char* tag = body + content.size() + 1;
-  EVP_CIPHER_CTX* context = start_cipher(true, write_.key.data(), write_.take_nonce().data(), header);
-  int output_size = 0;
-  check_openssl(EVP_EncryptUpdate(context, body, &output_size, body, static_cast<int>(tag - body)) == 1 &&
-                EVP_EncryptFinal_ex(context, tag, &output_size) == 1 &&
-                EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_GET_TAG, kTagBytes, tag) == 1);
+  ciphertext.append(1, content_type).append(kCipherTagBytes, '\0');
+  char* header = &ciphertext[start_offset];
+  encrypt_body(write_.key, write_.take_nonce(), {header, kHeaderBytes}, {header + kHeaderBytes, size});
 }
 
 Status TlsRecordLayer::decrypt_record(std::string_view record, std::string& plaintext) {
-  const size_t body_size = record.size() - kHeaderBytes - kTagBytes;
-  std::array<char, kTagBytes> tag;
-  record.copy(tag.data(), kTagBytes, kHeaderBytes + body_size);
-  std::array<unsigned char, kMaxContentBytes + 1> body;
-  EVP_CIPHER_CTX* context = start_cipher(false, read_.key.data(), read_.take_nonce().data(), to_bytes(record));
-  int size = 0;
-  if (EVP_DecryptUpdate(context, body.data(), &size, to_bytes(record) + kHeaderBytes, static_cast<int>(body_size)) !=
-          1 ||
-      EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_SET_TAG, kTagBytes, tag.data()) != 1 ||
-      EVP_DecryptFinal_ex(context, body.data(), &size) != 1) {
+  const size_t body_size = record.size() - kHeaderBytes - kCipherTagBytes;
+  std::array<char, kMaxContentBytes + 1> body;
+  if (!try_decrypt_body(read_.key, read_.take_nonce(), record.substr(0, kHeaderBytes), record.substr(kHeaderBytes),
+                        body.data())) {
     return record_failure(SSL_AD_BAD_RECORD_MAC, "a record fails authentication");
   }
 
-  const std::string_view padded(reinterpret_cast<const char*>(body.data()), body_size);
+  const std::string_view padded(body.data(), body_size);
   const size_t type_offset = padded.find_last_not_of('\0');
   if (type_offset == std::string_view::npos)
     return record_failure(SSL_AD_UNEXPECTED_MESSAGE, "a record has no content type");

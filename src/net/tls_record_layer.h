@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "net/record_cipher.h"
 
 namespace clustermap::net {
 
@@ -44,7 +45,7 @@ class TlsRecordLayer {
     void update_key();
     std::array<unsigned char, 12> take_nonce();
 
-    std::array<unsigned char, 16> key{};
+    CipherKey key{};
     std::array<unsigned char, 12> initialization_vector{};
     uint64_t sequence_number = 0;
     Secret secret{};
