@@ -75,7 +75,10 @@ class Agent final : Environment, client::SessionListener {
   void run(const std::function<void()>& on_progress) {
     on_progress_ = on_progress;
     on_progress_();
-    while (!is_stopping_) group_.process_events(std::chrono::milliseconds::max());
+    while (!is_stopping_) {
+      group_.process_events(std::chrono::milliseconds::max());
+      store_.populate_ahead();
+    }
     server_.reset();
   }
 

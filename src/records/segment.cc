@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 #include <sys/random.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -21,6 +22,7 @@ constexpr size_t kPopulationBytes = 64 << 10;
 constexpr size_t kAccessBytes = 512 << 10;
 constexpr size_t kMinDeferredReleaseBytes = 1 << 20;
 constexpr std::chrono::milliseconds kReleaseDelay{250};
+constexpr int kReleaseNiceness = 10;
 constexpr int kPrivateFlags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
 
 uint64_t generate_id() {
@@ -31,6 +33,8 @@ uint64_t generate_id() {
 
 size_t round_up(size_t size, size_t unit) { return (size + unit - 1) / unit * unit; }
 
+size_t get_page_size() { return sysconf(_SC_PAGESIZE); }
+
 }  // namespace
 
 void Segment::Unmapper::operator()(char* address) const { munmap(address, byte_count); }
@@ -38,7 +42,7 @@ void Segment::Unmapper::operator()(char* address) const { munmap(address, byte_c
 Segment::Segment(size_t capacity)
     : capacity_(round_up(capacity, kAccessBytes)), is_writable_(true), id_(generate_id()) {
   reserve_address_space();
-  extend_access(kAccessBytes);
+  extend_access(kPopulationBytes);
 }
 
 Segment::Segment(size_t capacity, uint64_t id, std::span<const uint64_t> starts, std::span<const int> descriptors,
@@ -83,10 +87,17 @@ void Segment::map_inaccessible_range(size_t start, int descriptor) {
   madvise(get_base() + start, capacity_ - start, MADV_DONTDUMP);
 }
 
+// The boundaries have a random phase. All hosts append the same bytes, and would otherwise cross them in one epoch.
+size_t Segment::round_up_to_step(size_t size, size_t step) const {
+  const size_t phase = id_ % step / get_page_size() * get_page_size();
+  return std::min(round_up(size + phase, step) - phase, capacity_);
+}
+
 void Segment::extend_access(size_t byte_count) {
   size_t start = get_accessible_size();
   if (byte_count <= start) return;
-  const size_t end = std::min(round_up(byte_count, kAccessBytes), capacity_);
+  const size_t end = is_writable_ ? round_up_to_step(byte_count, kAccessBytes)
+                                  : std::min(round_up(byte_count, get_page_size()), capacity_);
   check_system_call(mprotect(get_base() + start, end - start, is_writable_ ? PROT_READ | PROT_WRITE : PROT_READ),
                     "mprotect");
   while (start < end && !accessible_size_.compare_exchange_weak(start, end)) {
@@ -98,8 +109,11 @@ void Segment::extend_access(size_t byte_count) {
 Segment::~Segment() {
   if (!is_writable_ || extents_.empty() || size_ < kMinDeferredReleaseBytes) return;
   try {
-    std::thread([memory = std::move(memory_), extents = std::move(extents_)] {
+    std::thread([memory = std::move(memory_), extents = std::move(extents_)]() mutable {
       std::this_thread::sleep_for(kReleaseDelay);
+      // munmap() holds a lock of the whole process, so only closing the files may be preempted for long.
+      memory.reset();
+      setpriority(PRIO_PROCESS, gettid(), kReleaseNiceness);
     }).detach();
   } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): this thread has then released the memory.
   }
@@ -108,14 +122,20 @@ Segment::~Segment() {
 SegmentOffset Segment::allocate_bytes(size_t byte_count) {
   CHECK_INVARIANT(has_room(byte_count));
   const SegmentOffset offset = get_end();
-  extend_access(size_ + byte_count + kAlignment);
+  populate_bytes(size_ + byte_count + kAlignment);
   size_ += round_up(byte_count, kAlignment);
-  if (size_ > std::max(populated_size_, kPopulationBytes)) {
-    const size_t start = std::exchange(populated_size_, round_up(size_, kPopulationBytes));
-    // After a failure, page faults allocate the memory.
-    madvise(get_base() + start, populated_size_ - start, MADV_POPULATE_WRITE);
-  }
   return offset;
+}
+
+void Segment::populate_ahead() { populate_bytes(std::min(size_ + kPopulationBytes / 2, capacity_)); }
+
+void Segment::populate_bytes(size_t byte_count) {
+  extend_access(byte_count);
+  if (byte_count <= std::max(populated_size_, kPopulationBytes)) return;
+  const size_t end = std::min(round_up_to_step(byte_count, kPopulationBytes), get_accessible_size());
+  const size_t start = std::exchange(populated_size_, end);
+  // After a failure, page faults allocate the memory.
+  madvise(get_base() + start, end - start, MADV_POPULATE_WRITE);
 }
 
 void Segment::mark_published(SegmentOffset end) {
@@ -128,7 +148,7 @@ void Segment::mark_published_tail(SegmentOffset begin) {
 }
 
 void Segment::start_extent() {
-  const size_t page_size = sysconf(_SC_PAGESIZE);
+  const size_t page_size = get_page_size();
   const size_t tail_start = size_t{published_end_} * kAlignment / page_size * page_size;
   const size_t start = extents_.empty() ? 0 : tail_start;
   if (extents_.size() == kMaxExtentCount && extents_.back().start < start) {

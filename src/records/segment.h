@@ -75,6 +75,8 @@ class Segment {
   }
   // Requires has_room(`byte_count`). The bytes are zero.
   SegmentOffset allocate_bytes(size_t byte_count);
+  // Allocates the pages that the next few changes append to.
+  void populate_ahead();
 
   // An upper bound of the size of the newest index, which is not garbage.
   size_t get_index_size() const { return index_size_; }
@@ -98,6 +100,8 @@ class Segment {
   using Mapping = std::unique_ptr<char, Unmapper>;
 
   void reserve_address_space();
+  size_t round_up_to_step(size_t size, size_t step) const;
+  void populate_bytes(size_t byte_count);
   void map_inaccessible_range(size_t start, int descriptor);
   std::shared_ptr<const UniqueDescriptor> move_range_to_file(size_t start, size_t end);
   size_t find_smallest_extent_pair() const;

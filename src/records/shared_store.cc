@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <numeric>
 
 #include "records/memory_file.h"
 
@@ -92,6 +93,7 @@ bool StoreWriter::publish_epoch(const EpochState& state) {
     if (segment == nullptr || !segment->is_writable()) continue;
     const auto lock = segment->acquire_lock();
     segment->mark_published(end);
+    changed_sections_ |= to_mask(static_cast<Section>(index));
     if (segment->get_extents().empty()) segment->start_extent();
     if (is_new_segment) {
       std::erase_if(published_segments_,
@@ -106,6 +108,18 @@ bool StoreWriter::publish_epoch(const EpochState& state) {
     write_epoch(*header_);
   }
   return is_new_generation;
+}
+
+void StoreWriter::populate_ahead() {
+  const SectionMask sections = std::exchange(changed_sections_, 0);
+  for (size_t index = 0; index < kSectionCount; ++index) {
+    if (!has_section(sections, index) || !state_.records.segments_) continue;
+    for (Segment* segment : {state_.records.get_segment(index), state_.records.segments_->next[index].get()}) {
+      if (segment == nullptr || !segment->is_writable()) continue;
+      const auto lock = segment->acquire_lock();
+      segment->populate_ahead();
+    }
+  }
 }
 
 void StoreWriter::set_confirmation_time(os::BootClock::time_point time) {
@@ -249,12 +263,16 @@ Result<EpochState> StoreReader::open_epoch(std::string_view roots) const {
 
 // After the first call, this only moves the boundary between two mappings, which no resource limit restricts.
 void StoreReader::extend_access() const {
+  std::array<uint64_t, kSectionCount> sizes;
+  std::ranges::copy(header_->accessible_sizes, sizes.begin());
+  // No size decreases, so an equal sum shows that none has changed, without a cache miss for each segment.
+  const uint64_t size_sum = std::reduce(sizes.begin(), sizes.end());
+  if (size_sum == accessible_size_sum_.value) return;
   for (size_t index = 0; index < kSectionCount; ++index) {
     Segment* segment = segments_->current[index].get();
-    if (segment == nullptr) continue;
-    const uint64_t size = header_->accessible_sizes[index].load(std::memory_order_acquire);
-    segment->extend_access(size == 0 ? segment->get_capacity() : size);
+    if (segment != nullptr) segment->extend_access(sizes[index] == 0 ? segment->get_capacity() : sizes[index]);
   }
+  accessible_size_sum_.value = size_sum;
 }
 
 void StoreReader::decode_roots(const void* bytes, EpochState& state) const {

@@ -42,6 +42,8 @@ class StoreWriter {
   // The first call for a snapshot moves its records to shared memory, for every copy and successor of `state`.
   // Otherwise it copies no record, and makes no system call within a generation.
   bool publish_epoch(const EpochState& state);
+  // Allocates memory for the next epochs, so that they do not wait for the kernel. Call it when no reader is waiting.
+  void populate_ahead();
   // Publish an epoch before its confirmation. Later generations inherit the time.
   void set_confirmation_time(os::BootClock::time_point time);
   // Tells readers that the writer cannot process its next epoch. Later generations inherit the flag. Async-signal-safe.
@@ -64,6 +66,7 @@ class StoreWriter {
   void write_epoch(StoreHeader& header) const;
 
   EpochState state_;
+  SectionMask changed_sections_ = 0;  // Since populate_ahead().
   os::BootClock::time_point confirmation_time_ = os::BootClock::time_point::min();
   std::shared_ptr<const StoreGeneration> generation_;
   std::shared_ptr<StoreHeader> header_;
@@ -102,6 +105,17 @@ class StoreReader {
   Result<EpochState> open_epoch(std::string_view roots) const;
 
  private:
+  struct SizeSum {
+    SizeSum() : value(UINT64_MAX) {}
+    SizeSum(const SizeSum& other) noexcept : value(other.value.load()) {}
+    SizeSum& operator=(const SizeSum& other) noexcept {
+      value = other.value.load();
+      return *this;
+    }
+
+    std::atomic<uint64_t> value;
+  };
+
   StoreReader() = default;
   void extend_access() const;
   void decode_roots(const void* bytes, EpochState& state) const;
@@ -109,6 +123,7 @@ class StoreReader {
   std::shared_ptr<const StoreHeader> header_;
   std::shared_ptr<const RecordSet::Segments> segments_;
   SectionMask sections_ = 0;
+  mutable SizeSum accessible_size_sum_;  // Of the sizes in the header that an extend_access() has covered.
 };
 
 }  // namespace clustermap

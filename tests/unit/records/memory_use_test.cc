@@ -6,6 +6,7 @@
 #include <bit>
 #include <fstream>
 #include <random>
+#include <set>
 
 #include "unit/records/record_model.h"
 #include "unit/records/store_support.h"
@@ -108,6 +109,27 @@ TEST_F(MemoryUseTest, LockingOrDumpingAReaderAllocatesNoUnusedPages) {
     EXPECT_TRUE(!mapping.is_dumped || mapping.byte_count <= 4096);
   }
   for (const auto& [inode, byte_count] : list_files()) EXPECT_LT(byte_count, 3 * kMebibyte);
+}
+
+TEST_F(MemoryUseTest, ChangeAfterPopulateAheadAllocatesNoPage) {
+  put_records(0, 200);
+  for (size_t index = 0; index < 500; ++index) {
+    writer.populate_ahead();
+    const auto files = list_files();
+    put_records(index, 1, 'w');
+    ASSERT_EQ(list_files(), files) << "at index " << index;
+  }
+}
+
+TEST_F(MemoryUseTest, SegmentsOfEqualSizeExtendTheirAccessAtDifferentSizes) {
+  std::set<size_t> accessible_sizes;
+  for (int index = 0; index < 32; ++index) {
+    Segment segment(8 * kMebibyte);
+    segment.allocate_bytes(kMebibyte);
+    EXPECT_GT(segment.get_accessible_size(), segment.get_size());
+    accessible_sizes.insert(segment.get_accessible_size());
+  }
+  EXPECT_GT(accessible_sizes.size(), 1);
 }
 
 TEST_F(MemoryUseTest, NoRevocationCopiesTheSection) {
