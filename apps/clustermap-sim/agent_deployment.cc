@@ -14,6 +14,8 @@ namespace {
 
 constexpr size_t kMaxStartingSubscribers = 120;
 constexpr TimeNs kLookupInterval = 2'000'000'000;
+// After a longer pause of the process, the missed lookups are skipped.
+constexpr TimeNs kMaxLookupBacklog = 20'000'000;
 // Bounds the delay that a burst of socket events adds to the observation of an epoch.
 constexpr int kMaxEventsPerPoll = 64;
 constexpr size_t kCacheLineBytes = 64;
@@ -261,15 +263,19 @@ class AgentDeployment final : public Deployment {
     if (!is_uniform) host.uniform_epoch.reset();
   }
 
-  // One host at a time, so that each has its turn once per kLookupInterval.
+  // Each subscriber has its turn once per kLookupInterval. A host's lookups in a row would delay a poll by
+  // milliseconds.
   void run_due_lookups(TimeNs now) {
-    if (now < next_lookup_time_ || hosts_.empty()) return;
-    next_lookup_time_ = now + kLookupInterval / std::ssize(hosts_);
-    const auto next = hosts_.upper_bound(lookup_host_index_);
-    const auto& [index, host] = next == hosts_.end() ? *hosts_.begin() : *next;
-    lookup_host_index_ = index;
-    for (AttachedSubscriber* subscriber : host.polled_subscribers) {
-      if (is_active(*subscriber)) subscriber->locate_object(++object_number_);
+    next_lookup_time_ = std::max(next_lookup_time_, now - kMaxLookupBacklog);
+    while (next_lookup_time_ <= now && !polled_hosts_.empty()) {
+      const std::vector<AttachedSubscriber*>& subscribers = polled_hosts_[lookup_host_index_]->polled_subscribers;
+      next_lookup_time_ += kLookupInterval / std::ssize(polled_hosts_) / std::max<TimeNs>(std::ssize(subscribers), 1);
+      if (lookup_subscriber_index_ < subscribers.size() && is_active(*subscribers[lookup_subscriber_index_])) {
+        subscribers[lookup_subscriber_index_]->locate_object(++object_number_);
+      }
+      if (++lookup_subscriber_index_ < subscribers.size()) continue;
+      lookup_subscriber_index_ = 0;
+      lookup_host_index_ = (lookup_host_index_ + 1) % polled_hosts_.size();
     }
   }
 
@@ -285,7 +291,8 @@ class AgentDeployment final : public Deployment {
   bool skips_stalled_subscribers_ = false;
   TimeNs next_agent_check_time_ = 0;
   TimeNs next_lookup_time_ = 0;
-  uint32_t lookup_host_index_ = 0;
+  size_t lookup_host_index_ = 0;  // In `polled_hosts_`.
+  size_t lookup_subscriber_index_ = 0;
   uint64_t object_number_ = 0;
 };
 
