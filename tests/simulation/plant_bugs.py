@@ -155,7 +155,7 @@ def main() -> int:
             subprocess.run(["ninja", "--quiet", "simulate"], cwd=build_directory, check=True)
             program = [str(build_directory / "test-bin/simulate"), *(["--feed"] if name in FEED_BUGS else [])]
             failure = find_failure(program, options.seed_count, options.job_count)
-            if failure is None and relative_path.startswith("paxos/"):
+            if failure is None and relative_path.startswith("paxos/") and not name.startswith("step_"):
                 failure = find_unit_test_failure(build_directory)
             print(f"{name}: {failure or 'NOT CAUGHT'}", flush=True)
             missed_count += failure is None

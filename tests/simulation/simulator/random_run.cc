@@ -1,6 +1,7 @@
 #include "simulator/random_run.h"
 
 #include "simulator/fault_injector.h"
+#include "simulator/fault_sequences.h"
 #include "simulator/majority_loss.h"
 
 namespace clustermap::simulation {
@@ -46,10 +47,13 @@ class RandomRun {
     scheduler_.run_for(fault_phase_duration);
     injector.freeze_faults();
     check_progress_with_majority(injector);
-    cluster_.get_network().open_all_links();
-    for (Machine* machine : cluster_.get_machines()) injector.repair_machine(*machine);
-    check_convergence();
-    if (scheduler_.draw_chance(0.25)) check_majority_loss(cluster_, client_);
+    check_convergence(injector);
+    if (scheduler_.draw_chance(0.25)) {
+      check_majority_loss(cluster_, client_);
+    } else if (cluster_.get_members().size() >= kMinMemberCountForSequences && scheduler_.draw_chance(0.5)) {
+      (scheduler_.draw_chance(0.3) ? isolate_successive_leaders : wipe_unannounced_voter)(cluster_, client_);
+      check_convergence(injector);
+    }
     return scheduler_.get_event_counts();
   }
 
@@ -109,7 +113,9 @@ class RandomRun {
                     "liveness: no write succeeds although member {} is connected to a majority", hub_id);
   }
 
-  void check_convergence() {
+  void check_convergence(FaultInjector& injector) {
+    cluster_.get_network().open_all_links();
+    for (Machine* machine : cluster_.get_machines()) injector.repair_machine(*machine);
     scheduler_.record_event("all_repaired", "");
     check_progress("a request stays unknown", [&] {
       return client_.retry_unknown_requests(*scheduler_.draw_element(cluster_.get_members())) == 0;
