@@ -20,15 +20,15 @@ std::optional<std::string> read_body(const std::filesystem::path& file) {
 
 }  // namespace
 
-void record_tokens(const std::filesystem::path& member_directory, const store::StateStore& store) {
+void record_tokens(const std::filesystem::path& member_directory, const RecordSet& records,
+                   CommandIndex command_index) {
   pb::WriteSet write_set;
   for (const std::string_view prefix : {kLostPoolIdsKeyPrefix, kRestoreSourceKeyPrefix, kTokenKeyPrefix}) {
-    store.get_installed_records().scan_records(prefix, {}, [&](std::string_view key, std::string_view value) {
+    records.scan_records(prefix, {}, [&](std::string_view key, std::string_view value) {
       add_write(*write_set.mutable_writes(), key, value);
       return true;
     });
   }
-  const CommandIndex command_index = store.get_state().installed_command_index();
   const std::string body = store::encode_number(command_index) + write_set.SerializeAsString();
   const std::filesystem::path file = member_directory / kFileName;
   if (const auto previous_body = read_body(file);

@@ -12,8 +12,8 @@ struct RecordedTokens {
   RecordSet records;               // Those with a prefix of base/system_keys.h.
 };
 
-// Writes the file if `store` has other tokens and is not older. Throws std::system_error.
-void record_tokens(const std::filesystem::path& member_directory, const store::StateStore& store);
+// Writes the file if `records` has other tokens and `command_index` is not older. Throws std::system_error.
+void record_tokens(const std::filesystem::path& member_directory, const RecordSet& records, CommandIndex command_index);
 // Throws std::runtime_error if the file is damaged.
 RecordedTokens read_recorded_tokens(const std::filesystem::path& member_directory);
 

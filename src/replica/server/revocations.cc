@@ -17,6 +17,23 @@ std::string read_contents(const std::filesystem::path& file) {
   return std::filesystem::exists(file) ? os::read_file(file) : "";
 }
 
+bool try_write_files(const std::filesystem::path& member_directory, const RecordSet& records,
+                     CommandIndex command_index) try {
+  pb::WriteSet write_set;
+  records.scan_records(kRevocationPrefix, {}, [&](std::string_view key, std::string_view value) {
+    add_write(*write_set.mutable_writes(), key, value);
+    return true;
+  });
+  const std::string contents = write_set.SerializeAsString();
+  const std::filesystem::path file = member_directory / kFileName;
+  if (contents != read_contents(file)) os::write_file(file, contents);
+  record_tokens(member_directory, records, command_index);
+  return true;
+} catch (const std::system_error& error) {
+  spdlog::error("revocations_not_recorded error={}", error.what());
+  return false;
+}
+
 }  // namespace
 
 Status Revocations::check_peer(const net::PeerIdentity& peer) const {
@@ -32,22 +49,15 @@ Status Revocations::check_peer(const net::PeerIdentity& peer) const {
   return tls_context_.check_peer(peer, &store.get_installed_reader());
 }
 
-void Revocations::record_revocations() try {
+void Revocations::record_revocations() {
   const CommandIndex installed_index = node_.get_store().get_state().installed_command_index();
-  if (!node_.has_quorum() || recorded_index_ == installed_index) return;
-  pb::WriteSet write_set;
-  node_.get_store().get_installed_records().scan_records(kRevocationPrefix, {},
-                                                         [&](std::string_view key, std::string_view value) {
-                                                           add_write(*write_set.mutable_writes(), key, value);
-                                                           return true;
-                                                         });
-  const std::string contents = write_set.SerializeAsString();
-  const std::filesystem::path file = config_.file.parent_path() / kFileName;
-  if (contents != read_contents(file)) os::write_file(file, contents);
-  record_tokens(config_.file.parent_path(), node_.get_store());
-  recorded_index_ = installed_index;
-} catch (const std::system_error& error) {
-  spdlog::error("revocations_not_recorded error={}", error.what());
+  if (!node_.has_quorum() || recorded_index_ == installed_index || std::exchange(is_recording_, true)) return;
+  writer_thread_.run_task([directory = config_.file.parent_path(), records = node_.get_store().get_installed_records(),
+                           installed_index] { return try_write_files(directory, records, installed_index); },
+                          [this, installed_index](bool is_written) {
+                            is_recording_ = false;
+                            if (is_written) recorded_index_ = installed_index;
+                          });
 }
 
 pb::WriteSet read_recorded_revocations(const std::filesystem::path& member_directory) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "config/config.h"
+#include "net/background_thread.h"
 #include "replica/node.h"
 
 namespace clustermap::replica {
@@ -8,13 +9,14 @@ namespace clustermap::replica {
 // Decides which certificates may talk to this replica. It tests only keys of records, and decodes no value.
 class Revocations {
  public:
-  Revocations(const NodeConfig& config, net::TlsContext& tls_context, const Node& node)
-      : config_(config), tls_context_(tls_context), node_(node) {}
+  Revocations(net::EventLoop& loop, const NodeConfig& config, net::TlsContext& tls_context, const Node& node)
+      : config_(config), tls_context_(tls_context), node_(node), writer_thread_(loop) {}
 
   // Returns `revoked` for a denied key and for a removed node.
   Status check_peer(const net::PeerIdentity& peer) const;
   Status check_own_certificate() const { return check_peer(net::PeerIdentity(tls_context_.get_own_identity())); }
   // Copies the revocations and the tokens to files beside config.toml, where a restore from an older backup finds them.
+  // A thread writes and syncs them.
   void record_revocations();
 
  private:
@@ -22,6 +24,8 @@ class Revocations {
   net::TlsContext& tls_context_;
   const Node& node_;
   std::optional<CommandIndex> recorded_index_;
+  bool is_recording_ = false;
+  net::BackgroundThread writer_thread_;
 };
 
 // Returns no writes if that member has recorded none.

@@ -59,7 +59,7 @@ class Server final : private Host {
   net::TlsContext tls_context_;
   store::DiskDatabase database_;
   Node node_;
-  Revocations revocations_{config_, tls_context_, node_};
+  Revocations revocations_{loop_, config_, tls_context_, node_};
   const PeerCheck check_peer_ = std::bind_front(&Revocations::check_peer, &revocations_);
   WorkerClient worker_;
   PeerNetwork peers_;
