@@ -258,7 +258,7 @@ void RoleService::publish_update(Stage stage, const pb::StateUpdate& update) {
     if (!event) event = make_event(sections);
     if (event->has_update()) role_connection.feed->add_update(event);
   }
-  send_feed_events();
+  send_feed_events(/*skips_controller=*/node_.get_leader_id() != member_id_);
 }
 
 void RoleService::publish_snapshot(Stage stage) {
@@ -268,12 +268,12 @@ void RoleService::publish_snapshot(Stage stage) {
   send_feed_events();
 }
 
-void RoleService::send_feed_events() {
+void RoleService::send_feed_events(bool skips_controller) {
   std::optional<net::Clock::duration> retry_delay;
   for (auto next = role_connections_.begin(); next != role_connections_.end();) {
     const auto position = next++;
     RoleConnection& role_connection = position->second;
-    if (!role_connection.feed) continue;
+    if (!role_connection.feed || (skips_controller && role_connection.role == pb::ROLE_CONTROLLER)) continue;
     const bool was_blocked = !role_connection.feed->is_writable();
     try {
       if (!role_connection.feed->send_events()) continue;

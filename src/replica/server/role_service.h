@@ -43,7 +43,8 @@ class RoleService {
   void route_message(SessionId id, pb::RoutedMessage message);
   // Does nothing if the connection has ended.
   void send_reply(SessionId id, uint64_t tag, pb::ReplicaEvent event);
-  void send_feed_events();
+  // A follower's controller is idle, so an update alone does not wake it. Its events leave with the next status.
+  void send_feed_events(bool skips_controller = false);
 
   MemberId member_id_;
   Node& node_;
