@@ -11,6 +11,8 @@
 #include <array>
 #include <atomic>
 
+#include "store/write_ahead_log.h"
+
 namespace clustermap::store {
 namespace {
 
@@ -52,8 +54,9 @@ class ErrorLogger final : public rocksdb::Logger {
   }
 };
 
-rocksdb::DBOptions make_database_options(RocksTables::Mode mode) {
+rocksdb::DBOptions make_database_options(RocksTables::Mode mode, rocksdb::Env& environment) {
   rocksdb::DBOptions options;
+  options.env = &environment;
   options.create_if_missing = true;
   options.create_missing_column_families = true;
   options.info_log = std::make_shared<ErrorLogger>();
@@ -111,6 +114,7 @@ struct RocksTables::State {
   rocksdb::ColumnFamilyHandle* get_handle(Table table) const { return handles[static_cast<size_t>(table)].get(); }
 
   TrimmedBlockFilter filter;
+  std::unique_ptr<rocksdb::Env> environment = create_zero_filling_environment();
   std::unique_ptr<rocksdb::DB> database;
   std::vector<std::unique_ptr<rocksdb::ColumnFamilyHandle>> handles;
 };
@@ -130,7 +134,7 @@ RocksTables::RocksTables(const std::filesystem::path& directory, Mode mode) : st
     descriptors.emplace_back(name,
                              make_table_options(static_cast<Table>(descriptors.size()), block_cache, state_->filter));
   }
-  const rocksdb::DBOptions options = make_database_options(mode);
+  const rocksdb::DBOptions options = make_database_options(mode, *state_->environment);
   std::vector<rocksdb::ColumnFamilyHandle*> handles;
   rocksdb::DB* database = nullptr;
   check_status(mode == Mode::kReadOnly

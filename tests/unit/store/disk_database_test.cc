@@ -8,6 +8,7 @@
 #include <future>
 
 #include "store/log_store.h"
+#include "store/write_ahead_log.h"
 #include "unit/store/test_store.h"
 
 namespace clustermap::store {
@@ -122,6 +123,64 @@ TEST_F(DiskDatabaseTest, KeepsACorruptWriteAheadLogAndSalvagesItsPrefix) {
   EXPECT_EQ(open_database().check_store(), kBehind);
   EXPECT_EQ(count_entries(), 5);
   EXPECT_EQ(directory.list_damaged_stores().size(), 1);
+}
+
+// The parameter is the index of the lost sector, counted from the one that holds the end of the synced records.
+class TornLogTest : public DiskDatabaseTest, public testing::WithParamInterface<size_t> {};
+
+TEST_P(TornLogTest, LosesOnlyASuffixOfTheUnsyncedWritesAndIsNoDamage) {
+  constexpr size_t kSectorBytes = 512;
+  constexpr uint64_t kSyncedRowCount = 100;
+  const DataDirectory original(root.get_path() / "original", root.get_path() / "original-progress");
+  BlockingDatabase writer(original.get_store_path());
+  uint64_t row_count = 0;
+  const auto write_rows = [&](uint64_t count) {
+    for (; count > 0; --count) {
+      // A run of zeros in a complete record is not a lost sector.
+      writer.get_buffer().put_row(Table::kEpochs, encode_number(row_count),
+                                  std::string(1100, row_count < kSyncedRowCount ? '\0' : 'x') + "end");
+      writer.get_buffer().submit_batch();
+      ++row_count;
+    }
+    fs::remove_all(directory.get_store_path());
+    fs::create_directories(directory.get_path());
+    fs::copy(original.get_store_path(), directory.get_store_path());
+    return os::read_file(find_largest_file(".log"));
+  };
+  const std::string synced_log = write_rows(kSyncedRowCount);
+  std::string log = write_rows(80);
+  ASSERT_EQ(log.size(), synced_log.size());
+  const size_t lost_offset = (find_torn_record(synced_log) / kSectorBytes + GetParam()) * kSectorBytes;
+  log.replace(lost_offset, kSectorBytes, synced_log, lost_offset, kSectorBytes);
+  os::write_file(find_largest_file(".log"), log);
+
+  uint64_t found_count = 0;
+  open_database().scan_rows(Table::kEpochs, {}, Direction::kAscending, [&](std::string_view key, std::string_view) {
+    EXPECT_EQ(decode_number(key), found_count++);
+    return true;
+  });
+  EXPECT_GE(found_count, kSyncedRowCount);
+  EXPECT_LE(found_count, kSyncedRowCount + (GetParam() + 1) / 2);
+  EXPECT_THAT(directory.list_damaged_stores(), testing::IsEmpty());
+}
+
+// The range includes the end of a block of 32 KiB.
+INSTANTIATE_TEST_SUITE_P(Sectors, TornLogTest, testing::Values(0, 1, 2, 3, 30, 31, 32, 33, 34, 35, 36));
+
+TEST_F(DiskDatabaseTest, FindsDamageInAZeroFilledWriteAheadLog) {
+  append_entries(100);
+  const fs::path file = find_largest_file(".log");
+  fs::resize_file(file, fs::file_size(file) + (256 << 10));
+  overwrite_bytes(file, 5800);
+  EXPECT_EQ(open_database().check_store(), kBehind);
+  EXPECT_EQ(directory.list_damaged_stores().size(), 1);
+}
+
+TEST_F(DiskDatabaseTest, SuspectsAWriteAheadLogThatLostASyncedSector) {
+  append_entries(10);
+  std::fstream(find_largest_file(".log")).seekp(6144) << std::string(512, '\0');
+  EXPECT_EQ(open_database().check_store(), kBehind);
+  EXPECT_EQ(count_entries(), 5);
 }
 
 TEST_F(DiskDatabaseTest, TreatsATruncatedOlderWriteAheadLogAsDamage) {
