@@ -11,6 +11,7 @@
 #include <array>
 #include <atomic>
 
+#include "store/table_file_check.h"
 #include "store/write_ahead_log.h"
 
 namespace clustermap::store {
@@ -86,6 +87,9 @@ rocksdb::ColumnFamilyOptions make_table_options(Table table, const std::shared_p
   rocksdb::ColumnFamilyOptions options;
   rocksdb::BlockBasedTableOptions file_options;
   file_options.block_cache = block_cache;
+  // The defaults of RocksDB 7.8, on which add_table_file_check() relies.
+  file_options.format_version = 5;
+  file_options.checksum = rocksdb::kXXH3;
   options.write_buffer_size = kMaxWalBytes;
   options.max_write_buffer_number = 4;
   options.compression = rocksdb::kLZ4Compression;
@@ -114,7 +118,8 @@ struct RocksTables::State {
   rocksdb::ColumnFamilyHandle* get_handle(Table table) const { return handles[static_cast<size_t>(table)].get(); }
 
   TrimmedBlockFilter filter;
-  std::unique_ptr<rocksdb::Env> environment = create_zero_filling_environment();
+  std::unique_ptr<rocksdb::Env> environment =
+      rocksdb::NewCompositeEnv(add_table_file_check(create_zero_filling_file_system()));
   std::unique_ptr<rocksdb::DB> database;
   std::vector<std::unique_ptr<rocksdb::ColumnFamilyHandle>> handles;
 };

@@ -165,8 +165,8 @@ size_t find_torn_record(std::string_view log) {
   return log.size();
 }
 
-std::unique_ptr<rocksdb::Env> create_zero_filling_environment() {
-  return rocksdb::NewCompositeEnv(std::make_shared<ZeroFillingFileSystem>());
+std::shared_ptr<rocksdb::FileSystem> create_zero_filling_file_system() {
+  return std::make_shared<ZeroFillingFileSystem>();
 }
 
 }  // namespace clustermap::store

@@ -5,7 +5,7 @@
 #include <string_view>
 
 namespace rocksdb {
-class Env;
+class FileSystem;
 }  // namespace rocksdb
 
 // While writes are small, RocksDB's write-ahead log is filled with zeros in advance, so that an fsync writes no
@@ -16,7 +16,7 @@ namespace clustermap::store {
 // Returns the offset of the first record of `log` that fails its checksum and lacks a sector, or else the log's size.
 size_t find_torn_record(std::string_view log);
 
-// An environment that writes such logs, and reads the newest one only up to its first torn record.
-std::unique_ptr<rocksdb::Env> create_zero_filling_environment();
+// A file system that writes such logs, and reads the newest one only up to its first torn record.
+std::shared_ptr<rocksdb::FileSystem> create_zero_filling_file_system();
 
 }  // namespace clustermap::store

@@ -125,6 +125,28 @@ TEST_F(DiskDatabaseTest, KeepsACorruptWriteAheadLogAndSalvagesItsPrefix) {
   EXPECT_EQ(directory.list_damaged_stores().size(), 1);
 }
 
+TEST_F(DiskDatabaseTest, NoDamagedByteOfATableFileEndsTheProcessOrChangesARow) {
+  append_entries(1);
+  const auto expected_row = open_database().find_row(Table::kLog, encode_number(1));
+  ASSERT_TRUE(expected_row);
+  database.reset();
+  const fs::path file = find_largest_file(".sst");
+  const std::string contents = os::read_file(file);
+  size_t detected_count = 0;
+  for (size_t offset = 0; offset < contents.size(); ++offset) {
+    std::string damaged_contents = contents;
+    damaged_contents[offset] = static_cast<char>(~contents[offset]);
+    std::fstream(file) << damaged_contents;
+    try {
+      const RocksTables tables(directory.get_store_path(), RocksTables::Mode::kReadOnly);
+      EXPECT_EQ(tables.find_row(Table::kLog, encode_number(1)), expected_row) << "offset " << offset;
+    } catch (const CorruptionError&) {
+      ++detected_count;
+    }
+  }
+  EXPECT_GT(detected_count, contents.size() * 3 / 4);
+}
+
 // The parameter is the index of the lost sector, counted from the one that holds the end of the synced records.
 class TornLogTest : public DiskDatabaseTest, public testing::WithParamInterface<size_t> {};
 
