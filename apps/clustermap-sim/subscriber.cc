@@ -69,10 +69,11 @@ class LibrarySubscriber final : public Subscriber {
 
 }  // namespace
 
-void Recorder::record_epoch(SubscriberState& subscriber, EpochNumber epoch, const std::string& hash, bool is_snapshot) {
+void Recorder::record_epoch(SubscriberState& subscriber, EpochNumber epoch, const std::string& hash, bool is_snapshot,
+                            uint64_t epoch_count) {
   const std::lock_guard lock(mutex_);
   if (is_measuring_ && is_snapshot) ++measurements_.snapshot_count;
-  record_arrival(subscriber, epoch, hash, is_snapshot);
+  record_arrival(subscriber, epoch, hash, is_snapshot, epoch_count);
 }
 
 void Recorder::Batch::record_epoch(SubscriberState& subscriber, EpochNumber epoch, const std::string& hash) {
@@ -91,23 +92,20 @@ void Recorder::Batch::flush_run() {
   recorder_.record_arrival(*previous_state_, epoch_, hash_, true);
 }
 
-void Recorder::record_arrival(SubscriberState& subscriber, EpochNumber epoch, const std::string& hash, bool may_skip) {
-  if (epoch <= subscriber.epoch || (!may_skip && epoch != subscriber.epoch + 1)) {
+void Recorder::record_arrival(SubscriberState& subscriber, EpochNumber epoch, const std::string& hash, bool may_skip,
+                              uint64_t epoch_count) {
+  if (epoch <= subscriber.epoch || (!may_skip && epoch != subscriber.epoch + epoch_count)) {
     add_violation(measurements_.violations, "increasing_epochs",
                   fmt::format("a subscriber received epoch {} after epoch {}", epoch, subscriber.epoch));
   }
   record_hash(measurements_, epoch, hash);
   const EpochNumber previous_epoch = std::exchange(subscriber.epoch, epoch);
-  if (!is_measuring_ || !subscriber.is_live) return;
+  if (!is_measuring_ || !subscriber.is_live || epoch <= previous_epoch) return;
   const TimeNs now = get_time_ns();
-  const auto update_arrival = [&](EpochArrival& arrival) {
-    arrival.live = now;
-    if (subscriber.is_daemon) arrival.daemons = now;
-    if (!subscriber.is_disturbed) arrival.undisturbed = now;
-  };
-  if (previous_epoch + kMaxSkippedEpochs < epoch) return update_arrival(jump_arrivals_[epoch]);
-  for (EpochNumber covered = epoch; covered > previous_epoch; --covered)
-    update_arrival(measurements_.arrivals[covered]);
+  EpochArrival& arrival = range_arrivals_[{epoch, std::min<uint64_t>(epoch - previous_epoch, kMaxSkippedEpochs)}];
+  arrival.live = now;
+  if (subscriber.is_daemon) arrival.daemons = now;
+  if (!subscriber.is_disturbed) arrival.undisturbed = now;
 }
 
 void Recorder::record_repeated_epoch(EpochNumber epoch, const std::string& hash, bool is_snapshot) {
@@ -194,9 +192,9 @@ std::string Recorder::get_last_error() const {
 Measurements Recorder::get_measurements() const {
   const std::lock_guard lock(mutex_);
   Measurements measurements = measurements_;
-  for (const auto& [epoch, arrival] : jump_arrivals_) {
-    for (EpochNumber covered = epoch; epoch - covered < kMaxSkippedEpochs; --covered) {
-      merge_arrival(measurements.arrivals[covered], arrival, 0);
+  for (const auto& [range, arrival] : range_arrivals_) {
+    for (uint64_t index = 0; index < range.second; ++index) {
+      merge_arrival(measurements.arrivals[range.first - index], arrival, 0);
     }
   }
   return measurements;
@@ -222,7 +220,11 @@ void LightweightSubscriber::handle_epoch(const client::VerifiedEpochPtr& epoch) 
     return;
   }
   is_replaying_ = false;
-  recorder_.record_epoch(state_, epoch->state.epoch, epoch->state.hash, !epoch->delta);
+  const EpochNumber number = epoch->state.epoch;
+  ++unrecorded_epoch_count_;
+  if (epoch->delta && number == state_.epoch + unrecorded_epoch_count_ && number < session_->get_batch_end_epoch())
+    return;
+  recorder_.record_epoch(state_, number, epoch->state.hash, !epoch->delta, std::exchange(unrecorded_epoch_count_, 0));
 }
 
 void LightweightSubscriber::handle_status_change() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container_hash/hash.hpp>
 #include <memory>
 #include <mutex>
 
@@ -42,7 +43,9 @@ class Recorder {
     std::string hash_;
   };
 
-  void record_epoch(SubscriberState& subscriber, EpochNumber epoch, const std::string& hash, bool is_snapshot);
+  // `epoch` is the last of `epoch_count` consecutive epochs that arrived together. Its hash covers theirs.
+  void record_epoch(SubscriberState& subscriber, EpochNumber epoch, const std::string& hash, bool is_snapshot,
+                    uint64_t epoch_count = 1);
   // For an epoch that the subscriber had held before it dropped its cache.
   void record_repeated_epoch(EpochNumber epoch, const std::string& hash, bool is_snapshot);
   void record_status(SubscriberState& subscriber, bool is_connected, bool is_stale);
@@ -62,14 +65,17 @@ class Recorder {
   Measurements get_measurements() const;
 
  private:
-  void record_arrival(SubscriberState& subscriber, EpochNumber epoch, const std::string& hash, bool may_skip);
+  void record_arrival(SubscriberState& subscriber, EpochNumber epoch, const std::string& hash, bool may_skip,
+                      uint64_t epoch_count = 1);
 
   mutable std::mutex mutex_;
   bool is_measuring_ = false;
   Measurements measurements_;
   uint64_t failover_count_ = 0;
-  // By the epoch that ended a jump. The skipped epochs are filled in later, because that would delay the subscribers.
-  Arrivals jump_arrivals_;
+  // By the last epoch of a range and their number. Each epoch is filled in later, because that would delay the
+  // subscribers.
+  using EpochRange = std::pair<uint64_t, uint64_t>;
+  std::unordered_map<EpochRange, EpochArrival, boost::hash<EpochRange>> range_arrivals_;
   std::string last_error_;
 };
 
@@ -117,7 +123,8 @@ class LightweightSubscriber final : public Subscriber, client::SessionListener {
   }
   void handle_disconnect(const Error& error) override;
 
-  bool is_replaying_ = false;  // The session has not passed the last epoch of its predecessor.
+  bool is_replaying_ = false;            // The session has not passed the last epoch of its predecessor.
+  uint64_t unrecorded_epoch_count_ = 0;  // Of the batch that the session is delivering.
   std::optional<client::Session> session_;
   client::SessionGroup& group_;
   client::SessionOptions options_;

@@ -158,6 +158,7 @@ class Session::Implementation final : public LinkOwner {
   }
 
   void perform_effect(const effect::DeliverEpochs& effect) {
+    batch_end_epoch_ = effect.epochs->back()->state.epoch;
     for (const VerifiedEpochPtr& epoch : *effect.epochs) listener_.handle_epoch(epoch_ = epoch);
   }
 
@@ -186,6 +187,7 @@ class Session::Implementation final : public LinkOwner {
   SessionListener& listener_;
   // This and `status_` are what the listener has received. The subscriber is ahead while its effects are performed.
   VerifiedEpochPtr epoch_;
+  EpochNumber batch_end_epoch_ = 0;
   feed::TimePoint timer_time_;
   bool is_performing_effects_ = false;
   feed::Subscriber subscriber_;
@@ -205,6 +207,8 @@ Session::Session(SessionGroup& group, const SessionOptions& options, SessionList
 Session::~Session() = default;
 
 const VerifiedEpochPtr& Session::get_epoch() const { return implementation_->epoch_; }
+
+EpochNumber Session::get_batch_end_epoch() const { return implementation_->batch_end_epoch_; }
 
 bool Session::is_connected() const { return implementation_->status_.is_connected; }
 

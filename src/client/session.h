@@ -64,6 +64,8 @@ class Session {
 
   // nullptr until the first epoch.
   const VerifiedEpochPtr& get_epoch() const;
+  // During handle_epoch(), the last of the epochs that arrived together. The listener receives them back to back.
+  EpochNumber get_batch_end_epoch() const;
   // A relay has accepted the hello.
   bool is_connected() const;
   // Connected, and holds at least the epoch of the relay's latest heartbeat.

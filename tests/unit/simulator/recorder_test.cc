@@ -20,6 +20,20 @@ TEST(Recorder, DetectsARepeatedEpochAnUnannouncedGapAndADenial) {
                           StartsWith("valid_subscription: revoked")));
 }
 
+TEST(Recorder, TimesEachEpochOfABatchAndDetectsAGapInIt) {
+  Recorder recorder;
+  recorder.begin_measurement();
+  SubscriberState subscriber{.epoch = 1};
+  const TimeNs start_time = get_time_ns();
+  recorder.record_epoch(subscriber, 4, "fourth", false, 3);
+  const Measurements measurements = recorder.get_measurements();
+  EXPECT_THAT(measurements.violations, ElementsAre());
+  EXPECT_EQ(measurements.arrivals.size(), 3);
+  for (const uint64_t epoch : {2, 3, 4}) EXPECT_GE(measurements.arrivals.at(epoch).live, start_time);
+  recorder.record_epoch(subscriber, 8, "eighth", false, 3);
+  EXPECT_THAT(recorder.get_measurements().violations, ElementsAre(StartsWith("increasing_epochs")));
+}
+
 TEST(Recorder, AReconnectedSubscriberDelaysEveryEpochThatItSkipped) {
   Recorder recorder;
   recorder.begin_measurement();
