@@ -52,12 +52,17 @@ Status Subscriber::handle_repeatable_deltas(SubscriberLink& link, pb::RelayEvent
   std::string_view frames = decompressed;
   do {
     const auto frame = take_frame(frames);
-    if (frame && *frame && try_skip_delta(link, find_delta_epoch(**frame))) continue;
-    pb::RelayEvent delta_event;
-    if (!frame || !*frame || !parse_message(**frame, delta_event) || !delta_event.has_delta()) {
-      return Error{ErrorCode::kMalformed, "compressed_deltas is not a compressed series of delta frames"};
+    const std::string_view delta_payload = frame ? frame->value_or("") : "";
+    if (try_skip_delta(link, find_delta_epoch(delta_payload))) continue;
+    Status status;
+    if (EpochBatch epochs = context_.verifier->try_verify_payload(*epoch_, delta_payload)) {
+      status = install_epochs(link, std::move(epochs));
+    } else if (pb::RelayEvent delta_event; parse_message(delta_payload, delta_event) && delta_event.has_delta()) {
+      status = handle_delta(delta_event, delta_payload);
+    } else {
+      status = Error{ErrorCode::kMalformed, "compressed_deltas is not a compressed series of delta frames"};
     }
-    if (Status status = handle_delta(delta_event, **frame); !status) return status;
+    if (!status) return status;
   } while (!frames.empty());
   return {};
 }
