@@ -176,6 +176,24 @@ TEST_P(RackTest, AnEpochThatOnlyOneOfFiveMembersHoldsArrivesWithoutQuorum) {
   }
 }
 
+TEST_P(RackTest, SlowAnswersOfAnOverloadedFleetCostFewHandshakes) {
+  for (const size_t rack_count : {0, 3}) {
+    // The agents lag by about 300 and 700 ms.
+    for (const auto& [read_time, max_count] : {std::pair{3ms, 24U / 2}, {6ms, 24U * 3}}) {
+      start_fleet({.rack_count = rack_count, .agent_count = 24});
+      const uint64_t handshake_count = fleet->count_events("handshake");
+      Resource processor;
+      for (Host& host : fleet->subscriber_hosts) {
+        host.processor = &processor;
+        host.read_time = read_time;
+      }
+      fleet->scheduler.run_for(20s);
+      EXPECT_LE(fleet->count_events("handshake") - handshake_count, max_count);
+      fleet.reset();
+    }
+  }
+}
+
 TEST_P(RackTest, ThreeSlowElectionsCostFewHandshakes) {
   for (const size_t rack_count : {0, 3}) {
     start_fleet({.rack_count = rack_count, .agent_count = 24}, kSettlingTime);
