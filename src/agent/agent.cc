@@ -216,6 +216,7 @@ class Agent final : Environment, client::SessionListener {
 
   void handle_relay_event(const pb::RelayEvent& event) override {
     if (event.has_barrier_epoch()) dispatcher_.handle_barrier(event.barrier_epoch());
+    if (event.has_beacon_request()) dispatcher_.request_beacon(event.beacon_request());
     if (!event.has_agent_admission()) return;
     admission_ = event.agent_admission();
     state_directory_.store_admission(admission_);

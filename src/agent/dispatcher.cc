@@ -145,6 +145,17 @@ void Dispatcher::handle_barrier(EpochNumber epoch) {
   for (auto& [id, subscriber] : subscribers_) report_held_epoch(id, subscriber);
 }
 
+// The controller repeats a request that does not fit in the socket.
+void Dispatcher::request_beacon(DaemonId daemon_id) {
+  pb::AttachmentEvent event;
+  event.set_beacon_request(true);
+  for (const auto& [id, subscriber] : subscribers_) {
+    const feed::Identity& identity = subscriber.reader.identity;
+    if (identity.daemon_id == daemon_id && feed::can_request_beacon(epoch_->state.records, identity))
+      environment_.try_send_event(id, event);
+  }
+}
+
 void Dispatcher::handle_history_page(const PastEpochQueue::Answer& answer) {
   for (const SubscriberId id : past_epochs_.handle_answer(answer)) handle_writable(id);
 }

@@ -46,6 +46,7 @@ class Dispatcher {
   void handle_confirmation(feed::TimePoint time);
   void handle_feed_start();
   void handle_barrier(EpochNumber epoch);
+  void request_beacon(DaemonId daemon_id);
   void handle_history_page(const PastEpochQueue::Answer& answer);
 
   void handle_timer();

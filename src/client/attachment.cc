@@ -106,6 +106,11 @@ Status Attachment::handle_frame(std::string_view payload) {
     return listener_.handle_epoch(event.epoch().roots(), event.epoch().has_delta() ? &event.epoch().delta() : nullptr);
   }
   if (event.has_history_page()) handle_history_page(event.history_page());
+  if (event.has_beacon_request()) {
+    pb::DaemonNotice notice;
+    notice.set_beacon(true);
+    send_notice(notice);
+  }
   if (event.has_clock_ns()) handle_clock(event.clock_ns());
   if (event.has_clock_ns() || event.has_staleness_changed()) listener_.handle_store_change();
   return {};
@@ -160,6 +165,7 @@ Status Attachment::handle_greeting(const pb::AttachmentEvent::Greeting& greeting
   subscriber.set_cluster_id(cluster_id_);
   if (options_.daemon_id) {
     subscriber.set_daemon_id(*options_.daemon_id);
+    subscriber.set_answers_beacon_requests(true);
   } else {
     subscriber.set_client_name(options_.client_name);
   }

@@ -133,6 +133,7 @@ class Controller {
     submit_sources(now);
     const CommandBodies failures = tracker_.list_failures(now);
     submit_due_commands(failures_, failures, tracker_.get_failure_evidence());
+    request_beacons(now);
     submit_due_commands(boots_, tracker_.list_boots(now));
     submit_peering_batch(now);
     if (!is_scan_due) return;
@@ -143,6 +144,13 @@ class Controller {
     const auto is_clean = std::bind_front(&StatusMonitor::is_pool_clean, &status_);
     submit_due_commands(split_steps_, splits_.list_steps(records_, replica_.get_state().epoch, is_clean, now));
     send_warnings(now);
+  }
+
+  void request_beacons(ServiceTime now) {
+    pb::RelayQuery query;
+    for (const DaemonId id : tracker_.take_beacon_requests(now)) query.add_beacon_daemon_ids(id);
+    if (query.beacon_daemon_ids().empty()) return;
+    replica_.send_routed_message(pb::RoutedMessage::ALL_MEMBERS, pb::ROLE_RELAY, query);
   }
 
   void send_warnings(ServiceTime now) {

@@ -169,6 +169,14 @@ void FailureReports::count_daemons(const std::vector<const fb::Daemon*>& up_daem
   up_host_count_ = hosts.size();
 }
 
+void FailureReports::set_silent(DaemonId id, bool is_silent) {
+  if (is_silent) {
+    silent_ids_.insert(id);
+  } else {
+    silent_ids_.erase(id);
+  }
+}
+
 std::vector<DaemonId> FailureReports::list_reporters(DaemonId id, size_t max_count) const {
   std::vector<DaemonId> reporter_ids;
   const auto target = targets_.find(id);
@@ -200,7 +208,7 @@ bool FailureReports::may_be_forged(DaemonId target_id, ReportGraph& graph) const
     if (!report.is_from_rack_relay || rack == target.rack || (source != nullptr && rack != source)) return false;
     source = rack;
   }
-  return !silent_ids_.contains(target_id) && !target.reported_racks.contains(source);
+  return source != nullptr && !silent_ids_.contains(target_id) && !target.reported_racks.contains(source);
 }
 
 void FailureReports::drop_obsolete_reports(ReportGraph& graph, ServiceTime now) {
@@ -225,8 +233,12 @@ void FailureReports::drop_obsolete_reports(ReportGraph& graph, ServiceTime now) 
 void FailureReports::evaluate_reports(ServiceTime now) {
   ReportGraph graph(*this);
   drop_obsolete_reports(graph, now);
+  unverified_ids_.clear();
   for (const auto& [id, target] : targets_) {
-    if (may_be_forged(id, graph)) continue;
+    if (may_be_forged(id, graph)) {
+      unverified_ids_.push_back(id);
+      continue;
+    }
     ReportGraph::Daemon& daemon = graph.get_daemon(id);
     for (const auto& [reporter_id, report] : target.reports) {
       if (!report.is_void) daemon.reporters.emplace_back(&graph.get_daemon(reporter_id), report.first_time);

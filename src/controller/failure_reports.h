@@ -27,15 +27,20 @@ class FailureReports {
   // `is_reporter_up` is false if the reporting process is marked down. Such a report never counts, even after a boot.
   void add_report(DaemonId reporter_id, bool is_reporter_up, const pb::DaemonNotice::FailureReport& report,
                   ServiceTime now, bool is_from_rack_relay = false);
-  void clear_reports() { targets_.clear(); }
+  void clear_reports() {
+    targets_.clear();
+    silent_ids_.clear();
+  }
   // Call about once per second.
   void count_daemons(const std::vector<const fb::Daemon*>& up_daemons);
-  // The daemons that have missed a beacon.
-  void set_silent_ids(std::set<DaemonId> ids) { silent_ids_ = std::move(ids); }
+  // A daemon is silent from a missed beacon until its next notice.
+  void set_silent(DaemonId id, bool is_silent);
 
   // Drops obsolete reports, and updates the answers of the functions below.
   void evaluate_reports(ServiceTime now);
   const std::vector<DaemonId>& get_failed_ids() const { return failed_ids_; }
+  // The daemons whose reports count only once they are silent, because one rack's relay may have forged them.
+  const std::vector<DaemonId>& get_unverified_ids() const { return unverified_ids_; }
   // It is conclusive if some daemons are reported and each of them has failed.
   BatchSchedule::Evidence get_evidence() const;
   // Returns up to `max_count` daemons whose reports against `id` count.
@@ -68,6 +73,7 @@ class FailureReports {
   std::map<std::string, size_t, std::less<>> rack_up_counts_;
   size_t up_host_count_ = 0;
   std::vector<DaemonId> failed_ids_;
+  std::vector<DaemonId> unverified_ids_;
   std::set<DaemonId> reported_ids_;
   std::set<DaemonId> isolated_ids_;
   std::set<DaemonId> silent_ids_;

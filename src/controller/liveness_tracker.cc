@@ -29,6 +29,9 @@ constexpr std::chrono::seconds kBootNoticeLifetime{10};
 constexpr std::chrono::seconds kBlockedWarningDelay{5};
 // A daemon sends a beacon every 10 s.
 constexpr std::chrono::seconds kMissedBeaconAge{13};
+// A daemon has missed a beacon too if it leaves this many requests unanswered. A failover of its relays takes less.
+constexpr int kMaxBeaconRequestCount = 6;
+constexpr ServiceTime kBeaconRequestInterval{500};
 constexpr int kMaxFlapDelayFactor = 32;
 // Longer than the wait for the next batch.
 constexpr std::chrono::seconds kNewFieldOmissionDuration{3};
@@ -46,11 +49,16 @@ void LivenessTracker::add_notice(const pb::DaemonNoticeBatch::Entry& entry, Serv
         !entry.relay_name().empty() && (relay == nullptr || !to_view(relay->rack()).empty());
     reports_.add_report(sender->id(), sender->up(), notice.failure_report(), now, is_from_rack_relay);
   }
+  if (is_booted_process || notice.has_boot())
+    get_timers(*sender, now).answers_beacon_requests = entry.answers_beacon_requests();
   if (!sender->up() || !is_booted_process) {
     if (notice.has_boot() || (notice.has_cancel_boot() && !sender->up())) boot_requests_[sender->id()] = {entry, now};
     return;
   }
-  get_timers(*sender, now).last_beacon = now;
+  DaemonTimers& timers = get_timers(*sender, now);
+  timers.last_beacon = now;
+  timers.beacon_request_count = 0;
+  reports_.set_silent(sender->id(), false);
   if (evidence_.contains(sender->id())) get_evidence(*sender).has_beacon_timed_out = false;
   if (notice.shutdown()) get_evidence(*sender).is_shutting_down = true;
 }
@@ -115,10 +123,9 @@ void LivenessTracker::check_beacons(const std::vector<const fb::Daemon*>& up_dae
   // The daemons do not all return at the same moment.
   const bool is_guarded = mass_silence_time_ && now - *mass_silence_time_ < timeout / 2;
   held_silent_count_ = 0;
-  std::set<DaemonId> silent_ids;
   for (const fb::Daemon* daemon : up_daemons) {
     const ServiceTime silence = get_silence(daemon);
-    if (silence >= kMissedBeaconAge) silent_ids.insert(daemon->id());
+    if (silence >= kMissedBeaconAge) reports_.set_silent(daemon->id(), true);
     if (silence < timeout) continue;
     const bool is_past_guards = silence >= kMaxGuardTimeouts * timeout;
     if (is_guarded && !is_past_guards && !reports_.is_reported(daemon->id())) {
@@ -129,7 +136,22 @@ void LivenessTracker::check_beacons(const std::vector<const fb::Daemon*>& up_dae
     evidence.has_beacon_timed_out = true;
     evidence.is_past_guards = is_past_guards;
   }
-  reports_.set_silent_ids(std::move(silent_ids));
+}
+
+std::vector<DaemonId> LivenessTracker::take_beacon_requests(ServiceTime now) {
+  std::vector<DaemonId> ids;
+  for (const DaemonId id : reports_.get_unverified_ids()) {
+    DaemonTimers& timers = get_timers(*find_daemon(id), now);
+    if (!timers.answers_beacon_requests || timers.last_beacon < listening_start_ ||
+        now < timers.next_beacon_request_time)
+      continue;
+    // Only consecutive requests count.
+    if (now >= timers.next_beacon_request_time + kBeaconRequestInterval) timers.beacon_request_count = 0;
+    timers.next_beacon_request_time = now + kBeaconRequestInterval;
+    if (timers.beacon_request_count++ >= kMaxBeaconRequestCount) reports_.set_silent(id, true);
+    ids.push_back(id);
+  }
+  return ids;
 }
 
 CommandBodies LivenessTracker::list_failures(ServiceTime now) {
@@ -290,14 +312,14 @@ bool LivenessTracker::is_flag_set(std::string_view flag, const fb::Daemon& daemo
 }
 
 LivenessTracker::DaemonTimers& LivenessTracker::get_timers(const fb::Daemon& daemon, ServiceTime now) {
-  const DaemonTimers restarted{daemon.up_from_epoch(), daemon.up(), now, now, now};
+  DaemonTimers restarted{daemon.up_from_epoch(), daemon.up(), now, now, now};
   DaemonTimers& timers = timers_.try_emplace(daemon.id(), restarted).first->second;
   const bool is_same_boot = timers.up_from_epoch == daemon.up_from_epoch();
   if (is_same_boot && timers.is_up == daemon.up()) return timers;
-  const bool was_reported = is_same_boot && timers.was_reported;
-  timers = restarted;
-  timers.was_reported = was_reported;
-  return timers;
+  restarted.was_reported = is_same_boot && timers.was_reported;
+  restarted.answers_beacon_requests = timers.answers_beacon_requests;
+  reports_.set_silent(daemon.id(), false);
+  return timers = restarted;
 }
 
 LivenessTracker::FailureEvidence& LivenessTracker::get_evidence(const fb::Daemon& daemon) {

@@ -36,6 +36,8 @@ class LivenessTracker {
   CommandBodies list_failures(ServiceTime now);
   // Call right after list_failures().
   BatchSchedule::Evidence get_failure_evidence() const { return reports_.get_evidence(); }
+  // Call after list_failures(). Returns the daemons to ask for a beacon now.
+  std::vector<DaemonId> take_beacon_requests(ServiceTime now);
   // Call after list_failures().
   CommandBodies list_boots(ServiceTime now);
   CommandBodies list_mark_outs(ServiceTime now) const;
@@ -66,7 +68,10 @@ class LivenessTracker {
     ServiceTime state_start{};
     ServiceTime last_beacon{};
     ServiceTime out_timer_start{};
-    bool was_reported = false;  // Its peers ended this boot.
+    bool was_reported = false;             // Its peers ended this boot.
+    bool answers_beacon_requests = false;  // By the route of its latest notice.
+    int beacon_request_count = 0;          // Since that notice.
+    ServiceTime next_beacon_request_time{};
   };
 
   const fb::Daemon* find_daemon(DaemonId id) const;

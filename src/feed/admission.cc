@@ -58,6 +58,7 @@ void decode_identity(const pb::SubscriberHello& hello, Identity& identity) {
   identity.instance_id = hello.instance_id();
   identity.public_key = hello.public_key();
   identity.features = hello.features();
+  identity.answers_beacon_requests = hello.answers_beacon_requests();
 }
 
 SectionMask get_permitted_sections(const RecordReader& records, const Identity& identity) {
@@ -103,6 +104,12 @@ Error make_access_loss_error(Error error, bool is_current) {
 bool is_daemon_of_host(const RecordReader& records, const Identity& daemon, std::string_view host) {
   const auto* record = map::find_decoded<fb::Daemon>(records, map::make_daemon_key(daemon.daemon_id));
   return record != nullptr && map::to_view(record->host()) == host && is_listed_key(records, daemon);
+}
+
+bool can_request_beacon(const RecordReader& records, const Identity& identity) {
+  if (!identity.is_daemon() || !identity.answers_beacon_requests) return false;
+  const auto* record = map::find_decoded<fb::Daemon>(records, map::make_daemon_key(identity.daemon_id));
+  return record != nullptr && map::to_view(record->instance_id()) == identity.instance_id;
 }
 
 }  // namespace clustermap::feed

@@ -23,6 +23,7 @@ struct Identity {
   std::string public_key{};
   map::SocketAddress address{};
   FeatureMask features = 0;
+  bool answers_beacon_requests = false;
 
   bool is_daemon() const { return kind == Kind::kDaemon; }
   // An agent or a relay, which speaks for the subscribers below it.
@@ -51,5 +52,7 @@ Status authorize_identity(const RecordReader& records, const Identity& identity,
 Error make_access_loss_error(Error error, bool is_current);
 // Whether `records` place `daemon` on `host` and list its key, so that the agent of `host` may speak for it.
 bool is_daemon_of_host(const RecordReader& records, const Identity& daemon, std::string_view host);
+// Whether `identity` answers requests for a beacon, and is the process that has booted its daemon.
+bool can_request_beacon(const RecordReader& records, const Identity& identity);
 
 }  // namespace clustermap::feed

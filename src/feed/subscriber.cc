@@ -36,6 +36,7 @@ Subscriber::Subscriber(SubscriberContext& context, pb::SubscriberHello hello, Ve
   hello_.set_accepts_suffix_reuse(hello_.has_daemon_id() || hello_.has_client_name());
   if (timing_.keeps_standby) context_.relays.set_owner(hello_);
   if (!hello_.has_daemon_id()) return;
+  hello_.set_answers_beacon_requests(true);
   notices_ = std::make_unique<DaemonNotices>(hello_.daemon_id(), hello_.instance_id(), [this](const auto& notice) {
     pb::SubscriberRequest request;
     *request.mutable_notice() = notice;
@@ -189,6 +190,12 @@ Status Subscriber::handle_feed_event(pb::RelayEvent& event, std::string_view pay
   if (event.has_report_held_epoch()) {
     pb::SubscriberRequest request;
     request.set_held_epoch(get_held().epoch);
+    send_request(std::move(request));
+    return {};
+  }
+  if (event.has_beacon_request() && notices_) {
+    pb::SubscriberRequest request;
+    request.mutable_notice()->set_beacon(true);
     send_request(std::move(request));
     return {};
   }

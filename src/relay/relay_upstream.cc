@@ -111,6 +111,7 @@ void RelayUpstream::handle_relay_event(const pb::RelayEvent& event) {
   if (event.has_barrier_epoch()) {
     publisher_.poll_barrier(event.barrier_epoch(), std::bind_front(&RelayUpstream::report_held_epoch, this));
   }
+  if (event.has_beacon_request()) publisher_.request_beacon(event.beacon_request());
   if (event.has_agent_query()) publisher_.handle_agent_query(event.agent_query());
   if (event.has_report_agents()) {
     agent_list_end_time_ = os::BootClock::now() + kAgentListDuration;

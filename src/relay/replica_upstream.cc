@@ -103,6 +103,7 @@ void ReplicaUpstream::forward_notice(const feed::SessionRecord& daemon, const pb
   entry.set_public_key(daemon.identity.public_key);
   entry.set_source_address(map::format_ip_address(daemon.identity.address.ip));
   entry.set_relay_name(daemon.relay_name);
+  entry.set_answers_beacon_requests(daemon.identity.answers_beacon_requests);
   *entry.mutable_notice() = notice;
   if (notices_.entries_size() == 1) notice_timer_.start_once(kNoticeBatchDelay, [this] { flush_notices(); });
   if (notices_.entries_size() == kMaxNoticeBatchEntries) flush_notices();
@@ -137,6 +138,8 @@ void ReplicaUpstream::start_agent_query(const pb::RoutedMessage::Address& gatewa
 void ReplicaUpstream::handle_query(const pb::RoutedMessage& message) {
   pb::RelayQuery query;
   if (!parse_message(message.payload(), query)) return;
+  for (const uint32_t daemon_id : query.beacon_daemon_ids()) publisher_.request_beacon(daemon_id);
+  if (!query.beacon_daemon_ids().empty()) return;
   if (query.has_agents()) return start_agent_query(message.source(), query);
   pb::GatewayMessage answer;
   *answer.mutable_relay_answer() = answer_query(query);

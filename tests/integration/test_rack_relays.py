@@ -8,6 +8,7 @@ import re
 import signal
 import socket
 import ssl
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -23,6 +24,7 @@ from harness.scripted_replica import get_message_type
 from harness.signed_hello import add_agent, hash_name, send_relay_hello
 from harness.subscribers import create_daemon
 
+BEACON_REQUEST_TIMEOUT_S = 3
 BOOT_NOTICE = {"boot": {"addresses": ["198.51.100.1:6800"]}}
 
 
@@ -195,6 +197,34 @@ def test_certificate_of_a_rack_relay_speaks_only_for_its_rack(cluster, stack, ha
     )
     assert get_daemon(cluster, 4)["up"]
     wait_until(lambda: is_down_after_reports(4, (first, [1]), (third, [6])), "a failure that two racks report")
+
+
+@pytest.mark.parametrize("uses_agent", [False, True])
+def test_reports_of_one_other_rack_count_only_while_the_target_ignores_beacon_requests(cluster, stack, uses_agent):
+    relay = cluster.add_relay("a0", rack="rack0")
+    connection = connect_as_relay(stack, relay, [create_daemon(cluster, daemon_id) for daemon_id in (1, 2)])
+    boot_daemons(cluster, connection, 1, 2)
+    start_relay(cluster, "core")
+    start_relay(cluster, "a1", rack="rack1")
+    create_daemon(cluster, 0, host="storage", rack="rack1")
+    host = stack.enter_context(Host(cluster, "storage"))
+    target = host.boot_daemon(3, rack="rack1")
+    if not uses_agent:
+        host.agent.stop()
+        target.wait_for_status(uses_agent=False, is_stale=False)
+    report = {"target_id": 3, "target_up_from_epoch": get_daemon(cluster, 3)["up_from_epoch"]}
+
+    def is_down_after_reports():
+        send_notices(connection, [(daemon_id, {"failure_report": report}) for daemon_id in (1, 2)])
+        return not get_daemon(cluster, 3)["up"]
+
+    # At most one periodic beacon falls into this time.
+    end_time = time.monotonic() + 2.5 * BEACON_REQUEST_TIMEOUT_S
+    while time.monotonic() < end_time:
+        assert not is_down_after_reports()
+        time.sleep(0.1)
+    target.process.send_signal(signal.SIGSTOP)
+    wait_until(is_down_after_reports, "the failure of the paused daemon")
 
 
 @pytest.mark.parametrize("has_core_relay", [False, True])

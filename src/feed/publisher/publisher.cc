@@ -429,6 +429,15 @@ void Publisher::update_refusal() {
   for (Downstream* downstream : index_.find_by_key_prefix("")) disconnect_downstream(*downstream, *refusal_);
 }
 
+void Publisher::request_beacon(DaemonId daemon_id) {
+  pb::RelayEvent event;
+  event.set_beacon_request(daemon_id);
+  for (const DownstreamId id : sessions_.find_beacon_routes(daemon_id)) {
+    Downstream* downstream = context_.find_downstream(id, Phase::kAdmitted);
+    if (downstream != nullptr && !downstream->is_blocked) distributor_.send_frame(*downstream, encode_event(event));
+  }
+}
+
 void Publisher::poll_barrier(EpochNumber epoch, const std::function<void(const SessionRecord&)>& on_confirmed) {
   sessions_.recheck_held_epochs(epoch);
   sessions_.visit_daemons([&](const SessionRecord& daemon) {

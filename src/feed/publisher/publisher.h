@@ -56,6 +56,7 @@ class Publisher {
   // Calls `on_confirmed` for each daemon that has confirmed `epoch`. Asks the others, whose answers go to
   // Upstream::report_held_epoch().
   void poll_barrier(EpochNumber epoch, const std::function<void(const SessionRecord&)>& on_confirmed);
+  void request_beacon(DaemonId daemon_id);
   // The host counts its timeouts here.
   Counters& get_counters() { return context_.counters; }
   const SessionTable& get_sessions() const { return sessions_; }

@@ -70,6 +70,7 @@ pb::DownstreamReport::Subscriber encode_attachment(const SessionRecord& session)
   attached.set_id(session.id);
   attached.set_public_key(session.identity.public_key);
   attached.set_features(session.identity.features);
+  attached.set_answers_beacon_requests(session.identity.answers_beacon_requests);
   encode_identity(session, attached);
   return attached;
 }
@@ -129,7 +130,8 @@ Status SessionTable::add_attached_session(Downstream& forwarder, const pb::Downs
                     .instance_id = attached.instance_id(),
                     .public_key = attached.public_key().substr(0, map::kPublicKeySize),
                     .address = *address,
-                    .features = attached.features()};
+                    .features = attached.features(),
+                    .answers_beacon_requests = attached.answers_beacon_requests()};
   const std::string& relay_name = is_agent        ? context_.settings.relay_name
                                   : is_rack_relay ? forwarder.identity.name
                                                   : attached.relay_name();
@@ -217,6 +219,15 @@ std::vector<Downstream*> SessionTable::list_foreign_downstreams() const {
       downstreams.push_back(daemon.downstream);
   });
   return downstreams;
+}
+
+std::set<DownstreamId> SessionTable::find_beacon_routes(DaemonId daemon_id) const {
+  std::set<DownstreamId> ids;
+  auto entry = find_first({.kind = Kind::kDaemon, .daemon_id = daemon_id});
+  for (; entry != index_.end() && (*entry)->identity.daemon_id == daemon_id; ++entry) {
+    if (can_request_beacon(context_.get_records(), (*entry)->identity)) ids.insert((*entry)->downstream->id);
+  }
+  return ids;
 }
 
 SessionTable::Index::const_iterator SessionTable::find_first(Identity identity) const {

@@ -29,6 +29,8 @@ class SessionTable {
   // `visitor` must not change the table. The first includes sessions that the agent may not speak for.
   void visit_sessions(const std::function<void(const SessionRecord&)>& visitor) const;
   void visit_daemons(const std::function<void(const SessionRecord&)>& visitor) const;
+  // The downstreams that lead to the daemon, if it can be asked for a beacon.
+  std::set<DownstreamId> find_beacon_routes(DaemonId daemon_id) const;
   // At the relay of a rack: the downstreams whose daemons the map now places in another rack.
   std::vector<Downstream*> list_foreign_downstreams() const;
   // Describes a subscriber, an agent or a relay below this one that lacks one of `features`, or returns an empty

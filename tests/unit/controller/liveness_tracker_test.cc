@@ -42,6 +42,7 @@ class Liveness : public testing::Test {
     pb::DaemonNoticeBatch::Entry entry;
     entry.set_relay_name(relay_name);
     entry.set_daemon_id(id);
+    entry.set_answers_beacon_requests(answers_beacon_requests);
     entry.set_instance_id("instance");
     return entry;
   }
@@ -88,6 +89,7 @@ class Liveness : public testing::Test {
 
   std::array<fb::DaemonT, 12> daemons;
   std::string relay_name;  // Of every notice.
+  bool answers_beacon_requests = true;
   RecordSet records;
   LivenessTracker tracker{records, {}};
   ServiceTime now{};
@@ -116,7 +118,41 @@ class LivenessWithRackRelays : public Liveness {
     send_reports({4, 6});
     EXPECT_THAT(list_confirmed_failures(), IsEmpty());
   }
+
+  // Returns the time until daemon 0 fails, or 8 s. It answers every `answer_period`th request, or none if that is 0.
+  ServiceTime run_until_failure(size_t answer_period) {
+    const ServiceTime start_time = now;
+    for (; now < start_time + 8s; now += 10ms) {
+      send_reports({4, 6});
+      if (!tracker.list_failures(now).empty()) break;
+      for (const DaemonId id : tracker.take_beacon_requests(now)) {
+        auto entry = make_entry(id);
+        entry.mutable_notice()->set_beacon(true);
+        ++request_count;
+        if (answer_period > 0 && request_count % answer_period == 0) tracker.add_notice(entry, now);
+      }
+    }
+    return now - start_time;
+  }
+
+  size_t request_count = 0;
 };
+
+TEST_F(LivenessWithRackRelays, ReportsOfOneOtherRackCountOnceTheTargetIgnoresRequestsFor3Seconds) {
+  EXPECT_EQ(run_until_failure(0), 3010ms);
+}
+
+TEST_F(LivenessWithRackRelays, ATargetThatAnswersOneOfSixRequestsStaysUp) {
+  EXPECT_EQ(run_until_failure(6), 8s);
+  EXPECT_EQ(request_count, 16);
+}
+
+TEST_F(LivenessWithRackRelays, ATargetBehindAnEarlierReleaseIsNotAskedForABeacon) {
+  answers_beacon_requests = false;
+  advance_time(1s);
+  EXPECT_EQ(run_until_failure(0), 8s);
+  EXPECT_EQ(request_count, 0);
+}
 
 TEST_F(LivenessWithRackRelays, ReportsOfOneOtherRackCountWithThoseOfASecond) {
   send_reports({8});
