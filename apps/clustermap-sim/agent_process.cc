@@ -62,13 +62,4 @@ void AgentProcess::flush_counts() {
   recorder_.count_generations(count_occurrences("generation_started"), count_occurrences("cause=compaction"));
 }
 
-std::string AgentProcess::read_feeding_relay() const {
-  constexpr std::string_view kField = " relay=";
-  const std::string log = os::read_file(log_file_);
-  const size_t position = log.find(kField, log.rfind("feed_started"));
-  if (position == std::string::npos) return "";
-  const size_t start = position + kField.size();
-  return log.substr(start, log.find(' ', start) - start);
-}
-
 }  // namespace clustermap::sim

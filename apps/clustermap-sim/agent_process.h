@@ -16,8 +16,7 @@ class AgentProcess {
   void restart_without_cache();
   // Counts the feed starts and the generations that the log has gained.
   void flush_counts();
-  // HOST:PORT of the relay that has last started to feed it, or an empty string.
-  std::string read_feeding_relay() const;
+  std::string read_feeding_relay() const { return process_->read_feeding_relay(); }
 
  private:
   Recorder& recorder_;

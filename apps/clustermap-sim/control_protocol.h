@@ -19,7 +19,7 @@ enum class ControlOperation {
   kGetMachineId,  // Returns a string that the processes of one machine share.
   kCreateRelays,  // Takes their names, and returns their addresses.
   kStartRelays,
-  kCountReadyRelays,
+  kCountReadyRelays,    // Takes the addresses of the standalone relays.
   kCountRackFedAgents,  // Takes RackRelayAddresses.
   kStartDaemons,        // Takes Assignment.
   kStartClients,
@@ -37,6 +37,11 @@ enum class ControlOperation {
 
 // By the index of the rack.
 using RackRelayAddresses = std::map<uint32_t, std::vector<std::string>>;
+
+struct RelayAddresses {
+  RackRelayAddresses racks;
+  std::vector<std::string> standalone;
+};
 
 // A subscriber process runs each subscriber whose index, modulo `process_count`, is `process_index`; with agents, each
 // host. With rack relays, a machine runs each rack whose index, modulo `machine_count`, is `machine_index`, and its

@@ -40,6 +40,8 @@ uint32_t get_host_rack(uint32_t host_index);
 uint32_t get_index_in_rack(uint32_t host_index);
 inline constexpr std::string_view kRackRelayNamePrefix = "sim-rack-";
 std::string make_rack_relay_name(uint32_t rack_index, uint32_t relay_index);
+inline constexpr std::string_view kStandaloneRelayNamePrefix = "sim-standalone-";
+std::string make_standalone_relay_name(size_t index);
 
 // Access to one cluster. Every secret derives from the API token, so only its holder can act as the fleet.
 struct ClusterAccess {

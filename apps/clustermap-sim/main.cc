@@ -43,6 +43,10 @@ void add_fleet_options(CLI::App& app, Options& options) {
   app.add_flag("--relays-beside-agents", options.has_relays_beside_agents,
                "With --listen: run a rack's relays on the machine of its agents, instead of two others")
       ->needs("--rack-relays");
+  app.add_option("--standalone-relays", options.standalone_relay_count,
+                 "Relays of one process each between the members and the racks' relays")
+      ->needs("--rack-relays")
+      ->check(CLI::Range(0, 1000));
   app.add_flag("--peering", options.has_peering, "Mark the failed rack out and in again, while its PGs' daemons peer")
       ->needs("--fail-rack-at", "--agents");
   app.add_flag("--load-only", options.is_load_only, "Connect no fleet; --daemons and --clients only size the map")

@@ -42,6 +42,7 @@ struct Options {
   bool uses_agents = false;
   bool uses_rack_relays = false;
   bool has_relays_beside_agents = false;
+  uint32_t standalone_relay_count = 0;
   bool has_peering = false;
   bool is_load_only = false;
   double rate = 200;

@@ -104,7 +104,7 @@ void ProcessPool::accept_processes(const Options& options) {
   }
 }
 
-RackRelayAddresses ProcessPool::create_rack_relays(const std::set<uint32_t>& racks, bool are_beside_agents) {
+RelayAddresses ProcessPool::create_relays(const std::set<uint32_t>& racks, const Options& options) {
   std::map<std::string, std::vector<const Process*>> processes_by_machine;
   const std::vector<nlohmann::json> machine_ids = call_processes(ControlOperation::kGetMachineId);
   for (size_t index = 0; const Process& process : processes_)
@@ -114,9 +114,14 @@ RackRelayAddresses ProcessPool::create_rack_relays(const std::set<uint32_t>& rac
   std::vector<std::vector<std::string>> names(machines_.size());
   for (const uint32_t rack_index : racks) {
     for (uint32_t relay_index = 0; relay_index < kRelaysPerRack; ++relay_index) {
-      const size_t machine_index = (rack_index + (are_beside_agents ? 0 : 1 + relay_index)) % machines_.size();
+      const size_t machine_index =
+          (rack_index + (options.has_relays_beside_agents ? 0 : 1 + relay_index)) % machines_.size();
       names[machine_index].push_back(make_rack_relay_name(rack_index, relay_index));
     }
+  }
+  for (size_t index = 0; index < options.standalone_relay_count; ++index) {
+    // The first machines hold the racks of the daemons.
+    names[machines_.size() - 1 - index % machines_.size()].push_back(make_standalone_relay_name(index));
   }
   for (size_t index = 0; index < machines_.size(); ++index) {
     send_request(machines_[index].front()->channel, ControlOperation::kCreateRelays, names[index]);
@@ -126,10 +131,13 @@ RackRelayAddresses ProcessPool::create_rack_relays(const std::set<uint32_t>& rac
     const nlohmann::json answer = receive_answer(*machines_[index].front());
     for (size_t count = 0; const std::string& name : names[index]) addresses_by_name[name] = answer.at(count++);
   }
-  RackRelayAddresses addresses;
+  RelayAddresses addresses;
+  for (size_t index = 0; index < options.standalone_relay_count; ++index) {
+    addresses.standalone.push_back(addresses_by_name[make_standalone_relay_name(index)]);
+  }
   for (const uint32_t rack_index : racks) {
     for (uint32_t relay_index = 0; relay_index < kRelaysPerRack; ++relay_index) {
-      addresses[rack_index].push_back(addresses_by_name[make_rack_relay_name(rack_index, relay_index)]);
+      addresses.racks[rack_index].push_back(addresses_by_name[make_rack_relay_name(rack_index, relay_index)]);
     }
   }
   return addresses;

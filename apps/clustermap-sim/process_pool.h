@@ -17,9 +17,9 @@ class ProcessPool {
   explicit ProcessPool(const Options& options);
 
   size_t get_process_count() const { return processes_.size(); }
-  // Creates the relays of the racks with these indexes, without starting them.
-  RackRelayAddresses create_rack_relays(const std::set<uint32_t>& racks, bool are_beside_agents);
-  // After create_rack_relays(), all agents of a rack run on one machine.
+  // Creates the standalone relays and those of the racks with these indexes, without starting them.
+  RelayAddresses create_relays(const std::set<uint32_t>& racks, const Options& options);
+  // After create_relays(), all agents of a rack run on one machine.
   void start_daemons(Assignment assignment);
   // Returns the sum of the processes' answers.
   uint64_t sum_answers(ControlOperation operation, const nlohmann::json& argument = nullptr);

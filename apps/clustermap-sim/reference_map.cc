@@ -186,22 +186,30 @@ std::vector<std::string> plan_agents(const ClusterAccess& access, const std::vec
   return plan.take_batches();
 }
 
-std::vector<std::string> plan_rack_relays(const RackRelayAddresses& addresses, const RecordReader& records) {
+std::vector<std::string> plan_relays(const RelayAddresses& addresses, const RecordReader& records) {
   BatchPlan plan(kRelayBatchSize);
   std::set<std::string, std::less<>> keys;
-  for (const auto& [rack_index, rack_addresses] : addresses) {
+  const auto add_relay = [&](const std::string& name, nlohmann::json command) {
+    keys.insert(map::make_relay_key(name));
+    command.update({{"type", "relay.add"}, {"name", name}});
+    plan.add_command(command.dump());
+  };
+  for (size_t index = 0; const std::string& address : addresses.standalone) {
+    add_relay(make_standalone_relay_name(index++), {{"address", address}});
+  }
+  for (const auto& [rack_index, rack_addresses] : addresses.racks) {
     for (uint32_t index = 0; const std::string& address : rack_addresses) {
-      const std::string name = make_rack_relay_name(rack_index, index++);
-      keys.insert(map::make_relay_key(name));
-      plan.add_command(fmt::format(R"({{"type":"relay.add","name":"{}","address":"{}","rack":"{}"}})", name, address,
-                                   make_rack_name(rack_index)));
+      add_relay(make_rack_relay_name(rack_index, index++),
+                {{"address", address}, {"rack", make_rack_name(rack_index)}});
     }
   }
-  records.scan_records(map::make_relay_key(kRackRelayNamePrefix), {}, [&](std::string_view key, std::string_view) {
-    if (!keys.contains(key))
-      plan.add_command(fmt::format(R"({{"type":"relay.remove","name":"{}"}})", key.substr(map::kRelayPrefix.size())));
-    return true;
-  });
+  for (const std::string_view prefix : {kRackRelayNamePrefix, kStandaloneRelayNamePrefix}) {
+    records.scan_records(map::make_relay_key(prefix), {}, [&](std::string_view key, std::string_view) {
+      if (!keys.contains(key))
+        plan.add_command(fmt::format(R"({{"type":"relay.remove","name":"{}"}})", key.substr(map::kRelayPrefix.size())));
+      return true;
+    });
+  }
   return plan.take_batches();
 }
 

@@ -58,6 +58,6 @@ std::vector<std::string> plan_contents(const ClusterAccess& access, const MapSiz
 std::vector<std::string> plan_agents(const ClusterAccess& access, const std::vector<uint32_t>& hosts, bool uses_racks,
                                      const RecordReader& records);
 // Also removes every other relay that a simulator has added.
-std::vector<std::string> plan_rack_relays(const RackRelayAddresses& addresses, const RecordReader& records);
+std::vector<std::string> plan_relays(const RelayAddresses& addresses, const RecordReader& records);
 
 }  // namespace clustermap::sim

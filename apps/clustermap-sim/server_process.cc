@@ -44,4 +44,13 @@ void ServerProcess::handle_exit(int wait_status) {
   restart_timer_.start_once(kRestartDelay, [this] { start_process(); });
 }
 
+std::string ServerProcess::read_feeding_relay() const {
+  constexpr std::string_view kField = " relay=";
+  const std::string log = os::read_file(plan_.log_file);
+  const size_t position = log.find(kField, log.rfind("feed_started"));
+  if (position == std::string::npos) return "";
+  const size_t start = position + kField.size();
+  return log.substr(start, log.find(' ', start) - start);
+}
+
 }  // namespace clustermap::sim

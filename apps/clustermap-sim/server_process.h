@@ -27,6 +27,9 @@ class ServerProcess {
   ServerProcess(net::EventLoop& loop, Recorder& recorder, Plan plan);
 
   void kill_process() const { process_->send_signal(SIGKILL); }
+  const Plan& get_plan() const { return plan_; }
+  // HOST:PORT of the relay that has last started to feed it, or an empty string.
+  std::string read_feeding_relay() const;
 
  private:
   void start_process();

@@ -74,8 +74,8 @@ class Simulation {
           list_hosts(options_.daemon_count, std::max(options_.client_count, std::min(options_.stalled_count, 1U)));
       run_.agent_count = hosts.size();
       apply_setup_commands(plan_agents(access_, hosts, options_.uses_rack_relays, observer_->get_state().records));
-      if (options_.uses_rack_relays) create_rack_relays(hosts);
-      apply_setup_commands(plan_rack_relays(relay_addresses_, observer_->get_state().records));
+      if (options_.uses_rack_relays) create_relays(hosts);
+      apply_setup_commands(plan_relays(relay_addresses_, observer_->get_state().records));
     }
     if (options_.has_peering) apply_setup_commands({R"({"type":"feature.require","feature":"acting_sets"})"});
     remove_temporary_records();
@@ -84,15 +84,15 @@ class Simulation {
         submit_commands(access_, {Workload::format_injection_probe()}, timeout_).front().outcome.error_code == "fault";
   }
 
-  void create_rack_relays(const std::vector<uint32_t>& hosts) {
+  void create_relays(const std::vector<uint32_t>& hosts) {
     if (const std::filesystem::path file = get_authority_key_file(access_.config);
         options_.listen_address.empty() && !exists(file)) {
       throw std::runtime_error("--rack-relays needs " + file.string());
     }
     std::set<uint32_t> racks;
     std::ranges::transform(hosts, std::inserter(racks, racks.end()), get_host_rack);
-    relay_addresses_ = processes_.create_rack_relays(racks, options_.has_relays_beside_agents);
-    run_.relay_count = racks.size() * kRelaysPerRack;
+    relay_addresses_ = processes_.create_relays(racks, options_);
+    run_.relay_count = racks.size() * kRelaysPerRack + options_.standalone_relay_count;
   }
 
   // Repeats `operation` until its answers add up to `expected_count`. The timeout restarts whenever their sum grows.
@@ -126,9 +126,10 @@ class Simulation {
   void start_fleet() {
     if (options_.is_load_only) return;
     if (options_.uses_rack_relays) {
-      fmt::print("Starting {} relays in {} racks\n", run_.relay_count, relay_addresses_.size());
+      fmt::print("Starting {} relays for {} racks\n", run_.relay_count, relay_addresses_.racks.size());
       processes_.call_processes(ControlOperation::kStartRelays);
-      wait_for_count("relays have the map", run_.relay_count, ControlOperation::kCountReadyRelays);
+      wait_for_count("relays have the map and their upstream", run_.relay_count, ControlOperation::kCountReadyRelays,
+                     relay_addresses_.standalone);
     }
     run_.subscriber_count = options_.daemon_count + options_.client_count;
     run_.process_count = processes_.get_process_count();
@@ -146,7 +147,7 @@ class Simulation {
     wait_for_fleet();
     if (!options_.uses_rack_relays) return;
     wait_for_count("agents are fed by their rack's relays", run_.agent_count, ControlOperation::kCountRackFedAgents,
-                   relay_addresses_);
+                   relay_addresses_.racks);
   }
 
   // The timeout restarts whenever more subscribers are ready than before.
@@ -401,7 +402,7 @@ class Simulation {
     processes_.call_processes(ControlOperation::kResumeStalled);
     if (options_.stalled_count > 0) wait_for_convergence("stalled", last_epoch);
     if (options_.uses_rack_relays)
-      run_.rack_fed_agent_count = processes_.sum_answers(ControlOperation::kCountRackFedAgents, relay_addresses_);
+      run_.rack_fed_agent_count = processes_.sum_answers(ControlOperation::kCountRackFedAgents, relay_addresses_.racks);
     run_.measurements = processes_.collect_measurements();
     run_.machine_arrivals = processes_.get_machine_arrivals();
     run_.clock_error = processes_.get_clock_error();
@@ -419,7 +420,7 @@ class Simulation {
     remove_temporary_records();
     processes_.call_processes(ControlOperation::kStopSubscribers);
     expect_progress("every daemon has shut down", [&] { return processes_.get_progress().up_count == 0; });
-    submit_commands(access_, plan_rack_relays({}, observer_->get_state().records), timeout_);
+    submit_commands(access_, plan_relays({}, observer_->get_state().records), timeout_);
   }
 
   void wait_for_load_time(double seconds) {
@@ -469,7 +470,7 @@ class Simulation {
   std::mt19937_64 random_engine_;
   std::vector<DaemonId> survivor_ids_;  // Daemons that have not failed. The last one fails next.
   ProcessPool processes_;
-  RackRelayAddresses relay_addresses_;
+  RelayAddresses relay_addresses_;
   std::optional<Observer> observer_;
   std::optional<BackgroundLoad> load_;
   std::vector<PeeringWave::RackPg> rack_pgs_;

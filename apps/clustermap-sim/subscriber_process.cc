@@ -7,7 +7,7 @@
 #include <deque>
 
 #include "clustermap-sim/deployment.h"
-#include "clustermap-sim/rack_relays.h"
+#include "clustermap-sim/relay_processes.h"
 
 namespace clustermap::sim {
 namespace {
@@ -46,7 +46,7 @@ class SubscriberProcess {
         relays_.start_relays();
         break;
       case ControlOperation::kCountReadyRelays:
-        return relays_.count_ready_relays();
+        return relays_.count_ready_relays(argument);
       case ControlOperation::kCountRackFedAgents:
         return deployment_->count_rack_fed_agents(argument);
       case ControlOperation::kGetProgress:
@@ -245,7 +245,7 @@ class SubscriberProcess {
   ClusterAccess access_;
   Assignment assignment_;
   Recorder recorder_;
-  RackRelays relays_;
+  RelayProcesses relays_;
   std::string machine_id_;
   std::unique_ptr<Deployment> deployment_;
   bool is_stalled_ = false;

@@ -13,8 +13,8 @@ constexpr Duration kStableDuration = 2s;
 // After a relay has refused the subscriber, or has ended its feed at once. That may never change.
 constexpr Backoff kRefusalDelay{25ms, 2s};
 constexpr Duration kMaxRebalanceDelay = 40s;
-// Such an attempt costs nobody outside the rack anything.
-constexpr Duration kMaxRackReturnDelay = 2s;
+// Such an attempt costs the members nothing.
+constexpr Duration kMaxFallbackRebalanceDelay = 2s;
 // This many standalone relays are tried for a standby before any member.
 constexpr size_t kStandaloneStandbyCandidates = 6;
 // A search tries this many relays. It waits this long for a greeting, and up to as long before its first attempt.
@@ -176,8 +176,8 @@ std::optional<net::Endpoint> AttemptSchedule::start_rebalance(const RelayOrder& 
   return rebalance_endpoint_;
 }
 
-void AttemptSchedule::set_outside_rack(bool is_outside_rack, TimePoint now) {
-  if (std::exchange(is_outside_rack_, is_outside_rack) != is_outside_rack) schedule_rebalance(now);
+void AttemptSchedule::set_on_fallback(bool is_on_fallback, TimePoint now) {
+  if (std::exchange(is_on_fallback_, is_on_fallback) != is_on_fallback) schedule_rebalance(now);
 }
 
 Duration AttemptSchedule::draw_duration(Duration minimum, Duration maximum) {
@@ -190,7 +190,7 @@ Duration AttemptSchedule::draw_probe_delay(const Backoff& backoff, int doubling_
 }
 
 void AttemptSchedule::schedule_rebalance(TimePoint now) {
-  const Duration max_delay = is_outside_rack_ ? kMaxRackReturnDelay : kMaxRebalanceDelay;
+  const Duration max_delay = is_on_fallback_ ? kMaxFallbackRebalanceDelay : kMaxRebalanceDelay;
   rebalance_time_ = now + draw_duration(max_delay / 4, max_delay);
 }
 

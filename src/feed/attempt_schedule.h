@@ -58,8 +58,8 @@ class AttemptSchedule {
   std::optional<net::Endpoint> start_rebalance(const RelayOrder& order, const net::Endpoint& feed,
                                                const net::Endpoint* standby, TimePoint now);
   void schedule_rebalance(TimePoint now);
-  // Rebalances are frequent while a link leaves the rack although a relay of the rack is unused.
-  void set_outside_rack(bool is_outside_rack, TimePoint now);
+  // Rebalances are frequent while an agent skips a relay of its rack, or a relay skips the standalone relays.
+  void set_on_fallback(bool is_on_fallback, TimePoint now);
 
  private:
   std::optional<net::Endpoint> continue_search(const RelayOrder& order,
@@ -75,7 +75,7 @@ class AttemptSchedule {
   TimePoint goal_time_;  // Of the latest change of `goal_`, or start of a feed.
   TimePoint attempt_time_;
   bool keeps_attempt_time_ = false;  // A new goal adds no delay to it.
-  bool is_outside_rack_ = false;
+  bool is_on_fallback_ = false;
   bool is_search_complete_ = false;
   TimePoint search_time_;                          // Of the next attempt of a search.
   std::vector<net::Endpoint> searched_endpoints_;  // They have failed or declined since the feed was last stable.

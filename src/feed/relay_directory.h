@@ -71,6 +71,10 @@ class RelayDirectory {
   RelayOrder get_order(uint64_t seed) const;
   size_t get_rack_relay_count() const { return rack_relays_.size(); }
   bool is_rack_relay(const net::Endpoint& endpoint) const { return std::ranges::count(rack_relays_, endpoint) > 0; }
+  // Whether the owner is a relay that has standalone relays to follow, and `upstream` is none of them.
+  bool skips_standalone_tier(const net::Endpoint& upstream) const {
+    return !relay_name_.empty() && !standalone_relays_.empty() && std::ranges::count(standalone_relays_, upstream) == 0;
+  }
 
  private:
   void read_relays(const RecordReader& records);

@@ -307,7 +307,7 @@ void Subscriber::update_state(TimePoint now) {
   failover_detector_.observe_links(feeding_.get(), has_standby() ? standby_.get() : nullptr, now);
   update_mirror(now);
   schedule_.set_goal(find_goal(now), now);
-  schedule_.set_outside_rack(is_outside_rack(), now);
+  schedule_.set_on_fallback(is_on_fallback(), now);
   if (is_connected() && !is_feed_suspect(now)) schedule_.record_confirmation(feeding_->get_confirmation_time());
   update_deadline(now);
 }

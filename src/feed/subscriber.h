@@ -106,7 +106,7 @@ class Subscriber {
   TimePoint get_standby_suspect_time(TimePoint now) const;
   // The time from which neither link is likely to supply a new epoch, or TimePoint::max().
   TimePoint get_outage_time() const;
-  bool is_outside_rack() const;
+  bool is_on_fallback() const;
   bool is_standby_obsolete(TimePoint now) const;
   bool can_complete_rebalance(TimePoint now) const;
   TimePoint get_timeout_time(const SubscriberLink& link) const;

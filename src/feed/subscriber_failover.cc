@@ -240,9 +240,10 @@ TimePoint Subscriber::get_outage_time() const {
   return std::max(feeding_->get_outage_time(), standby_ ? standby_->get_outage_time() : TimePoint::min());
 }
 
-bool Subscriber::is_outside_rack() const {
+bool Subscriber::is_on_fallback() const {
   const RelayDirectory& relays = context_.relays;
-  if (relays.get_rack_relay_count() == 0 || !feeding_) return false;
+  if (!feeding_) return false;
+  if (relays.get_rack_relay_count() == 0) return relays.skips_standalone_tier(feeding_->get_endpoint());
   return !relays.is_rack_relay(feeding_->get_endpoint()) ||
          (standby_ && relays.get_rack_relay_count() > 1 && !relays.is_rack_relay(standby_->get_endpoint()));
 }

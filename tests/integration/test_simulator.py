@@ -162,6 +162,15 @@ def test_rack_relays_feed_every_agent_of_joined_machines(cluster, start_simulato
         machine.wait_for_exit()
 
 
+def test_standalone_relays_feed_the_relays_of_the_racks(cluster, start_simulator):
+    arguments = ("--agents", "--rack-relays", "--daemons", 4, "--clients", 60, "--rate", 50, "--duration", 2)
+    # The load starts only when each of the racks' eight relays follows a standalone one.
+    report = start_simulator(cluster, *arguments, "--standalone-relays", 2).read_report()
+    assert report["rack_relays"]["relay_count"] == 10
+    assert report["propagation_ms"]["count"] == report["commands"]["applied"] > 0
+    assert cluster.members[0].get("/v1/relays?consistency=linearizable").json["items"] == []
+
+
 def test_only_a_partitioned_rack_goes_down_in_a_fleet_with_shared_identities(cluster, start_simulator):
     arguments = ("--agents", "--identities", 7, "--duration", 4, "--partition-rack-at", 0)
     report = start_simulator(cluster, *SMALL_FLEET, *arguments).read_report()

@@ -1,4 +1,4 @@
-#include "clustermap-sim/rack_relays.h"
+#include "clustermap-sim/relay_processes.h"
 
 #include <fmt/format.h>
 
@@ -23,9 +23,11 @@ std::optional<UniqueDescriptor> try_listen(const net::Endpoint& endpoint) try {
   return std::nullopt;
 }
 
+bool is_standalone(std::string_view name) { return name.find(kStandaloneRelayNamePrefix) != std::string_view::npos; }
+
 }  // namespace
 
-uint16_t RackRelays::allocate_port() {
+uint16_t RelayProcesses::allocate_port() {
   for (uint16_t port = std::max<uint16_t>(last_port_ + 1, kFirstPort); port < kEndPort; ++port) {
     std::optional<UniqueDescriptor> listener = try_listen({host_, port});
     if (port % kPortRangeSize != 0) {
@@ -39,7 +41,7 @@ uint16_t RackRelays::allocate_port() {
   throw std::runtime_error(fmt::format("{} has no free port from {} to {} for a relay", host_, kFirstPort, kEndPort));
 }
 
-std::string RackRelays::create_relay(const std::string& name) {
+std::string RelayProcesses::create_relay(const std::string& name) {
   const ClientConfig& config = access_.config;
   const server::CertifiedKey authority =
       server::find_authority(os::read_file(config.ca_file), os::read_file(get_authority_key_file(config)));
@@ -56,11 +58,12 @@ std::string RackRelays::create_relay(const std::string& name) {
   for (size_t index = 0; index < config.members.size(); ++index) {
     text += fmt::format("{} = {:?}\n", index + 1, net::format_endpoint(config.members[index]));
   }
+  if (is_standalone(name)) text += "[relay]\nprocess_count = 1\n";  // It shares its machine.
   os::write_file(directory / "config.toml", text);
   return address;
 }
 
-void RackRelays::start_relays() {
+void RelayProcesses::start_relays() {
   for (const std::filesystem::path& directory : directories_) {
     processes_.emplace_back(loop_, recorder_,
                             ServerProcess::Plan{.arguments = {"relay", "--config", directory / "config.toml"},
@@ -69,13 +72,16 @@ void RackRelays::start_relays() {
   }
 }
 
-size_t RackRelays::count_ready_relays() const {
-  return std::ranges::count_if(directories_, [](const std::filesystem::path& directory) {
-    return os::read_file(directory / "log").find("map_received") != std::string::npos;
+size_t RelayProcesses::count_ready_relays(const std::vector<std::string>& standalone_addresses) const {
+  return std::ranges::count_if(processes_, [&](const ServerProcess& process) {
+    const ServerProcess::Plan& plan = process.get_plan();
+    return os::read_file(plan.log_file).find("map_received") != std::string::npos &&
+           (standalone_addresses.empty() || is_standalone(plan.description) ||
+            std::ranges::count(standalone_addresses, process.read_feeding_relay()) > 0);
   });
 }
 
-void RackRelays::restart_exited_relays() {
+void RelayProcesses::restart_exited_relays() {
   if (processes_.empty() || get_time_ns() < next_check_time_) return;
   next_check_time_ = get_time_ns() + ServerProcess::kCheckInterval;
   loop_.post([this] { loop_.stop(); });

@@ -8,10 +8,10 @@
 
 namespace clustermap::sim {
 
-// Runs `clustermapd relay` for the relays of racks that are assigned to this machine, until it is destroyed.
-class RackRelays {
+// Runs `clustermapd relay` for the relays that are assigned to this machine, until it is destroyed.
+class RelayProcesses {
  public:
-  RackRelays(Recorder& recorder, const Options& options, const ClusterAccess& access, std::string host)
+  RelayProcesses(Recorder& recorder, const Options& options, const ClusterAccess& access, std::string host)
       : recorder_(recorder), options_(options), access_(access), host_(std::move(host)) {}
 
   // Creates the directory of the relay `name`, with a certificate from the ca.key beside the configuration's `ca_file`.
@@ -19,8 +19,9 @@ class RackRelays {
   std::string create_relay(const std::string& name);
   // The map must list them by now.
   void start_relays();
-  // Those that have received the map.
-  size_t count_ready_relays() const;
+  // Those that have received the map. That of a rack must also be fed by one of `standalone_addresses`, if there are
+  // any.
+  size_t count_ready_relays(const std::vector<std::string>& standalone_addresses) const;
   // Never blocks.
   void restart_exited_relays();
 
