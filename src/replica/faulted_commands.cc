@@ -12,6 +12,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Backoff kRetryBackoff{1min, 1h};
+constexpr Backoff kMachineFaultBackoff{1s, 1min};
 // Each has up to 32 KiB of keys. The fault tokens still limit a command that has been evicted.
 constexpr size_t kMaxFaultCount = 1024;
 
@@ -54,8 +55,11 @@ void FaultedCommands::add_fault(const pb::CommandResult& result, const std::stri
   // A fault that has outlasted one change of its records would otherwise recur with each further change.
   fault.input_keys = list_input_keys(fault.count == 0 ? reproducer : "");
   fault.input_digest = compute_input_digest(fault.input_keys, records);
-  fault.map_digest = compute_map_digest(records);
-  fault.retry_time = now + std::chrono::ceil<paxos::Duration>(kRetryBackoff.get_delay(fault.count++));
+  const std::string& kind = result.error().fault().kind();
+  const bool is_deterministic = kind != kSandboxFailure && kind != "divergent";
+  fault.map_digest = is_deterministic ? std::optional(compute_map_digest(records)) : std::nullopt;
+  const Backoff& backoff = is_deterministic ? kRetryBackoff : kMachineFaultBackoff;
+  fault.retry_time = now + std::chrono::ceil<paxos::Duration>(backoff.get_delay(fault.count++));
   if (faults_.size() > kMaxFaultCount) {
     faults_.erase(std::ranges::min_element(faults_, {}, [](const auto& entry) { return entry.second.command_index; }));
   }
@@ -74,8 +78,8 @@ std::optional<pb::CommandError> FaultedCommands::check_repetition(const pb::Comm
   pb::CommandError error =
       make_error(ErrorCode::kFaultRateLimited,
                  fmt::format("the same command faulted at log_index {}; see GET /v1/faults. Retry after an upgrade, "
-                             "or in {} s if the map has changed",
-                             fault->command_index, retry_seconds));
+                             "or in {} s{}",
+                             fault->command_index, retry_seconds, fault->map_digest ? " if the map has changed" : ""));
   error.set_retry_after_seconds(retry_seconds);
   return error;
 }

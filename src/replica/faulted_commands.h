@@ -15,7 +15,9 @@ namespace clustermap::replica {
 // - at once after the module has changed,
 // - at once after a published record that its first fault read has changed,
 // - and otherwise once the map has changed and a delay has passed, which doubles with each fault. A fault does not name
-//   the keys that it found absent, and a crashed worker names no record at all.
+//   the keys that it found absent.
+// A worker crash or a divergence may instead be the fault of machines. Its delay starts at a second and needs no
+// change, so after their repair a valid command waits at most about as long as they have failed.
 class FaultedCommands {
  public:
   // `reproducer` is that of the fault. `records` are the installed ones.
@@ -34,8 +36,8 @@ class FaultedCommands {
     int count = 0;
     paxos::Duration retry_time{};
     std::vector<std::string> input_keys;
-    Digest input_digest{};  // Of the records with `input_keys`.
-    Digest map_digest{};
+    Digest input_digest{};             // Of the records with `input_keys`.
+    std::optional<Digest> map_digest;  // Absent if the same map may give another result.
   };
   using Key = std::pair<std::string, std::string>;  // The principal and the SHA-256 of the body.
 

@@ -71,7 +71,8 @@ void Client::handle_answer(Request& request, const pb::SubmitAnswer& answer) {
   }
   if (answer.has_refused()) {
     scheduler_.record_event("answer_refused", "request={} {}", request_id, answer.refused().message());
-    request.is_body_blocked = request.command.body().starts_with('!') && answer.refused().retry_after_seconds() > 20;
+    request.is_body_blocked =
+        request.command.body().starts_with('!') && answer.refused().message().starts_with("the same command faulted");
     if (++request.refusal_count == request.attempt_count) cluster_.get_checker().record_refusal(request_id);
     return;
   }

@@ -18,11 +18,12 @@ class FaultedCommandsTest : public testing::Test {
     return result;
   }
 
-  void add_fault(const std::string& body = "poison") {
+  void add_fault(const std::string& body = "poison", const std::string& kind = "memory_exhausted") {
     pb::Reproducer reproducer;
     for (const char* key : {"p/input", "s/counter"}) reproducer.add_records()->set_key(key);
     pb::CommandResult result = make_result(body);
     result.set_command_index(++command_index);
+    result.mutable_error()->mutable_fault()->set_kind(kind);
     commands.add_fault(result, reproducer.SerializeAsString(), records, now);
   }
 
@@ -70,6 +71,17 @@ TEST_F(FaultedCommandsTest, OtherChangesPermitARetryAfterADelayThatDoubles) {
     EXPECT_TRUE(is_refused());
     now += 1s;
     EXPECT_FALSE(is_refused());
+  }
+}
+
+TEST_F(FaultedCommandsTest, AFaultThatMachinesMayHaveCausedIsRetriedSoonOnTheSameMap) {
+  for (const char* kind : {"sandbox_failure", "divergent"}) {
+    for (const auto delay : {1s, 2s, 4s}) {
+      add_fault(kind, kind);
+      EXPECT_TRUE(is_refused(kind));
+      now += delay;
+      EXPECT_FALSE(is_refused(kind));
+    }
   }
 }
 
