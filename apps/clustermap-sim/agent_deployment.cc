@@ -1,7 +1,5 @@
 #include <fmt/format.h>
-#include <sched.h>
 #include <sys/epoll.h>
-#include <sys/resource.h>
 
 #include <deque>
 
@@ -21,15 +19,6 @@ constexpr TimeNs kMaxLookupBacklog = 20'000'000;
 // Bounds the delay that a burst of socket events adds to the observation of an epoch.
 constexpr int kMaxEventsPerPoll = 64;
 constexpr size_t kCacheLineBytes = 64;
-
-// This process replaces thousands, but the scheduler would give it the share of one agent, and its wait for a core
-// would count as propagation. Agents and relays do not inherit the priority. Without CAP_SYS_NICE it stays unchanged.
-void raise_priority() {
-  constexpr int kNiceness = -10;
-  const sched_param parameters{};
-  if (sched_setscheduler(0, SCHED_OTHER | SCHED_RESET_ON_FORK, &parameters) == 0)
-    setpriority(PRIO_PROCESS, 0, kNiceness);
-}
 
 class AttachedSubscriber;
 
@@ -178,9 +167,7 @@ class AttachedSubscriber final : public Subscriber {
 class AgentDeployment final : public Deployment {
  public:
   AgentDeployment(Recorder& recorder, const Options& options, const ClusterAccess& access)
-      : recorder_(recorder), options_(options), access_(access) {
-    if (options.has_joined) raise_priority();
-  }
+      : recorder_(recorder), options_(options), access_(access) {}
 
   void process_events(bool skips_stalled_subscribers) override {
     handle_socket_events(epoll_);
