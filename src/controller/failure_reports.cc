@@ -197,18 +197,20 @@ BatchSchedule::Evidence FailureReports::get_evidence() const {
   return evidence;
 }
 
-// The relay of one rack could have written all of these reports. They count against a daemon of another rack only if
-// the daemon supports them: it has missed a beacon, or cannot reach that rack either.
-bool FailureReports::may_be_forged(DaemonId target_id, ReportGraph& graph) const {
+// If the relay of one rack could have written all reports against a daemon of another, they count only if the daemon
+// supports them: it has missed a beacon, or cannot reach that rack either. Returns nullopt if they do not count.
+std::optional<ServiceTime> FailureReports::find_verification_delay(DaemonId target_id, ReportGraph& graph) const {
   const ReportGraph::Daemon& target = graph.get_daemon(target_id);
   const ReportGraph::Rack* source = nullptr;
   for (const auto& [reporter_id, report] : targets_.at(target_id).reports) {
     if (report.is_void) continue;
     const ReportGraph::Rack* rack = graph.get_daemon(reporter_id).rack;
-    if (!report.is_from_rack_relay || rack == target.rack || (source != nullptr && rack != source)) return false;
+    if (!report.is_from_rack_relay || rack == target.rack || (source != nullptr && rack != source))
+      return ServiceTime();
     source = rack;
   }
-  return source != nullptr && !silent_ids_.contains(target_id) && !target.reported_racks.contains(source);
+  if (source == nullptr || silent_ids_.contains(target_id)) return ServiceTime();
+  return target.reported_racks.contains(source) ? std::optional(kReciprocalDelay) : std::nullopt;
 }
 
 void FailureReports::drop_obsolete_reports(ReportGraph& graph, ServiceTime now) {
@@ -224,7 +226,7 @@ void FailureReports::drop_obsolete_reports(ReportGraph& graph, ServiceTime now) 
     for (auto& [reporter_id, report] : target.reports) {
       ReportGraph::Daemon& reporter = graph.get_daemon(reporter_id);
       report.is_void |= !reporter.is_up();
-      if (!report.is_void) reporter.reported_racks.insert(daemon.rack);
+      if (!report.is_void && now >= report.first_time + kReciprocalDelay) reporter.reported_racks.insert(daemon.rack);
     }
     ++item;
   }
@@ -235,13 +237,14 @@ void FailureReports::evaluate_reports(ServiceTime now) {
   drop_obsolete_reports(graph, now);
   unverified_ids_.clear();
   for (const auto& [id, target] : targets_) {
-    if (may_be_forged(id, graph)) {
-      unverified_ids_.push_back(id);
-      continue;
-    }
+    const std::optional<ServiceTime> delay = find_verification_delay(id, graph);
+    if (delay != ServiceTime()) unverified_ids_.push_back(id);
+    if (!delay) continue;
     ReportGraph::Daemon& daemon = graph.get_daemon(id);
     for (const auto& [reporter_id, report] : target.reports) {
-      if (!report.is_void) daemon.reporters.emplace_back(&graph.get_daemon(reporter_id), report.first_time);
+      const ServiceTime start_time = report.first_time + *delay;
+      if (!report.is_void && start_time <= now)
+        daemon.reporters.emplace_back(&graph.get_daemon(reporter_id), start_time);
     }
     graph.count_reporters(daemon);
   }

@@ -18,6 +18,9 @@ class FailureReports {
   static constexpr ServiceTime kShortDelay{2000};
   // The wait if a reporter may itself be cut off.
   static constexpr ServiceTime kLongDelay{10'000};
+  // The further wait of reports that only the target's own report supports. It exceeds the time until a real failure,
+  // which the target may be reporting, is committed.
+  static constexpr ServiceTime kReciprocalDelay{4000};
 
   static constexpr size_t kMaxReportsPerTarget = 256;
 
@@ -63,9 +66,9 @@ class FailureReports {
     std::map<DaemonId, Report> reports;  // By reporter.
   };
 
-  // Also records in `graph` which racks each daemon reports.
+  // Also records in `graph` which racks each daemon has reported for kReciprocalDelay.
   void drop_obsolete_reports(ReportGraph& graph, ServiceTime now);
-  bool may_be_forged(DaemonId target_id, ReportGraph& graph) const;
+  std::optional<ServiceTime> find_verification_delay(DaemonId target_id, ReportGraph& graph) const;
 
   const RecordReader& records_;
   ServiceTime report_lifetime_;

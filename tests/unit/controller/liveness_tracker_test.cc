@@ -170,11 +170,13 @@ TEST_F(LivenessWithRackRelays, ReportsOfOneOtherRackCountOnceTheTargetMissesABea
   }
 }
 
-TEST_F(LivenessWithRackRelays, ReportsOfOneOtherRackCountIfTheTargetReportsThatRack) {
+// A shorter report may be about a real failure in that rack, which must not let the relay mark its reporters down.
+TEST_F(LivenessWithRackRelays, ReportsOfOneOtherRackCountIfTheTargetKeepsReportingThatRack) {
   auto entry = make_entry(0);
   entry.mutable_notice()->mutable_failure_report()->set_target_id(4);
   entry.mutable_notice()->mutable_failure_report()->set_target_up_from_epoch(kBootEpoch);
   tracker.add_notice(entry, now);
+  EXPECT_THAT(list_confirmed_failures(), IsEmpty());
   EXPECT_THAT(list_confirmed_failures(), ElementsAre(HasSubstr(R"("id":0)")));
 }
 
