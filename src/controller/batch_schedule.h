@@ -19,8 +19,7 @@ class BatchSchedule {
     bool is_conclusive;                            // No further command is in sight, so kGatherDelay is omitted.
   };
 
-  // Three of these exceed 2 s by the jitter of the reports' delivery. One leaves 70 ms of 750 ms for the commit.
-  static constexpr ServiceTime kBatchInterval{680};
+  static constexpr ServiceTime kBatchInterval{700};
   static constexpr ServiceTime kGatherDelay{20};
   static constexpr size_t kMaxBatchSize = 1000;
   static constexpr Backoff kRetryBackoff{std::chrono::seconds(1), std::chrono::seconds(30)};

@@ -43,7 +43,7 @@ TEST(BatchSchedule, SendsTheFirstAndTheLastOfABurstPromptly) {
   const auto submissions = run_schedule(make_arrivals(201, 10ms));
   ASSERT_EQ(submissions.size(), 4);
   EXPECT_EQ(submissions.front().time, 20ms);
-  EXPECT_EQ(submissions.back().time, 2040ms);
+  EXPECT_EQ(submissions.back().time, 2100ms);
   EXPECT_EQ(submissions.back().bodies.back(), "200");
 }
 
@@ -56,10 +56,10 @@ TEST(BatchSchedule, CountsTheIntervalsOfABurstFromItsFirstReport) {
   arrivals.erase(arrivals.begin(), arrivals.find(400ms));
   const auto submissions = run_schedule(arrivals, {.first_report_time = 0ms});
   ASSERT_EQ(submissions.size(), 4);
-  EXPECT_EQ(submissions.back().time, 2040ms);
+  EXPECT_EQ(submissions.back().time, 2100ms);
 }
 
-TEST(BatchSchedule, GroupsAnyTwoSecondsOfCommandsIntoFourBatchesAndDelaysNoneByOver680Ms) {
+TEST(BatchSchedule, GroupsAnyTwoSecondsOfCommandsIntoFourBatchesAndDelaysNoneByOver700Ms) {
   for (uint32_t seed = 0; seed < 2000; ++seed) {
     std::mt19937 random_engine(seed);
     // The reports arrive from 3 s to 5 s. In half of the runs, each counts only after 2 s.
@@ -74,7 +74,7 @@ TEST(BatchSchedule, GroupsAnyTwoSecondsOfCommandsIntoFourBatchesAndDelaysNoneByO
       const auto submissions = run_schedule(arrivals, {report_time, seed % 2 == 0});
       ASSERT_LE(submissions.size(), 4) << seed;
       for (const auto& [time, bodies] : submissions) {
-        for (const std::string& body : bodies) ASSERT_LE(time - ServiceTime(std::stoi(body)), 680ms) << seed;
+        for (const std::string& body : bodies) ASSERT_LE(time - ServiceTime(std::stoi(body)), 700ms) << seed;
       }
     }
   }
