@@ -32,6 +32,11 @@ size_t get_max_pending_bytes(const pb::ReplicaRequest::Submit& submit) {
   return kMaxPendingBytes + (std::ranges::all_of(submit.commands(), is_priority) ? kPriorityReserveBytes : 0);
 }
 
+// Also true if the leader has declined the attempt.
+bool is_refusal(const pb::ForwardReply& reply) {
+  return std::ranges::all_of(reply.reply().answers(), &pb::SubmitAnswer::has_refused);
+}
+
 }  // namespace
 
 pb::CommandError make_no_quorum_error(MemberId member_id) {
@@ -64,7 +69,7 @@ std::optional<pb::CommandError> Forwarder::find_reason_to_fail(const Submission&
   if (leader_id == 0 && context_.now - last_leader_time >= kElectionWaitTimeout) {
     return make_no_quorum_error(context_.member_id);
   }
-  if (!submission.is_in_flight && !submission.has_unanswered_attempt && age >= kElectionWaitTimeout &&
+  if (!submission.is_in_flight && !has_open_attempt(submission) && age >= kElectionWaitTimeout &&
       (leader_id == 0 || submission.decline_reason)) {
     return submission.decline_reason.value_or(make_no_quorum_error(context_.member_id));
   }
@@ -97,12 +102,18 @@ void Forwarder::send_submissions(MemberId leader_id, Duration last_leader_time) 
   last_visited_attempt_ = last_attempt_;
 }
 
+bool Forwarder::has_open_attempt(const Submission& submission) const {
+  return std::ranges::any_of(submission.superseded_attempts,
+                             [this](uint64_t attempt) { return open_attempts_.contains(attempt); });
+}
+
 void Forwarder::send_attempt(Submissions::iterator position, MemberId leader_id) {
   auto map_node = submissions_.extract(position);
   map_node.key() = ++last_attempt_;
   Submission& submission = submissions_.insert(submissions_.end(), std::move(map_node))->second;
-  submission.has_unanswered_attempt = submission.has_unanswered_attempt || submission.is_in_flight;
-  submission.is_in_flight = true;
+  if (std::exchange(submission.is_in_flight, true)) {
+    open_attempts_.insert(submission.superseded_attempts.emplace_back(submission.message.forward().attempt()));
+  }
   submission.next_attempt_time =
       context_.now + std::max(kUnansweredRetryInterval, context_.now - submission.start_time);
   pb::Forward& forward = *submission.message.mutable_forward();
@@ -114,8 +125,10 @@ void Forwarder::send_attempt(Submissions::iterator position, MemberId leader_id)
 
 void Forwarder::deliver_replies() {
   for (pb::ForwardReply& reply : std::exchange(replies_, {})) {
+    if (reply.session() != session_) continue;
+    if (is_refusal(reply)) open_attempts_.erase(reply.attempt());
     const auto position = submissions_.find(reply.attempt());
-    if (reply.session() != session_ || position == submissions_.end()) continue;
+    if (position == submissions_.end()) continue;
     Submission& submission = position->second;
     submission.is_in_flight = false;
     if (reply.has_reply()) {
@@ -138,7 +151,7 @@ void Forwarder::finish_submission(Submissions::iterator position, pb::ReplicaEve
   const auto map_node = submissions_.extract(position);
   const Submission& submission = map_node.mapped();
   submission_bytes_ -= submission.size_bytes;
-  if (submission.is_in_flight || submission.has_unanswered_attempt) {
+  if (submission.is_in_flight || has_open_attempt(submission)) {
     for (pb::SubmitAnswer& answer : *reply.mutable_answers()) {
       if (!answer.has_refused() || answer.refused().code() == ErrorCode::kRequestIdReused) continue;
       pb::CommandError error = std::move(*answer.mutable_refused());
@@ -146,6 +159,7 @@ void Forwarder::finish_submission(Submissions::iterator position, pb::ReplicaEve
       *answer.mutable_unknown() = std::move(error);
     }
   }
+  for (const uint64_t attempt : submission.superseded_attempts) open_attempts_.erase(attempt);
   submission.on_reply(std::move(reply));
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "replica/context.h"
 
 namespace clustermap::replica {
@@ -37,13 +39,15 @@ class Forwarder {
     Duration start_time{};
     Duration next_attempt_time{};
     bool is_in_flight = false;
-    bool has_unanswered_attempt = false;  // Other than the one in flight.
+    std::vector<uint64_t> superseded_attempts;  // Each was in flight when the next was sent.
     std::optional<pb::CommandError> decline_reason;
   };
   using Submissions = std::map<uint64_t, Submission>;  // By the number of the latest attempt.
 
   std::optional<pb::CommandError> find_reason_to_fail(const Submission& submission, MemberId leader_id,
                                                       Duration last_leader_time) const;
+  // Whether an attempt before the latest may have entered the log.
+  bool has_open_attempt(const Submission& submission) const;
   void send_attempt(Submissions::iterator position, MemberId leader_id);
   void fail_submission(Submissions::iterator position, const pb::CommandError& error);
   void finish_submission(Submissions::iterator position, pb::ReplicaEvent::SubmitReply reply);
@@ -52,6 +56,7 @@ class Forwarder {
   uint64_t session_;
   Sender sender_;
   Submissions submissions_;
+  std::set<uint64_t> open_attempts_;  // The superseded attempts that no leader has refused.
   size_t submission_bytes_ = 0;
   uint64_t last_attempt_ = 0;
   uint64_t last_visited_attempt_ = 0;

@@ -139,9 +139,16 @@ def connect_lagging_daemons(cluster, racks):
 def test_bulk_writes_wait_for_lagging_daemons_while_fences_and_the_normal_load_pass(cluster):
     member = cluster.members[0]
     token = create_token(cluster, "bulk", "admin")
+
+    def find_failure():
+        # The member repeats a command with a request id while it waits.
+        answer = member.send_command(make_bulk_change(), token=token, request_id=f"bulk-{next(_NUMBERS)}").json
+        return answer if "error" in answer else None
+
     with connect_lagging_daemons(cluster, ["east", "east", "west", "west"]):
-        error = wait_until(lambda: member.send_command(make_bulk_change(), token=token).json.get("error"), "a refusal")
-        assert (error["code"], error["retryable"]) == ("overloaded", True)
+        answer = wait_until(find_failure, "a refusal")
+        error = answer["error"]
+        assert (answer["status"], error["code"], error["retryable"]) == ("refused", "overloaded", True)
         assert "GET /v1/propagation" in error["message"]
         for first_index in range(0, 4000, 250):
             assert member.send_command(make_fences(first_index, 250), token=token).json["status"] == "applied"
