@@ -9,7 +9,7 @@
 namespace clustermap {
 
 // Shorter delays are only counted.
-inline constexpr uint32_t kMinListedDelayMs = 50;
+inline constexpr uint32_t kMinListedDelayMs = 20;
 // The time between two reports while one lists a delay, and otherwise.
 inline constexpr std::chrono::milliseconds kListedDelayInterval{80};
 inline constexpr std::chrono::milliseconds kDaemonDelayInterval{1000};

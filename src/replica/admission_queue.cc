@@ -114,7 +114,7 @@ std::optional<pb::CommandError> AdmissionQueue::push_command(const pb::Command& 
                                   queued.command_count, queued.size_bytes, flow.queue.size(), flow.principal));
   }
   ticket.flow_ = &flow;
-  ticket.deadline_ = now + settings_.result_timeout;
+  ticket.arrival_time_ = now;
   if (flow.queue.empty()) {
     waiting_flows_.push_back(&flow);
     flow.virtual_fuel = std::max(flow.virtual_fuel, virtual_fuel_);
@@ -126,8 +126,9 @@ std::optional<pb::CommandError> AdmissionQueue::push_command(const pb::Command& 
 }
 
 bool AdmissionQueue::can_publish(const Flow& flow) const {
+  const Ticket& ticket = *flow.queue.front();
   return flow.is_priority ||
-         publication_limiter_.can_admit(flow.publication_tokens, flow.queue.front()->published_bytes_);
+         publication_limiter_.can_admit(flow.publication_tokens, ticket.published_bytes_, ticket.arrival_time_);
 }
 
 std::string AdmissionQueue::describe_timeout(const Flow& flow) const {
@@ -187,7 +188,7 @@ std::vector<std::pair<AdmissionQueue::Ticket*, pb::CommandError>> AdmissionQueue
     while (!flow->queue.empty()) {
       if (delay > kMaxFaultDelay || (delay > 0s && flow->queue.size() > 1)) {
         expired.emplace_back(pop_ticket(*flow), make_fault_refusal(flow->principal, delay));
-      } else if (flow->queue.front()->deadline_ <= now) {
+      } else if (flow->queue.front()->arrival_time_ + settings_.result_timeout <= now) {
         const std::string message = fmt::format("the command waited {} ms for the log, {}",
                                                 settings_.result_timeout / 1ms, describe_timeout(*flow));
         expired.emplace_back(pop_ticket(*flow), make_error(ErrorCode::kOverloaded, message));

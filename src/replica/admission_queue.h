@@ -32,7 +32,7 @@ class AdmissionQueue {
     uint64_t published_bytes_;
     Flow* flow_ = nullptr;
     bool is_exempt_ = false;
-    paxos::Duration deadline_{};
+    paxos::Duration arrival_time_{};
   };
 
   explicit AdmissionQueue(const Settings& settings) : settings_(settings) {}

@@ -18,6 +18,12 @@ class AdmissionQueueTest : public testing::Test {
     pb::Command command;
   };
 
+  // Lets the queue learn that no relay reports daemons.
+  void SetUp() override {
+    take_commands();
+    now += 2s;
+  }
+
   // Returns the code of the refusal, or an empty string.
   std::string push_command(const std::string& principal, uint64_t fuel_limit = kSmallFuel, bool is_priority = false,
                            size_t body_size = 100) {
@@ -65,6 +71,20 @@ class AdmissionQueueTest : public testing::Test {
   std::deque<Request*> log;
   paxos::Duration now{};
 };
+
+class NewLeaderAdmissionTest : public AdmissionQueueTest {
+  void SetUp() override {}
+};
+
+TEST_F(NewLeaderAdmissionTest, LimitsBulkWritesUntilTheRelaysCouldHaveReported) {
+  now = 100s;
+  for (int index = 0; index < 5; ++index) push_command("b", kSmallFuel, /*is_priority=*/false, 500'000);
+  EXPECT_EQ(take_commands(), "b");
+  push_command("n");
+  EXPECT_EQ(take_commands(), "n");
+  now += 2s;
+  EXPECT_EQ(take_commands(), "bbbb");
+}
 
 TEST_F(AdmissionQueueTest, OneLargestCommandIsUnresolvedAtATimeAndSmallOnesPassTheOthers) {
   for (const char* principal : {"a", "a", "a", "b", "b"}) ASSERT_EQ(push_command(principal, kLargestFuel), "");
@@ -117,8 +137,8 @@ TEST_F(AdmissionQueueTest, AFullQueueRefusesOnlyItsOwnFlow) {
 TEST_F(AdmissionQueueTest, RefusesACommandThatHasWaitedForTheResultTimeout) {
   for (int index = 0; index < 2; ++index) push_command("a", kLargestFuel);
   take_commands();
-  EXPECT_TRUE(queue.take_expired_commands(settings.result_timeout - 1ms).empty());
-  EXPECT_EQ(queue.take_expired_commands(settings.result_timeout).at(0).second.code(), "overloaded");
+  EXPECT_TRUE(queue.take_expired_commands(now + settings.result_timeout - 1ms).empty());
+  EXPECT_EQ(queue.take_expired_commands(now + settings.result_timeout).at(0).second.code(), "overloaded");
 }
 
 TEST_F(AdmissionQueueTest, FewOfManyConcurrentWorkerCrashesEnterTheLog) {

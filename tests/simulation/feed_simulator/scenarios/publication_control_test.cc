@@ -47,22 +47,26 @@ class PublicationControlTest : public testing::Test {
     fleet->subscriber_hosts[index].kib_time = Duration(1s) * 1024 / (capacity * kChangeBytes);
   }
 
-  // One flow sends 200 changes per second, and another offers up to 10,000 in batches of `batch_size`.
-  Figures run_load(Duration duration, size_t batch_size) {
+  // One flow sends 200 changes per second, and another offers `offered_rate` in commands of `batch_size`.
+  // Up to 1,000 of its changes wait for admission.
+  Figures run_load(Duration duration, size_t batch_size, int offered_rate = 10'000) {
     Scheduler& scheduler = fleet->scheduler;
     Figures figures{};
     const Duration start_time = scheduler.get_time();
     Duration normal_time = start_time;
     Duration bulk_time = start_time;
-    for (Duration now = start_time; now < start_time + duration; scheduler.run_for(5ms), now = scheduler.get_time()) {
+    for (Duration now = start_time; now < start_time + duration; scheduler.run_for(2ms), now = scheduler.get_time()) {
       limiter_.advance_time(now);
-      for (; normal_time <= now && try_publish(normal_tokens_, 1); normal_time += 5ms) {
+      for (; normal_time <= now && try_admit(normal_tokens_, 1, normal_time); normal_time += 5ms) {
         figures.max_normal_wait = std::max(figures.max_normal_wait, now - normal_time);
       }
-      for (bulk_time = std::max(bulk_time, now - 5ms); bulk_time <= now && try_publish(bulk_tokens_, batch_size);) {
-        bulk_time += 100us * batch_size;
+      const Duration change_interval = Duration(1s) / offered_rate;
+      bulk_time = std::max(bulk_time, now - 1000 * change_interval);
+      while (bulk_time <= now && try_admit(bulk_tokens_, batch_size, bulk_time)) {
+        bulk_time += change_interval * batch_size;
         figures.bulk_rate += static_cast<double>(batch_size) / std::chrono::duration<double>(duration).count();
       }
+      publish_epoch();
       commit_times_.try_emplace(fleet->service.get_head()->state.epoch, now);
       for (const SubscriberHost& host : fleet->subscriber_hosts) {
         const auto missing = commit_times_.upper_bound(host.cached_epoch->state.epoch);
@@ -76,15 +80,22 @@ class PublicationControlTest : public testing::Test {
   }
 
   std::optional<Fleet> fleet;
+  size_t epoch_cost = 0;  // The fixed cost of an epoch for a daemon, in changes.
 
  private:
-  bool try_publish(TokenBucket& tokens, size_t change_count) {
-    if (!limiter_.can_admit(tokens, change_count * kChangeBytes)) return false;
+  bool try_admit(TokenBucket& tokens, size_t change_count, Duration arrival_time) {
+    if (!limiter_.can_admit(tokens, change_count * kChangeBytes, arrival_time)) return false;
     limiter_.charge_command(tokens, change_count * kChangeBytes);
-    std::string value(change_count * kChangeBytes, '\0');
-    std::ranges::generate(value, [this] { return static_cast<char>(fleet->scheduler.draw_number()); });
-    fleet->service.put_record(fmt::format("p/load/{}", ++command_count_ % 1000), std::move(value));
+    admitted_count_ += change_count;
     return true;
+  }
+
+  void publish_epoch() {
+    if (admitted_count_ == 0) return;
+    std::string value((std::exchange(admitted_count_, 0) + epoch_cost) * kChangeBytes, '\0');
+    std::ranges::generate(value, [this] { return static_cast<char>(fleet->scheduler.draw_number()); });
+    fleet->service.put_record(fmt::format("p/load/{}", ++epoch_count_ % 1000), std::move(value));
+    fleet->service.seal_epoch();
   }
 
   std::array<Resource, kDaemonCount> processors_;
@@ -92,7 +103,8 @@ class PublicationControlTest : public testing::Test {
   TokenBucket normal_tokens_ = PublicationLimiter::make_flow_bucket();
   TokenBucket bulk_tokens_ = PublicationLimiter::make_flow_bucket();
   std::map<uint64_t, Duration> commit_times_;
-  uint64_t command_count_ = 0;
+  size_t admitted_count_ = 0;  // Changes since the last epoch.
+  uint64_t epoch_count_ = 0;
 };
 
 TEST_F(PublicationControlTest, AdmitsAllOfABurstThatTheFleetCanApply) {
@@ -104,10 +116,34 @@ TEST_F(PublicationControlTest, AdmitsAllOfABurstThatTheFleetCanApply) {
 
 TEST_F(PublicationControlTest, HoldsTheDelayNearItsTargetAtTheFleetsCapacity) {
   start_fleet(3000);
-  EXPECT_LT(run_load(1s, 20).max_lag, 250ms);
+  EXPECT_LT(run_load(1s, 20).max_lag, 120ms);
   const Figures figures = run_load(6s, 20);
   EXPECT_GT(figures.bulk_rate, 2000);
-  EXPECT_LT(figures.max_lag, 200ms);
+  EXPECT_LT(figures.max_lag, 100ms);
+}
+
+// The costs are about those of 40 agents that share three cores.
+TEST_F(PublicationControlTest, AdmitsManySmallCommandsInFewEpochs) {
+  start_fleet(7000);
+  epoch_cost = 8;
+  for (SubscriberHost& host : fleet->subscriber_hosts) host.read_time = 2ms;
+  const Figures figures = run_load(8s, 1, 3000);
+  EXPECT_GT(figures.bulk_rate, 2950);
+  EXPECT_LT(figures.max_lag, 100ms);
+}
+
+TEST_F(PublicationControlTest, ToleratesTheNormalDelayOfASlowFleet) {
+  start_fleet(100'000);
+  for (SubscriberHost& host : fleet->subscriber_hosts) host.read_time = 50ms;
+  run_load(5s, 1, 1);
+  EXPECT_GT(run_load(4s, 1, 3000).bulk_rate, 2900);
+}
+
+TEST_F(PublicationControlTest, LearnsTheNormalDelayDuringABurst) {
+  start_fleet(100'000);
+  for (SubscriberHost& host : fleet->subscriber_hosts) host.read_time = 50ms;
+  run_load(15s, 1, 3000);
+  EXPECT_GT(run_load(4s, 1, 3000).bulk_rate, 2900);
 }
 
 TEST_F(PublicationControlTest, BoundsTheDelayOfAFleetThatIsShortOfCpu) {
