@@ -19,8 +19,10 @@ static_assert(std::endian::native == std::endian::little, "hashes and frames sto
 constexpr size_t kRecordOverheadBytes = 32;
 // An upper bound of the same, after a compaction.
 constexpr size_t kMaxRecordOverheadBytes = 40;
-// A compaction starts when the garbage reaches 50 to 100% of the contents, or of this.
-constexpr size_t kMinGarbageBytes = 4 << 20;
+// A compaction starts when the garbage reaches 50 to 100% of the contents, or of one of these.
+constexpr size_t kMinPrivateGarbageBytes = 4 << 20;
+// A host has only one shared copy, and each of its compactions makes every reader map a generation.
+constexpr size_t kMinSharedGarbageBytes = 8 << 20;
 // A compaction copies this many bytes for each byte that a change appends.
 constexpr size_t kCompactionRatio = 8;
 // A segment's address space, which RLIMIT_AS counts: the contents, as much garbage, and the changes during a
@@ -28,7 +30,6 @@ constexpr size_t kCompactionRatio = 8;
 constexpr size_t kCapacityRatio = 3;
 // A snapshot outgrows its first segment, and then gets a roomy one. If it nearly filled a segment, a whole fleet would
 // compact at the same time.
-constexpr size_t kMinCapacity = 2 * kMinGarbageBytes;
 constexpr size_t kSmallSectionCapacityRatio = 8;
 constexpr size_t kMaxSmallSectionCapacity = 32 << 20;
 // Every reader of a host may have an overlay at the same time, so it tolerates less garbage than a segment.
@@ -73,7 +74,8 @@ class RecordSet::SectionEditor {
  public:
   // Ensures that the segment has room for `byte_count` bytes, and for an index: if only the copy that gets the index
   // moved to a new segment, each later copy would do so again.
-  SectionEditor(RecordSet& records, size_t section_index, size_t byte_count, bool writes_index = false)
+  SectionEditor(RecordSet& records, size_t section_index, size_t byte_count, bool writes_index = false,
+                Memory memory = Memory::kPrivate)
       : records_(records),
         section_index_(section_index),
         root_(records.roots_[section_index]),
@@ -86,6 +88,8 @@ class RecordSet::SectionEditor {
     }
     segment_ = records.get_segment(section_index);
     if (segment_ != nullptr) lock_ = segment_->acquire_lock();
+    is_shared_ = memory == Memory::kShared ||
+                 (segment_ != nullptr && segment_->is_writable() && !segment_->get_extents().empty());
     if (segment_ != nullptr && segment_->has_room(byte_count + (writes_index ? 0 : segment_->get_index_size()))) return;
     if (segment_ != nullptr && segment_->get_foreign_size() > 0 && try_start_overlay()) return;
     start_compaction();
@@ -151,6 +155,8 @@ class RecordSet::SectionEditor {
     return root_.byte_count + root_.record_count * kMaxRecordOverheadBytes + 2 * record_tree::kMaxChangeBytes;
   }
 
+  size_t get_min_garbage_bytes() const { return is_shared_ ? kMinSharedGarbageBytes : kMinPrivateGarbageBytes; }
+
   size_t estimate_live_bytes() const { return root_.byte_count + root_.record_count * kRecordOverheadBytes; }
 
   // Moves the changes since the section came from a StoreReader to a new overlay. Returns false if they are so many
@@ -178,7 +184,7 @@ class RecordSet::SectionEditor {
     if (segment_->get_foreign_size() > 0) return false;
     const size_t live_bytes = estimate_live_bytes() + segment_->get_index_size();
     // The limit is random, because all machines apply the same changes and would otherwise compact at the same time.
-    const size_t garbage_limit = std::max(live_bytes, kMinGarbageBytes) / 512 * (256 + segment_->get_id() % 256);
+    const size_t garbage_limit = std::max(live_bytes, get_min_garbage_bytes()) / 512 * (256 + segment_->get_id() % 256);
     const size_t max_size = (segment_->get_capacity() - segment_->get_index_size()) / 4 * 3;
     return segment_->get_size() > std::min(live_bytes + garbage_limit, max_size) ||
            segment_->get_merge_size() > kMaxMergeBytes;
@@ -191,11 +197,11 @@ class RecordSet::SectionEditor {
       throw std::system_error(ENOMEM, std::generic_category(), "a section of the map exceeds 16 GiB");
     }
     const size_t min_capacity =
-        std::clamp(kSmallSectionCapacityRatio * required_bytes, kMinCapacity, kMaxSmallSectionCapacity);
+        std::clamp(kSmallSectionCapacityRatio * required_bytes, 2 * get_min_garbage_bytes(), kMaxSmallSectionCapacity);
     auto next =
         std::make_shared<Segment>(std::clamp(kCapacityRatio * required_bytes, min_capacity, Segment::kMaxCapacity));
     next->set_index_size(index_size);
-    if (segment_ != nullptr && segment_->is_writable() && !segment_->get_extents().empty()) next->start_extent();
+    if (is_shared_) next->start_extent();
     next_lock_ = next->acquire_lock();
     records_.set_segments(section_index_, segment_ == nullptr ? nullptr : records_.segments_->current[section_index_],
                           std::move(next));
@@ -241,6 +247,7 @@ class RecordSet::SectionEditor {
   SectionRoot& root_;
   EditState& state_;
   size_t byte_count_;
+  bool is_shared_;
   // The arguments of the change may point into a replaced segment.
   std::shared_ptr<const Segments> retained_segments_;
   Segment* segment_;
@@ -322,7 +329,7 @@ void RecordSet::append_records(std::span<const RecordView> records, Memory memor
     for (; count < records.size() && get_section_index(records[count].key) == index; ++count) {
       byte_count += records[count].key.size() + records[count].value.size() + kMaxRecordOverheadBytes;
     }
-    SectionEditor editor(*this, index, byte_count);
+    SectionEditor editor(*this, index, byte_count, /*writes_index=*/false, memory);
     if (memory == Memory::kShared && editor.get_segment().get_extents().empty()) editor.get_segment().start_extent();
     editor.append_records(records.first(count));
     records = records.subspan(count);

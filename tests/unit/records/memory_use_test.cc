@@ -132,6 +132,18 @@ TEST_F(MemoryUseTest, SegmentsOfEqualSizeExtendTheirAccessAtDifferentSizes) {
   EXPECT_GT(accessible_sizes.size(), 1);
 }
 
+TEST_F(MemoryUseTest, SmallSharedSectionIsCompactedAfterFourToEightMebibytes) {
+  const std::array<record_tree::RecordView, 1> records{{{"a", "value"}}};
+  state.records.append_records(records, RecordSet::Memory::kShared);
+  writer.publish_epoch(state);
+  for (int round = 0; round < 8; ++round) {
+    const RecordSet first_records = state.records;
+    for (const auto generation = writer.get_generation(); writer.get_generation() == generation;) put_records(0, 1);
+    EXPECT_GE(first_records.count_unshared_bytes(state.records), 4 * kMebibyte);
+    EXPECT_LT(first_records.count_unshared_bytes(state.records), 9 * kMebibyte);
+  }
+}
+
 TEST_F(MemoryUseTest, NoRevocationCopiesTheSection) {
   put_records(0, 32'000);
   const RecordSet first_records = read_records();

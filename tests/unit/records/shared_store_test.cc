@@ -162,7 +162,7 @@ TEST_F(SharedStoreTest, RevocationCopiesNoRecordsAndWorksDuringACompaction) {
   writer.revoke_generation();
   const std::vector<int> descriptors = writer.get_generation()->get_descriptors(to_mask(Section::kAccess));
   EXPECT_LE(read_written_bytes(descriptors.back()).size(), sysconf(_SC_PAGESIZE));
-  for (int count = 0; count < 40'000; ++count) {
+  for (int count = 0; count < 80'000; ++count) {
     if (count % 97 == 0) writer.revoke_generation();
     publish_random_epoch();
     ASSERT_LE(writer.get_generation()->get_descriptors(kAllSections).size(), StoreGeneration::kMaxDescriptorCount);
@@ -178,7 +178,7 @@ TEST_F(SharedStoreTest, MemoryStaysBoundedWhileAReaderHoldsAnOldEpoch) {
     for (const int descriptor : writer.get_generation()->get_descriptors(kAllSections)) {
       struct stat status = {};
       fstat(descriptor, &status);
-      ASSERT_LT(status.st_blocks * 512, 6 << 20);
+      ASSERT_LT(status.st_blocks * 512, 10 << 20);
     }
   }
   writer = {};
