@@ -21,6 +21,8 @@ void Subscriber::update_mirror(TimePoint now) {
                           now >= feeding_->get_silence_time() || failover_detector_.is_feed_overdue(now);
   if (is_enabled == standby_->is_mirror()) return;
   standby_->set_mirror(is_enabled);
+  // The standby may have failed since its announcement, and only an unanswered request starts a search.
+  if (timing_.keeps_standby && failover_detector_.is_feed_overdue(now)) feeding_->expedite_request();
   standby_->permit_repeated_epochs();
   feeding_->permit_repeated_epochs();
   pb::SubscriberRequest request;

@@ -176,6 +176,20 @@ TEST_P(RackTest, AnEpochThatOnlyOneOfFiveMembersHoldsArrivesWithoutQuorum) {
   }
 }
 
+TEST_P(RackTest, AnEpochArrivesAfterTheStandbyThatAnnouncedItFallsSilent) {
+  for (const double epochs_per_second : {0, 50}) {
+    for (const Duration phase : {0ms, 400ms, 800ms}) {
+      start_fleet({.agent_count = 40, .epochs_per_second = epochs_per_second}, 6s + phase);
+      for (size_t index = 0; index < 2; ++index) fleet->member_hosts[index].pause();
+      fleet->service.put_record("p/last", "");
+      fleet->service.seal_epoch();
+      fleet->scheduler.run_for(20ms);
+      for (size_t index = 2; index < 4; ++index) fleet->member_hosts[index].pause();
+      EXPECT_LT(20 + measure_max_lag_ms(), 1000) << epochs_per_second;
+    }
+  }
+}
+
 TEST_P(RackTest, SlowAnswersOfAnOverloadedFleetCostFewHandshakes) {
   for (const size_t rack_count : {0, 3}) {
     // The agents lag by about 300 and 700 ms.
