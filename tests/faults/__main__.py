@@ -7,9 +7,10 @@ import signal
 import sys
 from pathlib import Path
 
-from faults.checker import ALL_CHECKS, CHECKS, RESTORE_CHECKS
+from faults.checker import ALL_CHECKS, CHECKS, PACING_CHECKS, RESTORE_CHECKS
 from faults.checker.history import History, load_events
 from faults.checker.report import print_report
+from faults.injection import pacing_faults
 from faults.injection.network import UNSHARE_COMMAND
 from faults.injection.subscriber_faults import fence_clients
 from faults.local_run import ALL_FAULTS, create_workload, record_local_run
@@ -22,7 +23,7 @@ STOP_SIGNALS = {signal.SIGINT, signal.SIGTERM}
 
 
 def check_history(options):
-    check_names = RESTORE_CHECKS if options.restores else CHECKS
+    check_names = {"restores": RESTORE_CHECKS, "pacing": PACING_CHECKS}.get(options.scenario, CHECKS)
     return 0 if print_report(History(load_events(options.directory)), check_names, options.skip) else 1
 
 
@@ -48,6 +49,7 @@ def record_workload(options):
         workload.start_clients()
         for name, address in options.relay:
             workload.add_relay(name, address)
+        workload.start_unattended_clients()
         print("Recording. Inject faults, end them all, and then send SIGINT or SIGTERM.", flush=True)
         signal.sigwait(STOP_SIGNALS)
         workload.record_final_state()
@@ -86,7 +88,7 @@ def parse_options():
     run.add_argument("--duration", type=float, default=1, help="seconds of faults; each runs at least once")
     run.add_argument("--seed", type=int, default=1, help="seed of the order and the targets of the faults")
     run.add_argument("--simulator", metavar="OPTIONS", help="also run clustermap-sim, as in --simulator='--rate 200'")
-    fault_names = [fault.__name__ for fault in ALL_FAULTS]
+    fault_names = [fault.__name__ for fault in ALL_FAULTS + pacing_faults.FAULTS]
     run.add_argument("--faults", nargs="+", choices=fault_names, metavar="FAULT", help="only these of: %(choices)s")
     run.add_argument(
         "--network",
@@ -110,7 +112,13 @@ def parse_options():
     for command in (run, check):
         command.add_argument("--skip", nargs="+", default=(), choices=ALL_CHECKS, metavar="CHECK", help="omit these")
     for command in (run, record, check):
-        command.add_argument("--restores", action="store_true", help="the scenario with restores and held epochs")
+        scenarios = {"restores": "restores and held epochs", "pacing": "bulk writes and lagging daemons"}
+        if command is record:
+            scenarios["upgrade"] = "a cluster that starts on release 0.2"
+        group = command.add_mutually_exclusive_group()
+        for name, subject in scenarios.items():
+            description = f"the scenario with {subject}"
+            group.add_argument(f"--{name}", dest="scenario", action="store_const", const=name, help=description)
     return parser.parse_args()
 
 

@@ -3,7 +3,7 @@
 import contextlib
 import subprocess
 
-from faults.injection import disk_faults, network_faults, process_faults, slow_link_faults
+from faults.injection import disk_faults, network_faults, pacing_faults, process_faults, slow_link_faults
 from faults.injection.hold_faults import hold_feed
 from faults.injection.injector import Injector
 from faults.injection.local_cluster import RELAY_NAME, RELAY_RACK, LocalCluster
@@ -13,12 +13,13 @@ from faults.injection.restore_faults import restore_repeatedly
 from faults.injection.subscriber_faults import AGENT_FAULTS, READER_FAULTS, restart_isolated_hosts
 from faults.recorder import get_time
 from faults.workload.subscriber_host import SubscriberHost
-from faults.workload.workload import RestoreWorkload, Workload
+from faults.workload.workload import PacingWorkload, RestoreWorkload, UpgradeWorkload, Workload
 from harness import BINARY_DIRECTORY, wait_until
 
 LOOPBACK_FAULTS = process_faults.FAULTS + disk_faults.FAULTS + READER_FAULTS + AGENT_FAULTS
 ALL_FAULTS = LOOPBACK_FAULTS + network_faults.FAULTS + slow_link_faults.FAULTS
 ALL_FAULTS += [disk_faults.fill_disk, overlap_random_faults, restart_isolated_hosts]
+WORKLOADS = {"restores": RestoreWorkload, "pacing": PacingWorkload, "upgrade": UpgradeWorkload}
 DIRECT_HOST_COUNT = 2
 
 
@@ -65,16 +66,18 @@ def start_hosts(workload, network, options):
 
 
 def create_workload(options, config_file):
-    return (RestoreWorkload if options.restores else Workload)(config_file, options.directory)
+    return WORKLOADS.get(options.scenario, Workload)(config_file, options.directory)
 
 
 def record_local_run(options):
     """Returns the exit status of the simulator, or 0 without one."""
     has_namespaces = options.network == "namespaces"
     faults = ALL_FAULTS if has_namespaces else LOOPBACK_FAULTS
+    if options.scenario == "pacing":
+        faults = pacing_faults.FAULTS if has_namespaces else pacing_faults.LOOPBACK_FAULTS
     faults = [fault for fault in faults if not options.faults or fault.__name__ in options.faults]
     faults = [fault for fault in faults if not (options.without_agents and fault in AGENT_FAULTS)]
-    if options.restores:
+    if options.scenario == "restores":
         faults = [restore_repeatedly, hold_feed]
     network = NamespaceNetwork() if has_namespaces else LoopbackNetwork()
     with LocalCluster(options.directory / "cluster", network, has_namespaces) as cluster:

@@ -1,11 +1,13 @@
 """One run of every fault, then each check on its history and on corrupted copies of that history."""
 
 import gc
+import math
 import multiprocessing
 import shutil
 import subprocess
 import warnings
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
@@ -13,7 +15,7 @@ from faults.checker import CHECKS, NO_EVIDENCE, run_check
 from faults.checker.history import History, load_events
 from faults.checker.records import MapHasher
 from faults.corruptions import CORRUPTIONS
-from faults.injection.network import UNSHARE_COMMAND
+from faults.injection.network import has_network_namespaces
 
 pytestmark = pytest.mark.timeout(1200)
 
@@ -26,7 +28,7 @@ def events(tmp_path_factory, request):
     """The history of a run that passes every check. After a failure its directory remains, for `fault-test check`."""
     directory = tmp_path_factory.mktemp("faults")
     network = "namespaces"
-    if subprocess.run([*UNSHARE_COMMAND, "/bin/ip", "link", "add", "type", "veth"]).returncode != 0:
+    if not has_network_namespaces():
         warnings.warn("user namespaces or veth are unavailable, so the fault test omits network faults")
         network = "loopback"
     subprocess.run([Path(__file__).with_name("fault-test"), "run", directory, "--network", network], check=True)
@@ -54,6 +56,13 @@ def test_slow_links_make_those_behind_them_stale(events):
     for link in history.get_events("slow_link"):
         stale_sources = {claim.source for claim in claims if claim.stale and link.start_time < claim.time < link.time}
         assert stale_sources >= set(link.sources)
+
+
+def test_barrier_of_release_0_2_must_name_the_down_daemons(events):
+    """A barrier of this release names none once it is reached, so it violates the promise of 0.2."""
+    periods = [SimpleNamespace(type="old_release", member_id=index, start_time=0, time=math.inf) for index in range(7)]
+    violations = run_check("barriers_outlast_down_daemons", History(events + periods)).violations
+    assert violations and all("is not named" in violation for violation in violations)
 
 
 def run_check_on_corrupted_history(check_name, corrupt_history):

@@ -11,6 +11,7 @@ from faults.checker import (
     epoch_checks,
     freshness_checks,
     library_checks,
+    pacing_checks,
     peering_checks,
     restore_checks,
 )
@@ -45,7 +46,16 @@ RESTORE_CHECKS = collect_checks(restore_checks) | {
         "roles_never_crash",
     )
 }
-ALL_CHECKS = CHECKS | RESTORE_CHECKS
+# For a run with bulk writes. It has no evidence for the other checks.
+PACING_CHECKS = collect_checks(pacing_checks) | {
+    name: check
+    for name, check in CHECKS.items()
+    if name in RESTORE_CHECKS
+    or name.endswith("_without_quorum")
+    or name in ("one_hash_per_epoch", "fences_last_their_ttl", "fences_refuse_admission", "running_daemons_stay_up")
+    or name in collect_checks(command_checks).keys() - {"new_commands_wait_for_finalization"}
+}
+ALL_CHECKS = CHECKS | RESTORE_CHECKS | PACING_CHECKS
 NO_EVIDENCE = "the history has no evidence for this check"
 
 

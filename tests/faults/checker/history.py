@@ -5,6 +5,7 @@ import bisect
 import collections
 import json
 import re
+from datetime import datetime
 from functools import cached_property
 from types import SimpleNamespace
 
@@ -34,7 +35,10 @@ def load_events(directory):
         with file.open() as lines:
             events += (SimpleNamespace(**json.loads(line)) for line in lines)
     for file in [*directory.rglob("member-*.log"), *directory.rglob("relay-*.log")]:
-        matches = re.findall(r"role_exited role=(\w+) signal=(\d+)", file.read_text(errors="replace"))
+        text = file.read_text(errors="replace")
+        for time in re.findall(r'^\{"time":"([^"]+)".*"replica_state ', text, re.MULTILINE):
+            events.append(SimpleNamespace(type="leader_change", time=datetime.fromisoformat(time).timestamp()))
+        matches = re.findall(r"role_exited role=(\w+) signal=(\d+)", text)
         exits = {(role, int(signal)) for role, signal in matches}
         events.append(SimpleNamespace(type="member_log", time=0, file=file.name, exits=exits))
     return events

@@ -17,6 +17,10 @@ DRAIN_DURATION_S = 0.5
 UNSHARE_COMMAND = ["unshare", "--map-root-user", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"]
 
 
+def has_network_namespaces():
+    return subprocess.run([*UNSHARE_COMMAND, "/bin/ip", "link", "add", "type", "veth"]).returncode == 0
+
+
 def run_ip_commands(commands, command_prefix=()):
     subprocess.run([*command_prefix, "/bin/ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
 

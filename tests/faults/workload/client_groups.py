@@ -2,12 +2,15 @@
 
 import contextlib
 import functools
+import itertools
+import math
 
 from faults.recorder import Recorder, get_time
 from faults.workload import markers, probes
 from faults.workload.context import Context
 from faults.workload.daemons import Fleet
 from faults.workload.features import FEATURE_BITS, OutdatedSubscriber
+from faults.workload.pacing import DAEMON_IDS, RateLimitedDaemon
 from faults.workload.subscribers import EpochLog, RecordingSubscriber, Subscription, grant_client
 from faults.workload.threads import ThreadGroup
 from harness import wait_until
@@ -39,13 +42,13 @@ class DaemonGroup(ClientGroup):
         self._outdated_subscribers = {}
         self._operator_threads = self.enter_context(ThreadGroup())
 
-    def start_clients(self):
+    def start_clients(self, has_maintenances):
         self._start_outdated_subscribers()
         fleet = Fleet(self.context)
         fleet.start_reporters(self._background_threads)
         fleet.fail_rack()
         fleet.start_peering(self._operator_threads)
-        fleet.start_maintenances(self._operator_threads)
+        fleet.start_maintenances(self._operator_threads, has_maintenances)
         self._background_threads.start_loop(fleet.request_barrier, 0.3)
 
     def record_final_state(self):
@@ -67,6 +70,28 @@ class DaemonGroup(ClientGroup):
                 self._outdated_subscribers[LATE_FEATURE].require_feature()
 
         self._operator_threads.start_loop(require_late_feature, 0.5)
+
+
+class RateLimitedDaemonGroup(ClientGroup):
+    """The first half of the daemons uses the members, and the second half a standalone relay."""
+
+    def __init__(self, config_file, history_file):
+        super().__init__(config_file, history_file)
+        self._daemons = []
+
+    def start_clients(self, relay_address):
+        for index, daemon_id in enumerate(DAEMON_IDS):
+            relay = relay_address if 2 * index >= len(DAEMON_IDS) else None
+            self._daemons.append(RateLimitedDaemon(self.context, daemon_id, relay))
+            self._background_threads.start_loop(self._daemons[-1].process_event)
+
+    def set_apply_rates(self, apply_rates):
+        """`apply_rates` has the bytes per second of the first daemons. The others have no limit."""
+        for daemon, bytes_per_second in itertools.zip_longest(self._daemons, apply_rates, fillvalue=math.inf):
+            daemon.bytes_per_second = bytes_per_second
+
+    def wait_for_epoch(self, epoch):
+        wait_until(lambda: all(daemon.subscription.epoch >= epoch for daemon in self._daemons), f"epoch {epoch}", 120)
 
 
 class ProbeGroup(ClientGroup):

@@ -16,7 +16,6 @@ from harness.poison import EXPECTED_FAULTS
 CONTENDED_REGISTERS = [f"register-contended-{index}" for index in range(8)]
 ZIPF_WEIGHTS = [1 / rank for rank in range(1, len(CONTENDED_REGISTERS) + 1)]
 MARKER_REGISTER_COUNT = 500
-KIND_WEIGHTS = {"write": 55, "compare_and_set": 32, "malformed": 4, "poison": 3, "next_only": 6}
 CONCURRENT_RESOLUTION_PROBABILITY = 0.03
 REPETITION_PROBABILITY = 0.1
 
@@ -42,11 +41,15 @@ def choose_register():
 class RegisterClients:
     """Each public method is one step of a client thread."""
 
-    def __init__(self, context):
+    kind_weights = {"write": 55, "compare_and_set": 32, "malformed": 4, "poison": 3, "next_only": 6}
+
+    def __init__(self, context, first_sequence_number=0):
         self._context = context
-        self._sequence_numbers = itertools.count()
+        self._sequence_numbers = itertools.count(first_sequence_number)
         self._known_versions = {}
         self.applied_count = 0
+        self.overloaded_count = 0
+        self.next_only_command = {"type": "test.next_only"}
         self.unresolved_commands = queue.Queue()
 
     def write_register(self, member_id):
@@ -54,6 +57,7 @@ class RegisterClients:
         if random.random() < CONCURRENT_RESOLUTION_PROBABILITY:
             self.unresolved_commands.put((request_id, body))
         result = self._send_attempt(member_id, "submit", request_id, body)
+        self.overloaded_count += result["code"] == "overloaded"
         if result["status"] == "applied":
             self.applied_count += 1
             self._known_versions[body["commands"][1]["name"]] = result["log_index"]
@@ -94,7 +98,7 @@ class RegisterClients:
     def _create_command(self):
         sequence_number = next(self._sequence_numbers)
         request_id = f"request-{sequence_number}"
-        kind = random.choices(list(KIND_WEIGHTS), KIND_WEIGHTS.values())[0]
+        kind = random.choices(list(self.kind_weights), self.kind_weights.values())[0]
         names = [f"register-marker-{sequence_number % MARKER_REGISTER_COUNT}", choose_register()]
         commands = [make_grant(name, request_id) for name in names]
         if kind == "compare_and_set":
@@ -105,7 +109,7 @@ class RegisterClients:
             stage = random.choice(("validate", "dry_run", "apply", "apply"))
             commands[1]["inject"] = {"kind": random.choice(list(EXPECTED_FAULTS)), "stage": stage}
         elif kind == "next_only":
-            commands.append({"type": "test.next_only"})
+            commands.append(self.next_only_command)
         options = {name: commands[1].get(name) for name in ("if_version", "inject")}
         self._context.record_event("command", request_id=request_id, kind=kind, names=names, **options)
         return request_id, {"type": "batch", "commands": commands}

@@ -1,5 +1,6 @@
 """The state that the clients share, and their connections."""
 
+import copy
 import http.client
 import json
 import random
@@ -11,6 +12,7 @@ import tomllib
 
 from harness.relay_connection import RelayConnection
 from harness import wait_until
+from harness.tokens import hash_token
 
 PRINCIPAL = "fault-test"
 CONNECT_TIMEOUT_S = 2
@@ -104,6 +106,14 @@ class Context:
 
     def apply_command(self, command):
         return self.apply_request("POST", "/v1/commands", command)
+
+    def create_principal(self, name):
+        """Returns a copy of this context with a new admin token."""
+        context = copy.copy(self)
+        context.token = secrets.token_hex()
+        token = {"name": name, "role": "admin", "token_sha256": hash_token(context.token)}
+        self.apply_command({"type": "token.create"} | token)
+        return context
 
     def open_subscription(self, relay, credentials, **hello_fields):
         """`relay` is a member's id, or the address of a standalone relay."""

@@ -101,14 +101,14 @@ class Fleet:
         target = f"/v1/daemons/{daemon_ids[0]}"
         wait_until(lambda: self._context.read_current(target)["item"].get("alive_through_epoch"), "a confirmation")
 
-    def start_maintenances(self, threads):
-        """Returns once one has been applied."""
+    def start_maintenances(self, threads, has_maintenances):
+        """Returns once one has been applied, if the active module `has_maintenances`."""
         daemon_ids = REPORTER_IDS[3:6]
         pool = GuardedPool(self._context, {daemon_id: self._daemons[daemon_id] for daemon_id in daemon_ids})
         threads.start_loop(pool.send_report, 0.25)
         for daemon_id in daemon_ids:
             threads.start_loop(functools.partial(pool.run_maintenance, f"fault-test-{daemon_id}"))
-        wait_until(lambda: pool.maintenance_count, "the first maintenance")
+        wait_until(lambda: pool.maintenance_count or not has_maintenances, "the first maintenance")
 
     def request_barrier(self):
         """Stalls one daemon, so that a barrier that does not wait for it returns too early."""
@@ -116,8 +116,8 @@ class Fleet:
         time.sleep(STALL_DURATION_S / 3)
         epoch = self._context.read_current("/v1/flags")["epoch"]
         target = f"/v1/barrier?epoch={epoch}&timeout_ms=5000"
-        start_time = get_time()
-        answer = self._context.send_request(self._context.choose_member(), "GET", target)[1]
+        start_time, member_id = get_time(), self._context.choose_member()
+        answer = self._context.send_request(member_id, "GET", target)[1]
         held_epochs = [[daemon_id, daemon.subscription.epoch] for daemon_id, daemon in self._daemons.items()]
         if answer.get("reached"):
             self._context.record_event(
@@ -125,6 +125,8 @@ class Fleet:
                 epoch=epoch,
                 answer_epoch=answer["epoch"],
                 held_epochs=held_epochs,
+                unconfirmed_ids=answer.get("unconfirmed_down_daemons", []),
+                member_id=member_id,
                 start_time=start_time,
             )
 

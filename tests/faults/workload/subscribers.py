@@ -48,7 +48,7 @@ def get_epoch_header(event):
 class Subscription:
     """A cursor that outlives connections. Without `member_id`, each connection is to a random member."""
 
-    def __init__(self, context, credentials, member_id=None, sections=0, features=ALL_FEATURES):
+    def __init__(self, context, credentials, member_id=None, sections=0, features=ALL_FEATURES, **hello_fields):
         self.credentials = credentials
         self.member_id = member_id
         self.epoch = 0
@@ -56,7 +56,7 @@ class Subscription:
         self.event_time = 0
         self._context = context
         self._fixed_member_id = member_id
-        self._hello_fields = {"sections": sections, "features": features}
+        self._hello_fields = {"sections": sections, "features": features} | hello_fields
         self._hash = b""
         self._connection = None
         self._input_time = 0

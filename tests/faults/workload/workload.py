@@ -2,20 +2,22 @@
 
 import contextlib
 import functools
+import heapq
 import itertools
 import multiprocessing.managers
-import secrets
+import time
 
-from faults.workload.client_groups import ClientGroup, DaemonGroup, ProbeGroup, SubscriberGroup
+from faults.workload.client_groups import ClientGroup, DaemonGroup, ProbeGroup, RateLimitedDaemonGroup, SubscriberGroup
 from faults.workload.commands import RegisterClients, make_grant, summarize_register, summarize_result
 from faults.workload.context import PRINCIPAL
+from faults.workload.pacing import BULK_PRINCIPAL, DAEMONS_PER_RACK, PacingClients
 from faults.workload.subscribers import FencedSubscribers
 from faults.workload.threads import ThreadGroup
 from harness import wait_until
-from harness.tokens import hash_token
 
 WRITERS_PER_MEMBER = 2
 RESOLVER_COUNT = 6
+SLOW_PERIOD_DURATION_S = 30
 
 
 class GroupProcess(multiprocessing.managers.BaseManager):
@@ -24,6 +26,7 @@ class GroupProcess(multiprocessing.managers.BaseManager):
 
 GroupProcess.register("create_daemons", DaemonGroup)
 GroupProcess.register("create_probes", ProbeGroup)
+GroupProcess.register("create_rate_limited_daemons", RateLimitedDaemonGroup)
 GroupProcess.register("create_subscribers", SubscriberGroup)
 
 
@@ -39,15 +42,12 @@ class Workload(ClientGroup):
         self.callback(self.subscribers.close)
         self.callback(self._daemons.close)
         self._registers = RegisterClients(self.context)
+        self._registers_by_principal = {PRINCIPAL: self._registers}
         self._scenario_threads = self.enter_context(ThreadGroup())
         self._member_threads = {}
 
     def start_clients(self):
-        token = secrets.token_hex()
-        self.context.apply_command(
-            {"type": "token.create", "name": PRINCIPAL, "role": "admin", "token_sha256": hash_token(token)}
-        )
-        self.context.token = token
+        self.context.token = self.context.create_principal(PRINCIPAL).token
         self.subscribers.start_clients()
         for member_id in self.context.member_ids:
             self._start_member_clients(member_id)
@@ -74,20 +74,24 @@ class Workload(ClientGroup):
         expected_count = self._registers.applied_count + command_count
         wait_until(lambda: self._registers.applied_count >= expected_count, f"{command_count} applied commands")
 
+    def start_unattended_clients(self):
+        """Starts the clients that the faults of a local run would control."""
+
     def record_final_state(self):
         """Requires that every fault has ended."""
         self._daemons.record_final_state()
         self._stop_writers()
+        queues = [registers.unresolved_commands for registers in self._registers_by_principal.values()]
         # The checker reports a command that stays unresolved.
         with contextlib.suppress(AssertionError):
-            wait_until(lambda: not self._registers.unresolved_commands.unfinished_tasks, "every outcome")
+            wait_until(lambda: not any(queue.unfinished_tasks for queue in queues), "every outcome")
         self._background_threads.stop_threads()
         self.subscribers.record_final_state()
         for member_id in self.context.member_ids:
             self._record_member_state(member_id)
 
-    def _start_scenario_clients(self):
-        self._daemons.start_clients()
+    def _start_scenario_clients(self, has_maintenances=True):
+        self._daemons.start_clients(has_maintenances)
         self._scenario_threads.start_loop(FencedSubscribers(self.context).fence_subscriber, 0.3)
 
     def _stop_writers(self):
@@ -113,7 +117,9 @@ class Workload(ClientGroup):
             yield from page["items"]
 
     def _record_member_state(self, member_id):
-        results = self._list_items(member_id, f"/v1/commands?principal={PRINCIPAL}&limit=1000")
+        targets = [f"/v1/commands?principal={principal}&limit=1000" for principal in self._registers_by_principal]
+        lists = [self._list_items(member_id, target) for target in targets]
+        results = heapq.merge(*lists, key=lambda item: item["log_index"])
         registers = self._list_items(member_id, "/v1/clients?prefix=register-")
         self.context.record_event(
             "member_state",
@@ -121,6 +127,47 @@ class Workload(ClientGroup):
             results=[[item["request_id"], *summarize_result(item).values()] for item in results],
             registers={item["name"]: summarize_register(item) for item in registers},
         )
+
+
+class UpgradeWorkload(Workload):
+    """For a cluster that starts on release 0.2. The command that only the new module knows is a real one."""
+
+    def _start_member_clients(self, member_id):
+        grant = make_grant(PRINCIPAL, PRINCIPAL)
+        self.context.apply_command(grant)
+        keys = grant["public_keys"]
+        self._registers.next_only_command = {"type": "client.set_keys", "name": PRINCIPAL, "public_keys": keys}
+        super()._start_member_clients(member_id)
+
+    def _start_scenario_clients(self):
+        super()._start_scenario_clients(has_maintenances=False)
+
+
+class PacingWorkload(Workload):
+    """Has bulk writers and rate-limited daemons in place of the other daemons. It needs one standalone relay."""
+
+    def __init__(self, config_file, directory):
+        super().__init__(config_file, directory)
+        history_file = directory / "rate-limited-daemons.jsonl"
+        self._rate_limited_daemons = self._start_process().create_rate_limited_daemons(config_file, history_file)
+        self.callback(self._rate_limited_daemons.close)
+        self.pacing = None
+
+    def add_relay(self, name, address):
+        super().add_relay(name, address)
+        self._rate_limited_daemons.start_clients(address)
+
+    def start_unattended_clients(self):
+        def run_periods():
+            self.pacing.stall_daemons(DAEMONS_PER_RACK + 1)
+            with self.pacing.slow_all_daemons():
+                time.sleep(SLOW_PERIOD_DURATION_S)
+
+        self._scenario_threads.start_loop(run_periods)
+
+    def _start_scenario_clients(self):
+        self.pacing = PacingClients(self.context, self._rate_limited_daemons, self._background_threads)
+        self._registers_by_principal[BULK_PRINCIPAL] = self.pacing.bulk_clients
 
 
 class RestoreWorkload(Workload):
