@@ -8,18 +8,19 @@ namespace clustermap::sim {
 namespace {
 
 constexpr size_t kCachedSnapshotCount = 24;
+constexpr size_t kMaxDeltaCount = 1 << 16;
 
 }  // namespace
 
 feed::EpochBatch CachingVerifier::try_verify_payload(const feed::VerifiedEpoch& parent,
                                                      std::string_view payload) const {
-  for (const CachedFrame* frame : {&batches_[(parent.state.epoch + payload.size()) % batches_.size()],
-                                   &deltas_[parent.state.epoch % deltas_.size()]}) {
-    if (frame->epochs && frame->payload == payload && frame->epochs->front()->state.parent_hash == parent.state.hash) {
-      return frame->epochs;
-    }
-  }
-  return nullptr;
+  const auto follows_parent = [&](const feed::EpochBatch& epochs) {
+    return epochs && epochs->front()->state.parent_hash == parent.state.hash;
+  };
+  const CachedFrame& batch = batches_[(parent.state.epoch + payload.size()) % batches_.size()];
+  if (batch.payload == payload && follows_parent(batch.epochs)) return batch.epochs;
+  const CachedDelta& delta = deltas_[(parent.state.epoch + 1) % deltas_.size()];
+  return std::ranges::count(delta.payloads, payload) > 0 && follows_parent(delta.epochs) ? delta.epochs : nullptr;
 }
 
 Result<feed::EpochBatch> CachingVerifier::verify_deltas(const feed::VerifiedEpoch& parent, pb::RelayEvent event,
@@ -27,12 +28,35 @@ Result<feed::EpochBatch> CachingVerifier::verify_deltas(const feed::VerifiedEpoc
   const bool is_batch = event.has_compressed_deltas();
   auto epochs = EpochVerifier::verify_deltas(parent, std::move(event), payload);
   if (!epochs) return epochs;
-  CachedFrame& frame = is_batch ? batches_[(parent.state.epoch + payload.size()) % batches_.size()]
-                                : deltas_[parent.state.epoch % deltas_.size()];
-  if (is_batch || !frame.epochs || frame.epochs->front()->state.epoch <= parent.state.epoch) {
-    frame = {std::string(payload), *epochs};
-  }
+  if (!is_batch) return add_delta(*std::move(epochs), payload);
+  batches_[(parent.state.epoch + payload.size()) % batches_.size()] = {std::string(payload), *epochs};
   return epochs;
+}
+
+feed::EpochBatch CachingVerifier::add_delta(feed::EpochBatch epochs, std::string_view payload) {
+  const EpochState& state = epochs->front()->state;
+  const auto has_newer_epoch = [&] {
+    const feed::EpochBatch& cached = deltas_[state.epoch % deltas_.size()].epochs;
+    return cached && cached->front()->state.epoch > state.epoch;
+  };
+  // Lagging sessions would otherwise each apply every delta to a map of their own, and saturate their thread.
+  while (has_newer_epoch() && deltas_.size() < kMaxDeltaCount) double_delta_capacity();
+  if (has_newer_epoch()) return epochs;
+  CachedDelta& delta = deltas_[state.epoch % deltas_.size()];
+  const EpochState* cached_state = delta.epochs ? &delta.epochs->front()->state : nullptr;
+  if (cached_state == nullptr || cached_state->hash != state.hash || cached_state->parent_hash != state.parent_hash) {
+    delta = {{}, std::move(epochs)};
+  }
+  if (std::ranges::count(delta.payloads, payload) == 0) delta.payloads.emplace_back(payload);
+  return delta.epochs;
+}
+
+void CachingVerifier::double_delta_capacity() {
+  for (CachedDelta& delta : std::exchange(deltas_, std::vector<CachedDelta>(2 * deltas_.size()))) {
+    if (!delta.epochs) continue;
+    const size_t index = delta.epochs->front()->state.epoch % deltas_.size();
+    deltas_[index] = std::move(delta);
+  }
 }
 
 CachingVerifier::ChunkVerifier CachingVerifier::start_snapshot(SectionMask sections, const RecordSet& held,

@@ -10,7 +10,7 @@ namespace clustermap::sim {
 // verified against the same parent yields the same epochs without being decoded again.
 class CachingVerifier final : public feed::EpochVerifier {
  public:
-  // Remembers the frames of about the newest `epoch_count` epochs.
+  // Remembers the frames of about the newest `epoch_count` epochs, and of more once a session lags further.
   explicit CachingVerifier(size_t epoch_count) : deltas_(epoch_count), batches_(epoch_count) {}
 
   feed::EpochBatch try_verify_payload(const feed::VerifiedEpoch& parent, std::string_view payload) const override;
@@ -24,16 +24,24 @@ class CachingVerifier final : public feed::EpochVerifier {
     feed::EpochBatch epochs;
   };
 
+  struct CachedDelta {
+    std::vector<std::string> payloads;  // Relays encode a delta with or without reused suffixes.
+    feed::EpochBatch epochs;
+  };
+
   struct CachedSnapshot {
     ChunkVerifier verify_chunk;
     std::vector<std::string> payloads{};  // Of the chunks that `verify_chunk` has consumed.
     feed::VerifiedEpochPtr epoch{};       // Set by the last chunk.
   };
 
+  // Returns the shared epoch that equals the one in `epochs`.
+  feed::EpochBatch add_delta(feed::EpochBatch epochs, std::string_view payload);
+  void double_delta_capacity();
   Result<feed::VerifiedEpochPtr> verify_chunk(const std::shared_ptr<CachedSnapshot>& snapshot, size_t index,
                                               const pb::SnapshotChunk& chunk, std::string_view payload);
 
-  std::vector<CachedFrame> deltas_;   // Indexed by the parent's epoch.
+  std::vector<CachedDelta> deltas_;   // Indexed by the epoch.
   std::vector<CachedFrame> batches_;  // Indexed by the parent's epoch plus the payload's size.
   std::deque<std::shared_ptr<CachedSnapshot>> snapshots_;
 };

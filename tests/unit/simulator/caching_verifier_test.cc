@@ -62,6 +62,32 @@ TEST_F(CachingVerifierTest, SharesOnlyAnIdenticalFrameWithTheSameParent) {
   EXPECT_EQ(verifier.try_verify_payload(other_parent, payload), nullptr);
 }
 
+TEST_F(CachingVerifierTest, TwoEncodingsOfADeltaShareOneEpoch) {
+  const feed::EpochBatch epoch = *verify_delta();
+  pb::RelayEvent event;
+  *event.mutable_delta() = delta;
+  EXPECT_EQ(*verifier.verify_deltas(*parent, event, "other"), epoch);
+  EXPECT_EQ(verifier.try_verify_payload(*parent, "other"), epoch);
+  EXPECT_EQ(verifier.try_verify_payload(*parent, delta.SerializeAsString()), epoch);
+}
+
+TEST_F(CachingVerifierTest, SessionsThatLagBeyondTheCapacityShareEpochs) {
+  const VerifiedEpochPtr first_parent = parent;
+  const pb::EpochDelta first_delta = delta;
+  for (int index = 0; index < 16; ++index) {
+    parent = (*verify_delta())->front();
+    builder.write_record("t/key", std::to_string(index));
+    delta = builder.seal_delta()->delta->to_message();
+  }
+  const feed::EpochBatch newest_epoch = *verify_delta();
+  const VerifiedEpochPtr newest_parent = std::exchange(parent, first_parent);
+  const std::string newest_payload = std::exchange(delta, first_delta).SerializeAsString();
+  ASSERT_EQ(verifier.try_verify_payload(*parent, delta.SerializeAsString()), nullptr);
+  const feed::EpochBatch first_epoch = *verify_delta();
+  EXPECT_EQ(verifier.try_verify_payload(*parent, delta.SerializeAsString()), first_epoch);
+  EXPECT_EQ(verifier.try_verify_payload(*newest_parent, newest_payload), newest_epoch);
+}
+
 TEST_F(CachingVerifierTest, DoesNotShareACorruptDelta) {
   delta.mutable_writes(0)->set_value("corrupt");
   EXPECT_EQ(verify_delta().error().code, ErrorCode::kHashMismatch);
