@@ -1,6 +1,6 @@
-"""Measures five members at the limits of docs/limits.md.
+"""Measures members and subscribers at the limits of docs/limits.md.
 
-Usage: scripts/build && PYTHONPATH=bench:tests:clients/python /usr/bin/python3 -m limits {floods,restart,finalization}
+Usage: scripts/build && PYTHONPATH=bench:tests:clients/python /usr/bin/python3 -m limits SCENARIO
 """
 
 import argparse
@@ -11,6 +11,7 @@ from harness import Cluster
 from limits.finalization import measure_finalization
 from limits.floods import FLOODS, measure_flood
 from limits.restart import FILLS, measure_restart
+from limits.subscribers import measure_downloads, measure_host_memory
 
 
 def main() -> None:
@@ -28,7 +29,23 @@ def main() -> None:
     finalization.add_argument("--new-program", default="clustermapd-next", help="the default adds an index of clients")
     finalization.add_argument("--clients", type=int, default=100_000)
     finalization.add_argument("--grants", type=int, default=2, help="of each client")
+    for name, measure, description in (
+        ("downloads", measure_downloads, "time concurrent downloads of a full map from one member"),
+        ("host", measure_host_memory, "sample the memory of an agent and its subscribers with a full map"),
+    ):
+        subscribers = scenarios.add_parser(name, help=description)
+        subscribers.add_argument("--fill", choices=FILLS, default="random_fences")
+        subscribers.add_argument("--relay-processes", type=int, default=4)
+        subscribers.set_defaults(measure=measure)
     options = parser.parse_args()
+
+    if "measure" in options:
+        settings = {"relay": {"process_count": options.relay_processes}}
+        with tempfile.TemporaryDirectory() as directory:
+            with Cluster(Path(directory), member_count=1, settings=settings) as cluster:
+                cluster.start()
+                options.measure(cluster, options.fill)
+        return
 
     if options.scenario == "finalization":
         with tempfile.TemporaryDirectory() as directory, Cluster(Path(directory), options.old_program) as cluster:

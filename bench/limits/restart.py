@@ -4,19 +4,17 @@ import contextlib
 import itertools
 import re
 import signal
-import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from typing import Any
 
 from harness import Cluster, wait_until
-from harness.cluster import Member
-from harness.floods import create_overrides, create_wide_pools, make_fences, make_grants
+from harness.floods import create_overrides, create_wide_pools, make_fences, make_grants, make_random_fences
 from harness.load import CommandSender
 from harness.poison import make_unique_poison, signal_apply_workers
 from harness.tokens import create_token
+from limits.memory import read_memory_mib, report_peak_memory
 
 # It does not grow the map.
 WRITE = {"type": "pool.update", "name": "0", "min_size": 2}
@@ -25,36 +23,16 @@ FILLS: dict[str, Callable[[int], Any]] = {
     "grants": lambda index: make_grants(48 * index, 48, name_length=31),
     "clients": lambda index: make_grants(1000 * index, 1000, name_length=8, pool_count=0),
     "fences": lambda index: make_fences(1000 * index, 1000),
+    # The largest published map, which also compresses least.
+    "random_fences": lambda _: make_random_fences(1000),
 }
 
 
-def read_memory_mib(member: Member) -> int:
-    """Returns the proportional set size of all processes."""
-    size_kib = 0
-    for process_id in member.find_process_ids():
-        with contextlib.suppress(OSError):
-            sizes = re.findall(r"^Pss: +(\d+)", Path(f"/proc/{process_id}/smaps_rollup").read_text(), re.MULTILINE)
-            size_kib += sum(map(int, sizes))
-    return size_kib >> 10
+def report_member_memory(cluster: Cluster, description: str) -> contextlib.AbstractContextManager[None]:
+    def read_largest_mib() -> int:
+        return max(read_memory_mib(member.find_process_ids()) for member in cluster.members)
 
-
-@contextlib.contextmanager
-def report_peak_memory(cluster: Cluster, description: str) -> Iterator[None]:
-    stop_event = threading.Event()
-
-    def sample_memory() -> int:
-        peak_mib = 0
-        while not stop_event.wait(0.5):
-            peak_mib = max(peak_mib, *map(read_memory_mib, cluster.members))
-        return peak_mib
-
-    with ThreadPoolExecutor(1) as executor:
-        peak_mib = executor.submit(sample_memory)
-        try:
-            yield
-        finally:
-            stop_event.set()
-    print(f"peak memory of a member {description}: {peak_mib.result()} MiB", flush=True)
+    return report_peak_memory(f"memory of a member {description}", read_largest_mib)
 
 
 def fill_map(cluster: Cluster, fill: str) -> None:
@@ -98,7 +76,7 @@ def measure_restart(cluster: Cluster, fill: str, percent: int, finalize: bool) -
     assert member.send_request("POST", "/v1/budget", limits).status == 200
     create_wide_pools(cluster)
     work = make_expensive_work(cluster)
-    with report_peak_memory(cluster, "during the fill"):
+    with report_member_memory(cluster, "during the fill"):
         fill_map(cluster, fill)
     print(member.get("/v1/budget").json, flush=True)
     if finalize:
@@ -109,7 +87,7 @@ def measure_restart(cluster: Cluster, fill: str, percent: int, finalize: bool) -
         cluster.apply_command(WRITE)
     kill_with_unresolved_work(cluster, work, finalize)
 
-    with report_peak_memory(cluster, "during the restart"):
+    with report_member_memory(cluster, "during the restart"):
         start_time = time.monotonic()
         for restarted_member in cluster.members:
             restarted_member.start()

@@ -73,6 +73,12 @@ def make_fences(first_index: int, entry_count: int) -> Any:
     return make_batch([fence | {"instance_id": str(first_index + index)} for index in range(entry_count)])
 
 
+def make_random_fences(entry_count: int) -> Any:
+    """Both names of each have the maximum length."""
+    names = [(random.randbytes(64).hex(), random.randbytes(64).hex()) for _ in range(entry_count)]
+    return make_batch([{"type": "blocklist.add", "client": client, "instance_id": id} for client, id in names])
+
+
 def create_overrides(cluster: Cluster) -> Any:
     """Creates a pool with 400 overrides. Returns a command that deletes them, and so has the largest fuel limit."""
     ids = [901, 902, 903]

@@ -11,7 +11,8 @@ constexpr std::chrono::seconds kQuarantineRetryInterval(1);
 // A snapshot with a remainder also keeps its generation of the store in memory.
 constexpr std::chrono::seconds kIdleTimeout(10);
 // Whole fleets download all sections at once, so more of that snapshot is shared.
-constexpr size_t kFullSnapshotToHistoryRatio = 4;
+constexpr size_t kFullSnapshotToHistoryRatio = 2;
+constexpr size_t kRecentChunksToHistoryRatio = 2;
 constexpr size_t kMinSnapshotToDeltaRatio = 4;
 
 }  // namespace
@@ -33,14 +34,28 @@ std::shared_ptr<const Snapshot> SnapshotCache::poll_snapshot(const EpochState& s
 
 std::shared_ptr<const Snapshot> SnapshotCache::continue_snapshot(const Snapshot& snapshot, SectionMask sections,
                                                                  TimePoint now) {
+  if (auto shared_next = snapshot.next.lock()) return shared_next;
   const auto next = std::make_shared<Snapshot>(Snapshot{.epoch = snapshot.epoch, .remainder = snapshot.remainder});
-  return try_encode_chunk(*next, sections, now) ? next : nullptr;
+  if (!try_encode_chunk(*next, sections, now)) return nullptr;
+  snapshot.next = next;
+  retain_chunk(next, now);
+  return next;
+}
+
+void SnapshotCache::retain_chunk(std::shared_ptr<const Snapshot> chunk, TimePoint now) {
+  auto& [chunks, byte_count, encode_time] = recent_chunks_;
+  encode_time = now;
+  byte_count += sizeof(Snapshot) + chunks.emplace_back(std::move(chunk))->byte_count;
+  for (; byte_count > history_.get_max_bytes() * kRecentChunksToHistoryRatio; chunks.pop_front()) {
+    byte_count -= sizeof(Snapshot) + chunks.front()->byte_count;
+  }
 }
 
 void SnapshotCache::release_unused_snapshots(TimePoint now) {
   for (Entry& entry : entries_) {
     if (now >= entry.request_time + kIdleTimeout) entry.snapshot.reset();
   }
+  if (!recent_chunks_.chunks.empty() && now >= recent_chunks_.encode_time + kIdleTimeout) recent_chunks_ = {};
 }
 
 bool SnapshotCache::try_encode_chunk(Snapshot& snapshot, SectionMask sections, TimePoint now) try {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -17,12 +18,13 @@ struct Snapshot {
   EpochNumber epoch = 0;
   std::vector<Frame> chunks{};
   size_t byte_count = 0;
-  std::optional<SnapshotEncoder> remainder{};  // Encodes the following chunks, if there are any.
+  std::optional<SnapshotEncoder> remainder{};    // Encodes the following chunks, if there are any.
+  mutable std::weak_ptr<const Snapshot> next{};  // The first result of `remainder`, while someone holds it.
 };
 
 // One compressed snapshot per set of sections, shared while downstreams ask for it and the deltas after it are small
-// beside it. Of a large map it holds only the first chunks, and each downstream's further ones are encoded as they are
-// sent, so a relay's memory does not grow with the map.
+// beside it. Of a large map it holds only the first chunks and the latest that were encoded, so a relay's memory does
+// not grow with the map. Downloads that run at about the same position share each further chunk.
 class SnapshotCache {
  public:
   SnapshotCache(const EpochHistory& history, Counters& counters) : history_(history), counters_(counters) {}
@@ -36,7 +38,10 @@ class SnapshotCache {
   // False for a while after a quarantined record has ended an encoding.
   bool can_poll_snapshot(TimePoint now) const { return now >= retry_time_; }
   // Required after `state` has skipped epochs.
-  void clear_snapshots() { entries_ = {}; }
+  void clear_snapshots() {
+    entries_ = {};
+    recent_chunks_ = {};
+  }
 
  private:
   struct Entry {
@@ -45,12 +50,20 @@ class SnapshotCache {
     TimePoint request_time;
   };
 
+  struct RecentChunks {
+    std::deque<std::shared_ptr<const Snapshot>> chunks;
+    size_t byte_count = 0;
+    TimePoint encode_time;
+  };
+
   bool try_encode_chunk(Snapshot& snapshot, SectionMask sections, TimePoint now);
+  void retain_chunk(std::shared_ptr<const Snapshot> chunk, TimePoint now);
   bool is_reusable(const Entry& entry, TimePoint now) const;
 
   const EpochHistory& history_;
   Counters& counters_;
   std::array<Entry, kPublishedSections + 1> entries_;
+  RecentChunks recent_chunks_;
   TimePoint retry_time_{};
 };
 

@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include <random>
+#include <set>
 
 #include "unit/publisher/publisher_fixture.h"
 
@@ -64,6 +65,7 @@ TEST_F(DownloadTest, ASlowClientNeedsOneSnapshotWhileTheMapChanges) {
 }
 
 TEST_F(DownloadTest, OnlyTheStartOfASnapshotIsKeptAndOnlyWhileItIsInDemand) {
+  start_publisher({.history_bytes = 2 * kHistoryBytes});  // The start then has several chunks.
   Connection& connection = connect_slow_client();
   read_once(connection);
   ASSERT_TRUE(connection.snapshot);
@@ -74,6 +76,26 @@ TEST_F(DownloadTest, OnlyTheStartOfASnapshotIsKeptAndOnlyWhileItIsInDemand) {
   EXPECT_FALSE(snapshot.expired());
   run_until(now + 11s);
   EXPECT_TRUE(snapshot.expired());
+}
+
+TEST_F(DownloadTest, ConcurrentDownloadsShareTheLaterChunksWithinABoundedMemory) {
+  std::array clients{&connect_slow_client(), &connect_slow_client(), &connect_slow_client()};
+  std::set<std::weak_ptr<const Snapshot>, std::owner_less<>> parts;
+  size_t encoded_bytes = 0;
+  for (int round = 0; round < 100; ++round) {
+    for (Connection* connection : clients) {
+      read_once(*connection);
+      if (connection->snapshot && parts.insert(connection->snapshot).second) {
+        encoded_bytes += connection->snapshot->byte_count;
+      }
+    }
+    size_t held_bytes = 0;
+    for (const auto& part : parts) held_bytes += part.expired() ? 0 : part.lock()->byte_count;
+    ASSERT_LT(held_bytes, state.records.get_byte_count() / 3);
+  }
+  for (const Connection* connection : clients) EXPECT_EQ(connection->sent_epoch, state.epoch);
+  EXPECT_GT(encoded_bytes, state.records.get_byte_count() * 9 / 10);
+  EXPECT_LT(encoded_bytes, state.records.get_byte_count() * 11 / 10);
 }
 
 }  // namespace
