@@ -245,8 +245,8 @@ def test_repeated_faults_after_commit_limit_only_their_principal(cluster, member
 @pytest.mark.parametrize("kind, count", [("throw", 150), ("infinite_loop", 150), ("worker_crash", 6)])
 def test_faults_after_commit_never_cause_a_refusal_of_a_sequential_client(cluster, member, kind, count):
     token = create_token(cluster, f"sequential_{kind}", "operator")
-    poison = make_pool_command("poison", inject={"kind": kind, "stage": "apply"})
-    assert [member.send_command(poison, token=token).status for _ in range(count)] == [409] * count
+    commands = [make_pool_command(f"poison{index}", inject={"kind": kind, "stage": "apply"}) for index in range(count)]
+    assert [member.send_command(command, token=token).status for command in commands] == [409] * count
     assert member.send_command(make_pool_command(f"after_{kind}"), token=token).status == 200
 
 
