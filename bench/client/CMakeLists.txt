@@ -5,3 +5,7 @@ target_link_libraries(client-benchmark PRIVATE clustermap_client)
 add_executable(daemon-pgs-benchmark daemon_pgs.cc)
 target_include_directories(daemon-pgs-benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(daemon-pgs-benchmark PRIVATE clustermap_client absl::random_distributions)
+
+add_executable(topology-benchmark topology.cc)
+target_include_directories(topology-benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(topology-benchmark PRIVATE clustermap_client)

@@ -110,6 +110,10 @@ class Agent final : Environment, client::SessionListener {
     return is_new_generation;
   }
 
+  bool publish_unsplit_buckets() override {
+    return indexer_.try_merge_buckets() && store_.publish_epoch(indexer_.get_map().get_state().contents);
+  }
+
   std::string encode_roots() const override { return store_.encode_roots(); }
   void publish_confirmation(feed::TimePoint time) override { store_.set_confirmation_time(time); }
   void request_confirmation() override { session_->request_confirmation(); }

@@ -17,6 +17,7 @@ struct Application {
   std::string held_hash;  // May be empty.
   int64_t connected_at_ms = 0;
   feed::TimePoint opening_time = feed::TimePoint::max();  // The result of Dispatcher::handle_opening().
+  bool reads_split_buckets = true;
 };
 
 // The agent's logic, without I/O: it admits subscribers, publishes epochs, enforces fences and speaks for the daemons.

@@ -183,7 +183,8 @@ class LocalServer::Connection final : public net::LocalSocket::Owner {
                             .held_epoch = hello.epoch(),
                             .held_hash = hello.hash(),
                             .connected_at_ms = net::get_unix_time_ms(),
-                            .opening_time = opening_time_};
+                            .opening_time = opening_time_,
+                            .reads_split_buckets = message.reads_split_buckets()};
     feed::decode_identity(hello, application.reader.identity);
     if (hello.sections() != 0) application.reader.requested_sections = hello.sections();
     if (message.source_address().empty()) return application;

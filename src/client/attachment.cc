@@ -161,6 +161,7 @@ Status Attachment::handle_greeting(const pb::AttachmentEvent::Greeting& greeting
 
   pb::AttachmentRequest::Hello hello;
   hello.set_source_address(options_.source_address);
+  hello.set_reads_split_buckets(true);
   pb::SubscriberHello& subscriber = *hello.mutable_subscriber();
   subscriber.set_cluster_id(cluster_id_);
   if (options_.daemon_id) {

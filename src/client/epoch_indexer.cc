@@ -47,9 +47,16 @@ bool EpochIndexer::try_advance(bool has_caught_up, feed::TimePoint now) {
   return is_advanced;
 }
 
+bool EpochIndexer::try_merge_buckets() {
+  if (bucket_layout_ == BucketLayout::kUnsplit) return false;
+  map_ = merge_buckets(map_);
+  bucket_layout_ = BucketLayout::kUnsplit;
+  return true;
+}
+
 bool EpochIndexer::try_index_epoch(VerifiedEpochPtr epoch, feed::TimePoint now) try {
   if (state_ != State::kFollowing) epoch = remove_delta(epoch);
-  run_index_step([&] { map_ = advance_map(map_, epoch); }, kCpuLimit, on_failure_);
+  run_index_step([&] { map_ = advance_map(map_, epoch, {}, bucket_layout_); }, kCpuLimit, on_failure_);
   epoch_ = std::move(epoch);
   newest_epoch_ = nullptr;
   if (marked_cache_ != nullptr) std::exchange(marked_cache_, nullptr)->clear_indexing_mark();

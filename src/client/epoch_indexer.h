@@ -30,6 +30,8 @@ class EpochIndexer {
   void add_epoch(VerifiedEpochPtr epoch);
   // Returns true if the newest epoch has now become get_map(). Call it whenever the session's status has changed too.
   bool try_advance(bool has_caught_up, feed::TimePoint now);
+  // Gives get_map() and all later maps BucketLayout::kUnsplit. Returns false if it has done so before.
+  bool try_merge_buckets();
 
   State get_state() const { return state_; }
   // get_map() is the session's epoch, so the session's confirmations hold for it.
@@ -53,6 +55,7 @@ class EpochIndexer {
   bool try_index_epoch(VerifiedEpochPtr epoch, feed::TimePoint now);
 
   State state_;
+  BucketLayout bucket_layout_ = BucketLayout::kSplit;
   std::function<void()> on_failure_;
   ClusterMap map_;
   VerifiedEpochPtr epoch_;

@@ -3,8 +3,8 @@
 #include <functional>
 #include <memory>
 
+#include "client/topology_index.h"
 #include "map/access.h"
-#include "map/placement_topology.h"
 #include "protocol/delta.h"
 #include "records/epoch_state.h"
 
@@ -20,6 +20,7 @@ struct IndexInput {
   const RecordReader& records;
   SectionMask sections;
   const RecordFilter& is_skipped;  // Unless empty, the records that count as absent and are never decoded.
+  BucketLayout bucket_layout = BucketLayout::kSplit;
 };
 // The input and the results of the previous epoch.
 struct IndexBase {

@@ -16,8 +16,13 @@ struct ClusterMap::State {
 namespace client {
 
 // Takes time in proportion to the delta of `epoch` if that follows `previous`. Scans the daemons after a gap, after
-// a map from a store, and when a pool uses a new device class. `is_skipped` is that of IndexInput.
-ClusterMap advance_map(const ClusterMap& previous, const VerifiedEpochPtr& epoch, const RecordFilter& is_skipped = {});
+// a map from a store, and when a pool uses a new device class. `is_skipped` and `bucket_layout` are those of
+// IndexInput.
+ClusterMap advance_map(const ClusterMap& previous, const VerifiedEpochPtr& epoch, const RecordFilter& is_skipped = {},
+                       BucketLayout bucket_layout = BucketLayout::kSplit);
+
+// Returns `map` with BucketLayout::kUnsplit. Decodes no record.
+ClusterMap merge_buckets(const ClusterMap& map);
 
 // `contents` must have its indexes, as an epoch from an agent's store does. `delta` is the one that led to it.
 ClusterMap make_map(EpochState contents, std::optional<Delta> delta = std::nullopt);

@@ -15,12 +15,15 @@ namespace {
 constexpr uint64_t kWeightMarginDivisor = 8;
 constexpr size_t kMaxVolatileHostCount = 32;
 
-auto list_hosts(const map::TopologyView& topology) { return std::views::join(topology.get_buckets()); }
+auto list_hosts(const map::TopologyView& topology) {
+  return std::views::iota(size_t{0}, topology.get_bucket_count()) |
+         std::views::transform([&](size_t index) -> auto& { return topology.get_bucket(index); }) | std::views::join;
+}
 
 // Returns nullptr unless the daemon is in.
 const map::Topology::Host* find_host(const map::TopologyView& topology, DaemonId daemon_id) {
-  for (const auto& bucket : topology.get_buckets()) {
-    for (const map::Topology::Host& host : bucket) {
+  for (size_t index = 0; index < topology.get_bucket_count(); ++index) {
+    for (const map::Topology::Host& host : topology.get_bucket(index)) {
       const auto* daemon = std::ranges::lower_bound(host.daemons, daemon_id, {}, &map::Topology::Daemon::id);
       if (daemon != host.daemons.end() && daemon->id == daemon_id) return daemon->is_in ? &host : nullptr;
     }

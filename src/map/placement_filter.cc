@@ -9,9 +9,8 @@
 namespace clustermap::map {
 namespace {
 
-using Hosts = std::span<const Topology::Host>;
-
-bool contains_equal_host(Hosts hosts, const Topology::Host& host) {
+bool contains_equal_host(const TopologyView& topology, const Topology::Host& host) {
+  const std::span<const Topology::Host> hosts = topology.get_bucket(topology.get_bucket_index(host.item.hash));
   const auto get_hash = [](const Topology::Host& other) { return other.item.hash; };
   const auto other = std::ranges::lower_bound(hosts, host.item.hash, {}, get_hash);
   return other != hosts.end() && other->item == host.item && other->rack_hash == host.rack_hash &&
@@ -21,20 +20,16 @@ bool contains_equal_host(Hosts hosts, const Topology::Host& host) {
 }  // namespace
 
 PlacementFilter::PlacementFilter(const TopologyView& previous, const TopologyView& current) {
-  for (size_t index = 0; index < current.get_buckets().size(); ++index) {
-    const Hosts previous_hosts = previous.get_buckets()[index];
-    const Hosts current_hosts = current.get_buckets()[index];
-    for (const Topology::Host& host : previous_hosts) {
-      if (!contains_equal_host(current_hosts, host)) changed_hosts_.push_back(host.item);
+  previous.visit_hosts([&](const Topology::Host& host) {
+    if (!contains_equal_host(current, host)) changed_hosts_.push_back(host.item);
+  });
+  current.visit_hosts([&](const Topology::Host& host) {
+    if (!contains_equal_host(previous, host)) {
+      changed_hosts_.push_back(host.item);
+    } else if (host.in_count == host.daemons.size()) {
+      unchanged_hosts_.push_back(&host);
     }
-    for (const Topology::Host& host : current_hosts) {
-      if (!contains_equal_host(previous_hosts, host)) {
-        changed_hosts_.push_back(host.item);
-      } else if (host.in_count == host.daemons.size()) {
-        unchanged_hosts_.push_back(&host);
-      }
-    }
-  }
+  });
 }
 
 bool PlacementFilter::may_move_pg(const fb::Pool& pool, uint32_t pg) const {

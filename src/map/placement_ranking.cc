@@ -40,6 +40,36 @@ uint64_t compute_host_score(uint64_t seed, const Topology::Host& host, bool skip
   return score;
 }
 
+// Both append the hosts whose score may be below `limit` at `end`, and return the new end.
+Candidate* list_unsplit_candidates(const TopologyView& topology, uint64_t seed, uint64_t limit, Candidate* end) {
+  const uint64_t max_bits = compute_max_bits(limit, topology.get_inverse_weight_bound());
+  for (size_t index = 0; index < TopologyView::kGroupCount; ++index) {
+#pragma unroll 4
+    for (const Topology::Host& host : topology.get_group(index)[0]) {
+      if (draw_bits(seed, host.item.hash) > max_bits) [[likely]]
+        continue;
+      if (compute_score_bound(seed, host.item) < limit) (end++)->host = &host;
+    }
+  }
+  return end;
+}
+
+Candidate* list_split_candidates(const TopologyView& topology, uint64_t seed, uint64_t limit, Candidate* end) {
+  const uint64_t max_bits = compute_max_bits(limit, topology.get_inverse_weight_bound());
+  for (size_t index = 0; index < topology.get_bucket_count(); ++index) {
+    const TopologyView::Bucket& bucket = topology.get_bucket(index);
+    const std::span<const uint64_t> hashes = TopologyView::get_hashes(bucket);
+#pragma unroll 4
+    for (const uint64_t& hash : hashes) {
+      if (draw_bits(seed, hash) > max_bits) [[likely]]
+        continue;
+      const Topology::Host& host = bucket.data()[&hash - hashes.data()];
+      if (compute_score_bound(seed, host.item) < limit) (end++)->host = &host;
+    }
+  }
+  return end;
+}
+
 }  // namespace
 
 Candidate* find_minimum(std::span<Candidate> candidates) {
@@ -97,21 +127,9 @@ Candidate HostRanking::take_next(fb::FailureDomain domain_type) {
 
 void HostRanking::raise_limit(uint64_t factor) {
   const uint64_t limit = score_limit_ < kNoScore / factor ? score_limit_ * factor : kNoScore;
-  const uint64_t seed = seed_;
-  const uint64_t max_bits = compute_max_bits(limit, topology_.get_inverse_weight_bound());
-  Candidate* end = candidates_.get();
-  for (const auto& bucket : topology_.get_buckets()) {
-#pragma unroll 4
-    for (const Topology::Host& host : bucket) {
-      if (draw_bits(seed, host.item.hash) > max_bits) [[likely]]
-        continue;
-      if (compute_score_bound(seed, host.item) < limit) {
-        (end++)->host = &host;
-      }
-    }
-  }
-  scored_ = {candidates_.get(), end};
-  for (Candidate& candidate : scored_) candidate.score = compute_host_score(seed, *candidate.host, skips_out_);
+  const auto list_candidates = topology_.get_split_bit_count() == 0 ? list_unsplit_candidates : list_split_candidates;
+  scored_ = {candidates_.get(), list_candidates(topology_, seed_, limit, candidates_.get())};
+  for (Candidate& candidate : scored_) candidate.score = compute_host_score(seed_, *candidate.host, skips_out_);
   score_limit_ = scored_.size() == topology_.get_host_count() ? kNoScore : limit;
 }
 

@@ -32,6 +32,10 @@ std::optional<TopologyView::Entry> TopologyView::make_entry(const fb::Daemon* da
                .daemon = {.item = item, .id = daemon->id(), .is_in = daemon->is_in(), .is_up = daemon->up()}};
 }
 
+void TopologyView::set_group(size_t index, std::span<const Bucket> buckets) {
+  groups_[index] = split_bit_count_ == 0 ? buckets[0] : Bucket({reinterpret_cast<const Host*>(buckets.data()), 0});
+}
+
 void TopologyView::count_host(const Host& host, int sign) {
   host_count_ += sign;
   daemon_count_ += sign * host.daemons.size();
@@ -60,11 +64,9 @@ void Topology::update_daemon(const fb::Daemon* previous, const fb::Daemon* curre
 
 size_t TopologyView::count_domains(fb::FailureDomain type) const {
   std::vector<uint64_t> domains;
-  for (const auto& bucket : buckets_) {
-    for (const Host& host : bucket) {
-      if (host.in_count > 0) domains.push_back(host.get_domain(type));
-    }
-  }
+  visit_hosts([&](const Host& host) {
+    if (host.in_count > 0) domains.push_back(host.get_domain(type));
+  });
   std::ranges::sort(domains);
   return std::unique(domains.begin(), domains.end()) - domains.begin();
 }
@@ -110,7 +112,7 @@ void Topology::update_host(const Entry& entry, bool is_insertion) {
     host->item = make_item(entry.host_hash, weight);
     inverse_weight_bound_ = std::min(inverse_weight_bound_, host->item.inverse_weight);
   }
-  buckets_[bucket_index] = std::span<const Host>(hosts);
+  groups_[bucket_index] = std::span<const Host>(hosts);
 }
 
 }  // namespace clustermap::map

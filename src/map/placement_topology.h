@@ -52,18 +52,38 @@ class TopologyView {
 
     bool operator==(const Entry&) const = default;
   };
-  // Hosts in hash order, partitioned so that an update copies one bucket.
-  static constexpr unsigned kBucketBitCount = 4;
-  using Buckets = std::array<RelativeSpan<Host>, 1U << kBucketBitCount>;
+  // Hosts are in hash order, and partitioned so that an update copies one bucket. Each of the 16 groups is one bucket
+  // or, in a view that is split, a table of 2^get_split_bit_count() buckets. Releases up to 0.3 cannot read the latter.
+  using Bucket = RelativeSpan<Host>;
+  static constexpr unsigned kGroupBitCount = 4;
+  static constexpr size_t kGroupCount = size_t{1} << kGroupBitCount;
 
-  static size_t get_bucket_index(uint64_t host_hash) { return host_hash >> (64 - kBucketBitCount); }
   // Returns nullopt if `daemon` is null or has weight 0.
   static std::optional<Entry> make_entry(const fb::Daemon* daemon);
 
   // Counts the failure domains with a daemon that is in. A pool with a larger size gets incomplete placements.
   size_t count_domains(fb::FailureDomain type) const;
   std::string_view get_device_class() const { return {device_class_.data(), device_class_.size()}; }
-  const Buckets& get_buckets() const { return buckets_; }
+  unsigned get_split_bit_count() const { return split_bit_count_; }
+  size_t get_bucket_count() const { return kGroupCount << split_bit_count_; }
+  size_t get_bucket_index(uint64_t host_hash) const { return host_hash >> (64 - kGroupBitCount - split_bit_count_); }
+  std::span<const Bucket> get_group(size_t index) const {
+    if (split_bit_count_ == 0) return {&groups_[index], 1};
+    return {reinterpret_cast<const Bucket*>(groups_[index].data()), size_t{1} << split_bit_count_};
+  }
+  const Bucket& get_bucket(size_t index) const {
+    return get_group(index >> split_bit_count_)[index & ((size_t{1} << split_bit_count_) - 1)];
+  }
+  // Only in a view that is split: the hashes of the hosts, which follow them in memory. Scattered buckets defeat the
+  // CPU's prefetcher, so a placement scans this seventh of the bytes.
+  static std::span<const uint64_t> get_hashes(const Bucket& bucket) {
+    return {reinterpret_cast<const uint64_t*>(bucket.end()), bucket.size()};
+  }
+  void visit_hosts(const auto& visit) const {
+    for (size_t index = 0; index < get_bucket_count(); ++index) {
+      for (const Host& host : get_bucket(index)) visit(host);
+    }
+  }
   size_t get_host_count() const { return host_count_; }
   size_t get_daemon_count() const { return daemon_count_; }
   uint64_t get_total_weight() const { return total_weight_; }
@@ -73,22 +93,26 @@ class TopologyView {
   // For the owner of a view's memory. count_host() takes each host that joins a bucket with `sign` 1, and each that
   // leaves one with -1.
   void set_device_class(std::span<const char> device_class) { device_class_ = device_class; }
-  void set_bucket(size_t index, std::span<const Host> hosts) { buckets_[index] = hosts; }
+  // Every group must be set again afterwards.
+  void set_split_bit_count(unsigned count) { split_bit_count_ = count; }
+  // The view refers to the memory of `buckets` only if it is split.
+  void set_group(size_t index, std::span<const Bucket> buckets);
   void count_host(const Host& host, int sign);
 
  private:
   friend class Topology;
 
   RelativeSpan<char> device_class_;
-  Buckets buckets_;
-  size_t host_count_ = 0;
+  std::array<Bucket, kGroupCount> groups_;
+  uint32_t host_count_ = 0;
+  uint32_t split_bit_count_ = 0;  // Releases up to 0.3 store the upper half of `host_count_` here, which is 0.
   size_t daemon_count_ = 0;
   uint64_t total_weight_ = 0;
   uint64_t inverse_weight_bound_ = UINT64_MAX;
 };
 
-// Owns what its view refers to. Placement does not depend on the order of updates. A copy takes constant time and is
-// unaffected by later updates.
+// Owns what its view refers to, and is never split. Placement does not depend on the order of updates. A copy takes
+// constant time and is unaffected by later updates.
 class Topology : public TopologyView {
  public:
   explicit Topology(std::string_view device_class = {});
@@ -110,7 +134,7 @@ class Topology : public TopologyView {
   void update_host(const Entry& entry, bool is_insertion);
 
   std::shared_ptr<const std::string> device_class_storage_;
-  std::array<std::shared_ptr<BucketStorage>, std::tuple_size_v<Buckets>> bucket_storage_;
+  std::array<std::shared_ptr<BucketStorage>, kGroupCount> bucket_storage_;
 };
 
 }  // namespace clustermap::map

@@ -49,13 +49,11 @@ uint64_t estimate_score_count(const map::Topology& topology, const fb::Pool& poo
   constexpr uint64_t kOverheadPerReplica = 40;
   uint64_t ranking_count = 0;
   uint64_t max_daemon_count = 0;
-  for (const auto& bucket : topology.get_buckets()) {
-    for (const auto& host : bucket) {
-      const uint64_t daemon_count = host.daemons.size();
-      ranking_count += host.in_count == daemon_count ? 1 : daemon_count;
-      max_daemon_count = std::max(max_daemon_count, daemon_count);
-    }
-  }
+  topology.visit_hosts([&](const map::Topology::Host& host) {
+    const uint64_t daemon_count = host.daemons.size();
+    ranking_count += host.in_count == daemon_count ? 1 : daemon_count;
+    max_daemon_count = std::max(max_daemon_count, daemon_count);
+  });
   return ranking_count * (pool.erasure_k() > 0 ? pool.size() : 1) +
          (pool.size() + 1) * (max_daemon_count + kOverheadPerReplica);
 }

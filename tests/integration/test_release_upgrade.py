@@ -365,3 +365,37 @@ def test_old_program_runs_on_the_new_library_and_uses_an_agent(cluster, start_pr
         wait_until(lambda: list_agent_hosts() == ["host0"], "the daemon to be attached to the agent")
         driver.call_method("shut_down_daemon")
         driver.expect_clean_exit()
+
+
+def test_old_and_new_libraries_share_an_agent_whose_topology_is_large(create_cluster, start_program, monkeypatch):
+    """The agent splits the buckets of such a topology only until the old library attaches."""
+    cluster = create_cluster(member_count=1)
+    daemons = [{"type": "daemon.create", "id": id, "host": f"h{id}", "rack": "r", "weight": 1} for id in range(5000)]
+    with Host(cluster, "host0") as host:
+        # Only this one boots, and it is in about half of the PGs.
+        daemons[0] |= {"host": "host0", "weight": 1500, "public_key": host.public_key}
+        host.grant_client("vm")
+        commands = daemons + [{"type": "daemon.mark_in", "id": daemon["id"]} for daemon in daemons]
+        for index in range(0, len(commands), 1000):
+            cluster.apply_command({"type": "batch", "commands": commands[index:][:1000], "force": True})
+        cluster.apply_command({"type": "pool.create", "name": "volumes", "pg_count": 64, "size": 3})
+        monkeypatch.setenv("CLUSTERMAP_AGENT_SOCKET", str(host.agent.socket_path))
+        options = {"config_file": cluster.client_config_file, "key_file": host.key_file}
+        drivers = [start_program(program) for program in ("client-driver", OLD_DRIVER)]
+        drivers[0].call_method("open_client", daemon_id=0, **options)
+        drivers[0].call_method("boot_daemon", addresses=["192.0.2.1:6800"])
+        drivers[1].call_method("open_client", client_name="vm", **options)
+
+        def list_placements(driver):
+            wait_for_updates(driver, cluster.wait_for_convergence()[0])
+            return [driver.call_method("locate_object", pool="volumes", object=str(n)).get("up") for n in range(50)]
+
+        initial_placements = list_placements(drivers[0])
+        assert list_placements(drivers[1]) == initial_placements
+        cluster.apply_command({"type": "daemon.reweight", "id": 2, "weight": 5000, "force": True})
+        assert list_placements(drivers[1]) == list_placements(drivers[0]) != initial_placements
+
+        def count_attachments():
+            return [session.get("agent") for session in list_sessions(cluster.members[0])].count("host0")
+
+        wait_until(lambda: count_attachments() == 2, "both libraries to be attached to the agent")

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "client/map_state.h"
+#include "map/placement.h"
 #include "records/shared_store.h"
 #include "unit/client/epoch_builder.h"
 
@@ -32,6 +33,14 @@ void put_daemon(EpochBuilder& builder, DaemonId id, PoolId class_index) {
   fb::DaemonT daemon = make_daemon(id);
   daemon.device_class = "class" + std::to_string(class_index % kClassCount);
   builder.put_object(daemon);
+}
+
+std::vector<map::TopologyView::Entry> list_daemons(const map::TopologyView& topology) {
+  std::vector<map::TopologyView::Entry> entries;
+  topology.visit_hosts([&](const map::TopologyView::Host& host) {
+    for (const auto& daemon : host.daemons) entries.push_back({host.item.hash, host.rack_hash, daemon});
+  });
+  return entries;
 }
 
 TEST(IndexCostTest, AThousandNewDeviceClassesCostAboutOnePassOverTheDaemons) {
@@ -75,10 +84,44 @@ TEST(IndexCostTest, ReweightsAmongManyHostsRarelyCopyTheSection) {
     builder.put_object(daemon);
     map = advance_map(map, builder.seal_delta());
     generation_count += writer.publish_epoch(map.get_state().contents) ? 1 : 0;
-    // An epoch replaces a sixteenth of the hosts, and a compaction starts after garbage of half the section.
-    ASSERT_LT(generation_count, 5 + index / 20);
+    // An epoch replaces at most about 256 hosts, and a compaction starts after garbage of half the section.
+    ASSERT_LT(generation_count, 3 + index / 300);
   }
   RecordProperty("generation_count", generation_count);
+}
+
+TEST(IndexCostTest, PlacementIsTheSameWhileBucketsAreSplitAndMerged) {
+  constexpr DaemonId kMaxDaemonCount = 12'000;
+  EpochBuilder builder;
+  builder.put_object(make_pool(1, 16, 3));
+  ClusterMap map;
+  std::mt19937 random(1);
+  std::set<size_t> bucket_counts;
+  for (int index = 0; index < 120; ++index) {
+    for (int count = index % 2 == 0 ? 1000 : 1; count > 0; --count) {
+      fb::DaemonT daemon = make_daemon(random() % kMaxDaemonCount, 1);
+      daemon.weight *= 1 + random() % 3;
+      daemon.is_in = random() % 10 != 0;
+      index < 70 ? builder.put_object(daemon) : builder.write_record(make_key(daemon), std::nullopt);
+    }
+    map = advance_map(map, builder.seal_delta());
+    const bool is_merged = index % 25 == 0;
+    if (is_merged) map = merge_buckets(map);
+
+    const RecordSet& records = map.get_state().contents.records;
+    const map::TopologyView& topology = get_topology(records, "");
+    const map::Topology expected(records, "");
+    bucket_counts.insert(topology.get_bucket_count());
+    ASSERT_TRUE(!is_merged || topology.get_bucket_count() == 16);
+    ASSERT_EQ(topology.get_host_count(), expected.get_host_count());
+    ASSERT_EQ(list_daemons(topology), list_daemons(expected));
+    const fb::Pool& pool = *map::find_decoded<fb::Pool>(records, map::make_pool_key(1));
+    for (uint32_t pg = 0; pg < pool.pg_count(); ++pg) {
+      ASSERT_EQ(map::locate_pg(records, topology, pool, pg)->daemons,
+                map::locate_pg(records, expected, pool, pg)->daemons);
+    }
+  }
+  EXPECT_EQ(bucket_counts, (std::set<size_t>{16, 32, 64}));
 }
 
 }  // namespace
