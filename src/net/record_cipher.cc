@@ -4,6 +4,7 @@
 #include <openssl/core_names.h>
 #include <openssl/evp.h>
 #include <openssl/provider.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <memory>
@@ -80,6 +81,28 @@ class Cipher {
   uint64_t key_id_ = 0;  // Of the key in `context_`, or 0.
 };
 
+// Setting the key of a few contexts per thread is faster than fetching a context per connection from memory.
+struct ThreadCiphers {
+  Cipher encryption{true};
+  // An agent or a relay reads its feeding link and its mirror in turn.
+  std::array<Cipher, 2> decryptions{Cipher(false), Cipher(false)};
+  size_t decryption_index = 0;
+};
+
+// A connection may be closed after the thread-local objects have been destroyed, and on the main thread even after
+// OpenSSL's exit handler. The main thread therefore keeps its ciphers, and another one creates them again.
+std::shared_ptr<ThreadCiphers> get_thread_ciphers() {
+  thread_local ThreadCiphers* ciphers = new ThreadCiphers;
+  struct Owner {
+    ~Owner() {
+      if (gettid() != getpid()) delete std::exchange(ciphers, nullptr);
+    }
+  };
+  thread_local const Owner owner;
+  if (ciphers == nullptr) return std::make_shared<ThreadCiphers>();
+  return {std::shared_ptr<void>(), ciphers};
+}
+
 std::array<OSSL_PARAM, 2> make_tag_parameters(const char* tag) {
   return {
       {OSSL_PARAM_octet_string(OSSL_CIPHER_PARAM_AEAD_TAG, const_cast<char*>(tag), kCipherTagBytes), OSSL_PARAM_END}};
@@ -92,9 +115,9 @@ CipherKey make_cipher_key(const std::array<unsigned char, 16>& bytes) {
   return {bytes, ++last_id};
 }
 
-// Setting the key of one context per thread is faster than fetching a context per connection from memory.
 void encrypt_body(const CipherKey& key, const CipherNonce& nonce, std::string_view header, std::span<char> body) {
-  thread_local Cipher cipher(true);
+  const auto ciphers = get_thread_ciphers();
+  Cipher& cipher = ciphers->encryption;
   const size_t size = body.size() - kCipherTagBytes;
   check_openssl(cipher.try_transform(key, nonce, nullptr, header, {body.data(), size}, body.data()) &&
                 cipher.try_get_parameters(make_tag_parameters(body.data() + size).data()));
@@ -102,11 +125,10 @@ void encrypt_body(const CipherKey& key, const CipherNonce& nonce, std::string_vi
 
 bool try_decrypt_body(const CipherKey& key, const CipherNonce& nonce, std::string_view header, std::string_view body,
                       char* plaintext) {
-  // An agent or a relay reads its feeding link and its mirror in turn.
-  thread_local std::array ciphers{Cipher(false), Cipher(false)};
-  thread_local size_t index = 0;
-  if (ciphers[index].get_key_id() != key.id) index = 1 - index;
-  Cipher& cipher = ciphers[index];
+  const auto ciphers = get_thread_ciphers();
+  size_t& index = ciphers->decryption_index;
+  if (ciphers->decryptions[index].get_key_id() != key.id) index = 1 - index;
+  Cipher& cipher = ciphers->decryptions[index];
   const size_t size = body.size() - kCipherTagBytes;
   return cipher.try_transform(key, nonce, make_tag_parameters(body.data() + size).data(), header, body.substr(0, size),
                               plaintext);
