@@ -130,6 +130,7 @@ class RecordSet::SectionEditor {
     continue_compaction(kCompactionRatio * (segment_->get_size() - initial_size));
   }
 
+  // Leaves the first shared segment as soon as that lacks room for the garbage.
   void append_records(std::span<const RecordView> records) {
     Editor editor = make_editor(*segment_, root_.tree, state_.first_exclusive);
     for (size_t index = 0; index < records.size(); index += record_tree::kMaxEntryCount) {
@@ -137,6 +138,11 @@ class RecordSet::SectionEditor {
     }
     for (const auto& [key, value] : records) account_record(root_, key, value, 1);
     state_.end = segment_->get_end();
+    if (is_shared_ && segment_->get_capacity() <= 2 * kMinSharedGarbageBytes &&
+        estimate_live_bytes() + kMinSharedGarbageBytes > get_max_size()) {
+      start_compaction();
+      continue_compaction(SIZE_MAX);
+    }
   }
 
  private:
@@ -179,14 +185,16 @@ class RecordSet::SectionEditor {
     return true;
   }
 
+  // The rest of the segment is for the changes during a compaction.
+  size_t get_max_size() const { return (segment_->get_capacity() - segment_->get_index_size()) / 4 * 3; }
+
   bool needs_compaction() const {
     // An overlay is replaced when it is full.
     if (segment_->get_foreign_size() > 0) return false;
     const size_t live_bytes = estimate_live_bytes() + segment_->get_index_size();
     // The limit is random, because all machines apply the same changes and would otherwise compact at the same time.
     const size_t garbage_limit = std::max(live_bytes, get_min_garbage_bytes()) / 512 * (256 + segment_->get_id() % 256);
-    const size_t max_size = (segment_->get_capacity() - segment_->get_index_size()) / 4 * 3;
-    return segment_->get_size() > std::min(live_bytes + garbage_limit, max_size) ||
+    return segment_->get_size() > std::min(live_bytes + garbage_limit, get_max_size()) ||
            segment_->get_merge_size() > kMaxMergeBytes;
   }
 

@@ -144,6 +144,28 @@ TEST_F(MemoryUseTest, SmallSharedSectionIsCompactedAfterFourToEightMebibytes) {
   }
 }
 
+// A full segment would start the compaction in the same epoch on every host.
+TEST_F(MemoryUseTest, SharedSnapshotLeavesRoomForTheLeastGarbageLimit) {
+  const std::string value(1000, 'v');
+  for (size_t record_count = 1000; record_count <= 16'000; record_count += 1000) {
+    state = {};
+    for (size_t index = 0; index < record_count; index += record_tree::kMaxEntryCount) {
+      std::array<std::string, record_tree::kMaxEntryCount> keys;
+      std::array<record_tree::RecordView, record_tree::kMaxEntryCount> records;
+      for (size_t offset = 0; offset < keys.size(); ++offset)
+        records[offset] = {keys[offset] = make_key(index + offset), value};
+      state.records.append_records(records, RecordSet::Memory::kShared);
+    }
+    writer.publish_epoch(state);
+    const auto generation = writer.get_generation();
+    const size_t end_size = state.records.count_unshared_bytes({}) + 3 * kMebibyte;
+    while (state.records.count_unshared_bytes({}) < end_size) {
+      put_records(0, 1);
+      ASSERT_EQ(writer.get_generation(), generation) << "with " << record_count << " records";
+    }
+  }
+}
+
 TEST_F(MemoryUseTest, NoRevocationCopiesTheSection) {
   put_records(0, 32'000);
   const RecordSet first_records = read_records();
