@@ -72,6 +72,8 @@ names the last commit that changed its substance.
 - [Two relays in each rack, and the first copy of each epoch](rack-relays.md)
 - [How a subscriber knows that it is fresh](subscriber-freshness.md)
 - [What a barrier means, and serving without the map service](barrier.md)
+- [What a rack relay's certificate can do](rack-authority.md)
+- [Searching for a relay when both links fail](relay-search.md)
 - [When a subscriber changes its relay](failover.md)
 - [A whole fleet downloads the map](mass-download.md)
 - [The cost of a reconnection](reconnection.md)

@@ -1,6 +1,6 @@
 # Health of relays and agents
 
-Status: current. Commit: e9ec422.
+Status: partly superseded by [What a rack relay's certificate can do](rack-authority.md). Commit: e9ec422.
 
 **Problem.** Health said `ok` with a dead relay or agent. The metrics had only counts, which name nobody, and which an
 operator had to compare with the map by hand. The check must cost little with 22,000 agents and nothing per epoch.

@@ -1,6 +1,6 @@
 # Two relays in each rack, and the first copy of each epoch
 
-Status: current. Commit: 095b7f7.
+Status: partly superseded by [the search](relay-search.md) and [a rack relay's authority](rack-authority.md). Commit: 095b7f7.
 
 ## Problem
 
