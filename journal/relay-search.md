@@ -24,7 +24,7 @@ it. The rules were measured together, except the last correction below.
 
 ## Measured
 
-`python3 -m outages`: five members and 40 agents on one busy machine (load 18 to 37 on 32 cores), alternating with
+`python3 -m outages`: five members and 40 agents on one busy machine (load 18 to 102 on 32 cores), alternating with
 70224e0. Milliseconds from the acknowledgement until the last agent's client has the fence. In the first four rows, two
 members are stopped before the fence and two fail after it, so one of five can serve it.
 
