@@ -20,10 +20,15 @@ namespace {
 constexpr size_t kPopulationBytes = 64 << 10;
 // The accessible size grows in these steps. Each costs the writer and every reader one system call.
 constexpr size_t kAccessBytes = 512 << 10;
+// A segment grows fast if it takes less than kFastGrowthInterval for kRateCheckBytes.
+constexpr size_t kRateCheckBytes = 512 << 10;
+constexpr std::chrono::milliseconds kFastGrowthInterval{100};
 constexpr size_t kMinDeferredReleaseBytes = 1 << 20;
 constexpr std::chrono::milliseconds kReleaseDelay{250};
 constexpr int kReleaseNiceness = 10;
 constexpr int kPrivateFlags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
+
+bool populates_in_background = false;
 
 uint64_t generate_id() {
   uint64_t id = 0;
@@ -107,6 +112,7 @@ void Segment::extend_access(size_t byte_count) {
 // Whoever releases a memory file last frees its pages, which takes about 0.4 ms per MB. A thread does that, after the
 // readers have moved on, so that it delays no epoch.
 Segment::~Segment() {
+  if (population_thread_.joinable()) population_thread_.join();
   if (!is_writable_ || extents_.empty() || size_ < kMinDeferredReleaseBytes) return;
   try {
     std::thread([memory = std::move(memory_), extents = std::move(extents_)]() mutable {
@@ -127,15 +133,32 @@ SegmentOffset Segment::allocate_bytes(size_t byte_count) {
   return offset;
 }
 
+void Segment::enable_background_population() { populates_in_background = true; }
+
 void Segment::populate_ahead() { populate_bytes(std::min(size_ + kPopulationBytes / 2, capacity_)); }
 
 void Segment::populate_bytes(size_t byte_count) {
   extend_access(byte_count);
+  if (populates_in_background && byte_count >= rate_check_size_) populate_if_growing_fast();
   if (byte_count <= std::max(populated_size_, kPopulationBytes)) return;
   const size_t end = std::min(round_up_to_step(byte_count, kPopulationBytes), get_accessible_size());
   const size_t start = std::exchange(populated_size_, end);
   // After a failure, page faults allocate the memory.
   madvise(get_base() + start, end - start, MADV_POPULATE_WRITE);
+}
+
+void Segment::populate_if_growing_fast() {
+  rate_check_size_ = size_ + kRateCheckBytes;
+  const auto now = std::chrono::steady_clock::now();
+  if (now - std::exchange(rate_check_time_, now) > kFastGrowthInterval) return;
+  extend_access(size_ + 2 * kRateCheckBytes);
+  const size_t end = get_accessible_size();
+  if (end <= populated_size_) return;
+  const size_t start = std::exchange(populated_size_, end);
+  try {
+    population_thread_ = std::jthread(madvise, get_base() + start, end - start, MADV_POPULATE_WRITE);
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): page faults then allocate the memory.
+  }
 }
 
 void Segment::mark_published(SegmentOffset end) {

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <atomic>
+#include <chrono>
 #include <cstdint>
 #include <memory>
 #include <mutex>
 #include <span>
+#include <thread>
 #include <vector>
 
 #include "os/descriptors.h"
@@ -39,6 +41,10 @@ class Segment {
   // An overlay: shares the first `base`.get_foreign_size() bytes with `base`, and appends to private memory.
   Segment(const Segment& base, size_t private_capacity);
   ~Segment();
+
+  // Makes threads allocate the pages of every fast-growing segment, up to 1.5 MiB ahead. It is for a process that one
+  // appending thread limits, and that does not fork. Call it before the first segment exists.
+  static void enable_background_population();
 
   char* get_base() const { return memory_.get(); }
   template <typename T>
@@ -102,6 +108,7 @@ class Segment {
   void reserve_address_space();
   size_t round_up_to_step(size_t size, size_t step) const;
   void populate_bytes(size_t byte_count);
+  void populate_if_growing_fast();
   void map_inaccessible_range(size_t start, int descriptor);
   std::shared_ptr<const UniqueDescriptor> move_range_to_file(size_t start, size_t end);
   size_t find_smallest_extent_pair() const;
@@ -120,6 +127,9 @@ class Segment {
   alignas(64) std::mutex mutex_;
   size_t size_ = kAlignment;
   size_t populated_size_ = 0;
+  size_t rate_check_size_ = 0;
+  std::chrono::steady_clock::time_point rate_check_time_;
+  std::jthread population_thread_;
   size_t index_size_ = 0;
   SegmentOffset published_end_ = 0;
   std::vector<std::pair<SegmentOffset, SegmentOffset>> published_ranges_;  // After published_end_, ascending.

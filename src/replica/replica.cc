@@ -15,6 +15,7 @@ int run_replica(const NodeConfig& config, const std::string& offered_module_hash
                 const pb::WriteSet& bootstrap_writes) {
   // A file size limit then fails a write as a full disk does.
   std::signal(SIGXFSZ, SIG_IGN);
+  Segment::enable_background_population();
   const store::DataDirectory directory = get_data_directory(config);
   std::random_device random;
   while (true) {

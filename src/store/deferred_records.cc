@@ -5,6 +5,7 @@
 namespace clustermap::store {
 namespace {
 
+constexpr size_t kMaxReservedCount = 4096;
 constexpr auto kGetKey = [](const auto* entry) -> const std::string& { return entry->first; };
 
 }  // namespace
@@ -40,6 +41,8 @@ Writes DeferredRecords::take_writes() {
     if (entry->second.is_present) write.set_value(std::move(entry->second.bytes));
   }
   values_.clear();
+  // clear() frees a large table, which the next epoch would grow again in steps.
+  values_.reserve(std::min(entries.size(), kMaxReservedCount));
   return writes;
 }
 
