@@ -53,16 +53,10 @@ std::optional<std::string_view> DeferredRecords::find_record(std::string_view ke
 
 const RecordSet& DeferredRecords::get_record_set() const {
   if (!std::ranges::is_sorted(deferred_, {}, kGetKey)) std::ranges::sort(deferred_, {}, kGetKey);
-  std::array<std::string_view, RecordSet::kMaxPrefetchCount> keys;
-  for (size_t offset = 0; offset < deferred_.size(); offset += keys.size()) {
-    const auto group = std::span(deferred_).subspan(offset, std::min(keys.size(), deferred_.size() - offset));
-    std::ranges::transform(group, keys.begin(), kGetKey);
-    if (group.size() > 1) records_.prefetch_records({keys.data(), group.size()});
-    for (auto* entry : group) {
-      auto& [key, value] = *entry;
-      value.is_present ? records_.put_record(key, value.bytes) : records_.delete_record(key);
-      value.is_deferred = false;
-    }
+  for (auto* entry : deferred_) {
+    auto& [key, value] = *entry;
+    value.is_present ? records_.put_record(key, value.bytes) : records_.delete_record(key);
+    value.is_deferred = false;
   }
   deferred_.clear();
   return records_;
