@@ -164,7 +164,7 @@ void CommandRunner::forget_results() {
   expected_outcomes_.clear();
 }
 
-bool CommandRunner::verify_entry(const pb::PaxosEntry& entry) {
+std::optional<bool> CommandRunner::verify_entry(const pb::PaxosEntry& entry) {
   if (entry.payload().empty() || Sequencer::holds_commands(entry)) return true;
   if (claim_.entry_hash != entry.hash()) {
     pb::LogPayload payload;
@@ -173,7 +173,7 @@ bool CommandRunner::verify_entry(const pb::PaxosEntry& entry) {
     claim_ = {entry.hash(), results.first_command_index() + results.executions_size() - 1, results.chain_hash()};
   }
   const CommandIndex installed_index = sequencer_.get_installed_index();
-  if (claim_.last_index < installed_index || claim_.last_index > get_computed_index()) return false;
+  if (claim_.last_index < installed_index || claim_.last_index > get_computed_index()) return std::nullopt;
   const Digest& chain_hash = claim_.last_index == installed_index
                                  ? sequencer_.get_chain_hash()
                                  : computed_[claim_.last_index - installed_index - 1].chain_hash;

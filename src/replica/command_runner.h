@@ -23,8 +23,8 @@ class CommandRunner {
   // Call when unresolved commands were dropped or replaced, after the worker has discarded its speculative writes.
   void restart_execution();
 
-  // Whether `entry` holds no results, or this replica has computed the same ones.
-  bool verify_entry(const pb::PaxosEntry& entry);
+  // Whether `entry` holds no results, or this replica has computed the same ones. Nullopt if it lacks them.
+  std::optional<bool> verify_entry(const pb::PaxosEntry& entry);
   bool has_unreported_results() const { return reported_count_ < computed_.size(); }
   // Returns the results that were computed since the last report.
   std::optional<pb::ResultReport> take_report();

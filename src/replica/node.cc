@@ -20,6 +20,9 @@ constexpr Duration kMaxTimeStep = std::chrono::milliseconds(250);
 // The leader and its two fastest followers normally decide a result, which is then installed within this time. The
 // other followers therefore report only the results that are still open after it.
 constexpr Duration kLateVoterReportDelay = std::chrono::milliseconds(5);
+// A divergence is decided only with all reports, so none is delayed for this long after a wrong prediction. That covers
+// the time for which the leader then predicts nothing.
+constexpr Duration kMismatchLifetime = std::chrono::seconds(10);
 
 bool may_change_access(const Installation& installation) {
   return std::ranges::any_of(installation.block.results(),
@@ -339,7 +342,10 @@ void Node::execute_commands() {
 void Node::verify_tentative_entries() {
   if (core_->get_state() != paxos::State::kFollower) return;
   const std::deque<paxos::EntryPointer>& entries = core_->get_tentative_entries();
-  while (!entries.empty() && command_runner_.verify_entry(*entries.front())) {
+  while (!entries.empty()) {
+    const std::optional<bool> is_equal = command_runner_.verify_entry(*entries.front());
+    if (is_equal == false) mismatch_time_ = context_.now;
+    if (is_equal != true) return;
     core_->accept_tentative_entries(entries.front()->index());
   }
 }
@@ -347,7 +353,8 @@ void Node::verify_tentative_entries() {
 void Node::report_results() {
   const MemberId leader_id = core_->get_leader_id();
   if (!core_->is_ballot_established() || (leader_id == options_.member_id && !leader_)) return;
-  const bool may_defer = core_->is_late_voter() && context_.now < report_time_ + kLateVoterReportDelay;
+  const bool may_defer = core_->is_late_voter() && context_.now < report_time_ + kLateVoterReportDelay &&
+                         context_.now >= mismatch_time_ + kMismatchLifetime;
   if (may_defer && command_runner_.has_unreported_results()) return;
   report_time_ = context_.now;
   while (auto report = command_runner_.take_report()) {

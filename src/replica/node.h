@@ -153,6 +153,8 @@ class Node {
   std::map<uint64_t, uint64_t> last_attempts_;  // Of each forwarding session, in those ballots.
   CommandIndex index_at_last_status_ = 0;
   Duration report_time_{};  // When no result was last left to report.
+  Duration mismatch_time_ = paxos::kDistantPast;
+
   bool announced_quorum_ = false;
   Duration next_status_time_{};
   Duration next_trim_time_{};

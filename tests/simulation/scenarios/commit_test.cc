@@ -113,6 +113,14 @@ TEST_P(Commit, DivergentCommandIsRejectedByTheSameLeaderAndLaterOnesApply) {
   EXPECT_EQ(count_crossings(), std::pair(2L, 2L));
 }
 
+TEST_P(Commit, NoFollowerDelaysItsReportOfADivergentCommand) {
+  cluster.get_network().set_conditions({});
+  run_command(*leader, make_map_command("t/0"));
+  scheduler.run_for(100ms);
+  client.submit_command(*leader, make_map_command(kNondeterministicCommand));
+  EXPECT_TRUE(scheduler.run_until([&] { return count_renewals() == 1; }, 2ms));
+}
+
 TEST_P(Commit, WrongWorkerOnTheLeaderIsOutvoted) {
   leader->corrupt_worker();
   const auto& request = client.submit_command(*leader, make_map_command("t/0"));

@@ -16,6 +16,34 @@ TEST_F(Learning, FollowersLearnWithoutTheLeader) {
   for (const MemberId id : {2, 3, 4, 5}) EXPECT_THAT(members[id].chosen_payloads, ElementsAre("a"));
 }
 
+TEST_F(Learning, FollowersThatCountVotesGetANoticeOnlyIfTheirVotesAreNoMajority) {
+  start_cluster();
+  propose(1, "a");
+  int accept_count = 0;
+  is_delivered = [&](const Packet& packet) {
+    accept_count += packet.message.has_accept() ? 1 : 0;
+    return true;
+  };
+  propose(1, "b");
+  EXPECT_EQ(accept_count, 4);
+  for (const MemberId id : {4, 5}) members[id].is_disk_stalled = true;
+  propose(1, "c");
+  EXPECT_THAT(members[2].chosen_payloads, ElementsAre("a", "b"));
+  EXPECT_EQ(get_core(1).get_notice_delay(), 1ms);
+  get_core(1).advance_time(1ms);
+  deliver_messages();
+  for (const auto& [id, member] : members) EXPECT_THAT(member.chosen_payloads, ElementsAre("a", "b", "c"));
+}
+
+TEST_F(Learning, OnlyTheFollowersAfterTheFirstTwoAreLateVoters) {
+  start_cluster();
+  for (const MemberId id : {2, 4}) members[id].is_disk_stalled = true;
+  propose(1, "a");
+  for (const MemberId id : {2, 4}) members[id].is_disk_stalled = false;
+  run_for(100ms);
+  for (const auto& [id, member] : members) EXPECT_EQ(member.core->is_late_voter(), id == 2 || id == 4);
+}
+
 TEST_F(Learning, TwoOfFourFollowersLearnNothing) {
   start_cluster();
   for (const MemberId id : {1, 4, 5}) members[id].is_disk_stalled = true;
