@@ -6,6 +6,7 @@
 
 #include "module_support/test_map.h"
 #include "net/child_process.h"
+#include "protocol/log.pb.h"
 #include "sandbox/worker.h"
 #include "unit/sandbox/invocations.h"
 #include "worker_client/worker_client.h"
@@ -46,9 +47,11 @@ class ApplyDriver {
     unsent_ = unsent_.subspan(1);
   }
 
-  void finish_command(pb::InvocationResult::Verdict verdict, const Writes& writes) {
+  void finish_command(pb::InvocationResult::Verdict verdict, const std::string& encoded_outcome) {
     if (verdict != expected_verdict_) throw std::runtime_error("unexpected verdict " + std::to_string(verdict));
-    apply_writes(map_.records, writes);
+    pb::Outcome outcome;
+    outcome.ParseFromString(encoded_outcome);
+    apply_writes(map_.records, outcome.writes());
     worker_.refresh_records(++installed_index_);
     send_next_command();
     if (--unanswered_count_ == 0) loop_.stop();
@@ -64,7 +67,7 @@ class ApplyDriver {
   WorkerClient worker_{loop_,
                        {},
                        {.get_records = [this] { return map_.records; },
-                        .on_result = [this](const auto& result) { finish_command(result.verdict(), result.writes()); },
+                        .on_result = [this](const auto& result) { finish_command(result.verdict(), result.outcome()); },
                         .on_loss = [this](auto) { finish_command(pb::InvocationResult::FAULT, {}); }}};
 };
 

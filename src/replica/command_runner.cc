@@ -72,15 +72,13 @@ std::optional<CommandIndex> CommandRunner::handle_worker_result(pb::InvocationRe
   if (unanswered_indexes_.empty()) return std::nullopt;
   const CommandIndex index = unanswered_indexes_.front();
   unanswered_indexes_.pop_front();
-  pb::Outcome outcome;
+  const bool is_underestimated = result.error().code() == ErrorCode::kFuelUnderestimated;
+  pb::Execution execution;
   if (result.verdict() == pb::InvocationResult::OK) {
-    outcome.mutable_writes()->Swap(result.mutable_writes());
-    outcome.set_response(std::move(*result.mutable_response()));
+    execution.mutable_outcome()->swap(*result.mutable_outcome());
   } else {
-    outcome.mutable_error()->Swap(result.mutable_error());
+    execution = encode_rejection(std::move(*result.mutable_error()));
   }
-  const bool is_underestimated = outcome.error().code() == ErrorCode::kFuelUnderestimated;
-  pb::Execution execution = encode_execution(std::move(outcome));
   if (is_underestimated) execution.set_required_fuel_limit(result.fuel_limit());
   if (result.verdict() == pb::InvocationResult::FAULT) execution.set_fault_fuel_used(result.fuel_used());
   if (expected_outcomes_.empty()) {

@@ -9,6 +9,7 @@
 #include "os/descriptors.h"
 #include "os/system_call.h"
 #include "protocol/framing.h"
+#include "protocol/outcome_codec.h"
 #include "protocol/shared_epoch_codec.h"
 #include "sandbox/confinement.h"
 #include "sandbox/request_reader.h"
@@ -100,6 +101,7 @@ void run_executor(int descriptor, Invoker& invoker) {
     if (request.has_invocation()) {
       if (output.frames.empty()) flush_deadline = std::chrono::steady_clock::now() + kFlushInterval;
       *event.mutable_result() = run_invocation(invoker, records, request.invocation());
+      if (request.invocation().operation() == pb::Invocation::APPLY) encode_outcome(*event.mutable_result());
       event.set_is_interpreting(invoker.is_interpreting());
       append_frame(output.frames, event);
     } else if (request.has_install()) {

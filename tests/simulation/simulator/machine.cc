@@ -1,5 +1,6 @@
 #include "simulator/machine.h"
 
+#include "protocol/outcome_codec.h"
 #include "simulator/cluster.h"
 
 namespace clustermap::simulation {
@@ -183,6 +184,7 @@ void Machine::schedule_invocation() {
       for (uint64_t count = 1 + scheduler_.draw_number(8); count > 0 && worker_.has_invocation(); --count) {
         if (auto result = worker_.run_invocation()) {
           cluster_.get_checker().record_response(member_id_, result->response());
+          encode_outcome(*result);
           node.handle_worker_result(std::move(*result));
         } else {
           reload_records();
