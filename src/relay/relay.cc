@@ -25,7 +25,8 @@ constexpr std::string_view kRelayCertificatePrefix = "relay-";
 class Relay final : public feed::PublisherHost {
  public:
   Relay(net::EventLoop& loop, const NodeConfig& config)
-      : settings_(load_settings(config)),
+      : loop_(loop),
+        settings_(load_settings(config)),
         tls_context_(config.tls, net::TlsContext::Mode::kServerWithOptionalPeer),
         upstream_(create_upstream(loop, config)),
         publisher_(make_publisher_settings(), *this, *upstream_),
@@ -43,7 +44,12 @@ class Relay final : public feed::PublisherHost {
   int64_t get_unix_time_ms() const override { return net::get_unix_time_ms(); }
 
   void schedule_slice(feed::TimePoint time) override {
-    slice_timer_.start_once(time - get_time(), [this] { publisher_.run_slice(); });
+    const auto run_slice = [this] { publisher_.run_slice(); };
+    if (const feed::Duration delay = time - get_time(); delay > 0s) return slice_timer_.start_once(delay, run_slice);
+    // An expired timer would cost an interrupt and a further wakeup. The loop polls its sockets between two slices
+    // anyway.
+    slice_timer_.cancel();
+    loop_.post(run_slice);
   }
 
   void write_bytes(feed::Downstream& downstream, std::string_view bytes) override {
@@ -106,6 +112,7 @@ class Relay final : public feed::PublisherHost {
     return std::make_unique<RelayUpstream>(loop, config, get_relay_name(), publisher_);
   }
 
+  net::EventLoop& loop_;
   Settings settings_;
   net::TlsContext tls_context_;
   std::unique_ptr<feed::Upstream> upstream_;

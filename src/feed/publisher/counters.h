@@ -8,7 +8,6 @@ namespace clustermap::feed {
 struct Counters {
   uint64_t write_count = 0;
   uint64_t sent_bytes = 0;
-  uint64_t mirror_count = 0;  // The current number.
   uint64_t admission_count = 0;
   uint64_t disconnect_count = 0;  // Disconnect frames, which include refusals.
   uint64_t timeout_count = 0;

@@ -8,8 +8,8 @@ namespace {
 using namespace std::chrono_literals;
 using Kind = Identity::Kind;
 
-// Each tier gets about 250 probes per second, in turn.
-constexpr Duration kProbeIntervalPerDownstream = 4ms;
+// Each tier gets about 125 probes per second, in turn.
+constexpr Duration kProbeIntervalPerDownstream = 8ms;
 constexpr Duration kMinProbeInterval = 50ms;
 // Operators see the lag of each agent and relay.
 constexpr Duration kMaxForwarderProbeInterval = 1s;
@@ -44,7 +44,11 @@ void DeliveryMonitor::record_epoch(EpochNumber epoch, TimePoint now) {
 // An epoch is not late for the time before the downstream asked for it. Returns TimePoint::max() for a future epoch.
 TimePoint DeliveryMonitor::get_receipt_time(const Downstream& downstream, EpochNumber epoch) const {
   if (receipt_times_.empty() || epoch > receipt_times_.back().first) return TimePoint::max();
-  const auto entry = std::ranges::lower_bound(receipt_times_, epoch, {}, &std::pair<EpochNumber, TimePoint>::first);
+  // Most downstreams lack only the newest few epochs.
+  const auto newer_count =
+      static_cast<ptrdiff_t>(std::min<uint64_t>(receipt_times_.back().first - epoch + 1, receipt_times_.size()));
+  const auto entry = std::ranges::lower_bound(receipt_times_.end() - newer_count, receipt_times_.end(), epoch, {},
+                                              &std::pair<EpochNumber, TimePoint>::first);
   return std::max(entry->second, downstream.cursor_time);
 }
 
@@ -112,7 +116,6 @@ void DeliveryMonitor::sample_overdue_probes(TimePoint now) {
   for (Downstream& downstream : probed_) {
     DeliveryState& state = downstream.delivery;
     if (now < state.probe_time + kOverdueProbeAge) return;
-    if (downstream.tier == Downstream::Tier::kStandbys) continue;  // A former mirror has left the rounds.
     const bool is_repeated = now >= state.sample_time + std::max(get_probe_interval(downstream), kOverdueProbeAge);
     // A downstream that has stopped is no sign of congestion.
     if ((!std::exchange(state.is_overdue, true) || is_repeated) && now < downstream.request_time + kMaxFreshAge) {
@@ -125,8 +128,7 @@ void DeliveryMonitor::sample_overdue_probes(TimePoint now) {
 }
 
 void DeliveryMonitor::sample_queueing_delay(const Downstream& downstream, TimePoint now) {
-  rounds_.add_sample(downstream,
-                     now - downstream.delivery.probe_time - context_.host.get_min_round_trip_time(downstream));
+  rounds_.add_sample(now - downstream.delivery.probe_time - context_.host.get_min_round_trip_time(downstream));
 }
 
 // A sample stands for the downstream's subscribers during one probe interval. A relay reports those below it.

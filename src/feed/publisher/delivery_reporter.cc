@@ -15,6 +15,9 @@ using Kind = Identity::Kind;
 constexpr std::array<std::string_view, 4> kKindNames{"client", "daemon", "agent", "relay"};
 constexpr std::string_view kCurrentState = "current";
 constexpr Duration kCollectionInterval = 40ms;
+// About 500 times the cost of collecting the status.
+constexpr Duration kStatusLifetimePerDownstream = 200us;
+constexpr Duration kMaxStatusLifetime = 700ms;
 constexpr Duration kRackLookupInterval = 1s;
 constexpr double kMaxMeanDelaySeconds = 3600;
 
@@ -134,6 +137,11 @@ void DeliveryReporter::handle_agent_query(const pb::AgentQuery& query) {
 
 pb::DeliveryStatus DeliveryReporter::collect_status() const {
   const TimePoint now = context_.host.get_time();
+  if (now <
+      status_time_ + std::min(kStatusLifetimePerDownstream * std::ssize(context_.downstreams), kMaxStatusLifetime)) {
+    return status_;
+  }
+  status_time_ = now;
   pb::DeliveryStatus status;
   monitor_.get_histogram().encode_buckets(status);
   for (const auto& [id, downstream] : context_.downstreams) {
@@ -154,7 +162,7 @@ pb::DeliveryStatus DeliveryReporter::collect_status() const {
                    identity.is_daemon() ? std::to_string(identity.daemon_id) : std::string_view(identity.name),
                    to_milliseconds(lag));
   }
-  return status;
+  return status_ = status;
 }
 
 }  // namespace clustermap::feed

@@ -17,6 +17,7 @@ class DeliveryReporter {
   void report_daemon_delays(TimePoint now);
   // Reports the agents of this process to the upstream, and passes the query to the relays below.
   void handle_agent_query(const pb::AgentQuery& query);
+  // Visits every downstream. Each member's gateway asks for it, so a large publisher reuses a recent result.
   pb::DeliveryStatus collect_status() const;
 
  private:
@@ -27,6 +28,8 @@ class DeliveryReporter {
   const DownstreamIndex& index_;
   Distributor& distributor_;
   DeliveryMonitor& monitor_;
+  mutable pb::DeliveryStatus status_;
+  mutable TimePoint status_time_;
   TimePoint collection_time_;
   TimePoint rack_lookup_time_;
   TimePoint report_time_;

@@ -1,5 +1,7 @@
 #include "feed/publisher/distributor.h"
 
+#include "base/prefetch.h"
+
 namespace clustermap::feed {
 namespace {
 
@@ -7,22 +9,20 @@ using namespace std::chrono_literals;
 using Phase = Downstream::Phase;
 
 constexpr size_t kWritesPerSlice = 64;
-// A newer epoch is read only between slices, which matters while rounds are short.
-constexpr size_t kWritesPerShortRoundSlice = 16;
+// A timer's wakeup costs as much as several writes, so at least this many share one.
+constexpr size_t kMinWritesPerSlice = 16;
+// A newer epoch is read only between slices, so these stay at their minimum while rounds are short.
 constexpr Duration kMaxShortRound = 10ms;
-constexpr size_t kStandbyWritesPerSlice = 8;
-// Writes that are due within this part of their interval share one wakeup, and reach the network as one burst.
-constexpr int kSlicesPerRound = 100;
-constexpr Duration kMinTimerSlack = 200us;
-constexpr Duration kMaxTimerSlack = 1ms;
+// Writes that are due within this time share one wakeup too.
+constexpr Duration kTimerSlack = 1ms;
 // The rest of the interval is a reserve for late timers.
 constexpr int kPacingPercent = 75;
+// The fields of a downstream and of its socket that a write reads.
+constexpr size_t kPrefetchedBytes = 640;
 // Each announcement wakes the standby's process, and a failover waits for one.
 constexpr Duration kMinStandbyInterval = 100ms;
 constexpr Duration kMaxStandbyInterval = 200ms;
-constexpr int kRoundsPerAnnouncement = 4;
-// Local standbys compete for CPU with the receivers of the rounds.
-constexpr int kLocalRoundsPerAnnouncement = 8;
+constexpr int kRoundsPerAnnouncement = 8;
 constexpr size_t kBacklogBytesPerSlice = 8 * kMaxWriteBytes;
 constexpr auto kHeartbeatInterval = 2s;
 // A downstream that is served without receiving anything moves to the end of the heartbeat order. This bounds the
@@ -36,21 +36,19 @@ Distributor::Distributor(PublisherContext& context, FrameSource& frames, Mismatc
     : context_(context),
       frames_(frames),
       on_hash_mismatch_(std::move(on_hash_mismatch)),
-      rounds_(context),
+      rounds_(context.settings),
       monitor_(context, rounds_),
       backlog_bucket_(static_cast<double>(context.settings.catch_up_mib_per_second << 20), kBacklogBytesPerSlice) {}
 
 void Distributor::add_to_tier(Downstream& downstream, Downstream::Tier tier) {
   downstream.tier = tier;
   ++get_tier(tier).size;
-  if (downstream.is_mirror) ++context_.counters.mirror_count;
-  if (tier != Downstream::Tier::kStandbys) monitor_.add_downstream(downstream);
+  if (!downstream.is_standby()) monitor_.add_downstream(downstream);
 }
 
 void Distributor::remove_from_tier(Downstream& downstream) {
   --get_tier(downstream.tier).size;
-  if (downstream.is_mirror) --context_.counters.mirror_count;
-  if (downstream.tier != Downstream::Tier::kStandbys) monitor_.remove_downstream(downstream);
+  if (!downstream.is_standby()) monitor_.remove_downstream(downstream);
 }
 
 void Distributor::start_round() {
@@ -80,7 +78,8 @@ void Distributor::request_service(Downstream& downstream) {
 }
 
 TimePoint Distributor::Tier::get_due_time() const {
-  return pending.empty() ? TimePoint::max() : std::max(pending.front().service_time + interval, pacing_time);
+  if (pending.empty()) return TimePoint::max();
+  return is_round_open() ? pacing_time : start_time + interval;
 }
 
 void Distributor::schedule_slice() {
@@ -98,11 +97,13 @@ void Distributor::run_slice() {
   const TimePoint now = context_.host.get_time();
   update_freshness();
   if (now >= check_time_) check_intervals(now);
-  auto& [daemons, clients, standbys] = tiers_;
-  const size_t max_count = clients.interval <= kMaxShortRound ? kWritesPerShortRoundSlice : kWritesPerSlice;
+  auto& [daemons, clients, mirrors, standbys] = tiers_;
+  const size_t max_count = clients.interval <= kMaxShortRound ? kMinWritesPerSlice : kWritesPerSlice;
   // The remainder of a slice keeps clients from starving on a relay that its daemons saturate.
-  serve_due(clients, max_count - serve_due(daemons, max_count * 7 / 8, now), now);
-  serve_due(standbys, kStandbyWritesPerSlice, now);
+  size_t count = serve_due(daemons, max_count * 7 / 8, now);
+  count += serve_due(clients, max_count - count, now);
+  serve_due(mirrors, std::max<size_t>(max_count - count, 1), now);
+  serve_due(standbys, kMinWritesPerSlice, now);
   if (Downstream* downstream = frames_.start_snapshot_transfer(now)) add_backlog(*downstream);
   serve_backlogs();
   slice_time_ = TimePoint::max();
@@ -110,21 +111,25 @@ void Distributor::run_slice() {
 }
 
 size_t Distributor::serve_due(Tier& tier, size_t max_count, TimePoint now) {
-  const Duration slack = std::clamp(tier.interval / kSlicesPerRound, kMinTimerSlack, kMaxTimerSlack);
-  const Duration write_spacing =
-      tier.interval * kPacingPercent / (100 * std::max<int64_t>(static_cast<int64_t>(tier.size), 1));
-  tier.pacing_time = std::max(tier.pacing_time, now - slack);
+  if (tier.get_due_time() > now) return 0;
+  if (!tier.is_round_open()) tier.start_time = tier.pacing_time = now;
+  tier.pacing_time = std::max(tier.pacing_time, now - kTimerSlack);
   size_t count = 0;
-  for (; count < max_count && tier.get_due_time() <= now + slack; ++count) {
+  for (; count < max_count && tier.is_round_open(); ++count) {
+    if (count >= kMinWritesPerSlice && tier.pacing_time > now + kTimerSlack) break;
+    if (const auto next = std::next(tier.pending.begin()); next != tier.pending.end()) {
+      prefetch_bytes(&next->send_hook, kPrefetchedBytes);
+    }
     serve_downstream(tier.pending.front(), now);
-    tier.pacing_time += write_spacing;
+    tier.pacing_time += tier.write_spacing;
   }
   return count;
 }
 
-// A round beyond `client_interval` stretches the interval of daemons in proportion.
+// A round beyond `client_interval` stretches the interval of daemons in proportion. Mirrors get a smaller
+// share of each longer round: subscribers ask for them when their feeds are late, which must not double an overload.
 void Distributor::update_intervals() {
-  auto& [daemons, clients, standbys] = tiers_;
+  auto& [daemons, clients, mirrors, standbys] = tiers_;
   clients.interval = rounds_.get_round_time();
   const double stretch =
       std::max(1.0, 1.0 * clients.interval / std::max<Duration>(context_.settings.client_interval, 1ms));
@@ -132,9 +137,14 @@ void Distributor::update_intervals() {
     return std::chrono::duration_cast<Duration>(interval * stretch);
   };
   daemons.interval = std::min(clients.interval, stretch_interval(context_.settings.daemon_interval));
-  const int round_count = rounds_.is_locally_limited() ? kLocalRoundsPerAnnouncement : kRoundsPerAnnouncement;
-  standbys.interval =
-      std::max(clients.interval, std::clamp(round_count * clients.interval, kMinStandbyInterval, kMaxStandbyInterval));
+  const auto limit_standby_interval = [&clients = clients](auto interval) {
+    return std::max(clients.interval, std::min(std::chrono::duration_cast<Duration>(interval), kMaxStandbyInterval));
+  };
+  mirrors.interval = limit_standby_interval(clients.interval * (1.0 * clients.interval / kMaxShortRound));
+  standbys.interval = limit_standby_interval(std::max(kRoundsPerAnnouncement * clients.interval, kMinStandbyInterval));
+  for (Tier& tier : tiers_) {
+    tier.write_spacing = tier.interval * kPacingPercent / (100 * std::max<int64_t>(static_cast<int64_t>(tier.size), 1));
+  }
 }
 
 void Distributor::add_backlog(Downstream& downstream) {
@@ -157,7 +167,7 @@ void Distributor::serve_backlogs() {
 void Distributor::check_intervals(TimePoint now) {
   check_time_ = now + kIntervalCheckPeriod;
   monitor_.sample_overdue_probes(now);
-  rounds_.update_round_time(now);
+  rounds_.update_round_time();
   update_intervals();
   for (Tier& tier : tiers_) {
     while (!tier.idle.empty() && now - tier.idle.front().service_time >= kHeartbeatInterval) {
@@ -189,7 +199,7 @@ void Distributor::serve_downstream(Downstream& downstream, TimePoint now) {
     buffer_ = *frames_.take_heartbeat(downstream);
   }
   downstream.service_time = now;
-  const bool is_in_rounds = downstream.phase == Phase::kAdmitted && downstream.tier != Downstream::Tier::kStandbys;
+  const bool is_in_rounds = downstream.phase == Phase::kAdmitted && !downstream.is_standby();
   if (!buffer_.empty() && is_complete && is_in_rounds) monitor_.append_probe(downstream, previous_epoch, now, buffer_);
   if (!buffer_.empty()) write_buffer(downstream, now);
   if (downstream.is_blocked || downstream.phase == Phase::kClosed) return;

@@ -13,7 +13,7 @@ namespace clustermap::feed {
 // limit, so overload raises the number of epochs per write and never the memory in use.
 // Each round of writes is spread over the time that the RoundController chooses, which is negligible while the
 // downstreams keep up.
-// Work is done in short slices: daemons, then clients, then standbys, then snapshots and long backlogs.
+// Work is done in short slices: daemons, clients, mirrors, standbys, and then snapshots and long backlogs.
 class Distributor {
  public:
   using MismatchHandler = std::function<void(Downstream&, const Error&)>;
@@ -51,12 +51,15 @@ class Distributor {
 
   // Downstreams of one priority. Both queues are ordered by service_time, and `pending` precedes `idle`.
   struct Tier {
-    Duration interval{};      // A write is due this long after the previous one.
+    Duration interval{};  // From the start of a round to that of the next.
+    Duration write_spacing{};
+    TimePoint start_time{};   // Of the latest round.
     TimePoint pacing_time{};  // No write of this tier is due earlier.
     size_t size = 0;
     SendQueue pending{};
     SendQueue idle{};
 
+    bool is_round_open() const { return !pending.empty() && pending.front().service_time < start_time; }
     TimePoint get_due_time() const;
   };
 
@@ -75,7 +78,7 @@ class Distributor {
   MismatchHandler on_hash_mismatch_;
   RoundController rounds_;
   DeliveryMonitor monitor_;
-  std::array<Tier, 3> tiers_;
+  std::array<Tier, 4> tiers_;
   // Each round makes every idle downstream pending, so one is idle if its `idle_round` has this value.
   uint64_t round_ = 1;
   SendQueue backlogged_;  // Downstreams that lack more than one write can carry.

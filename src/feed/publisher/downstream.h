@@ -37,7 +37,8 @@ struct SessionRecord {
 struct Downstream {
   enum class Phase : uint8_t { kAwaitingHello, kAuthorizing, kAdmitted, kClosing, kClosed };
   // In the order of priority. An agent is in kDaemons while daemons are attached to it, and a relay always.
-  enum class Tier : uint8_t { kDaemons, kClients, kStandbys };
+  // A mirror is a standby that is sent deltas.
+  enum class Tier : uint8_t { kDaemons, kClients, kMirrors, kStandbys };
 
   DownstreamId id = 0;
   Identity identity;      // The host sets `address`.
@@ -70,7 +71,6 @@ struct Downstream {
   bool is_blocked = false;  // Set by the host while the transport has not accepted all of the last write.
   bool was_told_cannot_confirm = false;
   bool needs_hash_check = false;
-  bool is_mirror = false;  // A standby that is sent deltas, and is therefore in the tier of an active downstream.
   SectionMask sections = kPublishedSections;
   EpochNumber sent_epoch = 0;  // The newest epoch that it cached or was sent; in standby mode, was told of.
   std::optional<EpochNumber> barrier_epoch;  // Present until the held epochs are requested.
@@ -86,7 +86,8 @@ struct Downstream {
   QueueHook probe_hook;  // Linked while a probe is unanswered.
   DeliveryState delivery;
 
-  bool is_standby() const { return tier == Tier::kStandbys || is_mirror; }
+  bool is_standby() const { return tier >= Tier::kMirrors; }
+  bool is_mirror() const { return tier == Tier::kMirrors; }
 };
 
 template <QueueHook Downstream::* hook>

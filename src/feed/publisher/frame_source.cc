@@ -79,7 +79,7 @@ Frame FrameSource::take_next_frame(Downstream& downstream) {
   }
   if (downstream.snapshot) return take_snapshot_chunk(downstream);
   if (downstream.sent_epoch < history_.get_newest_epoch()) {
-    if (!downstream.is_standby() || (downstream.is_mirror && find_next_delta(downstream) != nullptr))
+    if (!downstream.is_standby() || (downstream.is_mirror() && find_next_delta(downstream) != nullptr))
       return take_delta(downstream);
     downstream.sent_epoch = history_.get_newest_epoch();
     downstream.needs_hash_check = false;
@@ -104,7 +104,7 @@ EpochNumber FrameSource::find_overdue_epoch() const {
 
 Frame FrameSource::take_heartbeat(Downstream& downstream) {
   if (std::exchange(heartbeat_epoch_, history_.get_newest_epoch()) != heartbeat_epoch_) heartbeats_ = {};
-  if (downstream.is_standby() && !downstream.is_mirror) downstream.sent_epoch = heartbeat_epoch_;
+  if (downstream.is_standby() && !downstream.is_mirror()) downstream.sent_epoch = heartbeat_epoch_;
   downstream.was_told_cannot_confirm = is_stale_;
   Frame& heartbeat = heartbeats_[is_stale_ ? 1 : 0];
   if (!heartbeat) {

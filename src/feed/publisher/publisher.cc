@@ -157,7 +157,6 @@ Status Publisher::start_feed(Downstream& downstream, const pb::StartFeed& reques
   if (!downstream.is_standby()) return Error{ErrorCode::kMalformed, "start_feed was sent outside standby mode"};
   set_cursor(downstream, request.epoch(), request.hash());
   distributor_.remove_from_tier(downstream);
-  downstream.is_mirror = false;
   distributor_.add_to_tier(downstream, get_active_tier(downstream));
   accept_request(downstream);
   return {};
@@ -165,8 +164,7 @@ Status Publisher::start_feed(Downstream& downstream, const pb::StartFeed& reques
 
 void Publisher::set_mirror(Downstream& downstream, const pb::Mirror& request) {
   distributor_.remove_from_tier(downstream);
-  downstream.is_mirror = request.enabled();
-  distributor_.add_to_tier(downstream, request.enabled() ? get_active_tier(downstream) : Tier::kStandbys);
+  distributor_.add_to_tier(downstream, request.enabled() ? Tier::kMirrors : Tier::kStandbys);
   if (request.enabled()) set_cursor(downstream, request.epoch(), request.hash());
   if (!request.enabled()) downstream.needs_hash_check = false;
   distributor_.resume_feed(downstream);

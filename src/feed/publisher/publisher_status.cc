@@ -23,8 +23,9 @@ std::vector<std::string> Publisher::list_diverged_downstreams() const {
 
 Metrics Publisher::collect_metrics() const {
   const Counters& counters = context_.counters;
-  const size_t standby_count = distributor_.get_tier_size(Downstream::Tier::kStandbys) + counters.mirror_count;
-  const size_t active_count = distributor_.get_active_count() - counters.mirror_count;
+  const size_t standby_count =
+      distributor_.get_tier_size(Downstream::Tier::kStandbys) + distributor_.get_tier_size(Downstream::Tier::kMirrors);
+  const size_t active_count = distributor_.get_active_count();
   const auto is_active = [](const Downstream* downstream) { return !downstream->is_standby(); };
   const std::initializer_list<std::pair<const char*, uint64_t>> own_values = {
       {"relay_processes", 1},

@@ -14,36 +14,33 @@ namespace clustermap::feed {
 // See journal/delivery-delay.md.
 class RoundController {
  public:
-  explicit RoundController(const PublisherContext& context) : context_(context) {}
+  explicit RoundController(const PublisherSettings& settings) : settings_(settings) {}
 
   // `change` is 1 or -1, for a downstream that joins or leaves the rounds.
   void count_downstream(const Downstream& downstream, int change);
-  // Applies the samples since the last call. Call it every few tens of milliseconds.
-  void update_round_time(TimePoint now);
   // `queueing_delay` is the time from a write to its delivery report, less the connection's minimum round-trip time.
-  void add_sample(const Downstream& downstream, Duration queueing_delay);
+  void add_sample(Duration queueing_delay) { delays_.push_back(queueing_delay); }
+  // Applies the samples since the last call. Call it every few tens of milliseconds.
+  void update_round_time();
   // Exceeds `client_interval` only while the queueing delay is a large part of the round.
   Duration get_round_time() const;
-  // Whether receivers on this machine, rather than the network, determine the round.
-  bool is_locally_limited() const { return previous_sample_.is_local; }
 
  private:
-  struct Sample {
-    double error;  // The natural logarithm of the queueing delay over its limit.
-    double delay_seconds;
-    bool is_local;
-  };
+  using Seconds = std::chrono::duration<double>;
+  struct QueueLimit;
 
-  const PublisherContext& context_;
+  QueueLimit get_queue_limit() const;
+
+  const PublisherSettings& settings_;
   int64_t downstream_count_ = 0;
+  int64_t local_count_ = 0;
   int64_t unmeasured_count_ = 0;  // Downstreams that send no delivery reports.
-  // Seconds between two writes. The initial value spreads a large fleet over its interval until samples arrive.
-  double write_spacing_ = 32e-6;
-  std::vector<Sample> samples_;  // Since the last update.
-  Sample previous_sample_{};     // That decided the last update.
-  double write_rate_ = 0;        // Per second.
-  uint64_t counted_write_count_ = 0;
-  TimePoint count_time_;
+  // The round's time for each downstream. The initial value spreads a large fleet over its interval.
+  Seconds write_spacing_{32e-6};
+  std::vector<Duration> delays_;  // The samples since the last update.
+  Seconds previous_delay_{};      // That decided the last update.
+  int64_t previous_downstream_count_ = 0;
+  int64_t uncongested_update_count_ = 0;  // Consecutive updates whose delay was within the limit.
 };
 
 }  // namespace clustermap::feed

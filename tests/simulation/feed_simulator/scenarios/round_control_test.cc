@@ -14,7 +14,11 @@ class RoundControlTest : public testing::Test {
 
   // One member feeds every agent, with 100 epochs per second.
   void start_fleet(size_t agent_count) {
-    fleet.emplace(1, FleetOptions{.member_count = 1, .agent_count = agent_count, .epochs_per_second = 100});
+    start_fleet({.member_count = 1, .agent_count = agent_count, .epochs_per_second = 100});
+  }
+
+  void start_fleet(const FleetOptions& options) {
+    fleet.emplace(1, options);
     fleet->scheduler.run_for(1s);
   }
 
@@ -28,14 +32,16 @@ class RoundControlTest : public testing::Test {
   }
 
   // What a Paxos message would wait for on the member's link.
-  Duration measure_median_link_delay() {
+  Duration measure_median_link_delay() { return measure_median_delay(get_member().link); }
+
+  Duration measure_median_delay(const Resource& resource) {
     std::vector<Duration> delays;
     while (delays.size() < 500) {
       fleet->scheduler.run_for(1003us);
-      delays.push_back(get_member().link.get_queueing_delay(fleet->scheduler.get_time()));
+      delays.push_back(resource.get_queueing_delay(fleet->scheduler.get_time()));
     }
     std::ranges::sort(delays);
-    RecordProperty("median_link_delay_us", static_cast<int>(delays[delays.size() / 2] / 1us));
+    RecordProperty("median_delay_us", static_cast<int>(delays[delays.size() / 2] / 1us));
     return delays[delays.size() / 2];
   }
 
@@ -61,8 +67,8 @@ TEST_F(RoundControlTest, KeepsTheQueueOfASlowLinkShort) {
   start_fleet(200);
   get_member().packet_time = 100us;
   fleet->scheduler.run_for(2s);
-  EXPECT_LT(measure_median_link_delay(), 1500us);
-  EXPECT_LT(measure_max_lag_ms(), 200 * 0.1 * 1.75);
+  EXPECT_LT(measure_median_link_delay(), 4ms);  // The loop permits 2 ms and 16 writes.
+  EXPECT_LT(measure_max_lag_ms(), 200 * 0.1 * 1.5);
 }
 
 TEST_F(RoundControlTest, ExceedsTheIntervalIfTheLinkCannotCarryIt) {
@@ -70,7 +76,7 @@ TEST_F(RoundControlTest, ExceedsTheIntervalIfTheLinkCannotCarryIt) {
   fleet->service.epochs_per_second = 25;  // So that a round still fits into one packet.
   get_member().packet_time = 700us;
   fleet->scheduler.run_for(5s);
-  EXPECT_LT(measure_median_link_delay(), 30ms);  // The loop permits a tenth of the round.
+  EXPECT_LT(measure_median_link_delay(), 20ms);
   EXPECT_LT(measure_max_lag_ms(), 200 * 0.7 * 1.6);
   EXPECT_EQ(std::ranges::count_if(fleet->subscriber_hosts, [](auto& host) { return host.get_process().is_stale(); }),
             0);
@@ -91,6 +97,26 @@ TEST_F(RoundControlTest, ReturnsToImmediateWritesAfterCongestion) {
   get_member().packet_time = 5us;
   fleet->scheduler.run_for(3s);
   EXPECT_LE(measure_max_lag_ms(), 4);
+}
+
+// Two copies of each epoch would need four times the processor.
+TEST_F(RoundControlTest, RackRelaysKeepTheQueueOfASharedProcessorShort) {
+  start_fleet({.rack_count = 6, .agent_count = 96, .epochs_per_second = 100});
+  share_processor(200us);
+  fleet->scheduler.run_for(3s);
+  EXPECT_LT(measure_median_delay(processor), 16ms);
+  EXPECT_LT(measure_max_lag_ms(), 96 * 0.2 * 4);
+}
+
+TEST_F(RoundControlTest, RackRelaysWriteAtOnceToAgentsThatEachTakeSomeMilliseconds) {
+  start_fleet({.rack_count = 1, .agent_count = 40, .epochs_per_second = 50});
+  std::vector<Resource> processors(40);
+  for (size_t index = 0; Host & host : fleet->subscriber_hosts) {
+    host.processor = &processors[index++];
+    host.read_time = 5ms;
+  }
+  fleet->scheduler.run_for(3s);
+  EXPECT_LT(measure_max_lag_ms(), 16);
 }
 
 TEST_F(RoundControlTest, StalledAgentsDoNotDelayTheOthers) {
