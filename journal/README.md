@@ -81,6 +81,7 @@ names the last commit that changed its substance.
 - [Below the TCP floor: shared memory](shared-memory-transport.md)
 - [One copy of the map per machine](shared-store.md)
 - [What an agent costs, and 2,200 of them on one machine](host-agent.md)
+- [An agent's CPU time for one epoch, against a plain reader of sockets](agent-wakeup.md)
 - [The agent's local protocol](agent-protocol.md)
 - [One core under the C++, C and Python clients](library-core.md)
 - [The client's map and cache](client-map-and-cache.md)

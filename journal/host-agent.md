@@ -1,6 +1,6 @@
 # What an agent costs, and 2,200 of them on one machine
 
-Status: current. Commit: c435486.
+Status: partly superseded by [An agent's CPU time](agent-wakeup.md). Commit: c435486.
 
 ## Problem
 
