@@ -3,7 +3,8 @@
 The first host sends the load, the next five are the members, and each further one holds the agents of a rack.
 A case is SYSTEM-TOPOLOGY[:PARAMETER]:
   SYSTEM     clustermap, etcd, or floor (plain TCP without consensus)
-  TOPOLOGY   commit (no fleet), members (the fleet connects to them) or racks (relays or a proxy for each rack)
+  TOPOLOGY   commit (no fleet), members (the fleet connects to them), racks (relays or a proxy for each rack), or
+             hosts (as racks, and each host is a process of its own, which it always is for clustermap)
   PARAMETER  for clustermap, the name of a --build; otherwise the batch interval in ms
 """
 
@@ -27,8 +28,8 @@ from reference.clustermap_runs import VALID_LOAD_ONLY
 from reference.measurement import Result, Run, parse_settings
 from reference.output import Results, format_number, format_table
 
-CASE_PATTERN = r"(clustermap|etcd|floor)-(commit|members|racks)(?::(.+))?"
-DEFAULT_BATCH_MS = {"commit": 0.1, "members": 40, "racks": 5}
+CASE_PATTERN = r"(clustermap|etcd|floor)-(commit|members|racks|hosts)(?::(.+))?"
+DEFAULT_BATCH_MS = {"commit": 0.1, "members": 40, "racks": 5, "hosts": 5}
 GROUP_PORT_OFFSET = 20
 PRINTED_FIGURES = ("p50_ms", "p99_ms", "max_ms", "median_machine_p99_ms", "commit_p50_ms", "commit_p99_ms")
 
@@ -39,11 +40,11 @@ def run_case(options: argparse.Namespace, case: str, machine: MachineRun) -> Res
     system, topology, parameter = match.groups()
     if system != "clustermap":
         batch_ms = float(parameter or DEFAULT_BATCH_MS[topology])
-        peer_run = PeerRun(machine, batch_ms, topology == "racks", topology != "commit")
+        peer_run = PeerRun(machine, batch_ms, topology)
         return peer_run.measure_etcd() if system == "etcd" else peer_run.measure_floor()
     arguments: list[object] = [*VALID_LOAD_ONLY]
     if topology != "commit":
-        arguments = ["--agents", "--fail-rack-at", options.duration / 2] + ["--rack-relays"] * (topology == "racks")
+        arguments = ["--agents", "--fail-rack-at", options.duration / 2] + ["--rack-relays"] * (topology != "members")
     binary_directory = Path(dict(options.build)[parameter]).resolve() if parameter else BINARY_DIRECTORY
     return measure_clustermap(machine, binary_directory, arguments + options.simulator)
 

@@ -1,4 +1,4 @@
-"""Runs of etcd and of the TCP floor. Each host of the fleet is one connection, and one process holds a rack's."""
+"""Runs of etcd and of the TCP floor. Each host of the fleet is one connection."""
 
 import dataclasses
 import json
@@ -22,19 +22,20 @@ def read_value(process: "subprocess.Popen[str]") -> Any:
 
 
 class PeerRun:
-    """With `uses_racks`, a rack's connections go to a proxy or a forwarder on the next rack's machine."""
+    """In the topologies `racks` and `hosts`, a rack's connections go to a proxy or a forwarder on the next machine."""
 
-    def __init__(self, machine: MachineRun, batch_ms: float, uses_racks: bool, has_fleet: bool = True) -> None:
+    def __init__(self, machine: MachineRun, batch_ms: float, topology: str) -> None:
         machine.run = dataclasses.replace(machine.run, duration_s=machine.run.duration_s + ETCD_WARMUP_S)
         self._machine = machine
         self._group = machine.group
         self._batch_ms = batch_ms
-        self._uses_racks = uses_racks
-        self._has_fleet = has_fleet
+        self._uses_racks = topology in ("racks", "hosts")
+        self._has_fleet = topology != "commit"
         self._rack_count = len(self._group.rack_hosts)
         self._member_addresses = [f"{host}:{machine.base_port}" for host in self._group.member_hosts]
         self._relay_port = machine.base_port + RELAY_PORT_OFFSET
         self._rack_size = round(count_hosts(machine.run.subscriber_count) / max(1, self._rack_count))
+        self._hosts_per_process = 1 if topology == "hosts" else self._rack_size
 
     def measure_etcd(self) -> Result:
         group, machine = self._group, self._machine
@@ -88,20 +89,21 @@ class PeerRun:
 
     def _run_load(self, publisher: "subprocess.Popen[str] | None", *receiver_arguments: object) -> Result:
         group, machine = self._group, self._machine
-        process = publisher
+        receivers = []
         if self._has_fleet and group.rack_index is not None:
             relay_address = f"{group.rack_hosts[(group.rack_index + 1) % self._rack_count]}:{self._relay_port}"
             upstreams = relay_address if self._uses_racks else ",".join(self._member_addresses)
-            process = self._start_role(
-                "receive", "--upstreams", upstreams, "--subscribers", self._rack_size, *receiver_arguments
-            )
+            arguments = ("--upstreams", upstreams, "--subscribers", self._hosts_per_process, *receiver_arguments)
+            process_count = self._rack_size // self._hosts_per_process
+            receivers = [self._start_role("receive", *arguments) for _ in range(process_count)]
         group.wait_for_all()
         initial_offsets_ns = group.measure_clock_offsets_ns()
         group.wait_for_all()
         if publisher is not None:
             print(file=publisher.stdin, flush=True)
         usage = machine.measure_usage()
-        outputs = group.gather_values(process and read_value(process))
+        last_arrivals_ns = [max(times_ns) for times_ns in zip(*map(read_value, receivers))]
+        outputs = group.gather_values(read_value(publisher) if publisher else last_arrivals_ns)
         machine.usages = group.gather_values(usage)
         offsets_ns = [(first + last) // 2 for first, last in zip(initial_offsets_ns, group.measure_clock_offsets_ns())]
         return self._compute_result(outputs, offsets_ns) if group.is_coordinator else Result()

@@ -34,6 +34,11 @@ void Receiver::wait_until_watching() {
 
 void Receiver::receive_batches() {
   while (arrived_count_ < plan_.batches.size()) {
+    // A process for one host waits for its input, as an agent does.
+    if (cursors_.size() == 1) {
+      poller_.dispatch_input(sim::to_nanoseconds(1));
+      continue;
+    }
     const TimeNs next_poll_time = get_time_ns() + kPollInterval;
     poller_.dispatch_input(0);
     sleep_until(next_poll_time);
