@@ -11,6 +11,9 @@ using namespace std::chrono_literals;
 // The relays of a few racks do not fill a member's link, and pacing them would delay every subscriber.
 constexpr int64_t kMaxSmallFanOut = 32;
 constexpr size_t kMinSampleCount = 5;
+// After this many updates without samples the round decays, so that the next epoch does not pay for a past overload.
+// The pause between two rounds is shorter.
+constexpr int64_t kMaxIdleUpdateCount = 8;
 // The logarithm of the round changes by this times the error, which is the logarithm of the delay over its limit.
 constexpr double kGain = 0.08;
 // A large epoch delays a few rounds whatever their length, and the last subscriber would pay for a longer one
@@ -64,14 +67,20 @@ RoundController::QueueLimit RoundController::get_queue_limit() const {
   }
   // A member's Paxos messages wait in the same queue as its writes to other machines.
   if (settings_.relay_name.empty() && downstream_count_ > kMaxSmallFanOut) {
-    return {.base_delay = 2ms, .write_count = 16, .stretch_fraction = 0.1};
+    return {.base_delay = 500us, .write_count = 16, .stretch_fraction = 0.1};
   }
   // An ordinary host delays a process by several milliseconds at any write rate.
   return {.base_delay = 16ms, .write_count = 32, .stretch_fraction = 0.25};
 }
 
 void RoundController::update_round_time() {
-  if (delays_.size() < kMinSampleCount) return;
+  if (delays_.size() < kMinSampleCount) {
+    if (++idle_update_count_ > kMaxIdleUpdateCount && write_spacing_ > kInitialWriteSpacing) {
+      write_spacing_ = std::max(write_spacing_ * std::exp(kGain * kMinError), kInitialWriteSpacing);
+    }
+    return;
+  }
+  idle_update_count_ = 0;
   const QueueLimit limit = get_queue_limit();
   const auto sample = delays_.begin() + static_cast<ptrdiff_t>(limit.quantile * static_cast<double>(delays_.size()));
   std::ranges::nth_element(delays_, sample);

@@ -29,17 +29,20 @@ class RoundController {
   using Seconds = std::chrono::duration<double>;
   struct QueueLimit;
 
+  // Spreads a large fleet over its interval until samples arrive.
+  static constexpr Seconds kInitialWriteSpacing{32e-6};
+
   QueueLimit get_queue_limit() const;
 
   const PublisherSettings& settings_;
   int64_t downstream_count_ = 0;
   int64_t local_count_ = 0;
-  int64_t unmeasured_count_ = 0;  // Downstreams that send no delivery reports.
-  // The round's time for each downstream. The initial value spreads a large fleet over its interval.
-  Seconds write_spacing_{32e-6};
-  std::vector<Duration> delays_;  // The samples since the last update.
-  Seconds previous_delay_{};      // That decided the last update.
+  int64_t unmeasured_count_ = 0;                  // Downstreams that send no delivery reports.
+  Seconds write_spacing_ = kInitialWriteSpacing;  // The round's time for each downstream.
+  std::vector<Duration> delays_;                  // The samples since the last update.
+  Seconds previous_delay_{};                      // That decided the last update.
   int64_t previous_downstream_count_ = 0;
+  int64_t idle_update_count_ = 0;         // Consecutive updates with too few samples.
   int64_t uncongested_update_count_ = 0;  // Consecutive updates whose delay was within the limit.
 };
 

@@ -51,5 +51,13 @@ TEST_F(RoundControllerTest, OneShortDelayShortensTheRoundLittleAndManyEndThePaci
   EXPECT_NEAR(run_updates(25, 10us), 3, 0.1);
 }
 
+TEST_F(RoundControllerTest, ALongRoundDecaysWithoutEpochs) {
+  add_local_downstreams(600);
+  const Duration initial_time = controller.get_round_time();
+  run_updates(100, 5s);
+  for (int count = 0; count < 25; ++count) controller.update_round_time();
+  EXPECT_EQ(controller.get_round_time(), initial_time);
+}
+
 }  // namespace
 }  // namespace clustermap::feed

@@ -67,7 +67,7 @@ TEST_F(RoundControlTest, KeepsTheQueueOfASlowLinkShort) {
   start_fleet(200);
   get_member().packet_time = 100us;
   fleet->scheduler.run_for(2s);
-  EXPECT_LT(measure_median_link_delay(), 4ms);  // The loop permits 2 ms and 16 writes.
+  EXPECT_LT(measure_median_link_delay(), 2300us);  // The loop permits 0.5 ms and 16 writes.
   EXPECT_LT(measure_max_lag_ms(), 200 * 0.1 * 1.5);
 }
 
