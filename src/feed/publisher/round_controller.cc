@@ -26,7 +26,7 @@ constexpr double kMinError = -4;
 // Less than a write takes, so the round goes out at once.
 constexpr Duration kMinWriteSpacing = 5us;
 // A few slow receivers cannot be slow because of the write rate.
-constexpr Duration kMaxWriteSpacing = 4ms;
+constexpr Duration kMaxWriteSpacing = 2ms;
 // Confirmations go with the rounds, and a subscriber whose confirmation is late turns stale.
 constexpr Duration kMaxRoundTime = 800ms;
 // Without reports, a rate that the slowest links carry.
@@ -45,7 +45,7 @@ struct RoundController::QueueLimit {
   // Beyond `client_interval`, a round grows only while the queueing delay also exceeds this part of it.
   double stretch_fraction;
   // A lasting delay raises the spacing at once, to at most this.
-  Seconds max_jump_spacing = 2ms;
+  Seconds max_jump_spacing = kMaxWriteSpacing;
 };
 
 void RoundController::count_downstream(const Downstream& downstream, int change) {
@@ -108,7 +108,9 @@ void RoundController::update_round_time() {
   // While downstreams join, probes wait behind handshakes and snapshots, which no round shortens.
   const bool has_grown = std::exchange(previous_downstream_count_, downstream_count_) < downstream_count_;
   next_time = std::min(next_time, has_grown ? std::min<Seconds>(round_time, kMaxRoundTime) : kMaxRoundTime);
-  write_spacing_ = std::clamp<Seconds>(next_time / count, kMinWriteSpacing, kMaxWriteSpacing);
+  // A rack's relay feeds only half of the rack's agents.
+  const Duration max_spacing = settings_.relay_name.empty() ? kMaxWriteSpacing : 2 * kMaxWriteSpacing;
+  write_spacing_ = std::clamp<Seconds>(next_time / count, kMinWriteSpacing, max_spacing);
 }
 
 Duration RoundController::get_round_time() const {
