@@ -9,6 +9,7 @@
 #include "agent/state_directory.h"
 #include "base/encoding.h"
 #include "client/attachment.h"
+#include "client/code_hash.h"
 #include "client/epoch_indexer.h"
 #include "client/session.h"
 #include "clustermap/private_key.h"
@@ -112,6 +113,14 @@ class Agent final : Environment, client::SessionListener {
 
   bool publish_unsplit_buckets() override {
     return indexer_.try_merge_buckets() && store_.publish_epoch(indexer_.get_map().get_state().contents);
+  }
+
+  pb::AttachmentEvent::IndexedEpochs encode_indexed_epochs() const override {
+    pb::AttachmentEvent::IndexedEpochs epochs;
+    epochs.set_first(indexer_.get_indexed_epochs().first);
+    epochs.set_last(indexer_.get_indexed_epochs().last);
+    epochs.set_code_hash(client::get_code_hash());
+    return epochs;
   }
 
   std::string encode_roots() const override { return store_.encode_roots(); }

@@ -326,6 +326,7 @@ bool Dispatcher::try_send_past_epoch(SubscriberId id) {
   pb::AttachmentEvent event;
   *event.mutable_history_page() = *delivery->answer;
   *event.mutable_history_page()->mutable_query() = delivery->query;
+  *event.mutable_indexed_epochs() = environment_.encode_indexed_epochs();
   return environment_.try_send_event(id, event);
 }
 

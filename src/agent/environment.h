@@ -29,6 +29,7 @@ class Environment {
   virtual bool publish_unsplit_buckets() = 0;
   // Locates the newest epoch in the current generation.
   virtual std::string encode_roots() const = 0;
+  virtual pb::AttachmentEvent::IndexedEpochs encode_indexed_epochs() const = 0;
   virtual void publish_confirmation(feed::TimePoint time) = 0;
 
   // These are the functions of client::Session.

@@ -1,4 +1,14 @@
-add_clustermap_library(client USES feed config LINKS absl::inlined_vector)
+# See code_hash.h.
+file(GLOB hashed_sources CONFIGURE_DEPENDS *.cc *.h ../map/*.cc ../map/*.h ../map/*.fbs)
+set(source_hash_file ${GENERATED_DIRECTORY}/client/source_hash.inc)
+file(MAKE_DIRECTORY ${GENERATED_DIRECTORY}/client)
+add_custom_command(
+  OUTPUT ${source_hash_file}
+  COMMAND cat ${hashed_sources} | sha256sum | sed -E "s/([0-9a-f]+).*/\"\\1\"/" > ${source_hash_file}
+  DEPENDS ${hashed_sources}
+  VERBATIM)
+
+add_clustermap_library(client USES feed config LINKS absl::inlined_vector SOURCES ${source_hash_file})
 
 # libclustermap.so exports only the interface in include/clustermap/.
 add_library(clustermap_shared SHARED $<TARGET_OBJECTS:clustermap_client>)

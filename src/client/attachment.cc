@@ -6,6 +6,7 @@
 
 #include "base/backoff.h"
 #include "base/features.h"
+#include "client/code_hash.h"
 #include "net/agent_credential.h"
 #include "protocol/agent_handshake.h"
 
@@ -104,6 +105,9 @@ Status Attachment::handle_frame(std::string_view payload) {
   if (!is_connected()) return {};
   if (event.has_epoch()) {
     return listener_.handle_epoch(event.epoch().roots(), event.epoch().has_delta() ? &event.epoch().delta() : nullptr);
+  }
+  if (event.has_indexed_epochs() && event.indexed_epochs().code_hash() == get_code_hash()) {
+    link_.indexed_epochs = {event.indexed_epochs().first(), event.indexed_epochs().last()};
   }
   if (event.has_history_page()) handle_history_page(event.history_page());
   if (event.has_beacon_request()) {

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/section.h"
+#include "client/map_state.h"
 #include "config/config.h"
 #include "feed/freshness.h"
 #include "net/ed25519.h"
@@ -75,6 +76,8 @@ class Attachment final : net::LocalSocket::Owner {
   // Added to a time of the agent, it gives a time of this process that is not later. Valid while is_connected(); it can
   // grow before a call of handle_store_change().
   feed::Duration get_clock_offset() const { return link_.clock_offset; }
+  // Those that the agent had indexed with this library's code when it sent its latest history page.
+  EpochRange get_indexed_epochs() const { return link_.indexed_epochs; }
   // On this process's clock; feed::kNeverConfirmed while disconnected.
   feed::TimePoint get_confirmation_time() const;
   bool is_stale() const { return feed::is_stale(get_confirmation_time(), os::BootClock::now()); }
@@ -128,6 +131,7 @@ class Attachment final : net::LocalSocket::Owner {
     bool needs_generation_answer = false;
     bool has_notifications = false;
     HistoryQuerySet requested_queries{};
+    EpochRange indexed_epochs{};
   };
   Link link_;
   std::optional<net::LocalSocket> socket_;

@@ -37,6 +37,7 @@ class DirectConnection final : private SessionListener {
   const net::Endpoint& get_relay() const { return relay_; }
   // The newest that is indexed.
   const ClusterMap& get_map() const { return indexer_.get_map(); }
+  EpochRange get_indexed_epochs() const { return indexer_.get_indexed_epochs(); }
   bool has_caught_up() const { return session_.has_caught_up() && indexer_.is_current(); }
   // Of get_map().
   feed::TimePoint get_confirmation_time() const;

@@ -57,6 +57,8 @@ bool EpochIndexer::try_merge_buckets() {
 bool EpochIndexer::try_index_epoch(VerifiedEpochPtr epoch, feed::TimePoint now) try {
   if (state_ != State::kFollowing) epoch = remove_delta(epoch);
   run_index_step([&] { map_ = advance_map(map_, epoch, {}, bucket_layout_); }, kCpuLimit, on_failure_);
+  if (!epoch->delta || map_.get_epoch() != indexed_epochs_.last + 1) indexed_epochs_.first = map_.get_epoch();
+  indexed_epochs_.last = map_.get_epoch();
   epoch_ = std::move(epoch);
   newest_epoch_ = nullptr;
   if (marked_cache_ != nullptr) std::exchange(marked_cache_, nullptr)->clear_indexing_mark();

@@ -43,6 +43,8 @@ class EpochIndexer {
   // In kFailed: `index_failed`, or `io_error` for a lack of memory.
   const Error& get_error() const { return error_; }
   const ClusterMap& get_map() const { return map_; }
+  // The latest epochs that this object has indexed without a gap.
+  EpochRange get_indexed_epochs() const { return indexed_epochs_; }
   // That of get_map(). It has no delta if epochs were skipped.
   const VerifiedEpochPtr& get_epoch() const { return epoch_; }
   // After try_advance() has returned true: passes what a cache needs to reach get_map(), in order.
@@ -58,6 +60,7 @@ class EpochIndexer {
   BucketLayout bucket_layout_ = BucketLayout::kSplit;
   std::function<void()> on_failure_;
   ClusterMap map_;
+  EpochRange indexed_epochs_;
   VerifiedEpochPtr epoch_;
   VerifiedEpochPtr newest_epoch_;  // Null if it is `epoch_`.
   std::vector<VerifiedEpochPtr> uncached_epochs_;

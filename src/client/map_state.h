@@ -15,6 +15,12 @@ struct ClusterMap::State {
 
 namespace client {
 
+// Inclusive. By default it is empty.
+struct EpochRange {
+  EpochNumber first = 1;
+  EpochNumber last = 0;
+};
+
 // Takes time in proportion to the delta of `epoch` if that follows `previous`. Scans the daemons after a gap, after
 // a map from a store, and when a pool uses a new device class. `is_skipped` and `bucket_layout` are those of
 // IndexInput.

@@ -56,7 +56,7 @@ void PastMaps::add_request(Request request) {
   continue_request(reconstructions_.emplace(reconstructions_.end(), std::move(request), checkpoints_), {});
 }
 
-void PastMaps::handle_page(const pb::HistoryPage& page) {
+void PastMaps::handle_page(const pb::HistoryPage& page, EpochRange safe_epochs) {
   const auto now = std::chrono::steady_clock::now();
   for (auto next = reconstructions_.begin(); next != reconstructions_.end();) {
     const auto reconstruction = next++;
@@ -66,13 +66,13 @@ void PastMaps::handle_page(const pb::HistoryPage& page) {
     } else if (const pb::HistoryQuery query = reconstruction->make_query();
                HistoryQueryOrder::get_key(query) == HistoryQueryOrder::get_key(page.query())) {
       const Status status = reconstruction->handle_page(page);
-      status && reconstruction->has_unindexed_epochs() ? index_epochs(reconstruction)
+      status && reconstruction->has_unindexed_epochs() ? index_epochs(reconstruction, safe_epochs)
                                                        : continue_request(reconstruction, status);
     }
   }
 }
 
-void PastMaps::index_epochs(Position reconstruction) {
+void PastMaps::index_epochs(Position reconstruction, EpochRange safe_epochs) {
   const auto on_result = [this, reconstruction](Status status) {
     if (!status) {
       status = Error{status.error().code, fmt::format("cannot index epoch {} or a later one: {}",
@@ -81,7 +81,7 @@ void PastMaps::index_epochs(Position reconstruction) {
     while (status && reconstruction->has_unindexed_epochs()) status = reconstruction->index_next_epoch();
     continue_request(reconstruction, status);
   };
-  if (guard_ == nullptr) return on_result({});
+  if (guard_ == nullptr || reconstruction->are_unindexed_epochs_in(safe_epochs)) return on_result({});
   const auto run_step = [reconstruction] {
     return reconstruction->index_next_epoch() && reconstruction->has_unindexed_epochs();
   };

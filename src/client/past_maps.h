@@ -39,7 +39,8 @@ class PastMaps {
   // Takes every map in ascending order, starting with that of epoch 0.
   void record_map(const ClusterMap& map);
   void add_request(Request request);
-  void handle_page(const pb::HistoryPage& page);
+  // This code has already indexed `safe_epochs`, so they need no trial, whose cost grows with the application's memory.
+  void handle_page(const pb::HistoryPage& page, EpochRange safe_epochs = {});
 
  private:
   class Reconstruction {
@@ -55,6 +56,9 @@ class PastMaps {
     Status handle_page(const pb::HistoryPage& page);
     // While this holds, only index_next_epoch() may follow.
     bool has_unindexed_epochs() const { return !unindexed_epochs_.empty(); }
+    bool are_unindexed_epochs_in(EpochRange range) const {
+      return range.first <= next_epoch_ && state_.epoch <= range.last;
+    }
     Status index_next_epoch();
 
    private:
@@ -79,7 +83,7 @@ class PastMaps {
 
   using Position = std::list<Reconstruction>::iterator;
 
-  void index_epochs(Position reconstruction);
+  void index_epochs(Position reconstruction, EpochRange safe_epochs);
   // Sends the next query, or ends and erases the request.
   void continue_request(Position reconstruction, const Status& status);
 

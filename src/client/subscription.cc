@@ -283,7 +283,10 @@ Error Subscription::make_agent_failure() const {
 
 void Subscription::handle_history_page(const pb::HistoryPage& page) {
   unanswered_queries_.erase(page.query());
-  past_maps_.handle_page(page);
+  EpochRange safe_epochs = direct_ ? direct_->get_indexed_epochs() : attachment_->get_indexed_epochs();
+  // An agent computes no placement, so an epoch that precedes this process may still have ended its predecessor.
+  safe_epochs.first = std::max(safe_epochs.first, first_attached_epoch_);
+  past_maps_.handle_page(page, safe_epochs);
 }
 
 void Subscription::schedule_direct_connection(net::Clock::duration delay, SectionMask sections) {
@@ -360,6 +363,7 @@ void Subscription::publish_state() {
 void Subscription::attach_reader() {
   clock_offset_ = attachment_->get_clock_offset();
   source_.attach_reader(*reader_, clock_offset_);
+  if (first_attached_epoch_ == 0) first_attached_epoch_ = reader_->get_epoch();
 }
 
 void Subscription::announce_map(const ClusterMap& map) {

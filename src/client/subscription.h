@@ -140,6 +140,7 @@ class Subscription final : private AttachmentListener, private DirectConnection:
   MapSource source_;
   SourceState state_ = SourceState::kAttaching;
   EpochNumber announced_epoch_ = 0;
+  EpochNumber first_attached_epoch_ = 0;
   CrashGuard crash_guard_{poller_};
   PastMaps past_maps_;
   HistoryQuerySet unanswered_queries_;

@@ -25,7 +25,7 @@ def cluster(open_cluster):
 
 @pytest.fixture
 def host(cluster, request):
-    with Host(cluster, request.node.name[:40].replace("[", "_"), "clustermapd-faults") as host:
+    with Host(cluster, request.node.name[:40].replace("[", "_").rstrip("]"), "clustermapd-faults") as host:
         host.grant_client("vm")
         yield host
 
@@ -194,3 +194,30 @@ def test_a_past_map_never_ends_or_blocks_a_library(cluster, kind):
         assert fetch_result(reader, "fetch_past_map", epoch=good_epoch) == good_epoch
         assert fetch_result(reader, "fetch_past_intervals", **good_range) == [good_epoch]
         assert not has_child()
+
+
+def test_an_epoch_that_an_agent_with_other_code_has_indexed_is_still_tried(cluster):
+    with Host(cluster, "other-code") as host:
+        reader = host.attach_client("vm", program=READER)
+        bad_epoch = create_pool(cluster, "inject.index.abort")
+        reader.wait_for_epoch(delete_pool(cluster, "inject.index.abort"))
+        with pytest.raises(AssertionError, match=f"index_failed.*epoch {bad_epoch}"):
+            fetch_result(reader, "fetch_past_map", epoch=bad_epoch)
+
+
+@pytest.mark.parametrize("uses_agent", [False, True])
+def test_only_earlier_epochs_fork(cluster, host, uses_agent):
+    earlier_epoch = host.grant_client(f"earlier-{uses_agent}")
+    host.attach_client(f"first-{uses_agent}")
+    reader = host.attach_client("vm", program=READER) if uses_agent else start_direct_reader(host, client_name="vm")
+    reader.wait_for_status(is_stale=False)
+    epochs = [host.grant_client(f"later-{uses_agent}-{index}") for index in range(3)]
+    reader.wait_for_epoch(epochs[2])
+
+    def count_page_faults_of_children():
+        return int(Path(f"/proc/{reader.process.pid}/stat").read_text().split()[10])
+
+    assert fetch_result(reader, "fetch_past_map", epoch=epochs[1]) == epochs[1]
+    assert count_page_faults_of_children() == 0
+    assert fetch_result(reader, "fetch_past_map", epoch=earlier_epoch) == earlier_epoch
+    assert count_page_faults_of_children() > 0

@@ -60,6 +60,7 @@ class SimulatedHost final : Environment {
   void schedule_timer(feed::TimePoint time) override { timer_time_ = std::min(timer_time_, time); }
   void start_generation() override;
   bool publish_epoch(const feed::VerifiedEpochPtr& epoch) override;
+  pb::AttachmentEvent::IndexedEpochs encode_indexed_epochs() const override { return {}; }
   bool publish_unsplit_buckets() override { return false; }
   std::string encode_roots() const override { return std::to_string((*generation_)->state.epoch); }
   void publish_confirmation(feed::TimePoint) override {}
