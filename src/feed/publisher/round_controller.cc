@@ -59,8 +59,8 @@ RoundController::QueueLimit RoundController::get_queue_limit() const {
   // Local receivers also wait for work that no round shortens, so the jump ends at about the cost of a wakeup.
   if (2 * local_count_ > downstream_count_) {
     return {.quantile = 0.9,
-            .base_delay = 1800us,
-            .write_count = 2,
+            .base_delay = 1700us,
+            .write_count = 5,
             .round_fraction = 0.15,
             .stretch_fraction = 0.5,
             .max_jump_spacing = 100us};
