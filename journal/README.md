@@ -75,6 +75,7 @@ names the last commit that changed its substance.
 - [What a rack relay's certificate can do](rack-authority.md)
 - [Searching for a relay when both links fail](relay-search.md)
 - [When a subscriber changes its relay](failover.md)
+- [Recovery from a saturated link](saturated-link.md)
 - [A whole fleet downloads the map](mass-download.md)
 - [The cost of a reconnection](reconnection.md)
 - [Fan-out across separate machines](separate-machines.md)
