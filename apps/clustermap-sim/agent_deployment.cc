@@ -16,8 +16,7 @@ constexpr size_t kMaxStartingSubscribers = 120;
 constexpr TimeNs kLookupInterval = 2'000'000'000;
 // After a longer pause of the process, the missed lookups are skipped.
 constexpr TimeNs kMaxLookupBacklog = 20'000'000;
-// Bounds the delay that a burst of socket events adds to the observation of an epoch.
-constexpr int kMaxEventsPerPoll = 64;
+constexpr int kEventBatchSize = 64;
 constexpr size_t kCacheLineBytes = 64;
 
 class AttachedSubscriber;
@@ -172,6 +171,7 @@ class AgentDeployment final : public Deployment {
   void process_events(bool skips_stalled_subscribers) override {
     handle_socket_events(epoll_);
     if (!skips_stalled_subscribers) handle_socket_events(stalled_epoll_);
+    event_end_time_ = get_time_ns();
     if (std::exchange(skips_stalled_subscribers_, skips_stalled_subscribers) != skips_stalled_subscribers) {
       for (auto& [index, host] : hosts_) host.uniform_epoch.reset();
     }
@@ -217,11 +217,18 @@ class AgentDeployment final : public Deployment {
     return UniqueDescriptor(check_system_call(epoll_create1(EPOLL_CLOEXEC), "epoll_create1"));
   }
 
+  // Real subscribers handle their events in parallel. A fixed number for each poll would delay a change of generation
+  // by seconds when polls are slow, so a burst of events gets as much time as has passed since the previous poll's
+  // events.
   void handle_socket_events(const UniqueDescriptor& epoll) {
-    epoll_event events[kMaxEventsPerPoll];
-    const int count = epoll_wait(epoll.get(), events, kMaxEventsPerPoll, 0);
-    for (int index = 0; index < count; ++index)
-      static_cast<AttachedSubscriber*>(events[index].data.ptr)->process_events(replaced_maps_);
+    const TimeNs deadline = 2 * get_time_ns() - event_end_time_;
+    epoll_event events[kEventBatchSize];
+    int count = 0;
+    do {
+      count = epoll_wait(epoll.get(), events, kEventBatchSize, 0);
+      for (int index = 0; index < count; ++index)
+        static_cast<AttachedSubscriber*>(events[index].data.ptr)->process_events(replaced_maps_);
+    } while (count == kEventBatchSize && get_time_ns() < deadline);
   }
 
   bool is_active(const AttachedSubscriber& subscriber) const {
@@ -289,6 +296,7 @@ class AgentDeployment final : public Deployment {
   std::vector<Host*> polled_hosts_;  // The same, for an iteration without dependent loads.
   std::deque<ClusterMap> replaced_maps_;
   bool skips_stalled_subscribers_ = false;
+  TimeNs event_end_time_ = get_time_ns();
   TimeNs next_agent_check_time_ = 0;
   TimeNs next_lookup_time_ = 0;
   size_t lookup_host_index_ = 0;  // In `polled_hosts_`.
