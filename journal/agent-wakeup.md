@@ -34,7 +34,7 @@ Each was measured by itself, in one run unless several figures are given.
 | Change | Agent's CPU time | Kept |
 | --- | --- | --- |
 | Drop the second copy by its epoch number, without parsing it or deriving the subscriber's state again | -12, -9, -11% | Yes |
-| AES-GCM through the provider's functions, without EVP | -4% | Yes. It now also keeps two keys expanded, which was not measured apart |
+| AES-GCM through the provider's functions, without EVP | -4% | No (b867425): too much cryptographic code for the gain. Two keys stay expanded, which was not measured apart |
 | AES-GCM from Nettle; SHA-256 too | -6%; -7% | No: a second cryptographic library for 2 to 3% more |
 | Beside a mirror, verify the deltas of a compressed batch without parsing and encoding them again | 0%; -6% at 2,500 commands/s | Yes |
 | `SO_RCVLOWAT` on the slower link, one byte above the size of the copy that it has yet to send | -5%, and 27% fewer wakeups | No, see below |
