@@ -64,6 +64,7 @@ names the last commit that changed its substance.
 - [Pacing and packet loss](fan-out-pacing.md)
 - [Fixed or adaptive intervals](adaptive-intervals.md)
 - [One delivery delay and two control loops](delivery-delay.md)
+- [Bulk writes in batches, at twice the normal delay](bulk-admission.md)
 - [Rack relays and both loops, beside etcd](beside-etcd.md)
 - [Leaving a silent member](client-failover.md)
 - [The tail latency of direct fleets](direct-fleets.md)

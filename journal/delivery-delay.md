@@ -131,6 +131,8 @@ for the two large fleets is not found. The relays of agents still take 4.6 cores
 
 ## The leader's loop
 
+Its target and gains have [changed since](bulk-admission.md).
+
 Relays report the delay of each connection that feeds daemons, by rack. The leader drops the worst rack and a twentieth of the rest. A
 median would have needed no racks, but it ignores two slow racks of five, and a rack's relay could claim any number of daemons.
 

@@ -24,6 +24,8 @@ are set to 0 and summed again. The old check recomputed each summary from its ho
 
 An unresolved activation would be the most expensive work at a restart, so a new leader gives it only the ordinary 5 s.
 
+Most of that pass now [precedes the switch](finalization-delay.md#the-preparation).
+
 ## Rollback
 
 The previous procedure was to put the old binaries back and finalize. Those cannot run a `host_v2` module. Against real
