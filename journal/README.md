@@ -103,6 +103,7 @@ names the last commit that changed its substance.
 - [Checking freshness, clocks and agents in the fault test](freshness-fault-test.md)
 - [Restores, features and peering in the fault test](restore-fault-test.md)
 - [The fault test of release 0.3](fault-test-0.3.md)
+- [The control loops and upgrades in the fault test](control-loop-fault-test.md)
 - [Measuring propagation with 64,000 subscribers on the servers' machine](measurement.md)
 - [The example object store and its tests](object-store.md)
 - [Baseline](baseline.md)
