@@ -28,6 +28,8 @@ names the last commit that changed its substance.
 - [Fuel and call depth](fuel.md)
 - [Native code that fails on a committed record](native-failures.md)
 - [The canary, and subscribers that fail on an epoch](canary.md)
+- [A past map that only the library crashes on](past-map-trials.md)
+- [A poison body that is sent again](repeated-poison.md)
 - [A budget for the map](map-budget.md)
 - [Memory under limits](memory-limits.md)
 - [Admission and fairness in the gateway](admission-and-fairness.md)
@@ -45,6 +47,7 @@ names the last commit that changed its substance.
 - [Assignments, attributes, relocation and undo](assignments-and-undo.md)
 - [Commands that change nothing, and records that are absent twice](commands-that-change-nothing.md)
 - [Placement](placement.md)
+- [The cost of a reweight among many hosts](topology-buckets.md)
 - [Acting sets, alive confirmations and splits](peering.md)
 - [Rebuilding a past map](past-maps.md)
 - [Keeping a daemon's PGs](daemon-pgs.md)

@@ -1,6 +1,7 @@
 # The canary, and subscribers that fail on an epoch
 
-Status: current. Commit: 87ae827.
+Status: partly superseded by [topology buckets](topology-buckets.md), [repeated poison](repeated-poison.md) and the end of
+[native failures](native-failures.md). Commit: 87ae827.
 
 An `abort()` planted in `select_topologies` for one pool name ended every agent and library, and deleting the pool repaired
 none: relays replayed the delta, and a client cached an epoch before it indexed it.

@@ -41,3 +41,36 @@ peaked at 1,516 MiB, and another at 636 MiB.
   fix, which counted the index as contents, made it worse with the smaller segments: 1,579 generations in 2,000 epochs,
   against 311 in 0.2. Now the original also needs room for the index.
 - Ten fences at full size did not show the stall of 0.2: an extent is replaced while less than a page has been written.
+
+## Concurrent downloads (b082f00)
+
+Each download encoded the rest of the snapshot for itself, about 0.9 s of a relay's CPU time. Each chunk now has a weak pointer
+to the next, and the 32 MiB are the first 16 MiB and the latest 16 MiB, so downloads that stay within that distance share the
+encoding. `python3 -m limits downloads`, 340 MiB of random fences, two runs of the three releases side by side at a load
+average of 70 to 250:
+
+| Relay processes | | 0.2 | 0.3 | Now |
+| --- | --- | --- | --- | --- |
+| 1 | 4 downloads, s | 2.0 to 2.8 | 3.9 to 5.8 | 2.2 to 3.2 |
+| 1 | 8 downloads, s | 2.9, 4.3 | 8.1, 9.9 | 3.5, 3.5 |
+| 1 | Private memory, MiB | 102 | 49 | 48 |
+| 4 | 4 downloads, s | 1.9 to 3.7 | 2.5 to 3.4 | 2.2 to 2.5 |
+| 4 | 8 downloads, s | 2.0, 3.8 | 3.5, 4.3 | 2.5, 2.7 |
+| 4 | Private memory, MiB | 410 | 192 | 157, 192 |
+
+0.2 never drops its snapshot, so most of its groups encode nothing. A download that starts much later still encodes for itself.
+
+## A host at the budget
+
+`python3 -m limits host`: an agent and 30 subscribers. Peak MiB of their private memory, page tables and the used part of
+every mapped generation, sampled four times a second, one run each.
+
+| | 608,000 random fences | 2,960,000 clients | 3,720,000 short fences |
+| --- | --: | --: | --: |
+| Download and attachment | 693 | 440 | 457 |
+| Two compactions | 1,036 | 1,247 | 1,210 |
+| Two more, with a further subscriber paused before each | 1,559 | 1,856 | 2,166 |
+| After the agent is killed | 468 | 523 | 527 |
+| The agent's restart | 985 | 970 | 989 |
+
+The derived 1.5 GiB holds while every subscriber runs, and paused ones need the two further copies.

@@ -28,3 +28,17 @@ wait. Roles on a member map the replica's records and need neither, which is why
 
 On a busy machine, five members applied the next write 1.4 s after a command whose epoch aborts the encoder, and 16 s after one
 that makes it loop; all five were current after 2.3 s and 25 s (one run each). Members that apply the entry later fail later.
+
+## Failures that need no restart (277e117)
+
+The objection to `siglongjmp` holds only for a signal that shows a stray pointer. Serializing an epoch takes no lock, so the
+replica now abandons it after an exception, an abort, a division by zero, a null dereference or a stack overflow. Any other
+bad address still ends the process. Seconds for that fence and two further writes, on five members with an empty map, three runs:
+
+| | 0.2 | 0.3 | Now |
+| --- | --- | --- | --- |
+| Abort | 0.68 to 0.78 | 0.67 to 0.75 | 0.08 to 0.10 |
+| Endless loop | 6.5 to 6.7 | 0.25 to 0.27 | 0.25 to 0.37 |
+| Stray write | | | 0.60 to 0.69 |
+
+The two restarts were thus already under the target of 1 s, but only because the map was empty: each loads the whole map.
