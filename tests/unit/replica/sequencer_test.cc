@@ -1,3 +1,4 @@
+#include "protocol/outcome_codec.h"
 #include "replica/command_runner.h"
 #include "unit/store/test_store.h"
 
@@ -69,6 +70,7 @@ class SequencerTest : public testing::Test {
   void answer_invocation(std::string_view value) {
     pb::InvocationResult result;
     add_write(*result.mutable_writes(), "t/key", value);
+    encode_outcome(result);
     command_runner.handle_worker_result(result);
   }
 

@@ -164,9 +164,7 @@ TEST_P(TornLogTest, LosesOnlyASuffixOfTheUnsyncedWritesAndIsNoDamage) {
       writer.get_buffer().submit_batch();
       ++row_count;
     }
-    fs::remove_all(directory.get_store_path());
-    fs::create_directories(directory.get_path());
-    fs::copy(original.get_store_path(), directory.get_store_path());
+    copy_open_store(original.get_store_path());
     return os::read_file(find_largest_file(".log"));
   };
   const std::string synced_log = write_rows(kSyncedRowCount);
