@@ -21,6 +21,7 @@ names the last commit that changed its substance.
 - [Commit latency: hop by hop](commit-latency.md)
 - [Commit throughput: batches, the fuel bound and the leader's loop](commit-throughput.md)
 - [Commit in one round trip](one-round-trip.md)
+- [A commit's packets and syncs](commit-packets-and-syncs.md)
 
 ## Containing commands
 

@@ -1,6 +1,6 @@
 # Commit in one round trip
 
-Status: current. Commit: 0dc3f06.
+Status: partly superseded by [A commit's packets and syncs](commit-packets-and-syncs.md). Commit: 0dc3f06.
 
 ## Problem
 
