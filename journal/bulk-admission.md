@@ -52,13 +52,17 @@ went from 533 to 154 ms, and its duration from 6.6 to 4.5 s. With 3,000 commands
 but the slowest fence only from 4.6 to 2.4 s. **That misses the target.** The slowest machine lost 2.3 of its 4 cores to steal, and the
 loop ignores the worst rack. The next had a p99 of 432 ms.
 
+With 2,200 agents on one lightly shared machine, seven runs of the final code had slowest fences of 0.7, 2.1, 2.3, 2.0, 2.1, 1.5 and
+1.8 s. **That misses 1 s.** In a profile of the last, agents took 25 cores during the two worst seconds and none was idle. The 16 processes
+that stand for all subscribers got 1.6 to 2.2 cores, and caught up with 8.8 afterwards. The signal ends at the agent, so it cannot see that wait.
+
 ## What failed
 
 - **Wrong guess:** that the 2,200 agents' remaining seconds were in the twentieth of the hosts that the signal ignores. Ignoring a
   hundredth gave 4.9 to 5.5 s, against 4.0 to 5.2, in three alternating runs. The signal stayed near 35 ms while the subscribers of
   1,600 hosts lagged. After a compaction each subscriber has a socket event, and a starved simulator process took 64 of its 4,000
   in each poll. Those now get half of its time. On a busy machine, one run each, the worst propagation fell from 8.6 to 1.9 s and
-  the slowest fence from 2.0 to 1.7 s; with a higher priority for those processes it was 1.3 s. **1 s is not shown.**
+  the slowest fence from 2.0 to 1.7 s; with a higher priority for those processes it was 1.3 s.
 - **Learning the normal delay only at the lowest rate.** The learning stopped as soon as the target reached the delay, and a burst
   stayed at 30 changes/s. It now continues for 2 s while the rate recovers.
 - **No limit until the first report.** A new leader admitted 900 kB of waiting writes at once, and fences were 7 s late in the fault test.
