@@ -25,6 +25,9 @@ constexpr double kErrorStep = -0.3;
 constexpr double kMinError = -4;
 // Less than a write takes, so the round goes out at once.
 constexpr Duration kMinWriteSpacing = 5us;
+// About the CPU time that a write costs an agent. Agents on this machine get at most one core's work from each relay
+// process, because their delay stays small while they take the time of busier processes.
+constexpr Duration kMinLocalAgentSpacing = 180us;
 // A few slow receivers cannot be slow because of the write rate.
 constexpr Duration kMaxWriteSpacing = 2ms;
 // Confirmations go with the rounds, and a subscriber whose confirmation is late turns stale.
@@ -51,6 +54,7 @@ struct RoundController::QueueLimit {
 void RoundController::count_downstream(const Downstream& downstream, int change) {
   downstream_count_ += change;
   if (downstream.is_local) local_count_ += change;
+  if (downstream.is_local && downstream.identity.kind == Identity::Kind::kAgent) local_agent_count_ += change;
   if (!downstream.delivery.is_reported) unmeasured_count_ += change;
 }
 
@@ -59,8 +63,8 @@ RoundController::QueueLimit RoundController::get_queue_limit() const {
   // Local receivers also wait for work that no round shortens, so the jump ends at about the cost of a wakeup.
   if (2 * local_count_ > downstream_count_) {
     return {.quantile = 0.9,
-            .base_delay = 1700us,
-            .write_count = 5,
+            .base_delay = 2ms,
+            .write_count = 8,
             .round_fraction = 0.15,
             .stretch_fraction = 0.5,
             .max_jump_spacing = 100us};
@@ -108,6 +112,8 @@ void RoundController::update_round_time() {
   // While downstreams join, probes wait behind handshakes and snapshots, which no round shortens.
   const bool has_grown = std::exchange(previous_downstream_count_, downstream_count_) < downstream_count_;
   next_time = std::min(next_time, has_grown ? std::min<Seconds>(round_time, kMaxRoundTime) : kMaxRoundTime);
+  next_time = std::max<Seconds>(
+      next_time, std::min<Seconds>(kMinLocalAgentSpacing * local_agent_count_, settings_.client_interval));
   // A rack's relay feeds only half of the rack's agents.
   const Duration max_spacing = settings_.relay_name.empty() ? kMaxWriteSpacing : 2 * kMaxWriteSpacing;
   write_spacing_ = std::clamp<Seconds>(next_time / count, kMinWriteSpacing, max_spacing);

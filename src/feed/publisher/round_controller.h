@@ -37,6 +37,7 @@ class RoundController {
   const PublisherSettings& settings_;
   int64_t downstream_count_ = 0;
   int64_t local_count_ = 0;
+  int64_t local_agent_count_ = 0;
   int64_t unmeasured_count_ = 0;                  // Downstreams that send no delivery reports.
   Seconds write_spacing_ = kInitialWriteSpacing;  // The round's time for each downstream.
   std::vector<Duration> delays_;                  // The samples since the last update.

@@ -9,8 +9,9 @@ using namespace std::chrono_literals;
 
 class RoundControllerTest : public testing::Test {
  protected:
-  void add_local_downstreams(int count) {
+  void add_local_downstreams(int count, Identity::Kind kind = Identity::Kind::kClient) {
     Downstream downstream;
+    downstream.identity.kind = kind;
     downstream.is_local = downstream.delivery.is_reported = true;
     for (; count > 0; --count) controller.count_downstream(downstream, 1);
   }
@@ -57,6 +58,11 @@ TEST_F(RoundControllerTest, ALongRoundDecaysWithoutEpochs) {
   run_updates(100, 5s);
   for (int count = 0; count < 25; ++count) controller.update_round_time();
   EXPECT_EQ(controller.get_round_time(), initial_time);
+}
+
+TEST_F(RoundControllerTest, PromptLocalAgentsGetAtMostTheWorkOfOneCore) {
+  add_local_downstreams(100, Identity::Kind::kAgent);
+  EXPECT_NEAR(run_updates(50, 10us), 18, 0.1);
 }
 
 }  // namespace
