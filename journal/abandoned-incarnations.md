@@ -1,6 +1,6 @@
 # The mark of an abandoned incarnation
 
-Status: current. Commit: 0dc3f06.
+Status: current. Commit: f653849.
 
 ## Problem
 
