@@ -73,8 +73,12 @@ class Site:
 
     def connect_subscriber(self, host):
         credentials = Credentials(os.urandom(32), client_name="vm-17")
-        key = encode_public_key(credentials)
-        epoch = self.run_clustermapctl(f"client grant vm-17 --pool volumes:rw --public-key {key}")["epoch"]
+        command = "client grant vm-17 --pool volumes:rw"
+        if host == self.relay_host:  # It serves only its rack.
+            daemon_id = len(self.list_values("daemon", "id"))
+            credentials = Credentials(os.urandom(32), daemon_id=daemon_id)
+            command = f"daemon create {daemon_id} --host storage-17 --rack rack7 --weight 1"
+        epoch = self.run_clustermapctl(f"{command} --public-key {encode_public_key(credentials)}")["epoch"]
         subscriber = Subscriber(self.cluster_directory / "client.toml", credentials, addresses=[(host, self.port + 2)])
         subscriber.wait_for_epoch(epoch)
         return subscriber

@@ -146,10 +146,14 @@ def test_store_serves_without_map_quorum_and_a_primary_dies_meanwhile(store):
 
 
 def test_peers_replace_a_daemon_that_gets_no_epochs(store):
+    def list_unconfirmed_daemons():
+        epoch = store.apply_command("blocklist.add", client="vm", instance_id=f"absent-{time.monotonic_ns()}")
+        return store.get_json(f"/v1/barrier?epoch={epoch}&timeout_ms=50000")["unconfirmed_down_daemons"]
+
+    # A barrier also names a process that the previous test has just replaced.
+    wait_until(lambda: list_unconfirmed_daemons() == [], "a barrier that every process confirms")
     primary = find_primary(store, has_agent=True)
     with primary.map_route.cut_off():
-        epoch = store.apply_command("blocklist.add", client="vm", instance_id="absent")
-        barrier = store.get_json(f"/v1/barrier?epoch={epoch}&timeout_ms=50000")
-        assert barrier["unconfirmed_down_daemons"] == [primary.id]
+        assert list_unconfirmed_daemons() == [primary.id]
         assert store.get_json(f"/v1/daemons/{primary.id}")["item"]["down_reason"] == "reports"
         update_hot_objects(store)
