@@ -68,6 +68,7 @@ names the last commit that changed its substance.
 - [Pacing and packet loss](fan-out-pacing.md)
 - [Fixed or adaptive intervals](adaptive-intervals.md)
 - [One delivery delay and two control loops](delivery-delay.md)
+- [Why 0.3 was slower than 0.2, and the revised rounds](relay-rounds.md)
 - [Bulk writes in batches, at twice the normal delay](bulk-admission.md)
 - [Rack relays and both loops, beside etcd](beside-etcd.md)
 - [Leaving a silent member](client-failover.md)

@@ -1,6 +1,6 @@
 # One delivery delay and two control loops
 
-Status: current. Commit: e0a5f1d.
+Status: partly superseded by [Why 0.3 was slower than 0.2, and the revised rounds](relay-rounds.md). Commit: e0a5f1d.
 
 ## Problem
 
@@ -115,8 +115,8 @@ the first case, and the machine was noisy. Each run is p50 / p99 in ms (steal in
 | 64,000 direct | 280 / 869 (4.0), 383 / 662 (6.4) | 268 / 443 (2.8), 168 / 301 (0) |
 | 2,200 agents | 64 / 194 (4.9) | 152 / 595 (4.3) |
 
-**Without steal, both direct fleets are still slower than with ad3a4a8, and the agents' p99 is three times as long at equal steal.** The cause
-for the two large fleets is not found. The relays of agents still take 4.6 cores against 2.6, which is the next thing to profile.
+**Without steal, both direct fleets are still slower than with ad3a4a8, and the agents' p99 is three times as long at equal steal.** The causes
+were [found later](relay-rounds.md).
 
 ### What failed
 

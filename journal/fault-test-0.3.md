@@ -79,10 +79,10 @@ first one's seed, and confirmed that the power loss keeps the kernel's boot id. 
 | Slowest restart of all, until a new command is applied | 2.3 s | 2.7 s |
 | Slowest subscriber: direct, racks | 37 s, 8 s | 49 s, 9 s |
 
-**Open: the slowest direct subscriber.** In the first run it was 10.5 s behind. In the later ones its delay begins when the links
+**The slowest direct subscriber.** In the first run it was 10.5 s behind. In the later ones its delay begins when the links
 of the standalone relay and of one member are limited to 1 Mbit/s, for 12 s, and ends during the following power losses. Subscribers that kept their
 connection were up to 25 s behind. No check bounds this time, and every recorded subscriber that lagged was stale. The pacing of relays
-changed between the runs, and so did the relay's machine, which gained a cluster and a core. The cause is not known.
+changed between the runs, and so did the relay's machine, which gained a cluster and a core. The causes were [found later](saturated-link.md).
 
 **Not checked on separate machines:** the barrier of daemons that serve by peering, guards of erasures, restores with a cache or
 with later fences, changes of the membership, a rack relay's authority, the limit on bulk writes, and new commands before a finalization.
