@@ -49,7 +49,7 @@ refusal of an unforced `daemon.replace` or `daemon.remove`, while a new member c
 | 6fd2a11 | No violation; four checks lacked evidence | 173 s, 16 s | |
 | 310fa02 | Passed | 196 s, 17 s | The leader's two bugs above. The racks' simulated agents still lagged by 2.3 s at 8 s after a slow link |
 | 0924cf4, only these two fleets for 140 s | Only the simulator's, passed | 21 s, 16 s | None. Both lagged by under 1 s from 2 s after each slow link |
-| b8ea546 (0.4.0) | Passed in all six clusters, with 151,703 acknowledged commands recorded | 18 s, 15 s | None. Every fleet lagged by under 1 s from 3 s after each slow link |
+| b8ea546 (0.4.0) | Passed in all six clusters, with 151,703 acknowledged commands recorded | 18 s, 15 s | None. Every fleet lagged by under 1 s within 5 s of the end of each slow link |
 
 **The direct fleet's lag of minutes was the simulator's.** Real library processes of that cluster met the bound. In a profile, both
 simulator processes used 0.9 to 1.0 cores for most of that period, against 0.2 to 0.5 before, in edits and compactions of maps, and the machine's memory was 78% used.
