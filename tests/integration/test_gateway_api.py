@@ -2,6 +2,7 @@
 
 import datetime
 import json
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -233,9 +234,13 @@ def test_repeated_faults_after_commit_limit_only_their_principal(cluster, member
     poison = make_pool_command("poison", inject={"kind": "worker_crash", "stage": "apply"})
     first_answer = member.send_command(poison, token=token, request_id="first").json
 
+    def send_new_poison(_):
+        # A repeated body would be refused for every principal.
+        return member.send_command(poison | {"name": f"poison-{uuid.uuid4().hex}"}, token=token).status
+
     def send_concurrent_poison():
         with ThreadPoolExecutor(4) as executor:
-            return set(executor.map(lambda _: member.send_command(poison, token=token).status, range(4)))
+            return set(executor.map(send_new_poison, range(4)))
 
     wait_until(lambda: 429 in send_concurrent_poison(), "the fault rate limit")
     assert member.send_command(poison, token=token, request_id="first").json == first_answer
