@@ -71,6 +71,7 @@ names the last commit that changed its substance.
 - [Why 0.3 was slower than 0.2, and the revised rounds](relay-rounds.md)
 - [Bulk writes in batches, at twice the normal delay](bulk-admission.md)
 - [Rack relays and both loops, beside etcd](beside-etcd.md)
+- [A fleet's propagation, hop by hop](fleet-trace.md)
 - [Leaving a silent member](client-failover.md)
 - [The tail latency of direct fleets](direct-fleets.md)
 - [What a directly connected client costs its host](idle-clients.md)

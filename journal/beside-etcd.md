@@ -1,6 +1,6 @@
 # Rack relays and both loops, beside etcd
 
-Status: current. Commit: e459e41.
+Status: superseded by [A fleet's propagation, hop by hop](fleet-trace.md). Commit: e459e41.
 
 ## Problem
 

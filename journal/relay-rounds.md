@@ -92,7 +92,7 @@ With machines that lose 2 cores to steal, the fleet's p99 was once better with t
 
 ## Result
 
-**Parity with 0.2 on a quiet machine is not shown.** The final runs alternated with ad3a4a8, with 10 s of the reference workload for the first case and
+[The fleet's trace](fleet-trace.md#one-machine) has the result on a quiet machine. These earlier runs alternated with ad3a4a8, with 10 s of the reference workload for the first case and
 14 s for the others. Other tenants took up to 21 of the 32 cores, so they rank nothing. The steal is in parentheses.
 
 | Case | ad3a4a8 | 9e75fbd |
