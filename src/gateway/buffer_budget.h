@@ -10,6 +10,8 @@ class BufferBudget {
  public:
   static constexpr size_t kMaxPrincipalBytes = 64 << 20;
   static constexpr size_t kMaxTotalBytes = 256 << 20;
+  // Beyond those limits, only for the outcomes of commands, so that uploads and reads do not displace them.
+  static constexpr size_t kOutcomeReserveBytes = 16 << 20;
 
   // The share of one body, released on destruction.
   class Reservation {
@@ -19,10 +21,12 @@ class BufferBudget {
     ~Reservation() { set_size(0); }
 
     // Returns false, and keeps the previous size, if the other reservations have reached a limit.
-    [[nodiscard]] bool try_resize(size_t size) {
+    [[nodiscard]] bool try_resize(size_t size, bool is_outcome = false) {
+      const size_t reserve_bytes = is_outcome ? kOutcomeReserveBytes : 0;
       const auto entry = budget_.principal_bytes_.find(principal_);
-      if (entry != budget_.principal_bytes_.end() && entry->second - size_ >= kMaxPrincipalBytes) return false;
-      if (budget_.total_bytes_ - size_ >= kMaxTotalBytes) return false;
+      if (entry != budget_.principal_bytes_.end() && entry->second - size_ >= kMaxPrincipalBytes + reserve_bytes)
+        return false;
+      if (budget_.total_bytes_ - size_ >= kMaxTotalBytes + reserve_bytes) return false;
       set_size(size);
       return true;
     }

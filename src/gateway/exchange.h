@@ -17,6 +17,7 @@ struct Response {
   std::string body;
   std::string_view content_type = kJsonContentType;  // Has static storage duration.
   std::string extra_headers{};                       // Complete header lines, without any text from a request.
+  bool is_outcome = false;                           // Of a command that is, or may be, in the log.
 };
 
 // A failed request. A route's handler may throw it, but not from a callback.

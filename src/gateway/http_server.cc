@@ -242,10 +242,10 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
                           [self = shared_from_this()](error_code error, size_t) { self->handle_input(error); });
   }
 
-  bool reserve_buffer(size_t size) {
+  bool reserve_buffer(size_t size, bool is_outcome = false) {
     if (size <= kMaxUnbudgetedBytes) return true;
     if (!reservation_) reservation_.emplace(server_->budget, server_->handlers.get_principal(*exchange_));
-    return reservation_->try_resize(size);
+    return reservation_->try_resize(size, is_outcome);
   }
 
   void dispatch_request() {
@@ -256,8 +256,10 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     exchange_->body = std::move(parser_->get().body());
     exchange_->send_response = [this, start_time = Clock::now()](Response response) {
       const auto self = std::move(self_);
-      // The result of a committed command is below kMaxUnbudgetedBytes, so it is never replaced.
-      if (!reserve_buffer(response.body.size())) response = make_error_response(*exchange_, make_buffer_error());
+      if (!reserve_buffer(response.body.size(), response.is_outcome)) {
+        // A command that may be in the log is `unknown`, never `refused`.
+        response = make_error_response(*exchange_, response.is_outcome ? 504 : 429, encode_error(make_buffer_error()));
+      }
       write_response(response, parser_->keep_alive() && server_->acceptor.is_open(), Clock::now() - start_time);
     };
     server_->handlers.on_request(exchange_);

@@ -100,11 +100,28 @@ void Leader::close_command(const OpenCommand& open, const auto& write_answer) {
   open_by_request_key_.erase(open.request_key);
 }
 
+void Leader::close_unbound_command(OpenCommand& open, const auto& write_answer) {
+  decltype(open.waiters) cancellations;
+  for (Waiter& waiter : std::exchange(open.waiters, {})) {
+    (waiter.cancellation ? cancellations : open.waiters).push_back(std::move(waiter));
+  }
+  close_command(open, write_answer);
+  if (cancellations.empty()) return;
+  pb::Command command = std::move(*cancellations.front().cancellation);
+  for (Waiter& waiter : cancellations) waiter.cancellation.reset();
+  std::unique_ptr<OpenCommand> open_cancellation = open_command(command, open.request_key);
+  open_cancellation->waiters = std::move(cancellations);
+  queue_command(std::move(command), std::move(open_cancellation));
+}
+
+void Leader::refuse_command(OpenCommand& open, const pb::CommandError& error) {
+  close_unbound_command(open, [&](const Waiter&, pb::SubmitAnswer& answer) { *answer.mutable_refused() = error; });
+}
+
 void Leader::update_held_activation() {
   if (const auto error = is_membership_changing() ? check_membership_change(held_activation_->queued_command)
                                                   : activations_.check_held_activation()) {
-    close_command(*std::exchange(held_activation_, nullptr),
-                  [&](const Waiter&, pb::SubmitAnswer& answer) { *answer.mutable_refused() = *error; });
+    refuse_command(*std::exchange(held_activation_, nullptr), *error);
   } else if (activations_.is_held_activation_ready() && admitted_.empty()) {
     // An unresolved command could still get its result from members that restart with an earlier release.
     pb::Command command = std::move(held_activation_->queued_command);
@@ -118,8 +135,7 @@ void Leader::admit_commands(const pb::WriteSet& bootstrap_writes) {
   if (auto continuation = activations_.make_continuation()) propose_exempt_command(std::move(*continuation));
   if (held_activation_) update_held_activation();
   for (const auto& [ticket, error] : queue_.take_expired_commands(context_.now)) {
-    close_command(*queued_.extract(ticket).mapped(),
-                  [&](const Waiter&, pb::SubmitAnswer& answer) { *answer.mutable_refused() = error; });
+    refuse_command(*queued_.extract(ticket).mapped(), error);
   }
   if (queued_.empty() || activations_.is_closed()) return;
   while (AdmissionQueue::Ticket* ticket = queue_.take_command(context_.now)) {
@@ -207,6 +223,7 @@ void Leader::handle_command(pb::Command& command, Waiter waiter, const std::opti
       return;
     }
     waiter.body_hash = compute_retry_hash(command);
+    if (command.kind() == pb::Command::CANCEL) waiter.cancellation = std::make_unique<pb::Command>(std::move(command));
     add_waiter(*first->second, std::move(waiter));
   } else if (const auto result = context_.sequencer.get_store().get_history().find_result(request_key)) {
     set_answer(answer, *result, compute_retry_hash(command));
@@ -229,20 +246,18 @@ void Leader::handle_command(pb::Command& command, Waiter waiter, const std::opti
   }
 }
 
-bool Leader::try_refuse_repetition(const pb::Command& command, const OpenCommand& open) {
+bool Leader::try_refuse_repetition(const pb::Command& command, OpenCommand& open) {
   if (!faulted_commands_.contains(command)) return false;
   const RecordSet& records = context_.sequencer.get_store().get_installed_records();
   const auto refusal = faulted_commands_.check_repetition(command, records, context_.now);
   if (!refusal) return false;
-  close_command(open, [&](const Waiter&, pb::SubmitAnswer& answer) { *answer.mutable_refused() = *refusal; });
+  refuse_command(open, *refusal);
   return true;
 }
 
 void Leader::queue_command(pb::Command command, std::unique_ptr<OpenCommand> open) {
   if (try_refuse_repetition(command, *open)) return;
-  if (const auto refusal = queue_.push_command(command, *open, context_.now)) {
-    return close_command(*open, [&](const Waiter&, pb::SubmitAnswer& answer) { *answer.mutable_refused() = *refusal; });
-  }
+  if (const auto refusal = queue_.push_command(command, *open, context_.now)) return refuse_command(*open, *refusal);
   open->queued_command = std::move(command);
   queued_[open.get()].swap(open);
 }
@@ -273,12 +288,15 @@ void Leader::handle_installation(const Installation& installation) {
     } else if (!result.has_error()) {
       faulted_commands_.remove_command(result);
     }
+    const auto write_result = [&](const Waiter& waiter, pb::SubmitAnswer& answer) {
+      set_answer(answer, result, waiter.body_hash);
+    };
     if (result.error().code() == ErrorCode::kFuelUnderestimated) {
       repeat_command(admitted, *underestimated_command++, execution->required_fuel_limit());
+    } else if (result.error().code() == ErrorCode::kStaleEvidence) {
+      close_unbound_command(admitted, write_result);
     } else {
-      close_command(admitted, [&](const Waiter& waiter, pb::SubmitAnswer& answer) {
-        set_answer(answer, result, waiter.body_hash);
-      });
+      close_command(admitted, write_result);
     }
     if (result.kind() == pb::Command::TRANSFER_LEADER && !result.has_error() &&
         admitted.member_id != context_.member_id) {

@@ -43,6 +43,8 @@ class Leader {
     std::shared_ptr<Submission> submission;
     int position = 0;
     std::optional<Digest> body_hash;  // Of a retry, to compare with the first command.
+    // Of a cancellation that waits for another command with its request id.
+    std::unique_ptr<pb::Command> cancellation{};
   };
   // Queued, or in the log without a result.
   struct OpenCommand : AdmissionQueue::Ticket {
@@ -69,12 +71,16 @@ class Leader {
   void add_waiter(OpenCommand& open, Waiter waiter);
   // Calls `write_answer` with each waiter and its answer.
   void close_command(const OpenCommand& open, const auto& write_answer);
+  // For a command that ends without binding its request id. A waiting cancellation is queued instead of answered,
+  // because a later copy of the command could still be applied.
+  void close_unbound_command(OpenCommand& open, const auto& write_answer);
+  void refuse_command(OpenCommand& open, const pb::CommandError& error);
   // Queues the command again for the waiters of `previous`.
   void repeat_command(OpenCommand& previous, pb::Command command, uint64_t required_fuel_limit);
   // Refuses the command for its waiters if it cannot wait.
   void queue_command(pb::Command command, std::unique_ptr<OpenCommand> open);
   // Returns true if it has refused `command` for the waiters of `open`.
-  bool try_refuse_repetition(const pb::Command& command, const OpenCommand& open);
+  bool try_refuse_repetition(const pb::Command& command, OpenCommand& open);
   bool is_membership_changing() const;
   std::optional<pb::CommandError> find_reason_to_refuse(const pb::Command& command) const;
   std::optional<pb::CommandError> check_membership_change(const pb::Command& command) const;

@@ -44,8 +44,14 @@ void send_answer(const Exchange& exchange, const pb::SubmitAnswer& answer) {
     return exchange.send_response(
         make_error_response(exchange, get_refusal_status(answer.refused()), answer.refused()));
   }
-  if (!answer.has_result()) return exchange.send_response(make_error_response(exchange, 504, answer.unknown()));
-  exchange.send_response(make_json_response(describe_result(answer.result()), answer.result().has_error() ? 409 : 200));
+  const pb::CommandResult& result = answer.result();
+  // A leader of release 0.4 answers a cancellation with `stale_evidence`, which does not bind the request id.
+  const bool is_final = answer.has_result() && result.error().code() != ErrorCode::kStaleEvidence;
+  Response response = is_final
+                          ? make_json_response(describe_result(result), result.has_error() ? 409 : 200)
+                          : make_error_response(exchange, 504, answer.has_result() ? result.error() : answer.unknown());
+  response.is_outcome = true;
+  exchange.send_response(std::move(response));
 }
 
 void record_if_fault(Services& services, const pb::Invocation& invocation, const pb::InvocationResult* result) {
