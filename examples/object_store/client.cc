@@ -1,5 +1,6 @@
 // A client of the object store. It prints its instance id, and then answers one request per line of standard input:
-//   put NAME VALUE   ok, full, denied or timeout. Unless it is ok, an attempt may still have taken effect.
+//   put NAME VALUE   ok, too_large (over 16 MiB as JSON), full, denied or timeout. After the last three, an attempt
+//                    may still have taken effect.
 //   get NAME         ok VALUE, absent, denied or timeout
 // The replacement of a fenced instance is given the fence's epoch as MIN_EPOCH, and then needs no barrier.
 #include <iostream>
@@ -16,6 +17,7 @@ constexpr Duration kRetryDelay{10};
 
 // Sends `request` to the primary of the newest map until one answers.
 std::string send_request(const clustermap::Client& client, const std::string& pool_name, Json request) {
+  if (is_value_too_large(request)) return "too_large";
   for (const Duration deadline = get_boot_time() + kRequestTimeout; get_boot_time() < deadline;) {
     const ClusterMap map = client.get_map();
     const clustermap::Location location = map.locate_object(pool_name, request.at("name").get<std::string>());

@@ -18,24 +18,32 @@ class Daemon {
       : id_(id),
         directory_(directory),
         pgs_(id),
+        local_copies_(client_, id, directory),
         client_({.config_file = config_file,
                  .daemon_id = id,
                  .cache_directory = directory / "map",
                  .on_epoch = [this](auto&, const clustermap::EpochUpdate& update) { handle_epoch(update); }},
                 clustermap::PrivateKey::load_file(key_file)),
-        local_copies_(client_, id, directory),
         heartbeats_(client_, id) {
     client_.set_serving_rule(clustermap::ServingRule::kPeering);
     is_constructed_ = true;
     is_constructed_.notify_all();
   }
 
-  clustermap::Client& get_client() { return client_; }
+  void boot(const std::string& address) {
+    local_copies_.record_boot(client_.wait_until_fresh(clustermap::Client::Timeout::max()));
+    client_.boot_daemon({address}, clustermap::Client::Timeout::max());
+  }
 
   Json handle_request(const Json& request, const std::string& peer_ip) {
     const std::string type = request.at("type");
-    if (type == "heartbeat") return client_.get_map().get_epoch();
-    if (type != "get" && type != "put") return local_copies_.handle_request(request);
+    if (type != "get" && type != "put") {
+      if (request.at("receiver_instance_id") != client_.get_instance_id()) {
+        throw std::runtime_error("the address belongs to another process, of daemon " + std::to_string(id_));
+      }
+      return type == "heartbeat" ? Json(client_.get_map().get_epoch()) : local_copies_.handle_request(request);
+    }
+    if (is_value_too_large(request)) return {{"too_large", true}};
     // A real store would take the name and the key from a TLS handshake.
     return find_primary(request)->handle_request(
         request, {request.at("client_name"), request.at("instance_id"), request.at("public_key"), peer_ip});
@@ -120,8 +128,8 @@ class Daemon {
   ClusterMap map_;
   bool is_stopping_ = false;
   std::map<PgId, std::shared_ptr<PrimaryPg>> primaries_;
+  LocalCopies local_copies_;  // Its constructor may throw, so it runs before a callback can wait for `is_constructed_`.
   clustermap::Client client_;
-  LocalCopies local_copies_;
   Heartbeats heartbeats_;
 };
 
@@ -154,7 +162,7 @@ int main(int argc, char** argv) try {
     sigwait(&signals, &signal_number);
     object_store::shut_down_and_exit(daemon);
   }).detach();
-  daemon.get_client().boot_daemon({argv[argc - 1]}, clustermap::Client::Timeout::max());
+  daemon.boot(argv[argc - 1]);
   std::cout << "up\n" << std::flush;
   while (true) {
     daemon.report_status();

@@ -9,7 +9,8 @@ namespace object_store {
 // Stands in for a storage engine: one JSON document, stored as a log of merge patches (RFC 7386). Not thread-safe.
 class Journal {
  public:
-  // Creates or replays the log in `directory`, and locks it against other processes.
+  // Creates or replays the log in `directory`, and locks it against other processes. Throws if it cannot read all
+  // of the log.
   explicit Journal(const std::filesystem::path& directory);
   Journal(const Journal&) = delete;
   ~Journal();

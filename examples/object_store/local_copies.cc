@@ -14,14 +14,42 @@ const Json& get_member(const Json& parent, const std::string& key) {
 
 LocalCopies::LocalCopies(clustermap::Client& client, DaemonId own_id, const std::filesystem::path& directory)
     : client_(client), own_id_(own_id), journal_(directory) {
-  if (!journal_.get_document().empty()) forgotten_lease_.expiry_time = get_boot_time() + kLeaseDuration;
+  const Json& document = journal_.get_document();
+  if (const DaemonId stored_id = document.value("daemon_id", own_id); stored_id != own_id) {
+    throw std::runtime_error(directory.string() + " belongs to daemon " + std::to_string(stored_id) +
+                             ", not to daemon " + std::to_string(own_id));
+  }
+  if (document.contains("created_epoch")) forgotten_lease_.expiry_time = get_boot_time() + kLeaseDuration;
 }
 
-// An empty disk must not pass for the one that this daemon had in an earlier boot.
-void LocalCopies::format_disk() {
+// If the daemon's latest boot is unknown to this disk, it used another one, or a later state of this one.
+void LocalCopies::record_boot(const ClusterMap& map) {
+  const std::lock_guard lock(mutex_);
+  const Json& document = journal_.get_document();
+  Json patch = {{"daemon_id", own_id_}, {"instance_ids", {{client_.get_instance_id(), true}}}};
+  if (document.contains("instance_ids") &&
+      !document["instance_ids"].contains(map.find_daemon_details(own_id_).value().instance_id)) {
+    Epoch last_used_epoch = 0;
+    for (const Json& copy : get_member(document, "copies")) {
+      last_used_epoch = std::max(last_used_epoch, copy.value("ballot", Ballot{}).first);
+    }
+    patch["absent_after_epoch"] = last_used_epoch;
+  }
+  journal_.apply_patch(patch);
+}
+
+// An empty or returning disk must not pass for the one that this daemon had in an earlier boot.
+void LocalCopies::record_first_use() {
+  const Json& document = journal_.get_document();
+  if (document.contains("created_epoch") && !document.contains("absent_after_epoch")) return;
   const clustermap::DaemonDetails daemon = client_.get_map().find_daemon_details(own_id_).value();
   if (daemon.instance_id != client_.get_instance_id()) throw std::runtime_error("the daemon has not booted");
-  journal_.apply_patch({{"created_epoch", daemon.up_from_epoch}});
+  Json absences = document.value("absences", Json::array());
+  if (document.contains("absent_after_epoch"))
+    absences.push_back({document["absent_after_epoch"], daemon.up_from_epoch});
+  journal_.apply_patch({{"created_epoch", document.value("created_epoch", daemon.up_from_epoch)},
+                        {"absences", absences},
+                        {"absent_after_epoch", nullptr}});
 }
 
 Json LocalCopies::handle_request(const Json& request) {
@@ -31,7 +59,7 @@ Json LocalCopies::handle_request(const Json& request) {
   const ClusterMap map = client_.wait_for_epoch(ballot.first, kEpochTimeout);
 
   const std::lock_guard lock(mutex_);
-  if (journal_.get_document().empty()) format_disk();
+  record_first_use();
   if (request.at("pg_count") > get_pg_count(id.pool_id)) split_copies(map, id.pool_id);
   if (request.at("pg_count") != get_pg_count(id.pool_id)) throw std::runtime_error("the pool has split");
   const Ballot highest_ballot = get_copy(id).value("ballot", Ballot{});
@@ -40,17 +68,11 @@ Json LocalCopies::handle_request(const Json& request) {
     throw std::runtime_error("the sender is no longer the primary");
   }
   if (type == "lease") {
-    leases_[id] = {request.at("sender_id"), get_boot_time() + Duration(request.at("duration_ms"))};
+    leases_[id] = {request.at("sender_id"), request.at("instance_id"),
+                   get_boot_time() + Duration(request.at("duration_ms"))};
     return client_.get_map().get_epoch();
   }
-  if (type == "read") {
-    const Json& stored_objects = get_member(get_copy(id), "objects");
-    Json objects = Json::object();
-    for (const std::string name : request.at("names")) {
-      if (stored_objects.contains(name)) objects[name] = stored_objects[name];
-    }
-    return objects;
-  }
+  if (type == "read") return read_objects(id, request.at("names"));
 
   // A call that timed out may arrive after the next one.
   if (ballot < highest_ballot) throw std::runtime_error("the message was overtaken");
@@ -59,6 +81,19 @@ Json LocalCopies::handle_request(const Json& request) {
   if (type == "backfill") change["started_epoch"] = 0;
   journal_.apply_patch({{"copies", {{make_key(id), change}}}});
   return type == "query" ? Json(describe_copy(id)) : Json();
+}
+
+Json LocalCopies::read_objects(PgId id, const Json& names) const {
+  const Json& stored_objects = get_member(get_copy(id), "objects");
+  Json objects = Json::object();
+  size_t byte_count = 0;
+  for (const std::string name : names) {
+    Json object = stored_objects.value(name, Json());
+    if (!object.is_null()) byte_count += object.get<Object>().value.size();
+    if (byte_count > kMaxBatchBytes && !objects.empty()) break;
+    objects[name] = std::move(object);
+  }
+  return objects;
 }
 
 uint64_t LocalCopies::count_bytes(PgId id) {
@@ -104,7 +139,10 @@ CopyInfo LocalCopies::describe_copy(PgId id) const {
   const Lease lease = get_lease(id);
   CopyInfo info{.started_epoch = get_copy(id).value("started_epoch", Epoch{0}),
                 .created_epoch = journal_.get_document().at("created_epoch"),
+                .absences = journal_.get_document().value("absences", Json::array()),
+                .instance_id = client_.get_instance_id(),
                 .lease_holder_id = lease.holder_id,
+                .lease_holder_instance_id = lease.holder_instance_id,
                 .lease_remaining_ms = (lease.expiry_time - get_boot_time()).count()};
   for (const auto& [name, object] : get_member(get_copy(id), "objects").items()) {
     info.manifest[name] = object.get<Object>().version;

@@ -10,8 +10,11 @@ namespace object_store {
 // This daemon's copies of PGs. They obey the primary with the highest ballot. Thread-safe.
 class LocalCopies {
  public:
+  // Throws if `directory` belongs to another daemon.
   LocalCopies(clustermap::Client& client, DaemonId own_id, const std::filesystem::path& directory);
 
+  // Call it before the first boot of this process, with a fresh map.
+  void record_boot(const ClusterMap& map);
   // Takes a primary's request. Throws if that primary is outdated.
   Json handle_request(const Json& request);
   uint64_t count_bytes(PgId id);
@@ -19,10 +22,12 @@ class LocalCopies {
  private:
   struct Lease {
     int64_t holder_id = -1;
+    std::string holder_instance_id;
     Duration expiry_time{};
   };
 
-  void format_disk();
+  void record_first_use();
+  Json read_objects(PgId id, const Json& names) const;
   const Json& get_copy(PgId id) const;
   Lease get_lease(PgId id) const;
   uint32_t get_pg_count(clustermap::PoolId pool_id) const;
@@ -32,7 +37,8 @@ class LocalCopies {
   clustermap::Client& client_;
   const DaemonId own_id_;
   std::mutex mutex_;
-  // {"created_epoch", "pg_counts": {POOL_ID: N}, "copies": {"POOL_ID.PG": {"ballot", "started_epoch", "objects"}}}
+  // {"daemon_id", "instance_ids": {ID: true}, "created_epoch", "absent_after_epoch", "absences",
+  //  "pg_counts": {POOL_ID: N}, "copies": {"POOL_ID.PG": {"ballot", "started_epoch", "objects"}}}
   Journal journal_;
   std::map<PgId, Lease> leases_;
   Lease forgotten_lease_;  // Stands for those that the previous process has granted.

@@ -44,7 +44,7 @@ std::set<DaemonId> Peering::activate_pg() {
   if (acting_ids.size() < pg_.pool.min_size) throw std::runtime_error("fewer than min_size daemons are up");
   wait_for_alive_confirmation();
   std::map<DaemonId, Json> changes;
-  for (const DaemonId id : acting_ids) changes[id] = pg_.read_changes(find_newest_copy(), list_outdated_objects(id));
+  for (const DaemonId id : acting_ids) changes[id] = push_all_but_last_changes(id);
   pg_.call_acting_copies([&](DaemonId id) {
     return Json{{"type", "write"}, {"objects", changes[id]}, {"started_epoch", pg_.map.get_epoch()}};
   });
@@ -69,20 +69,55 @@ void Peering::query_copies(const std::vector<std::optional<DaemonId>>& daemons) 
   }
 }
 
-// Copies of the same interval differ at most in one write, which was not acknowledged.
+// Copies of the same interval differ in one write that was not acknowledged, or in the writes that one of them has
+// lost. The copy with the latest write has every acknowledged one in both cases.
 DaemonId Peering::find_newest_copy() const {
-  return std::ranges::max_element(copies_, {}, [](const auto& entry) { return entry.second.started_epoch; })->first;
+  const auto get_position = [](const auto& entry) {
+    Ballot last_version{};
+    for (const auto& [name, version] : entry.second.manifest) last_version = std::max(last_version, version);
+    return std::pair(entry.second.started_epoch, last_version);
+  };
+  return std::ranges::max_element(copies_, {}, get_position)->first;
+}
+
+// Returns the changes that then make the copy complete. A copy that lacks only one write is never marked as partial.
+Json Peering::push_all_but_last_changes(DaemonId target_id) {
+  const DaemonId source_id = find_newest_copy();
+  const Manifest& manifest = copies_.at(source_id).manifest;
+  const std::vector<std::string> names = list_outdated_objects(target_id);
+  for (std::span<const std::string> remaining_names = names;;) {
+    Json objects = pg_.read_changes(source_id, remaining_names);
+    for (const auto& [name, object] : objects.items()) {
+      const Ballot version = object.is_null() ? Ballot{} : object.get<Object>().version;
+      if (version != (manifest.contains(name) ? manifest.at(name) : Ballot{})) {
+        throw std::runtime_error("the copy of daemon " + std::to_string(source_id) + " has changed since its query");
+      }
+    }
+    remaining_names = remaining_names.subspan(objects.size());
+    if (remaining_names.empty()) return objects;
+    pg_.call_copy(target_id, {{"type", "backfill"}, {"objects", std::move(objects)}});
+  }
 }
 
 // Returns the intervals since the newest copy was started. If no daemon of the current one has a copy, the search for
-// one goes back ever further, at most to the creation of the pool.
+// one goes back ever further, at most to the creation of the pool. It takes shorter steps where epochs are trimmed,
+// because a later interval may have a newer copy.
 std::vector<clustermap::PgInterval> Peering::query_past_intervals() {
   const Epoch last_epoch = pg_.map.get_epoch();
   const auto get_started_epoch = [this] { return copies_.at(find_newest_copy()).started_epoch; };
-  for (Epoch span = 16;; span *= 2) {
-    const Epoch first_epoch =
-        get_started_epoch() > 0 ? get_started_epoch() : last_epoch - std::min(span, last_epoch - 1);
-    std::vector<clustermap::PgInterval> intervals = pg_.client.fetch_past_intervals(pg_.id, first_epoch, last_epoch);
+  Epoch searched_epoch = last_epoch + 1;  // The daemons of the intervals from this one on have been queried.
+  for (Epoch step = get_started_epoch() > 0 ? searched_epoch : 16;;) {
+    const Epoch first_epoch = std::max(get_started_epoch(), searched_epoch - std::min(step, searched_epoch - 1));
+    std::vector<clustermap::PgInterval> intervals;
+    try {
+      intervals = pg_.client.fetch_past_intervals(pg_.id, first_epoch, last_epoch);
+    } catch (const clustermap::ClientError& error) {
+      if (error.get_code() != "not_found" || first_epoch + 1 >= searched_epoch) throw;
+      step = (searched_epoch - first_epoch) / 2;
+      continue;
+    }
+    step = 2 * (searched_epoch - first_epoch);
+    searched_epoch = first_epoch;
     for (const clustermap::PgInterval& interval : intervals) {
       if (interval.may_have_served_writes) query_copies(interval.mapping.acting);
     }
@@ -98,7 +133,7 @@ void Peering::check_interval(const clustermap::PgInterval& interval) const {
   if (!interval.may_have_served_writes) return;
   const std::vector<DaemonId> ids = list_ids(interval.mapping.acting);
   const auto has_answered = [&](DaemonId id) {
-    return copies_.contains(id) && copies_.at(id).created_epoch <= interval.first_epoch;
+    return copies_.contains(id) && copies_.at(id).was_in_use(interval.first_epoch);
   };
   const auto is_lost = [&, newest_map = pg_.client.get_map()](DaemonId id) {
     const auto daemon = newest_map.find_daemon_details(id);
@@ -143,11 +178,13 @@ std::vector<DaemonId> Peering::choose_acting_set() const {
   return chosen_ids;
 }
 
-// An earlier primary that has answered the query serves no further read. Any other may, until its lease ends.
+// An earlier primary that has answered the query serves no further read. Any other may, until its lease ends, even if
+// another process has answered with its daemon id.
 void Peering::wait_for_leases() const {
   int64_t remaining_ms = 0;
   for (const auto& [id, copy] : copies_) {
-    const bool has_holder_answered = copy.lease_holder_id >= 0 && copies_.contains(copy.lease_holder_id);
+    const bool has_holder_answered = copy.lease_holder_id >= 0 && copies_.contains(copy.lease_holder_id) &&
+                                     copies_.at(copy.lease_holder_id).instance_id == copy.lease_holder_instance_id;
     if (!has_holder_answered) remaining_ms = std::max(remaining_ms, copy.lease_remaining_ms);
   }
   std::this_thread::sleep_for(Duration(remaining_ms));

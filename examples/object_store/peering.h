@@ -23,6 +23,7 @@ class Peering {
  private:
   void query_copies(const std::vector<std::optional<DaemonId>>& daemons);
   DaemonId find_newest_copy() const;
+  Json push_all_but_last_changes(DaemonId target_id);
   std::vector<clustermap::PgInterval> query_past_intervals();
   void check_interval(const clustermap::PgInterval& interval) const;
   std::vector<std::string> list_outdated_objects(DaemonId id) const;

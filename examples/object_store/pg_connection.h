@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <future>
+#include <span>
 
 #include "local_copies.h"
 
@@ -37,7 +38,9 @@ class PgConnection {
                     {"pg_count", pool.pg_count},
                     {"ballot", take_ballot()}});
     if (daemon_id == mapping.primary) return local_copies_.handle_request(request);
-    return call_daemon(client.get_map(), daemon_id, request);
+    // A later process of an acting daemon belongs to a later interval, and may have another disk.
+    const bool is_acting = std::ranges::count(mapping.acting, std::optional(daemon_id)) > 0;
+    return call_daemon(is_acting ? map : client.get_map(), daemon_id, request);
   }
 
   std::future<Json> start_call(DaemonId daemon_id, Json request) {
@@ -55,11 +58,11 @@ class PgConnection {
     return results;
   }
 
-  // Returns the `objects` of a request that makes another copy equal to that of `source_id` in `names`.
-  Json read_changes(DaemonId source_id, const std::vector<std::string>& names) {
-    Json objects = names.empty() ? Json::object() : call_copy(source_id, {{"type", "read"}, {"names", names}});
-    for (const std::string& name : names) objects.emplace(name, nullptr);
-    return objects;
+  // Returns the `objects` of a request that makes another copy equal to that of `source_id` in the first of `names`,
+  // as many as one message holds.
+  Json read_changes(DaemonId source_id, std::span<const std::string> names) {
+    if (names.empty()) return Json::object();
+    return call_copy(source_id, {{"type", "read"}, {"names", std::vector(names.begin(), names.end())}});
   }
 
   clustermap::Client& client;

@@ -62,7 +62,7 @@ Json PrimaryPg::handle_request(const Json& request, const clustermap::ClientCred
   if (decision != clustermap::AccessDecision::kAllowed) return {{"denied", true}};
 
   const std::string name = request.at("name");
-  const Json stored = pg_.read_changes(*pg_.mapping.primary, {name}).at(name);
+  const Json stored = pg_.read_changes(*pg_.mapping.primary, {&name, 1}).at(name);
   Object object = stored.is_null() ? Object() : stored.get<Object>();
   if (!is_write) {
     check_lease();  // The process may have been paused before the read.
@@ -112,8 +112,9 @@ void PrimaryPg::release_lease() {
 void PrimaryPg::request_lease(Duration duration) {
   // A lease that it could not use would only delay its successor.
   pg_.client.wait_for_epoch(peer_epoch_, kEpochTimeout);
-  const std::vector<Json> epochs =
-      pg_.call_acting_copies([&](DaemonId) { return Json{{"type", "lease"}, {"duration_ms", duration.count()}}; });
+  const std::vector<Json> epochs = pg_.call_acting_copies([&](DaemonId) {
+    return Json{{"type", "lease"}, {"duration_ms", duration.count()}, {"instance_id", pg_.client.get_instance_id()}};
+  });
   pg_.client.wait_for_epoch(peer_epoch_ = std::ranges::max(epochs).get<Epoch>(), kEpochTimeout);
 }
 
@@ -165,8 +166,10 @@ bool PrimaryPg::push_objects(DaemonId target_id) {
   while (!queue.empty() && names.size() < kBackfillBatchSize) names.push_back(queue.extract(queue.begin()).value());
   const bool is_last_batch = queue.empty();
   lock.unlock();
-  if (!names.empty()) {
-    pg_.call_copy(target_id, {{"type", "backfill"}, {"objects", pg_.read_changes(*pg_.mapping.primary, names)}});
+  for (std::span<const std::string> remaining_names = names; !remaining_names.empty();) {
+    Json objects = pg_.read_changes(*pg_.mapping.primary, remaining_names);
+    remaining_names = remaining_names.subspan(objects.size());
+    pg_.call_copy(target_id, {{"type", "backfill"}, {"objects", std::move(objects)}});
   }
   return is_last_batch;
 }
@@ -182,6 +185,13 @@ clustermap::PgStatus PrimaryPg::get_status() {
   const std::lock_guard lock(mutex_);
   if (state_ != State::kActive && state_ != State::kClean) {
     return {.pool_id = pg_.id.pool_id, .pg = pg_.id.pg, .complete_daemon_ids = peered_ids_};
+  }
+  // Without a lease the PG serves nothing, and any other copy may be gone although the map shows its daemon as up.
+  if (uses_leases_ && get_boot_time() >= lease_expiry_time_.load()) {
+    return {.pool_id = pg_.id.pool_id,
+            .pg = pg_.id.pg,
+            .complete_daemon_ids = {*pg_.mapping.primary},
+            .last_clean_epoch = started_epoch_};
   }
   return {.pool_id = pg_.id.pool_id,
           .pg = pg_.id.pg,

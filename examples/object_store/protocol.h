@@ -2,6 +2,7 @@
 
 #include <clustermap/client.h>
 
+#include <algorithm>
 #include <ctime>
 #include <map>
 
@@ -20,6 +21,10 @@ inline constexpr Duration kCallTimeout{1000};
 inline constexpr Duration kEpochTimeout{200};
 // A primary serves for this long after every acting daemon has granted it a lease. A barrier permits up to 3 s.
 inline constexpr Duration kLeaseDuration{2000};
+// Of a value as JSON. A message with one such object must fit the network's limit and kCallTimeout.
+inline constexpr size_t kMaxValueBytes = 16 << 20;
+// The values in the response to one "read", unless it has only one object.
+inline constexpr size_t kMaxBatchBytes = 1 << 20;
 
 // Leases use the clock that also counts suspension.
 inline Duration get_boot_time() {
@@ -54,28 +59,46 @@ struct CopyInfo {
   Epoch started_epoch = 0;
   Manifest manifest;
   Epoch created_epoch = 0;  // That of the daemon's first boot with this disk.
-  // The read lease that the daemon has granted last. After a restart its holder is unknown.
+  // Between the two epochs of each element, exclusively, the daemon may have run on another disk.
+  std::vector<std::pair<Epoch, Epoch>> absences;
+  std::string instance_id;  // The process that answers.
+  // The read lease that the daemon has granted last, and the process that holds it. After a restart that is unknown.
   int64_t lease_holder_id = -1;
+  std::string lease_holder_instance_id;
   int64_t lease_remaining_ms = 0;
-};
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CopyInfo, started_epoch, manifest, created_epoch, lease_holder_id,
-                                   lease_remaining_ms)
 
-// From a primary to a daemon with a copy, with "sender_id", "pool_id", "pg", "pg_count" and "ballot":
+  // Whether this is the disk that the daemon used in an interval that began in `epoch`.
+  bool was_in_use(Epoch epoch) const {
+    const auto contains_epoch = [epoch](const auto& absence) {
+      return absence.first < epoch && epoch < absence.second;
+    };
+    return created_epoch <= epoch && std::ranges::none_of(absences, contains_epoch);
+  }
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CopyInfo, started_epoch, manifest, created_epoch, absences, instance_id,
+                                   lease_holder_id, lease_holder_instance_id, lease_remaining_ms)
+
+// A daemon's request names the process that it is for in "receiver_instance_id", because another one may have its
+// address. From a primary to a daemon with a copy, with "sender_id", "pool_id", "pg", "pg_count" and "ballot":
 //   query                                  Returns a CopyInfo, and stops every earlier primary.
-//   read      names                        Returns those of the objects that exist, by name.
+//   read      names                        Returns the first of the objects, up to kMaxBatchBytes. Null if absent.
 //   write     objects, started_epoch?      Atomic. A null object is deleted.
 //   backfill  objects                      As write, and marks the copy as partial.
-//   lease     duration_ms                  Replaces the sender's lease, and returns the daemon's epoch.
+//   lease     duration_ms, instance_id     Replaces the sender's lease, and returns the daemon's epoch.
 // From a client to a primary, with "epoch", "pool_id", "name" and the fields of clustermap::ClientCredentials:
 //   get                                    Returns {"value"}, {} or {"denied"}. After an error the client retries.
-//   put       value, request_number        Returns {}, {"denied"} or {"full"}.
+//   put       value, request_number        Returns {}, {"denied"}, {"full"} or {"too_large"}.
 // Between daemons: heartbeat, which returns the daemon's epoch.
 
-// Throws std::runtime_error.
-inline Json call_daemon(const ClusterMap& map, DaemonId id, const Json& request, Duration timeout = kCallTimeout) {
-  const auto daemon = map.find_daemon(id);
+inline bool is_value_too_large(const Json& request) {
+  return request.at("type") == "put" && request.at("value").dump().size() > kMaxValueBytes;
+}
+
+// Calls the process that `map` shows as up with this id. Throws std::runtime_error.
+inline Json call_daemon(const ClusterMap& map, DaemonId id, Json request, Duration timeout = kCallTimeout) {
+  const auto daemon = map.find_daemon_details(id);
   if (!daemon || !daemon->is_up) throw std::runtime_error("daemon " + std::to_string(id) + " is down");
+  request["receiver_instance_id"] = daemon->instance_id;
   return call_address(daemon->addresses.at(0), request, timeout);
 }
 

@@ -1,0 +1,230 @@
+"""The store with damaged or exchanged disks, reused addresses, old copies and large objects."""
+
+import contextlib
+import copy
+import itertools
+import os
+import shutil
+import signal
+import time
+
+import pytest
+
+from harness import BINARY_DIRECTORY, wait_until
+from harness.agents import create_key_file
+from object_store.store import POOL_NAME, SETTINGS, Client, Store
+
+NAME = "object0"
+INSTANCE_IDS = map(str, itertools.count())
+
+
+@pytest.fixture
+def start_store(create_cluster):
+    """The pool has one PG, on the daemons 0, 2 and 4. Only the test marks daemons down."""
+    with contextlib.ExitStack() as stack:
+
+        def start(settings=None, **options):
+            store = stack.enter_context(Store(create_cluster(member_count=1, settings=SETTINGS | (settings or {}))))
+            store.start(pg_count=1, flags=["nodown"], **options)
+            move_pg(store, [0, 2, 4])
+            return store
+
+        yield start
+
+
+def move_pg(store, daemon_ids):
+    store.apply_command("override.set", pool=POOL_NAME, pg=0, daemons=daemon_ids)
+    store.wait_until_clean()
+
+
+def stop_daemons(store, *daemon_ids):
+    for daemon_id in daemon_ids:
+        store.daemons[daemon_id].kill()
+    commands = [{"type": "daemon.mark_down", "id": daemon_id, "force": True} for daemon_id in daemon_ids]
+    store.apply_command("batch", commands=commands)
+
+
+def start_daemons(store, *daemon_ids):
+    store.start_daemons([store.daemons[daemon_id] for daemon_id in daemon_ids])
+
+
+def create_epoch(store):
+    return store.apply_command("blocklist.add", client="vm", instance_id=next(INSTANCE_IDS))
+
+
+def wait_for_checkpoint(store):
+    """Afterwards the acting copies have the same started_epoch, until the next epoch."""
+    epoch, receiver_ids = create_epoch(store), set()
+
+    def record_checkpoint(request, response):
+        if request.get("started_epoch", 0) >= epoch and "result" in response:
+            receiver_ids.add(request["receiver_id"])
+
+    store.network.alter_response = record_checkpoint
+    wait_until(lambda: len(receiver_ids) >= 2, "a checkpoint on both replicas")
+    store.network.reset_rules()
+
+
+def test_unreadable_journal_stops_the_start_and_is_kept(start_store, monkeypatch):
+    store = start_store()
+    daemon = store.daemons[0]
+    stop_daemons(store, 0)
+    journal_file = daemon.directory / "journal"
+    contents = journal_file.read_bytes()
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(BINARY_DIRECTORY.parent / "test-bin/libunreadable_file.so"))
+        patch.setenv("UNREADABLE_FILE", str(journal_file))
+        daemon.start()
+    wait_until(
+        lambda: daemon.process.poll() is not None or not journal_file.read_bytes().startswith(contents), "a start"
+    )
+    assert journal_file.read_bytes() == contents
+    assert daemon.process.returncode == 1 and "cannot read" in daemon.log_file.read_text()
+
+
+def test_copy_that_has_lost_its_last_writes_does_not_replace_the_intact_ones(start_store):
+    store = start_store()
+    wait_for_checkpoint(store)
+    journal_file = store.daemons[0].directory / "journal"
+    size = journal_file.stat().st_size
+    values = {name: store.client.write_object(name) for name in ("first", "second")}
+    stop_daemons(store, 0, 2, 4)
+    os.truncate(journal_file, size)
+    # With one boot epoch, no interval has only the intact copies.
+    store.apply_command("flag.set", flag="noup", scope="cluster")
+    for daemon_id in (2, 4, 0):
+        store.daemons[daemon_id].start()
+    store.network.is_held = lambda request: request["type"] == "query"
+    store.apply_command("flag.unset", flag="noup", scope="cluster")
+    start_daemons(store, 0, 2, 4)
+    store.network.reset_rules()
+    assert {name: store.client.read_object(name) for name in values} == values
+
+
+def leave_last_write_on_daemon_0(store):
+    """Daemon 4 misses it, and daemon 2 is stopped after it. Returns its value."""
+    move_pg(store, [4, 2, 0])
+    stop_daemons(store, 4)
+    value = store.client.write_object(NAME)
+    stop_daemons(store, 2)
+    return value
+
+
+def test_daemon_does_not_answer_for_the_previous_owner_of_its_address(start_store):
+    store = start_store()
+    value = leave_last_write_on_daemon_0(store)
+    crashed, restarted = store.daemons[0], store.daemons[1]
+    crashed.kill()
+    restarted.kill()
+    crashed.port, restarted.port = restarted.port, crashed.port
+    responses = []
+    store.network.alter_response = lambda request, response: (
+        responses.append(response) if (request["type"], request["receiver_id"]) == ("query", 0) else None
+    )
+    restarted.start()
+    start_daemons(store, 4)
+    wait_until(lambda: responses, "an answer at the address of daemon 0")
+    assert "the address belongs to another process, of daemon 1" in responses[0].get("error", "")
+    store.start_daemons()
+    assert store.client.read_object(NAME) == value
+
+
+def test_daemon_refuses_the_directory_of_another(start_store):
+    store = start_store()
+    stop_daemons(store, 0, 2)
+    daemon = store.daemons[0]
+    daemon.directory = store.daemons[2].directory
+    daemon.start()
+    wait_until(lambda: daemon.process.poll() is not None or 0 not in store.list_down_ids(), "an exit or a boot")
+    assert daemon.process.returncode == 1
+    assert "belongs to daemon 2, not to daemon 0" in daemon.log_file.read_text()
+
+
+def test_returning_disk_does_not_answer_for_an_interval_that_another_one_served(start_store):
+    """As if the daemon had once started while its disk was not mounted."""
+    store = start_store()
+    move_pg(store, [4, 2, 0])
+    daemon = store.daemons[0]
+    stop_daemons(store, 0)
+    mounted_directory, daemon.directory = daemon.directory, store.cluster.directory / "mount-point"
+    start_daemons(store, 0)
+    value = leave_last_write_on_daemon_0(store)
+    stop_daemons(store, 0)
+    daemon.directory = mounted_directory
+    start_daemons(store, 0, 4)
+
+    def is_blocked_or_serving():
+        is_blocked = "it needs one of the daemons [2,0]" in store.daemons[4].log_file.read_text()
+        return is_blocked or store.list_results(type="get", name=NAME)
+
+    assert wait_until(is_blocked_or_serving, "the end of peering") is True
+    start_daemons(store, 2)
+    assert store.client.read_object(NAME) == value
+
+
+def test_successor_with_a_new_disk_waits_for_the_lease_of_the_replaced_process(start_store):
+    store = start_store()
+    replaced = store.daemons[0]
+    successor = copy.copy(replaced)
+    successor.port, successor.process, successor.agent = store.cluster.ports.allocate_ports(2), None, None
+    successor.config_file, successor.directory = store.cluster.client_config_file, store.cluster.directory / "new-disk"
+    store.network.add_proxy(0, successor.port + 1, successor.port)
+    store.callback(successor.kill)
+    store.key_file, client_key_file = store.cluster.directory / "new.pem", store.key_file
+    public_key = create_key_file(store.key_file)
+    wait_until(lambda: "result" in replaced.read_object(NAME), "a read")
+    replaced.agent.send_signal(signal.SIGSTOP)
+    store.callback(replaced.agent.send_signal, signal.SIGCONT)
+    store.apply_command("daemon.replace", id=0, public_key=public_key, force=True)
+    successor.start()
+    store.key_file = client_key_file
+    wait_until(lambda: 0 not in store.list_down_ids(), "the boot of the successor")
+    Client(store).write_object(NAME)
+    replaced.read_object(NAME)
+    store.check_history()
+
+
+def test_primary_without_a_lease_reports_its_pg_as_inactive(start_store):
+    store = start_store()
+    for daemon_id in (2, 4):
+        store.daemons[daemon_id].kill()
+        shutil.rmtree(store.daemons[daemon_id].directory)
+    wait_until(lambda: store.get_json("/v1/usage")["pools"][0]["inactive_pg_count"] == 1, "an inactive PG")
+
+
+def test_copy_from_a_trimmed_epoch_does_not_block_peering(start_store):
+    store = start_store(settings={"replica": {"retained_epochs": 40}})
+    stop_daemons(store, 0)
+    move_pg(store, [6, 2, 4])
+    value = store.client.write_object(NAME)
+    start_daemons(store, 0)
+    old_epoch = create_epoch(store)
+
+    def is_trimmed():
+        for _ in range(15):
+            create_epoch(store)
+        time.sleep(1.1)  # The first change after a second's pause trims.
+        return store.cluster.members[0].get(f"/v1/epochs/{old_epoch}").status == 410
+
+    wait_until(is_trimmed, "a trimmed epoch", timeout_s=120)
+    wait_for_checkpoint(store)
+    move_pg(store, [0, 3, 5])
+    assert store.client.read_object(NAME) == value
+
+
+@pytest.mark.parametrize("object_count, value_bytes", [(20, 4 << 20), (7, 10 << 20)], ids=["backfill", "activation"])
+def test_pg_with_large_objects_moves(start_store, object_count, value_bytes):
+    store = start_store()
+    values = {f"large{index}": str(index % 10) * value_bytes for index in range(object_count)}
+    for name, value in values.items():
+        assert store.client.process.exchange_line(f"put {name} {value}") == "ok"
+    move_pg(store, [6, 2, 4])
+    assert store.get_primary(NAME).id == 6
+    assert all(store.client.process.exchange_line(f"get {name}") == f"ok {value}" for name, value in values.items())
+
+
+def test_value_above_the_limit_is_refused(start_store):
+    store = start_store()
+    value = store.client.write_object(NAME)
+    assert store.client.process.exchange_line(f"put {NAME} {'x' * (17 << 20)}") == "too_large"
+    assert store.client.read_object(NAME) == value
