@@ -1,4 +1,4 @@
-"""This build beside the binaries and libraries of the latest release, which scripts/build-release makes."""
+"""This build beside the binaries and libraries of an earlier release, which scripts/build-release makes."""
 
 import contextlib
 import itertools
@@ -47,6 +47,7 @@ while True:
         print(subscriber.state.epoch, subscriber.state.hash.hex(), subscriber.is_stale(), flush=True)
 """
 KEY = "A" * 42 + "E="
+# Release 0.2 lacks these.
 NEW_COMMANDS = [
     {"type": "agent.add", "host": "racked", "public_key": KEY, "rack": "rack0"},
     {"type": "token.create", "name": "a", "role": "enroller", "token_sha256": "1" * 64},
@@ -58,6 +59,10 @@ NEW_COMMANDS = [
 pytestmark = pytest.mark.skipif(
     "CLUSTERMAP_RELEASE_DIRECTORY" not in os.environ, reason="set CLUSTERMAP_RELEASE_DIRECTORY=$(scripts/build-release)"
 )
+
+
+def is_release_0_2():
+    return subprocess.check_output([OLD_PROGRAM, "--version"], text=True).startswith("clustermapd 0.2.")
 
 
 def start_relay(relay, program):
@@ -95,7 +100,7 @@ class Deployment(contextlib.ExitStack):
         self.next_daemon_id = 10
         self.daemon_ids = set()
         self.drivers = []
-        # In the release, the first uses a member's peer port, so it is upgraded before the members.
+        # In release 0.2, the first uses a member's peer port, so it is upgraded before the members.
         self.top_relay = cluster.add_relay("top")
         self.leaf_relay = cluster.add_relay("leaf", "--upstream", self.top_relay.address)
         for relay in cluster.relays:
@@ -180,6 +185,8 @@ def deployment(cluster, start_program, python_subscriber, key_file, public_key):
 
 
 def check_new_requests_are_refused(cluster):
+    if not is_release_0_2():
+        return
     for member in cluster.members:
         for command in NEW_COMMANDS:
             response = member.send_command(command)
@@ -311,6 +318,8 @@ def test_both_releases_compute_the_same_faults(create_cluster):
 
 
 def test_daemon_serves_by_peering_only_after_a_boot_that_follows_the_finalization(create_cluster, tmp_path):
+    if not is_release_0_2():
+        pytest.skip("daemons serve by peering since release 0.3")
     cluster = create_cluster(OLD_PROGRAM, member_count=1)
     [member] = cluster.members
     create_daemon(cluster, 0, public_key=create_key_file(tmp_path / "key.pem"))
