@@ -1,11 +1,8 @@
 """Failover and retry of the REST client and clustermapctl, with failed members and with scripted responses."""
 
-import contextlib
-import http.server
 import json
 import os
 import signal
-import ssl
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -16,12 +13,13 @@ from clustermap import Client, UnavailableError, UnknownOutcomeError
 from clustermap.member_choice import MemberChoice
 from harness import wait_until
 from harness.clustermapctl import Clustermapctl
+from harness.scripted_gateway import serve_responses
 from harness.subscribers import connect_daemon
 
 COMMAND = {"type": "pool.create", "name": "volumes", "pg_count": 8, "size": 3}
 NO_QUORUM = (503, {"status": "refused", "error": {"code": "no_quorum", "message": "no majority"}})
 UNAUTHORIZED = (401, {"status": "refused", "error": {"code": "unauthorized", "message": "revoked"}})
-APPLIED = (200, {"status": "applied", "epoch": 2, "log_index": 2, "request_id": "a"})
+APPLIED = (200, {"status": "applied", "epoch": 2, "log_index": 2})
 UNKNOWN = (504, {"status": "unknown", "error": {"code": "unknown", "message": "lost contact"}})
 
 
@@ -33,32 +31,6 @@ def ctl(create_cluster):
 @pytest.fixture
 def stopped_cluster(create_cluster):
     return create_cluster(member_count=3, start=False)
-
-
-@contextlib.contextmanager
-def serve_responses(cluster, respond):
-    """Yields a peer address. `respond(request_id, body)` returns (status, document), or None to disconnect."""
-
-    class Handler(http.server.BaseHTTPRequestHandler):
-        def do_POST(self):
-            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-            if response := respond(self.headers["Idempotency-Key"], body):
-                self.send_response(response[0])
-                self.end_headers()
-                self.wfile.write(json.dumps(response[1]).encode())
-
-        do_GET = do_POST
-
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    context.load_cert_chain(cluster.members[0].directory / "identity.pem")
-    port = cluster.ports.allocate_ports(2)
-    with http.server.HTTPServer(("127.0.0.1", port + 1), Handler) as server:
-        server.socket = context.wrap_socket(server.socket, server_side=True)
-        threading.Thread(target=server.serve_forever, args=(0.05,)).start()
-        try:
-            yield f"127.0.0.1:{port}"
-        finally:
-            server.shutdown()
 
 
 def test_lost_response_is_retried_and_the_command_is_applied_once(ctl):
@@ -93,7 +65,9 @@ def test_client_remembers_an_unknown_outcome_across_calls(stopped_cluster):
     responses = iter([UNKNOWN])
     with serve_responses(stopped_cluster, lambda *_: next(responses, NO_QUORUM)) as address:
         client = Client(stopped_cluster.client_config_file, members=[address], timeout_s=1)
-        for request_id, error_type in [("a", UnknownOutcomeError), ("a", UnknownOutcomeError), ("b", UnavailableError)]:
+        with pytest.raises(UnknownOutcomeError) as first_failure:
+            client.submit_command(COMMAND)
+        for request_id, error_type in [(first_failure.value.request_id, UnknownOutcomeError), (None, UnavailableError)]:
             with pytest.raises(error_type):
                 client.submit_command(COMMAND, request_id)
 
@@ -239,7 +213,7 @@ def test_refusal_waits_for_the_attempt_at_a_member_that_seemed_silent(stopped_cl
             has_refused.set()
             return 400, {"status": "refused", "error": {"code": "invalid_argument", "message": "bad"}}
         has_refused.wait(60)
-        return late_response
+        return late_response[0], late_response[1] | {"request_id": request_id}
 
     with serve_responses(stopped_cluster, respond) as first, serve_responses(stopped_cluster, respond) as second:
         Clustermapctl(stopped_cluster).run_command(f"flag set noout --member {first} --member {second}", exit_code)

@@ -24,7 +24,7 @@ class RequestError(Exception):
 
 
 class RefusedError(RequestError):
-    """The request is invalid or not permitted. No attempt is in the log."""
+    """The request is invalid or not permitted. No attempt of this call is in the log."""
 
 
 class RejectedError(RequestError):

@@ -17,6 +17,10 @@ _INITIAL_RESPONSE_TIMEOUT_S = 3.0
 _MIN_RESPONSE_TIMEOUT_S = 2.0
 _INITIAL_RETRY_DELAY_S = 0.05
 _MAX_RETRY_DELAY_S = 1.0
+# How long a stale response or a 410 is withheld while a slow or overloaded member may still have a better one.
+_FALLBACK_DELAY_S = 3.0
+_HTTP_GONE = 410
+_HTTP_UNAVAILABLE = 503
 _RETRYABLE_STATUSES = {408, 429, 502, 503, 504}
 _FINAL_ERRORS_BY_CODE = {"barrier_timeout": errors.BarrierTimeoutError, "fault_rate_limited": errors.RefusedError}
 _ERRORS_BY_STATUS = {404: errors.NotFoundError, 409: errors.RejectedError, 410: errors.NotFoundError}
@@ -28,23 +32,34 @@ def _is_recorded(response: Response) -> bool:
     return response[0] == 200 or response[1].get("status") == "rejected"
 
 
+def _rank_fallback(response: Response) -> tuple[bool, int, bool]:
+    """A current member's 410 is preferred to a stale response, which could hide that the epochs are trimmed."""
+    status, body = response
+    return status == _HTTP_GONE and not body.get("stale"), body.get("epoch", 0), status == 200
+
+
 class Failover:
     """The attempts of one request. `may_be_committed` says that an earlier attempt has an unknown outcome.
 
+    `may_be_retry` says that the caller chose the request id, so another process may have sent the request before.
     The attempt at a silent member stays open while the others are tried, so a wrong suspicion changes no outcome.
     """
 
-    def __init__(self, request: Request, members: MemberChoice, timeout_s: float, may_be_committed: bool) -> None:
+    def __init__(
+        self, request: Request, members: MemberChoice, timeout_s: float, may_be_committed: bool, may_be_retry: bool
+    ) -> None:
         self._request = request
         self._members = members
         self._is_write = request.request_id is not None
         self._deadline = time.monotonic() + timeout_s + request.wait_s
         self._may_be_committed = may_be_committed
+        self._may_be_retry = may_be_retry
         self._connect_timeout_s = _INITIAL_CONNECT_TIMEOUT_S
         self._response_timeout_s = _INITIAL_RESPONSE_TIMEOUT_S
         self._causes: dict[Gateway, str] = {}
         self._error_code = "unreachable"
-        self._stale_responses: list[Response] = []
+        self._fallback_responses: list[Response] = []
+        self._slow_gateways: set[Gateway] = set()
         self._is_retryable = may_be_committed
         self._open_attempts: set[Gateway] = set()
         self._outcomes: queue.SimpleQueue[tuple[Gateway, Response | Exception]] = queue.SimpleQueue()
@@ -54,7 +69,11 @@ class Failover:
         response = self._try_members()
         # Only a recorded result makes the open attempts of a write irrelevant.
         while self._open_attempts and not (response and (not self._is_write or _is_recorded(response))):
+            if self._fallback_responses:
+                break
             response = self._receive_outcome(None) or response
+        if response is None and self._fallback_responses:
+            return max(self._fallback_responses, key=_rank_fallback)
         if response is None:
             raise self._make_error(self._error_code, self._describe_causes())
         return response
@@ -69,8 +88,11 @@ class Failover:
                 self._members.avoid_gateway(gateway)
                 if time.monotonic() >= self._deadline:
                     break
-            if self._stale_responses:
-                return max(self._stale_responses, key=lambda stale: (stale[1].get("epoch", 0), stale[0] == 200))
+            if self._fallback_responses:
+                self._deadline = min(self._deadline, time.monotonic() + _FALLBACK_DELAY_S)
+                gateways = [item for item in gateways if item in self._slow_gateways | self._open_attempts]
+                if not gateways:
+                    return None
             if not (self._is_retryable or self._open_attempts) or time.monotonic() + retry_delay_s >= self._deadline:
                 return None
             time.sleep(retry_delay_s)
@@ -93,6 +115,7 @@ class Failover:
         is_repeated = gateway in self._open_attempts
         was_leader = gateway.leader_id is not None and gateway.leader_id == gateway.member_id
         if not is_repeated:
+            self._slow_gateways.discard(gateway)
             self._start_attempt(gateway)
         while gateway in self._open_attempts:
             if response := self._receive_outcome(PROBE_INTERVAL_S):
@@ -127,6 +150,8 @@ class Failover:
         self._causes[gateway] = str(error)
         self._may_be_committed |= self._is_write and error.may_be_sent
         self._is_retryable |= error.may_be_sent or error.is_timeout
+        if error.is_timeout:
+            self._slow_gateways.add(gateway)
         if error.may_be_sent and error.is_timeout:
             self._response_timeout_s *= 2
 
@@ -144,13 +169,16 @@ class Failover:
             raise outcome
         status, body = outcome
         if self._is_write and status != 200 and body.get("status") not in ("refused", "rejected"):
-            self._may_be_committed |= status >= 500 and status != 503
+            self._may_be_committed |= status >= 500 and status != _HTTP_UNAVAILABLE
         if status in _RETRYABLE_STATUSES and body["error"]["code"] not in _FINAL_ERRORS_BY_CODE:
             self._error_code, self._causes[gateway] = body["error"]["code"], body["error"]["message"]
             self._is_retryable = True
+            if status != _HTTP_UNAVAILABLE:
+                self._slow_gateways.add(gateway)
             return None
-        if isinstance(body, dict) and body.get("stale") and not self._is_write:
-            self._stale_responses.append(outcome)
+        # Members trim independently, and one that has installed a snapshot lacks the earlier epochs.
+        if isinstance(body, dict) and (body.get("stale") or status == _HTTP_GONE) and not self._is_write:
+            self._fallback_responses.append(outcome)
             return None
         self._members.record_response(gateway)
         return outcome
@@ -163,8 +191,9 @@ class Failover:
 
     def _make_error(self, code: str, message: str) -> errors.RequestError:
         response: dict[str, Any] = {}
+        is_unknown = self._may_be_committed or self._may_be_retry
         if self._request.request_id is not None:
-            response["status"] = "unknown" if self._may_be_committed else "refused"
+            response["status"] = "unknown" if is_unknown else "refused"
             response["request_id"] = self._request.request_id
         response["error"] = {"code": code, "message": message, "retryable": True}
-        return (errors.UnknownOutcomeError if self._may_be_committed else errors.UnavailableError)(response)
+        return (errors.UnknownOutcomeError if is_unknown else errors.UnavailableError)(response)

@@ -22,7 +22,10 @@ _PORT_HINT = "check that the member address has the peer port, which is the HTTP
 
 
 class Request(NamedTuple):
-    """`request_id` is set only if the request can enter the log. The server may hold the request for `wait_s`."""
+    """`request_id` is set only if the request can enter the log. The server may hold the request for `wait_s`.
+
+    `queried_request_id` is set for the read of a recorded result.
+    """
 
     method: str
     target: str
@@ -30,6 +33,7 @@ class Request(NamedTuple):
     request_id: str | None = None
     wait_s: float = 0
     expects_json: bool = True
+    queried_request_id: str | None = None
 
 
 class AttemptError(Exception):
@@ -72,6 +76,16 @@ def _decode_body(status: int, data: bytes) -> Any:
         case dict() if status == 200:
             return body
     raise ValueError(f"HTTP {status} with an unexpected body")
+
+
+def _check_request_id(request: Request, status: int, body: Any) -> None:
+    """A result must name the request id. A refusal may omit it, because it can precede the parsing of the headers."""
+    expected_id = request.request_id or request.queried_request_id
+    if expected_id is None:
+        return
+    actual_id = body.get("request_id")
+    if actual_id != expected_id and (actual_id or status == 200 or body.get("status") == "rejected"):
+        raise ValueError(f"the response has request_id {actual_id!r}, expected {expected_id!r}")
 
 
 class Gateway:
@@ -137,6 +151,7 @@ class Gateway:
             response = connection.getresponse()
             data = response.read()
             body = _decode_body(response.status, data) if request.expects_json or response.status != 200 else data
+            _check_request_id(request, response.status, body)
             self._last_response_time = time.monotonic()
             self.member_id = int(response.getheader("Clustermap-Member", 0)) or None
             self.leader_id = int(response.getheader("Clustermap-Leader", 0)) or None

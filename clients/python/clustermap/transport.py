@@ -5,7 +5,7 @@ import os
 import re
 from collections.abc import Mapping, Sequence
 from typing import Any, Self
-from urllib.parse import quote, urlencode
+from urllib.parse import quote, unquote, urlencode
 
 from clustermap.config import FilePath, load_config, load_token, parse_address
 from clustermap.errors import ConfigError, RequestError, UnknownOutcomeError
@@ -18,6 +18,7 @@ DEFAULT_TIMEOUT_S = 15.0
 _MAX_RECORD_PAGE_SIZE = 10_000
 _MAX_HISTORY_PAGE_SIZE = 1_000
 _HISTORY_PATHS = {"/v1/commands", "/v1/epochs", "/v1/faults"}
+_RESULT_PATH_PREFIX = "/v1/commands/"
 
 Parameters = Mapping[str, object]
 
@@ -41,6 +42,7 @@ class Transport:
 
     Without `token`, `config.load_token` supplies it. `members` (peer addresses) replaces those of the file. A request
     is retried for `timeout_s`. With `linearizable` or `min_epoch`, a read fails instead of returning older data.
+    A child of fork() opens its own connections.
     """
 
     def __init__(
@@ -61,10 +63,18 @@ class Transport:
         token = (load_token(self.config, token_file) if token is None else token).strip()
         if not re.fullmatch(r"[ -~]+", token):
             raise ConfigError("the token must be one nonempty line of printable ASCII characters")
-        trust = Trust(self.config)
-        addresses = [parse_address(member) for member in members] if members else self.config.members
-        self._members = MemberChoice([Gateway(address, trust, token, self.config.cluster_id) for address in addresses])
+        self._token = token
+        self._trust = Trust(self.config)
+        self._addresses = [parse_address(member) for member in members] if members else self.config.members
+        self._connect_process()
         self._unresolved_request_ids: set[str] = set()
+        self._unsent_request_ids: set[str] = set()
+
+    def _connect_process(self) -> None:
+        """Creates the connection pools and locks of this process. Those of a parent process must not be used."""
+        gateways = [Gateway(address, self._trust, self._token, self.config.cluster_id) for address in self._addresses]
+        self._members = MemberChoice(gateways)
+        self._process_id = os.getpid()
 
     def __enter__(self) -> Self:
         return self
@@ -76,21 +86,35 @@ class Transport:
         for gateway in self._members.gateways:
             gateway.close()
 
-    def send_request(self, request: Request, may_be_committed: bool = False) -> Any:
+    def reserve_request_id(self) -> str:
+        """Returns a new request id, whose first write is known to have no earlier attempt."""
+        request_id = generate_request_id()
+        self._unsent_request_ids.add(request_id)
+        return request_id
+
+    def send_request(self, request: Request, may_be_committed: bool = False, may_be_retry: bool = False) -> Any:
         """Returns the decoded body, or raises a RequestError."""
-        failover = Failover(request, self._members, self.timeout_s, may_be_committed)
+        if self._process_id != os.getpid():
+            # Closing a descriptor sends no TLS alert, so the parent's connections stay usable.
+            inherited_gateways = self._members.gateways
+            self._connect_process()
+            for gateway in inherited_gateways:
+                gateway.close()
+        failover = Failover(request, self._members, self.timeout_s, may_be_committed, may_be_retry)
         status, body = failover.find_response()
         failover.check_response(status, body)
         return body
 
     def send_write(self, method: str, path: str, body: object = None, request_id: str | None = None) -> Any:
         """Every attempt has the same request id and the same bytes, so the write takes effect at most once."""
+        may_be_retry = request_id is not None and request_id not in self._unsent_request_ids
         request_id = generate_request_id() if request_id is None else validate_request_id(request_id)
+        self._unsent_request_ids.discard(request_id)
         request = Request(method, path, b"" if body is None else encode_body(body), request_id)
         was_unresolved = request_id in self._unresolved_request_ids
         self._unresolved_request_ids.add(request_id)
         try:
-            result = self.send_request(request, was_unresolved)
+            result = self.send_request(request, was_unresolved, may_be_retry)
         except RequestError as error:
             if not isinstance(error, UnknownOutcomeError):
                 self._unresolved_request_ids.discard(request_id)
@@ -110,7 +134,9 @@ class Transport:
             },
             quote_via=quote,
         )
-        return self.send_request(Request("GET", f"{path}?{query}" if query else path, wait_s=wait_s))
+        queried_id = unquote(path.removeprefix(_RESULT_PATH_PREFIX)) if path.startswith(_RESULT_PATH_PREFIX) else None
+        target = f"{path}?{query}" if query else path
+        return self.send_request(Request("GET", target, wait_s=wait_s, queried_request_id=queried_id))
 
     def read_bytes(self, path: str) -> bytes:
         return bytes(self.send_request(Request("GET", path, expects_json=False)))

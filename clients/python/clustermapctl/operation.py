@@ -7,7 +7,7 @@ from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
 from clustermap import Client
-from clustermap.transport import generate_request_id, quote_segment
+from clustermap.transport import quote_segment
 
 EXIT_UNHEALTHY = 9
 EXIT_UNKNOWN_TARGET = 10
@@ -86,7 +86,7 @@ class Invocation:
 
     def begin_write(self) -> str:
         """Returns the request id for the invocation's write."""
-        request_id: str = self.options.request_id or generate_request_id()
+        request_id: str = self.options.request_id or self.client.reserve_request_id()
         self.recovery_hint = (
             f"the command may take effect. Repeat it with `--request-id {shlex.quote(request_id)}`, "
             f"or get a final result with `clustermapctl command cancel {shlex.quote(request_id)}`"
