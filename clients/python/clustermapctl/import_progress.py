@@ -1,0 +1,129 @@
+"""Finds the batches that earlier runs of an import have applied, whatever their options were.
+
+A batch's request id derives from the import's id, the batch's number and its commands. Releases up to 0.4.0 also
+included --force. The earlier runs' batch sizes are unknown, so a resumed import looks up every possible batch where
+the known ones end, and keeps the boundaries of those that are applied.
+"""
+
+import bisect
+import concurrent.futures
+import hashlib
+from collections.abc import Iterable
+from typing import Any
+
+from clustermap import Client, NotFoundError
+from clustermap.transport import encode_body
+from clustermapctl.import_batches import Batch, BatchSplitter, build_command, make_next_batch
+from clustermapctl.import_log import ImportLog
+from clustermapctl.values import MAX_BATCH_SIZE
+
+_LOOKUP_THREAD_COUNT = 8
+_ALL_BATCH_SIZES = range(1, MAX_BATCH_SIZE + 1)
+
+
+def _get_end(batches: list[Batch]) -> int:
+    return batches[-1].end
+
+
+class ImportProgress:
+    def __init__(self, client: Client, splitter: BatchSplitter, log: ImportLog) -> None:
+        self._client = client
+        self.splitter = splitter
+        self._log = log
+        self._encoded_commands = [encode_body(entry.command) for entry in splitter.entries]
+        self._non_creation_indexes = [
+            index for index, entry in enumerate(splitter.entries) if entry.command["type"] != "daemon.create"
+        ]
+        self._applied_epochs: dict[Batch, int | None] = {}
+
+    def plan_batches(self, batch_size: int) -> list[Batch]:
+        """Returns the batches up to the last applied one, and then the remaining entries in batches of `batch_size`."""
+        batches: list[Batch] = []
+        if self._log.unresolved_request_id:
+            # Otherwise it could be applied after this run has sent the same commands in another batch.
+            self._client.cancel_command(self._log.unresolved_request_id)
+        if not self._log.is_new:
+            # Up to release 0.4.0, a run with another batch size started again at the first entry.
+            sequences = map(self._extend_batches, self._find_continuations(None, _ALL_BATCH_SIZES))
+            batches = max(sequences, key=_get_end, default=[])
+        return [*batches, *self.splitter.iterate_batches(batches[-1] if batches else None, batch_size)]
+
+    def find_applied_epoch(self, batch: Batch) -> int | None:
+        if batch not in self._applied_epochs and not self._log.is_new:
+            epochs = (self._read_attempts(self._make_prefix(batch, is_forced))[1] for is_forced in (False, True))
+            logged_epoch = self._log.epochs_by_prefix.get(self._make_prefix(batch))
+            self._applied_epochs[batch] = logged_epoch or next(filter(None, epochs), None)
+        return self._applied_epochs.get(batch)
+
+    def submit_batch(self, batch: Batch, command: Any) -> Any:
+        """`command` has those of the batch's entries that are still to be applied."""
+        prefix = self._make_prefix(batch)
+        request_id, applied_epoch = self._read_attempts(prefix)
+        if applied_epoch is not None and self.find_applied_epoch(batch) is None:
+            return {"epoch": applied_epoch}  # A concurrent run, or a delayed request, has applied it.
+        self._log.record_submission(request_id)
+        result = self._client.submit_command(command, request_id)
+        self._log.record_application(prefix, result["epoch"])
+        return result
+
+    def _extend_batches(self, batches: list[Batch]) -> list[Batch]:
+        likely_sizes = {MAX_BATCH_SIZE}
+        while True:
+            last_batch = batches[-1]
+            likely_sizes.add(last_batch.end - last_batch.start)
+            continuations = self._find_continuations(last_batch, likely_sizes)
+            if not (continuations := continuations or self._find_continuations(last_batch, _ALL_BATCH_SIZES)):
+                return batches
+            batches.extend(max(continuations, key=_get_end))
+
+    def _find_continuations(self, previous: Batch | None, batch_sizes: Iterable[int]) -> list[list[Batch]]:
+        """Returns the sequences of batches that directly follow `previous` and end with an applied one."""
+        candidates = {
+            sequence[-1]: sequence for size in batch_sizes for sequence in self._list_candidates(previous, size)
+        }
+        executor = concurrent.futures.ThreadPoolExecutor(_LOOKUP_THREAD_COUNT)
+        try:
+            epochs = list(executor.map(self.find_applied_epoch, candidates))
+        finally:
+            executor.shutdown(wait=False, cancel_futures=True)
+        return [sequence for sequence, epoch in zip(candidates.values(), epochs) if epoch is not None]
+
+    def _list_candidates(self, previous: Batch | None, batch_size: int) -> list[list[Batch]]:
+        candidates = []
+        # This one ignores the limit on the text's length, because a correction can move that boundary.
+        if (batch := make_next_batch(previous, batch_size)).end <= len(self.splitter.entries):
+            if batch_size == 1 or self.splitter.entries[batch.start].command["type"] != "batch":
+                candidates.append([batch])
+        # A batch that only creates existing daemons is not sent, so it has no result although later ones may.
+        index = bisect.bisect_left(self._non_creation_indexes, batch.start)
+        required_end = self._non_creation_indexes[index] + 1 if index < len(self._non_creation_indexes) else 0
+        sequence = []
+        for batch in self.splitter.iterate_batches(previous, batch_size):
+            sequence.append(batch)
+            if len(sequence) == 1 or batch.end >= required_end:
+                candidates.append(sequence.copy())
+            if batch.end >= required_end:
+                break
+        return candidates
+
+    def _make_prefix(self, batch: Batch, is_forced: bool = False) -> str:
+        """Hashes the JSON of [import id, batch number, command], joined from commands that are encoded once."""
+        if (entry := self.splitter.entries[batch.start]).command["type"] == "batch":
+            body = encode_body(build_command([entry], is_forced))
+        else:
+            commands = b",".join(self._encoded_commands[batch.start:batch.end])
+            body = b'{"type":"batch","commands":[%s]%s}' % (commands, b',"force":true' if is_forced else b"")
+        digest = hashlib.sha256(b"[%s,%d,%s]" % (encode_body(self._log.import_id), batch.number, body))
+        return f"import-{digest.hexdigest()[:24]}"
+
+    def _read_attempts(self, request_id_prefix: str) -> tuple[str, int | None]:
+        """Returns the first request id that has no result, and the epoch of the last applied attempt, if any."""
+        attempt_index, applied_epoch = 0, None
+        while True:
+            request_id = f"{request_id_prefix}-{attempt_index}"
+            try:
+                result = self._client.read_json(f"/v1/commands/{request_id}", {"consistency": "linearizable"})
+            except NotFoundError:
+                return request_id, applied_epoch
+            applied_epoch = result.get("epoch", applied_epoch)
+            attempt_index += 1

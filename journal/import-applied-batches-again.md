@@ -1,0 +1,23 @@
+# A repeated import applied earlier batches again
+
+**Found by** a model testing `clustermapctl`. It repeated a failed import with `--force`, as the error advises. The first batch
+was applied again, which restored a revoked client and a replaced key.
+
+**Cause.** A batch's request id is a hash of the batch as sent. `--force` changed it, and so did anything that moves a boundary:
+`--batch-size`, or a correction that shortens the line after the limit of 256 KiB. Results belong to a principal, so another
+token found none either.
+
+**Fix.** New ids omit `--force`, and lookups try both forms. A resumed import follows the applied batches, and where they end
+looks up all 1,000 possible next batches. It keeps the boundaries that it finds. A batch that only creates existing daemons is
+never sent, so the search also looks past those. A local log adds the batches that another token applied, and the request in
+flight, which the next run cancels.
+
+Storing the batch size was rejected, because it helps neither another machine nor an import that 0.4.0 began. Ids from a hash of
+the file's prefix were rejected too: they need the same search for 0.4.0, and one edited early line would repeat every batch.
+
+**Cost.** A resumed import, or one with `--request-id`, makes up to about 4,000 reads for each batch size that was used, and
+4,000 more. A `--batch-size` above 1,000 is now refused instead of lowered.
+
+**Limit.** Without the local log, the progress of another principal, or one whose results are trimmed, is not found.
+
+**Tests.** `test_import_resumption.py`.

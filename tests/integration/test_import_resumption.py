@@ -1,0 +1,116 @@
+"""A repeated import applies no command twice, whatever the options of each run."""
+
+import hashlib
+import json
+
+import pytest
+
+from clustermap.transport import encode_body
+from harness.clustermapctl import Clustermapctl
+from harness.scripted_gateway import serve_responses
+from harness.tokens import create_token
+
+# Fails without `force`.
+UNSAFE_COMMAND = {"type": "blocklist.add", "address": "10.0.0.0/8"}
+
+
+@pytest.fixture(scope="module")
+def ctl(open_cluster):
+    with open_cluster(member_count=1) as cluster:
+        yield Clustermapctl(cluster)
+
+
+@pytest.fixture
+def prefix(tmp_path):
+    """Separates the records of the tests."""
+    return tmp_path.name
+
+
+def make_attributes(prefix, count, value="imported"):
+    command = {"type": "attribute.set", "scope": "cluster", "value": value}
+    return [command | {"key": f"{prefix}/{index}"} for index in range(count)]
+
+
+def write_commands(directory, commands):
+    path = directory / "commands.jsonl"
+    path.write_text("".join(json.dumps(command) + "\n" for command in commands))
+    return path
+
+
+def overwrite_attributes(ctl, prefix, count):
+    ctl.cluster.apply_command({"type": "batch", "commands": make_attributes(prefix, count, "later")})
+
+
+def list_values(ctl, prefix):
+    return [item["value"] for item in ctl.get_json(f"attribute list --scope cluster --prefix {prefix}/")["items"]]
+
+
+@pytest.mark.parametrize("batch_size", [1, 2, 1000])
+def test_rerun_on_another_machine_with_force_and_any_batch_size(ctl, tmp_path, prefix, batch_size):
+    command = f"import {write_commands(tmp_path, [*make_attributes(prefix, 5), UNSAFE_COMMAND])} --request-id {prefix}"
+    assert "--force" in ctl.run_command(f"{command} --batch-size 2", 4).stderr
+    overwrite_attributes(ctl, prefix, 4)
+    options = {"env": {"XDG_STATE_HOME": str(tmp_path)}}
+    assert ctl.get_json(f"{command} --force --batch-size {batch_size}", **options)["resumed_count"] == 4
+    assert list_values(ctl, prefix) == ["later"] * 4 + ["imported"]
+    assert ctl.get_json(f"{command} --batch-size 3", **options)["resumed_count"] == 6
+    ctl.run_command(f"blocklist remove {UNSAFE_COMMAND['address']}")
+
+
+def test_rerun_with_another_token(ctl, tmp_path, prefix):
+    command = f"import {write_commands(tmp_path, [*make_attributes(prefix, 2), UNSAFE_COMMAND])} --batch-size 2"
+    ctl.run_command(command, 4, env={"CLUSTERMAP_TOKEN": create_token(ctl.cluster, "importer", "operator")})
+    overwrite_attributes(ctl, prefix, 2)
+    assert ctl.get_json(f"{command} --force")["resumed_count"] == 2
+    assert list_values(ctl, prefix) == ["later"] * 2
+    ctl.run_command(f"blocklist remove {UNSAFE_COMMAND['address']}")
+
+
+def test_rerun_finds_a_batch_after_one_that_was_not_sent(ctl, tmp_path, prefix):
+    daemons = [{"type": "daemon.create", "id": index, "host": "h", "rack": "r", "weight": 1} for index in range(4)]
+    ctl.cluster.apply_command({"type": "batch", "commands": daemons})
+    commands = [*daemons, *make_attributes(prefix, 2), {"type": "daemon.mark_in", "id": 99}]
+    ctl.run_command(f"import {write_commands(tmp_path, commands)} --batch-size 2", 4)
+    overwrite_attributes(ctl, prefix, 2)
+    ctl.run_command(f"import {write_commands(tmp_path, commands[:-1])}")
+    assert list_values(ctl, prefix) == ["later"] * 2
+
+
+def test_correction_that_moves_the_boundary_of_a_batch(ctl, tmp_path, prefix):
+    """The first batch ends at the limit on the text's length, and has room for the corrected line."""
+    commands = make_attributes(prefix, 65, "x" * 3950)
+    ctl.run_command(f"import {write_commands(tmp_path, [*commands[:64], commands[64] | {'value': 'x' * 5000}])}", 3)
+    overwrite_attributes(ctl, prefix, 64)
+    path = write_commands(tmp_path, [*commands[:64], commands[64] | {"value": "x"}])
+    assert ctl.get_json(f"import {path}")["resumed_count"] == 64
+    assert list_values(ctl, prefix).count("later") == 64
+
+
+@pytest.mark.parametrize("force", [{}, {"force": True}])
+def test_import_that_release_0_4_began_is_resumed(ctl, tmp_path, prefix, force):
+    """That release started again at the first line if the batch size differed."""
+    commands = make_attributes(prefix, 7)
+    for index, start, end in [(0, 0, 1), (0, 0, 3), (1, 3, 6)]:
+        batch = {"type": "batch", "commands": commands[start:end]} | force
+        digest = hashlib.sha256(encode_body([prefix, index, batch])).hexdigest()
+        ctl.cluster.apply_command(batch, request_id=f"import-{digest[:24]}-0")
+    overwrite_attributes(ctl, prefix, 6)
+    assert ctl.get_json(f"import {write_commands(tmp_path, commands)} --request-id {prefix}")["resumed_count"] == 6
+    assert list_values(ctl, prefix) == ["later"] * 6 + ["imported"]
+
+
+def test_rerun_cancels_a_delayed_batch(ctl, tmp_path, prefix):
+    delayed_requests = []
+
+    def delay_write(request_id, body):
+        if request_id is None:
+            return 404, {"error": {"code": "not_found", "message": "no result"}}
+        delayed_requests.append((body, request_id))
+
+    command = f"import {write_commands(tmp_path, make_attributes(prefix, 2))}"
+    with serve_responses(ctl.cluster, delay_write) as address:
+        ctl.run_command(f"{command} --member {address} --timeout 1", 6)
+    ctl.run_command(f"{command} --batch-size 1")
+    overwrite_attributes(ctl, prefix, 2)
+    assert ctl.cluster.resolve_command(*delayed_requests[0]).json["error"]["code"] == "cancelled"
+    assert list_values(ctl, prefix) == ["later"] * 2
