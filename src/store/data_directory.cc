@@ -7,6 +7,7 @@
 
 #include <thread>
 
+#include "base/encoding.h"
 #include "net/event_loop.h"
 
 namespace clustermap::store {
@@ -14,7 +15,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr size_t kIdentityBytes = 3 * kNumberBytes;
 constexpr size_t kMarkBytes = 2 * kNumberBytes;
 constexpr size_t kProbeBytes = 32 << 20;
 constexpr size_t kReadBlockBytes = 1 << 20;
@@ -49,6 +49,12 @@ void copy_store(const fs::path& source, const fs::path& destination) {
              file.extension() == ".sst" ? fs::copy_options::create_hard_links : fs::copy_options::none);
   }
 }
+
+DataDirectory::DataDirectory(fs::path path, const fs::path& progress_file, std::string memory_file_prefix)
+    : path_(std::move(path)),
+      mark_file_(progress_file, kMarkBytes),
+      epoch_file_(progress_file.parent_path() / "epoch.bin", kNumberBytes),
+      memory_file_prefix_(std::move(memory_file_prefix)) {}
 
 std::unique_ptr<RocksTables> DataDirectory::open_tables() const {
   using Mode = RocksTables::Mode;
@@ -106,41 +112,46 @@ std::string DataDirectory::read_store_identity() const {
          encode_number(status.stx_btime.tv_nsec);
 }
 
-std::string DataDirectory::read_progress_file() const try {
-  std::string contents = os::read_file(progress_file_);
-  return contents.size() == kIdentityBytes + kMarkBytes ? contents : "";
-} catch (const std::system_error& error) {
-  if (error.code() != std::errc::no_such_file_or_directory && error.code() != std::errc::io_error) throw;
-  return {};
+const std::string& DataDirectory::get_store_identity() {
+  if (store_identity_.empty()) store_identity_ = read_store_identity();
+  return store_identity_;
 }
 
-std::string DataDirectory::read_recorded_mark() const {
-  const std::string contents = read_progress_file();
-  return contents.empty() ? contents : contents.substr(kIdentityBytes);
+ProgressFile DataDirectory::make_memory_file(std::string_view store_identity) const {
+  return {memory_file_prefix_ + encode_hex(store_identity), kMarkBytes, ProgressFile::Lifetime::kUntilReboot};
 }
 
-paxos::DiskVerdict DataDirectory::check_store(std::string_view stored_mark) const {
+std::string DataDirectory::read_recorded_mark() const { return mark_file_.read_contents().value; }
+
+EpochNumber DataDirectory::read_recorded_epoch() const {
+  const ProgressFile::Contents recorded = epoch_file_.read_contents();
+  return recorded.store_identity == read_store_identity() ? decode_number(recorded.value) : 0;
+}
+
+paxos::DiskVerdict DataDirectory::check_store(std::string_view stored_mark, EpochNumber stored_epoch) const {
   using enum paxos::DiskVerdict;
-  if (read_recorded_mark() > stored_mark) return kBehind;
-  return read_progress_file().starts_with(read_store_identity()) ? kCurrent : kUnverified;
+  const ProgressFile::Contents recorded = mark_file_.read_contents();
+  if (recorded.value > stored_mark) return kBehind;
+  const std::string identity = read_store_identity();
+  if (!memory_file_prefix_.empty() && make_memory_file(identity).read_contents().value > stored_mark) return kBehind;
+  // A store that lacks only an epoch has all its votes, but must not serve the older epoch.
+  return recorded.store_identity == identity && read_recorded_epoch() <= stored_epoch ? kCurrent : kUnverified;
 }
 
 void DataDirectory::record_progress(std::string_view mark) {
-  if (progress_output_) {
-    const ssize_t size = pwrite(progress_output_->get_descriptor(), mark.data(), mark.size(), kIdentityBytes);
-    progress_output_->check_result(size, "cannot write ");
-    return;
+  mark_file_.write_contents(get_store_identity(), mark);
+  if (memory_file_prefix_.empty()) return;
+  if (!memory_file_) memory_file_ = make_memory_file(get_store_identity());
+  try {
+    memory_file_->write_contents(get_store_identity(), mark);
+  } catch (const std::system_error& error) {
+    spdlog::warn("progress_not_copied error={}", error.what());
+    memory_file_prefix_.clear();
   }
-  // A write to part of an unreadable sector would fail too.
-  if (read_progress_file().empty()) fs::remove(progress_file_);
-  // Overwriting needs no free space, so a full file system outside `path_` does not stop this member from voting.
-  const auto file = std::make_shared<os::File>(progress_file_, O_WRONLY | O_CREAT, 0600);
-  const std::string contents = read_store_identity().append(mark);
-  file->write_all(contents);
-  file->check_result(ftruncate(file->get_descriptor(), std::ssize(contents)), "cannot truncate ");
-  file->sync_to_disk();
-  os::sync_parent_directory(progress_file_);
-  progress_output_ = file;
+}
+
+void DataDirectory::record_epoch(EpochNumber epoch) {
+  epoch_file_.write_contents(get_store_identity(), encode_number(epoch));
 }
 
 bool DataDirectory::accepts_writes() const try {

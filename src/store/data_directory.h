@@ -2,6 +2,7 @@
 
 #include "os/files.h"
 #include "paxos/types.h"
+#include "store/progress_file.h"
 #include "store/rocks_tables.h"
 
 namespace clustermap::store {
@@ -14,10 +15,11 @@ void copy_store(const std::filesystem::path& source, const std::filesystem::path
 // The files of one member's store. Methods throw std::system_error, or as RocksTables does.
 class DataDirectory {
  public:
-  // `progress_file` must be outside `path`, so that restoring `path` does not restore it. The counters file is beside
-  // it.
-  DataDirectory(std::filesystem::path path, std::filesystem::path progress_file)
-      : path_(std::move(path)), progress_file_(std::move(progress_file)) {}
+  // `progress_file` must be outside `path`, so that restoring `path` does not restore it. The counters file and the
+  // epoch file are beside it. Unless `memory_file_prefix` is empty, a file in a tmpfs whose path starts with it holds a
+  // copy of the mark, which survives the rollback of every disk for as long as the kernel runs.
+  DataDirectory(std::filesystem::path path, const std::filesystem::path& progress_file,
+                std::string memory_file_prefix = {});
 
   const std::filesystem::path& get_path() const { return path_; }
   std::filesystem::path get_store_path() const { return path_ / "store"; }
@@ -33,12 +35,16 @@ class DataDirectory {
 
   // Empty if no mark is recorded, or if the file is damaged.
   std::string read_recorded_mark() const;
-  // `stored_mark` is the last progress mark in the store.
-  paxos::DiskVerdict check_store(std::string_view stored_mark) const;
-  // The first call is durable on return. Later calls survive a process crash, and leave syncing to the kernel.
+  // `stored_mark` and `stored_epoch` are the last progress mark and the last epoch in the store.
+  paxos::DiskVerdict check_store(std::string_view stored_mark, EpochNumber stored_epoch) const;
+  // Both are durable on return. The store must have synced the value before: a power loss between two concurrent syncs
+  // would look like a loss of data, on all members at once.
   void record_progress(std::string_view mark);
+  void record_epoch(EpochNumber epoch);
+  // 0 unless an epoch of the current store is recorded.
+  EpochNumber read_recorded_epoch() const;
 
-  std::filesystem::path get_counters_file() const { return progress_file_.parent_path() / kCountersFileName; }
+  std::filesystem::path get_counters_file() const { return mark_file_.get_path().parent_path() / kCountersFileName; }
 
   // True if the disk takes a write of the size that opening the store needs.
   bool accepts_writes() const;
@@ -47,12 +53,15 @@ class DataDirectory {
   static constexpr std::string_view kDamagedPrefix = "damaged";
 
   std::string read_store_identity() const;
-  // Empty if the file is absent, unreadable or has a wrong size.
-  std::string read_progress_file() const;
+  const std::string& get_store_identity();
+  ProgressFile make_memory_file(std::string_view store_identity) const;
 
   std::filesystem::path path_;
-  std::filesystem::path progress_file_;
-  std::shared_ptr<os::File> progress_output_;
+  ProgressFile mark_file_;
+  ProgressFile epoch_file_;
+  std::string memory_file_prefix_;  // Cleared after a failed write.
+  std::optional<ProgressFile> memory_file_;
+  std::string store_identity_;  // Read at the first write.
 };
 
 }  // namespace clustermap::store

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "store/log_store.h"
+#include "store/state_store.h"
 
 namespace clustermap::store {
 namespace {
@@ -21,12 +22,20 @@ constexpr size_t kMaxUnreportedBytes = 256 << 10;
 
 DiskDatabase::DiskDatabase(DataDirectory directory, Handlers handlers)
     : directory_(std::move(directory)), handlers_(std::move(handlers)) {
+  std::exception_ptr failure;
   try {
     tables_ = directory_.open_tables();
-    writer_thread_ = std::jthread([this] { run_until_failure([this] { run_writer(); }); });
   } catch (const StoreError&) {
     tables_ = std::make_unique<RocksTables>(directory_.get_store_path(), RocksTables::Mode::kReadOnly);
-    report_failure(std::current_exception());
+    failure = std::current_exception();
+  }
+  stored_mark_ = read_progress_mark(*this);
+  stored_epoch_ = read_stored_epoch(*this);
+  verdict_ = directory_.check_store(stored_mark_, stored_epoch_);
+  if (failure) {
+    report_failure(failure);
+  } else {
+    writer_thread_ = std::jthread([this] { run_until_failure([this] { run_writer(); }); });
   }
   maintenance_thread_ = std::jthread([this] { run_maintenance(); });
 }
@@ -38,7 +47,7 @@ DiskDatabase::~DiskDatabase() {
   stop_condition_.notify_one();
 }
 
-paxos::DiskVerdict DiskDatabase::check_store() const { return directory_.check_store(read_progress_mark(*this)); }
+paxos::DiskVerdict DiskDatabase::check_store() const { return verdict_; }
 
 DiskDatabase::Statistics DiskDatabase::get_statistics() const {
   const std::lock_guard lock(mutex_);
@@ -63,7 +72,17 @@ void DiskDatabase::report_failure(const std::exception_ptr& failure) {
   handlers_.on_failure(failure);
 }
 
+void DiskDatabase::track_progress(const WriteBatch& batch, UnsyncedWork& unsynced) {
+  if (batch.counters.epoch > stored_epoch_) unsynced.epoch = stored_epoch_ = batch.counters.epoch;
+  if (batch.progress_mark.empty()) return;
+  unsynced.progress_mark = batch.progress_mark;
+  // A store that has a new mark also has every earlier epoch.
+  if (std::exchange(stored_mark_, batch.progress_mark) != batch.progress_mark) unsynced.epoch = 0;
+}
+
 void DiskDatabase::run_writer() {
+  // After a crash of the process, the store may hold an epoch that no sync has recorded. This also creates the file.
+  if (stored_epoch_ >= directory_.read_recorded_epoch()) directory_.record_epoch(stored_epoch_);
   WriteProgress progress;
   UnsyncedWork unsynced;
   HistoryCounters counters;
@@ -71,7 +90,7 @@ void DiskDatabase::run_writer() {
   const auto record_batch = [&](const WriteBatch& batch) {
     progress.written_sequence = batch.sequence;
     unsynced.first_retained_block = batch.first_retained_block;
-    if (!batch.progress_mark.empty()) unsynced.progress_mark = batch.progress_mark;
+    track_progress(batch, unsynced);
     if (batch.counters.epoch > 0) counters = batch.counters;
     if (batch.sync == Sync::kImmediate) unsynced.sync_deadline = Clock::time_point();
     if (batch.sync == Sync::kDeferred && !unsynced.sync_deadline)
@@ -113,6 +132,7 @@ void DiskDatabase::sync_writes(UnsyncedWork work) {
   const Clock::time_point start_time = Clock::now();
   tables_->sync_writes();
   if (!work.progress_mark.empty()) directory_.record_progress(work.progress_mark);
+  if (work.epoch > 0) directory_.record_epoch(work.epoch);
   tables_->set_first_retained_block(work.first_retained_block);
   const std::lock_guard lock(mutex_);
   for (auto& [table, mutation] : work.discards) due_discards_[table] = std::move(mutation);

@@ -35,7 +35,7 @@ class DiskDatabase final : public Database {
   // Drops the batches that are not written yet.
   ~DiskDatabase() override;
 
-  // Call before the first write.
+  // Describes the store as it was opened.
   paxos::DiskVerdict check_store() const;
   Statistics get_statistics() const;
 
@@ -57,12 +57,14 @@ class DiskDatabase final : public Database {
   struct UnsyncedWork {
     std::optional<Clock::time_point> sync_deadline;
     std::string progress_mark;
+    EpochNumber epoch = 0;  // 0 unless it was stored after the last change of the mark.
     uint64_t first_retained_block = 0;
     Discards discards;
   };
 
   void run_until_failure(const std::function<void()>& work);
   void report_failure(const std::exception_ptr& failure);
+  void track_progress(const WriteBatch& batch, UnsyncedWork& unsynced);
   void run_writer();
   // Waits for a batch or for `deadline`. Returns nullopt when this object is being destroyed.
   std::optional<Batches> take_batches(std::optional<Clock::time_point> deadline);
@@ -76,6 +78,10 @@ class DiskDatabase final : public Database {
   Handlers handlers_;
   std::unique_ptr<RocksTables> tables_;
   RequestFilter request_filter_;
+  paxos::DiskVerdict verdict_ = paxos::DiskVerdict::kUnverified;
+  // Only the writer thread uses these after the construction.
+  std::string stored_mark_;
+  EpochNumber stored_epoch_ = 0;
 
   mutable std::mutex mutex_;
   std::condition_variable writer_condition_;

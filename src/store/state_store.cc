@@ -151,4 +151,8 @@ void StateStore::install_snapshot(StateSnapshot snapshot) {
   install_writes(snapshot.unsealed_writes);
 }
 
+EpochNumber read_stored_epoch(const Database& database) {
+  return parse_row<pb::ReplicatedState>(database.find_row(Table::kState, kStateKey).value_or("")).epoch();
+}
+
 }  // namespace clustermap::store

@@ -64,4 +64,6 @@ class StateStore {
   std::optional<std::string> next_sampled_key_;  // That of the newest stored epoch, once it has been read.
 };
 
+EpochNumber read_stored_epoch(const Database& database);
+
 }  // namespace clustermap::store

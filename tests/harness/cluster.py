@@ -129,6 +129,11 @@ class Member(Node):
     def get_status(self) -> Any:
         return self.get("/v1/status", timeout_s=5).json
 
+    def delete_memory_files(self) -> None:
+        """Deletes the copies of the progress mark, as a reboot does."""
+        for file in Path("/dev/shm").glob(f"clustermap-{self.cluster.cluster_id}-{self.id}-*"):
+            file.unlink(missing_ok=True)
+
 
 class Cluster:
     """Creates a cluster in `directory`. Leaving the `with` block kills every node."""
@@ -155,6 +160,8 @@ class Cluster:
 
     def __exit__(self, *exception_info: object) -> None:
         self.kill_nodes([*self.members, *self.relays])
+        for member in self.members:
+            member.delete_memory_files()
         self.ports.close()
 
     def run_program(self, *arguments: str | Path) -> str:

@@ -1,5 +1,7 @@
 #include "replica/server/member_files.h"
 
+#include <fmt/core.h>
+
 #include "os/files.h"
 
 namespace clustermap::replica {
@@ -18,7 +20,8 @@ std::optional<std::string> read_unless_unreadable(const std::filesystem::path& f
 }  // namespace
 
 store::DataDirectory get_data_directory(const NodeConfig& config) {
-  return {config.data_directory, config.file.parent_path() / "progress.bin"};
+  return {config.data_directory, config.file.parent_path() / "progress.bin",
+          fmt::format("/dev/shm/clustermap-{}-{}-", config.cluster_id, config.member_id)};
 }
 
 pb::PaxosConfiguration get_configured_members(const NodeConfig& config) {

@@ -117,6 +117,25 @@ TEST_F(DiskDatabaseTest, SuspectsAWriteAheadLogThatLostSyncedRecords) {
   EXPECT_EQ(count_entries(), 9);
 }
 
+TEST_F(DiskDatabaseTest, SuspectsAStoreThatLostOnlyAnEpoch) {
+  append_entries(1);
+  {
+    WriteBuffer buffer(open_database());
+    StateStore store(buffer);
+    store.get_mutable_state().set_epoch(7);
+    store.write_state();
+    buffer.request_sync(Sync::kImmediate);
+    const std::future<void> sync_result = sync_promises.emplace_back().get_future();
+    buffer.submit_batch();
+    ASSERT_EQ(sync_result.wait_for(std::chrono::minutes(1)), std::future_status::ready);
+  }
+  database.reset();
+  const fs::path file = find_largest_file(".log");
+  fs::resize_file(file, fs::file_size(file) - 10);
+  EXPECT_EQ(open_database().check_store(), kUnverified);
+  EXPECT_EQ(count_entries(), 1);
+}
+
 TEST_F(DiskDatabaseTest, KeepsACorruptWriteAheadLogAndSalvagesItsPrefix) {
   append_entries(10);
   overwrite_bytes(find_largest_file(".log"), 5800);

@@ -1,0 +1,124 @@
+"""A member that lacks synced writes after a power loss or a rollback neither votes nor serves reads."""
+
+import contextlib
+
+import pytest
+
+from harness import wait_until
+from harness.power_loss import cut_power, mount_loop_disk, requires_root
+from harness.replica_connection import create_daemons, list_daemon_ids, list_warning_codes, read_replica_status
+
+pytestmark = requires_root
+SECTOR_BYTES = 512
+DAEMON_COUNT = 20
+
+
+@pytest.fixture
+def mount_disk(create_cluster, tmp_path):
+    """Depends on create_cluster, so that the disks are unmounted before the cluster's directory is deleted."""
+    with contextlib.ExitStack() as stack:
+        yield lambda directory: stack.enter_context(mount_loop_disk(directory, tmp_path / f"{directory.name}.img"))
+
+
+def read_start_status(member):
+    """Starts `member`, and returns the first status of its replica."""
+    member.start()
+    return wait_until(lambda: read_replica_status(member), f"the status of member {member.id}")
+
+
+def zero_log_sector(member, find_offset):
+    log_file = max(file for file in (member.data_directory / "store").glob("*.log") if file.stat().st_size > 0)
+    offset = find_offset(log_file.read_bytes())
+    with log_file.open("r+b") as output:
+        output.seek(offset)
+        output.write(bytes(SECTOR_BYTES - offset % SECTOR_BYTES))
+
+
+def check_daemons_survive(cluster):
+    """Member 2 lacks the daemons that it acknowledged with member 1, and member 3 never had them."""
+    holder, damaged, lagging = cluster.members
+    assert read_start_status(damaged).suspect
+    lagging.start()
+    wait_until(lambda: read_replica_status(damaged).members[2].reachable, "a connection to the lagging member")
+    assert "disk_suspect" in list_warning_codes(damaged)
+    holder.start()
+    cluster.wait_for_leader()
+    for member in cluster.members:
+        assert list_daemon_ids(member) == list(range(DAEMON_COUNT))
+
+
+def test_power_loss_of_all_members_leaves_a_majority_intact(create_cluster, mount_disk):
+    cluster = create_cluster(member_count=3, start=False)
+    disks = [mount_disk(member.directory) for member in cluster.members]
+    cluster.start()
+    cluster.kill_nodes(cluster.members[2:])
+    create_daemons(cluster, range(DAEMON_COUNT))
+    cut_power(cluster.members, disks)
+    for member in cluster.members[1:]:
+        assert not read_start_status(member).suspect
+    assert list_daemon_ids(cluster.wait_for_leader()) == list(range(DAEMON_COUNT))
+
+
+def test_zeroed_log_sector_is_detected_after_a_power_loss(create_cluster, mount_disk):
+    cluster = create_cluster(member_count=3, start=False)
+    disk = mount_disk(cluster.members[1].directory)
+    cluster.start()
+    cluster.kill_nodes(cluster.members[2:])
+    create_daemons(cluster, range(DAEMON_COUNT))
+    cut_power(cluster.members, [disk])
+    zero_log_sector(cluster.members[1], lambda log: log.index(b"create-10") // SECTOR_BYTES * SECTOR_BYTES)
+    check_daemons_survive(cluster)
+
+
+def test_loss_of_only_the_last_epoch_is_detected_after_a_power_loss(create_cluster, mount_disk):
+    cluster = create_cluster(member_count=3, start=False)
+    member = cluster.members[1]
+    disk = mount_disk(member.directory)
+    cluster.start()
+    epoch = create_daemons(cluster, range(DAEMON_COUNT))["epoch"]
+    wait_until(lambda: read_replica_status(member).epoch >= epoch, f"epoch {epoch}")
+    cut_power(cluster.members, [disk])
+    zero_log_sector(member, lambda log: (len(log.rstrip(b"\0")) - 1) // SECTOR_BYTES * SECTOR_BYTES)
+    status = read_start_status(member)
+    assert status.suspect or status.epoch >= epoch
+
+
+def test_rollback_of_the_data_disk_is_detected_after_a_power_loss(create_cluster, mount_disk):
+    cluster = create_cluster(member_count=3, start=False)
+    member = cluster.members[1]
+    system_disk = mount_disk(member.directory)
+    data_disk = mount_disk(member.data_directory)
+    cluster.start()
+    cluster.wait_for_convergence()
+    cluster.kill_nodes(cluster.members[2:])
+    cluster.wait_for_leader()
+    snapshot_file = data_disk.save_snapshot()
+    create_daemons(cluster, range(DAEMON_COUNT))
+    system_disk.discard_unsynced_writes()
+    cut_power(cluster.members, [])
+    data_disk.unmount_image()
+    system_disk.remount_image()
+    snapshot_file.replace(data_disk.image_file)
+    data_disk.mount_image()
+    check_daemons_survive(cluster)
+
+
+NO_EVIDENCE = pytest.mark.xfail(strict=True, reason="a machine that reboots from a snapshot keeps no evidence of it")
+
+
+@pytest.mark.parametrize("is_rebooted", [False, pytest.param(True, marks=NO_EVIDENCE)])
+def test_rollback_of_the_whole_directory_is_detected(create_cluster, mount_disk, is_rebooted):
+    cluster = create_cluster(member_count=3, start=False)
+    member = cluster.members[1]
+    disk = mount_disk(member.directory)
+    cluster.start()
+    cluster.wait_for_convergence()
+    cluster.kill_nodes(cluster.members[1:])
+    snapshot_file = disk.save_snapshot()
+    member.start()
+    create_daemons(cluster, range(DAEMON_COUNT))
+    cluster.kill_nodes()
+    disk.restore_snapshot(snapshot_file)
+    if is_rebooted:
+        member.delete_memory_files()
+    check_daemons_survive(cluster)
