@@ -74,7 +74,8 @@ class ImportProgress:
             continuations = self._find_continuations(last_batch, likely_sizes)
             if not (continuations := continuations or self._find_continuations(last_batch, _ALL_BATCH_SIZES)):
                 return batches
-            batches.extend(max(continuations, key=_get_end))
+            longest_continuation = max(continuations, key=_get_end)
+            batches += longest_continuation
 
     def _find_continuations(self, previous: Batch | None, batch_sizes: Iterable[int]) -> list[list[Batch]]:
         """Returns the sequences of batches that directly follow `previous` and end with an applied one."""
