@@ -7,7 +7,7 @@ import re
 import pytest
 
 from clustermap import Client
-from clustermapctl import epochs, undo
+from clustermapctl import epochs, undo_plan
 from clustermapctl.operation import UsageError
 from clustermapctl.record_names import RECORD_KINDS, format_record_name
 from harness import wait_until
@@ -183,10 +183,10 @@ def test_undo_separates_the_commands_of_one_epoch(create_cluster):
     with Client(cluster.client_config_file) as client:
         log_index = submit_in_one_epoch(make_removals)["log_index"]
         key = json.loads(epochs.find_result(client, log_index)["body"])["key"]
-        assert undo.plan_undo(client, log_index) == [make_attribute(key) | {"if_version": 0}]
+        assert undo_plan.plan_undo(client, log_index).commands == [make_attribute(key) | {"if_version": 0}]
         log_index = submit_in_one_epoch(lambda: [make_attribute(0, str(value)) for value in range(32)])["log_index"]
         with pytest.raises(UsageError, match="may have changed the same records"):
-            undo.plan_undo(client, log_index)
+            undo_plan.plan_undo(client, log_index)
 
 
 def test_search_for_a_previous_value_stops_at_the_oldest_retained_epoch(create_cluster):
@@ -226,4 +226,4 @@ def test_spellings_name_the_same_record(kind, fields, other_fields):
 
 def test_alive_confirmation_in_the_same_epoch_does_not_prevent_an_undo():
     commands = [{"type": "daemon.confirm_alive", "confirmations": "7=5"}, {"type": "daemon.mark_out", "id": 8}]
-    assert undo._list_targets(commands) == {"daemon 8"}
+    assert undo_plan.list_targets(commands) == {"daemon 8"}

@@ -9,7 +9,7 @@ from clustermap.transport import quote_segment
 from clustermapctl import epochs
 from clustermapctl.operation import Invocation, UsageError
 from clustermapctl.record_names import RECORD_KINDS, format_changed_name, format_record_name
-from clustermapctl.undo import may_write_record
+from clustermapctl.undo_plan import may_write_record
 
 
 def _parse_identity(kind: str, words: list[str]) -> dict[str, str]:

@@ -14,6 +14,10 @@ ARGUMENTS = [
 ]
 
 
+class _EmptyLocationError(UsageError):
+    """The selected host or rack has no daemon."""
+
+
 def list_selected_ids(invocation: Invocation) -> list[int]:
     options = invocation.options
     if sum(map(bool, (options.id, options.host, options.rack))) != 1:
@@ -27,7 +31,15 @@ def list_selected_ids(invocation: Invocation) -> list[int]:
 
 
 def run_command(invocation: Invocation) -> Any:
-    invocation.options.id = list_selected_ids(invocation)
+    try:
+        invocation.options.id = list_selected_ids(invocation)
+    except _EmptyLocationError:
+        # An earlier run with this --request-id may have removed the daemons. The service compares the bodies.
+        result = writes.find_earlier_result(invocation)
+        commands = writes.read_recorded_commands(invocation.client, result) if result else []
+        if {command["type"] for command in commands} != {invocation.operation.command_type}:
+            raise
+        invocation.options.id = [command["id"] for command in commands]
     return writes.run_daemon_command(invocation)
 
 
@@ -36,5 +48,5 @@ def list_location_daemons(invocation: Invocation, host: str | None, rack: str | 
     parameters = {"host": host, "rack": rack, "consistency": "linearizable"}
     daemons: list[Any] = invocation.client.read_list("/v1/daemons", parameters)["items"]
     if not daemons:
-        raise UsageError(f"host {host!r} has no daemon" if host else f"rack {rack!r} has no daemon")
+        raise _EmptyLocationError(f"host {host!r} has no daemon" if host else f"rack {rack!r} has no daemon")
     return daemons

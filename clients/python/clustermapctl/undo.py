@@ -1,270 +1,131 @@
 """Reverts one command with ordinary commands, which the service applies only if no record has changed since."""
 
 import json
-import math
-import time
-from collections.abc import Iterator
 from typing import Any
 
-from clustermap import Client, NotFoundError, RejectedError
+from clustermap import Client, RefusedError, RejectedError
 from clustermapctl import epochs, output, writes
-from clustermapctl.command_files import flatten_commands
-from clustermapctl.operation import Invocation, UsageError
-from clustermapctl.record_names import RECORD_KINDS, format_changed_name, format_record_name, select_identity
+from clustermapctl.operation import Invocation
+from clustermapctl.record_names import RECORD_KINDS, format_changed_name
+from clustermapctl.undo_plan import UndoPlan, list_targets, parse_commands, plan_undo
 
-# The kinds of which a command may write records that it does not name.
-_AFFECTED_KINDS = {
-    "daemon.remove": {"override", "attribute", "flag"},
-    "daemon.update": {"override", "attribute", "flag"},
-    "host.move": {"daemon", "override", "flag"},
-    "pool.update": {"pool", "override"},
-    "pool.delete": {"client", "override", "attribute"},
-    "pool.revoke_grants": {"client"},
-}
-# These write no daemon's record, despite their names.
-_UNRELATED_TYPES = ("daemon.confirm_alive", "daemon.set_source")
-_IRREVERSIBLE_TYPES = {
-    "daemon.mark_down": "only its next boot marks a daemon up",
-    "daemon.mark_lost": "its peers have already given up its data",
-    "daemon.replace": "the old disk may be gone; to use it again, replace the daemon with the old key",
-    "feature.require": "subscribers may already rely on the feature",
-    "pool.delete": "daemons may already have deleted the pool's objects",
-    "token.create": "the history has no tokens; use `token revoke`",
-    "token.rotate": "the history has no tokens; rotate it again",
-    "token.revoke": "the history has no tokens; use `token create`",
-}
-# The command that writes a whole record, and the fields of the item that it takes besides the identity.
-_WRITE_COMMANDS = {
-    "agent": ("agent.add", "public_key rack"),
-    "attribute": ("attribute.set", "value"),
-    "blocklist": ("blocklist.add", ""),
-    "client": ("client.grant", "public_keys pools sections"),
-    "daemon": ("daemon.create", "host rack weight device_class public_key"),
-    "flag": ("flag.set", ""),
-    "override": ("override.set", "daemons"),
-    "relay": ("relay.add", "address rack"),
-}
-_CONTAINER_KINDS = ("daemon", "pool")
 _CREDENTIAL_TYPES = ("agent.add", "client.grant", "relay.add")
 _CONTROLLER_PRINCIPALS = ("@controller", "@peering")
-# A command that omits one of these fields keeps its value.
-_UNRESTRICTED_VALUES = {"sections": ["topology", "pools", "access"], "rack": ""}
-
-
-def _parse_commands(result: Any) -> list[Any] | None:
-    """Returns None if the body is trimmed or redacted."""
-    try:
-        return list(flatten_commands([json.loads(result["body"])]))
-    except (ValueError, KeyError, TypeError):
-        return None
-
-
-def _list_targets(commands: list[Any] | None) -> set[str]:
-    """Returns the names of the records that `commands` may write. A bare kind stands for all of its records."""
-    if commands is None:
-        return set(RECORD_KINDS)
-    targets: set[str] = set()
-    for command in commands:
-        if command["type"] in _UNRELATED_TYPES:
-            continue
-        kind = command["type"].partition(".")[0]
-        targets |= {format_record_name(kind, command)} if kind in RECORD_KINDS else set()
-        targets |= _AFFECTED_KINDS.get(command["type"], set())
-    return targets
-
-
-def _has_overlap(names: set[str], targets: set[str]) -> bool:
-    return any(name in targets or name.split()[0] in targets for name in names)
-
-
-def may_write_record(result: Any, record_name: str) -> bool:
-    """`result` is an entry of the audit trail."""
-    return _has_overlap({record_name}, _list_targets(_parse_commands(result)))
-
-
-def _read_own_changes(client: Client, result: Any, targets: set[str]) -> list[Any]:
-    """An epoch has only the net effect of its commands, so no other of them may concern the same records."""
-    epoch, log_index = result["epoch"], result["log_index"]
-    changes = epochs.read_epochs(client, epoch, epoch)[0]["changes"]
-    changes = [change for change in changes if change["kind"] in RECORD_KINDS]
-    epochs.add_previous_items(client, changes, epoch - 1, epochs.DEFAULT_LOOKBACK)
-    results = epochs.list_epoch_results(client, epoch, 1)
-    for other in (entry for entry in results if entry["log_index"] != log_index):
-        other_targets = _list_targets(_parse_commands(other))
-        if _has_overlap(targets, other_targets) or _has_overlap(other_targets, targets):
-            raise UsageError(f"command {other['log_index']} may have changed the same records in epoch {epoch}")
-    if unknown_keys := [change["key"] for change in changes if "previous_item" not in change]:
-        raise UsageError(f"the retained history lacks the earlier value of {output.format_names(unknown_keys)}")
-    # An item has the current name of its pool, which the command may not have used, so the name is the last resort.
-    return [
-        change
-        for change in changes
-        if len(results) == 1
-        or (change["item"] or {}).get("version") == log_index
-        or _has_overlap({format_changed_name(change)}, targets)
-    ]
-
-
-def _select_differences(previous: Any, current: Any, names: str) -> dict[str, Any]:
-    """An empty string clears a field."""
-    return {
-        name: "" if previous[name] is None else previous[name]
-        for name in names.split()
-        if previous[name] != current[name]
-    }
-
-
-def _restore_daemon(previous: Any, current: Any, is_host_moved: bool) -> Iterator[dict[str, Any]]:
-    identity = {"id": previous["id"]}
-    if weight := _select_differences(previous, current, "weight"):
-        yield {"type": "daemon.reweight"} | identity | weight
-    if location := _select_differences(previous, current, "host device_class" + " rack" * (not is_host_moved)):
-        yield {"type": "daemon.update"} | identity | location
-    if previous["in"] != current["in"]:
-        yield {"type": "daemon.mark_in" if previous["in"] else "daemon.mark_out"} | identity
-
-
-def _restore_pool(previous: Any, current: Any) -> Iterator[dict[str, Any]]:
-    fields = _select_differences(previous, current, "size min_size pg_count quota_bytes failure_domain device_class")
-    fields |= {"min_size": previous["min_size"]} if "size" in fields else {}
-    update = {"type": "pool.update", "name": current["name"]}
-    if fields:
-        yield update | fields
-    if previous["name"] != current["name"]:
-        yield update | {"new_name": previous["name"]}
-
-
-def _write_record(kind: str, previous: Any, current: Any) -> Iterator[dict[str, Any]]:
-    command_type, names = _WRITE_COMMANDS[kind]
-    identity = select_identity(kind, previous)
-    fields = {name: previous[name] for name in names.split() if previous.get(name) is not None}
-    fields = {name: value for name, value in _UNRESTRICTED_VALUES.items() if (current or {}).get(name)} | fields
-    if kind == "client" and current is None and "owner" in previous:
-        fields["owner"] = previous["owner"]
-    if kind == "blocklist" and previous["expires_at_ms"]:
-        fields["ttl_seconds"] = max(1, math.ceil(previous["expires_at_ms"] / 1000 - time.time()))
-        # Otherwise the entry would keep the later expiry.
-        fields |= {"force": True} if current else {}
-    yield {"type": command_type} | identity | fields
-    if kind == "daemon" and not previous["mark_in_on_boot"]:
-        yield {"type": "daemon.mark_in" if previous["in"] else "daemon.mark_out"} | identity
-    if kind == "client" and previous.get("instance_ids") != (current or {}).get("instance_ids"):
-        assignment = {name: previous[name] for name in ["instance_ids"] if name in previous}
-        yield {"type": "client.assign" if assignment else "client.unassign"} | identity | assignment
-
-
-def _invert_change(change: Any, is_host_moved: bool) -> list[dict[str, Any]]:
-    kind, previous, current = change["kind"], change["previous_item"], change["item"]
-    if previous is None:
-        confirmation = {"confirm": current["name"]} if kind == "pool" else {}
-        commands = [{"type": RECORD_KINDS[kind].removal} | select_identity(kind, current) | confirmation]
-    elif kind == "pool":
-        commands = list(_restore_pool(previous, current))
-    elif kind == "daemon" and current is not None:
-        commands = list(_restore_daemon(previous, current, is_host_moved))
-    else:
-        commands = list(_write_record(kind, previous, current))
-    if commands:
-        commands[0]["if_version"] = current["version"] if current else 0
-    return commands
-
-
-def _get_order(change: Any) -> int:
-    """A pool or a daemon is restored before the records that refer to it, and deleted after them."""
-    is_container, is_deleted = change["kind"] in _CONTAINER_KINDS, change["previous_item"] is None
-    return (3 if is_deleted else 1) if is_container else (0 if is_deleted else 2)
-
-
-def _check_daemons_restorable(commands: list[Any], changes: list[Any]) -> None:
-    """No command restores `lost_epoch`, or the key of an existing daemon without declaring its disk empty."""
-    removed_ids = {command["id"] for command in commands if command["type"] == "daemon.remove"}
-    for change in changes:
-        previous = change["previous_item"]
-        if change["kind"] != "daemon" or previous is None or previous["id"] not in removed_ids:
-            continue
-        if change["item"] is not None:
-            raise UsageError(
-                f"a batch that removes and recreates daemon {previous['id']} cannot be undone: the old disk may be "
-                "gone; to use it again, replace the daemon with the old key"
-            )
-        if previous.get("lost_epoch"):
-            raise UsageError(
-                f"daemon.remove cannot be undone: no command restores the lost_epoch of daemon {previous['id']} "
-                f"({previous['lost_epoch']}), and its peers have already given up its data"
-            )
-
-
-def plan_undo(client: Client, log_index: int) -> list[Any]:
-    if (result := epochs.find_result(client, log_index)) is None:
-        message = f"the audit trail has no command with log index {log_index}"
-        raise NotFoundError({"error": {"code": "not_found", "message": message, "retryable": False}})
-    if result["status"] != "applied":
-        raise UsageError(f"command {log_index} was rejected, so it changed nothing")
-    if (commands := _parse_commands(result)) is None or result["principal"] == "@controller":
-        raise UsageError(f"command {log_index} is internal, or its body is trimmed or redacted")
-    for command in commands:
-        if reason := _IRREVERSIBLE_TYPES.get(command["type"]):
-            raise UsageError(f"{command['type']} cannot be undone: {reason}")
-    changes = _read_own_changes(client, result, _list_targets(commands))
-    changes = sorted((change for change in changes if not epochs.is_unchanged(change)), key=_get_order)
-    _check_daemons_restorable(commands, changes)
-    moved_hosts = {command["host"] for command in commands if command["type"] == "host.move"}
-    if moved_hosts and any(command["type"].startswith("daemon.") for command in commands):
-        raise UsageError(f"command {log_index} combines host.move with other changes of daemons")
-    previous_daemons = [change["previous_item"] for change in changes if change["kind"] == "daemon"]
-    racks = {daemon["host"]: daemon["rack"] for daemon in previous_daemons if daemon and daemon["host"] in moved_hosts}
-    plan = [{"type": "host.move", "host": host, "rack": rack, "if_version": log_index} for host, rack in racks.items()]
-    plan += [command for change in changes for command in _invert_change(change, bool(racks))]
-    if not plan:
-        raise UsageError(f"command {log_index} changed no record that a command can restore")
-    # The other commands use the current names of the pools.
-    return sorted(plan, key=lambda command: "new_name" in command)
+# These depend on the time of the run, on its options, or on the current names of the pools.
+_VARIABLE_FIELDS = ("ttl_seconds", "if_not_removed_after", "force", "pool", "pools")
 
 
 def _make_rejection(code: str, message: str) -> RejectedError:
     return RejectedError({"error": {"code": code, "message": message, "retryable": False}})
 
 
-def _check_pools_empty(client: Client, plan: list[Any]) -> None:
+def _has_booted_daemon(client: Client) -> bool:
+    daemons = client.read_list("/v1/daemons", {"consistency": "linearizable"})["items"]
+    return any(daemon["up_from_epoch"] for daemon in daemons)
+
+
+def _check_pools_empty(client: Client, commands: list[Any]) -> None:
     """The service refuses to delete a pool with grants, so no client can add data after this check."""
-    names = {command["name"] for command in plan if command["type"] == "pool.delete"}
-    if not names or not (usage := client.get_usage())["has_reports"]:
+    names = [command["name"] for command in commands if command["type"] == "pool.delete"]
+    if not names or not _has_booted_daemon(client):
         return
-    for pool in usage["pools"]:
-        if pool["name"] in names and (pool["used_bytes"] or pool["unreported_pg_count"]):
-            contents = f"holds {pool['used_bytes']} bytes" if pool["used_bytes"] else "has PGs without a status report"
+    for pool in client.get_usage()["pools"]:
+        if pool["name"] not in names:
+            continue
+        # The size of a PG that is not active is unknown.
+        if pool["used_bytes"] or any(pool.get(f"{state}_pg_count") for state in ("unreported", "inactive", "unplaced")):
+            contents = f"holds {pool['used_bytes']} bytes" if pool["used_bytes"] else "is not reported empty"
             message = f"undo would delete pool {pool['name']}, which {contents}; pass --force to proceed"
             raise _make_rejection("unsafe_change", message)
 
 
-def _check_no_later_command(client: Client, log_index: int, plan: list[Any]) -> int:
+def _list_written_names(client: Client, result: Any) -> set[str]:
+    """For a body that is redacted or trimmed, returns the records that its epoch has changed."""
+    if (commands := parse_commands(result)) is not None:
+        return list_targets(commands)
+    changes = epochs.read_epochs(client, result["epoch"], result["epoch"])[0]["changes"]
+    return {format_changed_name(change) for change in changes if change["kind"] in RECORD_KINDS}
+
+
+def _check_no_later_command(client: Client, log_index: int, commands: list[Any]) -> int:
     """Returns the last log index that it has checked.
 
     `if_version` misses a record that was created and deleted again, and a command that repeated the change.
     """
-    names = {name for name in _list_targets(plan) if name not in RECORD_KINDS}
+    names = {name for name in list_targets(commands) if name not in RECORD_KINDS}
     for result in epochs.iterate_results(client, log_index + 1):
         log_index = result["log_index"]
         if result["status"] != "applied" or result["principal"] in _CONTROLLER_PRINCIPALS:
             continue
-        if changed_names := names & _list_targets(_parse_commands(result)):
+        if changed_names := names & _list_written_names(client, result):
             description = output.format_names(sorted(changed_names))
             raise _make_rejection("version_mismatch", f"the later command {log_index} has set {description}")
     return log_index
 
 
+def _check_no_side_effect(client: Client, plan: UndoPlan) -> None:
+    """A restoration can delete dependent records that later commands have created, such as attributes and overrides."""
+    try:
+        # The guards judge the submission, so they are disabled here.
+        preview: Any = client.preview_command({"type": "batch", "commands": plan.commands, "force": True})
+    except RejectedError:
+        return  # The submission then records the rejection.
+    changes = preview["changes"]
+    other_changes = [change for change in changes if change["kind"] in RECORD_KINDS and change["key"] not in plan.keys]
+    names = [format_changed_name(change) if change["item"] else change["key"] for change in other_changes]
+    # A long list of changes is truncated.
+    if preview["change_count"] - len(changes) > len(plan.keys - {change["key"] for change in changes}):
+        names.append("records that the preview omits")
+    if names:
+        message = f"undo would also change {output.format_names(names)}; change or remove those records first"
+        raise _make_rejection("version_mismatch", message)
+
+
+def _check_plan(invocation: Invocation, plan: UndoPlan) -> None:
+    client, options = invocation.client, invocation.options
+    checked_index = _check_no_later_command(client, options.log_index, plan.commands)
+    for command in plan.commands:
+        if command["type"] in _CREDENTIAL_TYPES and command.get("if_version") == 0:
+            command["if_not_removed_after"] = checked_index
+    if not options.force:
+        _check_pools_empty(client, plan.commands)
+    # --force permits the deletion of a pool with all that it contains.
+    if not (options.force and any(command["type"] == "pool.delete" for command in plan.commands)):
+        _check_no_side_effect(client, plan)
+
+
+def _omit_variable_fields(commands: list[Any]) -> list[Any]:
+    return [{name: command[name] for name in command if name not in _VARIABLE_FIELDS} for command in commands]
+
+
+def _report_earlier_run(invocation: Invocation, plan: UndoPlan, result: Any) -> Any:
+    """`result` is the one that is recorded for --request-id."""
+    commands = writes.read_recorded_commands(invocation.client, writes.check_applied(result))
+    if _omit_variable_fields(commands) != _omit_variable_fields(plan.commands):
+        message = f"the request id is bound to another command, at log_index {result['log_index']}"
+        raise RefusedError({"error": {"code": "request_id_reused", "message": message, "retryable": False}})
+    return writes.wait_for_enforcement(invocation, writes.combine_commands(commands), result) | {"commands": commands}
+
+
 def undo_command(invocation: Invocation) -> Any:
     options = invocation.options
     plan = plan_undo(invocation.client, options.log_index)
-    if not options.force:
-        _check_pools_empty(invocation.client, plan)
+    if result := writes.find_earlier_result(invocation):
+        return _report_earlier_run(invocation, plan, result)
     if not options.dry_run:
-        descriptions = [json.dumps({key: command[key] for key in command if key != "if_version"}) for command in plan]
-        writes.confirm_action(invocation, f"undo {options.log_index} sends {output.format_names(descriptions)}")
+        summaries = [{key: command[key] for key in command if key != "if_version"} for command in plan.commands]
+        description = output.format_names([json.dumps(summary) for summary in summaries])
+        writes.confirm_action(invocation, f"undo {options.log_index} sends {description}")
         options.yes = True
-    # After the confirmation, which can take any time.
-    checked_index = _check_no_later_command(invocation.client, options.log_index, plan)
-    for command in plan:
-        if command["type"] in _CREDENTIAL_TYPES and command.get("if_version") == 0:
-            command["if_not_removed_after"] = checked_index
-    return writes.submit_and_wait(invocation, writes.combine_commands(plan)) | {"commands": plan}
+    try:
+        # After the confirmation, which can take any time.
+        _check_plan(invocation, plan)
+    except RejectedError:
+        if options.dry_run or not options.request_id:
+            raise
+        # An earlier run's request may be in flight, so only the log can make the rejection final.
+        result = invocation.client.cancel_command(invocation.begin_write())
+        if result["status"] == "rejected":
+            raise
+        return _report_earlier_run(invocation, plan, result)
+    return writes.submit_and_wait(invocation, writes.combine_commands(plan.commands)) | {"commands": plan.commands}

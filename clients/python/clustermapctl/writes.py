@@ -7,12 +7,15 @@ import sys
 from collections.abc import Sequence
 from typing import Any
 
-from clustermap import BarrierTimeoutError, RefusedError, RejectedError, RequestError, UnknownOutcomeError
-from clustermapctl import output
+from clustermap import BarrierTimeoutError, Client, NotFoundError, RefusedError, RejectedError, RequestError
+from clustermap import UnknownOutcomeError
+from clustermap.transport import quote_segment
+from clustermapctl import epochs, output
 from clustermapctl.command_files import flatten_commands, locate_errors, read_commands
 from clustermapctl.fence_targets import list_unknown_targets
 from clustermapctl.keys import write_private_file
 from clustermapctl.operation import EXIT_UNKNOWN_TARGET, Invocation, UsageError
+from clustermapctl.undo_plan import parse_commands
 
 _TOKEN_BYTE_COUNT = 32
 
@@ -56,7 +59,26 @@ def build_command(invocation: Invocation, **fields: Any) -> dict[str, Any]:
 
 
 def submit_and_wait(invocation: Invocation, command: Any) -> Any:
-    result = submit_command(invocation, command)
+    return wait_for_enforcement(invocation, command, submit_command(invocation, command))
+
+
+def find_earlier_result(invocation: Invocation) -> Any:
+    """Returns the result that is recorded for --request-id, or None."""
+    if invocation.options.dry_run or not (request_id := invocation.options.request_id):
+        return None
+    try:
+        return invocation.client.read_json(f"/v1/commands/{quote_segment(request_id)}", {"consistency": "linearizable"})
+    except NotFoundError:
+        return None
+
+
+def read_recorded_commands(client: Client, result: Any) -> list[Any]:
+    """Returns the commands of `result`, or none if its body is trimmed or redacted."""
+    return parse_commands(epochs.find_result(client, result["log_index"])) or []
+
+
+def wait_for_enforcement(invocation: Invocation, command: Any, result: Any) -> Any:
+    """With --wait, adds the barrier of the applied `command` to its `result`."""
     if not invocation.options.wait or invocation.options.dry_run:
         return result
     epoch = result["epoch"]
@@ -165,15 +187,15 @@ def run_cluster_operation(invocation: Invocation) -> Any:
 
 
 def get_result(invocation: Invocation) -> Any:
-    return _check_applied(invocation.client.get_result(invocation.options.request_id))
+    return check_applied(invocation.client.get_result(invocation.options.request_id))
 
 
 def cancel_command(invocation: Invocation) -> Any:
     invocation.recovery_hint = "the command is not known to be cancelled; repeat the cancellation"
-    return _check_applied(invocation.client.cancel_command(invocation.options.request_id))
+    return check_applied(invocation.client.cancel_command(invocation.options.request_id))
 
 
-def _check_applied(result: Any) -> Any:
+def check_applied(result: Any) -> Any:
     if result["status"] == "rejected":
         raise RejectedError(result)
     return result

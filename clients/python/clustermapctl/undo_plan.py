@@ -1,0 +1,257 @@
+"""Derives the ordinary commands that revert one command."""
+
+import json
+import math
+import time
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+from clustermap import Client, NotFoundError
+from clustermapctl import epochs, output
+from clustermapctl.command_files import flatten_commands
+from clustermapctl.operation import UsageError
+from clustermapctl.record_names import RECORD_KINDS, format_changed_name, format_record_name, select_identity
+
+# The kinds of which a command may write records that it does not name.
+_AFFECTED_KINDS = {
+    "daemon.remove": {"override", "attribute", "flag"},
+    "daemon.update": {"override", "attribute", "flag"},
+    "host.move": {"daemon", "override", "flag"},
+    "pool.update": {"pool", "override"},
+    "pool.delete": {"client", "override", "attribute"},
+    "pool.revoke_grants": {"client"},
+}
+# These write no daemon's record, despite their names.
+_UNRELATED_TYPES = ("daemon.confirm_alive", "daemon.set_source")
+_IRREVERSIBLE_TYPES = {
+    "daemon.mark_down": "only its next boot marks a daemon up",
+    "daemon.mark_lost": "its peers have already given up its data",
+    "daemon.replace": "the old disk may be gone; to use it again, replace the daemon with the old key",
+    "feature.require": "subscribers may already rely on the feature",
+    "pool.delete": "daemons may already have deleted the pool's objects",
+    "token.create": "the history has no tokens; use `token revoke`",
+    "token.rotate": "the history has no tokens; rotate it again",
+    "token.revoke": "the history has no tokens; use `token create`",
+}
+# The command that writes a whole record, and the fields of the item that it takes besides the identity.
+_WRITE_COMMANDS = {
+    "agent": ("agent.add", "public_key rack"),
+    "attribute": ("attribute.set", "value"),
+    "blocklist": ("blocklist.add", ""),
+    "client": ("client.grant", "public_keys pools sections"),
+    "daemon": ("daemon.create", "host rack weight device_class public_key"),
+    "flag": ("flag.set", ""),
+    "override": ("override.set", "daemons"),
+    "relay": ("relay.add", "address rack"),
+}
+_CONTAINER_KINDS = ("daemon", "pool")
+# A command that omits one of these fields keeps its value.
+_UNRESTRICTED_VALUES = {"sections": ["topology", "pools", "access"], "rack": ""}
+
+
+class UndoPlan(NamedTuple):
+    """`keys` are those of the records that `commands` restore."""
+
+    commands: list[Any]
+    keys: set[str]
+
+
+def parse_commands(result: Any) -> list[Any] | None:
+    """Returns None if the body is trimmed or redacted."""
+    try:
+        return list(flatten_commands([json.loads(result["body"])]))
+    except (ValueError, KeyError, TypeError):
+        return None
+
+
+def list_targets(commands: list[Any] | None) -> set[str]:
+    """Returns the names of the records that `commands` may write. A bare kind stands for all of its records."""
+    if commands is None:
+        return set(RECORD_KINDS)
+    targets: set[str] = set()
+    for command in commands:
+        if command["type"] in _UNRELATED_TYPES:
+            continue
+        kind = command["type"].partition(".")[0]
+        if kind == "maintenance":
+            kind, command = "flag", command | {"flag": "noout"}
+        targets |= {format_record_name(kind, command)} if kind in RECORD_KINDS else set()
+        targets |= _AFFECTED_KINDS.get(command["type"], set())
+    return targets
+
+
+def _has_overlap(names: set[str], targets: set[str]) -> bool:
+    return any(name in targets or name.split()[0] in targets for name in names)
+
+
+def may_write_record(result: Any, record_name: str) -> bool:
+    """`result` is an entry of the audit trail."""
+    return _has_overlap({record_name}, list_targets(parse_commands(result)))
+
+
+def _read_own_changes(client: Client, result: Any, targets: set[str]) -> list[Any]:
+    """An epoch has only the net effect of its commands, so no other of them may concern the same records."""
+    epoch, log_index = result["epoch"], result["log_index"]
+    changes = epochs.read_epochs(client, epoch, epoch)[0]["changes"]
+    changes = [change for change in changes if change["kind"] in RECORD_KINDS]
+    epochs.add_previous_items(client, changes, epoch - 1, epochs.DEFAULT_LOOKBACK)
+    results = epochs.list_epoch_results(client, epoch, 1)
+    for other in (entry for entry in results if entry["log_index"] != log_index):
+        other_targets = list_targets(parse_commands(other))
+        if _has_overlap(targets, other_targets) or _has_overlap(other_targets, targets):
+            raise UsageError(f"command {other['log_index']} may have changed the same records in epoch {epoch}")
+    if unknown_keys := [change["key"] for change in changes if "previous_item" not in change]:
+        raise UsageError(f"the retained history lacks the earlier value of {output.format_names(unknown_keys)}")
+    # An item has the current name of its pool, which the command may not have used, so the name is the last resort.
+    return [
+        change
+        for change in changes
+        if (change["item"] or {}).get("version") == log_index
+        or (change["item"] is None and (len(results) == 1 or _has_overlap({format_changed_name(change)}, targets)))
+    ]
+
+
+def _select_differences(previous: Any, current: Any, names: str) -> dict[str, Any]:
+    """An empty string clears a field."""
+    return {
+        name: "" if previous[name] is None else previous[name]
+        for name in names.split()
+        if previous[name] != current[name]
+    }
+
+
+def _restore_daemon(previous: Any, current: Any, is_host_moved: bool) -> Iterator[dict[str, Any]]:
+    identity = {"id": previous["id"]}
+    if weight := _select_differences(previous, current, "weight"):
+        yield {"type": "daemon.reweight"} | identity | weight
+    if location := _select_differences(previous, current, "host device_class" + " rack" * (not is_host_moved)):
+        yield {"type": "daemon.update"} | identity | location
+    if previous["in"] != current["in"]:
+        yield {"type": "daemon.mark_in" if previous["in"] else "daemon.mark_out"} | identity
+
+
+def _restore_pool(previous: Any, current: Any) -> Iterator[dict[str, Any]]:
+    fields = _select_differences(previous, current, "size min_size pg_count quota_bytes failure_domain device_class")
+    fields |= {"min_size": previous["min_size"]} if "size" in fields else {}
+    update = {"type": "pool.update", "name": current["name"]}
+    if fields:
+        yield update | fields
+    if previous["name"] != current["name"]:
+        yield update | {"new_name": previous["name"]}
+
+
+def _write_record(kind: str, previous: Any, current: Any) -> Iterator[dict[str, Any]]:
+    command_type, names = _WRITE_COMMANDS[kind]
+    identity = select_identity(kind, previous)
+    fields = {name: previous[name] for name in names.split() if previous.get(name) is not None}
+    fields = {name: value for name, value in _UNRESTRICTED_VALUES.items() if (current or {}).get(name)} | fields
+    if kind == "client" and previous.get("owner") != (current or {}).get("owner") and "owner" in previous:
+        fields["owner"] = previous["owner"]
+    if kind == "blocklist" and previous["expires_at_ms"]:
+        fields["ttl_seconds"] = max(1, math.ceil(previous["expires_at_ms"] / 1000 - time.time()))
+        # Otherwise the entry would keep the later expiry.
+        fields |= {"force": True} if current else {}
+    yield {"type": command_type} | identity | fields
+    if kind == "daemon" and (previous["in"] or not previous["mark_in_on_boot"]):
+        yield {"type": "daemon.mark_in" if previous["in"] else "daemon.mark_out"} | identity
+    if kind == "client" and previous.get("instance_ids") != (current or {}).get("instance_ids"):
+        assignment = {name: previous[name] for name in ["instance_ids"] if name in previous}
+        yield {"type": "client.assign" if assignment else "client.unassign"} | identity | assignment
+
+
+def _restore_flag(previous: Any, current: Any) -> Iterator[dict[str, Any]]:
+    """flag.set neither starts nor ends a maintenance."""
+    if previous.get("maintenance"):
+        yield {"type": "maintenance.enter", "scope": previous["scope"]}
+        return
+    if current is not None:
+        yield {"type": "maintenance.exit", "scope": previous["scope"]}
+    yield from _write_record("flag", previous, current)
+
+
+def _invert_change(change: Any, is_host_moved: bool) -> list[dict[str, Any]]:
+    kind, previous, current = change["kind"], change["previous_item"], change["item"]
+    if previous is None:
+        confirmation = {"confirm": current["name"]} if kind == "pool" else {}
+        commands = [{"type": RECORD_KINDS[kind].removal} | select_identity(kind, current) | confirmation]
+    elif kind == "pool":
+        commands = list(_restore_pool(previous, current))
+    elif kind == "flag":
+        commands = list(_restore_flag(previous, current))
+    elif kind == "daemon" and current is not None:
+        commands = list(_restore_daemon(previous, current, is_host_moved))
+    else:
+        commands = list(_write_record(kind, previous, current))
+    if commands:
+        commands[0]["if_version"] = current["version"] if current else 0
+    return commands
+
+
+def _get_order(change: Any) -> int:
+    """A pool or a daemon is restored before the records that refer to it, and deleted after them."""
+    is_container, is_deleted = change["kind"] in _CONTAINER_KINDS, change["previous_item"] is None
+    return (3 if is_deleted else 1) if is_container else (0 if is_deleted else 2)
+
+
+def _check_daemons_restorable(commands: list[Any], changes: list[Any]) -> None:
+    """No command restores `lost_epoch`, or the key of an existing daemon without declaring its disk empty."""
+    removed_ids = {command["id"] for command in commands if command["type"] == "daemon.remove"}
+    for change in changes:
+        previous = change["previous_item"]
+        if change["kind"] != "daemon" or previous is None or previous["id"] not in removed_ids:
+            continue
+        if change["item"] is not None:
+            raise UsageError(
+                f"a batch that removes and recreates daemon {previous['id']} cannot be undone: the old disk may be "
+                "gone; to use it again, replace the daemon with the old key"
+            )
+        if previous.get("lost_epoch"):
+            raise UsageError(
+                f"daemon.remove cannot be undone: no command restores the lost_epoch of daemon {previous['id']} "
+                f"({previous['lost_epoch']}), and its peers have already given up its data"
+            )
+
+
+def _describe_irreversible_change(kind: str, previous: Any, current: Any) -> str | None:
+    if kind == "daemon" and previous["mark_in_on_boot"] and not previous["in"] and not current["mark_in_on_boot"]:
+        return "no command makes its next boot mark it in again; use `daemon mark-out` or `daemon mark-in`"
+    if kind == "client" and "owner" in current and "owner" not in previous:
+        return "no command removes its owner; use `client revoke` and `client grant`"
+    if kind == "pool" and previous.get("placement_pg_count") != current.get("placement_pg_count"):
+        return "no command reverts a split"
+    return None
+
+
+def _check_fields_restorable(changes: list[Any]) -> None:
+    for change in changes:
+        previous, current = change["previous_item"], change["item"]
+        if previous and current and (reason := _describe_irreversible_change(change["kind"], previous, current)):
+            raise UsageError(f"{format_changed_name(change)} cannot be restored: {reason}")
+
+
+def plan_undo(client: Client, log_index: int) -> UndoPlan:
+    if (result := epochs.find_result(client, log_index)) is None:
+        message = f"the audit trail has no command with log index {log_index}"
+        raise NotFoundError({"error": {"code": "not_found", "message": message, "retryable": False}})
+    if result["status"] != "applied":
+        raise UsageError(f"command {log_index} was rejected, so it changed nothing")
+    if (commands := parse_commands(result)) is None or result["principal"] == "@controller":
+        raise UsageError(f"command {log_index} is internal, or its body is trimmed or redacted")
+    for command in commands:
+        if reason := _IRREVERSIBLE_TYPES.get(command["type"]):
+            raise UsageError(f"{command['type']} cannot be undone: {reason}")
+    changes = _read_own_changes(client, result, list_targets(commands))
+    changes = sorted((change for change in changes if not epochs.is_unchanged(change)), key=_get_order)
+    _check_daemons_restorable(commands, changes)
+    _check_fields_restorable(changes)
+    moved_hosts = {command["host"] for command in commands if command["type"] == "host.move"}
+    if moved_hosts and any(command["type"].startswith("daemon.") for command in commands):
+        raise UsageError(f"command {log_index} combines host.move with other changes of daemons")
+    previous_daemons = [change["previous_item"] for change in changes if change["kind"] == "daemon"]
+    racks = {daemon["host"]: daemon["rack"] for daemon in previous_daemons if daemon and daemon["host"] in moved_hosts}
+    plan = [{"type": "host.move", "host": host, "rack": rack, "if_version": log_index} for host, rack in racks.items()]
+    plan += [command for change in changes for command in _invert_change(change, bool(racks))]
+    if not plan:
+        raise UsageError(f"command {log_index} changed no record that a command can restore")
+    # The other commands use the current names of the pools.
+    return UndoPlan(sorted(plan, key=lambda command: "new_name" in command), {change["key"] for change in changes})

@@ -1,0 +1,132 @@
+"""`clustermapctl undo` reverts exactly its command or fails, and its exit code matches the log."""
+
+import json
+
+import pytest
+
+from clustermap import Client
+from clustermapctl import undo_plan
+from harness.clustermapctl import Clustermapctl
+from harness.subscribers import boot_daemon, connect_daemon
+from harness.tokens import create_token, hash_token
+
+
+@pytest.fixture(scope="module")
+def ctl(open_cluster):
+    with open_cluster(member_count=1) as cluster:
+        tool = Clustermapctl(cluster)
+        tool.run_command("key generate key.pem")
+        rows = "".join(f"{index},host{index},rack0,1\n" for index in range(8))
+        tool.run_command("import -", input_text="id,host,rack,weight\n" + rows)
+        tool.run_command("pool create volumes --pg-count 8 --size 2")
+        for name in ("first", "second"):
+            create_token(cluster, name, "orchestrator")
+        yield tool
+
+
+def apply_alone(ctl, command, **options):
+    """Returns the log index. A read waits for the seal of the earlier commands, so the epoch has no other."""
+    ctl.cluster.members[0].get("/v1/flags?consistency=linearizable")
+    return ctl.get_json(command, **options)["log_index"]
+
+
+def list_flags(ctl):
+    return [item | {"version": 0} for item in ctl.get_json("flag list")["items"]]
+
+
+def test_pool_without_status_reports_is_kept(create_cluster):
+    ctl = Clustermapctl(create_cluster(member_count=1))
+    member = ctl.cluster.members[0]
+    connection = connect_daemon(member, 0)
+    boot_daemon(member, connection, 0)
+    log_index = apply_alone(ctl, "pool create volumes --pg-count 8 --size 2")
+    assert "not reported empty" in ctl.run_command(f"undo {log_index} --yes", 4).stderr
+    ctl.run_command("pool show volumes")
+    ctl.run_command(f"undo {log_index} --yes --force")
+    ctl.run_command("pool show volumes", 7)
+    connection.close()
+
+
+@pytest.mark.parametrize(
+    "earlier_command, command, exit_code",
+    [
+        ("maintenance enter host:host0", "maintenance exit host:host0", 0),
+        ("maintenance enter host:host1", "flag unset noout host:host1", 0),
+        ("flag set noout host:host2", "maintenance enter host:host2", 0),
+        ("maintenance enter host:host3", "flag set noout host:host3", 2),
+    ],
+)
+def test_maintenance_is_restored(ctl, earlier_command, command, exit_code):
+    apply_alone(ctl, earlier_command)
+    expected_flags = list_flags(ctl)
+    ctl.run_command(f"undo {apply_alone(ctl, command)} --yes", exit_code)
+    assert list_flags(ctl) == expected_flags
+
+
+def test_history_attributes_a_deleted_flag_to_the_end_of_a_maintenance():
+    result = {"body": json.dumps({"type": "maintenance.exit", "scope": "host:a"})}
+    assert undo_plan.may_write_record(result, "flag noout host:a")
+
+
+def test_owner_is_restored(ctl):
+    grant = "client grant owned --public-key key.pem --pool volumes:"
+    apply_alone(ctl, f"{grant}r")
+    log_index = apply_alone(ctl, f"{grant}rw --owner first")
+    assert "no command removes its owner" in ctl.run_command(f"undo {log_index} --yes", 2).stderr
+    ctl.run_command(f"undo {apply_alone(ctl, f'{grant}r --owner second')} --yes")
+    item = ctl.get_json("client show owned")["item"]
+    assert (item["owner"], item["pools"]) == ("first", {"volumes": "rw"})
+
+
+def test_mark_in_on_boot_is_not_dropped(ctl):
+    log_index = apply_alone(ctl, "daemon mark-in 4")
+    assert "next boot" in ctl.run_command(f"undo {log_index} --yes", 2).stderr
+
+
+def test_later_dependent_record_is_kept(ctl):
+    log_index = apply_alone(ctl, "daemon create 20 --host new --rack rack0 --weight 1")
+    apply_alone(ctl, "attribute set daemon:20 serial 7")
+    assert "would also change" in ctl.run_command(f"undo {log_index} --yes", 4).stderr
+    ctl.run_command("attribute remove daemon:20 serial")
+    ctl.run_command(f"undo {log_index} --yes")
+
+
+def test_later_command_with_a_redacted_body_is_noticed(ctl):
+    environment = {"CLUSTERMAP_TOKEN": create_token(ctl.cluster, "operator", "operator")}
+    apply_alone(ctl, "attribute set cluster redacted 1")
+    log_index = apply_alone(ctl, "attribute remove cluster redacted")
+    attribute = {"scope": "cluster", "key": "redacted"}
+    commands = [attribute | {"type": "attribute.set", "value": "2"}, attribute | {"type": "attribute.remove"}]
+    for index, command in enumerate(commands):
+        token = {"type": "token.create", "name": f"t{index}", "role": "reader", "token_sha256": hash_token(str(index))}
+        apply_alone(ctl, "command submit -", input_text=json.dumps([command, token]))
+    assert "the later command" in ctl.run_command(f"undo {log_index} --yes", 4, env=environment).stderr
+    # Another record is not affected by a redacted command.
+    log_index = apply_alone(ctl, "attribute set cluster unrelated 1")
+    apply_alone(ctl, "attribute set cluster next_epoch 0")
+    apply_alone(ctl, "token rotate t0 --yes")
+    ctl.run_command(f"undo {log_index} --yes", env=environment)
+
+
+def test_repetition_returns_the_recorded_result(ctl):
+    other_index = apply_alone(ctl, "blocklist add 192.0.2.1 --ttl 1h")
+    log_index = apply_alone(ctl, "blocklist remove 192.0.2.1")
+    result = ctl.get_json(f"undo {log_index} --yes --request-id repeated")
+    assert ctl.get_json(f"undo {log_index} --yes --request-id repeated") == result
+    assert "request_id_reused" in ctl.run_command(f"undo {other_index} --yes --request-id repeated", 3).stderr
+
+
+def test_rejection_by_a_local_check_is_final(ctl):
+    log_index = apply_alone(ctl, "blocklist add 192.0.2.2")
+    with Client(ctl.cluster.client_config_file) as client:
+        (delayed_command,) = undo_plan.plan_undo(client, log_index).commands
+    apply_alone(ctl, "attribute set cluster next_epoch 1")
+    apply_alone(ctl, "blocklist add 192.0.2.2")
+    ctl.run_command(f"undo {log_index} --yes --request-id delayed", 4)
+    assert ctl.cluster.resolve_command(delayed_command, "delayed").json["status"] == "rejected"
+
+
+def test_repeated_removal_of_a_host_returns_the_recorded_result(ctl):
+    command = "daemon remove --host host7 --yes --request-id removal"
+    assert ctl.get_json(command) == ctl.get_json(command)
+    ctl.run_command("daemon remove --host host7 --yes --request-id other", 2)
