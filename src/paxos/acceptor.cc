@@ -69,10 +69,14 @@ void Acceptor::fill_header(pb::PaxosMessage& message) const {
   message.set_promised_ballot(get_promised_ballot());
   *message.mutable_last_position() = log_.get_last_position();
   *message.mutable_commit_position() = log_.get_position(get_commit_index());
+  message.set_lost_data(has_lost_data());
+  fill_marks(message);
+}
+
+void Acceptor::fill_marks(pb::PaxosMessage& message) const {
   *message.mutable_marks() = state_.peer_marks();
   *message.add_marks() = durable_.mark;
   *message.mutable_replaced_marks() = state_.replaced_marks();
-  message.set_lost_data(has_lost_data());
 }
 
 void Acceptor::raise_promise(Ballot ballot) {

@@ -46,6 +46,7 @@ class Acceptor {
   size_t get_unsynced_bytes() const { return appended_bytes_ - durable_.appended_bytes; }
   // Fills the fields that describe the sender, except `recovering`.
   void fill_header(pb::PaxosMessage& message) const;
+  void fill_marks(pb::PaxosMessage& message) const;
 
   void raise_promise(Ballot ballot);
   void advance_commit_index(LogIndex index);

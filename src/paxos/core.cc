@@ -336,4 +336,11 @@ PeerStatus Core::get_peer_status(MemberId peer_id) const {
           peer->second.last_position.index()};
 }
 
+pb::PaxosMessage Core::make_mark_notice() const {
+  pb::PaxosMessage message;
+  message.set_recovering(true);
+  context_.acceptor.fill_marks(message);
+  return message;
+}
+
 }  // namespace clustermap::paxos

@@ -106,6 +106,8 @@ class Core {
   // The other members to keep connections to.
   std::vector<pb::PaxosMember> get_peers() const { return context_.get_peers(); }
   PeerStatus get_peer_status(MemberId peer_id) const;
+  // A message without a vote or a log position, from which an old copy of a member learns that its disk is outdated.
+  pb::PaxosMessage make_mark_notice() const;
 
  private:
   struct Halted {};

@@ -49,7 +49,8 @@ systemctl() {
   case ${*:1:$#-1} in
     enable) ;;
     start | 'enable --now') start_unit "${!#}" ;;
-    stop | 'disable --now') stop_unit ;;
+    stop) stop_unit ;;
+    'disable --now') [[ ! -e pid ]] || stop_unit ;;
     restart) { [[ ! -e pid ]] || stop_unit; } && start_unit "$2" ;;
     *) return 2 ;;
   esac

@@ -157,9 +157,11 @@ def test_all_members_move_at_once(site):
     site.run_script(*(f"ssh {site.hosts[member_id]} systemctl stop clustermap-member" for member_id in new_hosts))
     for member_id, host in new_hosts.items():
         shutil.copytree(site.get_state_directory(site.hosts[member_id]), site.get_state_directory(host), symlinks=True)
+    source_hosts = [site.hosts[member_id] for member_id in new_hosts]
     site.hosts = new_hosts
     variables = {"hosts": site.format_hosts(*new_hosts), "relay_hosts": f"([edge1]={site.relay_host})"}
-    site.run_runbook("move-member", moved_ids="(1 2 3 4 5)", **variables)
+    site.run_runbook("move-member", moved_ids="(1 2 3 4 5)", source_hosts=f"({' '.join(source_hosts)})", **variables)
+    assert not any((site.get_state_directory(host) / "member/identity.pem").exists() for host in source_hosts)
 
     addresses = [f"{host}:{site.port}" for host in new_hosts.values()]
     assert site.list_values("member", "address") == addresses

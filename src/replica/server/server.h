@@ -1,5 +1,6 @@
 #pragma once
 
+#include "replica/server/old_copy_notifier.h"
 #include "replica/server/revocations.h"
 #include "replica/server/role_service.h"
 #include "store/disk_database.h"
@@ -63,6 +64,7 @@ class Server final : private Host {
   const PeerCheck check_peer_ = std::bind_front(&Revocations::check_peer, &revocations_);
   WorkerClient worker_;
   PeerNetwork peers_;
+  OldCopyNotifier old_copy_notifier_{loop_, tls_context_, config_, node_.get_core(), check_peer_};
   RoleService roles_;
   HandshakeListener listener_;
   net::Timer tick_timer_{loop_};

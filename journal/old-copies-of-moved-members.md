@@ -1,0 +1,36 @@
+# The sources of moved members started again
+
+Found by a model that tested the operator's tools.
+
+## How it showed
+
+Members were moved by copy as the runbook said, and three source machines rebooted. After a move of all five, the old
+copies formed a quorum and acknowledged writes that the moved cluster never saw. After moves of one member at a time,
+they left the moved cluster in `data_lost`, even after they had stopped.
+
+## Cause
+
+Nothing retired the source: its unit stayed enabled, its store was intact, and peers accepted its key. An old copy that
+reached the cluster recovered in a higher incarnation, which its successor took as proof of its own rollback.
+
+## Fix
+
+1. The runbook disables the source's unit and deletes its key. Only this is certain: old copies that reach no successor
+   have the state of a cluster that was merely stopped, and a restarted majority must take writes.
+2. `move-member` denies the old key, so no message of an old copy reaches a running member.
+3. It also records the old address. Members connect to it five times a second, and send a denied member there their
+   progress marks. The copy finds its disk outdated, stores that, and neither votes nor serves. It cannot recover, because
+   its peers refuse it or are outdated too. A bare majority waits 2 s, which is longer than that takes; all old copies
+   that start at the same moment do not wait, and may vote for a fraction of a second.
+
+A member could instead stop voting when a peer refuses its key. One wrong line in one member's `denied_keys.txt` would then
+stop another member. Marks affect only a disk that really has a successor, and release 0.4 understands them.
+
+## Cost
+
+The connection attempts, until the operator deletes the address. `move-member` needs the member's `identity.pem` in the
+cluster directory.
+
+## Tests
+
+`tests/integration/test_moved_members.py` fails on 0.4.0 in all three cases. `test_all_members_move_at_once` runs the runbook.

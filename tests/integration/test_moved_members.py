@@ -1,0 +1,70 @@
+"""The machines from which members were copied start again, although the runbook disables them."""
+
+import copy
+import shutil
+
+import pytest
+
+from harness import wait_until
+from harness.cluster import MEMBER_PORT_COUNT
+from harness.replica_connection import (
+    create_daemons,
+    list_daemon_ids,
+    make_daemon_command,
+    read_replica_status,
+    wait_for_warning,
+)
+
+SUSPECT_FIELD = "suspect=true"
+
+
+def move_by_copy(cluster, members):
+    """Returns the stopped sources, which the cluster kills at its end."""
+    sources = []
+    for member in members:
+        member.terminate()
+        source = copy.copy(member)
+        source.directory = member.directory.rename(cluster.directory / f"source-{member.id}")
+        source.config_file = source.directory / "config.toml"
+        source.log_file = source.directory.with_suffix(".log")
+        shutil.copytree(source.directory, member.directory, ignore=shutil.ignore_patterns("run"))
+        sources.append(source)
+    cluster.relays += sources
+    for member in members:
+        member.port = cluster.ports.allocate_ports(MEMBER_PORT_COUNT)
+        member.https_port, member.address = member.port + 1, f"127.0.0.1:{member.port}"
+        options = ["--id", str(member.id), "--address", member.address]
+        cluster.run_program("move-member", "--dir", cluster.directory, *options)
+    leader = cluster.start()
+    for member in members:
+        target, body = f"/v1/members/{member.id}", {"address": member.address}
+        wait_until(lambda: leader.send_request("POST", target, body).status == 200, f"the update of member {member.id}")
+    return sources
+
+
+@pytest.mark.parametrize("groups", [[[0, 1, 2]], [[0, 1]], [[0], [1]]], ids=["all", "majority", "one_at_a_time"])
+def test_old_copies_neither_serve_nor_disturb_their_successors(create_cluster, groups):
+    cluster = create_cluster(member_count=3)
+    create_daemons(cluster, [0])
+    cluster.wait_for_convergence()
+    sources = [source for group in groups for source in move_by_copy(cluster, [cluster.members[i] for i in group])][:2]
+    create_daemons(cluster, [1])
+    log_sizes = [member.log_file.stat().st_size for member in cluster.members]
+
+    for source in sources:
+        source.start()
+    for source in sources:
+        wait_for_warning(source, "disk_suspect")
+        assert wait_until(lambda: source.send_command(make_daemon_command(9)), "an answer").status == 503
+    create_daemons(cluster, [2])
+    cluster.wait_for_convergence()
+    for member, log_size in zip(cluster.members, log_sizes):
+        assert list_daemon_ids(member) == [0, 1, 2]
+        log = member.log_file.read_text()
+        assert SUSPECT_FIELD in log[:log_size] and SUSPECT_FIELD not in log[log_size:]
+
+    # The old copies remember it without their successors.
+    cluster.kill_nodes([*cluster.members, *sources])
+    for source in sources:
+        source.start()
+        assert wait_until(lambda: read_replica_status(source), "a status").suspect
