@@ -26,6 +26,31 @@ void Heartbeats::record_epoch(Epoch epoch) {
   }
 }
 
+// A process that is cut off from the map service learns only from its peers that barriers no longer wait for it.
+Json Heartbeats::handle_request(const Json& request) const {
+  const ClusterMap map = client_.get_map();
+  const auto sender = map.find_daemon_details(request.at("sender_id"));
+  const bool is_stopped = !sender || request.at("instance_id") != sender->instance_id ||
+                          (!sender->is_up && sender->lost_epoch >= sender->up_from_epoch);
+  return {{"epoch", map.get_epoch()}, {"is_sender_stopped", is_stopped}};
+}
+
+// A peer with an earlier map may not know this process yet, but its epoch then has no effect.
+Epoch Heartbeats::send_heartbeat(const ClusterMap& map, DaemonId peer_id) {
+  const Json request{{"type", "heartbeat"}, {"sender_id", own_id_}, {"instance_id", client_.get_instance_id()}};
+  const Json response = call_daemon(map, peer_id, request, kProbeInterval);
+  const Epoch epoch = response.at("epoch");
+  const std::lock_guard lock(mutex_);
+  if (response.at("is_sender_stopped")) stopped_epoch_ = std::max(stopped_epoch_, epoch);
+  return epoch;
+}
+
+void Heartbeats::check_not_declared_stopped() const {
+  const std::lock_guard lock(mutex_);
+  if (client_.get_map().get_epoch() >= stopped_epoch_) return;
+  throw std::runtime_error("epoch " + std::to_string(stopped_epoch_) + " declares this process stopped");
+}
+
 // Without quorum a peer may have no source for the epoch, and a report would outlast the outage.
 Duration Heartbeats::measure_lag(Epoch peer_epoch, Duration time) {
   const std::lock_guard lock(mutex_);
@@ -45,10 +70,9 @@ void Heartbeats::probe_peer(const std::stop_token& stop_token, DaemonId peer_id)
     if (const auto peer = map.find_daemon(peer_id); peer && peer->is_up) {
       if (std::exchange(up_from_epoch, peer->up_from_epoch) != peer->up_from_epoch) failure_count = 0;
       try {
-        const Json epoch = call_daemon(map, peer_id, {{"type", "heartbeat"}, {"sender_id", own_id_}}, kProbeInterval);
-        lag = measure_lag(epoch, start_time);
+        lag = measure_lag(send_heartbeat(map, peer_id), start_time);
         failure_count = 0;
-      } catch (const std::runtime_error&) {
+      } catch (const std::exception&) {
         ++failure_count;
       }
       const bool was_reported = std::exchange(is_reported, failure_count >= kMaxFailureCount || lag >= kMaxLag);

@@ -16,15 +16,20 @@ class Heartbeats {
 
   void update_peers(const ClusterMap& map);
   void record_epoch(Epoch epoch);
+  Json handle_request(const Json& request) const;
+  // Throws if a peer's map declares this process stopped, until this daemon has that map.
+  void check_not_declared_stopped() const;
 
  private:
   void probe_peer(const std::stop_token& stop_token, DaemonId peer_id);
+  Epoch send_heartbeat(const ClusterMap& map, DaemonId peer_id);
   // Returns how long before `time` this daemon, fresh throughout, had an epoch after `peer_epoch`.
   Duration measure_lag(Epoch peer_epoch, Duration time);
 
   clustermap::Client& client_;
   DaemonId own_id_;
-  std::mutex mutex_;  // Guards the next two members.
+  mutable std::mutex mutex_;  // Guards the next three members.
+  Epoch stopped_epoch_ = 0;
   std::map<Epoch, Duration> receipt_times_;
   Duration stale_time_{};  // The last at which this daemon's map was stale.
   std::map<DaemonId, std::jthread> threads_;

@@ -88,7 +88,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CopyInfo, started_epoch, manifest, created_ep
 // From a client to a primary, with "epoch", "pool_id", "name" and the fields of clustermap::ClientCredentials:
 //   get                                    Returns {"value"}, {} or {"denied"}. After an error the client retries.
 //   put       value, request_number        Returns {}, {"denied"}, {"full"} or {"too_large"}.
-// Between daemons: heartbeat, which returns the daemon's epoch.
+// Between daemons:
+//   heartbeat sender_id, instance_id       Returns {"epoch", "is_sender_stopped"}, by the daemon's map.
 
 inline bool is_value_too_large(const Json& request) {
   return request.at("type") == "put" && request.at("value").dump().size() > kMaxValueBytes;

@@ -46,6 +46,7 @@ feed::TimePoint Barrier::get_stop_time() const {
   feed::TimePoint time = processes_.get_gap_time();
   for (const auto& [id, process] : stopping_processes_) {
     time = std::max(time, process.may_serve_stale_map ? confirmation_time_ : std::min(process.down_time, start_time_));
+    if (process.is_declared_stopped) time = std::max(time, process.down_time);
   }
   return time + DaemonProcesses::kStopDelay;
 }

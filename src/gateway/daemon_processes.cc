@@ -44,10 +44,13 @@ void DaemonProcesses::update_daemon(const EpochState& state, DaemonId id, feed::
   const auto* daemon = map::find_decoded<fb::Daemon>(state.records, map::make_daemon_key(id));
   Process& process = latest_.try_emplace(id, Process{.id = id, .down_epoch = state.epoch}).first->second;
   const bool is_same_process = daemon != nullptr && map::to_view(daemon->instance_id()) == process.instance_id;
-  if (process.is_up && !(is_same_process && daemon->up())) {
-    process.down_epoch = state.epoch;
+  const bool is_declared_stopped =
+      process.may_serve_stale_map && (daemon == nullptr || map::is_declared_stopped(*daemon));
+  const bool is_marked_down = process.is_up && !(is_same_process && daemon->up());
+  if (is_marked_down) process.down_epoch = state.epoch;
+  if (is_marked_down || is_declared_stopped) {
     process.down_time = now;
-    recently_down_.push_back(process);
+    recently_down_.emplace_back(process).is_declared_stopped = is_declared_stopped;
   }
   if (daemon == nullptr || (!daemon->up() && daemon->up_from_epoch() == 0)) {
     latest_.erase(id);

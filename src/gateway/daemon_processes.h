@@ -24,6 +24,7 @@ class DaemonProcesses {
     std::string device_class{};
     EpochNumber down_epoch = 0;  // Not before the one that marked it down.
     feed::TimePoint down_time{};
+    bool is_declared_stopped = false;  // It could serve a stale map until `down_time`.
   };
 
   void handle_snapshot(const EpochState& state, feed::TimePoint now);
@@ -32,7 +33,7 @@ class DaemonProcesses {
 
   // The latest process of each daemon that has booted.
   const std::map<DaemonId, Process>& get_latest() const { return latest_; }
-  // Oldest first, those that were marked down, replaced or removed within at least the last kStopDelay.
+  // Oldest first, those that were marked down or lost, replaced or removed within at least the last kStopDelay.
   const std::deque<Process>& get_recently_down() const { return recently_down_; }
   // Processes that went down before this time may be missing from get_recently_down().
   feed::TimePoint get_gap_time() const { return gap_time_; }

@@ -6,12 +6,16 @@
 // soon after it is marked down. By peering it continues on a stale map until its peers refuse it.
 namespace clustermap::map {
 
+// A replacement or a mark as lost declares that the process of the latest boot has ended.
+inline bool is_declared_stopped(const fb::Daemon& daemon) {
+  return !daemon.up() && (to_view(daemon.instance_id()).empty() || daemon.lost_epoch() >= daemon.up_from_epoch());
+}
+
 // Whether the process of the latest boot may serve for any length of time without a further epoch. One that has asked
-// to shut down serves by freshness. A replacement or a mark as lost declares that it has ended.
+// to shut down serves by freshness.
 inline bool may_serve_stale_map(const fb::Daemon& daemon) {
   if (!daemon.serves_by_peering()) return false;
-  return daemon.up() || (daemon.down_reason() != fb::DownReason::Shutdown && !to_view(daemon.instance_id()).empty() &&
-                         daemon.lost_epoch() < daemon.up_from_epoch());
+  return daemon.up() || (daemon.down_reason() != fb::DownReason::Shutdown && !is_declared_stopped(daemon));
 }
 
 }  // namespace clustermap::map

@@ -106,6 +106,20 @@ TEST_F(BarrierTest, CountsFreshnessFromTheStartAndALeaseFromTheLastConfirmation)
   }
 }
 
+TEST_F(BarrierTest, OutlastsAProcessThatServesByPeeringAfterItIsDeclaredStopped) {
+  boot_daemon(0, "a", /*serves_by_peering=*/true);
+  mark_down(0);
+  Barrier barrier(processes, now += 1min);
+  now += 10s;
+  change_daemon(0, [&](fb::DaemonT& daemon) { daemon.lost_epoch = state.epoch; });
+  barrier.update_processes();
+  EXPECT_THAT(barrier.list_stopping_daemons(), ElementsAre(0));
+  EXPECT_EQ(barrier.get_stop_time(), now + kStopDelay);
+  change_daemon(0, [](fb::DaemonT& daemon) { daemon.instance_id.clear(); });
+  now += kStopDelay;
+  EXPECT_LE(Barrier(processes, now).get_stop_time(), now);
+}
+
 TEST_F(BarrierTest, OutlastsTheProcessesThatASnapshotMayHide) {
   boot_daemon(0, "a");
   processes.handle_snapshot(state, now += 1min);

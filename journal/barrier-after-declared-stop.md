@@ -1,0 +1,39 @@
+# A barrier succeeded while daemons that were declared stopped still served
+
+Status: current; one case has no fix. Found by a model testing the storage system.
+
+## Symptom
+
+A PG's whole acting set, which serves by peering, was cut off from the map service and marked down. After `daemon mark-lost`,
+`replace` or `remove` of its running daemons, the barrier of a fence succeeded at once, and the fenced instance still wrote.
+
+## Cause
+
+These commands declare that a process has ended, so the barrier stops waiting for it. Nothing told the process, although it
+still exchanged heartbeats with daemons that had the declaration.
+
+## Fix
+
+A heartbeat's answer says whether the receiver's map has declared the sender stopped, and the sender then serves nothing until
+it holds that epoch (rule 11 of `docs/serving.md`). The barrier waits 3 s from the declaration, which covers a heartbeat's
+interval and a lease. Before, it counted only from the mark-down.
+
+Cost: a barrier within 3 s after such a command waits for the rest of them, unless the process has confirmed it.
+
+## What has no fix
+
+Take two runs. In one, the three daemons are destroyed. In the other, they and the fenced VM are cut off from everything
+else. No message crosses in either, so the map service behaves the same in both, and after the operator's command the barrier
+must succeed in the first, or no VM could ever be fenced again. The daemons cannot tell the second run from a loss of
+quorum, through which serving by peering promises to continue for any time. So they serve.
+
+| Option | Why not |
+| --- | --- |
+| A time limit on serving a stale map | That is serving by freshness, which is the default and has no such gap |
+| A second declaration, such as `--stopped` | It moves the same trust to another word, and blocks every barrier for operators who follow today's runbook |
+| Stop at any mark-down that a peer reports | No safer for barriers, and it stops I/O that a mere mark-down must not stop |
+
+## Test
+
+`tests/object_store/test_store_declared_stop.py`, whose totally isolated case is expected to fail, and
+`OutlastsAProcessThatServesByPeeringAfterItIsDeclaredStopped` in `tests/unit/gateway/barrier_test.cc`.
