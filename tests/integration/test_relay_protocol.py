@@ -374,7 +374,7 @@ def test_barrier_lists_a_daemon_only_after_it_confirms_the_epoch(replica):
     assert not replica.query_relay(barrier_epoch=replica.epoch + 1).sessions
 
 
-@pytest.mark.parametrize("cause", ["lagging_member", "late_daemon_record", "relay_snapshot"])
+@pytest.mark.parametrize("cause", ["lagging_member", "late_daemon_record", "relay_snapshot", "leading_mirror"])
 def test_barrier_counts_the_single_confirmation_of_an_agent(replica, cause):
     agent_key, daemon = os.urandom(32), Credentials(os.urandom(32), daemon_id=0)
     daemon_record = make_identity_record(daemon)
@@ -391,6 +391,8 @@ def test_barrier_counts_the_single_confirmation_of_an_agent(replica, cause):
         hello = agent.sign_hello(agent_key, agent_host="location", epoch=epoch, hash=other_replica.hash)
         agent.send_request(signed_hello=hello)
         agent.wait_for_event("heartbeat")
+        if cause == "leading_mirror":
+            epoch += 1
         attached = {"id": 1, "daemon_id": 0, "instance_id": "boot1", "public_key": daemon.get_public_key()}
         agent.send_request(report={"attached": [attached], "held_epochs": [{"id": 1, "epoch": epoch}]})
         agent.request_confirmation()

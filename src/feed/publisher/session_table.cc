@@ -175,7 +175,9 @@ void SessionTable::record_held_epoch(SessionRecord& daemon, EpochNumber epoch) {
   daemon.claimed_epoch = epoch;
   const Downstream& downstream = *daemon.downstream;
   if (downstream.needs_hash_check || epoch < downstream.first_verified_epoch || !is_authorized(daemon)) return;
-  daemon.held_epoch = daemon.claimed_epoch = std::min(epoch, downstream.sent_epoch);
+  daemon.held_epoch = std::min(epoch, downstream.sent_epoch);
+  // A daemon answers every request. An agent claims an epoch once, and may have it from its mirror before it is sent.
+  if (downstream.identity.is_daemon()) daemon.claimed_epoch = daemon.held_epoch;
   context_.upstream.report_held_epoch(daemon);
 }
 
