@@ -1,13 +1,14 @@
 #include "later_restrictions.h"
 
-#include <absl/strings/numbers.h>
 #include <fmt/ranges.h>
 
 #include <map>
+#include <nlohmann/json.hpp>
 
 #include "base/features.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
+#include "replica/history_keys.h"
 
 namespace clustermap::server {
 namespace {
@@ -25,137 +26,217 @@ void visit_tables(const RecordSet& records, std::string_view prefix, const auto&
   });
 }
 
-// Each restore leaves a record, so two histories diverge at the source of the earliest restore that only one of them
-// has. Returns the last command index that both contain, which is 0 if that source is unknown.
-uint64_t find_last_shared_index(const RecordSet& restored, const SurvivingRecords& survivor) {
-  uint64_t last_index = survivor.command_index;
-  const auto visit_restores = [&last_index](const RecordSet& records, const RecordSet& other_records) {
-    records.scan_records(map::kLostPoolIdsPrefix, {}, [&](std::string_view key, std::string_view) {
-      if (other_records.find_record(key)) return true;
-      const auto source =
-          records.find_record(map::join_parts({kRestoreSourceKeyPrefix, key.substr(map::kLostPoolIdsPrefix.size())}));
-      uint64_t source_index = 0;
-      last_index =
-          std::min(last_index, source && absl::SimpleAtoi(std::string(*source), &source_index) ? source_index : 0);
-      return true;
-    });
-  };
-  visit_restores(restored, survivor.records);
-  visit_restores(survivor.records, restored);
-  return last_index;
+// The records of one token, client, agent or daemon in one state. `records` is empty if it does not exist there.
+struct Credential {
+  Records records;
+  uint64_t version = 0;  // The command that last changed it. 0 after a repair.
+};
+
+using Tokens = std::map<std::string, Credential>;  // By name.
+
+Tokens group_tokens(const RecordSet& records) {
+  Tokens tokens;
+  visit_tables<fb::Token>(records, map::kTokenPrefix, [&](auto key, auto value, const fb::Token& token) {
+    Credential& credential = tokens[token.name()->str()];
+    credential.records.emplace(key, value);
+    credential.version = std::max(credential.version, token.version());
+  });
+  return tokens;
 }
 
-std::map<std::string, Records> group_tokens(const RecordSet& records) {
-  std::map<std::string, Records> tokens_by_name;
-  visit_tables<fb::Token>(records, map::kTokenPrefix, [&](auto key, auto value, const fb::Token& token) {
-    tokens_by_name[token.name()->str()].emplace(key, value);
-  });
-  return tokens_by_name;
+// A restore has copied the state of `version` from a survivor. A client's copy has `copy_version`.
+struct Origin {
+  uint64_t version = 0;
+  uint64_t copy_version = 0;
+};
+
+Origin read_origin(const RecordSet& records, std::string_view origin_key) {
+  const auto text = records.find_record(origin_key);
+  if (!text) return {};
+  const auto origin = nlohmann::json::parse(*text);
+  return {origin.at("version"), origin.at("copy_version")};
+}
+
+// The source, or a survivor.
+struct State : SurvivingRecords {
+  explicit State(const SurvivingRecords& state)
+      : SurvivingRecords(state), lineage(read_lineage(records, chosen_index)), tokens(group_tokens(records)) {}
+
+  // Returns the last command that both are known to contain.
+  uint64_t find_last_shared_index(const State& other) const {
+    return std::min(find_divergence_index(records, other.records), uint64_t{chosen_index});
+  }
+  bool descends_from(const State& other) const {
+    return (has_published_sections || !other.has_published_sections) &&
+           other.command_index <= find_last_shared_index(other);
+  }
+  // Whether the published records had the writes of the command `version`.
+  bool had_published_version(uint64_t version) const {
+    return contains_index(lineage.ranges, version) || contains_index(lineage.inputs.cached, version);
+  }
+
+  Lineage lineage;
+  Tokens tokens;
+};
+
+// Names one credential in every state.
+struct Subject {
+  std::string origin_key;
+  bool is_published = true;
+  std::function<Credential(const RecordSet&, const Tokens&)> read_credential;
+};
+
+// A survivor's state of a credential.
+struct Change {
+  const State* state;
+  Credential credential;
+};
+
+bool have_same_access(const Credential& left, const Credential& right) {
+  const auto encode_access = [](const Credential& credential) {
+    fb::ClientT client = map::unpack_record(*map::decode_record<fb::Client>(credential.records.begin()->second));
+    client.version = 0;
+    return map::encode_record(client);
+  };
+  return encode_access(left) == encode_access(right);
+}
+
+int64_t get_expiry_time_ms(const fb::BlocklistEntry& entry) {
+  return entry.expires_at_ms() == 0 ? INT64_MAX : entry.expires_at_ms();
 }
 
 class RestrictionFinder {
  public:
-  RestrictionFinder(const SurvivingRecords& restored, std::span<const SurvivingRecords> survivors,
+  RestrictionFinder(const RestoredState& restored, std::span<const SurvivingRecords> survivors,
                     CommandIndex first_index)
-      : restored_(restored), first_index_(first_index) {
-    for (const SurvivingRecords& survivor : survivors) {
-      survivors_.push_back(
-          {&survivor, find_last_shared_index(restored.records, survivor), group_tokens(survivor.records)});
+      : source_(restored.source), records_(restored.records), first_index_(first_index) {
+    if (restored.has_cache) {
+      cache_range_ = find_version_range(records_);
+      continues_source_ = contains_index({*source_.lineage.ranges.rbegin()}, cache_range_->first);
+      inputs_.cached.insert(*cache_range_);
     }
-    std::ranges::sort(survivors_, std::greater(),
-                      [](const Survivor& survivor) { return survivor.state->command_index; });
+    const std::vector<State> states(survivors.begin(), survivors.end());
+    for (const State& state : states) {
+      if (state.has_published_sections) add_input(state);
+      // Only the newest state of a branch knows what was created again, and which fences were lifted.
+      const auto is_successor = [&](const State& other) {
+        return other.descends_from(state) && (!state.descends_from(other) || &other < &state);
+      };
+      if ((!continues_source_ || !source_.descends_from(state)) && std::ranges::none_of(states, is_successor))
+        survivors_.push_back(state);
+    }
   }
 
   void restrict_tokens() {
-    for (const auto& [name, tokens] : group_tokens(restored_.records)) {
-      uint64_t version = 0;
-      for (const auto& [key, value] : tokens)
-        version = std::max(version, map::decode_record<fb::Token>(value)->version());
-      const auto get_tokens = [&name](const Survivor& survivor) {
-        const auto entry = survivor.tokens_by_name.find(name);
-        return entry == survivor.tokens_by_name.end() ? Records() : entry->second;
-      };
-      const Survivor* survivor =
-          find_survivor(version, [&](const Survivor& other) { return get_tokens(other) != tokens; });
-      if (survivor == nullptr) continue;
-      const Records later_tokens = get_tokens(*survivor);
-      for (const auto& [key, value] : tokens) add_write(writes_, key, std::nullopt);
-      for (const auto& [key, value] : later_tokens) add_write(writes_, key, value);
-      if (later_tokens.empty()) add_write(writes_, map::join_parts({map::kOwnerPrefix, name}), std::nullopt);
-      names_[later_tokens.empty() ? "tokens that stay revoked" : "tokens that keep their later secret"].push_back(name);
+    for (const auto& [name, token] : source_.tokens) {
+      const Subject subject{map::join_parts({replica::kTokenOriginKeyPrefix, name}), false,
+                            [&name](const RecordSet&, const Tokens& tokens) {
+                              return tokens.contains(name) ? tokens.at(name) : Credential();
+                            }};
+      const std::vector<Change> changes = list_changes(subject);
+      if (changes.empty()) continue;
+      const Credential& later = changes.front().credential;
+      for (const auto& [key, value] : token.records) add_write(writes_, key, std::nullopt);
+      for (const auto& [key, value] : later.records) add_write(writes_, key, value);
+      const bool is_revoked = later.records.empty();
+      if (is_revoked) add_write(writes_, map::join_parts({map::kOwnerPrefix, name}), std::nullopt);
+      record_origin(subject, later);
+      names_[is_revoked ? "tokens that stay revoked" : "tokens that keep their later secret"].push_back(name);
     }
   }
 
   void restrict_clients() {
-    visit_changes<fb::Client>(map::kClientPrefix, [&](std::string_view key, const RecordSet& later_records) {
-      const auto* later = map::find_decoded<fb::Client>(later_records, key);
-      names_[later == nullptr ? "clients that stay revoked" : "clients that keep their later keys and restrictions"]
-          .emplace_back(key.substr(map::kClientPrefix.size()));
-      if (later == nullptr) return add_write(writes_, key, std::nullopt);
-      fb::ClientT client = map::unpack_record(*later);
-      client.version = first_index_;
-      std::erase_if(client.grants, [&](const fb::Grant& grant) {
-        return !restored_.records.find_record(map::make_pool_key(grant.pool_id()));
-      });
-      add_write(writes_, key, map::encode_record(client));
-      const std::string feature_key = make_feature_key(Feature::kClientAssignment);
-      if (client.is_assigned && !restored_.records.find_record(feature_key)) {
-        add_write(writes_, feature_key, later_records.find_record(feature_key));
-      }
-    });
+    visit_changes<fb::Client>(
+        map::kClientPrefix, [&](std::string_view key, const Subject& subject, const std::vector<Change>& changes) {
+          const std::string name(key.substr(map::kClientPrefix.size()));
+          const Change& newest = changes.front();
+          const bool is_revoked = newest.credential.records.empty();
+          // The newest change may lack another history's change of a key, a grant or an assignment.
+          if (is_revoked || !std::ranges::all_of(changes, [&](const Change& other) {
+                return have_same_access(newest.credential, other.credential);
+              })) {
+            names_[is_revoked ? "clients that stay revoked"
+                              : "clients that two histories changed differently, and that you must grant again"]
+                .push_back(name);
+            return add_write(writes_, key, std::nullopt);
+          }
+          names_["clients that keep their later keys and restrictions"].push_back(name);
+          fb::ClientT client = map::unpack_record(*map::find_decoded<fb::Client>(newest.state->records, key));
+          client.version = first_index_;
+          std::erase_if(client.grants, [&](const fb::Grant& grant) {
+            return !records_.find_record(map::make_pool_key(grant.pool_id()));
+          });
+          add_write(writes_, key, map::encode_record(client));
+          record_origin(subject, newest.credential);
+          const std::string feature_key = make_feature_key(Feature::kClientAssignment);
+          if (client.is_assigned && !records_.find_record(feature_key)) {
+            add_write(writes_, feature_key, newest.state->records.find_record(feature_key));
+          }
+        });
   }
 
   void restrict_agents() {
-    visit_changes<fb::Agent>(map::kAgentPrefix, [&](std::string_view key, const RecordSet& later_records) {
-      names_["agents that stay removed or keep their later key"].emplace_back(key.substr(map::kAgentPrefix.size()));
-      add_write(writes_, key, later_records.find_record(key));
-    });
+    visit_changes<fb::Agent>(
+        map::kAgentPrefix, [&](std::string_view key, const Subject& subject, const std::vector<Change>& changes) {
+          names_["agents that stay removed or keep their later key"].emplace_back(key.substr(map::kAgentPrefix.size()));
+          add_write(writes_, key, changes.front().state->records.find_record(key));
+          record_origin(subject, changes.front().credential);
+        });
   }
 
   // The later key would boot an empty disk as if it had the data, so the operator must repeat the command.
   void restrict_daemons(int64_t time_ms) {
-    visit_tables<fb::Daemon>(restored_.records, map::kDaemonPrefix, [&](auto key, auto, const fb::Daemon& record) {
-      const auto has_other_key = [&](const Survivor& survivor) {
-        const auto* later = map::find_decoded<fb::Daemon>(survivor.state->records, key);
-        const std::string_view later_key = later == nullptr ? "" : map::to_view(later->public_key());
-        return survivor.state->epoch != 0 && later_key != map::to_view(record.public_key());
-      };
-      if (record.public_key() == nullptr || find_survivor(record.version(), has_other_key) == nullptr) return;
-      fb::DaemonT daemon = map::unpack_record(record);
-      daemon.version = first_index_;
-      daemon.public_key.clear();
-      if (std::exchange(daemon.up, false)) daemon.down_since_ms = time_ms;
-      daemon.down_reason = fb::DownReason::Replaced;
-      add_write(writes_, key, map::encode_record(daemon));
-      names_["daemons that have no key until you repeat their replacement or removal"].push_back(
-          std::to_string(daemon.id));
-    });
+    visit_changes<fb::Daemon>(
+        map::kDaemonPrefix, [&](std::string_view key, const Subject&, const std::vector<Change>& changes) {
+          const fb::Daemon& record = *map::find_decoded<fb::Daemon>(records_, key);
+          const auto has_other_key = [&](const Change& change) {
+            const auto* later = map::find_decoded<fb::Daemon>(change.state->records, key);
+            return (later == nullptr ? "" : map::to_view(later->public_key())) != map::to_view(record.public_key());
+          };
+          if (record.public_key() == nullptr || std::ranges::none_of(changes, has_other_key)) return;
+          fb::DaemonT daemon = map::unpack_record(record);
+          daemon.version = first_index_;
+          daemon.public_key.clear();
+          if (std::exchange(daemon.up, false)) daemon.down_since_ms = time_ms;
+          daemon.down_reason = fb::DownReason::Replaced;
+          add_write(writes_, key, map::encode_record(daemon));
+          names_["daemons that have no key until you repeat their replacement or removal"].push_back(
+              std::to_string(daemon.id));
+        });
   }
 
-  // Only the newest survivor of each history counts, because it knows which fences were lifted.
-  void add_fences() {
-    Records entries;
-    for (auto survivor = survivors_.begin(); survivor != survivors_.end(); ++survivor) {
-      const auto is_successor = [&](const Survivor& newer) {
-        return newer.state->epoch != 0 &&
-               find_last_shared_index(newer.state->records, *survivor->state) == survivor->state->command_index;
-      };
-      if (survivor->state->epoch <= restored_.epoch || std::any_of(survivors_.begin(), survivor, is_successor))
-        continue;
-      visit_tables<fb::BlocklistEntry>(
-          survivor->state->records, map::kBlocklistPrefix, [&](auto key, auto value, const fb::BlocklistEntry& entry) {
-            const auto* known = map::find_decoded<fb::BlocklistEntry>(restored_.records, key);
-            if (known == nullptr || known->version() < entry.version()) entries.emplace(key, value);
-          });
+  // An entry counts unless a state that had it has lifted or replaced it. Of the others, the last to expire wins.
+  void add_fences(std::span<const RecordSet> unrelated_maps) {
+    std::map<std::string, fb::BlocklistEntryT> entries;
+    std::map<std::string, int64_t> expiry_times_ms;
+    const auto add_entry = [&](std::string_view key, const fb::BlocklistEntry& entry, uint64_t version) {
+      const auto* restored = map::find_decoded<fb::BlocklistEntry>(records_, key);
+      const bool is_restored_current = restored != nullptr && !is_fence_replaced(key, restored->version());
+      int64_t& expiry_time_ms =
+          expiry_times_ms.try_emplace(std::string(key), is_restored_current ? get_expiry_time_ms(*restored) : INT64_MIN)
+              .first->second;
+      if (get_expiry_time_ms(entry) <= expiry_time_ms) return;
+      expiry_time_ms = get_expiry_time_ms(entry);
+      (entries[std::string(key)] = map::unpack_record(entry)).version = version;
+    };
+    for (const State& survivor : survivors_) {
+      visit_tables<fb::BlocklistEntry>(survivor.records, map::kBlocklistPrefix, [&](auto key, auto, const auto& entry) {
+        if (!had_restored_map_fence(entry.version()) && !is_fence_replaced(key, entry.version()))
+          add_entry(key, entry, entry.version());
+      });
     }
-    for (const auto& [key, value] : entries) {
-      add_write(writes_, key, value);
+    for (const RecordSet& records : unrelated_maps) {
+      visit_tables<fb::BlocklistEntry>(records, map::kBlocklistPrefix,
+                                       [&](auto key, auto, const auto& entry) { add_entry(key, entry, first_index_); });
+    }
+    for (const auto& [key, entry] : entries) {
+      add_write(writes_, key, map::encode_record(entry));
       names_["later blocklist entries"].push_back(key.substr(map::kBlocklistPrefix.size()));
     }
   }
 
   LaterRestrictions take_restrictions() {
-    LaterRestrictions restrictions{std::move(writes_), {}};
+    LaterRestrictions restrictions{std::move(writes_), {}, std::move(inputs_)};
     for (const auto& [title, names] : names_) {
       restrictions.descriptions.push_back(
           fmt::format("{} ({}): {}{}", title, names.size(),
@@ -166,50 +247,146 @@ class RestrictionFinder {
   }
 
  private:
-  struct Survivor {
-    const SurvivingRecords* state;
-    uint64_t last_shared_index;
-    std::map<std::string, Records> tokens_by_name;
-  };
-
-  // Returns the newest survivor whose history had the record of `version` and has changed it. In another history, the
-  // absence of a record is no revocation. A repair writes version 0.
-  const Survivor* find_survivor(uint64_t version, const auto& has_changed) const {
-    const uint64_t command_index = version == 0 ? uint64_t{restored_.command_index} : version;
-    const auto survivor = std::ranges::find_if(survivors_, [&](const Survivor& candidate) {
-      return command_index <= candidate.last_shared_index && has_changed(candidate);
-    });
-    return survivor == survivors_.end() ? nullptr : &*survivor;
+  void add_input(const State& state) {
+    const Lineage lineage = read_lineage(state.records, state.command_index);
+    for (const IndexRanges& ranges : {lineage.ranges, lineage.inputs.cached, lineage.inputs.surviving})
+      inputs_.surviving.insert(ranges.begin(), ranges.end());
   }
 
-  // Calls `visitor` with the key of each published record that a survivor has changed, and that survivor's records.
+  // A copy is as old as its origin, although a restore gave it a later version.
+  Credential read_credential(const Subject& subject, const RecordSet& records, const Tokens& tokens) const {
+    Credential credential = subject.read_credential(records, tokens);
+    const auto apply_origin = [&](const State& state) {
+      const Origin origin = read_origin(state.records, subject.origin_key);
+      if (credential.version != 0 && origin.copy_version == credential.version) credential.version = origin.version;
+    };
+    apply_origin(source_);
+    std::ranges::for_each(survivors_, apply_origin);
+    return credential;
+  }
+
+  Credential read_credential(const Subject& subject, const State& state) const {
+    return read_credential(subject, state.records, state.tokens);
+  }
+
+  static bool had_version(const State& state, const Subject& subject, uint64_t version) {
+    return (subject.is_published ? state.had_published_version(version)
+                                 : contains_index(state.lineage.ranges, version)) ||
+           read_origin(state.records, subject.origin_key).version >= version;
+  }
+
+  bool had_source_credential(const State& survivor, const Subject& subject, const Credential& credential) const {
+    if (credential.records.empty()) return false;
+    const uint64_t version = credential.version == 0 ? uint64_t{source_.command_index} : credential.version;
+    if (version <= survivor.find_last_shared_index(source_)) return true;
+    // With a slow clock, another branch may have used the source's indexes for other commands.
+    if (contains_index(source_.lineage.ranges, version)) {
+      return (subject.is_published && contains_index(survivor.lineage.inputs.cached, version)) ||
+             read_origin(survivor.records, subject.origin_key).version == version;
+    }
+    return had_version(survivor, subject, version);
+  }
+
+  // Returns the changes of the survivors that had the restored state of `subject`, without those that another one has
+  // superseded. A deletion is first, and otherwise the newest. In any other survivor, an absence is no revocation.
+  std::vector<Change> list_changes(const Subject& subject) const {
+    const Credential restored = read_credential(subject, records_, source_.tokens);
+    const Credential in_source = read_credential(subject, source_);
+    std::vector<Change> changes;
+    for (const State& survivor : survivors_) {
+      if (subject.is_published && !survivor.has_published_sections) continue;
+      Credential credential = read_credential(subject, survivor);
+      const bool has_same_version = subject.is_published && credential.version == restored.version;
+      if (credential.records == restored.records || (has_same_version && restored.version != 0)) continue;
+      const bool had_restored = restored.records == in_source.records
+                                    ? had_source_credential(survivor, subject, in_source)
+                                    : contains_index(survivor.lineage.ranges, cache_range_->second) ||
+                                          (restored.version != 0 && had_version(survivor, subject, restored.version));
+      // A history that had an earlier state of it has deleted it, and has outlived the restored state.
+      const bool is_later_deletion = credential.records.empty() && survivor.chosen_index > restored.version &&
+                                     had_source_credential(survivor, subject, in_source);
+      if (had_restored || is_later_deletion) changes.push_back({&survivor, std::move(credential)});
+    }
+    std::vector<Change> current_changes;
+    std::ranges::copy_if(changes, std::back_inserter(current_changes), [&](const Change& change) {
+      const uint64_t version = change.credential.version;
+      return version == 0 || std::ranges::none_of(changes, [&](const Change& other) {
+               return other.credential.version > version && had_version(*other.state, subject, version);
+             });
+    });
+    std::ranges::sort(current_changes, std::greater(), [](const Change& change) {
+      const uint64_t version = change.credential.version;
+      return std::tuple(change.credential.records.empty(),
+                        version == 0 ? uint64_t{change.state->command_index} : version,
+                        change.state->lineage.inputs.surviving.empty());
+    });
+    // Of an original and its copies, only the first remains.
+    const auto copies =
+        std::ranges::unique(current_changes, {}, [](const Change& change) { return change.credential.version; });
+    current_changes.erase(copies.begin(), copies.end());
+    return current_changes;
+  }
+
+  // Calls `visitor` with the key, the subject and the changes of each published record that a survivor has changed.
   template <typename Table>
   void visit_changes(std::string_view prefix, const auto& visitor) const {
-    visit_tables<Table>(restored_.records, prefix, [&](auto key, auto value, const Table& record) {
-      const Survivor* survivor = find_survivor(record.version(), [&](const Survivor& candidate) {
-        return candidate.state->epoch != 0 && candidate.state->records.find_record(key) != value;
-      });
-      if (survivor != nullptr) visitor(key, survivor->state->records);
+    visit_tables<Table>(records_, prefix, [&](std::string_view key, std::string_view, const Table&) {
+      const Subject subject{map::join_parts({replica::kRecordOriginKeyPrefix, key}), true,
+                            [key](const RecordSet& records, const Tokens&) {
+                              const auto* record = map::find_decoded<Table>(records, key);
+                              if (record == nullptr) return Credential();
+                              return Credential{{{std::string(key), std::string(*records.find_record(key))}},
+                                                record->version()};
+                            }};
+      if (const std::vector<Change> changes = list_changes(subject); !changes.empty()) visitor(key, subject, changes);
     });
   }
 
-  const SurvivingRecords& restored_;
-  CommandIndex first_index_;
-  std::vector<Survivor> survivors_;  // The newest is first.
+  void record_origin(const Subject& subject, const Credential& credential) {
+    if (credential.version == 0) return;
+    const nlohmann::json origin{{"version", credential.version}, {"copy_version", uint64_t{first_index_}}};
+    add_write(writes_, subject.origin_key, origin.dump());
+  }
+
+  static bool had_fence(const State& state, uint64_t version) {
+    return state.had_published_version(version) || contains_index(state.lineage.inputs.surviving, version);
+  }
+
+  bool had_restored_map_fence(uint64_t version) const {
+    if (cache_range_ && contains_index({*cache_range_}, version)) return true;
+    return continues_source_ && (had_fence(source_, version) || version < source_.lineage.unrecorded_input_end);
+  }
+
+  bool is_fence_replaced(std::string_view key, uint64_t version) const {
+    return std::ranges::any_of(survivors_, [&](const State& survivor) {
+      const auto* entry = map::find_decoded<fb::BlocklistEntry>(survivor.records, key);
+      return survivor.has_published_sections && (entry == nullptr || entry->version() != version) &&
+             had_fence(survivor, version);
+    });
+  }
+
+  const State source_;
+  const RecordSet& records_;
+  const uint64_t first_index_;
+  std::optional<IndexRange> cache_range_;
+  bool continues_source_ = true;  // False if the cache is of another history than the source.
+  std::vector<State> survivors_;
+  RestoreInputs inputs_;
   Writes writes_;
   std::map<std::string_view, std::vector<std::string>> names_;  // By what happened to them.
 };
 
 }  // namespace
 
-LaterRestrictions find_later_restrictions(const SurvivingRecords& restored, std::span<const SurvivingRecords> survivors,
-                                          CommandIndex first_index, int64_t time_ms) {
+LaterRestrictions find_later_restrictions(const RestoredState& restored, std::span<const SurvivingRecords> survivors,
+                                          std::span<const RecordSet> unrelated_maps, CommandIndex first_index,
+                                          int64_t time_ms) {
   RestrictionFinder finder(restored, survivors, first_index);
   finder.restrict_tokens();
   finder.restrict_clients();
   finder.restrict_agents();
   finder.restrict_daemons(time_ms);
-  finder.add_fences();
+  finder.add_fences(unrelated_maps);
   return finder.take_restrictions();
 }
 

@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "protocol/epoch_codec.h"
+#include "lineage.h"
 
 // What a restore takes from the members that know more than its source: every withdrawal of access, and nothing that
 // moves data.
@@ -11,18 +11,28 @@ namespace clustermap::server {
 struct SurvivingRecords {
   RecordSet records;
   CommandIndex command_index;
-  EpochNumber epoch = 0;  // 0 if `records` lack the published sections.
+  CommandIndex chosen_index;  // Another leader may have replaced the commands after this one.
+  bool has_published_sections = true;
+};
+
+struct RestoredState {
+  SurvivingRecords source;
+  RecordSet records;  // Those of `source`, or with the published ones of a cache.
+  bool has_cache = false;
 };
 
 struct LaterRestrictions {
   Writes writes;
   std::vector<std::string> descriptions;  // Of each kind of record that `writes` change, for the operator.
+  RestoreInputs inputs;
 };
 
 // Returns the writes that give each token, client and agent of `restored` its newest surviving state, add the later
-// blocklist entries, and clear the keys of daemons that were replaced or removed. `restored.command_index` is that of
-// the source, and `first_index` that of the new history.
-LaterRestrictions find_later_restrictions(const SurvivingRecords& restored, std::span<const SurvivingRecords> survivors,
-                                          CommandIndex first_index, int64_t time_ms);
+// blocklist entries, and clear the keys of daemons that were replaced or removed. `survivors` descend from the source's
+// bootstrap, and include at most one store of each history. Each of `unrelated_maps` supplies only its blocklist.
+// `first_index` is that of the new history.
+LaterRestrictions find_later_restrictions(const RestoredState& restored, std::span<const SurvivingRecords> survivors,
+                                          std::span<const RecordSet> unrelated_maps, CommandIndex first_index,
+                                          int64_t time_ms);
 
 }  // namespace clustermap::server

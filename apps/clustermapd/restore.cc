@@ -15,12 +15,13 @@
 #include "module/indexes.h"
 #include "net/event_loop.h"
 #include "node.h"
+#include "replica/history_keys.h"
 #include "replica/restore.h"
-#include "replica/server/member_files.h"
-#include "replica/server/recorded_tokens.h"
-#include "replica/server/revocations.h"
+#include "replica/server/handshake.h"
+#include "restored_members.h"
 #include "sandbox/activation.h"
 #include "sandbox/embedded_module.h"
+#include "surviving_files.h"
 
 namespace clustermap::server {
 namespace {
@@ -28,7 +29,11 @@ namespace {
 namespace fs = std::filesystem;
 using Json = nlohmann::ordered_json;
 
+// Covers the skew between the clocks of members.
+constexpr int64_t kMaxClockLagMs = 60'000;
+
 struct Cache {
+  fs::path directory;
   EpochState state;
   EpochNumber high_water_mark;  // At least the epoch of `state`.
   int64_t change_time_ms;
@@ -50,21 +55,7 @@ Cache read_cache(fs::path directory, const std::string& cluster_id) {
         directory.string()));
   }
   const EpochNumber mark = std::max(state.epoch, client::read_high_water_mark(directory / client::kMarkName));
-  return {std::move(state), mark, replica::read_change_time_ms(directory)};
-}
-
-// config.toml may predate a membership change, so the voters that the member last recorded take precedence.
-std::map<MemberId, net::Endpoint> find_last_voters(const NodeConfig& config) {
-  const auto recorded = replica::read_recorded_members(config);
-  if (!recorded) return config.members;
-  std::map<MemberId, net::Endpoint> voters{*config.members.find(config.member_id)};
-  for (const pb::PaxosMember& member : recorded->members()) {
-    if (member.learner()) continue;
-    const auto endpoint = net::parse_endpoint(member.address());
-    if (!endpoint) throw std::runtime_error("members.bin: " + endpoint.error().message);
-    voters[member.id()] = config.members.contains(member.id()) ? config.members.at(member.id()) : *endpoint;
-  }
-  return voters;
+  return {directory, std::move(state), mark, replica::read_change_time_ms(directory)};
 }
 
 std::map<MemberId, std::string> read_member_addresses(const RecordSet& records) {
@@ -94,35 +85,30 @@ PoolId find_last_pool_id(const RecordSet& records) {
 // Collects what is known of the earlier histories, and derives the first epoch of the new one.
 class RestorePlan {
  public:
-  RestorePlan(const NodeConfig& config, const replica::MemberRestore& restore, EpochNumber min_epoch)
-      : config_(config), restore_(restore), source_(restore.get_source()), records_(source_.get_installed_records()) {
+  RestorePlan(const NodeConfig& config, const replica::MemberRestore& restore, const SurvivingFiles& files,
+              EpochNumber min_epoch)
+      : config_(config), source_(restore.get_source()), summary_(restore.get_summary()), files_(files) {
     history_.time_ms = net::get_unix_time_ms();
+    if (min_epoch == 0) check_clock();
+    observations_ = files.get_observations();
     observations_.push_back({{.epoch = min_epoch}, history_.time_ms});
-    add_observation(records_, source_.get_counters(), restore.get_source_time_ms());
+    add_store(summary_);
     observations_.back().is_source = true;
-    add_member_directory(config.file.parent_path(), replica::get_data_directory(config).get_path());
+    for (const replica::StoreSummary& store : files.get_stores()) {
+      files.is_related(store) ? add_store(store) : add_counters(store.records, store.counters, store.change_time_ms);
+    }
+    for (const pb::Write& write : files.get_revocations()) add_revocation(write.key(), write.value());
   }
 
-  void add_member_directory(const fs::path& directory, const fs::path& data_directory) {
-    restore_.visit_surviving_stores(data_directory, [&](const store::StateStore& store, int64_t time_ms) {
-      add_observation(store.get_installed_records(), store.get_counters(), time_ms);
-      survivors_.push_back(
-          {store.get_installed_records(), store.get_state().installed_command_index(), store.get_installed_epoch()});
-      const auto& removed_ids = store.get_state().removed_member_ids();
-      history_.former_member_ids.insert(removed_ids.begin(), removed_ids.end());
-    });
-    if (auto [command_index, records] = replica::read_recorded_tokens(directory); command_index != 0) {
-      survivors_.push_back({std::move(records), command_index});
-    }
-    if (const auto observation = replica::read_counter_observation(directory)) observations_.push_back(*observation);
-    const pb::WriteSet write_set = replica::read_recorded_revocations(directory);
-    for (const pb::Write& write : write_set.writes()) add_revocation(write.key(), write.value());
-  }
+  const std::map<MemberId, net::Endpoint>& get_members() const { return members_; }
 
   // Takes the published records of the newest cache, if it is newer than the source.
   void add_caches(const std::vector<Cache>& caches) {
     for (const Cache& cache : caches) {
-      add_observation(cache.state.records, {.epoch = cache.high_water_mark}, cache.change_time_ms);
+      check_cache_history(cache);
+      members_evidence_.add_members(cache.state.records, nullptr);
+      const uint64_t command_index = find_version_range(cache.state.records).second;
+      add_observation(cache.state.records, {cache.high_water_mark, command_index}, cache.change_time_ms);
     }
     const auto newest = std::ranges::max_element(caches, {}, [](const Cache& cache) { return cache.state.epoch; });
     if (newest == caches.end()) return;
@@ -136,7 +122,9 @@ class RestorePlan {
 
   replica::NewHistory make_history() {
     history_.counters = replica::compute_first_counters(observations_, history_.time_ms);
+    choose_members();
     keep_later_restrictions();
+    register_owners();
     pause_cluster();
     replace_members();
     restore_revocations();
@@ -150,7 +138,7 @@ class RestorePlan {
     fields["log_index"] = uint64_t{history_.counters.command_index};
     fields["source_epoch"] = source_epoch_;
     fields["cache_epoch"] = cache_epoch_ ? Json(*cache_epoch_) : Json();
-    for (const auto& [id, endpoint] : config_.members) {
+    for (const auto& [id, endpoint] : members_) {
       fields["members"][std::to_string(id)] = net::format_endpoint(endpoint);
     }
     return fields;
@@ -164,6 +152,7 @@ class RestorePlan {
         newest.counters.epoch > restored_epoch
             ? fmt::format(" (an earlier history reached epoch {})", uint64_t{newest.counters.epoch})
             : ""));
+    for (const std::string& warning : files_.get_warnings()) print_warning(warning);
     for (const std::string& description : restriction_descriptions_) print_warning(description);
     print_warning(fmt::format(
         "review the tokens with `clustermapctl token list`: one that was created after epoch {} is unknown, "
@@ -172,9 +161,48 @@ class RestorePlan {
   }
 
  private:
-  void add_observation(const RecordSet& records, store::HistoryCounters counters, int64_t time_ms) {
+  // The lost history may have used any number up to the true time, and no file need show that.
+  void check_clock() const {
+    const int64_t lag_ms = std::max(summary_.change_time_ms, summary_.last_command_time_ms) - history_.time_ms;
+    if (lag_ms <= kMaxClockLagMs) return;
+    throw std::runtime_error(fmt::format(
+        "this machine's clock is {} s behind the time of the source, so the restore could reuse epochs and pool ids; "
+        "set the clock, or if the source's was wrong, pass --min-epoch with the highest epoch that any subscriber has",
+        lag_ms / 1000));
+  }
+
+  // A cache does not name its bootstrap. In the source's history, it has the source's version of every earlier record.
+  void check_cache_history(const Cache& cache) const {
+    const IndexRange range = *read_lineage(summary_.records, summary_.chosen_index).ranges.rbegin();
+    if (cache.state.epoch <= source_epoch_ || !contains_index({range}, find_version_range(cache.state.records).first))
+      return;
+    std::map<std::string, uint64_t, std::less<>> source_versions;
+    visit_versions(summary_.records, [&](auto key, uint64_t version) { source_versions.emplace(key, version); });
+    visit_versions(cache.state.records, [&](std::string_view key, uint64_t version) {
+      const auto in_source = source_versions.find(key);
+      if (!contains_index({range}, version) || (in_source != source_versions.end() && in_source->second == version))
+        return;
+      throw std::runtime_error(
+          fmt::format("--cache {} is of another bootstrap than the source, which lacks version {} of {}; omit it",
+                      cache.directory.string(), version, key));
+    });
+  }
+
+  void add_store(const replica::StoreSummary& store) {
+    members_evidence_.add_members(store.records, &store.voter_ids);
+    members_evidence_.has_own_store |= store.path == config_.data_directory / "store";
+    members_evidence_.removed_ids.insert(store.removed_member_ids.begin(), store.removed_member_ids.end());
+    add_observation(store.records, store.counters, store.change_time_ms);
+  }
+
+  void add_counters(const RecordSet& records, store::HistoryCounters counters, int64_t time_ms) {
     counters.pool_id = std::max(counters.pool_id, find_last_pool_id(records));
     observations_.push_back({counters, time_ms});
+  }
+
+  // `records` descend from the source's bootstrap.
+  void add_observation(const RecordSet& records, const store::HistoryCounters& counters, int64_t time_ms) {
+    add_counters(records, counters, time_ms);
     for (const auto& [id, address] : read_member_addresses(records)) history_.former_member_ids.insert(id);
     records.scan_records(kRevocationPrefix, {}, [&](std::string_view key, std::string_view value) {
       add_revocation(key, value);
@@ -214,14 +242,55 @@ class RestorePlan {
     rebuild_derived_records();
   }
 
+  void choose_members() {
+    revocations_.scan_records({}, {}, [&](std::string_view key, std::string_view) {
+      const MemberId id = replica::parse_member_name(key.substr(kRevocationPrefix.size()));
+      if (id != 0) members_evidence_.removed_ids.insert(id);
+      return true;
+    });
+    members_ = choose_restored_members(config_, members_evidence_);
+    history_.former_member_ids.insert(members_evidence_.removed_ids.begin(), members_evidence_.removed_ids.end());
+    for (const MemberId id : history_.former_member_ids) {
+      if (members_.contains(id) || members_evidence_.removed_ids.contains(id)) continue;
+      restriction_descriptions_.push_back(
+          fmt::format("member {} is not in the restored cluster, so it is removed", id));
+    }
+  }
+
   void keep_later_restrictions() {
-    LaterRestrictions restrictions =
-        find_later_restrictions({records_, source_index_, cache_epoch_.value_or(source_epoch_)}, survivors_,
+    const RestoredState restored{
+        {summary_.records, source_index_, summary_.chosen_index}, records_, cache_epoch_.has_value()};
+    const LaterRestrictions restrictions =
+        find_later_restrictions(restored, files_.list_survivors(), files_.list_later_unrelated_maps(),
                                 history_.counters.command_index, history_.time_ms);
+    write_record(map::join_parts({replica::kRestoreInputsKeyPrefix, map::format_key_number(history_.counters.pool_id)}),
+                 encode_restore_inputs(history_.counters.command_index, restrictions.inputs));
     if (restrictions.writes.empty()) return;
     add_writes(restrictions.writes);
-    restriction_descriptions_ = std::move(restrictions.descriptions);
+    std::ranges::copy(restrictions.descriptions, std::back_inserter(restriction_descriptions_));
     rebuild_derived_records();
+  }
+
+  // A client is protected only while its owner has a system record, which no cache and no survivor has supplied.
+  void register_owners() {
+    std::set<std::string, std::less<>> token_names;
+    records_.scan_records(map::kTokenPrefix, {}, [&](std::string_view, std::string_view value) {
+      if (const auto* token = map::decode_record<fb::Token>(value)) token_names.insert(token->name()->str());
+      return true;
+    });
+    std::set<std::string> owner_keys;
+    records_.scan_records(map::kClientPrefix, {}, [&](std::string_view key, std::string_view value) {
+      const auto* client = map::decode_record<fb::Client>(value);
+      if (client == nullptr || summary_.records.find_record(key) == value) return true;
+      if (const std::string_view name = map::to_view(client->owner()); token_names.contains(name))
+        owner_keys.insert(map::join_parts({map::kOwnerPrefix, name}));
+      return true;
+    });
+    fb::OwnerT owner;
+    owner.version = history_.counters.command_index;
+    for (const std::string& key : owner_keys) {
+      if (!records_.find_record(key)) write_record(key, map::encode_record(owner));
+    }
   }
 
   void rebuild_derived_records() {
@@ -245,24 +314,16 @@ class RestorePlan {
 
   void replace_members() {
     for (const auto& [id, address] : read_member_addresses(records_)) write_record(map::make_member_key(id), {});
-    for (const auto& [id, endpoint] : config_.members) {
+    for (const auto& [id, endpoint] : members_) {
       write_record(map::make_member_key(id), encode_member(id, endpoint, history_.counters.command_index));
     }
   }
 
-  // Keeps the revocations of every earlier history, except those of current members and of relays that were added
-  // again.
+  // Keeps the revocations of every earlier history, except those of relays that were added again.
   void restore_revocations() {
-    for (const auto& [id, endpoint] : config_.members) {
-      if (!revocations_.find_record(make_revocation_key(make_member_name(id)))) continue;
-      print_warning(fmt::format(
-          "member {0} was removed, and its certificate is valid again because this member's files list it; run "
-          "`clustermapctl member remove {0}` unless that is intended",
-          id));
-    }
     for (const MemberId id : history_.former_member_ids) {
       const std::string key = make_revocation_key(make_member_name(id));
-      if (revocations_.find_record(key)) continue;
+      if (members_.contains(id) || revocations_.find_record(key)) continue;
       revocations_.put_record(key, map::encode_revocation(make_member_name(id), "removed", history_.time_ms));
     }
     revocations_.scan_records({}, {}, [&](std::string_view key, std::string_view value) {
@@ -277,7 +338,6 @@ class RestorePlan {
       write_record(key, value);
       return true;
     });
-    for (const auto& [id, endpoint] : config_.members) write_record(make_revocation_key(make_member_name(id)), {});
   }
 
   void skip_pool_ids() {
@@ -292,14 +352,16 @@ class RestorePlan {
   }
 
   const NodeConfig& config_;
-  const replica::MemberRestore& restore_;
-  const store::StateStore& source_;  // Valid until the restore finishes.
+  const store::StateStore& source_;       // Valid until the restore finishes.
+  const replica::StoreSummary& summary_;  // Of the source.
+  const SurvivingFiles& files_;
   const uint64_t source_epoch_ = source_.get_installed_epoch();
   const uint64_t source_index_ = source_.get_state().installed_command_index();
-  RecordSet records_;  // Those of the source, with the writes of `history_`.
+  RecordSet records_ = summary_.records;  // Those of the source, with the writes of `history_`.
   std::vector<replica::CounterObservation> observations_;
   RecordSet revocations_;
-  std::vector<SurvivingRecords> survivors_;
+  MemberEvidence members_evidence_;
+  std::map<MemberId, net::Endpoint> members_;
   std::vector<std::string> restriction_descriptions_;
   std::optional<uint64_t> cache_epoch_;
   replica::NewHistory history_;
@@ -307,19 +369,23 @@ class RestorePlan {
 
 }  // namespace
 
-void restore_cluster(NodeConfig config, const RestoreOptions& options) {
+void restore_cluster(const NodeConfig& config, const RestoreOptions& options) {
   switch_to_owner(config.file.parent_path(), RootAccess::kKeep);
   lock_node(config);
   std::vector<Cache> caches;
   caches.reserve(options.cache_directories.size());
   for (const fs::path& directory : options.cache_directories)
     caches.push_back(read_cache(directory, config.cluster_id));
-  config.members = find_last_voters(config);
+  for (const fs::path& directory : options.member_directories)
+    SurvivingFiles::check_member_directory(directory, config.cluster_id);
   replica::MemberRestore restore(config, options.backup_file);
-  RestorePlan plan(config, restore, options.min_epoch);
-  for (const fs::path& directory : options.member_directories) plan.add_member_directory(directory, directory / "data");
+  SurvivingFiles files(restore);
+  files.add_directory(config.file.parent_path());
+  for (const fs::path& directory : options.member_directories) files.add_directory(directory);
+  RestorePlan plan(config, restore, files, options.min_epoch);
   plan.add_caches(caches);
-  restore.finish_restore(plan.make_history());
+  replica::NewHistory history = plan.make_history();
+  restore.finish_restore(std::move(history), plan.get_members());
   fmt::print("{}\n", plan.describe_restore(Json::object()).dump(2));
   plan.print_advice();
 }

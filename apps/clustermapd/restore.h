@@ -12,6 +12,6 @@ struct RestoreOptions {
 };
 
 // Starts a new history on the stopped member `config`. Prints a summary as JSON, and advice on standard error.
-void restore_cluster(NodeConfig config, const RestoreOptions& options);
+void restore_cluster(const NodeConfig& config, const RestoreOptions& options);
 
 }  // namespace clustermap::server

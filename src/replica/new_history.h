@@ -18,6 +18,9 @@ struct NewHistory {
   std::string description{};  // JSON for the audit trail.
 };
 
+// Applies the entries of `log` that `store` has not applied.
+void apply_log_tail(store::StateStore& store, const paxos::StoredState& log);
+
 // Turns the store of one history into the first store of another. Does no I/O of its own.
 class HistoryRewriter {
  public:
@@ -25,6 +28,8 @@ class HistoryRewriter {
   explicit HistoryRewriter(store::WriteBuffer& buffer);
 
   const store::StateStore& get_store() const { return store_; }
+  // The last command that was installed before the constructor applied the log.
+  CommandIndex get_chosen_index() const { return chosen_index_; }
   // Drops the commands that have no result, as lost. Submits one synced batch.
   void start_history(const NewHistory& history);
 
@@ -35,6 +40,7 @@ class HistoryRewriter {
 
   store::WriteBuffer& buffer_;
   store::StateStore store_{buffer_};
+  CommandIndex chosen_index_ = store_.get_state().installed_command_index();
   store::LogStore log_{buffer_};
   paxos::StoredState old_log_ = log_.load_state();
 };

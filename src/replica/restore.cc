@@ -15,6 +15,7 @@ namespace fs = std::filesystem;
 // Upper bounds of a cluster's average rates. Command indexes stay below 2^53 until the year 2255.
 constexpr uint64_t kMaxEpochsPerMs = 1;
 constexpr uint64_t kMaxCommandsPerMs = 1000;
+constexpr uint64_t kMaxClockTimeMs = (uint64_t{1} << 52) / kMaxCommandsPerMs;
 // Pool ids have 32 bits, so they follow the clock at a lower rate, from 2026-01-01 until they reach the limit in 2055.
 constexpr int64_t kPoolIdOriginMs = 1'767'225'600'000;
 constexpr int64_t kMsPerPoolId = 250;
@@ -43,7 +44,10 @@ int64_t read_change_time_ms(const fs::path& path) {
 std::optional<CounterObservation> read_counter_observation(const fs::path& member_directory) {
   const fs::path file = member_directory / store::kCountersFileName;
   const auto counters = store::read_counters(file);
-  if (!counters) return std::nullopt;
+  if (!counters) {
+    if (!fs::exists(file) || fs::is_empty(file)) return std::nullopt;
+    throw std::runtime_error(file.string() + " is damaged; replace it with another member's, or delete it");
+  }
   return CounterObservation{
       .counters = *counters, .time_ms = read_change_time_ms(file), .min_elapsed_ms = kMinElapsedMs};
 }
@@ -63,6 +67,13 @@ store::HistoryCounters compute_first_counters(std::span<const CounterObservation
     const auto elapsed_id_count = static_cast<int64_t>(elapsed_ms) / kMsPerPoolId;
     pool_id = std::max(pool_id, counters.pool_id + kPoolIdMargin + elapsed_id_count);
   }
+  // A cache and --min-epoch show only an epoch. If that is ahead of the clock, an earlier restore had a later clock,
+  // and derived its other counters from it too.
+  if (const uint64_t epoch_time_ms = epoch / kMaxEpochsPerMs;
+      std::cmp_greater(epoch_time_ms, now_ms + kMinElapsedMs) && epoch_time_ms < kMaxClockTimeMs) {
+    command_index = std::max(command_index, epoch_time_ms * kMaxCommandsPerMs);
+    pool_id = std::max(pool_id, compute_clock_pool_id(static_cast<int64_t>(epoch_time_ms)) + kPoolIdMargin);
+  }
   return {epoch, command_index, static_cast<PoolId>(std::min<int64_t>(pool_id, UINT32_MAX))};
 }
 
@@ -75,27 +86,32 @@ MemberRestore::MemberRestore(const NodeConfig& config, const fs::path& backup_fi
     : config_(config), directory_(get_data_directory(config)) {
   fs::create_directories(directory_.get_path());
   fs::remove_all(staging_.path);
+  pb::PaxosConfiguration configuration;
+  int64_t source_time_ms = 0;
   if (backup_file.empty()) {
     const fs::path store_path = directory_.get_store_path();
     if (!fs::exists(store_path)) throw std::runtime_error(store_path.string() + " does not exist");
-    source_time_ms_ = read_change_time_ms(store_path);
+    source_time_ms = read_change_time_ms(store_path);
     store::copy_store(store_path, staging_.path);
-    database_.emplace(staging_.path);
+    configuration =
+        find_last_configuration(store::LogStore(database_.emplace(staging_.path).get_buffer()).load_state());
   } else {
-    import_backup(backup_file);
+    std::tie(configuration, source_time_ms) = import_backup(backup_file);
   }
   rewriter_.emplace(database_->get_buffer());
   if (get_source().get_state().epoch() == 0) throw std::runtime_error("the source of the restore holds no epoch");
+  summary_ = summarize_store(get_source(), configuration);
+  summary_.chosen_index = rewriter_->get_chosen_index();
+  summary_.change_time_ms = source_time_ms;
 }
 
-void MemberRestore::import_backup(const fs::path& backup_file) {
+std::pair<pb::PaxosConfiguration, int64_t> MemberRestore::import_backup(const fs::path& backup_file) {
   const BackupSummary summary = inspect_backup(backup_file);
   if (summary.cluster_id != config_.cluster_id) {
     throw std::runtime_error(fmt::format("{} is a backup of cluster {}, and {} has the cluster_id {}",
                                          backup_file.string(), summary.cluster_id, config_.file.string(),
                                          config_.cluster_id));
   }
-  source_time_ms_ = summary.created_ms;
   store::WriteBuffer& buffer = database_.emplace(staging_.path).get_buffer();
   store::StateStore store(buffer);
   store::BackupContents contents =
@@ -106,23 +122,19 @@ void MemberRestore::import_backup(const fs::path& backup_file) {
   store.install_snapshot(std::move(contents.transfer.snapshot));
   store.write_state();
   buffer.submit_batch();
+  return {contents.transfer.checkpoint.configuration(), summary.created_ms};
 }
 
-void MemberRestore::visit_surviving_stores(const fs::path& data_directory, const StoreVisitor& visitor) const {
-  if (!fs::exists(data_directory)) return;
-  for (const fs::path& path : fs::directory_iterator(data_directory)) {
-    std::error_code ignored_error;
-    if (path.filename() == staging_.path.filename() || !fs::exists(path / "CURRENT", ignored_error)) continue;
-    try {
-      store::BlockingDatabase database(path, store::RocksTables::Mode::kReadOnly);
-      visitor(store::StateStore(database.get_buffer()), read_change_time_ms(path));
-    } catch (const store::StoreError&) {  // NOLINT(bugprone-empty-catch): a damaged store is a reason to restore.
-    }
-  }
+StoreSummary MemberRestore::read_surviving_store(const fs::path& path) const {
+  const StagingDirectory scratch{directory_.get_path() / kSalvageName};
+  StoreSummary summary = read_store_summary(path, scratch.path);
+  summary.change_time_ms = read_change_time_ms(path);
+  return summary;
 }
 
-void MemberRestore::finish_restore(NewHistory history) {
+void MemberRestore::finish_restore(NewHistory history, const std::map<MemberId, net::Endpoint>& members) {
   NodeConfig founder_config = config_;
+  founder_config.members = members;
   founder_config.joins_cluster = false;
   history.member_id = config_.member_id;
   history.members = get_configured_members(founder_config);

@@ -2,6 +2,7 @@
 
 #include "config/config.h"
 #include "replica/new_history.h"
+#include "replica/store_summary.h"
 #include "store/blocking_database.h"
 #include "store/data_directory.h"
 
@@ -18,7 +19,7 @@ struct CounterObservation {
 // The time of the last change to `path` or, if it is a directory, to a file in it. Copying cannot set it to the past.
 int64_t read_change_time_ms(const std::filesystem::path& path);
 
-// Returns nullopt if the member's directory has no intact counters file.
+// Returns nullopt if the member's directory has no counters. Throws std::runtime_error if their file is damaged.
 std::optional<CounterObservation> read_counter_observation(const std::filesystem::path& member_directory);
 
 // Returns the counters with which a history starts at `now_ms`: above all that the histories of `observations`, and
@@ -29,21 +30,26 @@ store::HistoryCounters compute_first_counters(std::span<const CounterObservation
 // directories. Methods throw std::runtime_error with a message for the operator.
 class MemberRestore {
  public:
-  using StoreVisitor = std::function<void(const store::StateStore& store, int64_t change_time_ms)>;
-
   // Copies `backup_file` or, if that is empty, the member's own store. Changes nothing else until finish_restore().
   MemberRestore(const NodeConfig& config, const std::filesystem::path& backup_file);
 
   const store::StateStore& get_source() const { return rewriter_->get_store(); }
-  int64_t get_source_time_ms() const { return source_time_ms_; }
-  // Visits the store and the archived stores in `data_directory`, except those that cannot be read.
-  void visit_surviving_stores(const std::filesystem::path& data_directory, const StoreVisitor& visitor) const;
+  // Its `change_time_ms` is the creation time of a backup.
+  const StoreSummary& get_summary() const { return summary_; }
+  // Throws as read_store_summary() does.
+  StoreSummary read_surviving_store(const std::filesystem::path& path) const;
+  // True for the entries of a data directory that a restore creates only for itself.
+  static bool is_scratch_name(std::string_view name) { return name == kStagingName || name == kSalvageName; }
 
-  // Fills in the members from `config.members`. The previous store is kept in the data directory.
-  void finish_restore(NewHistory history);
+  // Fills in `history.members` from `members`. The previous store is kept in the data directory.
+  void finish_restore(NewHistory history, const std::map<MemberId, net::Endpoint>& members);
 
  private:
-  void import_backup(const std::filesystem::path& backup_file);
+  static constexpr std::string_view kStagingName = "restoring";
+  static constexpr std::string_view kSalvageName = "salvaging";
+
+  // Returns the backup's configuration and creation time.
+  std::pair<pb::PaxosConfiguration, int64_t> import_backup(const std::filesystem::path& backup_file);
 
   // Deletes the copy if the restore fails.
   struct StagingDirectory {
@@ -53,10 +59,10 @@ class MemberRestore {
 
   const NodeConfig& config_;
   store::DataDirectory directory_;
-  StagingDirectory staging_{directory_.get_path() / "restoring"};
+  StagingDirectory staging_{directory_.get_path() / kStagingName};
   std::optional<store::BlockingDatabase> database_;
   std::optional<HistoryRewriter> rewriter_;
-  int64_t source_time_ms_ = 0;
+  StoreSummary summary_;
 };
 
 }  // namespace clustermap::replica

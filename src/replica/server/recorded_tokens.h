@@ -9,7 +9,7 @@ namespace clustermap::replica {
 
 struct RecordedTokens {
   CommandIndex command_index = 0;  // At which `records` were current. 0 if the member has recorded none.
-  RecordSet records;               // Those with a prefix of base/system_keys.h.
+  RecordSet records;               // The tokens, and the records that identify their history.
 };
 
 // Writes the file if `records` has other tokens and `command_index` is not older. Throws std::system_error.

@@ -1,0 +1,111 @@
+#include "lineage.h"
+
+#include <absl/strings/numbers.h>
+
+#include <nlohmann/json.hpp>
+
+#include "map/keys.h"
+#include "map/record_codec.h"
+#include "replica/history_keys.h"
+
+namespace clustermap::server {
+namespace {
+
+using VersionVisitor = std::function<void(std::string_view key, uint64_t version)>;
+
+// Visits the key number of each restore, oldest first.
+void visit_restores(const RecordSet& records, const auto& visitor) {
+  records.scan_records(map::kLostPoolIdsPrefix, {}, [&](std::string_view key, std::string_view) {
+    visitor(key.substr(map::kLostPoolIdsPrefix.size()));
+    return true;
+  });
+}
+
+// Returns 0 if the restore did not record it.
+uint64_t read_source_index(const RecordSet& records, std::string_view restore_number) {
+  const auto text = records.find_record(map::join_parts({kRestoreSourceKeyPrefix, restore_number}));
+  uint64_t source_index = 0;
+  return text && absl::SimpleAtoi(std::string(*text), &source_index) ? source_index : 0;
+}
+
+template <typename Table>
+void visit_table_versions(const RecordSet& records, std::string_view prefix, const VersionVisitor& visitor) {
+  records.scan_records(prefix, {}, [&](std::string_view key, std::string_view value) {
+    if (const auto* record = map::decode_record<Table>(value)) visitor(key, record->version());
+    return true;
+  });
+}
+
+// A bootstrap and a restore write every member's record, so none is older than its history.
+std::optional<uint64_t> find_oldest_member_version(const RecordSet& records) {
+  std::optional<uint64_t> oldest_version;
+  visit_table_versions<fb::Member>(records, map::kMemberPrefix, [&](std::string_view, uint64_t version) {
+    if (version != 0) oldest_version = std::min(version, oldest_version.value_or(version));
+  });
+  return oldest_version;
+}
+
+}  // namespace
+
+bool contains_index(const IndexRanges& ranges, uint64_t command_index) {
+  return std::ranges::any_of(
+      ranges, [&](const IndexRange& range) { return range.first <= command_index && command_index <= range.second; });
+}
+
+std::string encode_restore_inputs(uint64_t first_index, const RestoreInputs& inputs) {
+  return nlohmann::json{{"first_index", first_index}, {"cached", inputs.cached}, {"surviving", inputs.surviving}}
+      .dump();
+}
+
+Lineage read_lineage(const RecordSet& records, uint64_t command_index) {
+  Lineage lineage;
+  std::optional<uint64_t> first_index = 1;  // Of the history that the next restore ends, if it is recorded.
+  const auto end_history = [&](uint64_t last_index, uint64_t known_index) {
+    if (!first_index) lineage.unrecorded_input_end = std::max(lineage.unrecorded_input_end, known_index);
+    lineage.ranges.emplace(first_index.value_or(known_index), last_index);
+  };
+  visit_restores(records, [&](std::string_view restore_number) {
+    const uint64_t source_index = read_source_index(records, restore_number);
+    end_history(source_index, source_index);
+    first_index.reset();
+    const auto text = records.find_record(map::join_parts({replica::kRestoreInputsKeyPrefix, restore_number}));
+    if (!text) return;
+    const auto inputs = nlohmann::json::parse(*text);
+    first_index = inputs.at("first_index").get<uint64_t>();
+    lineage.inputs.cached.merge(inputs.at("cached").get<IndexRanges>());
+    lineage.inputs.surviving.merge(inputs.at("surviving").get<IndexRanges>());
+  });
+  end_history(command_index, find_oldest_member_version(records).value_or(command_index));
+  return lineage;
+}
+
+IndexRange find_version_range(const RecordSet& records) {
+  uint64_t newest_version = 0;
+  visit_versions(records,
+                 [&](std::string_view, uint64_t version) { newest_version = std::max(newest_version, version); });
+  return {find_oldest_member_version(records).value_or(newest_version), newest_version};
+}
+
+void visit_versions(const RecordSet& records, const VersionVisitor& visitor) {
+  visit_table_versions<fb::Member>(records, map::kMemberPrefix, visitor);
+  visit_table_versions<fb::Daemon>(records, map::kDaemonPrefix, visitor);
+  visit_table_versions<fb::Agent>(records, map::kAgentPrefix, visitor);
+  visit_table_versions<fb::Pool>(records, map::kPoolPrefix, visitor);
+  visit_table_versions<fb::Client>(records, map::kClientPrefix, visitor);
+  visit_table_versions<fb::BlocklistEntry>(records, map::kBlocklistPrefix, visitor);
+}
+
+uint64_t find_divergence_index(const RecordSet& left, const RecordSet& right) {
+  uint64_t divergence_index = UINT64_MAX;
+  const auto visit_own_restores = [&](const RecordSet& records, const RecordSet& other_records) {
+    visit_restores(records, [&](std::string_view restore_number) {
+      if (other_records.find_record(map::join_parts({map::kLostPoolIdsPrefix, restore_number}))) return;
+      divergence_index = std::min(divergence_index, read_source_index(records, restore_number));
+    });
+  };
+  visit_own_restores(left, right);
+  visit_own_restores(right, left);
+  return divergence_index;
+}
+
+}  // namespace clustermap::server

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "protocol/epoch_codec.h"
+
+// The histories of a cluster form a tree for each bootstrap: a restore branches off at its source. Each history has
+// command indexes of its own, and a record's version is a command index, so a version names a position in that tree.
+namespace clustermap::server {
+
+// The first and the last command index of a part of one history.
+using IndexRange = std::pair<uint64_t, uint64_t>;
+using IndexRanges = std::set<IndexRange>;
+
+bool contains_index(const IndexRanges& ranges, uint64_t command_index);
+
+// What restores have read beside their sources.
+struct RestoreInputs {
+  IndexRanges cached;     // The published records were those of a cache that had these commands.
+  IndexRanges surviving;  // Surviving stores had these commands, so their fences were taken over.
+};
+
+// Returns the value of a kRestoreInputsKeyPrefix record.
+std::string encode_restore_inputs(uint64_t first_index, const RestoreInputs& inputs);
+
+// The commands from which a state descends.
+struct Lineage {
+  IndexRanges ranges;    // One for each history, up to the source of the next.
+  RestoreInputs inputs;  // Of all its restores.
+  // Below this index, a restore of release 0.4 or earlier may have read any store.
+  uint64_t unrecorded_input_end = 0;
+};
+
+// `records` include the system section, and were current at `command_index`.
+Lineage read_lineage(const RecordSet& records, uint64_t command_index);
+
+// Returns a range that the history of a map with these published records contains. It ends at the newest version.
+IndexRange find_version_range(const RecordSet& records);
+
+// Visits the version of each member, daemon, agent, pool, client and blocklist entry.
+void visit_versions(const RecordSet& records,
+                    const std::function<void(std::string_view key, uint64_t version)>& visitor);
+
+// Returns the index at which two states of one bootstrap diverge: the source of the earliest restore that only one of
+// them has. That is 0 if release 0.2 made that restore, and UINT64_MAX if both are of the same history.
+uint64_t find_divergence_index(const RecordSet& left, const RecordSet& right);
+
+}  // namespace clustermap::server

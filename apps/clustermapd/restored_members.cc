@@ -1,0 +1,78 @@
+#include "restored_members.h"
+
+#include <fmt/ranges.h>
+
+#include "map/keys.h"
+#include "map/record_codec.h"
+#include "replica/server/member_files.h"
+
+namespace clustermap::server {
+namespace {
+
+using Members = std::map<MemberId, net::Endpoint>;
+
+void add_member(Members& members, const NodeConfig& config, MemberId id, std::string_view address) {
+  const auto endpoint = net::parse_endpoint(address);
+  if (!endpoint) throw std::runtime_error(fmt::format("the address of member {}: {}", id, endpoint.error().message));
+  members[id] = config.members.contains(id) ? config.members.at(id) : *endpoint;
+}
+
+void reject_removed_members(const NodeConfig& config, const MemberEvidence& evidence) {
+  for (const auto& [id, endpoint] : config.members) {
+    if (!evidence.removed_ids.contains(id)) continue;
+    std::vector<std::string> voters;
+    for (const auto& [other_id, member] : evidence.members) {
+      if (!evidence.removed_ids.contains(other_id) && member.is_voter != false)
+        voters.push_back(fmt::format("{} = {:?}", other_id, member.address));
+    }
+    throw std::runtime_error(
+        fmt::format("{} lists member {}, which was removed; correct [members] on every member. The last known are {}",
+                    config.file.string(), id, fmt::join(voters, ", ")));
+  }
+}
+
+}  // namespace
+
+void MemberEvidence::add_members(const RecordSet& records, const std::set<MemberId>* voter_ids) {
+  records.scan_records(map::kMemberPrefix, {}, [&](std::string_view, std::string_view value) {
+    const auto* record = map::decode_record<fb::Member>(value);
+    if (record == nullptr) return true;
+    Member& member = members[record->id()];
+    if (record->version() >= member.version) member = {record->version(), record->address()->str(), member.is_voter};
+    if (voter_ids != nullptr) member.is_voter = member.is_voter == true || voter_ids->contains(record->id());
+    return true;
+  });
+}
+
+Members choose_restored_members(const NodeConfig& config, const MemberEvidence& evidence) {
+  if (evidence.removed_ids.contains(config.member_id)) {
+    throw std::runtime_error(
+        fmt::format("member {} was removed, and an id is never reused; restore on another member", config.member_id));
+  }
+  const auto recorded = replica::read_recorded_members(config);
+  if (!recorded) {
+    reject_removed_members(config, evidence);
+    return config.members;
+  }
+  Members members{*config.members.find(config.member_id)};
+  for (const pb::PaxosMember& member : recorded->members()) {
+    if (!member.learner()) add_member(members, config, member.id(), member.address());
+  }
+  const bool has_missed_removal =
+      std::erase_if(members, [&](const auto& entry) { return evidence.removed_ids.contains(entry.first); }) > 0;
+  const auto counters = store::read_counters(replica::get_data_directory(config).get_counters_file());
+  for (const auto& [id, member] : evidence.members) {
+    if (members.contains(id) || evidence.removed_ids.contains(id)) continue;
+    const bool is_recorded_learner =
+        std::ranges::find(recorded->members(), id, &pb::PaxosMember::id) != recorded->members().end();
+    // If this member has seen the addition and does not list that member, it has also seen the removal. Its store
+    // would show that.
+    const bool has_seen_removal = !is_recorded_learner && !has_missed_removal && !evidence.has_own_store && counters &&
+                                  counters->command_index > member.version;
+    if (member.is_voter.value_or(!is_recorded_learner) && !has_seen_removal)
+      add_member(members, config, id, member.address);
+  }
+  return members;
+}
+
+}  // namespace clustermap::server

@@ -1,0 +1,144 @@
+#include "surviving_files.h"
+
+#include <fmt/core.h>
+
+#include "replica/history_keys.h"
+#include "replica/server/recorded_tokens.h"
+#include "replica/server/revocations.h"
+
+namespace clustermap::server {
+namespace {
+
+namespace fs = std::filesystem;
+using replica::StoreSummary;
+
+constexpr std::array kMemberFileNames = {"config.toml", "counters.bin", "revocations.bin", "tokens.bin", "data"};
+
+// The current store is first.
+std::vector<fs::path> list_stores(const fs::path& data_directory) {
+  std::vector<fs::path> paths;
+  if (!fs::exists(data_directory)) return paths;
+  for (const fs::path& path : fs::directory_iterator(data_directory)) {
+    const std::string name = path.filename();
+    if (replica::MemberRestore::is_scratch_name(name) || !fs::is_directory(path)) continue;
+    std::error_code ignored_error;  // Such as that of lost+found.
+    const bool has_store_name = name == "store" || name.starts_with("damaged-") || name.starts_with("before-restore");
+    if (has_store_name ? !fs::is_empty(path) : fs::exists(path / "CURRENT", ignored_error)) paths.push_back(path);
+  }
+  std::ranges::sort(paths, {}, [](const fs::path& path) { return std::pair(path.filename() != "store", path); });
+  return paths;
+}
+
+}  // namespace
+
+void SurvivingFiles::check_member_directory(const fs::path& directory, std::string_view cluster_id) {
+  if (std::ranges::none_of(kMemberFileNames, [&](const char* name) { return fs::exists(directory / name); })) {
+    throw std::runtime_error(
+        fmt::format("--member-dir {} has none of config.toml, counters.bin, revocations.bin, tokens.bin and data; name "
+                    "each member's own directory, and omit a member of which no file has survived",
+                    directory.string()));
+  }
+  if (!fs::exists(directory / "config.toml")) return;
+  if (const std::string other_id = load_node_config(directory / "config.toml").cluster_id; other_id != cluster_id) {
+    throw std::runtime_error(
+        fmt::format("--member-dir {} belongs to cluster {}, expected {}", directory.string(), other_id, cluster_id));
+  }
+}
+
+void SurvivingFiles::add_directory(const fs::path& directory) {
+  const size_t earlier_store_count = stores_.size();
+  add_stores(directory / "data");
+  if (const auto observation = replica::read_counter_observation(directory)) observations_.push_back(*observation);
+  revocations_.MergeFrom(replica::read_recorded_revocations(directory).writes());
+
+  auto [command_index, records] = replica::read_recorded_tokens(directory);
+  if (command_index == 0) return;
+  // Without a bootstrap id, only the store beside the file can tell. A member replaces a file with a lower index.
+  const auto may_have_written_file = [&, command_index = command_index](const StoreSummary& store) {
+    return !is_related(store) && store.counters.command_index >= command_index &&
+           !store.records.find_record(replica::kBootstrapIdKey);
+  };
+  if (!has_source_bootstrap_id(records) ||
+      (!records.find_record(replica::kBootstrapIdKey) &&
+       std::ranges::any_of(std::span(stores_).subspan(earlier_store_count), may_have_written_file))) {
+    warnings_.push_back(fmt::format("{} is of another bootstrap than the source, so it revokes nothing",
+                                    (directory / "tokens.bin").string()));
+    return;
+  }
+  token_files_.push_back({std::move(records), command_index, command_index, false});
+}
+
+void SurvivingFiles::add_stores(const fs::path& data_directory) {
+  bool has_recovered = false;
+  for (const fs::path& path : list_stores(data_directory)) {
+    StoreSummary store;
+    try {
+      store = restore_.read_surviving_store(path);
+    } catch (const std::runtime_error& error) {
+      const std::string problem = fmt::format("cannot read the store {}: {}", path.string(), error.what());
+      if (!has_recovered || !path.filename().string().starts_with("damaged-")) {
+        throw std::runtime_error(problem + "; it may hold later fences and revocations. Repair it, or move it out of " +
+                                 data_directory.string() + " to restore without them");
+      }
+      warnings_.push_back(problem + "; the member has since recovered from its peers");
+      continue;
+    }
+    if (store.installed_epoch == 0) continue;
+    has_recovered |= path.filename() == "store" && store.is_intact && store.damage.empty() && is_related(store);
+    if (!store.damage.empty()) {
+      warnings_.push_back(fmt::format("the store {} is damaged, and readable only up to epoch {}: {}", path.string(),
+                                      uint64_t{store.installed_epoch}, store.damage));
+    }
+    if (!is_related(store)) {
+      warnings_.push_back(
+          fmt::format("the store {} is of another bootstrap than the source, so it revokes nothing", path.string()));
+    }
+    stores_.push_back(std::move(store));
+  }
+}
+
+bool SurvivingFiles::has_source_bootstrap_id(const RecordSet& records) const {
+  return records.find_record(replica::kBootstrapIdKey) == source_.records.find_record(replica::kBootstrapIdKey);
+}
+
+// If release 0.4 or earlier made both bootstraps, their results tell them apart. A store that has trimmed that result
+// has had millions of commands, so a cluster that was started by mistake is behind it and changes nothing.
+bool SurvivingFiles::is_related(const StoreSummary& store) const {
+  return has_source_bootstrap_id(store.records) &&
+         (store.first_chain_hash.empty() || source_.first_chain_hash.empty() ||
+          store.first_chain_hash == source_.first_chain_hash);
+}
+
+std::vector<SurvivingRecords> SurvivingFiles::list_survivors() const {
+  std::vector<const StoreSummary*> stores;
+  for (const StoreSummary& store : stores_) {
+    if (is_related(store)) stores.push_back(&store);
+  }
+  std::ranges::sort(stores, std::greater(), [](const StoreSummary* store) { return store->last_position; });
+  std::vector<SurvivingRecords> survivors;
+  for (const StoreSummary* store : stores) {
+    const auto newest = std::ranges::find_if(survivors, [&](const SurvivingRecords& survivor) {
+      return find_divergence_index(survivor.records, store->records) == UINT64_MAX;
+    });
+    // A log that lacks a chosen command is not the newest, whatever its position.
+    if (newest == survivors.end()) {
+      survivors.push_back({store->records, store->counters.command_index, store->chosen_index});
+    } else if (store->chosen_index > newest->command_index) {
+      *newest = {store->records, store->counters.command_index, store->chosen_index};
+    } else {
+      newest->chosen_index = std::max(newest->chosen_index, store->chosen_index);
+    }
+  }
+  survivors.insert(survivors.end(), token_files_.begin(), token_files_.end());
+  return survivors;
+}
+
+std::vector<RecordSet> SurvivingFiles::list_later_unrelated_maps() const {
+  std::vector<RecordSet> maps;
+  for (const StoreSummary& store : stores_) {
+    if (!is_related(store) && store.last_command_time_ms > source_.last_command_time_ms) maps.push_back(store.records);
+  }
+  return maps;
+}
+
+}  // namespace clustermap::server

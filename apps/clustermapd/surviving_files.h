@@ -1,0 +1,42 @@
+#pragma once
+
+#include "later_restrictions.h"
+#include "replica/restore.h"
+
+namespace clustermap::server {
+
+// Reads the members' directories for a restore, and decides to which bootstrap each file belongs.
+class SurvivingFiles {
+ public:
+  explicit SurvivingFiles(const replica::MemberRestore& restore) : restore_(restore), source_(restore.get_summary()) {}
+
+  // Throws std::runtime_error unless `directory`, the value of a --member-dir, is that of a member of `cluster_id`.
+  static void check_member_directory(const std::filesystem::path& directory, std::string_view cluster_id);
+  // Throws std::runtime_error if a store or a file is unreadable.
+  void add_directory(const std::filesystem::path& directory);
+
+  // Every store that holds an epoch, and those among them that descend from the source's bootstrap.
+  const std::vector<replica::StoreSummary>& get_stores() const { return stores_; }
+  bool is_related(const replica::StoreSummary& store) const;
+  // The newest related store of each history, and the related token files.
+  std::vector<SurvivingRecords> list_survivors() const;
+  // The maps of other bootstraps that took commands after the source's last.
+  std::vector<RecordSet> list_later_unrelated_maps() const;
+  const std::vector<replica::CounterObservation>& get_observations() const { return observations_; }
+  const Writes& get_revocations() const { return revocations_; }
+  const std::vector<std::string>& get_warnings() const { return warnings_; }
+
+ private:
+  void add_stores(const std::filesystem::path& data_directory);
+  bool has_source_bootstrap_id(const RecordSet& records) const;
+
+  const replica::MemberRestore& restore_;
+  const replica::StoreSummary& source_;
+  std::vector<replica::StoreSummary> stores_;
+  std::vector<SurvivingRecords> token_files_;
+  std::vector<replica::CounterObservation> observations_;
+  Writes revocations_;
+  std::vector<std::string> warnings_;
+};
+
+}  // namespace clustermap::server

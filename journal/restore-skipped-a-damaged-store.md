@@ -1,0 +1,17 @@
+# A restore silently skipped a damaged store
+
+**Found by.** A model testing restores.
+
+**Symptom.** The only surviving store had one wrong byte in its write-ahead log. The restore exited 0 without a fence
+and a revocation that preceded that byte.
+
+**Cause.** Stores were opened read-only, and every error was ignored. A damaged `counters.bin` was ignored too.
+
+**Fix.** The restore salvages a copy, as the member would, and prints how far it could read. A store or a file that it
+cannot read stops it before anything changes. The exception is a `damaged-*` archive beside a store that has since
+recovered.
+
+**Cost.** The operator must move an unreadable store away to restore without it.
+
+**Test.** `tests/integration/test_restore_histories.py`:
+`test_damaged_store_is_salvaged_and_an_unreadable_one_stops_the_restore`.

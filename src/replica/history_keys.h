@@ -1,0 +1,17 @@
+#pragma once
+
+#include <string_view>
+
+// The system records that identify a history, beside those of base/system_keys.h. Releases up to 0.4 wrote none of
+// them. apps/clustermapd/lineage.h interprets them.
+namespace clustermap::replica {
+
+// Random bytes from the bootstrap. A restore keeps them.
+inline constexpr std::string_view kBootstrapIdKey = "s/bootstrap_id";
+// What one restore has read, as JSON, under the key number of its kLostPoolIdsKeyPrefix record.
+inline constexpr std::string_view kRestoreInputsKeyPrefix = "s/restore_inputs/";
+// The version that a restore last copied from a surviving member, by record key or by token name.
+inline constexpr std::string_view kRecordOriginKeyPrefix = "s/restore_origin/record/";
+inline constexpr std::string_view kTokenOriginKeyPrefix = "s/restore_origin/token/";
+
+}  // namespace clustermap::replica
