@@ -101,19 +101,23 @@ Json Peering::push_all_but_last_changes(DaemonId target_id) {
 
 // Returns the intervals since the newest copy was started. If no daemon of the current one has a copy, the search for
 // one goes back ever further, at most to the creation of the pool. It takes shorter steps where epochs are trimmed,
-// because a later interval may have a newer copy.
+// because a later interval may have a newer copy. Before the oldest retained epoch, any daemon may have served.
 std::vector<clustermap::PgInterval> Peering::query_past_intervals() {
   const Epoch last_epoch = pg_.map.get_epoch();
   const auto get_started_epoch = [this] { return copies_.at(find_newest_copy()).started_epoch; };
   Epoch searched_epoch = last_epoch + 1;  // The daemons of the intervals from this one on have been queried.
+  std::vector<clustermap::PgInterval> intervals;
   for (Epoch step = get_started_epoch() > 0 ? searched_epoch : 16;;) {
     const Epoch first_epoch = std::max(get_started_epoch(), searched_epoch - std::min(step, searched_epoch - 1));
-    std::vector<clustermap::PgInterval> intervals;
     try {
       intervals = pg_.client.fetch_past_intervals(pg_.id, first_epoch, last_epoch);
     } catch (const clustermap::ClientError& error) {
-      if (error.get_code() != "not_found" || first_epoch + 1 >= searched_epoch) throw;
-      step = (searched_epoch - first_epoch) / 2;
+      if (error.get_code() != "not_found" || (intervals.empty() && first_epoch >= last_epoch)) throw;
+      if (first_epoch + 1 >= searched_epoch) {
+        query_all_daemons(searched_epoch);
+        break;
+      }
+      step = std::min((searched_epoch - first_epoch) / 2, 2 * (last_epoch + 1 - searched_epoch) + 16);
       continue;
     }
     step = 2 * (searched_epoch - first_epoch);
@@ -121,11 +125,61 @@ std::vector<clustermap::PgInterval> Peering::query_past_intervals() {
     for (const clustermap::PgInterval& interval : intervals) {
       if (interval.may_have_served_writes) query_copies(interval.mapping.acting);
     }
-    if (get_started_epoch() >= first_epoch || first_epoch == 1 || intervals.front().first_epoch > first_epoch) {
-      std::erase_if(intervals, [&](const auto& interval) { return interval.last_epoch < get_started_epoch(); });
-      return intervals;
+    if (get_started_epoch() >= first_epoch || first_epoch == 1) break;
+    if (const Epoch creation_epoch = intervals.front().first_epoch; creation_epoch > first_epoch) {
+      query_lost_pool(creation_epoch);
+      break;
     }
   }
+  std::erase_if(intervals, [&](const auto& interval) { return interval.last_epoch < get_started_epoch(); });
+  return intervals;
+}
+
+// After a restore, the operator creates each lost pool again under its id, while the flag pause is set.
+void Peering::query_lost_pool(Epoch creation_epoch) {
+  const Epoch started_epoch = copies_.at(find_newest_copy()).started_epoch;
+  if (started_epoch >= creation_epoch) return;
+  if (started_epoch > 0 || pg_.client.fetch_past_map(creation_epoch, pg_.map).has_flag("pause"))
+    query_all_daemons(creation_epoch);
+}
+
+// The intervals before `first_known_epoch` are trimmed, or a restore has lost them. Each that served had min_size
+// acting daemons, so one of them has answered if fewer than that are missing in the whole cluster.
+void Peering::query_all_daemons(Epoch first_known_epoch) {
+  const ClusterMap map = pg_.client.get_map();
+  // A restored map may lack daemons and settings until the operator has repeated the lost changes.
+  if (map.has_flag("pause")) throw std::runtime_error("its past intervals are unknown, and the flag pause is set");
+  std::vector<std::optional<DaemonId>> ids;
+  for (const clustermap::DaemonInfo& daemon : map.list_daemons()) ids.emplace_back(daemon.id);
+  query_copies(ids);
+  const Epoch started_epoch = copies_.at(find_newest_copy()).started_epoch;
+  if (started_epoch >= first_known_epoch) return;
+
+  // Without any object, nothing shows that the PG has served before the last unknown epoch.
+  const bool is_empty = std::ranges::all_of(copies_, [](const auto& entry) { return entry.second.manifest.empty(); });
+  const Epoch first_epoch = started_epoch == 0 && is_empty ? first_known_epoch - 1 : started_epoch;
+  const ClusterMap first_map = pg_.client.fetch_past_map(first_known_epoch, map);
+  std::vector<DaemonId> missing_ids;
+  bool are_all_lost = true;
+  for (const DaemonId id : list_ids(ids)) {
+    const clustermap::DaemonDetails daemon = map.find_daemon_details(id).value();
+    if (const auto copy = copies_.find(id); copy == copies_.end()) {
+      are_all_lost &= daemon.lost_epoch > daemon.up_from_epoch;
+    } else {
+      const auto first_daemon = first_map.find_daemon_details(id);
+      const bool is_new = !first_daemon || first_daemon->up_from_epoch == 0;
+      const bool was_absent = std::ranges::any_of(copy->second.absences, [&](const auto& absence) {
+        return absence.first < first_known_epoch && first_epoch < absence.second;
+      });
+      if (!was_absent && (is_new || copy->second.created_epoch <= first_epoch)) continue;
+      are_all_lost &= daemon.lost_epoch > first_epoch;
+    }
+    missing_ids.push_back(id);
+  }
+  if (missing_ids.size() < pg_.pool.min_size || are_all_lost) return;
+  throw std::runtime_error("it needs all but " + std::to_string(pg_.pool.min_size - 1) + " of the daemons " +
+                           Json(missing_ids).dump() + ", which may have served before epoch " +
+                           std::to_string(first_known_epoch));
 }
 
 // Every acting daemon has every acknowledged write of its interval, so one of them suffices.

@@ -25,6 +25,8 @@ class Peering {
   DaemonId find_newest_copy() const;
   Json push_all_but_last_changes(DaemonId target_id);
   std::vector<clustermap::PgInterval> query_past_intervals();
+  void query_lost_pool(Epoch creation_epoch);
+  void query_all_daemons(Epoch first_known_epoch);
   void check_interval(const clustermap::PgInterval& interval) const;
   std::vector<std::string> list_outdated_objects(DaemonId id) const;
   std::vector<DaemonId> choose_acting_set() const;

@@ -1,0 +1,97 @@
+"""The store serves every acknowledged write again after a restore of the map."""
+
+import shutil
+
+import pytest
+
+from harness import wait_until
+from object_store.store import POOL_NAME, Client, Store
+
+
+@pytest.fixture
+def store(create_cluster):
+    with Store(create_cluster(member_count=1)) as store:
+        yield store
+
+
+def save_backup(store):
+    backup_file = store.cluster.directory / "map.backup"
+    store.cluster.run_program("backup", "save", "--config", store.cluster.members[0].config_file, backup_file)
+    return backup_file
+
+
+def restore_map(store, backup_file):
+    member = store.cluster.members[0]
+    member.kill()
+    shutil.rmtree(member.data_directory)
+    store.cluster.run_program("backup", "restore", "--config", member.config_file, "--file", backup_file)
+    store.cluster.start()
+
+
+def resume_io(store):
+    store.client = Client(store, store.apply_command("flag.unset", flag="pause", scope="cluster"))
+
+
+def stop_daemons(store, daemons):
+    for daemon in daemons:
+        daemon.kill()
+        store.apply_command("daemon.mark_down", id=daemon.id, force=True)
+
+
+def move_pg(store):
+    """Moves the only PG to other daemons, writes to it there, and returns those daemons and the value."""
+    store.wait_until_clean()
+    previous_ids = store.get_placement("object0")["acting"]
+    for daemon_id in previous_ids:
+        store.apply_command("daemon.mark_out", id=daemon_id, force=True)
+    store.wait_until_clean()
+    acting_ids = store.get_placement("object0")["acting"]
+    assert set(acting_ids).isdisjoint(previous_ids)
+    return [store.daemons[daemon_id] for daemon_id in acting_ids], store.client.write_object("object0")
+
+
+def test_pgs_peer_after_a_restore_with_one_daemon_down(store):
+    store.start(pg_count=4, object_count=20)
+    backup_file = save_backup(store)
+    values = [store.client.write_object(name) for name in store.names]
+    store.daemons[0].kill()
+    restore_map(store, backup_file)
+    stop_daemons(store, store.daemons[:1])
+    resume_io(store)
+    assert [store.client.read_object(name) for name in store.names] == values
+    store.client.write_object("object0")
+    store.check_history()
+
+
+def test_pg_waits_for_the_daemons_to_which_it_moved_in_the_lost_epochs(store):
+    store.start(pg_count=1)
+    backup_file = save_backup(store)
+    holders, value = move_pg(store)
+    for daemon in holders:
+        daemon.kill()
+    restore_map(store, backup_file)
+    stop_daemons(store, holders)
+    resume_io(store)
+    log_file = store.get_primary("object0").log_file
+    wait_until(lambda: "which may have served before epoch" in log_file.read_text(), "the blocked peering")
+
+    store.start_daemons(holders[:2])
+    assert store.client.read_object("object0") == value
+
+
+def test_recreated_pool_finds_its_objects_on_other_daemons(store):
+    store.start(pg_count=1)
+    pool = {"name": POOL_NAME, "pg_count": 1, "size": 3, "failure_domain": "rack"}
+    grant = {"name": "vm", "public_keys": [store.public_key], "pools": {POOL_NAME: "rw"}}
+    store.apply_command("pool.delete", name=POOL_NAME, confirm=POOL_NAME, force=True)
+    backup_file = save_backup(store)
+    store.apply_command("pool.create", **pool)
+    pool_id = store.get_json(f"/v1/pools/{POOL_NAME}")["item"]["id"]
+    store.client = Client(store, store.apply_command("client.grant", **grant))
+    _, value = move_pg(store)
+
+    restore_map(store, backup_file)
+    store.apply_command("pool.create", id=pool_id, **pool)
+    store.apply_command("client.grant", **grant)
+    resume_io(store)
+    assert store.client.read_object("object0") == value
