@@ -75,3 +75,19 @@ def test_history_from_an_older_backup_revokes_nothing_of_a_newer_one(create_clus
     cluster.start()
     assert [token["name"] for token in list_items(cluster, "tokens")] == ["admin", "later"]
     assert [client["name"] for client in list_items(cluster, "clients")] == ["vm"]
+
+
+def test_failure_to_record_revocations_is_reported_and_spares_the_tokens(create_cluster):
+    cluster = create_cluster(member_count=1)
+    member = cluster.members[0]
+
+    def has_warning():
+        return "revocations_not_recorded" in {item["code"] for item in member.get("/v1/health").json["warnings"]}
+
+    wait_until((member.directory / "tokens.bin").exists, "the recorded tokens")
+    (member.directory / "revocations.bin").mkdir()
+    Clustermapctl(cluster).run_command("token create marker --role reader")
+    wait_until(lambda: b"marker" in (member.directory / "tokens.bin").read_bytes(), "the recorded token")
+    wait_until(has_warning, "the warning")
+    (member.directory / "revocations.bin").rmdir()
+    wait_until(lambda: not has_warning(), "the end of the warning")

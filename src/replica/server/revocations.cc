@@ -17,8 +17,7 @@ std::string read_contents(const std::filesystem::path& file) {
   return std::filesystem::exists(file) ? os::read_file(file) : "";
 }
 
-bool try_write_files(const std::filesystem::path& member_directory, const RecordSet& records,
-                     CommandIndex command_index) try {
+void write_revocations(const std::filesystem::path& member_directory, const RecordSet& records) {
   pb::WriteSet write_set;
   records.scan_records(kRevocationPrefix, {}, [&](std::string_view key, std::string_view value) {
     add_write(*write_set.mutable_writes(), key, value);
@@ -27,11 +26,22 @@ bool try_write_files(const std::filesystem::path& member_directory, const Record
   const std::string contents = write_set.SerializeAsString();
   const std::filesystem::path file = member_directory / kFileName;
   if (contents != read_contents(file)) os::write_file(file, contents);
-  record_tokens(member_directory, records, command_index);
-  return true;
-} catch (const std::system_error& error) {
-  spdlog::error("revocations_not_recorded error={}", error.what());
-  return false;
+}
+
+// Returns the message of a failure, or an empty string. A failure of one file does not affect the other.
+std::string write_files(const std::filesystem::path& member_directory, const RecordSet& records,
+                        CommandIndex command_index) {
+  std::string message;
+  const auto try_write = [&message](const auto& write_file) {
+    try {
+      write_file();
+    } catch (const std::system_error& error) {
+      message = error.what();
+    }
+  };
+  try_write([&] { write_revocations(member_directory, records); });
+  try_write([&] { record_tokens(member_directory, records, command_index); });
+  return message;
 }
 
 }  // namespace
@@ -53,10 +63,12 @@ void Revocations::record_revocations() {
   const CommandIndex installed_index = node_.get_store().get_state().installed_command_index();
   if (!node_.has_quorum() || recorded_index_ == installed_index || std::exchange(is_recording_, true)) return;
   writer_thread_.run_task([directory = config_.file.parent_path(), records = node_.get_store().get_installed_records(),
-                           installed_index] { return try_write_files(directory, records, installed_index); },
-                          [this, installed_index](bool is_written) {
+                           installed_index] { return write_files(directory, records, installed_index); },
+                          [this, installed_index](const std::string& error) {
                             is_recording_ = false;
-                            if (is_written) recorded_index_ = installed_index;
+                            if (error.empty()) recorded_index_ = installed_index;
+                            if (std::exchange(write_error_, error).empty() && !error.empty())
+                              spdlog::error("revocations_not_recorded error={}", error);
                           });
 }
 

@@ -18,6 +18,8 @@ class Revocations {
   // Copies the revocations and the tokens to files beside config.toml, where a restore from an older backup finds them.
   // A thread writes and syncs them.
   void record_revocations();
+  // Empty unless the latest write has failed. Each call of record_revocations() repeats that write.
+  const std::string& get_write_error() const { return write_error_; }
 
  private:
   const NodeConfig& config_;
@@ -25,6 +27,7 @@ class Revocations {
   const Node& node_;
   std::optional<CommandIndex> recorded_index_;
   bool is_recording_ = false;
+  std::string write_error_;
   net::BackgroundThread writer_thread_;
 };
 

@@ -194,6 +194,10 @@ pb::ReplicaStatus Server::get_status() const {
     add_warning(status, "certificate_revoked", certificate.error().message,
                 "stop a removed member; for a denied key, run `clustermapd certificate issue` and copy identity.pem");
   }
+  if (!revocations_.get_write_error().empty()) {
+    add_warning(status, "revocations_not_recorded", revocations_.get_write_error(),
+                "repair the member's directory; until then, a restore without a store may revive revoked credentials");
+  }
   if (const auto names = listener_.list_outdated_relays(); !names.empty()) {
     add_warning(
         status, "relay_outdated",
