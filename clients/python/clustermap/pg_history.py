@@ -3,9 +3,11 @@
 import ctypes
 from collections.abc import Sequence
 from dataclasses import asdict, dataclass
+from functools import partial
 from typing import NamedTuple
 
 from clustermap import native
+from clustermap.interrupts import call_with_visitor, run_atomically
 from clustermap.peering import convert_mapping
 from clustermap.subscriber import Subscriber, check_result
 
@@ -80,20 +82,50 @@ class DaemonPgs:
 
     def __init__(self, daemon_id: int) -> None:
         self._handle = ctypes.c_void_p()
+        self._map = native.Map()  # The map of `pgs`; zeroed before the first update.
         self._library = native.load_library()
-        check_result(self._library.clustermap_create_daemon_pgs(ctypes.c_uint32(daemon_id), ctypes.byref(self._handle)))
+        self._daemon_id = daemon_id
+        self._is_handle_ahead = False
+        self._reset_handle()
         self.pgs: set[PgId] = set()
 
     def __del__(self) -> None:
         if self._handle:
             self._library.clustermap_destroy_daemon_pgs(self._handle)
+        if any(self._map.internal):
+            self._library.clustermap_release_map(ctypes.byref(self._map))
 
     def update_map(self, subscriber: Subscriber) -> PgChanges:
-        """Advances `pgs` to `subscriber.state`. A change that was reverted since the previous call is missed."""
+        """Advances `pgs` to `subscriber.state`. A change that was reverted since the previous call is missed.
+
+        After an exception, `pgs` is unchanged, and the next call returns the changes.
+        """
         changes = PgChanges([], [], [])
-        visitor = native.PgVisitor(lambda _, pool_id, pg, change: changes[change].append(PgId(pool_id, pg)))
-        current_map = ctypes.byref(subscriber.get_native_map())
-        check_result(self._library.clustermap_update_daemon_pgs(self._handle, current_map, visitor, None))
-        self.pgs.difference_update(changes.removed)
-        self.pgs.update(changes.added)
+        current_map, own_map = ctypes.byref(subscriber.get_native_map()), ctypes.byref(self._map)
+        if self._is_handle_ahead:
+            self._reset_handle()
+        self._is_handle_ahead = True
+        error = call_with_visitor(
+            lambda visitor: int(self._library.clustermap_update_daemon_pgs(self._handle, current_map, visitor, None)),
+            native.PgVisitor,
+            lambda _, pool_id, pg, change: changes[change].append(PgId(pool_id, pg)),
+        )
+        check_result(error)
+        run_atomically(
+            partial(self.pgs.difference_update, changes.removed),
+            partial(self.pgs.update, changes.added),
+            *([partial(self._library.clustermap_release_map, own_map)] if any(self._map.internal) else []),
+            partial(self._library.clustermap_copy_map, current_map, own_map),
+            partial(setattr, self, "_is_handle_ahead", False),
+        )
         return changes
+
+    def _reset_handle(self) -> None:
+        """Replaces the native state with that of `pgs`."""
+        previous_handle, self._handle = self._handle, ctypes.c_void_p()
+        if previous_handle:
+            self._library.clustermap_destroy_daemon_pgs(previous_handle)
+        daemon_id = ctypes.c_uint32(self._daemon_id)
+        check_result(self._library.clustermap_create_daemon_pgs(daemon_id, ctypes.byref(self._handle)))
+        if any(self._map.internal):
+            check_result(self._library.clustermap_update_daemon_pgs(self._handle, ctypes.byref(self._map), None, None))

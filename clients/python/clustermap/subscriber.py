@@ -3,6 +3,7 @@
 import collections
 import ctypes
 import enum
+import itertools
 import math
 import os
 import secrets
@@ -10,6 +11,7 @@ import select
 import time
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 
 from cryptography.hazmat.primitives import serialization
@@ -18,6 +20,7 @@ from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption,
 
 from clustermap import native
 from clustermap.config import Address, load_config
+from clustermap.interrupts import call_with_visitor, run_atomically
 
 __all__ = ["Credentials", "Sections", "Subscriber", "SubscriptionError", "Update", "load_private_key"]
 
@@ -92,14 +95,20 @@ class MapState:
     records: dict[bytes, bytes] = field(default_factory=dict)
 
     def apply_update(self, update: Update) -> None:
-        if update.is_snapshot:
-            self.records = {}
-        for key, value in update.writes.items():
-            if value is None:
-                self.records.pop(key, None)
-            else:
-                self.records[key] = value
-        self.epoch, self.hash = update.epoch, update.hash
+        run_atomically(*_list_update_steps(self, update))
+
+
+def _list_update_steps(state: MapState, update: Update) -> list[Callable[[], object]]:
+    """For `run_atomically`."""
+    records = {} if update.is_snapshot else state.records
+    values = {key: value for key, value in update.writes.items() if value is not None}
+    deleted_keys = [key for key, value in update.writes.items() if value is None]
+    pop_record: Callable[[bytes, None], object] = records.pop
+    return [
+        partial(records.update, values),
+        partial(list, map(pop_record, deleted_keys, itertools.repeat(None))),
+        partial(vars(state).update, records=records, epoch=update.epoch, hash=update.hash),
+    ]
 
 
 def check_result(error: int) -> None:
@@ -112,7 +121,8 @@ class Subscriber:
 
     `addresses` restricts it to those relays; by default it uses the host's agent, or the relays of the configuration
     and of the map. Iteration yields each Update. `state` is the newest map, which may be ahead of the last returned
-    update. A refusal that a retry cannot fix, such as `revoked`, raises SubscriptionError.
+    update. A refusal that a retry cannot fix, such as `revoked`, raises SubscriptionError. An exception from a signal
+    handler propagates, `state` remains a complete epoch, and the next call continues with the following update.
     """
 
     def __init__(
@@ -123,6 +133,9 @@ class Subscriber:
         addresses: Sequence[Address] | None = None,
     ) -> None:
         self._client = ctypes.c_void_p()
+        self._map = native.Map()
+        # Taken from the library but not applied to `state` yet, or else zeroed.
+        self._pending_map = native.Map()
         load_config(config_file)  # Raises the same errors as the REST client.
         self.state = MapState(sections)
         self.last_error: SubscriptionError | None = None
@@ -148,7 +161,6 @@ class Subscriber:
             queues_updates=True,
         )
         check_result(self._library.clustermap_open(ctypes.byref(options), ctypes.byref(self._client)))
-        self._map = native.Map()
         self._library.clustermap_get_map(self._client, ctypes.byref(self._map))
         self._poller = select.poll()
         self._poller.register(self._library.clustermap_get_descriptor(self._client), select.POLLIN)
@@ -168,9 +180,11 @@ class Subscriber:
 
     def close(self) -> None:
         if self._client:
-            self._library.clustermap_release_map(ctypes.byref(self._map))
-            self._library.clustermap_close(self._client)
-            self._client = ctypes.c_void_p()
+            run_atomically(
+                *(self._make_release_step(item) for item in (self._map, self._pending_map) if any(item.internal)),
+                partial(self._library.clustermap_close, self._client),
+                partial(setattr, self, "_client", ctypes.c_void_p()),
+            )
 
     def is_stale(self) -> bool:
         """If this is false, `state` has every epoch that was acknowledged more than 3 s ago."""
@@ -179,36 +193,34 @@ class Subscriber:
         # An agent's store advances between calls.
         newest_map = native.Map()
         self._library.clustermap_get_map(self._client, ctypes.byref(newest_map))
-        newest_epoch = self._library.clustermap_get_epoch(ctypes.byref(newest_map))
-        if newest_epoch > self.state.epoch:
-            self._process_events(0)
-        if newest_epoch > self.state.epoch:
-            self._install_map(newest_map)
-        else:
+        try:
+            newest_epoch = self._library.clustermap_get_epoch(ctypes.byref(newest_map))
+            if newest_epoch > self.state.epoch:
+                self._process_events(0)
+            if newest_epoch > self.state.epoch:
+                self._library.clustermap_copy_map(ctypes.byref(newest_map), ctypes.byref(self._pending_map))
+                self._install_pending_map()
+        finally:
             self._library.clustermap_release_map(ctypes.byref(newest_map))
         return False
 
     def receive_update(self, timeout_s: float = math.inf) -> Update | None:
         """Returns the next update, or None after `timeout_s`."""
-        deadline = time.monotonic() + timeout_s
-        while not self._updates:
-            self._raise_refusal()
-            self._process_events(min(max(deadline - time.monotonic(), 0), 60))
-            if not self._updates and not self._refusal and time.monotonic() >= deadline:
-                return None
-        self._returned_epoch = self._updates[0].epoch
-        return self._updates.popleft()
+        if not self._wait_until_queued(self._returned_epoch + 1, timeout_s):
+            return None
+        return self._take_updates(1)[0]
 
     def wait_for_epoch(self, epoch: int, timeout_s: float = 60) -> list[Update]:
-        """Returns the updates up to the first of `epoch` or later. Raises TimeoutError after `timeout_s`."""
-        deadline = time.monotonic() + timeout_s
-        updates = []
-        while self._returned_epoch < epoch:
-            if (update := self.receive_update(deadline - time.monotonic())) is None:
-                message = f"epoch {epoch} not received in {timeout_s} s; holding epoch {self.state.epoch}"
-                raise TimeoutError(message + self._timeout_suffix) from self.last_error
-            updates.append(update)
-        return updates
+        """Returns the updates up to the first of `epoch` or later. Raises TimeoutError after `timeout_s`.
+
+        After an exception, the updates that have arrived remain for the next call.
+        """
+        if self._returned_epoch >= epoch:
+            return []
+        if not self._wait_until_queued(epoch, timeout_s):
+            message = f"epoch {epoch} not received in {timeout_s} s; holding epoch {self.state.epoch}"
+            raise TimeoutError(message + self._timeout_suffix) from self.last_error
+        return self._take_updates(next(count for count, item in enumerate(self._updates, 1) if item.epoch >= epoch))
 
     def fetch_past_map(self, epoch: int, timeout_s: float = 30) -> MapState:
         """Raises SubscriptionError `not_found` if the cluster no longer retains `epoch`, or TimeoutError."""
@@ -218,8 +230,10 @@ class Subscriber:
             lambda client: int(self._library.clustermap_fetch_past_map(client, *arguments)), epoch, timeout_s
         )
         state = MapState(self.state.sections)
-        state.apply_update(self._read_update(past_map, past_map))
-        self._library.clustermap_release_map(ctypes.byref(past_map))
+        try:
+            state.apply_update(self._read_update(past_map, past_map))
+        finally:
+            self._library.clustermap_release_map(ctypes.byref(past_map))
         return state
 
     def get_native_map(self) -> native.Map:
@@ -244,6 +258,20 @@ class Subscriber:
             self._process_events(min(remaining_s, 60))
         check_result(error)
 
+    def _wait_until_queued(self, epoch: int, timeout_s: float) -> bool:
+        deadline = time.monotonic() + timeout_s
+        while self.state.epoch < epoch:
+            self._raise_refusal()
+            self._process_events(min(max(deadline - time.monotonic(), 0), 60))
+            if self.state.epoch < epoch and not self._refusal and time.monotonic() >= deadline:
+                return False
+        return True
+
+    def _take_updates(self, count: int) -> list[Update]:
+        updates = list(itertools.islice(self._updates, count))
+        run_atomically(partial(setattr, self, "_returned_epoch", updates[-1].epoch), *[self._updates.popleft] * count)
+        return updates
+
     def _require_open(self) -> None:
         if not self._client:
             raise ValueError("the subscriber is closed")
@@ -255,13 +283,12 @@ class Subscriber:
 
     def _process_events(self, timeout_s: float) -> None:
         self._require_open()
-        self._poller.poll(math.ceil(timeout_s * 1000))
+        # The descriptor does not signal the updates that an interrupted call has left.
+        previous_epoch = self.state.epoch
+        self._install_queued_maps()
+        self._poller.poll(0 if self.state.epoch > previous_epoch else math.ceil(timeout_s * 1000))
         check_result(self._library.clustermap_process_events(self._client))
-        while self._library.clustermap_take_update(self._client, ctypes.byref(new_map := native.Map())) == native.OK:
-            if self._library.clustermap_get_epoch(ctypes.byref(new_map)) > self.state.epoch:
-                self._install_map(new_map)
-            else:
-                self._library.clustermap_release_map(ctypes.byref(new_map))
+        self._install_queued_maps()
 
         status = native.Status()
         check_result(self._library.clustermap_get_status(self._client, ctypes.byref(status)))
@@ -273,13 +300,26 @@ class Subscriber:
         self._error_count = status.error_count
         self._timeout_suffix = f" ({status.error_message.decode(errors='replace')})" if status.error_message else ""
 
-    def _install_map(self, new_map: native.Map) -> None:
-        """Takes ownership of `new_map`, applies it to `state` and queues its update."""
-        update = self._read_update(self._map, new_map)
-        self._library.clustermap_release_map(ctypes.byref(self._map))
-        self._map = new_map
-        self.state.apply_update(update)
-        self._updates.append(update)
+    def _install_queued_maps(self) -> None:
+        if any(self._pending_map.internal):
+            self._install_pending_map()
+        while self._library.clustermap_take_update(self._client, ctypes.byref(self._pending_map)) == native.OK:
+            self._install_pending_map()
+
+    def _install_pending_map(self) -> None:
+        """Applies it to `state` and queues its update, unless it is old. After an exception, it is still pending."""
+        new_map = self._pending_map
+        if self._library.clustermap_get_epoch(ctypes.byref(new_map)) > self.state.epoch:
+            update = self._read_update(self._map, new_map)
+            steps = _list_update_steps(self.state, update)
+            steps.append(partial(self._updates.append, update))
+            steps += [partial(setattr, self, "_map", new_map), self._make_release_step(self._map)]
+        else:
+            steps = [self._make_release_step(new_map)]
+        run_atomically(*steps, partial(setattr, self, "_pending_map", native.Map()))
+
+    def _make_release_step(self, released_map: native.Map) -> Callable[[], object]:
+        return partial(self._library.clustermap_release_map, ctypes.byref(released_map))
 
     def _read_update(self, previous_map: native.Map, new_map: native.Map) -> Update:
         """Returns a snapshot unless `new_map` directly follows `previous_map`."""
@@ -288,11 +328,15 @@ class Subscriber:
         def add_write(_: int, key: int, key_size: int, value: int | None, value_size: int) -> None:
             writes[ctypes.string_at(key, key_size)] = None if value is None else ctypes.string_at(value, value_size)
 
-        visitor = native.RecordVisitor(add_write)
+        def collect_writes(function: Callable[..., int], *arguments: object) -> int:
+            return call_with_visitor(
+                lambda visitor: function(*arguments, visitor, None), native.RecordVisitor, add_write
+            )
+
         previous, current = ctypes.byref(previous_map), ctypes.byref(new_map)
-        is_snapshot = self._library.clustermap_visit_changes(previous, current, visitor, None) != native.OK
+        is_snapshot = collect_writes(self._library.clustermap_visit_changes, previous, current) != native.OK
         if is_snapshot:
-            check_result(self._library.clustermap_visit_records(current, b"", visitor, None))
+            check_result(collect_writes(self._library.clustermap_visit_records, current, b""))
         epoch_hash, parent_hash = (ctypes.create_string_buffer(native.HASH_SIZE) for _ in range(2))
         self._library.clustermap_get_hashes(current, epoch_hash, parent_hash)
         return Update(
