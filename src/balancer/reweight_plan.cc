@@ -5,6 +5,7 @@
 #include "balancer/pg_table.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
+#include "map/withdrawal.h"
 
 namespace clustermap::balancer {
 namespace {
@@ -87,7 +88,9 @@ Result<ReweightPlan> plan_reweight(const RecordReader& records, std::span<const 
     if (daemon == nullptr)
       return Error{ErrorCode::kNotFound, "daemon " + std::to_string(id) + " does not exist", "daemons"};
     if (daemon->weight() != weight) daemons.push_back(daemon);
-    if (daemon->weight() > weight && has_failed(*daemon)) failed_daemons.push_back(daemon);
+    // A daemon in maintenance returns with its copies, so its PGs can become clean without this change.
+    const bool is_in_maintenance = daemon->is_in() && !map::find_maintenance_scope(records, *daemon).empty();
+    if (daemon->weight() > weight && has_failed(*daemon) && !is_in_maintenance) failed_daemons.push_back(daemon);
   }
   const WeightPath path(records, std::move(daemons), weight);
   ReweightPlan plan{.movement = path.measure_step(path.get_last_index())};

@@ -31,6 +31,18 @@ TEST_F(ReweightPlanTest, FailedDaemonIsDrainedFirstAndAtOnce) {
   EXPECT_EQ(plan.step_changes[0].weight, 0);
 }
 
+TEST_F(ReweightPlanTest, StoppedDaemonInMaintenanceIsDrainedInSteps) {
+  fb::DaemonT daemon = test::make_daemon(2, 4, 1);
+  daemon.up = false;
+  daemon.up_from_epoch = 1;
+  test::put_object(records, daemon);
+  const fb::FlagT flag{.flag = "noout", .scope = "host:" + daemon.host, .is_maintenance = true};
+  records.put_record(map::make_flag_key(flag.flag, flag.scope), map::encode_record(flag));
+  const ReweightPlan plan = *plan_reweight(records, ids, 0, 0.02);
+  EXPECT_FALSE(plan.is_repair);
+  EXPECT_LE(plan.step_movement[0].moved_count, 15);
+}
+
 TEST_F(ReweightPlanTest, StepLowersAllDaemonsWithinTheLimit) {
   const ReweightPlan plan = *plan_reweight(records, ids, 0, 0.02);
   EXPECT_FALSE(plan.is_repair);
