@@ -18,7 +18,7 @@ struct PgStatus {
   PgState state = PgState::kInactive;
   // The daemons that have every acknowledged write of the PG, the reporter included. Empty until it has peered.
   std::vector<DaemonId> complete_daemon_ids{};
-  uint64_t byte_count = 0;  // Of one copy. It counts toward the pool's quota.
+  uint64_t byte_count = 0;  // Of one copy, or of all `k` data shards. It counts toward the pool's quota.
   // The newest epoch in which the PG was clean, or 0. The cluster retains the epochs from this one on.
   Epoch last_clean_epoch = 0;
 };

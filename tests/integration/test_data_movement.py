@@ -173,3 +173,19 @@ def test_capacity_counts_each_pool_with_its_own_pg_size():
     check_capacity(usage, make_movement(0, 5))
     with pytest.raises(RejectedError, match="daemon 7 would be 94% full"):
         check_capacity(usage, make_movement(1, -6))
+
+
+def test_capacity_counts_an_erasure_shard_as_a_fraction_of_its_pg():
+    counts = {"clean_pg_count": 10, "degraded_pg_count": 0, "inactive_pg_count": 0}
+    usage = {
+        "pools": [{"name": "cold", "used_bytes": 4000} | counts],
+        "daemons": [{"id": 7, "used_bytes": 700, "capacity_bytes": 1000}],
+    }
+    pools = [{"name": "cold", "erasure": {"k": 4, "m": 2}}]
+
+    def make_movement(count):
+        return [{"pool": "cold", "copy_count": 60, "copy_changes": [{"id": 7, "count": count}]}]
+
+    check_capacity(usage, make_movement(1), pools)
+    with pytest.raises(RejectedError, match="daemon 7 would be 100% full"):
+        check_capacity(usage, make_movement(3), pools)

@@ -1,6 +1,7 @@
 """Predicts from the status reports how full a movement of PG copies leaves each daemon."""
 
 import collections
+from collections.abc import Sequence
 from typing import Any
 
 from clustermap import RejectedError
@@ -9,12 +10,14 @@ from clustermap import RejectedError
 MAX_FILL_RATIO = 0.9
 
 
-def _estimate_copy_sizes(usage: Any, movement: list[Any]) -> dict[str, float]:
+def _estimate_copy_sizes(usage: Any, movement: list[Any], pools: Sequence[Any]) -> dict[str, float]:
     """Returns the bytes of one copy by pool, scaled up to what the daemons use, which includes their overhead."""
+    # A pool reports the size of its objects, of which an erasure shard holds a k-th.
+    shard_counts = {pool["name"]: pool["erasure"]["k"] for pool in pools if pool["erasure"]}
     sizes = {}
     for pool in usage["pools"]:
         reported_count = pool["clean_pg_count"] + pool["degraded_pg_count"] + pool["inactive_pg_count"]
-        sizes[pool["name"]] = pool["used_bytes"] / max(1, reported_count)
+        sizes[pool["name"]] = pool["used_bytes"] / max(1, reported_count) / shard_counts.get(pool["name"], 1)
     if not any(sizes.values()):
         sizes = dict.fromkeys(sizes, 1)
     pool_bytes = sum(sizes.get(pool["pool"], 0) * pool["copy_count"] for pool in movement)
@@ -22,9 +25,12 @@ def _estimate_copy_sizes(usage: Any, movement: list[Any]) -> dict[str, float]:
     return {name: size * scale for name, size in sizes.items()}
 
 
-def check_capacity(usage: Any, movement: list[Any]) -> None:
-    """Raises `unsafe_change` if a daemon that gains data would exceed MAX_FILL_RATIO. `usage` is that of /v1/usage."""
-    copy_sizes = _estimate_copy_sizes(usage, movement)
+def check_capacity(usage: Any, movement: list[Any], pools: Sequence[Any] = ()) -> None:
+    """Raises `unsafe_change` if a daemon that gains data would exceed MAX_FILL_RATIO.
+
+    `usage` is that of /v1/usage, and `pools` are the items of /v1/pools.
+    """
+    copy_sizes = _estimate_copy_sizes(usage, movement, pools)
     added_bytes: dict[int, float] = collections.defaultdict(float)
     for pool in movement:
         for change in pool["copy_changes"]:

@@ -57,6 +57,10 @@ class Invocation:
         self.operations = operations
         # Printed if the outcome is unknown or the process is interrupted.
         self.recovery_hint: str | None = None
+        # If set, `recovery_hint` is printed after any error.
+        self.is_partly_applied = False
+        # Printed to standard output if the process is interrupted, because it cannot be read again.
+        self.secret_document: dict[str, str] | None = None
         # Used if the operation returns a document.
         self.exit_code = 0
 

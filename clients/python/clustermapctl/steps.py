@@ -65,7 +65,8 @@ def _wait_before_step(invocation: Invocation, completed_step_count: int) -> None
 
 def _check_capacity(invocation: Invocation, movement: list[Any]) -> None:
     if not invocation.options.force:
-        capacity.check_capacity(invocation.client.get_usage(), movement)
+        client = invocation.client
+        capacity.check_capacity(client.get_usage(), movement, client.list_pools()["items"])
 
 
 def _make_batch(invocation: Invocation, commands: list[Any]) -> Any:
@@ -76,6 +77,7 @@ def _apply_commands(invocation: Invocation, commands: list[Any]) -> None:
     invocation.recovery_hint = "the steps so far stay applied; repeat the command to continue"
     for start in range(0, len(commands), values.MAX_BATCH_SIZE):
         invocation.client.submit_command(_make_batch(invocation, commands[start:start + values.MAX_BATCH_SIZE]))
+        invocation.is_partly_applied = True
 
 
 def _read_plan(invocation: Invocation, path: str = "/v1/balance", **parameters: Any) -> Any:
@@ -180,9 +182,9 @@ def _parse_percent(text: str) -> int:
 
 
 def _parse_weight(text: str) -> float:
-    if (weight := values.parse_weight(text)) == 0:
-        raise UsageError("WEIGHT is 0; use `daemon drain`")
-    return round(weight, 6)
+    if (weight := round(values.parse_weight(text), 6)) == 0:
+        raise UsageError("WEIGHT is 0 when rounded to six decimals; use `daemon drain`")
+    return weight
 
 
 def _list_step_options() -> list[Argument]:
