@@ -11,6 +11,8 @@ from clustermapctl.table import DEFAULT_VERBS, NOUN_ALIASES, OPERATIONS, VERB_SY
 
 _LEADING_OPTIONS = [*GLOBAL_OPTIONS, IF_VERSION, REQUEST_ID, WAIT_TIMEOUT]
 _POSITIONAL_FORMATS = {None: "{}", "?": "[{}]", "+": "{}...", "*": "[{}...]"}
+# Precedes a word that is a value whatever its spelling. No argument of a process can contain this character.
+_LITERAL_MARKER = "\0"
 _EPILOG = """exit codes:
   0 success, 1 local failure, 2 usage, 3 refused, 4 rejected, 5 unavailable,
   6 unknown outcome, 7 not found, 8 barrier not reached,
@@ -18,12 +20,30 @@ _EPILOG = """exit codes:
 
 
 class _Parser(argparse.ArgumentParser):
+    def __init__(self, *arguments: Any, **settings: Any) -> None:
+        super().__init__(*arguments, **settings)
+        self.options_by_destination: dict[str, tuple[str, object]] = {}
+
     def error(self, message: str) -> NoReturn:
-        raise UsageError(f"{message}; see `{self.prog} --help`")
+        raise UsageError(f"{message.replace(_LITERAL_MARKER, '')}; see `{self.prog} --help`")
+
+
+class _StoreOnceAction(argparse.Action):
+    """Refuses a second, different value for a destination, which would silently replace the first."""
+
+    def __call__(self, parser: Any, namespace: Any, parsed: Any, option_string: str | None = None) -> None:
+        value = self.const if self.nargs == 0 else parsed
+        first_option, first_value = parser.options_by_destination.setdefault(self.dest, (option_string, value))
+        if value != first_value and first_option == option_string:
+            parser.error(f"{option_string} is repeated with different values, and takes only one")
+        if value != first_value:
+            parser.error(f"{first_option} and {option_string} exclude each other")
+        setattr(namespace, self.dest, value)
 
 
 def parse_command_line(words: list[str]) -> Invocation:
     """Exits after printing help or the version. Raises UsageError."""
+    words = _mark_literals(words)
     indexes = _find_positional_indexes(words, _LEADING_OPTIONS)
     if indexes and words[indexes[0]] in ("help", "version"):
         words = [*words[:indexes[0]], *words[indexes[0] + 1:], f"--{words[indexes[0]]}"]
@@ -34,10 +54,12 @@ def parse_command_line(words: list[str]) -> Invocation:
     if name not in OPERATIONS:
         _report_incomplete_name(name, remaining_words)
     operation = OPERATIONS[name]
-    remaining_words = [_normalize_option(word) for word in remaining_words]
+    remaining_words = _normalize_declared_options(remaining_words, [*operation.arguments, *GLOBAL_OPTIONS])
     arguments = [_select_argument_form(argument, remaining_words) for argument in operation.arguments]
     parser = _create_parser(name, arguments, usage=_format_usage(operation), description=operation.summary)
     options = parser.parse_intermixed_args(remaining_words)
+    if "wait" in options and "wait_timeout" in parser.options_by_destination:
+        options.wait = True
     return Invocation(operation, options, list(OPERATIONS.values()))
 
 
@@ -70,6 +92,25 @@ def _find_next_positional(operation: Operation, typed_count: int) -> Argument | 
 def _normalize_option(word: str) -> str:
     name, separator, value = word.partition("=")
     return name.replace("_", "-") + separator + value if word.startswith("--") else word
+
+
+def _mark_literals(words: list[str]) -> list[str]:
+    """Marks the words after "--". argparse would parse them as options in its second pass over intermixed arguments."""
+    index = words.index("--") if "--" in words else len(words)
+    return words[:index] + [_LITERAL_MARKER + word for word in words[index + 1:]]
+
+
+def _normalize_declared_options(words: list[str], arguments: Sequence[Argument]) -> list[str]:
+    """Any other word that starts with "--" is a value, such as a daemon's command line."""
+    names = {name for argument in arguments for name in argument.names if argument.is_option}
+    names |= {_normalize_option(f"--{argument.destination}") for argument in arguments if not argument.is_option}
+
+    def normalize_word(word: str) -> str:
+        name, separator, value = _normalize_option(word).partition("=")
+        # argparse deletes a value that is "--".
+        return name + separator + _LITERAL_MARKER * (value == "--") + value if name in names else word
+
+    return [normalize_word(word) for word in words]
 
 
 def _select_argument_form(argument: Argument, words: list[str]) -> Argument:
@@ -116,7 +157,8 @@ def _split_first_positional(words: list[str], arguments: Sequence[Argument]) -> 
     """Returns that word with "-" for "_", or "" if there is none, and the other words."""
     if not (indexes := _find_positional_indexes(words, arguments)):
         return "", words
-    return words[indexes[0]].replace("_", "-"), words[:indexes[0]] + words[indexes[0] + 1:]
+    word = words[indexes[0]].removeprefix(_LITERAL_MARKER)
+    return word.replace("_", "-"), words[:indexes[0]] + words[indexes[0] + 1:]
 
 
 def _list_next_words(noun: str) -> list[str]:
@@ -166,6 +208,8 @@ def _create_parser(name: str, arguments: Sequence[Argument], **settings: Any) ->
             argument_settings = dict(argument.settings, help=argument.description)
             if argument.takes_value:
                 argument_settings["type"] = _adapt_value_parser(argument.settings.get("type", str))
+            if argument.is_option and argument_settings.get("action") in (None, "store_const"):
+                argument_settings |= {"action": _StoreOnceAction} | ({} if argument.takes_value else {"nargs": 0})
             if not argument.is_option and "choices" not in argument_settings:
                 argument_settings.setdefault("metavar", argument.destination.upper())
             group.add_argument(*argument.names, **argument_settings)
@@ -176,6 +220,7 @@ def _adapt_value_parser(parse: Callable[[str], object]) -> Callable[[str], objec
     """argparse shows the message only of an ArgumentTypeError."""
 
     def parse_value(text: str) -> object:
+        text = text.removeprefix(_LITERAL_MARKER)
         try:
             # An unset shell variable must not select a default, such as another cluster or token.
             if not text.encode():

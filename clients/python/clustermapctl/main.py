@@ -23,6 +23,17 @@ _LABELS_AND_EXIT_CODES: dict[type[errors.RequestError], tuple[str, int]] = {
 }
 
 
+def _raise_interrupt(signal_number: int, _: object) -> None:
+    raise KeyboardInterrupt(signal_number)
+
+
+def _handle_termination_signals() -> None:
+    """Like Ctrl-C, they must leave the request id of a write, and a new token's secret."""
+    for signal_number in (signal.SIGTERM, signal.SIGHUP):
+        if signal.getsignal(signal_number) == signal.SIG_DFL:
+            signal.signal(signal_number, _raise_interrupt)
+
+
 def main() -> int:
     # Decoded JSON has no cycles, and repeated collections dominate the time to load a large list.
     gc.set_threshold(1_000_000)
@@ -34,8 +45,8 @@ def main() -> int:
     except (UsageError, errors.ConfigError) as error:
         output.print_diagnostic(str(error))
         return _EXIT_USAGE
-    except KeyboardInterrupt:
-        return _EXIT_SIGNAL_BASE + signal.SIGINT
+    except KeyboardInterrupt as interrupt:
+        return _EXIT_SIGNAL_BASE + int(interrupt.args[0] if interrupt.args else signal.SIGINT)
     except BrokenPipeError:
         # The interpreter flushes standard output again at exit.
         os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
@@ -46,13 +57,24 @@ def main() -> int:
 
 
 def _run_invocation(invocation: Invocation) -> int:
+    if not invocation.operation.route.startswith("GET"):
+        _handle_termination_signals()
+    try:
+        return _run_operation(invocation)
+    except KeyboardInterrupt:
+        if invocation.secret_document and invocation.options.output == "json":
+            output.print_json(invocation.secret_document)
+        elif invocation.secret_document:
+            output.print_lines([invocation.secret_document["token"]])
+        output.print_diagnostic("; ".join(filter(None, ["interrupted", invocation.recovery_hint])))
+        raise
+
+
+def _run_operation(invocation: Invocation) -> int:
     try:
         document = invocation.operation.run(invocation)
     except errors.RequestError as error:
         return _report_error(invocation, error)
-    except KeyboardInterrupt:
-        output.print_diagnostic("; ".join(filter(None, ["interrupted", invocation.recovery_hint])))
-        raise
     if document is None:
         return 0
     if invocation.options.output == "json":
@@ -80,7 +102,8 @@ def _report_error(invocation: Invocation, error: errors.RequestError) -> int:
     if pending_pgs := error.response.get("barrier", error.response).get("pending_pgs"):
         names = [f"{pg['pool']}/{pg['pg']}" for pg in pending_pgs]
         output.print_diagnostic(f"pending PGs: {output.format_names(names)}")
-    if invocation.recovery_hint and isinstance(error, (errors.UnknownOutcomeError, errors.BarrierTimeoutError)):
+    may_have_effect = isinstance(error, (errors.UnknownOutcomeError, errors.BarrierTimeoutError))
+    if invocation.recovery_hint and (may_have_effect or invocation.is_partly_applied):
         output.print_diagnostic(invocation.recovery_hint)
     if error.response.get("status") == "refused" and vars(invocation.options).get("request_id"):
         output.print_diagnostic("this describes only this run: an earlier run with this request id may take effect")

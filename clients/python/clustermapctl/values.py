@@ -1,5 +1,6 @@
 """Parsers for values in arguments and CSV cells. Each raises ValueError with the expected syntax."""
 
+import math
 import re
 from collections.abc import Callable, Sequence
 
@@ -26,6 +27,8 @@ def parse_positive_integer(text: str) -> int:
 
 def parse_ids(text: str) -> list[int]:
     """Parses "7", "1,2,5" or "10-19"."""
+    if re.search(r"(?<![\d,])[1-9]\d{0,2}(,\d{3})*,0\d\d(?!\d)", text):
+        raise ValueError(f"the comma in {text!r} is ambiguous; use no thousands separator and no leading zeros")
     ids: list[int] = []
     for part in text.replace(",", " ").split() or [text]:
         match = re.fullmatch(r"(\d+)(?:-(\d+))?", part)
@@ -48,7 +51,10 @@ def parse_duration(text: str) -> float:
 
 
 def parse_ttl(text: str) -> int:
-    return max(1, round(parse_duration(text)))
+    seconds = parse_duration(text)
+    if not math.isclose(seconds, round(seconds)):
+        raise ValueError(f"expected a whole number of seconds, got {text!r}")
+    return round(seconds)
 
 
 def parse_barrier_timeout(text: str) -> float:

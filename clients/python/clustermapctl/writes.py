@@ -154,6 +154,8 @@ def submit_token_secret(invocation: Invocation) -> Any:
     secret_fields = {"secret_file": options.secret_file} if options.secret_file else {"token": token}
     if options.secret_file:
         write_private_file(options.secret_file, f"{token}\n".encode())
+    else:
+        invocation.secret_document = {"status": "unknown", "request_id": request_id, "token": token}
     try:
         return client.send_write("POST", invocation.get_path(), command, request_id) | secret_fields
     except UnknownOutcomeError as error:
