@@ -10,7 +10,8 @@ token found none either.
 **Fix.** New ids omit `--force`, and lookups try both forms. A resumed import follows the applied batches, and where they end
 looks up all 1,000 possible next batches. It keeps the boundaries that it finds. A batch that only creates existing daemons is
 never sent, so the search also looks past those. A local log adds the batches that another token applied, and the request in
-flight, which the next run cancels.
+flight, which the next run cancels. A logged batch must still be in the audit trail, or the import stops. Trusting the log
+alone was tried first, and would have skipped batches that a restore had reverted.
 
 Storing the batch size was rejected, because it helps neither another machine nor an import that 0.4.0 began. Ids from a hash of
 the file's prefix were rejected too: they need the same search for 0.4.0, and one edited early line would repeat every batch.

@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import re
 
 import pytest
 
@@ -64,6 +65,17 @@ def test_rerun_with_another_token(ctl, tmp_path, prefix):
     assert ctl.get_json(f"{command} --force")["resumed_count"] == 2
     assert list_values(ctl, prefix) == ["later"] * 2
     ctl.run_command(f"blocklist remove {UNSAFE_COMMAND['address']}")
+
+
+def test_rerun_stops_if_the_cluster_lacks_a_logged_batch(ctl, tmp_path, prefix):
+    command = f"import {write_commands(tmp_path, [*make_attributes(prefix, 2), UNSAFE_COMMAND])} --batch-size 2"
+    environment = {"XDG_STATE_HOME": str(tmp_path)}
+    ctl.run_command(command, 4, env=environment)
+    # As after a restore, the logged index has no such command, and the rerun's principal has no result.
+    (log_file,) = tmp_path.glob("clustermapctl/progress-*")
+    log_file.write_text(re.sub(r"(applied \S+) \d+", r"\1 1", log_file.read_text()))
+    environment["CLUSTERMAP_TOKEN"] = create_token(ctl.cluster, "successor", "operator")
+    assert "commands from line 1," in ctl.run_command(f"{command} --force", 2, env=environment).stderr
 
 
 def test_rerun_finds_a_batch_after_one_that_was_not_sent(ctl, tmp_path, prefix):

@@ -14,7 +14,7 @@ from clustermapctl.operation import Invocation
 class ImportLog:
     """Supplements the cluster's results, which belong to one principal, are trimmed, and omit a request in flight.
 
-    Each line is "sent REQUEST_ID" or "applied REQUEST_ID_PREFIX EPOCH". If `is_new`, no earlier run had `import_id`.
+    Each line is "sent REQUEST_ID" or "applied REQUEST_ID_PREFIX LOG_INDEX". If `is_new`, no earlier run had the id.
     """
 
     def __init__(self, path: str, import_id: str, is_new: bool) -> None:
@@ -24,15 +24,15 @@ class ImportLog:
         text = ""
         with contextlib.suppress(OSError), open(path, encoding="ascii", errors="replace") as file:
             text = file.read()
-        self.epochs_by_prefix = {prefix: int(epoch) for prefix, epoch in re.findall(r"applied (\S+) (\d+)\n", text)}
+        self.indexes_by_prefix = {prefix: int(index) for prefix, index in re.findall(r"applied (\S+) (\d+)\n", text)}
         match = re.search(r"sent ([\w-]+)\n\Z", text, re.ASCII)
         self.unresolved_request_id = match[1] if match else None
 
     def record_submission(self, request_id: str) -> None:
         self._append_line(f"sent {request_id}")
 
-    def record_application(self, request_id_prefix: str, epoch: int) -> None:
-        self._append_line(f"applied {request_id_prefix} {epoch}")
+    def record_application(self, request_id_prefix: str, log_index: int) -> None:
+        self._append_line(f"applied {request_id_prefix} {log_index}")
 
     def _append_line(self, line: str) -> None:
         # An import with --request-id needs no writable directory.

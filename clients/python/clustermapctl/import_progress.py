@@ -15,6 +15,7 @@ from clustermap import Client, NotFoundError
 from clustermap.transport import encode_body
 from clustermapctl.import_batches import Batch, BatchSplitter, build_command, make_next_batch
 from clustermapctl.import_log import ImportLog
+from clustermapctl.operation import UsageError
 from clustermapctl.values import MAX_BATCH_SIZE
 
 _LOOKUP_THREAD_COUNT = 8
@@ -51,8 +52,7 @@ class ImportProgress:
     def find_applied_epoch(self, batch: Batch) -> int | None:
         if batch not in self._applied_epochs and not self._log.is_new:
             epochs = (self._read_attempts(self._make_prefix(batch, is_forced))[1] for is_forced in (False, True))
-            logged_epoch = self._log.epochs_by_prefix.get(self._make_prefix(batch))
-            self._applied_epochs[batch] = logged_epoch or next(filter(None, epochs), None)
+            self._applied_epochs[batch] = next(filter(None, epochs), None) or self._find_logged_epoch(batch)
         return self._applied_epochs.get(batch)
 
     def submit_batch(self, batch: Batch, command: Any) -> Any:
@@ -63,8 +63,23 @@ class ImportProgress:
             return {"epoch": applied_epoch}  # A concurrent run, or a delayed request, has applied it.
         self._log.record_submission(request_id)
         result = self._client.submit_command(command, request_id)
-        self._log.record_application(prefix, result["epoch"])
+        self._log.record_application(prefix, result["log_index"])
         return result
+
+    def _find_logged_epoch(self, batch: Batch) -> int | None:
+        """The audit trail has the results of every principal."""
+        prefix = self._make_prefix(batch)
+        if (log_index := self._log.indexes_by_prefix.get(prefix)) is None:
+            return None
+        parameters = {"since": log_index, "limit": 1, "consistency": "linearizable"}
+        for result in self._client.read_json("/v1/commands", parameters)["items"]:
+            if result["log_index"] == log_index and result["request_id"].startswith(prefix):
+                return int(result["epoch"])
+        raise UsageError(
+            f"an earlier run applied the commands from line {self.splitter.entries[batch.start].line_number}, but "
+            "their result is trimmed or a restore has reverted them; pass a new --request-id to apply the whole file, "
+            "after removing the lines that are still in effect"
+        )
 
     def _extend_batches(self, batches: list[Batch]) -> list[Batch]:
         likely_sizes = {MAX_BATCH_SIZE}
