@@ -64,7 +64,8 @@ class Controller {
                   .on_routed_message = [this](const pb::RoutedMessage& message) { add_notices(message); }}),
         records_(replica_.get_state().records),
         tracker_(records_, read_settings(config)),
-        status_(loop, replica_.get_state(), records_),
+        status_(loop, replica_.get_state(), records_,
+                [this](bool needs_notice) { return tracker_.list_suspect_daemons(needs_notice, get_service_time()); }),
         tick_timer_(loop) {
     tick_timer_.start_periodic(kTickInterval, [this] { handle_tick(); });
   }
@@ -90,6 +91,7 @@ class Controller {
 
   void add_epoch(const std::optional<std::vector<std::string_view>>& changed_keys) {
     peering_.add_epoch(replica_.get_state().records, replica_.get_state().epoch, changed_keys, get_service_time());
+    status_.add_epoch(changed_keys, get_service_time());
   }
 
   void add_notices(const pb::RoutedMessage& message) {
@@ -223,7 +225,7 @@ class Controller {
   LivenessTracker tracker_;
   SourceTracker sources_;
   StatusMonitor status_;
-  PeeringTracker peering_{records_};
+  PeeringTracker peering_{records_, status_.get_table()};
   SplitStepper splits_;
   BlocklistExpiry blocklist_expiry_;
   Pipeline failures_, boots_, mark_outs_, expiries_, fullness_changes_, split_steps_;

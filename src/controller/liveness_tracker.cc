@@ -303,6 +303,22 @@ std::vector<pb::ReplicaStatus::Warning> LivenessTracker::list_warnings(ServiceTi
   return warnings;
 }
 
+SuspectDaemons LivenessTracker::list_suspect_daemons(bool needs_notice, ServiceTime now) const {
+  // One faulty daemon may report all its peers.
+  constexpr size_t kMinReporterCount = 2;
+  SuspectDaemons suspects;
+  for (const auto& [id, failure] : due_failures_) suspects.failed_ids.insert(id);
+  for (const auto& [id, timers] : timers_) {
+    if (!timers.is_up) continue;
+    if ((needs_notice && timers.last_beacon <= listening_start_) ||
+        now - std::max(listening_start_, timers.last_beacon) >= kMissedBeaconAge ||
+        (reports_.is_reported(id) && reports_.list_reporters(id, kMinReporterCount).size() == kMinReporterCount)) {
+      suspects.doubtful_ids.insert(id);
+    }
+  }
+  return suspects;
+}
+
 const fb::Daemon* LivenessTracker::find_daemon(DaemonId id) const {
   return map::find_decoded<fb::Daemon>(records_, map::make_daemon_key(id));
 }

@@ -43,6 +43,8 @@ class LivenessTracker {
   CommandBodies list_mark_outs(ServiceTime now) const;
   // Names each guard that holds a transition back. Call after the functions above.
   std::vector<pb::ReplicaStatus::Warning> list_warnings(ServiceTime now) const;
+  // With `needs_notice`, a daemon is doubtful until this leader has received a notice from it.
+  SuspectDaemons list_suspect_daemons(bool needs_notice, ServiceTime now) const;
   void handle_rejection(const pb::CommandError& error, ServiceTime now);
 
  private:

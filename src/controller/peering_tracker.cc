@@ -80,9 +80,37 @@ void PeeringTracker::clear_notices() {
   confirmations_.clear();
 }
 
-bool PeeringTracker::is_needed(const fb::Pool& pool, const map::ActingSet& set) {
+std::optional<map::DaemonList> PeeringTracker::clean_acting_set(const fb::Pool& pool, const map::ActingSet& set) {
   const Result<map::Placement> placement = locator_.locate_pg(pool, set.pg);
-  return !placement || (!placement->temporary_acting.empty() && set.daemons != placement->daemons);
+  if (!placement) return std::nullopt;
+  if (placement->temporary_acting.empty() || set.daemons == placement->daemons) return map::DaemonList();
+  return set.daemons.size() > pool.size() ? shorten_acting_set(pool, set, *placement) : std::nullopt;
+}
+
+// Only a report of the PG's current interval shows which daemons the set can do without.
+std::optional<map::DaemonList> PeeringTracker::shorten_acting_set(const fb::Pool& pool, const map::ActingSet& set,
+                                                                  const map::Placement& placement) {
+  const auto primary = reports_.get_reports().find(*placement.primary);
+  if (primary == reports_.get_reports().end()) return std::nullopt;
+  const auto entry = primary->second->pgs.find({pool.id(), set.pg});
+  if (entry == primary->second->pgs.end()) return std::nullopt;
+  const PgReport& report = entry->second;
+  if (report.state == pb::DaemonNotice::PgStatus::INACTIVE || !history_.has_epoch(report.epoch) ||
+      history_.has_other_mapping(pool, placement, report.epoch, report.epoch)) {
+    return std::nullopt;
+  }
+  const auto is_up = [&](auto id) { return id && std::ranges::count(placement.temporary_acting, id) > 0; };
+  const auto is_complete = [&](auto id) {
+    return is_up(id) && std::ranges::count(report.complete_ids, *id) > 0 &&
+           map::find_decoded<fb::Daemon>(records_, map::make_daemon_key(*id))->up_from_epoch() <= report.epoch;
+  };
+  map::DaemonList daemons = set.daemons;
+  std::ranges::sort(daemons, {}, [&](auto id) {
+    return std::tuple(!is_complete(id), !is_up(id), std::ranges::find(set.daemons, id));
+  });
+  if (!is_complete(daemons.front())) return std::nullopt;
+  daemons.resize(pool.size());
+  return daemons == placement.daemons ? map::DaemonList() : daemons;
 }
 
 void PeeringTracker::scan_acting_sets(ServiceTime now) {
@@ -98,7 +126,7 @@ void PeeringTracker::scan_acting_sets(ServiceTime now) {
     if (pool == nullptr) return true;
     for (const map::ActingSet& set : map::list_acting_sets(*group)) {
       pg_count += pool->erasure_k() > 0 ? pool->size() : 1;
-      if (!is_needed(*pool, set))
+      if (clean_acting_set(*pool, set))
         requests_[{pool->id(), set.pg, map::kNoDaemon}] = {.sequence = set.sequence, .time = now};
     }
     return true;
@@ -124,8 +152,7 @@ std::optional<map::DaemonList> PeeringTracker::check_request(const RequestKey& k
                                                              const map::ActingSet& stored) {
   const auto* pool = map::find_decoded<fb::Pool>(records_, map::make_pool_key(key.pool_id));
   if (pool == nullptr || request.sequence != stored.sequence) return std::nullopt;
-  if (key.sender_id == map::kNoDaemon)
-    return is_needed(*pool, stored) ? std::nullopt : std::optional(map::DaemonList());
+  if (key.sender_id == map::kNoDaemon) return clean_acting_set(*pool, stored);
   const Result<map::Placement> placement = locator_.locate_pg(*pool, key.pg);
   if (!placement || map::hash_mapping(*placement) != request.mapping_hash ||
       is_superseded(key, request, *pool, *placement))

@@ -5,12 +5,14 @@
 
 #include "controller/peering_schedule.h"
 #include "controller/placement_history.h"
+#include "controller/status_table.h"
 #include "protocol/relay_control.pb.h"
 
 namespace clustermap::controller {
 
 // Turns the daemons' alive confirmations and acting set requests into batches of commands, each for one epoch, and
-// removes the acting sets that are no longer needed. Does no I/O. A request that is dropped is repeated by its daemon.
+// removes the acting sets that are no longer needed, or shortens them to their pool's size. Does no I/O. A request that
+// is dropped is repeated by its daemon.
 class PeeringTracker {
  public:
   struct Command {
@@ -33,7 +35,8 @@ class PeeringTracker {
   static constexpr size_t kCleanupPgCount = 4096;  // In each interval. An erasure PG counts once for each shard.
 
   // `records` have the topology and the pools.
-  explicit PeeringTracker(const RecordReader& records) : records_(records), locator_(records) {}
+  PeeringTracker(const RecordReader& records, const StatusTable& reports)
+      : records_(records), reports_(reports), locator_(records) {}
 
   // Call it for every epoch, also while another member leads. See PlacementHistory::add_epoch().
   void add_epoch(const RecordSet& records, EpochNumber epoch,
@@ -70,7 +73,10 @@ class PeeringTracker {
     ServiceTime time{};
   };
 
-  bool is_needed(const fb::Pool& pool, const map::ActingSet& set);
+  // These two return the daemons to store in place of `set`, or nullopt to keep it.
+  std::optional<map::DaemonList> clean_acting_set(const fb::Pool& pool, const map::ActingSet& set);
+  std::optional<map::DaemonList> shorten_acting_set(const fb::Pool& pool, const map::ActingSet& set,
+                                                    const map::Placement& placement);
   void scan_acting_sets(ServiceTime now);
   bool is_superseded(const RequestKey& key, const Request& request, const fb::Pool& pool,
                      const map::Placement& placement);
@@ -81,6 +87,7 @@ class PeeringTracker {
   size_t add_alive_command(std::vector<Command>& commands, EpochNumber epoch, ServiceTime now);
 
   const RecordReader& records_;
+  const StatusTable& reports_;
   PgLocator locator_;
   PlacementHistory history_;
   // Requests that `history_` has shown to be superseded, for as long as their library repeats them.

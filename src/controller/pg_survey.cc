@@ -4,6 +4,7 @@
 #include <set>
 
 #include "controller/guarded_records.h"
+#include "map/acting_requests.h"
 #include "map/withdrawal.h"
 
 namespace clustermap::controller {
@@ -35,7 +36,9 @@ PoolSurvey sum_pgs(const PgSurveyor::Pool& pool, EpochNumber& oldest_needed_epoc
 
 }  // namespace
 
-void PgSurveyor::set_inputs(RecordSet records, StatusTable table) {
+void PgSurveyor::set_inputs(RecordSet records, StatusTable table, EpochNumber epoch, std::set<DaemonId> failed_ids) {
+  epoch_ = epoch;
+  failed_ids_ = std::move(failed_ids);
   records_ = std::move(records);
   table_ = std::move(table);
   is_up_to_date_ = has_recorded_reports_ = has_failed_daemon_ = false;
@@ -48,7 +51,9 @@ void PgSurveyor::set_inputs(RecordSet records, StatusTable table) {
     daemons_.insert({daemon->id(), {daemon, daemon->up_from_epoch()}});
     has_recorded_reports_ |= daemon->fullness() != fb::Fullness::Unreported;
     has_failed_daemon_ |= has_failed(daemon->id());
-    if (map::may_hold_data(*daemon)) used_classes.insert({"", map::to_view(daemon->device_class())});
+    if (!map::may_hold_data(*daemon)) return true;
+    used_classes.insert("");
+    for (const std::string_view name : map::list_data_classes(*daemon)) used_classes.insert(name);
     return true;
   });
   for (const auto& [id, report] : table_.get_reports()) {
@@ -62,7 +67,8 @@ void PgSurveyor::set_inputs(RecordSet records, StatusTable table) {
     if (record != nullptr && key == map::make_pool_key(record->id())) {
       Pool& pool = pools_[record->id()] = std::move(previous_pools[record->id()]);
       pool.record = record;
-      pool.is_unused = !used_classes.contains(map::to_view(record->device_class()));
+      pool.is_unused =
+          std::ranges::none_of(map::list_data_classes(*record), [&](auto name) { return used_classes.contains(name); });
     }
     return true;
   });
@@ -96,8 +102,11 @@ bool PgSurveyor::is_complete(const PgReport& report, std::optional<DaemonId> id)
   return daemon != nullptr && daemon->up_from_epoch <= report.epoch && std::ranges::count(report.complete_ids, *id) > 0;
 }
 
-PgSurveyor::PgSummary PgSurveyor::summarize_pg(const fb::Pool& pool, const map::Placement& placement) const {
-  PgSummary pg{.primary_id = map::encode_daemon_id(placement.primary)};
+PgSurveyor::PgSummary PgSurveyor::summarize_pg(const fb::Pool& pool, const map::Placement& placement,
+                                               const PgSummary& previous) const {
+  PgSummary pg{.mapping_hash = map::hash_mapping(placement), .primary_id = map::encode_daemon_id(placement.primary)};
+  const bool has_moved = previous.mapping_hash != 0 && previous.mapping_hash != pg.mapping_hash;
+  pg.min_interval_epoch = has_moved ? EpochNumber(examined_epoch_ + 1) : previous.min_interval_epoch;
   const map::DaemonList& acting = placement.get_acting();
   pg.is_below_min_size = acting.size() - std::ranges::count(acting, std::optional<DaemonId>()) < pool.min_size() &&
                          std::ranges::any_of(placement.daemons, [this](auto id) { return has_failed(id); });
@@ -108,8 +117,8 @@ PgSurveyor::PgSummary PgSurveyor::summarize_pg(const fb::Pool& pool, const map::
   pg.epoch = std::max<EpochNumber>(is_reported_clean ? report->epoch : report->last_clean_epoch, 1);
   pg.state = is_reported_clean || report->state == PgStatus::DEGRADED ? State::kDegraded : State::kInactive;
   // The map may have changed since the report.
-  if (is_reported_clean && acting == placement.daemons &&
-      std::ranges::all_of(acting, [&](auto id) { return is_complete(*report, id); })) {
+  if (is_reported_clean && report->epoch >= pg.min_interval_epoch && acting == placement.daemons &&
+      std::ranges::all_of(acting, [&](auto id) { return is_complete(*report, id) && !is_mark_down_due(id); })) {
     pg.state = State::kClean;
   }
   return pg;
@@ -132,17 +141,24 @@ bool PgSurveyor::try_update_pgs() {
   if (std::exchange(is_up_to_date_, true)) return true;
   placements_.update_placements(records_);
   const DaemonFilter changed_reports = find_changed_reports();
+  std::vector<DaemonId> changed_ids;
+  std::ranges::set_symmetric_difference(examined_failed_ids_, failed_ids_, std::back_inserter(changed_ids));
+  DaemonFilter changed_failures;
+  for (const DaemonId id : changed_ids) changed_failures.add_daemon(id);
   for (auto& [id, pool] : pools_) {
     const PoolPlacements& placements = placements_.get_pool(id);
     const bool has_new_min_size = std::exchange(pool.min_size, pool.record->min_size()) != pool.record->min_size();
     pool.pgs.resize(pool.record->pg_count());
     for (uint32_t pg = 0; pg < pool.pgs.size(); ++pg) {
-      if (has_new_min_size || placements.is_updated[pg] || changed_reports.may_contain(pool.pgs[pg].primary_id)) {
-        pool.pgs[pg] = summarize_pg(*pool.record, placements.get_placement(pg));
+      if (has_new_min_size || placements.is_updated[pg] || changed_reports.may_contain(pool.pgs[pg].primary_id) ||
+          (!changed_failures.is_empty() && placements.may_use_daemon(pg, changed_failures))) {
+        pool.pgs[pg] = summarize_pg(*pool.record, placements.get_placement(pg), pool.pgs[pg]);
       }
     }
   }
   examined_table_ = table_;
+  examined_epoch_ = epoch_;
+  examined_failed_ids_ = failed_ids_;
   return true;
 }
 

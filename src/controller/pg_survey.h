@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "controller/placement_table.h"
 #include "controller/status_table.h"
 
@@ -32,21 +34,24 @@ class PgSurveyor {
   struct PgSummary {
     uint64_t byte_count = 0;
     EpochNumber epoch = 0;  // That of the report if the PG is clean, and otherwise the last in which it was.
+    uint64_t mapping_hash = 0;
+    EpochNumber min_interval_epoch = 0;  // The current interval did not start before it.
     DaemonId primary_id = map::kNoDaemon;
     State state = State::kUnreported;
     bool is_below_min_size = false;
   };
   struct Pool {
     const fb::Pool* record = nullptr;
-    bool is_unused = false;  // No daemon of its class may hold data.
+    bool is_unused = false;  // No daemon that it has ever been able to use may hold data.
     uint32_t min_size = 0;   // As of `pgs`.
     std::vector<PgSummary> pgs{};
 
     bool is_unplaced(const PgSummary& pg) const { return is_unused && pg.primary_id == map::kNoDaemon; }
   };
 
-  // Takes time in proportion to the number of daemons.
-  void set_inputs(RecordSet records, StatusTable table);
+  // Takes time in proportion to the number of daemons. `epoch` is that of `records`. `failed_ids` are the daemons that
+  // have failed but are still up in them.
+  void set_inputs(RecordSet records, StatusTable table, EpochNumber epoch = 0, std::set<DaemonId> failed_ids = {});
   // Brings get_placements() and Pool::pgs up to date with the inputs. Returns false if there are too many PGs.
   bool try_update_pgs();
   PgSurvey compute_survey();
@@ -59,6 +64,7 @@ class PgSurveyor {
   // Whether the map shows that a daemon has reported.
   bool has_recorded_reports() const { return has_recorded_reports_; }
 
+  bool is_mark_down_due(std::optional<DaemonId> id) const { return id && failed_ids_.contains(*id); }
   const fb::Daemon* find_daemon(std::optional<DaemonId> id) const;
   const PgReport* find_report(PoolId pool_id, const map::Placement& placement) const;
   // Whether `id` has all data of the PG. A daemon that has booted since the report may have missed writes.
@@ -75,18 +81,23 @@ class PgSurveyor {
   const Daemon* find_entry(std::optional<DaemonId> id) const;
   bool has_failed(std::optional<DaemonId> id) const;
   DaemonFilter find_changed_reports() const;
-  PgSummary summarize_pg(const fb::Pool& pool, const map::Placement& placement) const;
+  PgSummary summarize_pg(const fb::Pool& pool, const map::Placement& placement, const PgSummary& previous) const;
   std::vector<pb::DaemonUsage> list_daemon_usage() const;
 
   RecordSet records_;
   StatusTable table_;
+  EpochNumber epoch_ = 0;
+  std::set<DaemonId> failed_ids_;
   absl::flat_hash_map<DaemonId, Daemon> daemons_;
   std::map<PoolId, Pool> pools_;
   bool has_recorded_reports_ = false;
   bool has_failed_daemon_ = false;
 
   PlacementTable placements_;
-  StatusTable examined_table_;  // As of the last try_update_pgs().
+  // As of the last try_update_pgs().
+  StatusTable examined_table_;
+  EpochNumber examined_epoch_ = 0;
+  std::set<DaemonId> examined_failed_ids_;
   bool is_up_to_date_ = false;
 };
 

@@ -6,20 +6,20 @@ void PlacementHistory::add_epoch(const RecordSet& records, EpochNumber epoch,
                                  const std::optional<std::vector<std::string_view>>& changed_keys, ServiceTime now) {
   if (!changed_keys) versions_.clear();
   bool changes_daemon = false;
-  std::set<std::string, std::less<>> pool_keys;
+  PlacementVersion::KeySet keys;
   for (const std::string_view key : changed_keys.value_or(std::vector<std::string_view>())) {
     changes_daemon |= key.starts_with(map::kDaemonPrefix);
-    if (contains_key(to_mask(Section::kPools), key)) pool_keys.emplace(key);
+    if (key.starts_with(map::kDaemonPrefix) || contains_key(to_mask(Section::kPools), key)) keys.emplace(key);
   }
-  if (versions_.empty() || changes_daemon || !pool_keys.empty()) {
+  if (versions_.empty() || !keys.empty()) {
     Version& version = versions_.emplace_back(epoch, now);
     version.changes_daemon = changes_daemon;
-    version.changed_keys = std::move(pool_keys);
+    version.changed_keys = std::make_shared<PlacementVersion::KeySet>(std::move(keys));
   }
   // Also without a change, so that the latest version does not keep a replaced segment in memory.
   for (const Section section : {Section::kTopology, Section::kPools})
     versions_.back().sections.copy_section(section, records);
-  while (versions_.size() > kMaxVersionCount || (versions_.size() > 1 && now - versions_[1].start_time > kRetention)) {
+  while (versions_.size() > kMaxVersionCount || (versions_.size() > 1 && now - versions_[1].start_time > retention_)) {
     versions_.pop_front();
   }
 }
@@ -45,7 +45,7 @@ bool PlacementHistory::has_other_mapping(const fb::Pool& pool, const map::Placem
   for (size_t index = versions_.size() - 1; index > 0 && versions_[index].first_epoch > decision_epoch; --index) {
     Version& version = versions_[index];
     Version& previous = versions_[index - 1];
-    const auto is_changed = [&](const std::string& key) { return version.changed_keys.contains(key); };
+    const auto is_changed = [&](const std::string& key) { return version.changed_keys->contains(key); };
     may_have_parent |= is_changed(keys[0]);
     defeats_filter |= is_changed(keys[0]) || is_changed(keys[1]);
     if (!may_have_parent && std::ranges::none_of(keys, is_changed) &&

@@ -11,6 +11,16 @@
 
 namespace clustermap::controller {
 
+// Everything that decides a PG's mapping, from `first_epoch` until the next version. Any thread may read a copy.
+struct PlacementVersion {
+  using KeySet = std::set<std::string, std::less<>>;
+
+  EpochNumber first_epoch = 0;
+  RecordSet sections{};  // Topology and pools.
+  // The daemons, pools, overrides and acting sets that differ from the previous version.
+  std::shared_ptr<const KeySet> changed_keys{};
+};
+
 // The recent versions of everything that decides a PG's mapping. They show a change that has been undone since, which
 // no comparison with the current map can. Does no I/O.
 class PlacementHistory {
@@ -18,10 +28,14 @@ class PlacementHistory {
   static constexpr ServiceTime kRetention{10'000};
   static constexpr size_t kMaxVersionCount = 2048;
 
+  explicit PlacementHistory(ServiceTime retention = kRetention) : retention_(retention) {}
+
   // `changed_keys` are those that the epoch wrote, or nullopt if epochs were skipped.
   void add_epoch(const RecordSet& records, EpochNumber epoch,
                  const std::optional<std::vector<std::string_view>>& changed_keys, ServiceTime now);
 
+  // Oldest first.
+  std::vector<PlacementVersion> copy_versions() const { return {versions_.begin(), versions_.end()}; }
   bool has_epoch(EpochNumber epoch) const { return !versions_.empty() && versions_.front().first_epoch <= epoch; }
   // `pool` and `placement` are those of the latest epoch. Returns whether the PG has had another `up` since
   // `decision_epoch`, another `acting` under its current sequence, or another sequence since `notice_epoch`. Between
@@ -30,23 +44,21 @@ class PlacementHistory {
                          EpochNumber notice_epoch);
 
  private:
-  struct Version {
-    Version(EpochNumber epoch, ServiceTime time) : first_epoch(epoch), start_time(time) {}
+  struct Version : PlacementVersion {
+    Version(EpochNumber epoch, ServiceTime time) : PlacementVersion{epoch}, start_time(time) {}
     Version(const Version&) = delete;
 
     bool may_move_pg(Version& previous, const fb::Pool& pool, uint32_t pg);
 
-    EpochNumber first_epoch;
     ServiceTime start_time;
-    RecordSet sections;  // Topology and pools.
     GuardedRecords records{sections};
     PgLocator locator{records};
     // The differences from the previous version.
     bool changes_daemon = false;
-    std::set<std::string, std::less<>> changed_keys;                   // Of pools, overrides and acting sets.
     std::map<std::string, map::PlacementFilter, std::less<>> filters;  // By device class.
   };
 
+  ServiceTime retention_;
   std::deque<Version> versions_;
 };
 

@@ -2,27 +2,9 @@
 
 #include "controller/guarded_records.h"
 #include "map/placement_filter.h"
+#include "map/placement_inputs.h"
 
 namespace clustermap::controller {
-namespace {
-
-bool has_same_position(const fb::Daemon* left, const fb::Daemon* right) {
-  const auto get_position = [](const fb::Daemon& daemon) {
-    return std::tuple(daemon.weight(), daemon.is_in(), map::to_view(daemon.host()), map::to_view(daemon.rack()),
-                      map::to_view(daemon.device_class()));
-  };
-  return left != nullptr && right != nullptr && get_position(*left) == get_position(*right);
-}
-
-bool has_same_rule(const fb::Pool* previous, const fb::Pool& current) {
-  const auto get_rule = [](const fb::Pool& pool) {
-    return std::tuple(pool.pg_count(), pool.placement_pg_count(), pool.size(), pool.erasure_k(), pool.failure_domain(),
-                      map::to_view(pool.device_class()), pool.placement_version());
-  };
-  return previous != nullptr && get_rule(*previous) == get_rule(current);
-}
-
-}  // namespace
 
 std::vector<std::string_view> list_changed_keys(const RecordSet& previous, const RecordSet& current,
                                                 std::string_view prefix) {
@@ -94,8 +76,8 @@ PlacementTable::Changes PlacementTable::find_changes(const RecordSet& records) c
   Changes changes;
   for (const std::string_view key : list_changed_keys(records_, records, map::kDaemonPrefix)) {
     changes.daemons.add_daemon(map::parse_key_number(key));
-    changes.moves_daemon |= !has_same_position(map::find_decoded<fb::Daemon>(GuardedRecords(records_), key),
-                                               map::find_decoded<fb::Daemon>(GuardedRecords(records), key));
+    changes.moves_daemon |= !map::has_same_position(map::find_decoded<fb::Daemon>(GuardedRecords(records_), key),
+                                                    map::find_decoded<fb::Daemon>(GuardedRecords(records), key));
   }
   return changes;
 }
@@ -162,7 +144,7 @@ void PlacementTable::update_placements(const RecordSet& records) {
     if (pool == nullptr || key != map::make_pool_key(pool->id())) return true;
     pools.push_back(pool);
     auto node = previous_pools.extract(pool->id());
-    if (node && has_same_rule(map::find_decoded<fb::Pool>(records_, key), *pool)) {
+    if (node && map::has_same_rule(map::find_decoded<fb::Pool>(records_, key), pool)) {
       node.mapped().is_updated.assign(pool->pg_count(), false);
       pools_.insert(std::move(node));
     } else {

@@ -79,11 +79,17 @@ void StatusMonitor::start_survey() {
   is_survey_running_ = true;
   const ServiceTime listening_time = now_ - *listening_start_;
   const auto query = risk_query == nullptr ? std::nullopt : std::optional(*risk_query);
+  const bool are_reports_pending = listening_time < kReportArrivalTime;
+  SuspectDaemons suspects = list_suspects_(are_reports_pending);
+  WithdrawalContext context{.epoch = state_.epoch,
+                            .versions = query ? history_.copy_versions() : std::vector<PlacementVersion>(),
+                            .doubtful_ids = std::move(suspects.doubtful_ids),
+                            .are_reports_pending = are_reports_pending};
   background_.run_task(
-      [this, records = state_.records, epoch = state_.epoch, table = table_, query, listening_time] {
-        surveyor_.set_inputs(records, table);
-        auto answer =
-            query ? check_withdrawal(surveyor_, epoch, *query, listening_time < kReportArrivalTime) : std::nullopt;
+      [this, records = state_.records, table = table_, query, failed_ids = std::move(suspects.failed_ids),
+       context = std::move(context)] {
+        surveyor_.set_inputs(records, table, context.epoch, failed_ids);
+        auto answer = query ? check_withdrawal(surveyor_, *query, context) : std::nullopt;
         return std::pair(surveyor_.compute_survey(), std::move(answer));
       },
       [this, usage_query_ids, query, listening_time, term = term_, start_time = now_](auto result) {
@@ -117,10 +123,11 @@ std::optional<EpochNumber> StatusMonitor::get_oldest_needed_epoch() const {
   return has_listened_long_enough() ? std::optional(survey_.oldest_needed_epoch) : std::nullopt;
 }
 
-// An unreported PG may hold any amount, so it can keep a pool full but never make it so.
+// An unreported or inactive PG may hold any amount, so it can keep a pool full but never make it so.
 std::optional<bool> StatusMonitor::evaluate_pool_fullness(const fb::Pool& pool, const pb::PoolUsage& usage) const {
   if (pool.quota_bytes() != 0 && usage.byte_count() >= pool.quota_bytes()) return true;
-  return pool.quota_bytes() == 0 || usage.unreported_count() == 0 ? std::optional(false) : std::nullopt;
+  const bool is_size_known = usage.unreported_count() == 0 && usage.inactive_count() == 0;
+  return pool.quota_bytes() == 0 || is_size_known ? std::optional(false) : std::nullopt;
 }
 
 CommandBodies StatusMonitor::list_fullness_changes() const {

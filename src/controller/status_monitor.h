@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "controller/pg_survey.h"
+#include "controller/placement_history.h"
 #include "map/records_generated.h"
 #include "net/background_thread.h"
 #include "records/epoch_state.h"
@@ -18,10 +19,17 @@ class StatusMonitor {
   // A full daemon stays full down to this ratio.
   static constexpr double kAvailableRatio = 0.93;
 
-  // `records` are those of `state`.
-  StatusMonitor(net::EventLoop& loop, const EpochState& state, const RecordReader& records)
-      : state_(state), records_(records), background_(loop) {}
+  // See LivenessTracker::list_suspect_daemons().
+  using SuspectSource = std::function<SuspectDaemons(bool needs_notice)>;
 
+  // `records` are those of `state`.
+  StatusMonitor(net::EventLoop& loop, const EpochState& state, const RecordReader& records, SuspectSource list_suspects)
+      : state_(state), records_(records), list_suspects_(std::move(list_suspects)), background_(loop) {}
+
+  // Call it for every epoch, also while another member leads. See PlacementHistory::add_epoch().
+  void add_epoch(const std::optional<std::vector<std::string_view>>& changed_keys, ServiceTime now) {
+    history_.add_epoch(state_.records, state_.epoch, changed_keys, now);
+  }
   void add_notice(const pb::DaemonNoticeBatch::Entry& entry, ServiceTime now) {
     table_.add_notice(records_, entry, now);
   }
@@ -31,6 +39,7 @@ class StatusMonitor {
   // Call it on every tick. Starts a survey if one is due.
   void advance_time(ServiceTime now);
 
+  const StatusTable& get_table() const { return table_; }
   // Whether every PG of the pool was reported clean, where its data belongs, at `min_epoch` or later.
   bool is_pool_clean(PoolId pool_id, EpochNumber min_epoch) const;
   // See PgSurvey. Absent until the reports can have arrived.
@@ -56,6 +65,9 @@ class StatusMonitor {
 
   const EpochState& state_;
   const RecordReader& records_;
+  SuspectSource list_suspects_;
+  // The map of a report may be as old again as the report.
+  PlacementHistory history_{2 * StatusTable::kReportLifetime};
   StatusTable table_;
   PgSurvey survey_;
   ServiceTime survey_listening_time_{};

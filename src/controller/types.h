@@ -1,8 +1,11 @@
 #pragma once
 
 #include <chrono>
+#include <set>
 #include <string>
 #include <vector>
+
+#include "base/ids.h"
 
 namespace clustermap::controller {
 
@@ -10,5 +13,12 @@ namespace clustermap::controller {
 using ServiceTime = std::chrono::milliseconds;
 // JSON bodies of internal commands.
 using CommandBodies = std::vector<std::string>;
+
+// The daemons that the map shows as up, but whose copies may be gone.
+struct SuspectDaemons {
+  std::set<DaemonId> failed_ids{};  // Their mark-down is due.
+  // They are reported or have missed a beacon, or this leader is new and has not heard from them.
+  std::set<DaemonId> doubtful_ids{};
+};
 
 }  // namespace clustermap::controller

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "controller/guarded_records.h"
+#include "controller/past_placements.h"
 #include "controller/pg_locator.h"
 #include "map/withdrawal.h"
 #include "module/evidence.h"
@@ -52,11 +53,25 @@ RecordSet restore_down_daemons(const RecordSet& records) {
   return restored;
 }
 
+// Removes from `daemons` those that are not in `acting`. An erasure shard counts only at its own index.
+void intersect_acting_sets(const fb::Pool& pool, map::DaemonList& daemons, const map::DaemonList& acting) {
+  for (size_t index = 0; index < daemons.size(); ++index) {
+    const bool is_acting = pool.erasure_k() > 0 ? index < acting.size() && acting[index] == daemons[index]
+                                                : std::ranges::count(acting, daemons[index]) > 0;
+    if (!is_acting) daemons[index].reset();
+  }
+}
+
+size_t count_daemons(const map::DaemonList& daemons) {
+  return daemons.size() - std::ranges::count(daemons, std::optional<DaemonId>());
+}
+
 class WithdrawalCheck {
  public:
-  WithdrawalCheck(const PgSurveyor& surveyor, const pb::ControllerQuery& query)
+  WithdrawalCheck(const PgSurveyor& surveyor, const pb::ControllerQuery& query, const WithdrawalContext& context)
       : surveyor_(surveyor),
         query_(query),
+        context_(context),
         result_records_(make_result_records(surveyor.get_records(), query.writes())) {
     withdrawn_ids_.insert(query.destroyed_ids().begin(), query.destroyed_ids().end());
     // Stopping a daemon that is down changes nothing.
@@ -69,29 +84,38 @@ class WithdrawalCheck {
     for (const DaemonId id : withdrawn_ids_) filter_.add_daemon(id);
   }
 
-  void check_reports(bool are_reports_pending) {
-    // Only its report shows whether a PG still needs a daemon that it has left.
-    const bool needs_all_reports =
-        (are_reports_pending && !withdrawn_ids_.empty()) || std::ranges::any_of(withdrawn_ids_, [this](DaemonId id) {
-          const fb::Daemon* daemon = surveyor_.find_daemon(id);
-          return daemon != nullptr && !is_active(*daemon);
-        });
+  void check_reports() {
+    uses_reports_ = true;
+    const bool needs_all_reports = may_have_unknown_pgs();
     const std::map<PoolId, std::vector<bool>> held_pgs = find_held_pgs();
-    for (const auto& [id, pool] : surveyor_.get_pools()) {
-      const auto* result_pool = map::find_decoded<fb::Pool>(result_, map::make_pool_key(id));
-      if (result_pool == nullptr) continue;
-      const PoolPlacements& placements = surveyor_.get_placements().get_pool(id);
-      const std::vector<bool>& is_held = held_pgs.at(id);
+    PgLists affected_pgs;
+    PgLists other_pgs;
+    for (const auto& [pool, result_pool, placements] : list_pools()) {
+      const std::vector<bool>& is_held = held_pgs.at(pool.record->id());
       for (uint32_t pg = 0; pg < pool.pgs.size(); ++pg) {
         const PgSurveyor::PgSummary& summary = pool.pgs[pg];
-        if (pool.is_unplaced(summary)) continue;
-        if (summary.state == State::kUnreported ? needs_all_reports || is_erasure()
-                                                : summary.state == State::kInactive && is_erasure()) {
-          get_inactivity_risk(summary).add_pg(*pool.record, pg);
-        } else if (is_held[pg] ||
-                   (placements.may_use_daemon(pg, filter_) && is_affected(placements.get_placement(pg)))) {
-          check_pg(*pool.record, *result_pool, summary, placements.get_placement(pg));
-        }
+        if (pool.is_unplaced(summary) && !is_held[pg]) continue;
+        const bool is_used = is_held[pg] || uses_withdrawn_daemon(placements, pg);
+        if (!is_used && !is_erasure() && !(needs_all_reports && summary.state == State::kUnreported)) continue;
+        if (const auto epoch = find_active_epoch(pool, placements.get_placement(pg)))
+          (is_used ? affected_pgs : other_pgs)[pool.record->id()].push_back({pg, *epoch});
+      }
+    }
+    check_reported_pgs(affected_pgs, /*are_affected=*/true);
+    // This may examine every PG in every version.
+    if (list_risks().empty()) check_reported_pgs(other_pgs, /*are_affected=*/false);
+  }
+
+  void check_acting_sets() {
+    for (const auto& [pool, result_pool, placements] : list_pools()) {
+      for (uint32_t pg = 0; pg < pool.pgs.size(); ++pg) {
+        if (!uses_withdrawn_daemon(placements, pg)) continue;
+        const map::Placement placement = placements.get_placement(pg);
+        // A stop takes nothing from a PG that cannot serve.
+        if (!is_erasure() && count_daemons(placement.get_acting()) < pool.min_size) continue;
+        check_pg(*pool.record, result_pool, pg, [&](map::DaemonList& daemons) {
+          intersect_acting_sets(result_pool, daemons, placement.get_acting());
+        });
       }
     }
   }
@@ -99,46 +123,110 @@ class WithdrawalCheck {
   void check_last_copies() {
     PlacementTable table = surveyor_.get_placements();
     table.update_placements(restore_down_daemons(surveyor_.get_records()));
-    for (const auto& [id, pool] : surveyor_.get_pools()) {
-      if (!result_.find_record(map::make_pool_key(id))) continue;
-      const PoolPlacements& placements = table.get_pool(id);
+    for (const auto& [pool, result_pool, placements] : list_pools()) {
+      const PoolPlacements& restored = table.get_pool(pool.record->id());
+      const bool may_hold_any_pg = has_left_erased_daemon(*pool.record);
       for (uint32_t pg = 0; pg < pool.record->pg_count(); ++pg) {
-        if (!placements.may_use_daemon(pg, filter_)) continue;
-        const map::DaemonList daemons = placements.get_placement(pg).daemons;
-        if (std::ranges::none_of(daemons, [this](auto daemon_id) { return is_erased(daemon_id); })) continue;
+        if (!may_hold_any_pg && !restored.may_use_daemon(pg, filter_)) continue;
+        const map::DaemonList daemons = restored.get_placement(pg).daemons;
+        if (!may_hold_any_pg && std::ranges::none_of(daemons, [this](auto id) { return is_erased(id); })) continue;
         if (!try_count_copies(daemons, std::max(pool.record->erasure_k(), 1U))) last_copy_.add_pg(*pool.record, pg);
       }
     }
   }
 
-  bool lacks_reports() const { return unreported_.pg_count > 0; }
-
-  void write_answer(EpochNumber epoch, pb::ControllerAnswer& answer) {
-    for (const Risk& risk : {below_min_size_, last_copy_, inactive_, unreported_}) {
-      if (risk.pg_count == 0) continue;
-      const std::string others = risk.pg_count == 1 ? "" : fmt::format(" and {} more", risk.pg_count - 1);
-      answer.add_risks(fmt::format("{}{}: {}", risk.example, others, risk.description));
+  // No PG that has enough daemons to serve may lack them afterwards.
+  void check_raised_min_sizes() {
+    for (const auto& [pool, result_pool, placements] : list_pools()) {
+      if (result_pool.min_size() <= pool.min_size ||
+          std::ranges::count(query_.min_size_pool_ids(), result_pool.id()) == 0)
+        continue;
+      for (uint32_t pg = 0; pg < result_pool.pg_count(); ++pg) {
+        const uint32_t parent_pg = map::compute_ancestor_pg(pg, pool.record->pg_count());
+        if (count_daemons(placements.get_placement(parent_pg).get_acting()) < pool.min_size) continue;
+        if (!try_count_copies(list_result_acting(result_pool, pg), result_pool.min_size()))
+          raised_min_size_.add_pg(*pool.record, pg);
+      }
     }
-    for (const std::string& scope : maintenance_scopes_) answer.add_risks(scope + " is in maintenance");
-    evidence_.add_claim(ClaimKind::kEpoch, epoch);
+  }
+
+  bool lacks_reports() const { return unreported_.pg_count > 0; }
+  bool lacks_notices() const { return !suspect_ids_.empty(); }
+
+  void write_answer(pb::ControllerAnswer& answer) {
+    for (std::string& risk : list_risks()) answer.add_risks(std::move(risk));
+    evidence_.add_claim(ClaimKind::kEpoch, context_.epoch);
     if (query_.needs_evidence() && answer.risks().empty()) answer.set_evidence(evidence_.encode());
   }
 
  private:
+  using PgLists = std::map<PoolId, std::vector<PgSinceEpoch>>;
+  struct PoolView {
+    const PgSurveyor::Pool& pool;
+    const fb::Pool& result_pool;  // After the request.
+    const PoolPlacements& placements;
+  };
   // What a daemon's copies are worth after the request.
   struct Holder {
     bool is_available = false;
     bool is_active = false;
     std::string maintenance_scope{};
+    bool is_suspect = false;
   };
+  // Of a PG whose mapping has changed since its report.
+  struct PgChanges {
+    map::DaemonList continuous_acting;  // The daemons that have served it all that time.
+    bool has_used_withdrawn_daemon = false;
+  };
+
+  std::vector<std::string> list_risks() const {
+    std::vector<std::string> risks;
+    for (const Risk& risk : {below_min_size_, raised_min_size_, last_copy_, inactive_, unreported_}) {
+      if (risk.pg_count == 0) continue;
+      const std::string others = risk.pg_count == 1 ? "" : fmt::format(" and {} more", risk.pg_count - 1);
+      risks.push_back(fmt::format("{}{}: {}", risk.example, others, risk.description));
+    }
+    for (const std::string& scope : maintenance_scopes_) risks.push_back(scope + " is in maintenance");
+    if (!suspect_ids_.empty()) {
+      const size_t other_count = suspect_ids_.size() - 1;
+      risks.push_back(fmt::format("daemon {}{}: up, but reported as failed or silent", *suspect_ids_.begin(),
+                                  other_count == 0 ? "" : fmt::format(" and {} more", other_count)));
+    }
+    return risks;
+  }
+
+  // Omits the pools that the request deletes.
+  std::vector<PoolView> list_pools() const {
+    std::vector<PoolView> pools;
+    for (const auto& [id, pool] : surveyor_.get_pools()) {
+      const auto* result_pool = map::find_decoded<fb::Pool>(result_, map::make_pool_key(id));
+      if (result_pool != nullptr) pools.push_back({pool, *result_pool, surveyor_.get_placements().get_pool(id)});
+    }
+    return pools;
+  }
 
   bool is_erasure() const { return !query_.destroyed_ids().empty(); }
   bool is_withdrawn(std::optional<DaemonId> id) const { return id && withdrawn_ids_.contains(*id); }
   bool is_erased(std::optional<DaemonId> id) const {
     return is_withdrawn(id) && std::ranges::count(query_.destroyed_ids(), *id) > 0;
   }
-  Risk& get_inactivity_risk(const PgSurveyor::PgSummary& pg) {
-    return pg.state == State::kUnreported ? unreported_ : inactive_;
+
+  // Only its report shows whether a PG still needs a daemon that it has left.
+  bool may_have_unknown_pgs() const {
+    return std::ranges::any_of(withdrawn_ids_, [this](DaemonId id) {
+      const fb::Daemon* daemon = surveyor_.find_daemon(id);
+      return context_.are_reports_pending || (daemon != nullptr && !is_active(*daemon));
+    });
+  }
+
+  // Returns the epoch of the report that shows the PG as active. Without one, adds the PG to a risk.
+  std::optional<EpochNumber> find_active_epoch(const PgSurveyor::Pool& pool, const map::Placement& placement) {
+    const PgReport* report = surveyor_.find_report(pool.record->id(), placement);
+    const bool is_inactive = pool.pgs[placement.pg].state == State::kInactive;
+    const EpochNumber first_epoch = context_.versions.empty() ? context_.epoch : context_.versions.front().first_epoch;
+    if (report != nullptr && !is_inactive && report->epoch >= first_epoch) return report->epoch;
+    (is_inactive ? inactive_ : unreported_).add_pg(*pool.record, placement.pg);
+    return std::nullopt;
   }
 
   bool has_withdrawn_daemon(const auto& ids) const {
@@ -146,6 +234,23 @@ class WithdrawalCheck {
   }
   bool is_affected(const map::Placement& placement) const {
     return has_withdrawn_daemon(placement.get_acting()) || has_withdrawn_daemon(placement.daemons);
+  }
+  bool uses_withdrawn_daemon(const PoolPlacements& placements, uint32_t pg) const {
+    return placements.may_use_daemon(pg, filter_) && is_affected(placements.get_placement(pg));
+  }
+
+  // Whether only a change of its class, or of the daemon's, keeps the pool off an erased daemon.
+  bool has_left_erased_daemon(const fb::Pool& pool) const {
+    return std::ranges::any_of(query_.destroyed_ids(), [&](DaemonId id) {
+      const fb::Daemon* daemon = surveyor_.find_daemon(id);
+      if (daemon == nullptr || pool.device_class() == nullptr ||
+          map::to_view(pool.device_class()) == map::to_view(daemon->device_class()))
+        return false;
+      const std::vector<std::string_view> names = map::list_data_classes(*daemon);
+      return std::ranges::any_of(map::list_data_classes(pool), [&](std::string_view name) {
+        return name.empty() || std::ranges::count(names, name) > 0;
+      });
+    });
   }
 
   // By pool and PG: whether a report names a withdrawn daemon as complete. That of a former primary counts too, because
@@ -169,7 +274,9 @@ class WithdrawalCheck {
     const auto* daemon = map::find_decoded<fb::Daemon>(result_, map::make_daemon_key(id));
     if (daemon == nullptr || !daemon->up() || is_withdrawn(id)) return entry->second;
     std::string scope = map::find_maintenance_scope(result_, *daemon, !query_.maintained_ids().empty());
-    return entry->second = {scope.empty(), is_active(*daemon), std::move(scope)};
+    const bool is_suspect =
+        surveyor_.is_mark_down_due(id) || ((uses_reports_ || is_erasure()) && context_.doubtful_ids.contains(id));
+    return entry->second = {scope.empty() && !is_suspect, is_active(*daemon), std::move(scope), is_suspect};
   }
 
   // Returns whether `required_count` of `daemons` remain, and adds that many to the evidence.
@@ -182,40 +289,73 @@ class WithdrawalCheck {
     for (const auto& id : daemons) {
       if (id && !get_holder(*id).maintenance_scope.empty())
         maintenance_scopes_.insert(get_holder(*id).maintenance_scope);
+      if (id && get_holder(*id).is_suspect) suspect_ids_.insert(*id);
     }
     return false;
   }
 
-  void check_pg(const fb::Pool& pool, const fb::Pool& result_pool, const PgSurveyor::PgSummary& summary,
-                const map::Placement& placement) {
-    if (summary.state < State::kDegraded) return get_inactivity_risk(summary).add_pg(pool, placement.pg);
-    const PgReport* report = surveyor_.find_report(pool.id(), placement);
-    evidence_.add_claim(ClaimKind::kMinSize, abi::pack_pair(pool.id(), result_pool.min_size()));
-    // The request may also split the PG.
-    for (uint32_t pg = placement.pg; pg < result_pool.pg_count(); pg += std::bit_floor(pool.pg_count())) {
-      if (map::compute_ancestor_pg(pg, pool.pg_count()) != placement.pg) continue;
-      if (!try_count_copies(list_complete_daemons(result_pool, pg, placement, *report), result_pool.min_size())) {
-        below_min_size_.add_pg(pool, pg);
+  // A daemon that has left a PG since its report may have lost its copy, and one that has joined may have the only one.
+  std::map<std::pair<PoolId, uint32_t>, PgChanges> find_pg_changes(const PgLists& pgs) const {
+    std::map<std::pair<PoolId, uint32_t>, PgChanges> changes;
+    visit_past_placements(context_.versions, pgs, [&](PoolId pool_id, const map::Placement& past) {
+      const map::Placement current = surveyor_.get_placements().get_pool(pool_id).get_placement(past.pg);
+      if (past.get_acting() == current.get_acting() && past.daemons == current.daemons) return;
+      PgChanges& entry = changes.try_emplace({pool_id, past.pg}, PgChanges{current.get_acting()}).first->second;
+      intersect_acting_sets(*surveyor_.get_pools().at(pool_id).record, entry.continuous_acting, past.get_acting());
+      entry.has_used_withdrawn_daemon |= is_affected(past);
+    });
+    return changes;
+  }
+
+  // Unless `are_affected`, checks only the PGs that have been on a withdrawn daemon since their report.
+  void check_reported_pgs(const PgLists& pgs, bool are_affected) {
+    const auto changes = find_pg_changes(pgs);
+    for (const auto& [pool, result_pool, placements] : list_pools()) {
+      const auto entries = pgs.find(result_pool.id());
+      if (entries == pgs.end()) continue;
+      for (const PgSinceEpoch& entry : entries->second) {
+        const auto change = changes.find({result_pool.id(), entry.pg});
+        const bool has_changed = change != changes.end();
+        if (!are_affected && !(has_changed && change->second.has_used_withdrawn_daemon)) continue;
+        check_reported_pg(*pool.record, result_pool, placements.get_placement(entry.pg),
+                          has_changed ? &change->second : nullptr);
       }
     }
   }
 
-  // Returns the complete daemons that serve `pg` after the request. An erasure shard counts only at its own index.
-  map::DaemonList list_complete_daemons(const fb::Pool& result_pool, uint32_t pg, const map::Placement& previous,
-                                        const PgReport& report) {
-    const Result<map::Placement> placement = locator_.locate_pg(result_pool, pg);
-    map::DaemonList daemons = placement ? placement->get_acting() : map::DaemonList();
-    const map::DaemonList& previous_acting = previous.get_acting();
-    for (size_t index = 0; index < daemons.size(); ++index) {
-      const bool has_moved = index >= previous_acting.size() || previous_acting[index] != daemons[index];
-      if (!surveyor_.is_complete(report, daemons[index]) || (result_pool.erasure_k() > 0 && has_moved))
-        daemons[index].reset();
+  void check_reported_pg(const fb::Pool& pool, const fb::Pool& result_pool, const map::Placement& placement,
+                         const PgChanges* changes) {
+    const PgReport& report = *surveyor_.find_report(pool.id(), placement);
+    check_pg(pool, result_pool, placement.pg, [&](map::DaemonList& daemons) {
+      if (changes != nullptr || pool.erasure_k() > 0)
+        intersect_acting_sets(pool, daemons, changes != nullptr ? changes->continuous_acting : placement.get_acting());
+      for (auto& id : daemons) {
+        if (!surveyor_.is_complete(report, id)) id.reset();
+      }
+    });
+  }
+
+  // `remove_incomplete_daemons` gets the daemons that serve the PG after the request.
+  void check_pg(const fb::Pool& pool, const fb::Pool& result_pool, uint32_t parent_pg,
+                const std::function<void(map::DaemonList&)>& remove_incomplete_daemons) {
+    evidence_.add_claim(ClaimKind::kMinSize, abi::pack_pair(pool.id(), result_pool.min_size()));
+    // The request may also split the PG.
+    for (uint32_t pg = parent_pg; pg < result_pool.pg_count(); pg += std::bit_floor(pool.pg_count())) {
+      if (map::compute_ancestor_pg(pg, pool.pg_count()) != parent_pg) continue;
+      map::DaemonList daemons = list_result_acting(result_pool, pg);
+      remove_incomplete_daemons(daemons);
+      if (!try_count_copies(daemons, result_pool.min_size())) below_min_size_.add_pg(pool, pg);
     }
-    return daemons;
+  }
+
+  map::DaemonList list_result_acting(const fb::Pool& result_pool, uint32_t pg) {
+    const Result<map::Placement> placement = locator_.locate_pg(result_pool, pg);
+    return placement ? placement->get_acting() : map::DaemonList();
   }
 
   const PgSurveyor& surveyor_;
   const pb::ControllerQuery& query_;
+  const WithdrawalContext& context_;
   const RecordSet result_records_;
   const GuardedRecords result_{result_records_};
   PgLocator locator_{result_};
@@ -223,17 +363,21 @@ class WithdrawalCheck {
   DaemonFilter filter_;
   absl::flat_hash_map<DaemonId, Holder> holders_;
   abi::Claims evidence_;
+  bool uses_reports_ = false;
+  // Of the daemons that a PG with too few copies could not count.
   std::set<std::string> maintenance_scopes_;
+  std::set<DaemonId> suspect_ids_;
   Risk unreported_{"no current status report"};
   Risk inactive_{"not active"};
   Risk below_min_size_{"fewer than min_size complete copies on the other daemons"};
+  Risk raised_min_size_{"fewer daemons are up than the new min_size, which would stop its I/O"};
   Risk last_copy_{"too few of its other daemons are up to read it, and no status report shows that it has moved"};
 };
 
 }  // namespace
 
-std::optional<pb::ControllerAnswer> check_withdrawal(PgSurveyor& surveyor, EpochNumber epoch,
-                                                     const pb::ControllerQuery& query, bool are_reports_pending) {
+std::optional<pb::ControllerAnswer> check_withdrawal(PgSurveyor& surveyor, const pb::ControllerQuery& query,
+                                                     const WithdrawalContext& context) {
   pb::ControllerAnswer answer;
   answer.set_query_id(query.query_id());
   if (query.reserves_daemons()) {
@@ -242,18 +386,22 @@ std::optional<pb::ControllerAnswer> check_withdrawal(PgSurveyor& surveyor, Epoch
   }
   const bool expects_reports = surveyor.has_reports() || surveyor.has_recorded_reports();
   const bool uses_reports = expects_reports || !query.needs_evidence() || !query.maintained_ids().empty();
-  if (!uses_reports && query.destroyed_ids().empty()) return answer;
   if (!surveyor.try_update_pgs()) {
     answer.add_risks(fmt::format("the pools have more than {} PGs", kMaxSurveyedPgCount));
     return answer;
   }
-  WithdrawalCheck check(surveyor, query);
-  uses_reports ? check.check_reports(are_reports_pending) : check.check_last_copies();
-  check.write_answer(epoch, answer);
+  WithdrawalCheck check(surveyor, query, context);
+  if (query.stopped_ids_size() + query.destroyed_ids_size() + query.maintained_ids_size() > 0) {
+    uses_reports ? check.check_reports() : check.check_acting_sets();
+    if (!uses_reports && !query.destroyed_ids().empty()) check.check_last_copies();
+  }
+  check.check_raised_min_sizes();
+  check.write_answer(answer);
   if (!query.needs_evidence()) return answer;
   // A command that passed without reports is valid until the map records one, and must not follow this one.
   if (answer.risks().empty() && surveyor.has_reports() && !surveyor.has_recorded_reports()) return std::nullopt;
-  if (check.lacks_reports() && expects_reports && are_reports_pending) return std::nullopt;
+  if (context.are_reports_pending && ((check.lacks_reports() && expects_reports) || check.lacks_notices()))
+    return std::nullopt;
   return answer;
 }
 

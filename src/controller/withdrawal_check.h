@@ -1,20 +1,31 @@
 #pragma once
 
 #include "controller/pg_survey.h"
+#include "controller/placement_history.h"
 
 namespace clustermap::controller {
 
-// Answers whether the daemons of `query` may be stopped, erased or put into maintenance, on the map that results from
-// its writes. `epoch` is that of the surveyor's inputs.
+// What the leader knows besides the surveyor's inputs.
+struct WithdrawalContext {
+  EpochNumber epoch = 0;  // Of those inputs.
+  // Up to `epoch`. A report from before the first does not count.
+  std::vector<PlacementVersion> versions{};
+  std::set<DaemonId> doubtful_ids{};  // See SuspectDaemons.
+  bool are_reports_pending = false;
+};
+
+// Answers whether the daemons of `query` may be stopped, erased or put into maintenance, and whether the `min_size` of
+// its pools may rise, on the map that results from its writes.
 //
-// Every PG that one of them serves or holds must be active, and keep `min_size` complete copies on other up daemons
-// that are not in maintenance. An erasure also needs every other PG to be active, because an inactive one may be
-// waiting for any daemon. If no daemon has ever reported, a command may stop any daemon, and erase one unless the map
-// shows that it may hold the last copy of a PG.
+// Every PG that one of the daemons serves or holds must be active, and keep `min_size` complete copies on other up
+// daemons that are neither suspect nor in maintenance, and have served it ever since its report. An erasure also needs
+// every other PG to be active, because an inactive one may be waiting for any daemon. If no daemon has ever reported,
+// every acting daemon counts as complete, and an erasure is also refused if the map shows that it may remove the last
+// copy of a PG.
 //
-// Returns nullopt if a command must ask again: the first reports are not yet recorded in the map, or a report is
+// Returns nullopt if a command must ask again: the first reports are not yet recorded in the map, or a notice is
 // missing while `are_reports_pending`.
-std::optional<pb::ControllerAnswer> check_withdrawal(PgSurveyor& surveyor, EpochNumber epoch,
-                                                     const pb::ControllerQuery& query, bool are_reports_pending);
+std::optional<pb::ControllerAnswer> check_withdrawal(PgSurveyor& surveyor, const pb::ControllerQuery& query,
+                                                     const WithdrawalContext& context);
 
 }  // namespace clustermap::controller

@@ -17,6 +17,8 @@ using Effect = CommandAdmission::Effect;
 using Verdict = pb::InvocationResult;
 
 constexpr Backoff kRetryBackoff{std::chrono::milliseconds(10), std::chrono::milliseconds(1000)};
+// After this many submissions with stale evidence, placement is changing too often to wait for a pause.
+constexpr int kStrictAttemptCount = 2;
 // The module of release 0.2 names preconditions, but checks no evidence.
 constexpr uint32_t kUncheckedInterfaceVersion = 2;
 
@@ -38,7 +40,10 @@ pb::ControllerQuery make_risk_query(const abi::Claims& preconditions, const pb::
   for (const uint64_t id : preconditions.list_numbers(ClaimKind::kSafeToStop)) query.add_stopped_ids(id);
   for (const uint64_t id : preconditions.list_numbers(ClaimKind::kSafeToErase)) query.add_destroyed_ids(id);
   for (const uint64_t id : preconditions.list_numbers(ClaimKind::kSafeToMaintain)) query.add_maintained_ids(id);
-  query.set_needs_evidence(query.stopped_ids_size() + query.destroyed_ids_size() + query.maintained_ids_size() > 0);
+  for (const uint64_t id : preconditions.list_numbers(ClaimKind::kSafeMinSize)) query.add_min_size_pool_ids(id);
+  query.set_needs_evidence(query.stopped_ids_size() + query.destroyed_ids_size() + query.maintained_ids_size() +
+                               query.min_size_pool_ids_size() >
+                           0);
   for (const pb::Write& write : result.writes()) {
     if (contains_key(to_mask(Section::kTopology) | to_mask(Section::kPools), write.key())) *query.add_writes() = write;
   }
@@ -126,7 +131,8 @@ Effect CommandAdmission::check_preconditions(const pb::InvocationResult& result,
       preconditions.add_claim(ClaimKind::kFeatureSupported, static_cast<uint64_t>(Feature::kGradualSplits));
     }
   } else if (!preconditions.is_empty()) {
-    command_.set_evidence(result.preconditions() + abi::encode_deadline(timestamp_ms));
+    command_.set_evidence(result.preconditions() +
+                          abi::encode_deadline(timestamp_ms, submission_count_ >= kStrictAttemptCount));
   }
   FeatureMask features = 0;
   for (const uint64_t number : preconditions.list_numbers(ClaimKind::kFeatureSupported)) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "map/keys.h"
 #include "map/record_codec.h"
 
@@ -10,6 +12,23 @@ namespace clustermap::map {
 inline bool may_hold_data(const fb::Daemon& daemon) {
   return !to_view(daemon.instance_id()).empty() &&
          (!daemon.is_empty() || daemon.fullness() != fb::Fullness::Unreported);
+}
+
+// Returns the device class of a daemon or a pool, and its former ones. A change of the class moves no data by itself.
+std::vector<std::string_view> list_data_classes(const auto& record) {
+  std::vector<std::string_view> names{to_view(record.device_class())};
+  if (record.former_classes() == nullptr) return names;
+  for (const flatbuffers::String* name : *record.former_classes()) names.push_back(to_view(name));
+  return names;
+}
+
+// Call it on an fb::DaemonT or an fb::PoolT after its `device_class` was set.
+void record_former_class(auto& record, const std::string& previous_class) {
+  constexpr size_t kMaxFormerClassCount = 16;
+  if (previous_class == record.device_class) return;
+  std::erase(record.former_classes, record.device_class);
+  if (record.former_classes.size() == kMaxFormerClassCount) record.former_classes.erase(record.former_classes.begin());
+  record.former_classes.push_back(previous_class);
 }
 
 // Returns the scope of the daemon's maintenance, such as "host:NAME", or an empty string. With `counts_noout`, any

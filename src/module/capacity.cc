@@ -24,7 +24,7 @@ uint64_t get_withdrawn_weight(const fb::Daemon& daemon) {
   // The second condition identifies a new daemon in a record that predates `is_empty`.
   const bool is_empty =
       daemon.is_empty() || (daemon.up_from_epoch() == 0 && daemon.mark_in_on_boot() && !daemon.is_in());
-  return is_empty || is_serving(daemon) ? 0 : get_nominal_weight(daemon);
+  return is_empty || is_serving(daemon) ? 0 : std::max(get_nominal_weight(daemon), daemon.peak_weight());
 }
 
 void add_weights(fb::TotalsT& totals, const fb::Daemon& daemon, int sign) {

@@ -177,6 +177,7 @@ Status run_command(const Request& request) {
   RETURN_IF_ERROR(execution.apply_commands());
   RETURN_IF_ERROR(check_preconditions(transaction));
   if (is_preview) return write_preview(transaction);
+  record_placement_change(transaction);
   report_deleted_overrides(transaction);
   return {};
 }

@@ -293,5 +293,5 @@ def test_a_barrier_waits_for_every_up_daemon(cluster, member):
         target = f"/v1/barrier?epoch={epoch}&timeout_ms=100"
         wait_until(lambda: member.get(target).json["pending_daemons"] == [2], "the confirmation of daemon 1")
         assert not barrier.done()
-        cluster.apply_command({"type": "daemon.mark_down", "id": 2})
+        cluster.apply_command({"type": "daemon.mark_down", "id": 2, "force": True})
     assert (barrier.result().status, barrier.result().json["reached"]) == (200, True)

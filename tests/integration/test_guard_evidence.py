@@ -2,104 +2,21 @@
 
 import concurrent.futures
 import contextlib
-import os
-import signal
-import threading
 import time
 
 import pytest
 
 from harness import wait_until
 from harness.clustermapctl import Clustermapctl
+from harness.reporting_fleet import ReportingFleet, get_outcome, make_command, pause_process
 from harness.subscribers import create_daemon, expect_event, grant_client, send_hello
 from harness.upgrades import get_warning_codes, transfer_leadership
-
-PUBLIC_KEY = "11qYAYKxCrfVS/7TyWQHOg7hcvPapiMlrwIaaPcHURo="
-ALL_FEATURES = 0b111
-
-
-def make_command(verb, daemon_id, **fields):
-    if verb == "replace":
-        fields["public_key"] = PUBLIC_KEY
-    return {"type": f"daemon.{verb}", "id": daemon_id} | fields
-
-
-def get_outcome(response):
-    return response.json["error"]["code"] if "error" in response.json else response.json["status"]
-
-
-@contextlib.contextmanager
-def pause_process(member, role):
-    (process_id,) = member.find_process_ids(role)
-    os.kill(process_id, signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        os.kill(process_id, signal.SIGCONT)
-
-
-class Fleet:
-    """Twelve daemons, each in a rack of its own. Daemons 0 to 2 hold the only PG."""
-
-    def __init__(self, cluster):
-        self.cluster = cluster
-        self.leader = cluster.wait_for_leader()
-        self.followers = [member for member in cluster.members if member is not self.leader]
-        self.connections = []
-        for daemon_id in range(12):
-            credentials = create_daemon(cluster, daemon_id, rack=f"rack{daemon_id}")
-            connection = send_hello(cluster, self.leader.subscriber_port, credentials, features=ALL_FEATURES)
-            expect_event(connection, "heartbeat")
-            self.connections.append(connection)
-        wait_until(self.boot_daemons, "the boots")
-        cluster.apply_command({"type": "pool.create", "name": "a", "pg_count": 1, "size": 3})
-        cluster.apply_command({"type": "override.set", "pool": "a", "pg": 0, "daemons": [0, 1, 2]})
-        self.is_stopping = threading.Event()
-        self.reporter = threading.Thread(target=self.repeat_reports)
-
-    def list_daemons(self):
-        return self.leader.get("/v1/daemons?consistency=linearizable").json["items"]
-
-    def list_down_ids(self):
-        return [daemon["id"] for daemon in self.list_daemons() if not daemon["up"]]
-
-    def boot_daemons(self):
-        down_ids = self.list_down_ids()
-        for daemon_id in down_ids:
-            boot = {"addresses": ["192.0.2.1:6800"], "features": ALL_FEATURES}
-            self.connections[daemon_id].send_request(notice={"boot": boot})
-        return not down_ids
-
-    def send_reports(self):
-        pg = {"pool_id": 1, "state": "CLEAN", "complete_daemon_ids": [0, 1, 2]}
-        report = {"epoch": self.leader.get_status()["epoch"], "pgs": [pg], "used_bytes": 1, "capacity_bytes": 1}
-        for connection in self.connections:
-            with contextlib.suppress(OSError):  # A replacement disconnects its daemon.
-                connection.send_request(notice={"status_report": report})
-
-    def repeat_reports(self):
-        self.send_reports()
-        while not self.is_stopping.wait(0.5):
-            self.send_reports()
-
-    def start_reports(self):
-        self.reporter.start()
-        wait_until(lambda: self.leader.get("/v1/usage").json["pools"][0]["clean_pg_count"], "the first reports")
-
-    def start_recorded_reports(self):
-        self.start_reports()
-        wait_until(lambda: all(daemon.get("full") for daemon in self.list_daemons()), "the full flags")
 
 
 @pytest.fixture
 def fleet(create_cluster):
-    fleet = Fleet(create_cluster(member_count=3))
-    yield fleet
-    fleet.is_stopping.set()
-    if fleet.reporter.is_alive():
-        fleet.reporter.join()
-    for connection in fleet.connections:
-        connection.close()
+    with contextlib.closing(ReportingFleet(create_cluster(member_count=3))) as fleet:
+        yield fleet
 
 
 def test_batch_is_judged_on_the_map_that_it_produces(fleet):
@@ -182,7 +99,7 @@ def test_second_replacement_just_after_the_first_reports_is_refused(fleet):
 def test_last_copies_of_daemons_that_never_reported_are_not_removed(fleet):
     fleet.cluster.apply_command(make_command("replace", 5))
     for daemon_id in range(3):
-        fleet.cluster.apply_command(make_command("mark_down", daemon_id))
+        fleet.cluster.apply_command(make_command("mark_down", daemon_id, force=True))
         fleet.cluster.apply_command(make_command("reweight", daemon_id, weight=0))
         fleet.cluster.apply_command(make_command("mark_out", daemon_id))
     for command in (make_command("remove", 0), make_command("replace", 1)):

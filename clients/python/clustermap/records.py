@@ -112,6 +112,8 @@ class Daemon(Record):
     down_reason: Annotated[DownReason, _make_scalar_reader("B", convert=_get_down_reason)] = "unknown"
     down_reporters: Annotated[tuple[int, ...], _make_vector_reader("I")] = ()
     serves_by_peering: _Bool = False
+    former_classes: Annotated[tuple[str, ...], _read_strings] = ()
+    peak_weight: _Weight = 0
 
 
 @dataclass(frozen=True)
@@ -178,6 +180,7 @@ class Pool(Record):
     placement_version: Annotated[int, _make_scalar_reader("I", default=1)]
     placement_pg_count: _UInt32 = 0
     is_full: _Bool = False
+    former_classes: Annotated[tuple[str, ...], _read_strings] = ()
 
 
 @dataclass(frozen=True)

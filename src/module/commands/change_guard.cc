@@ -60,7 +60,8 @@ class NetEffect {
     }
     if (daemons_.empty()) return {};
     RETURN_IF_ERROR(check_raised_weights());
-    RETURN_IF_ERROR(check_ratios());
+    RETURN_IF_ERROR(check_in_weight());
+    RETURN_IF_ERROR(check_up_weight());
     RETURN_IF_ERROR(check_acting_daemons());
     return check_vacated_domains();
   }
@@ -86,7 +87,8 @@ class NetEffect {
   }
 
   Status check_constraints(const fb::Pool& pool, const fb::Pool& previous) const {
-    if (has_same_constraints(pool, previous)) return {};
+    const bool has_grown = pool.size() > previous.size();
+    if (!has_grown && has_same_constraints(pool, previous)) return {};
     if (pool.failure_domain() < previous.failure_domain()) {
       return make_unsafe_error("failure_domain",
                                "failure_domain host lets one rack hold every replica of a PG of pool ",
@@ -94,7 +96,10 @@ class NetEffect {
     }
     RETURN_IF_ERROR(records_.check_work_limits());
     const size_t domain_count = DomainCounter().count_domains(pool);
-    if (domain_count >= pool.size() ||
+    // Without a domain, the pool is in a cluster that is being set up.
+    if (has_grown && domain_count > 0 && domain_count < pool.size())
+      return make_unsafe_error("size", describe_shortage(pool, domain_count), " after this change");
+    if (domain_count >= pool.size() || has_same_constraints(pool, previous) ||
         (pool.device_class() == nullptr && pool.failure_domain() == previous.failure_domain()))
       return {};
     return make_unsafe_error(pool.failure_domain() == previous.failure_domain() ? "device_class" : "failure_domain",
@@ -147,26 +152,43 @@ class NetEffect {
   }
 
   // A ratio that is already low forbids only the changes that withdraw more weight than they return.
-  Status check_ratios() {
+  Status check_in_weight() {
     int64_t withdrawn_weight = 0;
-    std::optional<size_t> out_index, down_index;
+    std::optional<size_t> out_index;
     for (const auto& [key, daemon] : daemons_) {
       if (daemon.previous == nullptr || daemon.current == nullptr) continue;
       const bool was_serving = is_serving(*daemon.previous);
-      if (was_serving != is_serving(*daemon.current)) {
-        withdrawn_weight +=
-            static_cast<int64_t>(get_withdrawn_weight(*daemon.current) - get_withdrawn_weight(*daemon.previous));
-        if (was_serving) out_index = std::max(out_index.value_or(0), daemon.last_change_index);
-      } else if (was_serving && daemon.previous->up() && !daemon.current->up()) {
+      if (was_serving == is_serving(*daemon.current)) continue;
+      withdrawn_weight +=
+          static_cast<int64_t>(get_withdrawn_weight(*daemon.current) - get_withdrawn_weight(*daemon.previous));
+      if (was_serving) out_index = std::max(out_index.value_or(0), daemon.last_change_index);
+    }
+    if (!out_index || withdrawn_weight <= 0) return {};
+    unsafe_change_index_ = *out_index;
+    return check_in_ratio(records_);
+  }
+
+  // A ratio that is already low forbids only the changes that withdraw an up daemon and do not raise it.
+  Status check_up_weight() {
+    const fb::TotalsT totals = read_totals(records_);
+    if (!has_low_up_ratio(totals)) return {};
+    fb::TotalsT previous = totals;
+    std::optional<size_t> down_index;
+    size_t last_index = 0;
+    const auto counts_as_up = [](const fb::Daemon* daemon) {
+      return daemon != nullptr && daemon->up() && is_serving(*daemon);
+    };
+    for (const auto& [key, daemon] : daemons_) {
+      if (daemon.current != nullptr) add_weights(previous, *daemon.current, -1);
+      if (daemon.previous != nullptr) add_weights(previous, *daemon.previous, 1);
+      last_index = std::max(last_index, daemon.last_change_index);
+      if (counts_as_up(daemon.previous) && !counts_as_up(daemon.current))
         down_index = std::max(down_index.value_or(0), daemon.last_change_index);
-      }
     }
-    if (out_index && withdrawn_weight > 0) {
-      unsafe_change_index_ = *out_index;
-      RETURN_IF_ERROR(check_in_ratio(records_));
-    }
-    if (!down_index) return {};
-    unsafe_change_index_ = *down_index;
+    const bool has_risen = static_cast<double>(totals.up_weight) * static_cast<double>(previous.booted_weight) >
+                           static_cast<double>(previous.up_weight) * static_cast<double>(totals.booted_weight);
+    if (previous.booted_weight == 0 || (has_low_up_ratio(previous) && (!down_index || has_risen))) return {};
+    unsafe_change_index_ = down_index.value_or(last_index);
     return check_up_ratio(records_);
   }
 

@@ -67,7 +67,10 @@ Status relocate_daemon(Transaction& transaction, const Command& command) {
   const std::string previous_host = daemon->host;
   const std::string previous_rack = daemon->rack;
   daemon->host = command.fields.get_text("host", previous_host);
-  daemon->device_class = std::string(command.fields.get_text("device_class", daemon->device_class));
+  const std::string previous_class = daemon->device_class;
+  daemon->device_class = command.fields.get_text("device_class", previous_class);
+  if (map::may_hold_data(*map::find_decoded<fb::Daemon>(transaction, map::make_daemon_key(daemon->id))))
+    map::record_former_class(*daemon, previous_class);
   const bool is_whole_host =
       daemon->host == previous_host && HostRecords::count_keys(make_host_index_prefix(previous_host), 2) == 1;
   const fb::Daemon* host_daemon = is_whole_host ? nullptr : find_host_daemon(transaction, daemon->host);
@@ -93,6 +96,7 @@ Status replace_daemon(Transaction& transaction, const Command& command, fb::Daem
   daemon.addresses.clear();
   daemon.instance_id.clear();
   daemon.recent_down_count = 0;
+  daemon.former_classes.clear();
   daemon.is_empty = true;
   daemon.mark_in_on_boot = true;
   return {};
@@ -107,25 +111,27 @@ const fb::Daemon* find_initial_daemon(const Transaction& transaction, const fb::
                                                            : nullptr;
 }
 
-// A cut to less than a tenth drains the daemon, unless it corrects a weight that was far above all others. A forced
-// nonzero weight is the daemon's new capacity.
-uint64_t compute_drained_weight(const Transaction& transaction, const Command& command, const fb::DaemonT& daemon) {
+// Cuts to less than a tenth in all drain the daemon, unless they correct a weight that was far above all others. A
+// forced nonzero weight is the daemon's new capacity.
+Status reweight_daemon(Transaction& transaction, const Command& command, fb::DaemonT& daemon) {
   const uint64_t weight = command.fields.get_number("weight");
   const fb::Daemon* initial = command.is_forced ? nullptr : find_initial_daemon(transaction, daemon);
   const uint64_t nominal_weight =
       initial != nullptr ? get_nominal_weight(*initial) : std::max(daemon.weight, daemon.drained_weight);
-  if (!daemon.is_empty && weight < nominal_weight && command.fields.get_number("draining") != 0) return nominal_weight;
-  if (daemon.is_empty || weight * kMaxWeightFactor >= nominal_weight) return 0;
-  if (weight == 0) return nominal_weight;
-  if (command.is_forced) return 0;
-  const std::string daemon_key = map::make_daemon_key(daemon.id);
-  const uint64_t largest_weight = find_largest_weight(transaction, [&](auto key) { return key == daemon_key; });
-  return largest_weight > 0 && weight * kMaxWeightFactor >= largest_weight ? 0 : nominal_weight;
-}
-
-Status reweight_daemon(Transaction& transaction, const Command& command, fb::DaemonT& daemon) {
-  daemon.drained_weight = compute_drained_weight(transaction, command, daemon);
-  daemon.weight = command.fields.get_number("weight");
+  uint64_t peak_weight = std::max(nominal_weight, initial != nullptr ? initial->peak_weight() : daemon.peak_weight);
+  const bool is_draining = weight < nominal_weight && (weight == 0 || command.fields.get_number("draining") != 0);
+  daemon.weight = weight;
+  daemon.drained_weight = daemon.peak_weight = 0;
+  if (daemon.is_empty || weight >= peak_weight || (command.is_forced && !is_draining)) return {};
+  bool is_drained = is_draining;
+  if (!is_draining) {
+    const std::string daemon_key = map::make_daemon_key(daemon.id);
+    const uint64_t largest_weight = find_largest_weight(transaction, [&](auto key) { return key == daemon_key; });
+    if (largest_weight > 0) peak_weight = std::min(peak_weight, largest_weight);
+    is_drained = weight * kMaxWeightFactor < peak_weight;
+  }
+  if (is_drained) daemon.drained_weight = nominal_weight;
+  if (peak_weight > std::max(weight, daemon.drained_weight)) daemon.peak_weight = peak_weight;
   return {};
 }
 

@@ -1,5 +1,8 @@
 #include "module/commands/evidence_guard.h"
 
+#include <charconv>
+
+#include "map/placement_inputs.h"
 #include "map/withdrawal.h"
 
 namespace clustermap::module {
@@ -14,6 +17,32 @@ constexpr std::string_view kWithdrawalCountKey = "s/withdrawal_count";
 uint32_t read_withdrawal_count(const RecordReader& records) {
   const auto value = records.find_record(kWithdrawalCountKey);
   return value ? map::parse_key_number(*value) : 0;
+}
+
+// The index of the last command that may have moved a PG.
+constexpr std::string_view kPlacementIndexKey = "s/placement_index";
+
+uint64_t read_placement_index(const RecordReader& records) {
+  const std::string_view text = records.find_record(kPlacementIndexKey).value_or("0");
+  uint64_t index = 0;
+  std::from_chars(text.data(), text.data() + text.size(), index);
+  return index;
+}
+
+template <typename Table>
+bool has_changed_input(const Transaction::Change& change, bool (*has_same_inputs)(const Table*, const Table*)) {
+  return !change.previous_value || !change.value ||
+         !has_same_inputs(map::decode_record<Table>(*change.previous_value), map::decode_record<Table>(*change.value));
+}
+
+bool may_move_pg(const Transaction::Change& change) {
+  if (change.key.starts_with(map::kDaemonPrefix)) return has_changed_input(change, map::has_same_position);
+  if (change.key.starts_with(map::kPoolPrefix)) return has_changed_input(change, map::has_same_rule);
+  return change.key.starts_with(map::kOverridePrefix) || change.key.starts_with(map::kActingGroupPrefix);
+}
+
+bool depends_on_placement(const abi::Claims& preconditions) {
+  return preconditions.contains(ClaimKind::kHasReports) || preconditions.contains(ClaimKind::kSafeMinSize);
 }
 
 Error make_stale_error(const auto&... cause) { return make_error(kStaleEvidence, "", cause...); }
@@ -51,6 +80,20 @@ Status check_min_sizes(const Transaction& transaction, const abi::Claims& eviden
   return {};
 }
 
+// The module cannot place every PG, so it takes each change of placement for one that moves a PG onto the daemons.
+Status check_placement(const Transaction& transaction, const abi::Claims& evidence) {
+  const std::vector<uint64_t> indexes = evidence.list_numbers(ClaimKind::kPlacementIndex);
+  if (!indexes.empty() && indexes.front() == read_placement_index(transaction)) return {};
+  const bool erases_reported_copy = transaction.preconditions.contains(ClaimKind::kSafeToErase) &&
+                                    transaction.preconditions.contains(ClaimKind::kWithdrawalCount);
+  const std::vector<uint64_t> deadlines = evidence.list_numbers(ClaimKind::kMovementDeadline);
+  if (!erases_reported_copy && !deadlines.empty() &&
+      transaction.get_header().timestamp_ms <= static_cast<int64_t>(deadlines.front())) {
+    return {};
+  }
+  return make_stale_error("a command may have moved a PG after the check");
+}
+
 }  // namespace
 
 void require_safety(Transaction& transaction, const Command& command, ClaimKind kind, const fb::Daemon& daemon) {
@@ -62,11 +105,18 @@ void require_safety(Transaction& transaction, const Command& command, ClaimKind 
   if (has_reports) transaction.preconditions.add_claim(ClaimKind::kWithdrawalCount, read_withdrawal_count(transaction));
 }
 
+void require_up_daemons(Transaction& transaction, const Command& command, PoolId pool_id) {
+  if (!command.is_forced && read_totals(transaction).up_count > 0)
+    transaction.preconditions.add_claim(ClaimKind::kSafeMinSize, pool_id);
+}
+
 Status check_preconditions(Transaction& transaction) {
   const abi::Claims& preconditions = transaction.preconditions;
   if (preconditions.is_empty()) return {};
   if (transaction.get_header().operation != abi::Operation::kApply) {
-    write_output(abi::Channel::kPreconditions, preconditions.encode());
+    abi::Claims claims = preconditions;
+    if (depends_on_placement(claims)) claims.add_claim(ClaimKind::kPlacementIndex, read_placement_index(transaction));
+    write_output(abi::Channel::kPreconditions, claims.encode());
     return {};
   }
   if (transaction.evidence.starts_with(abi::kDenialPrefix))
@@ -79,10 +129,16 @@ Status check_preconditions(Transaction& transaction) {
   RETURN_IF_ERROR(check_copies(transaction, evidence, ClaimKind::kCopy));
   RETURN_IF_ERROR(check_copies(transaction, evidence, ClaimKind::kActiveCopy));
   RETURN_IF_ERROR(check_min_sizes(transaction, evidence));
+  if (depends_on_placement(preconditions)) RETURN_IF_ERROR(check_placement(transaction, evidence));
   if (preconditions.contains(ClaimKind::kWithdrawalCount)) {
     transaction.send_write(kWithdrawalCountKey, map::format_key_number(read_withdrawal_count(transaction) + 1));
   }
   return {};
+}
+
+void record_placement_change(Transaction& transaction) {
+  if (std::ranges::any_of(transaction.get_changes(), may_move_pg))
+    transaction.send_write(kPlacementIndexKey, concatenate_text(transaction.get_header().command_index));
 }
 
 Status check_deadline(const Transaction& transaction, const abi::Claims& evidence) {

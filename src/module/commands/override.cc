@@ -50,7 +50,9 @@ constexpr CommandType kOverrideTypes[] = {
      .summary = "Return a PG to computed placement",
      .fields = std::span(kSetFields).first(2),
      .example = R"({"pool": "volumes", "pg": 5})",
-     .apply_command = remove_override},
+     .apply_command = remove_override,
+     .estimate_fuel = [](const RecordReader&, const JsonValue&,
+                         FuelEstimate& estimate) { estimate.add_references(1); }},
 };
 
 }  // namespace

@@ -1,7 +1,9 @@
 #include <algorithm>
 
+#include "map/withdrawal.h"
 #include "module/attributes.h"
 #include "module/commands/acting_sets.h"
+#include "module/commands/evidence_guard.h"
 #include "module/commands/feature.h"
 #include "module/commands/pg_load.h"
 #include "module/commands/table.h"
@@ -169,6 +171,8 @@ Status update_pool(Transaction& transaction, const Command& command) {
   }
   RETURN_IF_ERROR(check_spelling(command, "device_class"));
   pool->device_class = std::string(fields.get_text("device_class", pool->device_class));
+  map::record_former_class(*pool, previous.device_class);
+  if (pool->min_size > previous.min_size) require_up_daemons(transaction, command, pool->id);
   if (const JsonValue* domain = fields.find_member("failure_domain"))
     pool->failure_domain = static_cast<fb::FailureDomain>(domain->number);
   RETURN_IF_ERROR(transaction.put_record(map::make_pool_key(pool->id), *pool));
@@ -244,7 +248,7 @@ void estimate_pool_fuel(const RecordReader& records, const JsonValue& fields, Fu
   const bool changes_overrides = !is_update || fields.has_member("size") || has_constraint_field(fields);
   if (!changes_overrides && !fields.has_member("pg_count")) return;
   // The guard counts the failure domains, of which each device class may have one in the same rack.
-  if (has_constraint_field(fields)) estimate.add_unknown_records();
+  if (has_constraint_field(fields) || fields.has_member("size")) estimate.add_unknown_records();
   const fb::Pool* pool = find_pool(records, fields.get_text("name"));
   if (is_update && (pool == nullptr || pool->device_class() != nullptr)) {
     const uint64_t pg_count = fields.get_number("pg_count", pool == nullptr ? 0 : pool->pg_count());

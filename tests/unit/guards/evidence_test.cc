@@ -35,7 +35,7 @@ class EvidenceTest : public ModuleTest {
     if (const auto* query = std::get_if<Admission::QueryController>(&effect)) {
       controller::PgSurveyor surveyor;
       surveyor.set_inputs(map.records, table_);
-      const auto answer = controller::check_withdrawal(surveyor, map.epoch, query->query, false);
+      const auto answer = controller::check_withdrawal(surveyor, query->query, {.epoch = map.epoch});
       if (answer) return admission.handle_controller_answer(*answer);
     }
     return effect;
@@ -82,7 +82,7 @@ TEST_F(EvidenceTest, WithdrawalOfACountedCopyMakesEvidenceStale) {
                              make_daemon_command("remove", 4, true), make_daemon_command("mark_out", 4),
                              R"({"type": "daemon.reweight", "id": 4, "weight": 0})"_json,
                              R"({"type": "maintenance.enter", "scope": "rack:rack-1", "force": true})"_json,
-                             R"({"type": "pool.update", "name": "volumes", "min_size": 3})"_json}) {
+                             R"({"type": "pool.update", "name": "volumes", "min_size": 3, "force": true})"_json}) {
     EXPECT_EQ(apply_after_change(command, change), "stale_evidence") << change;
   }
   for (const DaemonId id : {0, 4}) {
@@ -95,15 +95,47 @@ TEST_F(EvidenceTest, OrdinaryTrafficLeavesEvidenceValidUntilItsDeadline) {
   record_reports();
   const pb::Command command = get_admitted_command(make_daemon_command("replace", 0));
   // Daemon 1 is on the same host, and so shares no PG.
-  for (const json& change :
-       {make_daemon_command("mark_down", 1, true), R"({"type": "daemon.reweight", "id": 4, "weight": 7})"_json,
-        R"({"type": "override.set", "pool": "volumes", "pg": 1, "daemons": [9, 13, 17]})"_json,
-        R"({"type": "flag.set", "flag": "noout", "scope": "rack:rack-1"})"_json,
-        R"({"type": "pool.create", "name": "new", "pg_count": 8, "size": 3})"_json}) {
+  for (const json& change : {make_daemon_command("mark_down", 1, true),
+                             R"({"type": "flag.set", "flag": "noout", "scope": "rack:rack-1"})"_json,
+                             R"({"type": "pool.update", "name": "volumes", "quota_bytes": 8})"_json}) {
     EXPECT_EQ(apply_after_change(command, change), "applied") << change;
   }
   map.timestamp_ms += abi::kEvidenceLifetime.count() + 1;
   EXPECT_EQ(describe_result(map.run_operation(abi::Operation::kApply, command)), "stale_evidence");
+}
+
+TEST_F(EvidenceTest, ChangeOfPlacementMakesEvidenceStale) {
+  map.apply_valid_command(R"({"type": "feature.require", "feature": "acting_sets", "force": true})"_json);
+  record_reports();
+  for (const json& body : {make_daemon_command("replace", 0), make_daemon_command("mark_down", 0),
+                           R"({"type": "maintenance.enter", "scope": "host:host-0"})"_json,
+                           R"({"type": "pool.update", "name": "volumes", "min_size": 3})"_json}) {
+    const pb::Command command = get_admitted_command(body);
+    for (const json& change :
+         {R"({"type": "daemon.reweight", "id": 4, "weight": 7})"_json, make_daemon_creation(30, 0, 0),
+          R"({"type": "override.set", "pool": "volumes", "pg": 1, "daemons": [0, 13, 17]})"_json,
+          R"({"type": "override.remove", "pool": "volumes", "pg": 0})"_json,
+          R"({"type": "host.move", "host": "host-1", "rack": "rack-9"})"_json,
+          R"({"type": "pool.update", "name": "archive", "pg_count": 65, "force": true})"_json,
+          R"({"type": "pool.create", "name": "new", "pg_count": 8, "size": 3})"_json}) {
+      EXPECT_EQ(apply_after_change(command, change), "stale_evidence") << body << change;
+    }
+    const json acting_change = R"({"type": "pg.set_acting", "pool_id": 1, "changes": "1/0=0,13,17"})"_json;
+    EXPECT_EQ(apply_after_change(command, acting_change, kPeeringPrincipal), "stale_evidence") << body;
+  }
+}
+
+TEST_F(EvidenceTest, MovementDeadlineExcusesAStopButNoErasure) {
+  record_reports();
+  pb::Command stop = get_admitted_command(make_daemon_command("mark_down", 0));
+  pb::Command erasure = get_admitted_command(make_daemon_command("replace", 0));
+  for (pb::Command* command : {&stop, &erasure})
+    command->mutable_evidence()->append(abi::encode_deadline(map.timestamp_ms, /*allows_movement=*/true));
+  const json change = R"({"type": "daemon.reweight", "id": 4, "weight": 7})"_json;
+  EXPECT_EQ(apply_after_change(erasure, change), "stale_evidence");
+  EXPECT_EQ(apply_after_change(stop, change), "applied");
+  map.timestamp_ms += abi::kMovementLifetime.count() + 1;
+  EXPECT_EQ(apply_after_change(stop, change), "stale_evidence");
 }
 
 TEST_F(EvidenceTest, CommandThatPassedWithoutReportsCannotFollowOneThatUsedThem) {
@@ -140,7 +172,7 @@ TEST_F(EvidenceTest, ControllerPassesNothingForAGatewayOfTheEarlierRelease) {
   controller::PgSurveyor surveyor;
   pb::ControllerQuery query;
   query.set_reserves_daemons(true);
-  EXPECT_EQ(controller::check_withdrawal(surveyor, 1, query, false).value().risks_size(), 1);
+  EXPECT_EQ(controller::check_withdrawal(surveyor, query, {.epoch = 1}).value().risks_size(), 1);
 }
 
 TEST_F(EvidenceTest, MaintenanceOutlastsAnotherFlagSetAndARollbackKeepsItsFlag) {

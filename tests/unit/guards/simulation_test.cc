@@ -56,6 +56,25 @@ class Simulation {
     EXPECT_LT(requests_.back().duration, 2s);
   }
 
+  // A stop passes although every verdict is followed by a change of placement.
+  void check_liveness_under_reweights() {
+    for (DaemonId id = 0; id < kDaemonCount; ++id) restore_daemon(id);
+    storage_.recover_pgs(map_.records);
+    send_reports();
+    json creation = make_daemon_creation(kDaemonCount, kDaemonCount, 0);
+    creation["weight"] = 0.000001;
+    apply_directly(creation);
+    for (Time time{}; time < 1s; time += 2ms) {
+      const json body{{"type", "daemon.reweight"}, {"id", kDaemonCount}, {"weight", time % 4ms == 0ms ? 2e-6 : 1e-6}};
+      schedule_event(time, [this, body] { apply_directly(body); });
+    }
+    start_request(make_daemon_command("mark_down", 0));
+    run_events();
+    const pb::SubmitAnswer& answer = requests_.back().outcome.value();
+    EXPECT_TRUE(answer.has_result() && !answer.result().has_error()) << answer.refused().message();
+    EXPECT_LE(requests_.back().submission_count, 3);
+  }
+
   int applied_count = 0;
   int stale_count = 0;
 
@@ -95,7 +114,9 @@ class Simulation {
 
   // The epoch of a version is its index plus one.
   void seal_epoch() {
+    const RecordSet previous = versions_.empty() ? RecordSet() : versions_.back();
     versions_.push_back(map_.records);
+    history_.add_epoch(map_.records, versions_.size(), list_placement_changes(previous, map_.records), now_);
     map_.epoch = versions_.size() + 1;
     storage_.drop_down_copies(map_.records);
   }
@@ -188,8 +209,11 @@ class Simulation {
     Controller& node = controllers_[is_calm_ || draw_number(8) > 0 ? 0 : 1];
     node.version_index = std::max(node.version_index, request.version_index);
     node.surveyor.set_inputs(versions_[node.version_index], node.table);
-    const auto answer =
-        controller::check_withdrawal(node.surveyor, node.version_index + 1, effect.query, now_ - node.start_time < 6s);
+    controller::WithdrawalContext context{.epoch = node.version_index + 1,
+                                          .versions = history_.copy_versions(),
+                                          .are_reports_pending = now_ - node.start_time < 6s};
+    std::erase_if(context.versions, [&](const auto& version) { return version.first_epoch > context.epoch; });
+    const auto answer = controller::check_withdrawal(node.surveyor, effect.query, context);
     if (answer) return dispatch_effect(request, request.admission.handle_controller_answer(*answer));
     schedule_event(250ms, [this, &request, effect]() mutable { perform_effect(request, effect); });
   }
@@ -275,6 +299,7 @@ class Simulation {
   std::multimap<Time, std::function<void()>> events_;
   TestMap map_ = make_small_map();
   std::vector<RecordSet> versions_;
+  controller::PlacementHistory history_{30s};
   StorageModel storage_;
   std::array<Controller, 2> controllers_;  // The leader's and its predecessor's.
   std::deque<Request> requests_;
@@ -293,6 +318,7 @@ TEST_P(GuardSimulationTest, NoCommandLeavesTooFewCopies) {
     Simulation simulation(seed);
     simulation.run_faults();
     simulation.check_liveness();
+    if (seed == GetParam()) simulation.check_liveness_under_reweights();
     applied_count += simulation.applied_count;
     stale_count += simulation.stale_count;
   }

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "controller/pg_locator.h"
+#include "controller/placement_table.h"
 #include "controller/status_table.h"
 #include "module_support/test_map.h"
 
@@ -69,6 +70,13 @@ class StorageModel {
 
   std::map<PgId, std::set<DaemonId>> copies;
 };
+
+// The argument of PlacementHistory::add_epoch().
+inline std::vector<std::string_view> list_placement_changes(const RecordSet& previous, const RecordSet& current) {
+  std::vector<std::string_view> keys = controller::list_changed_keys(previous, current, map::kDaemonPrefix);
+  std::ranges::copy(controller::list_changed_keys(previous, current, "p/"), std::back_inserter(keys));
+  return keys;
+}
 
 inline json make_daemon_command(const std::string& verb, DaemonId id, bool is_forced = false) {
   json command{{"type", "daemon." + verb}, {"id", id}, {"force", is_forced}};

@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "controller/past_placements.h"
 #include "controller/pg_survey.h"
 #include "unit/guards/storage_model.h"
 
@@ -74,6 +75,38 @@ TEST(SurveyTest, IncrementalSurveyEqualsANewOne) {
       EXPECT_EQ(std::tie(actual.daemons, actual.up, actual.primary, actual.temporary_acting),
                 std::tie(expected.daemons, expected.up, expected.primary, expected.temporary_acting));
     });
+  }
+}
+
+TEST(SurveyTest, PastPlacementsAreThoseOfEveryVersion) {
+  using Mapping = std::tuple<PoolId, uint32_t, map::DaemonList, map::DaemonList>;
+  TestMap map = make_small_map();
+  map.apply_valid_command({{"type", "feature.require"}, {"feature", "acting_sets"}});
+  std::mt19937 engine(2);
+  controller::PlacementHistory history;
+  std::vector<std::set<Mapping>> mappings;  // By epoch.
+  RecordSet previous;
+  for (EpochNumber epoch = 0; epoch < 300 && !HasFailure(); ++epoch) {
+    apply_random_change(map, engine);
+    history.add_epoch(map.records, epoch, list_placement_changes(previous, map.records), {});
+    previous = map.records;
+    mappings.emplace_back();
+    StorageModel::visit_pgs(map.records, [&](const fb::Pool& pool, const map::Placement& placement) {
+      // The PGs from 64 on did not always exist.
+      if (placement.pg < 64)
+        mappings.back().emplace(pool.id(), placement.pg, placement.daemons, placement.get_acting());
+    });
+    const EpochNumber first_epoch = epoch - std::min<uint64_t>(epoch, engine() % 8);
+    std::set<Mapping> expected;
+    for (size_t index = first_epoch; index <= epoch; ++index)
+      expected.insert(mappings[index].begin(), mappings[index].end());
+    std::set<Mapping> actual = mappings.back();
+    std::map<PoolId, std::vector<controller::PgSinceEpoch>> pgs;
+    for (const Mapping& mapping : actual) pgs[std::get<0>(mapping)].push_back({std::get<1>(mapping), first_epoch});
+    controller::visit_past_placements(history.copy_versions(), pgs, [&](PoolId id, const map::Placement& placement) {
+      actual.emplace(id, placement.pg, placement.daemons, placement.get_acting());
+    });
+    EXPECT_TRUE(actual == expected) << "epochs " << first_epoch << " to " << epoch;
   }
 }
 

@@ -67,9 +67,46 @@ TEST_F(GuardTest, DrainingCountsLikeMarkingOut) {
 }
 
 TEST_F(GuardTest, GradualReweightingIsSafe) {
-  for (const double weight : {3.41, 1.0, 0.2, 1.5, 12.0}) {
+  for (const double weight : {3.41, 1.0, 0.7, 1.5, 12.0}) {
     for (DaemonId id = 0; id < 18; ++id) ASSERT_EQ(apply_json(make_reweight(id, weight)), "applied") << weight;
   }
+}
+
+TEST_F(GuardTest, SeparateSmallCutsAddUp) {
+  for (const double weight : {3.0, 1.0}) {
+    for (DaemonId id = 0; id < 7; ++id) ASSERT_EQ(apply_json(make_reweight(id * 3, weight)), "applied");
+  }
+  for (DaemonId id = 0; id < 5; ++id) ASSERT_EQ(apply_json(make_reweight(id * 3, 0.5)), "applied");
+  for (const json& command : {make_reweight(18, 0.5), make_reweight(18, 0), make_mark("out", 18)})
+    EXPECT_EQ(apply_json(command), "unsafe_change id") << command;
+  for (DaemonId id = 0; id < 7; ++id) map.apply_valid_command(add_force(make_reweight(id * 3, 0.5)));
+  for (DaemonId id = 0; id < 7; ++id) EXPECT_EQ(apply_json(make_mark("out", id * 3)), "applied");
+}
+
+TEST_F(GuardTest, CorrectedWeightDoesNotCountLater) {
+  for (const json& command : {make_reweight(0, 68.2), make_reweight(0, 6.82), make_mark("out", 0)})
+    EXPECT_EQ(apply_json(command), "applied") << command;
+}
+
+TEST_F(GuardTest, EveryChangeThatLeavesTooLittleUpNeedsForce) {
+  for (DaemonId id = 0; id < 24; ++id) {
+    if (id % 3 != 0) map.apply_valid_command(make_mark("down", id));
+  }
+  for (const json& command : {make_batch({make_mark("out", 0), make_mark("out", 3)}), make_reweight(1, 60),
+                              make_batch({make_reweight(0, 0), make_reweight(3, 0)})}) {
+    EXPECT_EQ(apply_json(command), "unsafe_change id") << command;
+  }
+  for (const DaemonId id : {0, 3, 6}) map.apply_valid_command(add_force(make_mark("down", id)));
+  EXPECT_EQ(apply_json(make_mark("out", 9)), "unsafe_change id");
+  EXPECT_EQ(apply_json(make_mark("out", 1)), "applied");
+}
+
+TEST_F(GuardTest, SizeAboveTheFailureDomainCountNeedsForce) {
+  EXPECT_EQ(apply_json(make_update("size", 6)), "applied");
+  expect_force_required(make_update("size", 7), "size");
+  map = TestMap();
+  map.apply_valid_command(R"({"type": "pool.create", "name": "volumes", "pg_count": 1, "size": 2})"_json);
+  EXPECT_EQ(apply_json(make_update("size", 3)), "applied");
 }
 
 TEST_F(GuardTest, RatiosAreByWeight) {

@@ -1,5 +1,6 @@
 #include <random>
 
+#include "base/encoding.h"
 #include "base/features.h"
 #include "protocol/subscriber_handshake.h"
 #include "unit/client/error_code.h"
@@ -262,6 +263,29 @@ TEST_F(ActingSetTest, RejectedSetsDelayNeitherRemovalsNorConfirmations) {
   run_controller(collect_notices());
   EXPECT_EQ(get_stored_set(kVolumes, 1), DaemonList{primary_id});
   EXPECT_TRUE(tracker.list_warnings(now).empty());
+}
+
+TEST_F(ActingSetTest, SetIsShortenedToALowerSizeAndKeepsItsCompleteCopies) {
+  const auto send_report = [this](EpochNumber epoch) {
+    pb::DaemonNoticeBatch::Entry entry;
+    entry.set_daemon_id(12);
+    entry.set_instance_id("boot-1");
+    entry.set_public_key(*decode_base64(make_public_key(12)));
+    entry.mutable_notice()->mutable_status_report()->set_epoch(epoch);
+    pb::DaemonNotice::PgStatus& pg = *entry.mutable_notice()->mutable_status_report()->add_pgs();
+    pg.set_pool_id(kVolumes);
+    pg.set_state(pb::DaemonNotice::PgStatus::DEGRADED);
+    pg.add_complete_daemon_ids(20);
+    reports.add_notice(map.records, entry, now);
+  };
+  run_controller(request_acting_set(0, DaemonList{12, 16, 20}));
+  send_report(get_epoch());
+  apply_operator_command({{"type", "pool.update"}, {"name", "volumes"}, {"size", 2}, {"force", true}});
+  run_controller();
+  EXPECT_EQ(get_stored_set(), (DaemonList{12, 16, 20})) << "the report is of an earlier interval";
+  send_report(get_epoch());
+  run_controller();
+  EXPECT_EQ(get_stored_set(), (DaemonList{20, 12}));
 }
 
 TEST_F(ActingSetTest, WaveOfRequestsTakesFewEpochs) {

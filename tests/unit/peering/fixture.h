@@ -94,7 +94,8 @@ class PeeringTest : public ModuleTest {
     return batch_count;
   }
 
-  controller::PeeringTracker tracker{map.records};
+  controller::StatusTable reports;
+  controller::PeeringTracker tracker{map.records, reports};
   controller::ServiceTime now{};
 
  private:
