@@ -22,7 +22,8 @@ Only the last option was built; the sizes of the others are computed.
 | **The daemons whose copies were counted** | At most one number for each daemon. The daemon's record already shows whether it has stayed up, so ordinary commands pay nothing |
 
 A reweight or an override between the check and the apply does not invalidate evidence. It removes no copy and is not
-guarded, so the result is that of the order in which the guarded command came first.
+guarded, so the result is that of the order in which the guarded command came first. That
+[was wrong](evidence-ignored-placement.md), and such a change now makes evidence stale.
 
 The list of daemons alone has a hole. Command 1 is judged safe for daemon B. A PG then moves onto B, and command 2 counts on
 that copy and is applied. Command 1 never saw that PG. So a counter also orders the requests that pass on reports, and nothing else
