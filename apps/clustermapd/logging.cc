@@ -10,6 +10,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "net/tls_context.h"
+
 namespace clustermap::server {
 namespace {
 
@@ -51,6 +53,7 @@ void configure_logging(const std::string& role, MemberId member_id) {
       fmt::format(R"({}{{"time":"%Y-%m-%dT%H:%M:%S.%eZ","level":"%l",{}"role":"{}","pid":%P,"message":%*}})",
                   is_logging_to_journal() ? "%<" : "", member_field, role));
   spdlog::set_default_logger(spdlog::stderr_logger_mt(role));
+  net::TlsContext::enable_logging();
   spdlog::set_formatter(std::move(formatter));
   if (const char* level = std::getenv("CLUSTERMAP_LOG_LEVEL")) spdlog::cfg::helpers::load_levels(level);
 }

@@ -71,6 +71,7 @@ void Attachment::connect_to_agent() {
            .challenge = net::generate_challenge(),
            .connect_time = os::BootClock::now(),
            .clock_request_time = os::BootClock::now()};
+  close_on_fork_.emplace(connection->descriptor.get());
   socket_.emplace(poller_, std::move(connection->descriptor), net::LocalSocket::Limits{kMaxFrameBytes, true},
                   static_cast<net::LocalSocket::Owner&>(*this));
   pb::AttachmentRequest request;
@@ -124,6 +125,7 @@ Status Attachment::handle_frame(std::string_view payload) {
 void Attachment::handle_close(const Error& error) {
   if (socket_) socket_->shut_down();
   if (socket_ && os::BootClock::now() >= link_.connect_time + kRetryDelay.maximum) failure_count_ = 0;
+  close_on_fork_.reset();
   socket_.reset();
   unsent_queries_.merge(link_.requested_queries);
   link_ = {};

@@ -8,6 +8,7 @@
 #include "feed/freshness.h"
 #include "net/ed25519.h"
 #include "net/local_socket.h"
+#include "os/close_on_fork.h"
 #include "protocol/agent.pb.h"
 #include "protocol/past_epoch.h"
 #include "records/record_set.h"
@@ -135,6 +136,8 @@ class Attachment final : net::LocalSocket::Owner {
   };
   Link link_;
   std::optional<net::LocalSocket> socket_;
+  // A child would keep the session of a dead parent.
+  std::optional<os::CloseOnFork> close_on_fork_;
 };
 
 }  // namespace clustermap::client

@@ -143,7 +143,7 @@ Client::Client(ClientOptions options, const PrivateKey& key, const ExtendedOptio
 Client::~Client() {
   if (implementation_->subscription.is_forked()) {
     // The threads do not exist in this process, and may have left any lock held and any container half changed.
-    implementation_.release()->subscription.release_after_fork();
+    std::ignore = implementation_.release();
     return;
   }
   // A running callback uses implementation_, so the threads end before it is destroyed.

@@ -16,7 +16,8 @@ DirectConnection::DirectConnection(Owner& owner, net::Poller& poller, const Clie
                 .instance_id = options.instance_id,
                 .private_key = options.private_key,
                 .cached_epoch = load_first_epoch(sections),
-                .source_address = options.source_address},
+                .source_address = options.source_address,
+                .follows_permitted_sections = requests_all_sections_},
                *this),
       reads_(
           poller, group_.get_descriptor(), [this] { return group_.process_events({}) > 0; },

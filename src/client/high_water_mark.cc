@@ -42,7 +42,9 @@ EpochNumber read_high_water_mark(const std::filesystem::path& path) {
 }
 
 HighWaterMark::HighWaterMark(const std::filesystem::path& path, std::string_view boot_id)
-    : file_(path, O_WRONLY | O_CREAT, 0600), boot_id_hash_(compute_sha256({boot_id})) {
+    : is_new_(!std::filesystem::exists(path)),
+      file_(path, O_WRONLY | O_CREAT, 0600),
+      boot_id_hash_(compute_sha256({boot_id})) {
   const int lock_result = flock(file_.get_descriptor(), LOCK_EX | LOCK_NB);
   if (lock_result != 0 && errno == EWOULDBLOCK) {
     throw ClientError("cache_locked", "another client uses cache_directory " + path.parent_path().string());
@@ -51,9 +53,13 @@ HighWaterMark::HighWaterMark(const std::filesystem::path& path, std::string_view
   const std::string contents = os::read_file(path);
   const Record record = decode_record(contents);
   const bool is_current = record.boot_id_hash == kCleanShutdown || record.boot_id_hash == boot_id_hash_;
-  if (contents.empty() || (is_current && record.checksum == compute_checksum(record))) epoch_ = record.epoch;
+  if (is_current && record.checksum == compute_checksum(record)) epoch_ = record.epoch;
   if (record.boot_id_hash == kDeferredToAgent && record.checksum == compute_checksum(record)) {
     deferred_epoch_ = record.epoch;
+  }
+  try {
+    if (is_new_ && contents.empty()) set_epoch(0);
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): the next update reports it.
   }
 }
 
@@ -76,8 +82,6 @@ void HighWaterMark::defer_to_agent(EpochNumber epoch) {
   deferred_epoch_ = epoch;
   update_record(epoch, kDeferredToAgent);
 }
-
-void HighWaterMark::release_after_fork() const { close(file_.get_descriptor()); }
 
 void HighWaterMark::update_record(EpochNumber epoch, const Digest& boot_id_hash) {
   try {

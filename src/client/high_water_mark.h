@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/ids.h"
+#include "os/close_on_fork.h"
 #include "os/files.h"
 #include "records/sha256.h"
 
@@ -20,21 +21,21 @@ class HighWaterMark {
   HighWaterMark(const std::filesystem::path& path, std::string_view boot_id);
   ~HighWaterMark();
 
-  // 0 if the file is empty. nullopt if it is corrupt, or may have lost updates in a machine crash.
+  // 0 if the file is new. nullopt if it is empty or corrupt, or may have lost updates in a machine crash.
   std::optional<EpochNumber> get_epoch() const { return epoch_; }
   // As get_epoch(), but also if the application has since seen later epochs, all of them from the host's agent.
   std::optional<EpochNumber> get_epoch_before_agent() const { return epoch_ ? epoch_ : deferred_epoch_; }
   void set_epoch(EpochNumber epoch);
   // From now on the application sees the epochs of an agent, whose own mark covers them, until set_epoch().
   void defer_to_agent(EpochNumber epoch);
-  // In a child of fork(): closes the inherited descriptor, which would keep the lock after the parent's exit.
-  void release_after_fork() const;
 
  private:
   void write_record(EpochNumber epoch, const Digest& boot_id_hash) const;
   void update_record(EpochNumber epoch, const Digest& boot_id_hash);
 
+  bool is_new_;
   os::File file_;
+  os::CloseOnFork close_on_fork_{file_.get_descriptor()};  // A child would keep the lock after the parent's exit.
   Digest boot_id_hash_;
   std::optional<EpochNumber> epoch_;
   std::optional<EpochNumber> deferred_epoch_;

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 
+#include <fstream>
+
 #include "client/cache_files.h"
 #include "protocol/framing.h"
 
@@ -13,6 +15,7 @@ using Path = std::filesystem::path;
 
 constexpr std::string_view kPartialSnapshotPrefix = "snapshot.";
 constexpr std::string_view kIndexingMarkName = "indexing";
+constexpr std::string_view kPermittedSectionsName = "permitted-sections";
 constexpr size_t kMinCompactionBytes = 1 << 20;
 constexpr auto kRetryInterval = std::chrono::seconds(5);
 
@@ -47,7 +50,7 @@ MapCache::MapCache(const Path& directory, std::string_view boot_id, double compa
       compaction_ratio_(compaction_ratio),
       mark_(create_mark_path(directory_), boot_id),
       minimum_epoch_(mark_.get_epoch()) {
-  // An empty mark beside a snapshot may have been deleted or truncated.
+  // A new mark beside a snapshot replaces one that was deleted.
   if (minimum_epoch_ == EpochNumber{0} && std::filesystem::exists(directory_ / kSnapshotName)) minimum_epoch_.reset();
   for (const Path& path : list_files(directory_, kPartialSnapshotPrefix)) std::filesystem::remove(path);
 }
@@ -61,6 +64,19 @@ VerifiedEpochPtr MapCache::load_epoch(SectionMask sections) {
     if ((sections & to_mask(section)) == 0 && state.records.get_section_digest(section) != Digest{}) return nullptr;
   }
   return state.epoch == 0 ? nullptr : std::make_shared<VerifiedEpoch>(VerifiedEpoch{std::move(state)});
+}
+
+SectionMask MapCache::read_permitted_sections() const {
+  unsigned sections = 0;
+  std::ifstream(directory_ / kPermittedSectionsName) >> sections;
+  return sections > 0 && sections < kPublishedSections ? sections : kPublishedSections;
+}
+
+void MapCache::store_permitted_sections(SectionMask sections) try {
+  if (sections == read_permitted_sections()) return;
+  os::write_file(directory_ / kPermittedSectionsName, fmt::format("{}\n", sections));
+} catch (const std::system_error& error) {
+  record_error(error);
 }
 
 // A directory needs no data block and no descriptor. If the disk refuses it, the map is indexed all the same.

@@ -19,6 +19,9 @@ class MapCache {
 
   // Returns the newest intact epoch, or nullptr. Call it before store_epoch().
   VerifiedEpochPtr load_epoch(SectionMask sections);
+  // The sections that the client's grant permitted when it last requested all. By default, all.
+  SectionMask read_permitted_sections() const;
+  void store_permitted_sections(SectionMask sections);
   // A process marks the loaded epoch before it indexes it, and clears the mark once it has indexed any epoch. Returns
   // false if an earlier process has not cleared it, so that a map which ends each process is not indexed at each start.
   // Both are thread-safe.
@@ -38,7 +41,6 @@ class MapCache {
   bool try_defer_mark_to_agent(EpochNumber epoch, bool is_stale, bool was_confirmed);
   bool is_mark_known() const { return minimum_epoch_.has_value(); }
   EpochNumber get_mark_lower_bound() const { return mark_.get_epoch_before_agent().value_or(0); }
-  void release_after_fork() const { mark_.release_after_fork(); }
 
   // The last I/O error, until writing is retried; otherwise empty.
   const std::string& get_error() const { return error_; }

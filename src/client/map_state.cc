@@ -30,7 +30,8 @@ ClusterMap make_map(EpochState contents, std::optional<Delta> delta) {
 }
 
 bool is_successor(const ClusterMap& previous, const ClusterMap& map) {
-  return map.get_state().delta && previous.get_epoch() + 1 == map.get_epoch();
+  return map.get_state().delta && previous.get_epoch() + 1 == map.get_epoch() &&
+         previous.get_state().contents.sections == map.get_state().contents.sections;
 }
 
 }  // namespace clustermap::client

@@ -18,9 +18,10 @@ struct SessionOptions {
   std::string agent_host{};
   std::string relay_name{};  // Proved by SessionGroupOptions::identity_file, without `private_key`.
   std::string instance_id{};
-  std::string private_key{};        // The 32-byte Ed25519 seed.
-  VerifiedEpochPtr cached_epoch{};  // The epoch to resume from; nullptr requests a snapshot.
-  std::string source_address{};     // The local IP address to bind; empty lets the kernel choose.
+  std::string private_key{};                // The 32-byte Ed25519 seed.
+  VerifiedEpochPtr cached_epoch{};          // The epoch to resume from; nullptr requests a snapshot.
+  std::string source_address{};             // The local IP address to bind; empty lets the kernel choose.
+  bool follows_permitted_sections = false;  // See SubscriberHello.
 };
 
 // A listener may call its session, but must not destroy any session of the group. During a call, the session's getters

@@ -7,6 +7,7 @@
 #include <random>
 
 #include "base/check.h"
+#include "net/denied_keys.h"
 #include "os/boot_id.h"
 
 namespace clustermap::client {
@@ -73,6 +74,8 @@ Subscription::Subscription(const ClientConfig& config, SubscriptionOptions optio
     peering_requests_.emplace(*options_.daemon_id, std::bind_front(&Subscription::send_notice, this));
   }
   try {
+    // Later connections keep this list if the file turns malformed.
+    net::read_denied_keys(net::get_denied_keys_file(config_.ca_file));
     start_connections();
   } catch (const std::runtime_error& error) {
     throw ClientError(get_name(ErrorCode::kInvalidArgument), error.what());
@@ -98,8 +101,13 @@ void Subscription::start_connections() {
     update_notifications();
   }
   std::error_code error;
-  if (!std::filesystem::is_socket(*options_.agent_socket, error))
-    connect_directly(get_map().get_state().contents.sections);
+  if (!std::filesystem::is_socket(*options_.agent_socket, error)) connect_directly(get_held_sections());
+}
+
+SectionMask Subscription::get_held_sections() const {
+  const ClusterMap map = get_map();
+  const bool is_cached = map.get_epoch() == 0 && cache_ && options_.sections == kPublishedSections;
+  return is_cached ? cache_->read_permitted_sections() : map.get_state().contents.sections;
 }
 
 void Subscription::run_or_restart(const std::function<void()>& work) try {
@@ -132,10 +140,6 @@ bool Subscription::is_forked() const { return process_fork_count.load(std::memor
 
 void Subscription::require_own_process() const {
   if (is_forked()) throw ClientError(get_name(ErrorCode::kForked), kForkedMessage);
-}
-
-void Subscription::release_after_fork() {
-  if (cache_) cache_->release_after_fork();
 }
 
 SubscriptionStatus Subscription::get_status() const {
@@ -270,7 +274,7 @@ void Subscription::handle_disconnect(const Error& error) {
   if (state_ == SourceState::kAwaitingFallback && previous_state != state_) {
     const bool may_restart = previous_state == SourceState::kAttached && error.code != ErrorCode::kTimeout;
     const auto delay = kAgentRestartTime + std::random_device()() % kAgentRestartTime.count() * 1ms;
-    schedule_direct_connection(may_restart ? delay : 0ms, get_map().get_state().contents.sections);
+    schedule_direct_connection(may_restart ? delay : 0ms, get_held_sections());
   }
   publish_state();
 }
@@ -299,6 +303,7 @@ void Subscription::connect_directly(SectionMask sections) {
     return;
   }
   set_state(SourceState::kAwaitingFallback);
+  if (cache_) cache_->store_permitted_sections(options_.sections == kPublishedSections ? sections : kPublishedSections);
   direct_ = std::make_unique<DirectConnection>(static_cast<DirectConnection::Owner&>(*this), poller_, config_, options_,
                                                sections, get_map(), cache_.get());
   set_state(SourceState::kDirect);
@@ -311,8 +316,17 @@ void Subscription::update_failure() {
   std::optional<Error> error;
   if (reader_ && reader_->is_writer_failing()) error = make_agent_failure();
   if (direct_ && direct_->find_index_error() != nullptr) error = *direct_->find_index_error();
-  if (!error && is_connected()) failure_.error.reset();
+  if (!error && is_connected() && !is_denial_current()) failure_.error.reset();
   if (error && (!failure_.error || failure_.error->code != error->code)) record_failure(*error, 0);
+}
+
+// A stale relay or agent admits by its own epoch, which may precede the denial.
+bool Subscription::is_denial_current() const {
+  if (!failure_.error || !is_denial(failure_.error->code)) return false;
+  const feed::TimePoint confirmation_time = direct_ ? direct_->get_confirmation_time() : get_confirmation_time();
+  const EpochNumber epoch = (direct_ ? direct_->get_map() : get_map()).get_epoch();
+  return feed::is_stale(confirmation_time, os::BootClock::now()) &&
+         (failure_.relay_epoch == 0 || epoch < failure_.relay_epoch);
 }
 
 void Subscription::record_failure(const Error& error, EpochNumber relay_epoch) {

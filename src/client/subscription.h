@@ -54,9 +54,8 @@ class Subscription final : private AttachmentListener, private DirectConnection:
     return is_forked() ? feed::kNeverConfirmed : source_.get_confirmation_time();
   }
   const std::string& get_instance_id() const { return options_.instance_id; }
-  // True in a child of fork(). It must call nothing else but release_after_fork(), and must not destroy this object.
+  // True in a child of fork(). It must call nothing else, and must not destroy this object.
   bool is_forked() const;
-  void release_after_fork();
   // Thread-safe. Throws ClientError `forked`.
   void require_own_process() const;
 
@@ -111,6 +110,8 @@ class Subscription final : private AttachmentListener, private DirectConnection:
   void schedule_direct_connection(net::Clock::duration delay, SectionMask sections);
   // Replaces an earlier direct connection.
   void connect_directly(SectionMask sections);
+  SectionMask get_held_sections() const;
+  bool is_denial_current() const;
   Error make_agent_failure() const;
   void update_failure();
   void record_failure(const Error& error, EpochNumber relay_epoch);

@@ -56,7 +56,7 @@ void SubscriptionThread::run() {
     const auto tasks = std::exchange(tasks_, {});
     const bool has_waiters = waiter_count_ > 0;
     lock.unlock();
-    subscription_.set_waiting(has_waiters);
+    subscription_.run_or_restart([&] { subscription_.set_waiting(has_waiters); });
     for (const Task& task : tasks) subscription_.run_or_restart([&] { task(subscription_); });
     started_task_count_ += tasks.size();
     subscription_.run_or_restart([this] { publish_status(); });

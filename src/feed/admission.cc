@@ -59,10 +59,15 @@ void decode_identity(const pb::SubscriberHello& hello, Identity& identity) {
   identity.public_key = hello.public_key();
   identity.features = hello.features();
   identity.answers_beacon_requests = hello.answers_beacon_requests();
+  identity.follows_permitted_sections = hello.follows_permitted_sections();
 }
 
 SectionMask get_permitted_sections(const RecordReader& records, const Identity& identity) {
   return identity.kind == Kind::kClient ? map::get_client_sections(records, identity.name) : kPublishedSections;
+}
+
+bool are_sections_permitted(const Identity& identity, SectionMask sections, SectionMask permitted_sections) {
+  return identity.follows_permitted_sections ? sections == permitted_sections : (sections & ~permitted_sections) == 0;
 }
 
 Status authorize_identity(const RecordReader& records, const Identity& identity, SectionMask sections) {
@@ -88,9 +93,11 @@ Status authorize_identity(const RecordReader& records, const Identity& identity,
                  fmt::format("address {} of {} is blocklisted", map::format_ip_address(identity.address.ip),
                              describe_identity(identity))};
   }
-  if (const SectionMask permitted = get_permitted_sections(records, identity); (sections & ~permitted) != 0) {
-    return Error{ErrorCode::kForbidden, fmt::format("sections is {:#b}, but the grant of {} permits only {:#b}",
-                                                    sections, describe_identity(identity), permitted)};
+  const SectionMask permitted = get_permitted_sections(records, identity);
+  if (!are_sections_permitted(identity, sections, permitted)) {
+    return Error{ErrorCode::kForbidden,
+                 fmt::format("sections is {:#b}, but the grant of {} permits {}{:#b}", sections,
+                             describe_identity(identity), (sections & ~permitted) != 0 ? "only " : "", permitted)};
   }
   return {};
 }

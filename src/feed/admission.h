@@ -24,6 +24,7 @@ struct Identity {
   map::SocketAddress address{};
   FeatureMask features = 0;
   bool answers_beacon_requests = false;
+  bool follows_permitted_sections = false;
 
   bool is_daemon() const { return kind == Kind::kDaemon; }
   // An agent or a relay, which speaks for the subscribers below it.
@@ -42,6 +43,7 @@ Status check_hello(const pb::SubscriberHello& hello, std::string_view cluster_id
 // Sets every field but `address`.
 void decode_identity(const pb::SubscriberHello& hello, Identity& identity);
 SectionMask get_permitted_sections(const RecordReader& records, const Identity& identity);
+bool are_sections_permitted(const Identity& identity, SectionMask sections, SectionMask permitted_sections);
 // Returns `unauthenticated` unless `records` list the identity's key, `blocklisted`, or `forbidden` if the grant
 // excludes one of `sections`. A relay has a certificate instead of a key. Any identity gets `unsupported_version`
 // if it lacks a required feature.

@@ -128,13 +128,17 @@ void Subscriber::expedite_notices(TimePoint now) {
   deadline_ = std::min(deadline_, now);
 }
 
+Error Subscriber::handle_disconnect(const SubscriberLink& link, pb::RelayEvent event, TimePoint now) {
+  Error error{parse_error_code(event.disconnect().code()), event.disconnect().message()};
+  // As that of the feeding link, the denial closes both links and is reported.
+  if (is_overdue_denial(link, error, event.disconnect().epoch(), now)) std::swap(feeding_, standby_);
+  if (&link == feeding_.get()) effects_.emplace_back(effect::DeliverEvent{std::move(event)});
+  return error;
+}
+
 Status Subscriber::handle_event(SubscriberLink& link, pb::RelayEvent& event, std::string_view payload, TimePoint now) {
   const bool is_feeding = &link == feeding_.get();
-  if (event.has_disconnect()) {
-    Error error{parse_error_code(event.disconnect().code()), event.disconnect().message()};
-    if (is_feeding) effects_.emplace_back(effect::DeliverEvent{std::move(event)});
-    return error;
-  }
+  if (event.has_disconnect()) return handle_disconnect(link, std::move(event), now);
   if (event.body_case() == pb::RelayEvent::BODY_NOT_SET) return {};  // An event of a newer relay.
   if (event.has_greeting() != (link.get_phase() < SubscriberLink::Phase::kAwaitingAdmission)) {
     return Error{ErrorCode::kMalformed, "the first event, and no other, must be a greeting"};

@@ -57,6 +57,7 @@ class Subscriber {
   using LinkPtr = std::unique_ptr<SubscriberLink>;
 
   // Events, in subscriber.cc.
+  Error handle_disconnect(const SubscriberLink& link, pb::RelayEvent event, TimePoint now);
   Status handle_event(SubscriberLink& link, pb::RelayEvent& event, std::string_view payload, TimePoint now);
   Status handle_feed_event(pb::RelayEvent& event, std::string_view payload, TimePoint now);
   Status handle_chunk(const pb::SnapshotChunk& chunk, std::string_view payload, TimePoint now);
@@ -98,6 +99,8 @@ class Subscriber {
   void end_rebalance(TimePoint now);
   void start_attempt(TimePoint now);
   void switch_to_standby(std::string_view cause, TimePoint now);
+  // Whether the standby has denied access in an epoch that the feeding relay fails to deliver.
+  bool is_overdue_denial(const SubscriberLink& link, const Error& error, EpochNumber relay_epoch, TimePoint now) const;
   void fail_link(SubscriberLink& link, const Error& cause, TimePoint now);
   void close_link(LinkPtr& link);
   void close_attempts();

@@ -170,6 +170,13 @@ void Subscriber::switch_to_standby(std::string_view cause, TimePoint now) {
   start_feed(cause, now);
 }
 
+// `forbidden` may concern only that relay's rack.
+bool Subscriber::is_overdue_denial(const SubscriberLink& link, const Error& error, EpochNumber relay_epoch,
+                                   TimePoint now) const {
+  return &link == standby_.get() && is_denial(error) && error.code != ErrorCode::kForbidden &&
+         relay_epoch > get_held().epoch && is_feed_suspect(now);
+}
+
 void Subscriber::fail_link(SubscriberLink& link, const Error& cause, TimePoint now) {
   const net::Endpoint endpoint = link.get_endpoint();
   if (&link == feeding_.get() && link.is_admitted()) {

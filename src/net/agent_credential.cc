@@ -106,7 +106,7 @@ Status check_issuer(const X509* certificate, const std::filesystem::path& ca_fil
     return make_credential_error(
         fmt::format("is signed by {}, not by a member; upgrade the relays and the members", issuer.name));
   }
-  const Status status = check_revocations(issuer, &records, read_denied_keys(get_denied_keys_file(ca_file)));
+  const Status status = check_revocations(issuer, &records, reload_denied_keys(get_denied_keys_file(ca_file)));
   return status ? status : make_credential_error("has a revoked issuer: " + status.error().message);
 } catch (const std::runtime_error& error) {
   return make_credential_error(fmt::format("cannot be verified: {}", error.what()));

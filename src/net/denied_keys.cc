@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <map>
+#include <mutex>
 #include <sstream>
 
 #include "net/peer_identity.h"
@@ -9,11 +11,20 @@
 
 namespace clustermap::net {
 
-std::filesystem::path get_denied_keys_file(const std::filesystem::path& ca_file) {
-  return ca_file.parent_path() / "denied_keys.txt";
+namespace {
+
+struct LastLists {
+  std::mutex mutex;
+  std::map<std::filesystem::path, std::set<std::string>> keys_by_file;
+};
+
+// It is never destroyed, because a client's thread may run while the process exits.
+LastLists& get_last_lists() {
+  static auto* const lists = new LastLists;
+  return *lists;
 }
 
-std::set<std::string> read_denied_keys(const std::filesystem::path& file) {
+std::set<std::string> parse_denied_keys(const std::filesystem::path& file) {
   std::set<std::string> keys;
   if (!std::filesystem::exists(file)) return keys;
   std::istringstream lines(os::read_file(file));
@@ -28,6 +39,28 @@ std::set<std::string> read_denied_keys(const std::filesystem::path& file) {
     keys.insert(*key);
   }
   return keys;
+}
+
+}  // namespace
+
+std::filesystem::path get_denied_keys_file(const std::filesystem::path& ca_file) {
+  return ca_file.parent_path() / "denied_keys.txt";
+}
+
+std::set<std::string> read_denied_keys(const std::filesystem::path& file) {
+  std::set<std::string> keys = parse_denied_keys(file);
+  const std::lock_guard lock(get_last_lists().mutex);
+  return get_last_lists().keys_by_file[file] = std::move(keys);
+}
+
+std::set<std::string> reload_denied_keys(const std::filesystem::path& file, std::string* error) try {
+  return read_denied_keys(file);
+} catch (const std::runtime_error& cause) {
+  const std::lock_guard lock(get_last_lists().mutex);
+  const auto entry = get_last_lists().keys_by_file.find(file);
+  if (entry == get_last_lists().keys_by_file.end()) throw;
+  if (error != nullptr) *error = cause.what();
+  return entry->second;
 }
 
 }  // namespace clustermap::net

@@ -13,6 +13,12 @@ namespace {
 
 constexpr std::chrono::seconds kReloadCheckInterval{1};
 
+std::atomic<bool> is_logging_enabled = false;
+
+// OpenSSL's exit handler would otherwise run before the destructor of a global variable that owns a connection, and
+// while the thread of that connection still runs.
+[[gnu::constructor]] void disable_openssl_cleanup() { OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr); }
+
 std::string read_contents(const TlsFiles& files) {
   return os::read_file(files.ca_file) + (files.identity_file.empty() ? "" : os::read_file(files.identity_file));
 }
@@ -71,27 +77,33 @@ TlsContext::TlsContext(TlsFiles files, Mode mode)
       loaded_contents_(read_contents(files_)),
       context_(load_context(files_, mode)),
       own_identity_(get_identity(SSL_CTX_get0_certificate(context_.get()))),
-      denied_keys_(read_denied_keys(get_denied_keys_file(files_.ca_file))) {}
+      denied_keys_(reload_denied_keys(get_denied_keys_file(files_.ca_file))) {}
 
 void TlsContext::reload_files() {
   const auto now = Clock::now();
   if (now < next_check_time_) return;
   next_check_time_ = now + kReloadCheckInterval;
-  try {
-    denied_keys_ = read_denied_keys(get_denied_keys_file(files_.ca_file));
-  } catch (const std::runtime_error& error) {
-    spdlog::warn("denied_keys_reload_failed error={}", error.what());
-  }
+  reload_error_.clear();
+  denied_keys_ = reload_denied_keys(get_denied_keys_file(files_.ca_file), &reload_error_);
+  if (!reload_error_.empty() && is_logging_enabled) spdlog::warn("denied_keys_reload_failed error={}", reload_error_);
   try {
     if (std::string contents = read_contents(files_); contents != loaded_contents_) {
       context_ = load_context(files_, mode_);
       own_identity_ = get_identity(SSL_CTX_get0_certificate(context_.get()));
       loaded_contents_ = std::move(contents);
-      spdlog::info("certificate_reloaded file={}", files_.identity_file.string());
+      if (is_logging_enabled) spdlog::info("certificate_reloaded file={}", files_.identity_file.string());
     }
   } catch (const std::runtime_error& error) {
-    spdlog::warn("certificate_reload_failed error={}", error.what());
+    reload_error_ = error.what();
+    if (is_logging_enabled) spdlog::warn("certificate_reload_failed error={}", reload_error_);
   }
+}
+
+void TlsContext::enable_logging() { is_logging_enabled = true; }
+
+const std::string& TlsContext::get_reload_error() {
+  reload_files();
+  return reload_error_;
 }
 
 SSL_CTX* TlsContext::get_current() {

@@ -43,6 +43,11 @@ class TlsContext {
   Status check_key(const PeerIdentity& peer, const RecordReader* records);
   // Of the certificate that a new connection presents.
   const PeerIdentity& get_own_identity();
+  // Why a file does not load, so that its previous contents are still in use; otherwise empty.
+  const std::string& get_reload_error();
+
+  // Makes every context of this process log its reloads. The library must not, because the output is the application's.
+  static void enable_logging();
 
  private:
   void reload_files();
@@ -53,6 +58,7 @@ class TlsContext {
   std::shared_ptr<SSL_CTX> context_;
   PeerIdentity own_identity_;
   std::set<std::string> denied_keys_;
+  std::string reload_error_;
   Clock::time_point next_check_time_;
 };
 

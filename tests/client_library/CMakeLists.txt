@@ -5,3 +5,6 @@ add_executable(c-driver c_driver.c)
 target_compile_options(c-driver PRIVATE -std=c99 -Wall -Wextra -Wpedantic -Werror)
 target_link_libraries(c-driver PRIVATE clustermap::client)
 set_target_properties(c-driver PROPERTIES LINKER_LANGUAGE CXX)
+
+add_executable(global-client global_client.cc)
+target_link_libraries(global-client PRIVATE clustermap::client)

@@ -50,6 +50,14 @@ StatusReport parse_status_report(const Json& request) {
   return report;
 }
 
+// Returns the id of a child that never uses the client.
+pid_t fork_idle_child() {
+  const pid_t process_id = fork();
+  if (process_id != 0) return process_id;
+  sleep(600);
+  _exit(0);
+}
+
 class Driver {
  public:
   Json handle_request(const Json& request) {
@@ -82,6 +90,7 @@ class Driver {
     if (method == "uses_agent") return client_->uses_agent();
     if (method == "get_daemon_status") return describe_daemon(client_->get_daemon_status());
     if (method == "fork") return fork_children(request.at("child_count"));
+    if (method == "fork_idle_child") return fork_idle_child();
     if (method == "release_callback") return is_callback_blocked_ = false, is_callback_blocked_.notify_all(), nullptr;
     if (method == "has_flag") return client_->get_map().has_flag(request.value("flag", ""));
     if (method == "locate_object") {

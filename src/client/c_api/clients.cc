@@ -118,7 +118,7 @@ clustermap_error clustermap_open(const clustermap_options* options, clustermap_c
 }
 
 void clustermap_close(clustermap_client* client) {
-  if (client != nullptr && client->subscription->is_forked()) return client->subscription->release_after_fork();
+  if (client != nullptr && client->subscription->is_forked()) return;
   delete client;
 }
 

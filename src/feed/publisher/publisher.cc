@@ -286,7 +286,8 @@ void Publisher::disconnect_downstream(Downstream& downstream, const Error& reaso
   disconnect.set_epoch(history_.get_newest_epoch());
   if (reason.code == ErrorCode::kForbidden && downstream.phase != Phase::kAwaitingHello) {
     const SectionMask permitted = get_permitted_sections(context_.get_records(), downstream.identity);
-    if ((downstream.sections & ~permitted) != 0) disconnect.set_permitted_sections(permitted);
+    if (!are_sections_permitted(downstream.identity, downstream.sections, permitted))
+      disconnect.set_permitted_sections(permitted);
   }
   end_feed(downstream, Phase::kClosing);
   context_.host.handle_phase_change(downstream);

@@ -97,6 +97,17 @@ TEST_F(MapCacheTest, WithholdsStaleEpochsAfterMachineCrash) {
   EXPECT_TRUE(cache->try_raise_mark(6, /*is_stale=*/false));
 }
 
+TEST_F(MapCacheTest, EmptyMarkIsUnknownEvenWithoutASnapshot) {
+  const fs::path other_directory = root.get_path() / "other";
+  cache.emplace(other_directory, "boot");
+  cache.emplace(other_directory, "boot");
+  ASSERT_TRUE(cache->try_raise_mark(8, /*is_stale=*/true));
+  cache.reset();
+  fs::resize_file(other_directory / "high-water-mark", 0);
+  cache.emplace(other_directory, "boot");
+  EXPECT_FALSE(cache->try_raise_mark(3, /*is_stale=*/true));
+}
+
 TEST_F(MapCacheTest, DeferredMarkRequiresAnAgentThatWasConfirmed) {
   publish_deltas(2);
   ASSERT_TRUE(cache->try_defer_mark_to_agent(3, /*is_stale=*/true, /*was_confirmed=*/false));

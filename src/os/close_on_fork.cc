@@ -1,0 +1,51 @@
+#include "os/close_on_fork.h"
+
+#include <fcntl.h>
+#include <pthread.h>
+#include <unistd.h>
+
+#include <mutex>
+#include <set>
+
+namespace clustermap::os {
+namespace {
+
+struct Registry {
+  std::mutex mutex;
+  std::set<int> descriptors;
+};
+
+Registry& get_registry();
+
+// The numbers stay in use, because their owners may still close them.
+void replace_descriptors() {
+  Registry& registry = get_registry();
+  if (const int placeholder = open("/dev/null", O_RDONLY | O_CLOEXEC); placeholder >= 0) {
+    for (const int descriptor : registry.descriptors) dup3(placeholder, descriptor, O_CLOEXEC);
+    close(placeholder);
+  }
+  registry.mutex.unlock();
+}
+
+// It is never destroyed, because a global variable may own a descriptor.
+Registry& get_registry() {
+  static Registry* const registry = [] {
+    pthread_atfork([] { get_registry().mutex.lock(); }, [] { get_registry().mutex.unlock(); }, replace_descriptors);
+    return new Registry;
+  }();
+  return *registry;
+}
+
+}  // namespace
+
+CloseOnFork::CloseOnFork(int descriptor) : descriptor_(descriptor) {
+  const std::lock_guard lock(get_registry().mutex);
+  get_registry().descriptors.insert(descriptor);
+}
+
+CloseOnFork::~CloseOnFork() {
+  const std::lock_guard lock(get_registry().mutex);
+  get_registry().descriptors.erase(descriptor_);
+}
+
+}  // namespace clustermap::os

@@ -1,0 +1,79 @@
+"""Subscribers whose grant gains or loses sections, and denials while a member is stale."""
+
+import contextlib
+import os
+import signal
+
+import pytest
+
+from clustermap.subscriber import Credentials, Subscriber, load_private_key
+from harness import wait_until
+from harness.agents import Host
+
+ALL_SECTIONS = ["topology", "pools", "access"]
+
+
+def add_fence(cluster, client, instance_id):
+    return cluster.apply_command({"type": "blocklist.add", "client": client, "instance_id": instance_id})["epoch"]
+
+
+@pytest.mark.parametrize("uses_agent", [True, False], ids=["attached", "direct"])
+def test_state_has_exactly_the_sections_of_the_current_grant(create_cluster, monkeypatch, uses_agent):
+    cluster = create_cluster(member_count=1)
+    with Host(cluster, "host0") as host:
+        if uses_agent:
+            monkeypatch.setenv("CLUSTERMAP_AGENT_SOCKET", str(host.agent.socket_path))
+        add_fence(cluster, "other", "early")
+        epoch = host.grant_client("vm", sections=ALL_SECTIONS[:2])
+        credentials = Credentials(load_private_key(host.key_file), client_name="vm")
+        subscriber = host.enter_context(Subscriber(cluster.client_config_file, credentials))
+        subscriber.wait_for_epoch(epoch)
+        for sections in (ALL_SECTIONS, ALL_SECTIONS[:2], ALL_SECTIONS):
+            host.grant_client("vm", sections=sections)
+            subscriber.wait_for_epoch(add_fence(cluster, "other", os.urandom(4).hex()))
+            assert any(b"early" in key for key in subscriber.state.records) == ("access" in sections)
+
+
+def test_client_with_a_restricted_grant_loads_its_cache(create_cluster, start_program, key_file, public_key, tmp_path):
+    cluster = create_cluster(member_count=1)
+    grant = {"type": "client.grant", "name": "vm", "public_keys": [public_key], "pools": {}}
+    epoch = cluster.apply_command(grant | {"sections": ALL_SECTIONS[:2]})["epoch"]
+    options = {"config_file": cluster.client_config_file, "key_file": key_file, "cache_directory": tmp_path / "cache"}
+    first, second = start_program("client-driver"), start_program("client-driver")
+    first.call_method("open_client", client_name="vm", **options)
+    expected = first.call_method("wait_for_epoch", epoch=epoch)
+    first.expect_clean_exit()
+    cluster.members[0].kill()
+    second.call_method("open_client", client_name="vm", **options)
+    assert second.call_method("get_map") == expected
+
+
+@contextlib.contextmanager
+def pause_replica(member):
+    [process_id] = member.find_process_ids("replica")
+    os.kill(process_id, signal.SIGSTOP)
+    member.cluster.members.remove(member)
+    try:
+        member.cluster.wait_for_leader()
+        yield
+    finally:
+        member.cluster.members.append(member)
+        os.kill(process_id, signal.SIGCONT)
+
+
+def count_subscribers(member):
+    return member.cluster.sum_metric("relay_subscribers", [member])
+
+
+def test_fenced_client_behind_a_stale_relay_is_denied_until_the_fence_is_lifted(cluster, open_client):
+    driver = open_client(instance_id="old")
+    driver.call_method("wait_until_fresh")
+    [member] = wait_until(lambda: [member for member in cluster.members if count_subscribers(member)], "the session")
+    with pause_replica(member):
+        add_fence(cluster, "vm", "old")
+        wait_until(lambda: driver.call_method("get_status")["is_denied"], "the denial")
+        wait_until(lambda: driver.call_method("get_status")["is_connected"], "the stale relay's admission", 120)
+        denials = [status["is_denied"] for status in driver.call_method("get_events")["statuses"]]
+        assert denials == sorted(denials) and driver.call_method("get_status")["is_denied"]
+        cluster.apply_command({"type": "blocklist.remove", "client": "vm", "instance_id": "old"})
+    wait_until(lambda: not driver.call_method("get_status")["is_denied"], "the end of the denial", 120)

@@ -1,0 +1,88 @@
+"""The library and its application's process: exit, fork(), standard output, and files that change."""
+
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+
+import pytest
+
+from harness import BINARY_DIRECTORY, wait_until
+from harness.agents import Host
+from harness.library import ClientError
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    return create_cluster(member_count=1)
+
+
+@pytest.fixture
+def config_file(cluster, tmp_path):
+    """The client's own copy, beside its own ca.pem."""
+    for name in ("ca.pem", "admin.token"):
+        shutil.copy(cluster.directory / name, tmp_path)
+    text = cluster.client_config_file.read_text().replace(str(cluster.directory), str(tmp_path))
+    (tmp_path / "client.toml").write_text(text)
+    return tmp_path / "client.toml"
+
+
+def test_client_in_a_global_variable_is_destroyed_at_exit(cluster, open_client, key_file):
+    for _ in range(10):
+        subprocess.run([BINARY_DIRECTORY / "global-client", cluster.client_config_file, key_file], check=True)
+
+
+def test_forked_child_keeps_neither_the_cache_lock_nor_the_session(cluster, open_client, tmp_path):
+    with Host(cluster, "host0") as host:
+        options = {"cache_directory": tmp_path / "cache", "agent_socket": host.agent.socket_path}
+        parent = open_client(**options)
+        parent.call_method("wait_until_fresh")
+
+        def has_session():
+            sessions = cluster.members[0].get("/v1/sessions").json["items"]
+            return parent.instance_id in [session["instance_id"] for session in sessions]
+
+        wait_until(has_session, "the session")
+        host.callback(os.kill, parent.call_method("fork_idle_child"), signal.SIGKILL)
+        parent.kill_and_wait()
+        open_client(**options).call_method("wait_until_fresh")
+        wait_until(lambda: not has_session(), "the end of the session")
+
+
+@pytest.mark.parametrize("restarts_agent", [True, False], ids=["attached", "direct"])
+def test_running_client_keeps_its_deny_list_if_the_file_turns_malformed(
+    cluster, open_client, config_file, restarts_agent
+):
+    """A line of the library on standard output would also break the driver's answers."""
+    with Host(cluster, "host0") as host:
+        options = {"config_file": config_file, "agent_socket": host.agent.socket_path}
+        driver = open_client(**options)
+        driver.call_method("wait_until_fresh")
+        (config_file.parent / "denied_keys.txt").write_text("a" * 63 + "\n")
+        host.agent.stop()
+        if restarts_agent:
+            host.agent.start()
+        driver.call_method("wait_for_epoch", epoch=host.grant_client("other"), timeout_ms=30_000)
+        wait_until(lambda: driver.call_method("uses_agent") == restarts_agent, "the source")
+        with pytest.raises(ClientError, match="invalid_argument: .*denied_keys.txt: line 1"):
+            open_client(**options)
+
+
+def test_library_writes_nothing_to_standard_output(cluster, open_client, config_file):
+    driver = open_client(config_file=config_file)
+    driver.call_method("wait_until_fresh")
+    with (config_file.parent / "ca.pem").open("a") as file:
+        file.write("\n")
+    key_sha256 = subprocess.check_output(
+        "openssl x509 -pubkey -noout | openssl pkey -pubin -outform DER | sha256sum | cut -c 1-64",
+        shell=True,
+        input=(cluster.members[0].config_file.parent / "identity.pem").read_bytes(),
+    )
+    # The denial shows that the library has reloaded its files.
+    (config_file.parent / "denied_keys.txt").write_bytes(key_sha256)
+    while driver.call_method("get_status")["is_connected"]:
+        with contextlib.suppress(ClientError):
+            driver.call_method("wait_for_epoch", epoch=1 << 40, timeout_ms=100)
+    driver.stdin.close()
+    assert driver.stdout.read() == ""
