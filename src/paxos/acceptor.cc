@@ -24,8 +24,9 @@ Acceptor::Acceptor(const StartOptions& options, StoredState stored)
   durable_ = summarize_state();
   if (options.disk_verdict == DiskVerdict::kCurrent) return;
   if (options.disk_verdict == DiskVerdict::kBehind) state_.set_lost_data(true);
-  if (is_intact() || has_lost_data()) schedule_write();
+  if (is_intact() || has_lost_data() || is_founder()) schedule_write();
   state_.set_intact(false);
+  state_.clear_restored_index();
 }
 
 pb::PaxosPosition Acceptor::get_proposed_position() const {
@@ -213,10 +214,10 @@ void Acceptor::start_incarnation() {
 bool Acceptor::merge_own_mark(const pb::ProgressMark& mark, const pb::ProgressMark* replaced_mark) {
   const uint64_t confirmed_incarnation = state_.confirmed_incarnation();
   const pb::ProgressMark* disk_mark = find_replaced_mark(mark.member_id());
-  if (disk_mark == nullptr || !is_abandoned(state_.mark(), confirmed_incarnation)) disk_mark = &state_.mark();
+  if (disk_mark == nullptr || !is_abandoned(state_.mark(), disk_mark, confirmed_incarnation)) disk_mark = &state_.mark();
   // An earlier release drops the replaced mark, which may have exposed a rollback. A full round has compared it.
   const bool is_ignored =
-      is_abandoned(mark, confirmed_incarnation) && (replaced_mark != nullptr || has_finished_full_round_);
+      is_abandoned(mark, replaced_mark, confirmed_incarnation) && (replaced_mark != nullptr || has_finished_full_round_);
   const pb::ProgressMark* evidence = is_ignored ? replaced_mark : &mark;
   const bool lacks_writes = evidence != nullptr && is_ahead(*evidence, *disk_mark);
   // After a restore, whatever the disk lacks belongs to an earlier history.
@@ -225,6 +226,7 @@ bool Acceptor::merge_own_mark(const pb::ProgressMark& mark, const pb::ProgressMa
   merge_mark(*state_.mutable_mark(), *state_.mutable_replaced_marks(), mark, replaced_mark);
   if (!is_rollback) return false;
   state_.set_intact(false);
+  state_.clear_restored_index();
   state_.set_lost_data(is_data_lost);
   has_new_incarnation_ = false;
   ++incarnation_version_;

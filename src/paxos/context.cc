@@ -28,9 +28,33 @@ std::vector<pb::PaxosMember> Context::get_peers() const {
   members.reserve(get_configuration().members_size());
   add_members(get_configuration());
   add_members(get_log().get_configuration(acceptor.get_commit_index()));
+  if (!is_recovering) return members;
   // A partly copied log may end in an old configuration whose members no longer exist.
-  if (is_recovering) add_members(seed_configuration);
+  add_members(seed_configuration);
+  // After a restore, a removed member may still offer the old history, which an empty log would not contradict.
+  if (get_log().get_last_index() == 0) return members;
+  // Only members that were added later may have the entries that add them. They connect, so no address is needed.
+  pb::PaxosConfiguration advanced_peers;
+  for (const auto& [peer_id, peer] : peers) {
+    if (is_reachable(peer_id) && is_ahead(peer.last_position, get_log().get_last_position())) {
+      advanced_peers.add_members()->set_id(peer_id);
+    }
+  }
+  add_members(advanced_peers);
   return members;
+}
+
+bool Context::has_majority_lost_data(const std::function<bool(MemberId)>& has_lost_data) const {
+  const pb::PaxosConfiguration& configuration = get_configuration();
+  if (has_majority(configuration, has_lost_data)) return true;
+  if (!acceptor.has_lost_data() || !has_majority(seed_configuration, has_lost_data)) return false;
+  // The entries that led to the seed may be lost too. Ids increase, so an addition shows as a higher id, and half of
+  // the voters can remove one of the others.
+  const auto get_last_id = [](const pb::PaxosConfiguration& members) {
+    return std::ranges::max_element(members.members(), {}, &pb::PaxosMember::id)->id();
+  };
+  return get_last_id(seed_configuration) > get_last_id(configuration) ||
+         !has_majority(configuration, std::not_fn(has_lost_data));
 }
 
 bool Context::poll_heartbeat(Duration& last_time) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <random>
 #include <vector>
@@ -30,6 +31,8 @@ struct Context {
   // The latest configuration in the log, or the seed configuration if the log has none.
   const pb::PaxosConfiguration& get_configuration() const;
   std::vector<pb::PaxosMember> get_peers() const;
+  // Whether `has_lost_data` holds for a majority of the voters in the log, or in a seed configuration that is later.
+  bool has_majority_lost_data(const std::function<bool(MemberId)>& has_lost_data) const;
   // Whether `time` is less than one election timeout ago.
   bool is_recent(Duration time) const { return now - time < settings.election_timeout; }
   // Returns true, and sets `last_time` to now, if it is at least one heartbeat interval ago.

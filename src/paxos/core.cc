@@ -134,6 +134,7 @@ void Core::answer_recover(MemberId sender_id, uint64_t nonce) {
   reply.set_intact(context_.acceptor.is_intact());
   reply.set_durable(context_.acceptor.are_incarnations_durable());
   reply.set_run_id(run_id_);
+  reply.set_is_founder(context_.acceptor.is_founder());
   reply.set_reaches_majority(
       has_majority(get_configuration(), [&](MemberId voter_id) { return context_.is_reachable(voter_id); }));
 }
@@ -323,7 +324,7 @@ bool Core::is_ballot_established() const {
 }
 
 bool Core::has_majority_lost_data() const {
-  return has_majority(get_configuration(), [&](MemberId voter_id) {
+  return context_.has_majority_lost_data([&](MemberId voter_id) {
     if (voter_id == context_.member_id) return context_.acceptor.has_lost_data();
     return context_.is_reachable(voter_id) && context_.peers.at(voter_id).has_lost_data;
   });

@@ -17,7 +17,9 @@ bool is_ahead(const pb::ProgressMark& left, const pb::ProgressMark& right) {
 }
 
 // A suspect start after the confirmed one adds the whole increment to at least the confirmed incarnation.
-bool is_abandoned(const pb::ProgressMark& mark, uint64_t confirmed_incarnation) {
+bool is_abandoned(const pb::ProgressMark& mark, const pb::ProgressMark* replaced_mark, uint64_t confirmed_incarnation) {
+  // An intact start enters the next block too, from the last incarnation of its own.
+  if (replaced_mark != nullptr && (replaced_mark->incarnation() + 1) % kSuspectIncarnationIncrement == 0) return false;
   return count_suspect_starts(mark.incarnation()) > count_suspect_starts(confirmed_incarnation) &&
          mark.incarnation() < confirmed_incarnation + kSuspectIncarnationIncrement;
 }

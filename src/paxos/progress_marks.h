@@ -15,7 +15,8 @@ inline constexpr uint64_t kConfirmedSequenceOffset = uint64_t{1} << 34;
 bool is_ahead(const pb::ProgressMark& left, const pb::ProgressMark& right);
 
 // Whether `mark` is of a suspect start that preceded `confirmed_incarnation`, and therefore never voted.
-bool is_abandoned(const pb::ProgressMark& mark, uint64_t confirmed_incarnation);
+// `replaced_mark` is that of `mark`, and may be null.
+bool is_abandoned(const pb::ProgressMark& mark, const pb::ProgressMark* replaced_mark, uint64_t confirmed_incarnation);
 
 // Returns the highest mark from before the suspect start that `mark` descends from, or null if none is known.
 const pb::ProgressMark* find_replaced_mark(const ReplacedMarks& replaced_marks, const pb::ProgressMark& mark);

@@ -25,6 +25,7 @@ void Recovery::handle_reply(MemberId sender_id, const pb::PaxosMessage& message)
   if (body.nonce() != nonce_ || !body.durable()) return;
   Reply reply{body.run_id(), body.intact(), !message.recovering(), body.reaches_majority(), message.last_position()};
   reply.has_lost_data = message.lost_data();
+  reply.is_founder = body.is_founder();
   const auto mark = std::ranges::find(message.marks(), sender_id, &pb::ProgressMark::member_id);
   if (mark != message.marks().end()) reply.mark = *mark;
   if (const auto* replaced_mark = find_replaced_mark(message.replaced_marks(), reply.mark))
@@ -52,7 +53,9 @@ bool Recovery::has_voting_majority() const {
 
 bool Recovery::may_have_lost_data(MemberId member_id) const {
   if (member_id == context_.member_id) return context_.acceptor.has_lost_data();
-  const Reply& reply = replies_.at(member_id);
+  const auto found = replies_.find(member_id);
+  if (found == replies_.end()) return false;
+  const Reply& reply = found->second;
   if (reply.has_lost_data || reply.is_voting) return reply.has_lost_data;
   // The peer may have replied before it saw the mark that exposes its loss. Its next reply decides.
   const pb::ProgressMark* replaced_mark = context_.acceptor.find_replaced_mark(member_id);
@@ -60,23 +63,46 @@ bool Recovery::may_have_lost_data(MemberId member_id) const {
          (replaced_mark != nullptr && reply.replaced_mark && is_ahead(*replaced_mark, *reply.replaced_mark));
 }
 
+bool Recovery::has_replied(MemberId member_id) const {
+  return member_id == context_.member_id || find_adopted_reply(member_id) != nullptr;
+}
+
+bool Recovery::has_majority_without_loss() const {
+  return has_majority(context_.get_configuration(),
+                      [&](MemberId voter_id) { return has_replied(voter_id) && !may_have_lost_data(voter_id); });
+}
+
+// Half of the voters can promote a learner, and then be a majority with it.
+bool Recovery::needs_reply(const pb::PaxosMember& member) const {
+  return !member.learner() || !has_majority_without_loss();
+}
+
 bool Recovery::has_complete_replies() const {
-  const auto has_replied = [&](const pb::PaxosMember& member) {
-    return member.id() == context_.member_id || find_adopted_reply(member.id()) != nullptr;
-  };
-  return std::ranges::all_of(context_.get_configuration().members(), has_replied) &&
-         !has_majority(context_.get_configuration(), [&](MemberId voter_id) { return may_have_lost_data(voter_id); });
+  const auto is_missing = [&](const pb::PaxosMember& member) { return !has_replied(member.id()) && needs_reply(member); };
+  return std::ranges::none_of(context_.get_configuration().members(), is_missing) &&
+         !context_.has_majority_lost_data([&](MemberId voter_id) { return may_have_lost_data(voter_id); });
 }
 
 bool Recovery::has_peer_restarted() const {
   return std::ranges::any_of(replies_, [&](const auto& reply) {
     const auto previous = previous_replies_.find(reply.first);
-    return find_member(context_.get_configuration(), reply.first) != nullptr &&
+    const pb::PaxosMember* member = find_member(context_.get_configuration(), reply.first);
+    return member != nullptr && needs_reply(*member) &&
            (previous == previous_replies_.end() || previous->second.run_id != reply.second.run_id);
   });
 }
 
+bool Recovery::has_founding_majority() const {
+  const pb::PaxosPosition last_position = context_.get_log().get_last_position();
+  const bool has_founder = context_.acceptor.is_founder() || std::ranges::any_of(replies_, [&](const auto& reply) {
+                             return reply.second.is_founder && reply.second.last_position.hash() == last_position.hash() &&
+                                    reply.second.last_position.index() == last_position.index();
+                           });
+  return has_founder && !context_.acceptor.has_lost_data() && has_majority_without_loss();
+}
+
 bool Recovery::has_bare_majority() const {
+  if (has_founding_majority()) return true;
   if (!context_.acceptor.is_intact()) return false;
   // Under a partial partition, a single peer may be this member's only link to a majority.
   const bool has_indirect_majority = std::ranges::any_of(

@@ -30,6 +30,7 @@ class Recovery {
     bool reaches_majority = false;
     pb::PaxosPosition last_position;  // The lowest in this round, so that the target does not move under load.
     bool has_lost_data = false;
+    bool is_founder = false;
     pb::ProgressMark mark{};
     std::optional<pb::ProgressMark> replaced_mark{};
   };
@@ -40,9 +41,14 @@ class Recovery {
   const Reply* find_adopted_reply(MemberId peer_id) const;
   bool has_voting_majority() const;
   bool may_have_lost_data(MemberId member_id) const;
-  // Every member has replied, and every majority includes a member that has lost no data.
+  bool has_replied(MemberId member_id) const;
+  bool has_majority_without_loss() const;
+  bool needs_reply(const pb::PaxosMember& member) const;
+  // Every voter has replied, and every majority includes a member that has lost no data.
   bool has_complete_replies() const;
   bool has_peer_restarted() const;
+  // The restored member has replied, nobody has an entry after the restore, and a majority has forgotten nothing.
+  bool has_founding_majority() const;
   bool has_bare_majority() const;
   // Whether has_bare_majority() has held for the recovery timeout, and no reachable peer's log remains to be adopted.
   bool poll_bare_majority();

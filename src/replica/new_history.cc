@@ -79,6 +79,7 @@ void HistoryRewriter::replace_log(const NewHistory& history) {
   const paxos::Ballot ballot = time_ms / 1000 * (paxos::kMaxMemberId + 1);
   paxos::Write write{.truncate_from = old_log_.checkpoint.position().index() + 1};
   write.state.set_promised_ballot(ballot);
+  write.state.set_restored_index(store_.get_state().applied_index());
   // These marks supersede those of the old history, and tell each empty member that it has lost nothing of the new one.
   for (const pb::PaxosMember& member : history.members.members()) {
     const bool is_own = member.id() == history.member_id;

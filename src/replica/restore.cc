@@ -142,6 +142,7 @@ void MemberRestore::finish_restore(NewHistory history, const std::map<MemberId, 
     history.recorded_incarnation = store::decode_number(mark);
   }
   rewriter_->start_history(history);
+  const std::string first_mark = store::read_progress_mark(database_->get_buffer().get_database());
   rewriter_.reset();
   database_.reset();
 
@@ -150,6 +151,8 @@ void MemberRestore::finish_restore(NewHistory history, const std::map<MemberId, 
   if (fs::exists(directory_.get_store_path())) directory_.archive_store("before-restore");
   fs::rename(staging_.path, directory_.get_store_path());
   os::sync_parent_directory(directory_.get_store_path());
+  // Only this store, and no copy of it, may start the history without all members.
+  directory_.record_progress(first_mark);
 }
 
 }  // namespace clustermap::replica

@@ -38,6 +38,7 @@ void Machine::start_process() {
                                .disk_verdict = is_behind ? paxos::DiskVerdict::kBehind : paxos::DiskVerdict::kCurrent,
                                .random_seed = scheduler_.draw_number(),
                                .settings = cluster_.get_options().settings};
+  if (is_copy_ && !is_behind) options.disk_verdict = paxos::DiskVerdict::kUnverified;
   add_write(*options.bootstrap_writes.mutable_writes(), kBootstrapKey, "");
   // A rollback that nobody notices, followed by a vote with a bare majority, is outside the fault model.
   if (has_lost_data_ && !cluster_.get_checker().allows_history_loss()) options.settings.paxos.recovery_timeout = 1h;
@@ -86,6 +87,13 @@ void Machine::replace_disk(Disk::Image image) {
   has_lost_data_ = true;
   has_recovered_ = false;
   published_epochs_.clear();
+}
+
+void Machine::copy_disk() {
+  crash_process(/*closes_connections=*/true);
+  scheduler_.record_event("disk_copied", "member={}", member_id_);
+  is_copy_ = true;
+  has_recovered_ = false;
 }
 
 void Machine::fail_storage() {
@@ -173,6 +181,7 @@ void Machine::schedule_sync() {
   schedule_once(process_.is_sync_scheduled, delay, [this, sequence = disk_.get_last_sequence()] {
     if (process_.has_storage_failed) return;
     disk_.sync_batches(sequence);
+    is_copy_ = false;
     if (scheduler_.draw_chance(0.5)) disk_.write_batches(disk_.get_last_sequence());
     post_input([progress = disk_.get_progress()](replica::Node& node) { node.handle_write_progress(progress); });
   });

@@ -31,6 +31,8 @@ class Machine final : private replica::Host {
   void set_paused(bool is_paused);
   // Crashes the process and replaces the disk. `image.progress_mark` decides whether the member can notice by itself.
   void replace_disk(Disk::Image image);
+  // Crashes the process and moves it to an exact copy of the disk, which it cannot tell from an old one.
+  void copy_disk();
   // The disk takes no more writes until the next start.
   void fail_storage();
   void set_sync_latency(Duration sync_latency) { sync_latency_ = sync_latency; }
@@ -74,6 +76,7 @@ class Machine final : private replica::Host {
   std::map<replica::Stage, EpochNumber> published_epochs_;
   bool has_lost_data_ = false;
   bool has_recovered_ = false;
+  bool is_copy_ = false;  // Until the first sync.
 
   // Reset by a crash.
   struct Process {

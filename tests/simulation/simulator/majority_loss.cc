@@ -13,15 +13,47 @@ bool warns_of_data_loss(const Machine* machine) {
                             &pb::ReplicaStatus::Warning::code) > 0;
 }
 
-Disk::Image restore_image(Disk::Image image, MemberId member_id, const pb::PaxosConfiguration& members) {
+Disk::Image restore_image(Disk::Image image, MemberId member_id, const pb::PaxosConfiguration& members,
+ int64_t time_ms = kRestoreTimeMs) {
   Disk disk(std::move(image));
   store::WriteBuffer buffer(disk);
   replica::HistoryRewriter(buffer).start_history({.member_id = member_id,
                                                   .members = members,
-                                                  .counters = {kRestoreTimeMs, kRestoreTimeMs},
-                                                  .time_ms = kRestoreTimeMs});
+                                                  .counters = {static_cast<uint64_t>(time_ms), static_cast<uint64_t>(time_ms)},
+                                                  .time_ms = time_ms});
   disk.sync_batches(disk.get_last_sequence());
   return disk.get_synced_image();
+}
+
+// Restores again, and starts only a bare majority. One of them is then wiped, and runs with those that never voted.
+void check_restore_with_majority(Cluster& cluster, Client& client) {
+  Scheduler& scheduler = cluster.get_scheduler();
+  std::vector<Machine*> others = cluster.get_members();
+  const size_t majority_size = others.size() / 2 + 1;
+  const Disk::Image image = others.front()->get_disk().get_synced_image();
+  for (Machine* machine : cluster.get_machines()) machine->replace_disk({});
+  scheduler.run_for(5s);  // No message of the previous history is left.
+  std::vector<Machine*> majority;
+  while (majority.size() < majority_size) std::erase(others, majority.emplace_back(scheduler.draw_element(others)));
+  majority.front()->replace_disk(
+      restore_image(image, majority.front()->get_id(), cluster.get_checker().get_configuration(), 2 * kRestoreTimeMs));
+  scheduler.record_event("restart_after_restore", "count={}", majority_size);
+  for (int round = 0; round < 2; ++round) {
+    for (Machine* machine : majority) {
+      if (scheduler.draw_chance(0.3)) machine->crash_process(scheduler.draw_chance(0.5));
+      machine->start_process();
+      scheduler.run_for(scheduler.draw_duration(1s));
+    }
+  }
+  check_invariant(client.wait_for_write(majority, kProgressTimeout).has_value(), "restore: a majority cannot write");
+  if (others.empty()) return;
+
+  for (Machine* machine : others) machine->start_process();
+  scheduler.run_for(scheduler.draw_duration(100ms));
+  for (Machine* machine : majority) machine->crash_process(/*closes_connections=*/true);
+  others.emplace_back(scheduler.draw_element(majority))->replace_disk({});
+  others.back()->start_process();
+  check_invariant(!client.wait_for_write(others, 5s), "restore: a write succeeds through a wiped member's vote");
 }
 
 }  // namespace
@@ -79,6 +111,7 @@ void check_majority_loss(Cluster& cluster, Client& client) {
                         machine->get_node()->get_store().get_state().epoch() >= kRestoreTimeMs,
                     "restore: member {} does not continue the new history", machine->get_id());
   }
+  if (scheduler.draw_chance(0.5)) check_restore_with_majority(cluster, client);
 }
 
 }  // namespace clustermap::simulation

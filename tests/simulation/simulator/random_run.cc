@@ -3,6 +3,7 @@
 #include "simulator/fault_injector.h"
 #include "simulator/fault_sequences.h"
 #include "simulator/majority_loss.h"
+#include "simulator/restart_sequences.h"
 
 namespace clustermap::simulation {
 namespace {
@@ -53,6 +54,8 @@ class RandomRun {
     } else if (cluster_.get_members().size() >= kMinMemberCountForSequences && scheduler_.draw_chance(0.5)) {
       (scheduler_.draw_chance(0.3) ? isolate_successive_leaders : wipe_unannounced_voter)(cluster_, client_);
       check_convergence(injector);
+    } else if (scheduler_.draw_chance(0.5)) {
+      (scheduler_.draw_chance(0.5) ? restart_after_missed_replacements : restart_copies_without_learner)(cluster_, client_);
     }
     return scheduler_.get_event_counts();
   }

@@ -169,5 +169,25 @@ TEST_F(AbandonedIncarnation, LaterIncarnationStillProvesALoss) {
   }
 }
 
+TEST_F(AbandonedIncarnation, IntactStartIntoTheNextBlockStillProvesALoss) {
+  start_cluster(3);
+  members[3].disk.state.mutable_mark()->set_incarnation(2 * kSuspectIncarnationIncrement - 2);
+  start_member(3);
+  run_for(1s);
+  propose(find_leader(), "a");
+  const StoredState image = members[3].disk;
+  ASSERT_EQ(image.state.confirmed_incarnation(), 2 * kSuspectIncarnationIncrement - 1);
+  start_member(3);
+  run_for(1s);
+  propose(find_leader(), "b");
+
+  members[3].disk = image;
+  start_member(3);
+  wipe_member(2);
+  run_for(5s);
+  EXPECT_EQ(find_leader(), 0);
+  EXPECT_TRUE(get_core(1).has_majority_lost_data());
+}
+
 }  // namespace
 }  // namespace clustermap::paxos
