@@ -90,6 +90,7 @@ std::vector<std::string> DataDirectory::list_damaged_stores() const {
 }
 
 bool DataDirectory::archive_unreadable_store() const {
+  if (!fs::exists(get_store_path())) return false;
   for (const fs::path& file : fs::directory_iterator(get_store_path())) {
     if (!fs::is_regular_file(file) || !has_unreadable_block(file)) continue;
     // A disk that fails as a whole may come back with its data, and could hold no new store anyway.
@@ -154,8 +155,13 @@ void DataDirectory::record_epoch(EpochNumber epoch) {
   epoch_file_.write_contents(get_store_identity(), encode_number(epoch));
 }
 
+bool DataDirectory::is_disk_full() const {
+  std::error_code error;
+  return fs::space(path_, error).available < kProbeBytes && !error;
+}
+
 bool DataDirectory::accepts_writes() const try {
-  if (fs::space(path_).available < kProbeBytes) return false;
+  if (is_disk_full()) return false;
   const fs::path probe_file = path_ / "probe";
   os::write_file(probe_file, std::string(kProbeBytes, '\0'));
   return fs::remove(probe_file);

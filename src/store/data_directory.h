@@ -48,6 +48,8 @@ class DataDirectory {
 
   // True if the disk takes a write of the size that opening the store needs.
   bool accepts_writes() const;
+  // The disk has less free space than that.
+  bool is_disk_full() const;
 
  private:
   static constexpr std::string_view kDamagedPrefix = "damaged";

@@ -24,20 +24,30 @@ DiskDatabase::DiskDatabase(DataDirectory directory, Handlers handlers)
     : directory_(std::move(directory)), handlers_(std::move(handlers)) {
   std::exception_ptr failure;
   try {
-    tables_ = directory_.open_tables();
-  } catch (const StoreError&) {
-    tables_ = std::make_unique<RocksTables>(directory_.get_store_path(), RocksTables::Mode::kReadOnly);
-    failure = std::current_exception();
+    failure = open_tables();
+    stored_mark_ = read_progress_mark(*this);
+    stored_epoch_ = read_stored_epoch(*this);
+    verdict_ = directory_.check_store(stored_mark_, stored_epoch_);
+  } catch (const std::runtime_error&) {
+    if (tables_ || !directory_.is_disk_full()) throw;
+    // A store that could not be created has nothing to read. The member reports the failure until there is space.
+    tables_ = std::make_unique<RocksTables>(directory_.get_store_path(), RocksTables::Mode::kInMemory);
+    failure = std::make_exception_ptr(StoreError(directory_.get_path().string() + " has no space to open a store"));
   }
-  stored_mark_ = read_progress_mark(*this);
-  stored_epoch_ = read_stored_epoch(*this);
-  verdict_ = directory_.check_store(stored_mark_, stored_epoch_);
   if (failure) {
     report_failure(failure);
   } else {
     writer_thread_ = std::jthread([this] { run_until_failure([this] { run_writer(); }); });
   }
   maintenance_thread_ = std::jthread([this] { run_maintenance(); });
+}
+
+std::exception_ptr DiskDatabase::open_tables() try {
+  tables_ = directory_.open_tables();
+  return nullptr;
+} catch (const StoreError&) {
+  tables_ = std::make_unique<RocksTables>(directory_.get_store_path(), RocksTables::Mode::kReadOnly);
+  return std::current_exception();
 }
 
 DiskDatabase::~DiskDatabase() {

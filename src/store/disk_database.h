@@ -62,6 +62,8 @@ class DiskDatabase final : public Database {
     Discards discards;
   };
 
+  // Returns the failure if the store could be opened only for reading.
+  std::exception_ptr open_tables();
   void run_until_failure(const std::function<void()>& work);
   void report_failure(const std::exception_ptr& failure);
   void track_progress(const WriteBatch& batch, UnsyncedWork& unsynced);

@@ -11,6 +11,7 @@
 #include <array>
 #include <atomic>
 
+#include "store/manifest_check.h"
 #include "store/table_file_check.h"
 #include "store/write_ahead_log.h"
 
@@ -112,6 +113,17 @@ rocksdb::ColumnFamilyOptions make_table_options(Table table, const std::shared_p
   return options;
 }
 
+void prepare_directory(const std::filesystem::path& directory) {
+  std::filesystem::create_directories(directory);
+  // RocksDB would create a new database and delete the files of the old one.
+  if (!std::filesystem::exists(directory / "CURRENT")) {
+    for (const auto& file : std::filesystem::directory_iterator(directory)) {
+      if (file.path().extension() == ".sst") throw CorruptionError((directory / "CURRENT").string() + " is missing");
+    }
+  }
+  check_manifest(directory);
+}
+
 }  // namespace
 
 struct RocksTables::State {
@@ -119,18 +131,16 @@ struct RocksTables::State {
 
   TrimmedBlockFilter filter;
   std::unique_ptr<rocksdb::Env> environment =
-      rocksdb::NewCompositeEnv(add_table_file_check(create_zero_filling_file_system()));
+      rocksdb::NewCompositeEnv(add_manifest_recording(add_table_file_check(create_zero_filling_file_system())));
   std::unique_ptr<rocksdb::DB> database;
   std::vector<std::unique_ptr<rocksdb::ColumnFamilyHandle>> handles;
 };
 
 RocksTables::RocksTables(const std::filesystem::path& directory, Mode mode) : state_(std::make_unique<State>()) {
-  std::filesystem::create_directories(directory);
-  // RocksDB would create a new database and delete the files of the old one.
-  if (!std::filesystem::exists(directory / "CURRENT")) {
-    for (const auto& file : std::filesystem::directory_iterator(directory)) {
-      if (file.path().extension() == ".sst") throw CorruptionError((directory / "CURRENT").string() + " is missing");
-    }
+  if (mode == Mode::kInMemory) {
+    state_->environment.reset(rocksdb::NewMemEnv(rocksdb::Env::Default()));
+  } else {
+    prepare_directory(directory);
   }
   const auto block_cache = rocksdb::NewLRUCache(kBlockCacheBytes);
   std::vector<rocksdb::ColumnFamilyDescriptor> descriptors;
@@ -171,6 +181,8 @@ void RocksTables::scan_rows(Table table, std::string_view first_key, Direction d
                             const RowVisitor& visitor) const {
   rocksdb::ReadOptions options;
   options.fill_cache = false;
+  // The store has none. With them, RocksDB 7.8 ends a scan without an error if the first block of a file is damaged.
+  options.ignore_range_deletions = true;
   const std::unique_ptr<rocksdb::Iterator> row(state_->database->NewIterator(options, state_->get_handle(table)));
   const bool is_ascending = direction == Direction::kAscending;
   is_ascending ? row->Seek(first_key) : row->SeekForPrev(first_key);

@@ -13,7 +13,8 @@ class RocksTables {
   enum class Mode : uint8_t {
     kReadWrite,  // Creates the database if `directory` does not exist.
     kReadOnly,
-    kSalvage,  // As kReadWrite, but drops the write-ahead log from its first damaged record on.
+    kSalvage,   // As kReadWrite, but drops the write-ahead log from its first damaged record on.
+    kInMemory,  // An empty database that uses no file.
   };
 
   // Throws std::runtime_error if the database has another format version.

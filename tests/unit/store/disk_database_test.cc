@@ -1,5 +1,6 @@
 #include "store/disk_database.h"
 
+#include <rocksdb/db.h>
 #include <rocksdb/env.h>
 #include <sys/resource.h>
 
@@ -55,6 +56,11 @@ class DiskDatabaseTest : public testing::Test {
       if (file.path().extension() == extension) largest = std::max(largest, {file.file_size(), file.path()});
     }
     return largest.second;
+  }
+
+  fs::path find_manifest() const {
+    const std::string name = os::read_file(directory.get_store_path() / "CURRENT");
+    return directory.get_store_path() / name.substr(0, name.find('\n'));
   }
 
   void copy_open_store(const fs::path& source) const {
@@ -255,6 +261,45 @@ TEST_F(DiskDatabaseTest, KeepsTheFilesOfAStoreWithoutItsCurrentFile) {
   EXPECT_EQ(open_database().check_store(), kBehind);
   EXPECT_EQ(count_entries(), 0);
   EXPECT_TRUE(fs::exists(directory.list_damaged_stores().at(0) / table_file));
+}
+
+TEST_F(DiskDatabaseTest, NoTruncationOfTheManifestDropsRowsSilently) {
+  append_entries(5);
+  open_database();  // Moves the rows to table files.
+  database.reset();
+  const fs::path file = find_manifest();
+  for (size_t size_bytes = fs::file_size(file); size_bytes-- > 0;) {
+    fs::resize_file(file, size_bytes);
+    ASSERT_THROW(RocksTables(directory.get_store_path(), RocksTables::Mode::kReadOnly), CorruptionError) << size_bytes;
+  }
+}
+
+TEST_F(DiskDatabaseTest, ToleratesATornEndOfTheManifest) {
+  append_entries(5);
+  std::ofstream(find_manifest(), std::ios::app) << "torn";
+  EXPECT_EQ(open_database().check_store(), kCurrent);
+  EXPECT_EQ(count_entries(), 5);
+}
+
+TEST_F(DiskDatabaseTest, ScanReportsDamageInTheFirstBlockOfALaterFile) {
+  append_entries(2);
+  append_entries(50);
+  {
+    // Moves both files of the log to one level.
+    std::vector<std::string> names;
+    ASSERT_TRUE(rocksdb::DB::ListColumnFamilies({}, directory.get_store_path(), &names).ok());
+    std::vector<rocksdb::ColumnFamilyDescriptor> descriptors(names.size());
+    for (size_t index = 0; index < names.size(); ++index) descriptors[index].name = names[index];
+    std::vector<rocksdb::ColumnFamilyHandle*> handles;
+    rocksdb::DB* opened = nullptr;
+    ASSERT_TRUE(rocksdb::DB::Open({}, directory.get_store_path(), descriptors, &handles, &opened).ok());
+    const std::unique_ptr<rocksdb::DB> rocks(opened);
+    EXPECT_TRUE(rocks->CompactRange({}, handles.at(static_cast<size_t>(Table::kLog)), nullptr, nullptr).ok());
+    for (rocksdb::ColumnFamilyHandle* handle : handles) EXPECT_TRUE(rocks->DestroyColumnFamilyHandle(handle).ok());
+  }
+  overwrite_bytes(find_largest_file(".sst"), 20);
+  open_database();
+  EXPECT_THROW(count_entries(), CorruptionError);
 }
 
 TEST_F(DiskDatabaseTest, ReportsACorruptTableFileOnRead) {
