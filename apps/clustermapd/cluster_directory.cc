@@ -132,6 +132,10 @@ class ClusterDirectory {
     write_inventory();
   }
 
+  void update_member_configs() {
+    for (const auto& [id, address] : get_members()) update_node(make_member_name(std::stoul(id.data())));
+  }
+
   void write_authority() const {
     os::write_file(directory_ / "ca.pem", trusted_authorities_, kPublicFileMode);
     os::write_file(directory_ / "ca.key", authority_.private_key);
@@ -326,6 +330,8 @@ fs::path create_joining_member(const fs::path& directory, MemberId member_id, co
   cluster.get_members().insert(id, net::format_endpoint(require_node_endpoint(net::parse_member_endpoint(address))));
   fs::path member_directory =
       cluster.write_node(make_member_name(member_id), toml::table{{"member_id", member_id}, {"joins_cluster", true}});
+  // With their old list, a minority that is installed again from these directories would start a new cluster.
+  cluster.update_member_configs();
   cluster.write_inventory();
   return member_directory;
 }

@@ -1,13 +1,33 @@
 #include "replica/server/member_files.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include "os/files.h"
+#include "records/sha256.h"
 
 namespace clustermap::replica {
 namespace {
 
 std::filesystem::path get_members_file(const NodeConfig& config) { return config.file.parent_path() / "members.bin"; }
+
+// The file starts with a checksum, so that a truncation cannot remove it. It is encoded as field 15 with 32 bytes,
+// which release 0.4 skips. That release wrote no checksum, and its file starts with the tag of field 1.
+constexpr std::string_view kChecksumHeader = "\x7a\x20";
+constexpr char kMemberTag = '\x0a';
+
+std::string add_checksum(std::string_view members) {
+  return fmt::format("{}{}{}", kChecksumHeader, to_view(compute_sha256({members})), members);
+}
+
+std::optional<pb::PaxosConfiguration> parse_members_file(const std::string& contents) {
+  const bool has_checksum = !contents.starts_with(kMemberTag);
+  const std::string members = contents.substr(has_checksum ? std::min(contents.size(), add_checksum("").size()) : 0);
+  pb::PaxosConfiguration configuration;
+  if ((has_checksum && add_checksum(members) != contents) || !configuration.ParseFromString(members))
+    return std::nullopt;
+  return configuration;
+}
 
 // Returns nullopt if the file has an unreadable sector.
 std::optional<std::string> read_unless_unreadable(const std::filesystem::path& file) try {
@@ -38,18 +58,15 @@ pb::PaxosConfiguration get_configured_members(const NodeConfig& config) {
 std::optional<pb::PaxosConfiguration> read_recorded_members(const NodeConfig& config) {
   const std::filesystem::path file = get_members_file(config);
   if (!std::filesystem::exists(file)) return std::nullopt;
-  pb::PaxosConfiguration configuration;
   const std::optional<std::string> contents = read_unless_unreadable(file);
-  if (!contents) return get_configured_members(config);
-  if (!configuration.ParseFromString(*contents)) {
-    throw std::runtime_error(file.string() + " is damaged; check the members in config.toml, then delete this file");
-  }
-  return configuration;
+  if (auto configuration = parse_members_file(contents.value_or(""))) return configuration;
+  spdlog::warn("members_file_damaged file={}", file.string());
+  return get_configured_members(config);
 }
 
 void record_members(const NodeConfig& config, const pb::PaxosConfiguration& members) {
   const std::filesystem::path file = get_members_file(config);
-  const std::string contents = members.SerializeAsString();
+  const std::string contents = add_checksum(members.SerializeAsString());
   if (!std::filesystem::exists(file) || read_unless_unreadable(file) != contents) os::write_file(file, contents);
 }
 

@@ -11,7 +11,7 @@ store::DataDirectory get_data_directory(const NodeConfig& config);
 
 // The members in the configuration file, without this one if it joins a running cluster.
 pb::PaxosConfiguration get_configured_members(const NodeConfig& config);
-// Returns nullopt if this member has never held an epoch, and the configured members if the record is unreadable.
+// Returns nullopt if this member has never held an epoch, and the configured members if the record is damaged.
 std::optional<pb::PaxosConfiguration> read_recorded_members(const NodeConfig& config);
 void record_members(const NodeConfig& config, const pb::PaxosConfiguration& members);
 

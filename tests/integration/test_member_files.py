@@ -1,0 +1,70 @@
+"""Members whose files beside the store are damaged or installed again, or that have no space for a store."""
+
+import errno
+import shutil
+
+import pytest
+
+from harness import wait_until
+from harness.clustermapctl import Clustermapctl
+from harness.power_loss import mount_loop_disk, requires_root
+from harness.replica_connection import create_daemons, list_daemon_ids, list_warning_codes, wait_for_warning
+
+
+@pytest.mark.parametrize("damage", ["zeroed", "truncated"])
+def test_member_with_a_damaged_members_file_recovers(create_cluster, damage):
+    cluster = create_cluster(member_count=3)
+    member = cluster.members[0]
+    members_file = member.directory / "members.bin"
+    create_daemons(cluster, [0])
+    wait_until(members_file.exists, "the recorded members")
+    member.kill()
+    contents = members_file.read_bytes()
+    first_member_end = contents.index(member.address.encode()) + len(member.address)
+    members_file.write_bytes(bytes(len(contents)) if damage == "zeroed" else contents[:first_member_end])
+    shutil.rmtree(member.data_directory)
+    cluster.start()
+    assert list_daemon_ids(member) == [0]
+    wait_until(lambda: members_file.read_bytes() == contents, "the repair of members.bin")
+
+
+def test_reinstalled_first_member_of_a_grown_cluster_starts_no_second_history(create_cluster):
+    cluster = create_cluster(member_count=1)
+    first = cluster.members[0]
+    for _ in range(2):
+        member = cluster.create_member()
+        member.start()
+        Clustermapctl(cluster).run_command(f"member add {member.id} {member.address}")
+        Clustermapctl(cluster).run_command("member wait")
+    create_daemons(cluster, [0])
+    cluster.kill_nodes()
+    shutil.rmtree(first.data_directory)
+    for file in first.directory.glob("*.bin"):
+        file.unlink()
+    first.start()
+    wait_for_warning(first, "member_unreachable")
+    cluster.start()
+    assert list_daemon_ids(first) == [0]
+
+
+@requires_root
+def test_member_without_a_store_waits_for_space(create_cluster, tmp_path):
+    cluster = create_cluster(member_count=3)
+    member = cluster.members[0]
+    create_daemons(cluster, [0])
+    member.kill()
+    shutil.rmtree(member.data_directory / "store")
+    with mount_loop_disk(member.data_directory, tmp_path / "data.img"):
+        filler_file = member.data_directory / "filler"
+        with filler_file.open("wb", buffering=0) as filler:
+            for block_bytes in (1 << 20, 4096):
+                with pytest.raises(OSError) as failure:
+                    while True:
+                        filler.write(bytes(block_bytes))
+                assert failure.value.errno == errno.ENOSPC
+        member.start()
+        wait_for_warning(member, "storage_failed")
+        filler_file.unlink()
+        cluster.wait_for_leader()
+        assert list_daemon_ids(member) == [0]
+        assert "store_damaged" not in list_warning_codes(member)
