@@ -214,10 +214,11 @@ void Acceptor::start_incarnation() {
 bool Acceptor::merge_own_mark(const pb::ProgressMark& mark, const pb::ProgressMark* replaced_mark) {
   const uint64_t confirmed_incarnation = state_.confirmed_incarnation();
   const pb::ProgressMark* disk_mark = find_replaced_mark(mark.member_id());
-  if (disk_mark == nullptr || !is_abandoned(state_.mark(), disk_mark, confirmed_incarnation)) disk_mark = &state_.mark();
+  if (disk_mark == nullptr || !is_abandoned(state_.mark(), disk_mark, confirmed_incarnation))
+    disk_mark = &state_.mark();
   // An earlier release drops the replaced mark, which may have exposed a rollback. A full round has compared it.
-  const bool is_ignored =
-      is_abandoned(mark, replaced_mark, confirmed_incarnation) && (replaced_mark != nullptr || has_finished_full_round_);
+  const bool is_ignored = is_abandoned(mark, replaced_mark, confirmed_incarnation) &&
+                          (replaced_mark != nullptr || has_finished_full_round_);
   const pb::ProgressMark* evidence = is_ignored ? replaced_mark : &mark;
   const bool lacks_writes = evidence != nullptr && is_ahead(*evidence, *disk_mark);
   // After a restore, whatever the disk lacks belongs to an earlier history.

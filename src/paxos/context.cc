@@ -47,14 +47,18 @@ std::vector<pb::PaxosMember> Context::get_peers() const {
 bool Context::has_majority_lost_data(const std::function<bool(MemberId)>& has_lost_data) const {
   const pb::PaxosConfiguration& configuration = get_configuration();
   if (has_majority(configuration, has_lost_data)) return true;
+  // Half of the voters can promote a learner or remove another voter, and those entries may be lost too.
+  const bool has_half_lost_data = !has_majority(configuration, std::not_fn(has_lost_data));
+  const auto is_lost_learner = [&](const pb::PaxosMember& member) {
+    return member.learner() && has_lost_data(member.id());
+  };
+  if (has_half_lost_data && std::ranges::any_of(configuration.members(), is_lost_learner)) return true;
   if (!acceptor.has_lost_data() || !has_majority(seed_configuration, has_lost_data)) return false;
-  // The entries that led to the seed may be lost too. Ids increase, so an addition shows as a higher id, and half of
-  // the voters can remove one of the others.
+  // Ids increase, so a lost addition shows as a higher id.
   const auto get_last_id = [](const pb::PaxosConfiguration& members) {
     return std::ranges::max_element(members.members(), {}, &pb::PaxosMember::id)->id();
   };
-  return get_last_id(seed_configuration) > get_last_id(configuration) ||
-         !has_majority(configuration, std::not_fn(has_lost_data));
+  return has_half_lost_data || get_last_id(seed_configuration) > get_last_id(configuration);
 }
 
 bool Context::poll_heartbeat(Duration& last_time) const {

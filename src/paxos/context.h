@@ -31,7 +31,7 @@ struct Context {
   // The latest configuration in the log, or the seed configuration if the log has none.
   const pb::PaxosConfiguration& get_configuration() const;
   std::vector<pb::PaxosMember> get_peers() const;
-  // Whether `has_lost_data` holds for a majority of the voters in the log, or in a seed configuration that is later.
+  // Whether `has_lost_data` holds for a majority of the voters in the log, or in a configuration that may follow it.
   bool has_majority_lost_data(const std::function<bool(MemberId)>& has_lost_data) const;
   // Whether `time` is less than one election timeout ago.
   bool is_recent(Duration time) const { return now - time < settings.election_timeout; }

@@ -145,7 +145,9 @@ void Core::answer_pre_vote(MemberId sender_id, const pb::PaxosMessage& message) 
   if (follower != nullptr && message.promised_ballot() == get_ballot()) follower->handle_peer_loss(sender_id);
   pb::PaxosMessage::PreVoteReply& reply = *context_.queue_message(sender_id).mutable_pre_vote_reply();
   reply.set_nonce(message.pre_vote().nonce());
-  reply.set_granted(follower != nullptr && follower->can_grant_pre_vote());
+  const auto* candidate = std::get_if<Candidate>(&state_);
+  reply.set_granted((follower != nullptr && follower->can_grant_pre_vote()) ||
+                    (candidate != nullptr && candidate->can_grant_pre_vote()));
 }
 
 void Core::start_election() {

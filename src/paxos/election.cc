@@ -36,6 +36,7 @@ bool PreVote::has_succeeded() const {
 }
 
 void Candidate::send_requests() {
+  timer_.record_wait(context_);
   if (!context_.poll_heartbeat(request_time_)) return;
   for (const pb::PaxosMember& peer : context_.get_peers()) context_.queue_message(peer.id()).mutable_prepare();
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "paxos/context.h"
 
@@ -26,6 +27,22 @@ class PreVote {
   Votes votes_;
 };
 
+// Measures how long phase 1 has waited for other disks than this member's.
+class PhaseOneTimer {
+ public:
+  // Call regularly during phase 1.
+  void record_wait(const Context& context) {
+    if (!promise_time_ && context.acceptor.is_promise_durable()) promise_time_ = context.now;
+  }
+  // A member for which this holds supports another election. A majority of them needs none of the slow disks.
+  bool has_expired(const Context& context) const {
+    return promise_time_ && context.now - *promise_time_ >= context.settings.max_disk_lag;
+  }
+
+ private:
+  std::optional<Duration> promise_time_;
+};
+
 // Phase 1 for the promised ballot, for all slots at once. It has no deadline, so it succeeds however slow the disks
 // are; it fails when a majority stops answering, or when this member's disk cannot take their logs.
 class Candidate {
@@ -39,12 +56,14 @@ class Candidate {
   // A majority has durably promised, and the highest of their accepted logs has been adopted.
   bool has_succeeded() const;
   bool reaches_majority() const;
+  bool can_grant_pre_vote() const { return timer_.has_expired(context_); }
 
  private:
   Context& context_;
   Duration start_time_;
   Duration request_time_ = kDistantPast;
   Votes promises_;
+  PhaseOneTimer timer_;
   std::map<MemberId, Duration> reply_times_;
 };
 

@@ -42,6 +42,7 @@ void Follower::handle_peer_loss(MemberId peer_id) {
 }
 
 void Follower::handle_renewal() {
+  phase_one_timer_ = {};
   is_promise_due_ = false;
   match_index_ = 0;
   is_reply_due_ = false;
@@ -50,7 +51,8 @@ void Follower::handle_renewal() {
 }
 
 void Follower::handle_prepare() {
-  record_proposer_contact();
+  phase_one_timer_.record_wait(context_);
+  if (!phase_one_timer_.has_expired(context_)) record_proposer_contact();
   is_promise_due_ = true;
   if (!context_.acceptor.is_promise_durable()) context_.queue_message(get_proposer_id()).mutable_promise();
 }

@@ -53,6 +53,7 @@ class Follower {
   Duration pre_vote_time_{};
   std::optional<PreVote> pre_vote_;
 
+  PhaseOneTimer phase_one_timer_;
   bool is_promise_due_ = false;  // A Prepare awaits the durable promise.
   bool has_leader_ = false;      // The proposer has finished phase 1.
   LogIndex match_index_ = 0;     // The log in memory equals the leader's up to here.

@@ -78,7 +78,9 @@ bool Recovery::needs_reply(const pb::PaxosMember& member) const {
 }
 
 bool Recovery::has_complete_replies() const {
-  const auto is_missing = [&](const pb::PaxosMember& member) { return !has_replied(member.id()) && needs_reply(member); };
+  const auto is_missing = [&](const pb::PaxosMember& member) {
+    return !has_replied(member.id()) && needs_reply(member);
+  };
   return std::ranges::none_of(context_.get_configuration().members(), is_missing) &&
          !context_.has_majority_lost_data([&](MemberId voter_id) { return may_have_lost_data(voter_id); });
 }
@@ -95,7 +97,8 @@ bool Recovery::has_peer_restarted() const {
 bool Recovery::has_founding_majority() const {
   const pb::PaxosPosition last_position = context_.get_log().get_last_position();
   const bool has_founder = context_.acceptor.is_founder() || std::ranges::any_of(replies_, [&](const auto& reply) {
-                             return reply.second.is_founder && reply.second.last_position.hash() == last_position.hash() &&
+                             return reply.second.is_founder &&
+                                    reply.second.last_position.hash() == last_position.hash() &&
                                     reply.second.last_position.index() == last_position.index();
                            });
   return has_founder && !context_.acceptor.has_lost_data() && has_majority_without_loss();

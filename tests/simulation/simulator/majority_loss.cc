@@ -14,13 +14,14 @@ bool warns_of_data_loss(const Machine* machine) {
 }
 
 Disk::Image restore_image(Disk::Image image, MemberId member_id, const pb::PaxosConfiguration& members,
- int64_t time_ms = kRestoreTimeMs) {
+                          int64_t time_ms = kRestoreTimeMs) {
   Disk disk(std::move(image));
   store::WriteBuffer buffer(disk);
-  replica::HistoryRewriter(buffer).start_history({.member_id = member_id,
-                                                  .members = members,
-                                                  .counters = {static_cast<uint64_t>(time_ms), static_cast<uint64_t>(time_ms)},
-                                                  .time_ms = time_ms});
+  replica::HistoryRewriter(buffer).start_history(
+      {.member_id = member_id,
+       .members = members,
+       .counters = {static_cast<uint64_t>(time_ms), static_cast<uint64_t>(time_ms)},
+       .time_ms = time_ms});
   disk.sync_batches(disk.get_last_sequence());
   return disk.get_synced_image();
 }

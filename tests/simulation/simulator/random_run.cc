@@ -55,7 +55,8 @@ class RandomRun {
       (scheduler_.draw_chance(0.3) ? isolate_successive_leaders : wipe_unannounced_voter)(cluster_, client_);
       check_convergence(injector);
     } else if (scheduler_.draw_chance(0.5)) {
-      (scheduler_.draw_chance(0.5) ? restart_after_missed_replacements : restart_copies_without_learner)(cluster_, client_);
+      (scheduler_.draw_chance(0.5) ? restart_after_missed_replacements : restart_copies_without_learner)(cluster_,
+                                                                                                         client_);
     }
     return scheduler_.get_event_counts();
   }

@@ -50,7 +50,8 @@ void restart_after_missed_replacements(Cluster& cluster, Client& client) {
     change_membership(cluster, client, pb::Command::REMOVE_MEMBER, take_machine()->get_id(),
                       [](const pb::PaxosMember* member) { return member == nullptr; });
   }
-  check_invariant(client.wait_for_write({majority.back()}, kProgressTimeout).has_value(), "liveness: no write succeeds");
+  check_invariant(client.wait_for_write({majority.back()}, kProgressTimeout).has_value(),
+                  "liveness: no write succeeds");
   scheduler.run_for(500ms);
   restart_machines(cluster, client, majority, "restart_with_lagging_member");
 }

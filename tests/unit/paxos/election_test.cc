@@ -94,5 +94,18 @@ TEST_F(Election, FailedTransferRefusesProposalsOnlyUntilItsTimeout) {
   EXPECT_EQ(get_core(1).transfer_leadership(5).error().code, ErrorCode::kUnavailable);
 }
 
+// The parameter is the member with the stalled disk. Member 2 starts first, and does not reach member 5.
+class StalledElection : public TestCluster, public testing::WithParamInterface<MemberId> {};
+
+TEST_P(StalledElection, YieldsToAMajorityWithWorkingDisks) {
+  start_cluster();
+  members[GetParam()].is_disk_stalled = true;
+  partition_network({{2, 3, 4}, {3, 4, 5}});
+  run_for(5s);
+  EXPECT_NE(find_leader(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Members, StalledElection, testing::Values(2, 3));
+
 }  // namespace
 }  // namespace clustermap::paxos

@@ -103,6 +103,24 @@ TEST_F(Restart, LossOfAMajorityIsJudgedByTheConfigurationAfterALostReplacement) 
   EXPECT_TRUE(get_core(1).has_majority_lost_data());
 }
 
+TEST_F(Restart, LossOfAMajorityIsJudgedByTheConfigurationAfterALostPromotion) {
+  start_cluster(4);
+  add_member(5);
+  is_delivered = [](const Packet& packet) {
+    return packet.receiver_id <= 2 || packet.receiver_id == 5 || packet.message.accept().segment().entries().empty();
+  };
+  start_member(5);
+  run_for(300ms);
+  propose(1, "a");
+  ASSERT_THAT(members[1].chosen_payloads, Contains("a"));
+  ASSERT_FALSE(is_voter(get_core(3).get_configuration(), 5));
+  for (const MemberId id : {1, 2, 5}) wipe_member(id);
+  heal_network();
+  run_for(10s);
+  EXPECT_EQ(find_leader(), 0);
+  EXPECT_TRUE(get_core(1).has_majority_lost_data());
+}
+
 // Member 1 is restored, and the others are empty.
 class RestartAfterRestore : public TestCluster {
  protected:
