@@ -31,6 +31,7 @@ class LoopDisk:
     def __init__(self, mount_point: Path, image_file: Path) -> None:
         self.mount_point = mount_point
         self.image_file = image_file
+        self.is_stalled = False
 
     def mount_image(self) -> None:
         run_command("mount", "-o", "loop", self.image_file, self.mount_point)
@@ -44,6 +45,15 @@ class LoopDisk:
         run_command("cp", "--sparse=always", self.image_file, copy_file)
         copy_file.replace(self.image_file)
 
+    def stall_writes(self) -> None:
+        run_command("fsfreeze", "--freeze", self.mount_point)
+        self.is_stalled = True
+
+    def resume_writes(self) -> None:
+        if self.is_stalled:
+            self.is_stalled = False
+            run_command("fsfreeze", "--unfreeze", self.mount_point)
+
     def discard_unsynced_writes(self) -> None:
         """Nothing more reaches the image, and every access fails until remount_image()."""
         assert self.mount_point.is_mount(), f"{self.mount_point} is not a mount point"
@@ -52,6 +62,7 @@ class LoopDisk:
             fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
         finally:
             os.close(descriptor)
+        self.resume_writes()
 
     def remount_image(self) -> None:
         self.unmount_image()
@@ -60,11 +71,11 @@ class LoopDisk:
     def save_snapshot(self) -> Path:
         """Copies the block device, so restore_snapshot() keeps the inode numbers and birth times."""
         snapshot_file = self.image_file.with_suffix(".snapshot")
-        run_command("fsfreeze", "--freeze", self.mount_point)
+        self.stall_writes()
         try:
             run_command("cp", "--sparse=always", self.image_file, snapshot_file)
         finally:
-            run_command("fsfreeze", "--unfreeze", self.mount_point)
+            self.resume_writes()
         return snapshot_file
 
     def restore_snapshot(self, snapshot_file: Path) -> None:
@@ -85,6 +96,7 @@ def mount_loop_disk(directory: Path, image_file: Path) -> Iterator[LoopDisk]:
     try:
         yield disk
     finally:
+        disk.resume_writes()
         # The kernel detaches the loop device when its last file is closed.
         subprocess.run(["umount", "--lazy", directory], check=False)
         image_file.unlink()

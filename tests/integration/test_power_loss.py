@@ -4,9 +4,11 @@ import contextlib
 
 import pytest
 
+from clustermap.subscriber import Subscriber
 from harness import wait_until
 from harness.power_loss import cut_power, mount_loop_disk, requires_root
 from harness.replica_connection import create_daemons, list_daemon_ids, list_warning_codes, read_replica_status
+from harness.subscribers import grant_client
 
 pytestmark = requires_root
 SECTOR_BYTES = 512
@@ -122,3 +124,28 @@ def test_rollback_of_the_whole_directory_is_detected(create_cluster, mount_disk,
     if is_rebooted:
         member.delete_memory_files()
     check_daemons_survive(cluster)
+
+
+class EpochRegression(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=EpochRegression, reason="relays get an epoch before their member has synced it")
+def test_relay_offers_no_older_epoch_after_a_power_loss(create_cluster, mount_disk):
+    cluster = create_cluster(member_count=3, start=False)
+    member = cluster.members[2]
+    disk = mount_disk(member.data_directory)
+    cluster.start()
+    credentials = grant_client(cluster, "vm")
+    cluster.wait_for_convergence()
+    addresses = [("127.0.0.1", member.subscriber_port)]
+    disk.stall_writes()
+    epoch = create_daemons(cluster, [0])["epoch"]
+    with Subscriber(cluster.client_config_file, credentials, addresses=addresses) as subscriber:
+        subscriber.wait_for_epoch(epoch)
+    cut_power(cluster.members, [disk])
+    member.start()
+    with Subscriber(cluster.client_config_file, credentials, addresses=addresses) as subscriber:
+        subscriber.wait_for_epoch(1)
+        if subscriber.state.epoch < epoch:
+            raise EpochRegression(f"epoch {subscriber.state.epoch} follows epoch {epoch}")
