@@ -17,6 +17,10 @@ Taking the highest version was rejected for clients: a later assignment in one h
 other had withdrawn, so such a client is revoked and named. The fences no longer depend on epoch numbers, which had also
 hidden a fence in the backup's unsealed epoch; that case was found by reading and has no test of its own.
 
+A cache of another branch replaces the source's records without revoking them, so the restore also records which commands
+it replaced (`test_restore_with_the_cache_of_another_branch_revokes_nothing_in_the_next`). That needs a store of the cache's
+history. Without one, nothing shows whether the cache ever had such a record, and its absence counts as a revocation.
+
 **Cost.** One system record for each restore, and one for each credential that a restore copies. A credential that one
 history revoked and a parallel one created again stays revoked. Restores by release 0.4 or earlier recorded no inputs,
 so a repetition needs the original backup.

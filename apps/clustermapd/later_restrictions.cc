@@ -72,7 +72,8 @@ struct State : SurvivingRecords {
   }
   // Whether the published records had the writes of the command `version`.
   bool had_published_version(uint64_t version) const {
-    return contains_index(lineage.ranges, version) || contains_index(lineage.inputs.cached, version);
+    return (contains_index(lineage.ranges, version) && !contains_index(lineage.inputs.replaced, version)) ||
+           contains_index(lineage.inputs.cached, version);
   }
 
   Lineage lineage;
@@ -248,6 +249,13 @@ class RestrictionFinder {
 
  private:
   void add_input(const State& state) {
+    if (!continues_source_ && contains_index(state.lineage.ranges, cache_range_->second)) {
+      const uint64_t shared_index = state.find_last_shared_index(source_);
+      for (const auto& [first, last] : source_.lineage.ranges) {
+        // 0 means that the point of divergence is unknown.
+        if (shared_index != 0 && last > shared_index) inputs_.replaced.emplace(std::max(first, shared_index + 1), last);
+      }
+    }
     const Lineage lineage = read_lineage(state.records, state.command_index);
     for (const IndexRanges& ranges : {lineage.ranges, lineage.inputs.cached, lineage.inputs.surviving})
       inputs_.surviving.insert(ranges.begin(), ranges.end());
@@ -278,6 +286,8 @@ class RestrictionFinder {
   bool had_source_credential(const State& survivor, const Subject& subject, const Credential& credential) const {
     if (credential.records.empty()) return false;
     const uint64_t version = credential.version == 0 ? uint64_t{source_.command_index} : credential.version;
+    if (subject.is_published && contains_index(survivor.lineage.inputs.replaced, version))
+      return had_version(survivor, subject, version);
     if (version <= survivor.find_last_shared_index(source_)) return true;
     // With a slow clock, another branch may have used the source's indexes for other commands.
     if (contains_index(source_.lineage.ranges, version)) {

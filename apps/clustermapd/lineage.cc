@@ -53,7 +53,10 @@ bool contains_index(const IndexRanges& ranges, uint64_t command_index) {
 }
 
 std::string encode_restore_inputs(uint64_t first_index, const RestoreInputs& inputs) {
-  return nlohmann::json{{"first_index", first_index}, {"cached", inputs.cached}, {"surviving", inputs.surviving}}
+  return nlohmann::json{{"first_index", first_index},
+                        {"cached", inputs.cached},
+                        {"replaced", inputs.replaced},
+                        {"surviving", inputs.surviving}}
       .dump();
 }
 
@@ -73,6 +76,7 @@ Lineage read_lineage(const RecordSet& records, uint64_t command_index) {
     const auto inputs = nlohmann::json::parse(*text);
     first_index = inputs.at("first_index").get<uint64_t>();
     lineage.inputs.cached.merge(inputs.at("cached").get<IndexRanges>());
+    lineage.inputs.replaced.merge(inputs.at("replaced").get<IndexRanges>());
     lineage.inputs.surviving.merge(inputs.at("surviving").get<IndexRanges>());
   });
   end_history(command_index, find_oldest_member_version(records).value_or(command_index));

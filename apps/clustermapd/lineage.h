@@ -18,6 +18,7 @@ bool contains_index(const IndexRanges& ranges, uint64_t command_index);
 // What restores have read beside their sources.
 struct RestoreInputs {
   IndexRanges cached;     // The published records were those of a cache that had these commands.
+  IndexRanges replaced;   // That cache was of another branch, and lacked these commands of the source.
   IndexRanges surviving;  // Surviving stores had these commands, so their fences were taken over.
 };
 

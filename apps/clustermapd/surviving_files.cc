@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/revocation.h"
 #include "replica/history_keys.h"
 #include "replica/server/recorded_tokens.h"
 #include "replica/server/revocations.h"
@@ -49,23 +50,33 @@ void SurvivingFiles::add_directory(const fs::path& directory) {
   const size_t earlier_store_count = stores_.size();
   add_stores(directory / "data");
   if (const auto observation = replica::read_counter_observation(directory)) observations_.push_back(*observation);
-  revocations_.MergeFrom(replica::read_recorded_revocations(directory).writes());
+  const auto stores = std::span(stores_).subspan(earlier_store_count);
+  const bool has_unrelated_store =
+      !stores.empty() && stores.front().path.filename() == "store" && !is_related(stores.front());
+  const bool is_unrelated = !try_add_token_file(directory, stores) || has_unrelated_store;
+  // The names of members and relays are those of another cluster, but a denied key is denied everywhere.
+  const pb::WriteSet revocations = replica::read_recorded_revocations(directory);
+  for (const pb::Write& write : revocations.writes()) {
+    if (!is_unrelated || is_key_sha256(write.key().substr(kRevocationPrefix.size()))) *revocations_.Add() = write;
+  }
+}
 
+bool SurvivingFiles::try_add_token_file(const fs::path& directory, std::span<const StoreSummary> stores) {
   auto [command_index, records] = replica::read_recorded_tokens(directory);
-  if (command_index == 0) return;
+  if (command_index == 0) return true;
   // Without a bootstrap id, only the store beside the file can tell. A member replaces a file with a lower index.
   const auto may_have_written_file = [&, command_index = command_index](const StoreSummary& store) {
     return !is_related(store) && store.counters.command_index >= command_index &&
            !store.records.find_record(replica::kBootstrapIdKey);
   };
   if (!has_source_bootstrap_id(records) ||
-      (!records.find_record(replica::kBootstrapIdKey) &&
-       std::ranges::any_of(std::span(stores_).subspan(earlier_store_count), may_have_written_file))) {
+      (!records.find_record(replica::kBootstrapIdKey) && std::ranges::any_of(stores, may_have_written_file))) {
     warnings_.push_back(fmt::format("{} is of another bootstrap than the source, so it revokes nothing",
                                     (directory / "tokens.bin").string()));
-    return;
+    return false;
   }
   token_files_.push_back({std::move(records), command_index, command_index, false});
+  return true;
 }
 
 void SurvivingFiles::add_stores(const fs::path& data_directory) {

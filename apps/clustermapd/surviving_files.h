@@ -28,6 +28,8 @@ class SurvivingFiles {
 
  private:
   void add_stores(const std::filesystem::path& data_directory);
+  // Returns false if the file is of another bootstrap. `stores` are those of `directory`.
+  bool try_add_token_file(const std::filesystem::path& directory, std::span<const replica::StoreSummary> stores);
   bool has_source_bootstrap_id(const RecordSet& records) const;
 
   const replica::MemberRestore& restore_;

@@ -176,6 +176,23 @@ def test_second_restore_with_a_cache_keeps_later_revocations(create_cluster, tmp
     assert list_items(cluster, "clients")[1]["instance_ids"] == ["new"]
 
 
+def test_restore_with_the_cache_of_another_branch_revokes_nothing_in_the_next(create_cluster, tmp_path, grant_client):
+    cluster = create_cluster(member_count=1)
+    grant_client(cluster, "revoked")
+    older_file = save_backup(cluster, tmp_path / "older")
+    grant_client(cluster, "vm")
+    newer_file = save_backup(cluster, tmp_path / "newer")
+    restore_member(cluster, "--file", older_file)
+    cluster.start()
+    cluster.apply_command({"type": "client.revoke", "name": "revoked"})
+    write_cache(cluster, tmp_path / "cache")
+
+    restore_member(cluster, "--file", newer_file, "--cache", tmp_path / "cache")
+    restore_member(cluster, "--file", newer_file)
+    cluster.start()
+    assert list_names(cluster, "clients") == ["vm"]
+
+
 def test_client_from_a_cache_stays_protected_from_other_orchestrators(create_cluster, tmp_path):
     cluster = create_cluster(member_count=1)
     owner_token, other_token = (create_token(cluster, name, "orchestrator") for name in ("owner", "other"))
@@ -261,6 +278,26 @@ def test_directory_of_no_member_of_this_cluster_is_refused(create_cluster, tmp_p
         error = run_backup_command(member, "restore", *arguments, exit_code=1).stderr
         assert str(directory) in error and message in error
     assert not list(member.data_directory.glob("before-restore*"))
+
+
+def test_files_of_another_cluster_remove_no_client_token_or_relay(create_cluster, tmp_path, grant_client):
+    cluster, other = (create_cluster(member_count=1) for _ in range(2))
+    relay = {"type": "relay.add", "name": "edge", "address": "127.0.0.1:1"}
+    cluster.apply_command(relay)
+    grant_client(cluster, "vm")
+    backup_file = save_backup(cluster, tmp_path / "backup")
+    for _ in range(3):
+        other.apply_command(relay)
+        other.apply_command({"type": "relay.remove", "name": "edge"})
+    create_token(other, "marker", "reader")
+    wait_until(lambda: b"marker" in (other.members[0].directory / "tokens.bin").read_bytes(), "the recorded files")
+    directory = copy_member(other.members[0], tmp_path / "other")
+    (directory / "config.toml").unlink()
+
+    assert "another bootstrap" in restore_member(cluster, "--file", backup_file, "--member-dir", directory).stderr
+    cluster.start()
+    assert (list_names(cluster, "clients"), list_names(cluster, "relays")) == (["vm"], ["edge"])
+    assert list_items(cluster, "revocations") == []
 
 
 def test_member_that_missed_a_replacement_restores_the_current_members(create_cluster, tmp_path):
