@@ -9,7 +9,12 @@ request, and the other process read its response. Nothing compared the response'
 covers a fork from C, which runs no `os.register_at_fork` handler. A result of a write or of `get_result` with another
 request id is an invalid response, so the request is retried. Other reads carry no id, and rely on the first part.
 
-**Cost.** One `getpid` for each request.
+That alone left about one child in 1,000 blocked forever. Each attempt ran in a new thread, which takes a global lock of OpenSSL
+as it exits, just when a caller that has its response may fork. Joining the thread would not help, because `join` returns before
+the thread's native destructors run. Attempts now run in threads that never exit.
+A loop of requests and forks blocked 2 of 2,403 children before, and none of 7,804 after.
 
-**Tests.** `test_python_client_responses.py`: `test_forked_children_and_their_parent_get_their_own_responses` and
-`test_response_to_another_request_is_discarded`.
+**Cost.** A process keeps as many idle threads as it has had concurrent attempts.
+
+**Tests.** `test_python_client_responses.py`: `test_forked_children_and_their_parent_get_their_own_responses`,
+`test_thread_of_an_attempt_does_not_exit` and `test_response_to_another_request_is_discarded`.

@@ -2,10 +2,12 @@
 
 import itertools
 import multiprocessing
+import threading
 
 import pytest
 
 from clustermap import Client, NotFoundError, UnavailableError, UnknownOutcomeError
+from clustermap.gateway_connection import Gateway
 from harness.scripted_gateway import serve_responses
 
 COMMAND = {"type": "flag.set", "flag": "noout", "scope": "cluster"}
@@ -49,6 +51,23 @@ def test_forked_children_and_their_parent_get_their_own_responses(create_cluster
         fence_instance("after")
         assert set(parent_sockets) <= set(list_idle_sockets())
         assert len(client.list_blocklist()["items"]) == 6
+
+
+def test_thread_of_an_attempt_does_not_exit(stopped_cluster, monkeypatch):
+    """An exiting thread holds a lock of OpenSSL, which a forked child could never acquire."""
+    threads = set()
+    send_request = Gateway.send_request
+
+    def record_thread(*arguments):
+        threads.add(threading.current_thread())
+        return send_request(*arguments)
+
+    monkeypatch.setattr(Gateway, "send_request", record_thread)
+    with serve_responses(stopped_cluster, lambda *_: CURRENT_PAGE) as address:
+        with Client(stopped_cluster.client_config_file, members=[address]) as client:
+            for _ in range(20):
+                client.list_pools()
+    assert 0 < len(threads) < 20 and all(thread.is_alive() for thread in threads)
 
 
 @pytest.mark.parametrize(

@@ -1,12 +1,12 @@
 """Retries a request across members and classifies its outcome."""
 
+import functools
 import http.client
 import queue
-import threading
 import time
 from typing import Any
 
-from clustermap import errors
+from clustermap import errors, workers
 from clustermap.gateway_connection import PROBE_INTERVAL_S, AttemptError, Gateway, Request
 from clustermap.member_choice import MemberChoice
 
@@ -144,7 +144,7 @@ class Failover:
             self._record_failure(gateway, error)
         else:
             self._open_attempts.add(gateway)
-            threading.Thread(target=send_request, args=(connection,), daemon=True).start()
+            workers.start_task(functools.partial(send_request, connection))
 
     def _record_failure(self, gateway: Gateway, error: AttemptError) -> None:
         self._causes[gateway] = str(error)
