@@ -10,6 +10,7 @@
 #include "module/invariants.h"
 #include "module/preparation.h"
 #include "module/record_formats.h"
+#include "module/token_scope.h"
 
 namespace clustermap::module {
 namespace {
@@ -117,6 +118,13 @@ Status prune_flag(Step& step, std::string_view key) {
   return {};
 }
 
+// Up to release 0.4, token.create did not start the ownership of the clients that already named the token.
+Status register_token_owner(Step& step, std::string_view key) {
+  const auto* token = map::find_decoded<fb::Token>(step.transaction, key);
+  if (token == nullptr || token->role() != fb::Role::Orchestrator) return {};
+  return register_owner(step.transaction, map::to_view(token->name()));
+}
+
 // The first byte of a key selects its section.
 constexpr Pass kPasses[] = {
     // A preparation runs these kPreparedPassCount passes. Their records are most of the map, and add to no total.
@@ -135,6 +143,7 @@ constexpr Pass kPasses[] = {
     {.prefix = kAddedIndexPrefix, .migrate_key = prune_index_entry, .is_needed = has_stale_index_entries},
     {.prefix = kIndexPrefix, .migrate_key = prune_index_entry, .is_needed = has_stale_index_entries},
     {map::kFlagPrefix, prune_flag},
+    {map::kTokenPrefix, register_token_owner},
 };
 constexpr size_t kPreparedPassCount = 4;
 

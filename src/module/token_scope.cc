@@ -9,8 +9,17 @@ using map::to_view;
 
 std::string make_owner_key(std::string_view token_name) { return concatenate_text(map::kOwnerPrefix, token_name); }
 
-bool has_live_owner(const RecordReader& records, const fb::Client& client) {
-  return client.owner() != nullptr && records.find_record(make_owner_key(to_view(client.owner())));
+// The value is a token's name. The record exists only while the client is absent and has fences.
+std::string make_fence_owner_key(std::string_view client_name) {
+  return concatenate_text("s/fence-owner/", client_name);
+}
+
+bool is_live_owner(const RecordReader& records, std::string_view token_name) {
+  return !token_name.empty() && records.find_record(make_owner_key(token_name));
+}
+
+bool has_fences(const Transaction& transaction, std::string_view client_name) {
+  return transaction.seek_key(map::make_instance_blocklist_key(client_name, "")).has_value();
 }
 
 bool is_pool_in_scope(const fb::Token& token, PoolId pool_id) {
@@ -39,12 +48,16 @@ Status check_pools(const RecordReader& records, const fb::Token& token, const fb
   return {};
 }
 
-// Replacing a key would disconnect the host's agent, and let the caller speak for its daemons.
+// Replacing a key would disconnect the host's agent, and let the caller speak for its daemons. The rack selects
+// the relays that may speak for the host.
 Status check_agent_is_new(const RecordReader& records, const JsonValue& fields) {
   const std::string_view host = fields.get_text("host");
   const auto* agent = map::find_decoded<fb::Agent>(records, map::make_agent_key(host));
-  if (agent == nullptr || to_view(agent->public_key()) == fields.get_text("public_key")) return {};
-  return make_error(kForbidden, "host", "host ", host, " has an agent, and replacing its key requires the role admin");
+  if (agent == nullptr) return {};
+  const std::string_view rack = to_view(agent->rack());
+  if (to_view(agent->public_key()) == fields.get_text("public_key") && fields.get_text("rack", rack) == rack) return {};
+  return make_error(kForbidden, "host", "host ", host,
+                    " has an agent, and replacing its key or rack requires the role admin");
 }
 
 }  // namespace
@@ -66,9 +79,15 @@ Status check_token_scope(const RecordReader& records, const Caller& caller, std:
     return make_error(kForbidden, field, "token ", to_view(token.name()), " is limited to the client_prefix ", prefix);
   }
   const auto* client = map::find_decoded<fb::Client>(records, map::make_client_key(name));
-  if (type_name != "blocklist.add" && client != nullptr && !token.has_client_prefix() &&
-      to_view(client->owner()) != to_view(token.name()) && has_live_owner(records, *client)) {
-    return make_error(kForbidden, field, "client ", name, " belongs to the token ", to_view(client->owner()),
+  std::string_view owner;
+  if (client != nullptr) {
+    owner = to_view(client->owner());
+  } else if (type_name == "blocklist.remove") {
+    owner = records.find_record(make_fence_owner_key(name)).value_or("");
+  }
+  if (type_name != "blocklist.add" && !token.has_client_prefix() && owner != to_view(token.name()) &&
+      is_live_owner(records, owner)) {
+    return make_error(kForbidden, field, "client ", name, " belongs to the token ", owner,
                       "; use that token, or one with a client_prefix");
   }
   return check_pools(records, token, client, fields);
@@ -76,11 +95,34 @@ Status check_token_scope(const RecordReader& records, const Caller& caller, std:
 
 Status assign_client_owner(Transaction& transaction, const Caller& caller, const fb::Client* previous,
                            fb::ClientT& client) {
-  if (previous != nullptr) client.owner = to_view(previous->owner());
+  if (previous != nullptr) {
+    client.owner = to_view(previous->owner());
+  } else if (const std::string key = make_fence_owner_key(client.name); transaction.find_record(key)) {
+    transaction.send_write(key, std::nullopt);
+  }
   if (caller.role != Role::kOrchestrator) return {};
-  if (previous != nullptr && (previous->owner() == nullptr || has_live_owner(transaction, *previous))) return {};
+  if (previous != nullptr && (previous->owner() == nullptr || is_live_owner(transaction, client.owner))) return {};
   client.owner = to_view(caller.token->name());
   return register_owner(transaction, client.owner);
+}
+
+void keep_fence_owner(Transaction& transaction, std::string_view client_name) {
+  const auto* client = map::find_decoded<fb::Client>(transaction, map::make_client_key(client_name));
+  if (client == nullptr || to_view(client->owner()).empty() || !has_fences(transaction, client_name)) return;
+  transaction.send_write(make_fence_owner_key(client_name), client->owner()->str());
+}
+
+void assign_fence_owner(Transaction& transaction, const Caller& caller, std::string_view client_name) {
+  if (caller.role != Role::kOrchestrator || transaction.find_record(map::make_client_key(client_name)) ||
+      has_fences(transaction, client_name)) {
+    return;
+  }
+  transaction.send_write(make_fence_owner_key(client_name), caller.token->name()->str());
+}
+
+void release_fence_owner(Transaction& transaction, std::string_view client_name) {
+  const std::string key = make_fence_owner_key(client_name);
+  if (transaction.find_record(key) && !has_fences(transaction, client_name)) transaction.send_write(key, std::nullopt);
 }
 
 Status register_owner(Transaction& transaction, std::string_view name) {

@@ -13,6 +13,15 @@ Status check_token_scope(const RecordReader& records, const Caller& caller, std:
 // Sets the owner of `client`, which `caller` grants. `previous` is null for a new client.
 Status assign_client_owner(Transaction& transaction, const Caller& caller, const fb::Client* previous,
                            fb::ClientT& client);
+
+// The fences of an absent client belong to its last owner, or else to the orchestrator that added the first of them.
+// Call before the client is deleted.
+void keep_fence_owner(Transaction& transaction, std::string_view client_name);
+// Call before `caller` adds a fence of an instance.
+void assign_fence_owner(Transaction& transaction, const Caller& caller, std::string_view client_name);
+// Call after a fence of an instance is deleted.
+void release_fence_owner(Transaction& transaction, std::string_view client_name);
+
 // Starts the ownership of the token `name`.
 Status register_owner(Transaction& transaction, std::string_view name);
 // Ends the ownership of the token `name`.

@@ -81,14 +81,17 @@ Status add_entry(Transaction& transaction, const Command& command) {
     }
   }
   if (!entry.address.empty()) RETURN_IF_ERROR(check_range_safety(transaction, command, entry.address));
+  if (!entry.client.empty()) assign_fence_owner(transaction, command.caller, entry.client);
   return transaction.put_record(key, entry);
 }
 
 Status remove_entry(Transaction& transaction, const Command& command) {
   const std::string key = make_entry_key(command.fields);
-  return delete_existing_record<fb::BlocklistEntry>(
+  RETURN_IF_ERROR(delete_existing_record<fb::BlocklistEntry>(
       transaction, command, key, command.fields.has_member("address") ? "address" : "instance_id", "blocklist entry ",
-      std::string_view(key).substr(map::kBlocklistPrefix.size()));
+      std::string_view(key).substr(map::kBlocklistPrefix.size())));
+  if (command.fields.has_member("client")) release_fence_owner(transaction, command.fields.get_text("client"));
+  return {};
 }
 
 Status expire_entry(Transaction& transaction, const Command& command) {

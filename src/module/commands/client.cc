@@ -79,9 +79,11 @@ Status grant_client(Transaction& transaction, const Command& command) {
     if (command.caller.role == Role::kOrchestrator)
       return make_error(kForbidden, "owner", "changing owner requires the role operator");
     client.owner = owner;
+  }
+  if (command.fields.has_member("owner") && command.caller.role != Role::kOrchestrator) {
     // As after a revocation, an owner without a token restricts nobody.
     const auto register_match = [&](std::string_view, const fb::Token& token) {
-      return map::to_view(token.name()) == owner ? register_owner(transaction, owner) : Status();
+      return map::to_view(token.name()) == client.owner ? register_owner(transaction, client.owner) : Status();
     };
     RETURN_IF_ERROR(visit_decoded<fb::Token>(transaction, map::kTokenPrefix, register_match));
   }
@@ -117,6 +119,7 @@ Status set_client_keys(Transaction& transaction, const Command& command) {
 Status revoke_client(Transaction& transaction, const Command& command) {
   const std::string_view name = command.fields.get_text("name");
   mark_removal(transaction, map::make_client_key(name));
+  keep_fence_owner(transaction, name);
   return delete_existing_record<fb::Client>(transaction, command, map::make_client_key(name), "name", "client ", name);
 }
 

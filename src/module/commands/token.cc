@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <set>
 
 #include "base/encoding.h"
 #include "map/access.h"
@@ -93,11 +94,21 @@ struct Principal {
   bool has_other_admin = false;
 };
 
-// Writes `token` with the command's secret, beside `token_count` others.
-Status add_token(Transaction& transaction, const Command& command, fb::TokenT& token, size_t token_count) {
-  if (token_count >= kMaxTokenCount) {
-    return make_error(kLimitExceeded, "name", "the map already has the maximum of ", kMaxTokenCount, " tokens");
-  }
+// The limit counts names, so the previous secret of a rotation does not count. The local administrator, who has no
+// token, is exempt, because `token recover` is the only way back without an admin token.
+Status check_token_count(const RecordReader& records, const Command& command, size_t record_count) {
+  if (record_count < kMaxTokenCount || command.caller.token == nullptr) return {};
+  std::set<std::string> names;
+  RETURN_IF_ERROR(visit_decoded<fb::Token>(records, map::kTokenPrefix, [&](std::string_view, const fb::Token& token) {
+    names.insert(token.name()->str());
+    return Status();
+  }));
+  if (names.size() < kMaxTokenCount) return {};
+  return make_error(kLimitExceeded, "name", "the map already has the maximum of ", kMaxTokenCount, " tokens");
+}
+
+// Writes `token` with the command's secret.
+Status add_token(Transaction& transaction, const Command& command, fb::TokenT& token) {
   const std::string_view digest = command.fields.get_text("token_sha256");
   const std::string key = map::make_token_key(digest);
   if (transaction.find_record(key))
@@ -107,6 +118,8 @@ Status add_token(Transaction& transaction, const Command& command, fb::TokenT& t
 }
 
 Status create_token(Transaction& transaction, const Command& command) {
+  // `token recover` must work on a full map, because raising the budget needs a token.
+  if (command.caller.token == nullptr) host_declare_priority();
   fb::TokenT token;
   token.name = command.fields.get_text("name");
   token.role = static_cast<fb::Role>(command.fields.get_number("role"));
@@ -117,7 +130,10 @@ Status create_token(Transaction& transaction, const Command& command) {
                       " already exists; token.rotate replaces its secret");
   }
   RETURN_IF_ERROR(check_version(command, 0));
-  return add_token(transaction, command, token, principal.other_token_count);
+  RETURN_IF_ERROR(check_token_count(transaction, command, principal.other_token_count));
+  RETURN_IF_ERROR(add_token(transaction, command, token));
+  // Clients may already name this token as their owner.
+  return token.role == fb::Role::Orchestrator ? register_owner(transaction, token.name) : Status();
 }
 
 Status rotate_token(Transaction& transaction, const Command& command) {
@@ -132,7 +148,7 @@ Status rotate_token(Transaction& transaction, const Command& command) {
                       " has expired, so ttl_seconds is required");
   }
   const bool has_overlap = command.fields.has_member("overlap_seconds");
-  RETURN_IF_ERROR(add_token(transaction, command, token, principal.other_token_count + (has_overlap ? 1 : 0)));
+  RETURN_IF_ERROR(add_token(transaction, command, token));
   for (const auto& [key, other] : principal.tokens) {
     if (!has_overlap || other.token_sha256 != previous.token_sha256) {
       RETURN_IF_ERROR(transaction.delete_record(key));

@@ -64,6 +64,82 @@ TEST_F(TokenScopeTest, OwnershipEndsWithTheTokenAndAClientWithoutOwnerStaysShare
   EXPECT_EQ(grant_client("third", "vm-a"), "forbidden name");
 }
 
+TEST_F(TokenScopeTest, ATokenOwnsTheClientsThatNamedItBeforeItsCreation) {
+  ASSERT_EQ(apply_json({{"type", "client.grant"},
+                        {"name", "vm-a"},
+                        {"public_keys", {make_public_key(1)}},
+                        {"pools", json::object()},
+                        {"owner", "later"}}),
+            "applied");
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_EQ(create_token("later"), "applied");
+    ASSERT_EQ(fence_client("later", "vm-a"), "applied");
+    EXPECT_EQ(fence_client("orchestrator", "vm-a", "blocklist.remove"), "forbidden client");
+    EXPECT_EQ(revoke_client("orchestrator", "vm-a"), "forbidden name");
+    ASSERT_EQ(apply_text(R"({"type": "token.revoke", "name": "later"})"), "applied");
+  }
+}
+
+TEST_F(TokenScopeTest, AFinalizationStartsTheOwnershipThatAnEarlierReleaseOmitted) {
+  ASSERT_EQ(create_token("other"), "applied");
+  ASSERT_EQ(grant_client("other", "vm-a"), "applied");
+  map.records.delete_record("s/owner/other");
+  map.records = *map.migrate_records();
+  EXPECT_EQ(revoke_client("orchestrator", "vm-a"), "forbidden name");
+}
+
+TEST_F(TokenScopeTest, TheFencesOfARevokedClientKeepTheirOwner) {
+  ASSERT_EQ(create_token("other"), "applied");
+  ASSERT_EQ(grant_client("other", "vm-a"), "applied");
+  ASSERT_EQ(fence_client("orchestrator", "vm-a"), "applied");
+  ASSERT_EQ(revoke_client("operator", "vm-a"), "applied");
+  const json short_fence{
+      {"type", "blocklist.add"}, {"client", "vm-a"}, {"instance_id", "1"}, {"ttl_seconds", 1}, {"force", true}};
+  EXPECT_EQ(apply_json(short_fence, "orchestrator"), "forbidden client");
+  EXPECT_EQ(fence_client("orchestrator", "vm-a", "blocklist.remove"), "forbidden client");
+  EXPECT_EQ(fence_client("other", "vm-a", "blocklist.remove"), "applied");
+  EXPECT_FALSE(map.records.find_record("s/fence-owner/vm-a"));
+
+  // A fence that follows the revocation.
+  ASSERT_EQ(fence_client("other", "vm-a"), "applied");
+  EXPECT_EQ(fence_client("orchestrator", "vm-a", "blocklist.remove"), "forbidden client");
+  // The name is free, and its fences go to the next owner.
+  EXPECT_EQ(grant_client("orchestrator", "vm-a"), "applied");
+  EXPECT_FALSE(map.records.find_record("s/fence-owner/vm-a"));
+  EXPECT_EQ(fence_client("other", "vm-a", "blocklist.remove"), "forbidden client");
+}
+
+TEST_F(TokenScopeTest, AnEnrollerCannotChangeTheRackOfAnAgent) {
+  ASSERT_EQ(create_token("installer", {{"role", "enroller"}}), "applied");
+  json command{{"type", "agent.add"}, {"host", "hypervisor"}, {"public_key", make_public_key(1)}, {"rack", "first"}};
+  EXPECT_EQ(apply_json(command, "installer"), "applied");
+  EXPECT_EQ(apply_json(command, "installer"), "applied");
+  for (const char* rack : {"second", ""}) {
+    command["rack"] = rack;
+    EXPECT_EQ(apply_json(command, "installer"), "forbidden host");
+  }
+  command.erase("rack");
+  EXPECT_EQ(apply_json(command, "installer"), "applied");
+}
+
+TEST_F(TokenScopeTest, TheTokenLimitCountsNamesAndExemptsTheLocalAdministrator) {
+  for (size_t count = list_field("/v1/tokens", "name").size(); count < 500; ++count) {
+    const std::string name = fmt::format("token{}", count);
+    ASSERT_EQ(create_token(name.c_str()), "applied") << name;
+    const json rotation{{"type", "token.rotate"},
+                        {"name", name},
+                        {"token_sha256", make_token_hash(name + "-2")},
+                        {"overlap_seconds", 1}};
+    ASSERT_EQ(apply_json(rotation), "applied") << name;
+  }
+  EXPECT_EQ(create_token("excess"), "limit_exceeded name");
+  const json recovery{{"type", "token.create"},
+                      {"name", "recovered"},
+                      {"role", "admin"},
+                      {"token_sha256", make_token_hash("recovered")}};
+  EXPECT_EQ(apply_json(recovery, kLocalPrincipal), "applied");
+}
+
 TEST_F(TokenScopeTest, APrefixLimitsEveryCommandAndOverridesOwnership) {
   ASSERT_EQ(create_token("tenant", {{"client_prefix", "t1-"}}), "applied");
   ASSERT_EQ(create_token("everything", {{"client_prefix", ""}}), "applied");
