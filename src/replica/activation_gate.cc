@@ -107,6 +107,15 @@ std::optional<pb::Command> ActivationGate::make_continuation() {
   return command;
 }
 
+void ActivationGate::mark_command(pb::Command& command) const {
+  preparer_.mark_command(command);
+  if (command.kind() == pb::Command::MAP || command.kind() == pb::Command::CANCEL) return;
+  // Every member has offered the active module, so none that is unreachable runs a release before it.
+  const bool is_own_module_active =
+      context_.sequencer.get_active_module() == context_.members.get_status(context_.member_id).offered_module();
+  command.set_requires_admin_token(!command.credential().empty() && (is_own_module_active || is_one_module_offered()));
+}
+
 void ActivationGate::track_command(const pb::Command& command, CommandIndex index) {
   preparer_.track_command(command, index);
   const bool is_continuation = command.kind() == pb::Command::CONTINUE_MIGRATION;
@@ -128,7 +137,8 @@ void ActivationGate::handle_installation(const Installation& installation) {
     }
     if (result.command_index() != unresolved_index_) continue;
     unresolved_index_ = 0;
-    if (!result.has_error()) continue;
+    // A rejected token says nothing about the map.
+    if (!result.has_error() || result.error().code() == ErrorCode::kForbidden) continue;
     if (unresolved_module_hash_.empty()) {
       spdlog::error("migration_step_rejected reason={}", result.error().message());
       next_continuation_time_ = context_.now + kContinuationRetryInterval;

@@ -26,7 +26,7 @@ class ActivationGate {
   std::optional<pb::Command> make_continuation();
 
   // Call for each command that this leader proposes.
-  void mark_command(pb::Command& command) const { preparer_.mark_command(command); }
+  void mark_command(pb::Command& command) const;
   // Call for each command that enters the log.
   void track_command(const pb::Command& command, CommandIndex index);
   void handle_installation(const Installation& installation);

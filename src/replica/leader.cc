@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/encoding.h"
+#include "base/system_keys.h"
 #include "replica/key_denial.h"
 
 namespace clustermap::replica {
@@ -141,8 +143,10 @@ void Leader::admit_commands(const pb::WriteSet& bootstrap_writes) {
   while (AdmissionQueue::Ticket* ticket = queue_.take_command(context_.now)) {
     std::unique_ptr<OpenCommand> open = std::move(queued_.extract(ticket).mapped());
     pb::Command command = std::move(open->queued_command);
-    // A copy may have faulted while this one waited.
-    if (try_refuse_repetition(command, *open)) {
+    // While this one waited, its token may have been revoked, or a copy may have faulted.
+    const auto error = check_credential(command);
+    if (error) refuse_command(*open, *error);
+    if (error || try_refuse_repetition(command, *open)) {
       queue_.release_command(*open);
       continue;
     }
@@ -317,7 +321,15 @@ bool Leader::is_membership_changing() const {
          context_.sequencer.get_store().get_state().has_membership_change();
 }
 
+std::optional<pb::CommandError> Leader::check_credential(const pb::Command& command) const {
+  if (command.kind() == pb::Command::MAP || command.credential().empty()) return std::nullopt;
+  const std::string key = std::string(kTokenKeyPrefix) + encode_hex(command.credential());
+  if (context_.sequencer.get_store().get_installed_reader().find_record(key)) return std::nullopt;
+  return make_error(ErrorCode::kUnauthorized, "the bearer token has been revoked or rotated");
+}
+
 std::optional<pb::CommandError> Leader::find_reason_to_refuse(const pb::Command& command) const {
+  if (auto error = check_credential(command)) return error;
   if (!pb::Command::Kind_IsValid(command.kind()) || command.kind() == pb::Command::BOOTSTRAP ||
       command.kind() == pb::Command::CONTINUE_MIGRATION) {
     return make_error(ErrorCode::kInvalidArgument,

@@ -82,6 +82,9 @@ class Leader {
   // Returns true if it has refused `command` for the waiters of `open`.
   bool try_refuse_repetition(const pb::Command& command, OpenCommand& open);
   bool is_membership_changing() const;
+  // For a cancellation, which no worker runs, and for a cluster operation during a rolling upgrade, the only check
+  // after the gateway's.
+  std::optional<pb::CommandError> check_credential(const pb::Command& command) const;
   std::optional<pb::CommandError> find_reason_to_refuse(const pb::Command& command) const;
   std::optional<pb::CommandError> check_membership_change(const pb::Command& command) const;
   std::optional<pb::CommandError> check_transfer(const pb::Command& command) const;

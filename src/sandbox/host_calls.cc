@@ -53,7 +53,9 @@ HostCalls::HostCalls(const HostInterface& interface, const RecordView& records, 
       body_(body),
       evidence_(interface.version >= abi::kFirstEvidenceVersion ? std::string_view(invocation.command().evidence())
                                                                 : ""),
-      header_{.command_index = invocation.command_index(),
+      header_{.command_index = operation == abi::Operation::kAdmit || operation == abi::Operation::kPreview
+                                   ? kDryRunCommandIndex
+                                   : invocation.command_index(),
               .epoch = invocation.epoch(),
               .timestamp_ms = invocation.timestamp_ms(),
               .operation = operation,

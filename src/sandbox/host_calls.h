@@ -11,6 +11,10 @@
 
 namespace clustermap::sandbox {
 
+// The version of the records that a dry run writes. Like the index of a real command, it differs from every stored
+// version and from 0, which stands for an absent record.
+inline constexpr uint64_t kDryRunCommandIndex = (uint64_t{1} << 53) - 1;
+
 // Indexed by abi::Stage. These names are part of recorded results.
 inline constexpr std::array kStageNames = {"validate", "dry_run", "apply", "query", "check_map"};
 

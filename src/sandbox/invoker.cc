@@ -2,6 +2,10 @@
 
 #include <fmt/core.h>
 
+#include <boost/algorithm/string/replace.hpp>
+
+#include "map/access.h"
+#include "map/keys.h"
 #include "map/record_codec.h"
 #include "module/evidence.h"
 #include "sandbox/activation.h"
@@ -22,10 +26,13 @@ Outcome make_unknown_kind_result() {
   return make_error_result(Outcome::INVALID, {ErrorCode::kInvalid, "a worker cannot run this kind of command"});
 }
 
-// Liveness has a reserve beyond that of fences and revocations, so that they cannot use it up.
+// Liveness has a reserve beyond that of fences and revocations, so that they cannot use it up. `token recover` has a
+// further one.
 int count_reserves(const pb::Command& command, const Outcome& result) {
   if (command.principal() == kControllerPrincipal) return 2;
-  return result.is_priority() ? 1 : 0;
+  if (!result.is_priority()) return 0;
+  const auto is_token = [](const pb::Write& write) { return write.key().starts_with(map::kTokenPrefix); };
+  return command.principal() == kLocalPrincipal && std::ranges::any_of(result.writes(), is_token) ? 3 : 1;
 }
 
 // For the kinds whose body is a WriteSet. They need no module.
@@ -72,10 +79,32 @@ Outcome write_member(const SpeculativeRecords& records, const pb::Invocation& in
   return result;
 }
 
+// The module checks the token of a map command, and this that of a cluster operation.
+bool has_admin_token(const SpeculativeRecords& records, const pb::Invocation& invocation) {
+  const pb::Command& command = invocation.command();
+  const auto* token =
+      map::decode_record<fb::Token>(records.find_record(map::make_token_key(command.credential())).value_or(""));
+  return token != nullptr && map::to_view(token->name()) == command.principal() && token->role() == fb::Role::Admin &&
+         !map::has_expired(token->expires_at_ms(), invocation.timestamp_ms());
+}
+
+// A preview cannot know the command's index, so it shows the version 0.
+void hide_dry_run_version(Outcome& result) {
+  boost::replace_all(*result.mutable_response(), fmt::format(R"("version":{})", kDryRunCommandIndex), R"("version":0)");
+  if (!result.has_error()) return;
+  boost::replace_all(*result.mutable_error()->mutable_message(), fmt::format("version {}", kDryRunCommandIndex),
+                     "the version of this batch");
+}
+
 }  // namespace
 
 Outcome Invoker::run_invocation(SpeculativeRecords& records, const pb::Invocation& invocation) {
   Outcome result = [&] {
+    if (invocation.command().requires_admin_token() && !has_admin_token(records, invocation)) {
+      return make_error_result(Outcome::FORBIDDEN,
+                               {ErrorCode::kForbidden, fmt::format("the token of {} is revoked or has expired",
+                                                                   invocation.command().principal())});
+    }
     switch (invocation.command().kind()) {
       case pb::Command::MAP:
         return run_active_module(records, invocation);
@@ -134,6 +163,7 @@ Outcome Invoker::run_active_module(const SpeculativeRecords& records, const pb::
   Outcome result = (*module)->run_instance(host);
   const bool is_oversized = operation == abi::Operation::kApply && result.response().size() > kMaxResultResponseBytes;
   if (operation == abi::Operation::kAdmit || is_oversized) result.clear_response();
+  if (operation == abi::Operation::kPreview) hide_dry_run_version(result);
   if (operation == abi::Operation::kAdmit) result.set_published_bytes(host.count_published_bytes());
   if (operation != abi::Operation::kApply) result.set_interface_version(interface.version);
   if (operation == abi::Operation::kQuery || result.verdict() != Outcome::OK) return result;
