@@ -9,7 +9,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Readers and commands each have their own limit, so that no reader can displace a command or a barrier.
+// Readers, commands and barriers each have their own limit, so that none can displace another.
 constexpr ptrdiff_t kMaxReaderQueryCount = 64;
 constexpr ptrdiff_t kMaxCommandQueryCount = 256;
 constexpr auto kTimeout = 10s;
@@ -22,7 +22,8 @@ bool has_priority(const pb::ControllerQuery& query) { return query.needs_evidenc
 void ControllerQueries::start_query(pb::ControllerQuery query, AnswerHandler on_answer) {
   const ptrdiff_t max_count = has_priority(query) ? kMaxCommandQueryCount : kMaxReaderQueryCount;
   const auto has_same_kind = [&](const auto& entry) {
-    return has_priority(entry.second.message.query()) == has_priority(query);
+    const pb::ControllerQuery& other = entry.second.message.query();
+    return other.needs_evidence() == query.needs_evidence() && other.has_peering() == query.has_peering();
   };
   if (std::ranges::count_if(queries_, has_same_kind) >= max_count) {
     return on_answer(Error{ErrorCode::kOverloaded,

@@ -26,6 +26,8 @@ struct Caller {
   std::string credential;  // SHA-256 of the token.
   bool is_admin = false;
   bool is_reader = false;
+
+  bool operator==(const Caller&) const = default;
 };
 
 // One HTTP request and the callback for its response.

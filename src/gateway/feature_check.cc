@@ -34,10 +34,12 @@ class FeatureCollector final : public RelayQueries::Collector {
 
 }  // namespace
 
-void find_feature_gap(RelayQueries& relays, FeatureMask features, const GapHandler& on_done) {
+void find_feature_gap(RelayQueries& relays, const std::string& principal, FeatureMask features,
+                      const GapHandler& on_done) {
   pb::RelayQuery query;
   query.set_required_features(features);
-  const Status status = relays.start_query(query, std::make_unique<FeatureCollector>(relays.get_processes(), on_done));
+  const Status status =
+      relays.start_query(principal, query, std::make_unique<FeatureCollector>(relays.get_processes(), on_done));
   if (!status) on_done(status.error());
 }
 

@@ -35,4 +35,20 @@ void HistoryReader::finish_read(Queues::iterator queue, Response response) {
   queues_.erase(queue);
 }
 
+void HistoryReader::send_lookup(const std::string& principal, pb::ReplicaRequest request,
+                                ReplicaClient::ReplyHandler on_reply) {
+  const auto [queue, is_new] = lookup_queues_.try_emplace(principal);
+  queue->second.push_back({std::move(request), std::move(on_reply)});
+  if (is_new) start_lookup(queue);
+}
+
+void HistoryReader::start_lookup(LookupQueues::iterator queue) {
+  replica_.send_request(std::move(queue->second.front().request), [this, queue](pb::ReplicaEvent& reply) {
+    queue->second.front().on_reply(reply);
+    queue->second.pop_front();
+    if (!queue->second.empty()) return start_lookup(queue);
+    lookup_queues_.erase(queue);
+  });
+}
+
 }  // namespace clustermap::gateway

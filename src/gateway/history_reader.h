@@ -24,8 +24,16 @@ class HistoryReader {
   // empty. After a second request, `render` gets the merge of both replies.
   void serve_read(const ExchangePtr& exchange, std::optional<pb::ReplicaRequest> request, Renderer render,
                   FollowUp make_second_request = {});
+  // Sends a request for one result to the replica. A principal has one of these in progress too, beside its read, so
+  // that the retry of a command does not wait for its watches.
+  void send_lookup(const std::string& principal, pb::ReplicaRequest request, ReplicaClient::ReplyHandler on_reply);
 
  private:
+  struct Lookup {
+    pb::ReplicaRequest request;
+    ReplicaClient::ReplyHandler on_reply;
+  };
+  using LookupQueues = std::map<std::string, std::deque<Lookup>>;
   struct Read {
     ExchangePtr exchange;
     std::optional<pb::ReplicaRequest> request;
@@ -36,10 +44,12 @@ class HistoryReader {
 
   void start_read(Queues::iterator queue, std::optional<pb::ReplicaEvent> first_reply = {});
   void finish_read(Queues::iterator queue, Response response);
+  void start_lookup(LookupQueues::iterator queue);
 
   ReplicaClient& replica_;
   net::BackgroundThread& background_;
-  Queues queues_;  // By principal. The first read of each queue is in progress.
+  Queues queues_;               // By principal. The first read of each queue is in progress.
+  LookupQueues lookup_queues_;  // Likewise.
 };
 
 }  // namespace clustermap::gateway

@@ -11,7 +11,7 @@ namespace clustermap::gateway {
 // takes, such as "vm-17" for a client or "volumes 5" for an override.
 class RecordNamer {
  public:
-  // `records` must outlive it, and give the current names of pools.
+  // `records` must outlive it, and give the names of the pools that exist.
   explicit RecordNamer(const RecordReader& records) : records_(records) {}
 
   // Call it for the values before the first change, and for each change in order. It learns the names of pools.

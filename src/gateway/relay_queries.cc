@@ -11,22 +11,33 @@ using namespace std::chrono_literals;
 
 constexpr Backoff kRepeatBackoff{5ms, 160ms};
 // Each query makes every relay send its sessions through the replicas.
-constexpr size_t kMaxQueryCount = 64;
+constexpr size_t kMaxQueryCount = 128;
+constexpr ptrdiff_t kMaxPrincipalQueryCount = 64;
+// A principal may have this many beyond kMaxQueryCount, so that several others together cannot stop its barriers.
+constexpr ptrdiff_t kReservedQueryCount = 2;
 
 RelayQueries::RelayQueries(net::EventLoop& loop, ReplicaClient& replica)
     : loop_(loop), replica_(replica), poll_timer_(loop) {
   poll_timer_.start_periodic(1s, [this] { poll_metrics(); });
 }
 
-bool RelayQueries::can_start_query() const { return queries_.size() < kMaxQueryCount; }
+bool RelayQueries::can_start_query(const std::string& principal) const {
+  const ptrdiff_t count =
+      std::ranges::count_if(queries_, [&](const auto& entry) { return entry.second.principal == principal; });
+  return count < (queries_.size() < kMaxQueryCount ? kMaxPrincipalQueryCount : kReservedQueryCount);
+}
 
-Status RelayQueries::start_query(pb::RelayQuery query, std::unique_ptr<Collector> collector) {
-  if (!can_start_query()) {
-    return Error{ErrorCode::kOverloaded,
-                 fmt::format("{} barrier and session requests are already in progress", kMaxQueryCount)};
+Status RelayQueries::start_query(const std::string& principal, pb::RelayQuery query,
+                                 std::unique_ptr<Collector> collector) {
+  if (!can_start_query(principal)) {
+    return Error{
+        ErrorCode::kOverloaded,
+        fmt::format("the barrier and session requests in progress have reached {} for this principal or {} in total",
+                    kMaxPrincipalQueryCount, kMaxQueryCount)};
   }
   query.set_query_id(next_query_id_++);
   Query& entry = queries_.try_emplace(query.query_id(), loop_).first->second;
+  entry.principal = principal;
   entry.message = std::move(query);
   entry.collector = std::move(collector);
   repeat_query(entry, kRepeatBackoff.initial);

@@ -27,9 +27,9 @@ class RelayQueries {
 
   RelayQueries(net::EventLoop& loop, ReplicaClient& replica);
 
-  // Returns `overloaded` if too many queries are in progress.
-  Status start_query(pb::RelayQuery query, std::unique_ptr<Collector> collector);
-  bool can_start_query() const;
+  // Returns `overloaded` if too many queries are in progress. Those of others cannot take all slots of `principal`.
+  Status start_query(const std::string& principal, pb::RelayQuery query, std::unique_ptr<Collector> collector);
+  bool can_start_query(const std::string& principal) const;
   void handle_answer(const pb::RoutedMessage::Address& source, const pb::RelayAnswer& answer);
 
   // The processes that answered a recent poll.
@@ -46,6 +46,7 @@ class RelayQueries {
   struct Query {
     explicit Query(net::EventLoop& loop) : timer(loop) {}
 
+    std::string principal;
     pb::RelayQuery message;
     std::unique_ptr<Collector> collector;
     net::Timer timer;

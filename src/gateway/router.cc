@@ -94,9 +94,26 @@ void count_open_request(Services& services, Exchange& exchange, const Route& rou
   };
 }
 
+// A request may wait for a minute, and then read what was committed after the withdrawal of its token. The outcome of a
+// command is always sent: its token was checked at apply, and it may have withdrawn that token itself.
+void authenticate_again_on_response(const Services& services, Exchange& exchange) {
+  if (exchange.caller.principal.empty()) return;
+  exchange.send_response = [&services, &exchange,
+                            send_response = std::move(exchange.send_response)](Response response) {
+    const bool has_data = response.status == 200 || response.status == 409 || response.status == 504;
+    if (has_data && !response.is_outcome && find_caller(services.replica, exchange.authorization) != exchange.caller) {
+      response = make_error_response(
+          exchange,
+          {ErrorCode::kUnauthorized, "the bearer token was revoked or rotated, or expired, during the request"});
+    }
+    send_response(std::move(response));
+  };
+}
+
 void call_handler(Services& services, const ExchangePtr& exchange, const Route& route) {
   try {
     count_open_request(services, *exchange, route);
+    authenticate_again_on_response(services, *exchange);
     if (!exchange->is_write()) check_consistency(services, *exchange);
     route.handler(services, exchange);
   } catch (const Error& error) {

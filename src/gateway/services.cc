@@ -35,11 +35,13 @@ ReplicaClient::Handlers make_replica_handlers(Services& services) {
   ReplicaClient::Handlers handlers;
   handlers.on_snapshot = [&services] {
     services.daemon_processes.handle_snapshot(services.replica.get_state(), os::BootClock::now());
+    services.pool_history.handle_snapshot();
     services.workers.reload_records();
     services.epoch_waiters.notify_waiters(services.replica.get_state().epoch);
   };
   handlers.on_update = [&services](const pb::StateUpdate& update) {
     services.daemon_processes.handle_delta(services.replica.get_state(), update.delta(), os::BootClock::now());
+    services.pool_history.handle_delta(update.delta());
     services.workers.refresh_records();
     services.epoch_waiters.notify_waiters(services.replica.get_state().epoch);
   };
@@ -82,7 +84,8 @@ Services::Services(net::EventLoop& event_loop, const NodeConfig& node_config, st
       epoch_waiters(loop),
       instances(config.file.parent_path() / "instances.table"),
       background(loop),
-      planner(loop),
+      planner(loop, {}),
+      pool_history(replica),
       history(replica, background),
       server(loop, tls, net::get_https_endpoint(config.listen), settings, make_http_handlers(*this)) {}
 

@@ -9,6 +9,8 @@
 #include "gateway/http_server.h"
 #include "gateway/instance_table.h"
 #include "gateway/metrics.h"
+#include "gateway/planner.h"
+#include "gateway/pool_history.h"
 #include "gateway/relay_queries.h"
 #include "gateway/submitter.h"
 
@@ -43,8 +45,8 @@ struct Services {
   TokenBucket authentication_log_bucket{1, 10};
   uint64_t unlogged_authentication_count = 0;
   net::BackgroundThread background;
-  net::BackgroundThread planner;  // A plan would delay barriers on the other thread.
-  size_t plan_count = 0;
+  Planner planner;
+  PoolHistory pool_history;
   HistoryReader history;
   std::unordered_map<std::string, size_t> open_request_counts;  // By principal; never 0.
   HttpServer server;

@@ -1,12 +1,12 @@
 """`refused` and `rejected` are never the answer for a command that is, or may yet be, applied."""
 
 import contextlib
-import http.client
 import json
 
 import pytest
 
 from harness import wait_until
+from harness.open_requests import open_connection
 from harness.replica_connection import ReplicaConnection, make_daemon_command, make_local_command
 
 UPLOAD_COUNT = 72
@@ -34,8 +34,7 @@ def test_cancellation_binds_request_id_after_stale_evidence(cluster):
 @contextlib.contextmanager
 def start_upload(member, body_size):
     """Sends all but the last byte of a request."""
-    connection = http.client.HTTPSConnection("127.0.0.1", member.https_port, context=member.cluster.tls_context)
-    with contextlib.closing(connection):
+    with contextlib.closing(open_connection(member)) as connection:
         connection.putrequest("POST", "/v1/commands")
         connection.putheader("Authorization", f"Bearer {member.cluster.admin_token}")
         connection.putheader("Content-Length", str(body_size))

@@ -21,8 +21,10 @@ void continue_search(Services& services, TimeSearch search) {
   pb::ReplicaRequest request;
   request.mutable_list_results()->set_first_command_index(middle);
   request.mutable_list_results()->set_limit(1);
-  services.replica.send_request(
-      std::move(request), [&services, middle, search = std::move(search)](const pb::ReplicaEvent& reply) mutable {
+  const std::string principal = search.exchange->caller.principal;
+  services.history.send_lookup(
+      principal, std::move(request),
+      [&services, middle, search = std::move(search)](const pb::ReplicaEvent& reply) mutable {
         if (reply.has_error())
           return search.exchange->send_response(make_error_response(*search.exchange, 503, reply.error()));
         const auto& results = reply.results().results();

@@ -11,7 +11,6 @@
 namespace clustermap::gateway {
 namespace {
 
-constexpr size_t kMaxPlanCount = 4;
 constexpr uint64_t kDefaultStepPercent = 5;
 
 Json describe_movement(std::span<const balancer::PoolMovement> pools) {
@@ -66,23 +65,20 @@ Json describe_plan(const balancer::BalancePlan& plan) {
 void serve_plan(Services& services, const ExchangePtr& exchange, const auto& make_plan) {
   const uint64_t step_percent =
       find_integer(exchange->parameters, "step_percent", 1, 100).value_or(kDefaultStepPercent);
-  if (services.plan_count >= kMaxPlanCount) {
-    throw Error{ErrorCode::kOverloaded, std::to_string(kMaxPlanCount) + " plans are already in progress"};
-  }
-  ++services.plan_count;
   const EpochState& state = services.replica.get_state();
-  services.planner.run_task(
-      [records = state.records, fields = describe_state(state, exchange->is_stale), step_percent,
-       make_plan]() mutable -> Result<Response> {
+  const Status status = services.planner.add_plan(
+      exchange->caller.principal, state.records,
+      [fields = describe_state(state, exchange->is_stale), step_percent,
+       make_plan](const RecordReader& records) mutable -> Result<Response> {
         const auto plan = make_plan(records, static_cast<double>(step_percent) / 100);
         if (!plan) return plan.error();
         fields.update(describe_plan(*plan));
         return make_json_response(fields);
       },
-      [&services, exchange](Result<Response> response) {
-        --services.plan_count;
+      [exchange](Result<Response> response) {
         response ? exchange->send_response(*std::move(response)) : send_error(*exchange, response.error());
       });
+  if (!status) send_error(*exchange, status.error());
 }
 
 }  // namespace

@@ -105,8 +105,8 @@ void start_barrier(Services& services, const ExchangePtr& exchange, EpochNumber 
                    std::chrono::milliseconds timeout) {
   pb::RelayQuery query;
   query.set_barrier_epoch(epoch);
-  const Status status =
-      services.relays.start_query(query, std::make_unique<BarrierCollector>(services, exchange, epoch, timeout));
+  const Status status = services.relays.start_query(
+      exchange->caller.principal, query, std::make_unique<BarrierCollector>(services, exchange, epoch, timeout));
   if (!status) send_error(*exchange, status.error());
 }
 

@@ -106,7 +106,7 @@ class AdmissionDriver : public std::enable_shared_from_this<AdmissionDriver> {
   }
 
   void perform_effect(CommandAdmission::FindFeatureGap& effect) {
-    find_feature_gap(services_.relays, effect.features,
+    find_feature_gap(services_.relays, exchange_->caller.principal, effect.features,
                      [this, owner = shared_from_this()](const Result<std::string>& gap) {
                        dispatch_effect(admission_.handle_feature_gap(gap));
                      });
@@ -135,8 +135,8 @@ class AdmissionDriver : public std::enable_shared_from_this<AdmissionDriver> {
 
   void perform_effect(CommandAdmission::FindResult&) {
     const auto request_result = [this, owner = shared_from_this()](bool /*is_current*/) {
-      services_.replica.send_request(
-          make_result_request(exchange_->caller.principal, exchange_->request_id),
+      services_.history.send_lookup(
+          exchange_->caller.principal, make_result_request(exchange_->caller.principal, exchange_->request_id),
           [this, owner](const pb::ReplicaEvent& reply) {
             const auto& results = reply.results().results();
             dispatch_effect(admission_.handle_recorded_result(results.empty() ? nullptr : &results.Get(0)));

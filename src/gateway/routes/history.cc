@@ -19,6 +19,7 @@ struct EpochQuery {
   uint32_t limit = 1;
   std::set<std::string, std::less<>> kinds{};  // Empty means all.
   std::string name{};                          // Empty means all.
+  bool has_current_pool_names = false;         // Otherwise each pool has the name that it had in the epoch.
   net::Clock::time_point deadline{};           // Of the wait for the first matching epoch.
 
   bool has_filter() const { return !kinds.empty() || !name.empty(); }
@@ -34,9 +35,12 @@ void write_guarded(std::string_view key, std::optional<std::string_view> value, 
 // without a tree.
 class EpochWriter {
  public:
-  // `records` supplies pool names.
-  EpochWriter(const RecordSet& records, const EpochQuery& query, const pb::HistoryPage& page)
-      : records_(records), query_(query), namer_(records) {
+  EpochWriter(const RecordReader& current_records, PastPools& pools, const EpochQuery& query,
+              const pb::HistoryPage& page)
+      : pools_(pools),
+        records_(query.has_current_pool_names ? current_records : pools),
+        query_(query),
+        namer_(records_) {
     for (const std::string& section : page.previous_records()) {
       pb::WriteSet write_set;
       if (!write_set.ParseFromString(section)) continue;
@@ -51,14 +55,17 @@ class EpochWriter {
     std::string text = fmt::format(R"({{"epoch":{},"hash":"{}","parent_hash":"{}","change_count":{})", delta.epoch(),
                                    encode_hex(delta.hash()), encode_hex(delta.parent_hash()), delta.writes_size());
     if (query_.detail == Detail::kSummary) return text + '}';
+    pools_.enter_epoch(delta);
     map::JsonWriter writer;
     writer.begin_array();
     for (const pb::Write& write : delta.writes()) {
       namer_.observe_write(write);
       const auto previous = previous_values_.find(write.key());
       const bool has_previous = query_.detail == Detail::kPreviousItems && previous != previous_values_.end();
-      if (const std::string name = namer_.format_name(write.key()); matches_filter(write.key(), name)) {
-        write_change(writer, write, name, has_previous ? &previous->second : nullptr);
+      if (matches_kinds(write.key())) {
+        const std::string name = namer_.format_name(write.key());
+        if (matches_name(write.key(), name))
+          write_change(writer, write, name, has_previous ? &previous->second : nullptr);
       }
       if (has_previous) previous->second = get_written_value(write);
     }
@@ -68,11 +75,15 @@ class EpochWriter {
   }
 
  private:
-  // The filter's name selects the records whose names start with those words.
-  bool matches_filter(std::string_view key, std::string_view name) const {
+  bool matches_kinds(std::string_view key) const {
     const map::ItemType* type = map::find_item_type(key);
-    if (!query_.kinds.empty() && (type == nullptr || !query_.kinds.contains(type->kind))) return false;
-    return query_.name.empty() || name == query_.name || name.starts_with(query_.name + ' ');
+    return query_.kinds.empty() || (type != nullptr && query_.kinds.contains(type->kind));
+  }
+
+  // The filter's name selects the records whose names start with those words, and the rename of a pool by both names.
+  bool matches_name(std::string_view key, std::string_view name) const {
+    return query_.name.empty() || name == query_.name || name.starts_with(query_.name + ' ') ||
+           (key.starts_with(map::kPoolPrefix) && pools_.find_replaced_name(key) == query_.name);
   }
 
   void write_change(map::JsonWriter& writer, const pb::Write& write, std::string_view name,
@@ -90,7 +101,8 @@ class EpochWriter {
     writer.end_object();
   }
 
-  const RecordSet& records_;
+  PastPools& pools_;
+  const RecordReader& records_;  // Supplies pool names.
   const EpochQuery& query_;
   RecordNamer namer_;
   // By key, before the next epoch. Nullopt means that the record did not exist.
@@ -116,11 +128,12 @@ std::optional<pb::ReplicaRequest> make_rewind_request(EpochNumber first_epoch, c
 
 // Sets `resume_epoch` to the next epoch if the page has no item.
 Response render_epochs(const EpochState& state, bool is_stale, EpochNumber first_epoch, const EpochQuery& query,
-                       const std::shared_ptr<std::optional<EpochNumber>>& resume_epoch, const pb::ReplicaEvent& reply) {
+                       const std::shared_ptr<std::optional<EpochNumber>>& resume_epoch, PastPools& pools,
+                       const pb::ReplicaEvent& reply) {
   const EpochNumber oldest_epoch = reply.epochs().oldest_epoch();
   if (first_epoch < oldest_epoch) return make_trimmed_response(first_epoch, oldest_epoch);
   std::vector<std::string> items;
-  EpochWriter writer(state.records, query, reply.epochs());
+  EpochWriter writer(state.records, pools, query, reply.epochs());
   uint64_t count = 0;
   for (const pb::EpochDelta& delta : reply.epochs().deltas()) {
     // The next page starts where the previous values end.
@@ -128,10 +141,33 @@ Response render_epochs(const EpochState& state, bool is_stale, EpochNumber first
     if (auto item = writer.describe_epoch(delta)) items.push_back(std::move(*item));
     ++count;
   }
-  if (items.empty() && count > 0) *resume_epoch = first_epoch + count;
+  if (items.empty() && count > 0 && !pools.is_incomplete()) *resume_epoch = first_epoch + count;
   return merge_json_response(describe_state(state, is_stale),
                              fmt::format(R"({{"items":[{}],"next_cursor":"{}","oldest_epoch":{}}})",
                                          fmt::join(items, ","), first_epoch + count, oldest_epoch));
+}
+
+using EpochRenderer = std::function<Response(const EpochState&, PastPools&, const pb::ReplicaEvent&)>;
+
+// Passes what `render` makes of the epochs from `first_epoch` on to `on_response`. Reads them again if their names
+// depend on renames of pools that are not known yet.
+void read_epochs(Services& services, const ExchangePtr& exchange, const EpochQuery& query, EpochNumber first_epoch,
+                 const EpochRenderer& render, const std::function<void(Response)>& on_response) {
+  const std::shared_ptr<PastPools> pools = services.pool_history.make_past_pools();
+  const auto page_exchange = std::make_shared<Exchange>(*exchange);
+  page_exchange->send_response = [=, &services](Response response) {
+    if (!pools->is_incomplete()) return on_response(std::move(response));
+    services.pool_history.extend_to_epoch(first_epoch, [=, &services](const Status& status) {
+      if (!status) return send_error(*exchange, status.error());
+      read_epochs(services, exchange, query, first_epoch, render, on_response);
+    });
+  };
+  services.history.serve_read(
+      page_exchange, make_epochs_request(first_epoch, query.limit),
+      [render, pools, state = services.replica.get_state()](const pb::ReplicaEvent& reply) {
+        return render(state, *pools, reply);
+      },
+      std::bind_front(make_rewind_request, first_epoch, query));
 }
 
 void wait_for_epochs(Services& services, const ExchangePtr& exchange, const EpochQuery& query, EpochNumber first_epoch);
@@ -139,16 +175,17 @@ void wait_for_epochs(Services& services, const ExchangePtr& exchange, const Epoc
 void send_epochs(Services& services, const ExchangePtr& exchange, const EpochQuery& query, EpochNumber first_epoch) {
   // Quorum may have been lost during a long poll.
   const bool is_stale = exchange->is_stale || services.replica.is_stale();
+  if (is_stale && exchange->parameters.contains("consistency")) return send_error(*exchange, make_no_quorum_error());
   const auto resume_epoch = std::make_shared<std::optional<EpochNumber>>();
-  const auto page_exchange = std::make_shared<Exchange>(*exchange);
-  page_exchange->send_response = [&services, exchange, query, resume_epoch](Response response) {
-    if (!*resume_epoch || net::Clock::now() >= query.deadline) return exchange->send_response(std::move(response));
-    wait_for_epochs(services, exchange, query, **resume_epoch);
-  };
-  services.history.serve_read(
-      page_exchange, make_epochs_request(first_epoch, query.limit),
-      std::bind_front(render_epochs, services.replica.get_state(), is_stale, first_epoch, query, resume_epoch),
-      std::bind_front(make_rewind_request, first_epoch, query));
+  read_epochs(
+      services, exchange, query, first_epoch,
+      [=](const EpochState& state, PastPools& pools, const pb::ReplicaEvent& reply) {
+        return render_epochs(state, is_stale, first_epoch, query, resume_epoch, pools, reply);
+      },
+      [&services, exchange, query, resume_epoch](Response response) {
+        if (!*resume_epoch || net::Clock::now() >= query.deadline) return exchange->send_response(std::move(response));
+        wait_for_epochs(services, exchange, query, **resume_epoch);
+      });
 }
 
 void wait_for_epochs(Services& services, const ExchangePtr& exchange, const EpochQuery& query,
@@ -174,6 +211,13 @@ EpochQuery parse_epoch_query(Parameters& parameters) {
   }
   if (!get_boolean(parameters, "changes") && !query.has_filter()) query.detail = Detail::kSummary;
   if (get_boolean(parameters, "previous_items")) query.detail = Detail::kPreviousItems;
+  // `clustermapctl undo` writes previous items back, which must reach the same pools.
+  const bool is_restorable = query.detail == Detail::kPreviousItems && !query.has_filter();
+  const std::string& pool_names =
+      parameters.try_emplace("pool_names", is_restorable ? "current" : "epoch").first->second;
+  if (pool_names != "current" && pool_names != "epoch")
+    throw_invalid_parameter("pool_names", "must be 'epoch' or 'current'");
+  query.has_current_pool_names = pool_names == "current";
   return query;
 }
 
@@ -206,8 +250,8 @@ pb::ReplicaRequest make_result_request(const std::string& principal, const std::
 }
 
 void handle_get_result(Services& services, const ExchangePtr& exchange) {
-  services.replica.send_request(
-      make_result_request(exchange->caller.principal, exchange->path_argument),
+  services.history.send_lookup(
+      exchange->caller.principal, make_result_request(exchange->caller.principal, exchange->path_argument),
       [exchange](const pb::ReplicaEvent& reply) {
         if (reply.has_error()) return exchange->send_response(make_error_response(*exchange, 503, reply.error()));
         if (!reply.results().results().empty())
@@ -223,20 +267,20 @@ void handle_get_result(Services& services, const ExchangePtr& exchange) {
 
 void handle_get_epoch(Services& services, const ExchangePtr& exchange) {
   const EpochNumber epoch = parse_integer("epoch", exchange->path_argument, 1);
-  services.history.serve_read(
-      exchange, make_epochs_request(epoch, 1),
-      [epoch, state = services.replica.get_state(), is_stale = exchange->is_stale](const pb::ReplicaEvent& reply) {
+  read_epochs(
+      services, exchange, EpochQuery(), epoch,
+      [epoch, is_stale = exchange->is_stale](const EpochState& state, PastPools& pools, const pb::ReplicaEvent& reply) {
         if (epoch < reply.epochs().oldest_epoch()) return make_trimmed_response(epoch, reply.epochs().oldest_epoch());
-        if (reply.epochs().deltas().empty()) {
+        if (reply.epochs().deltas().empty() || epoch > state.epoch) {
           return make_error_response(
               {}, {ErrorCode::kNotFound,
                    fmt::format("epoch {} does not exist yet; this member has epoch {}", epoch, state.epoch)});
         }
         const EpochQuery query;
-        EpochWriter writer(state.records, query, reply.epochs());
+        EpochWriter writer(state.records, pools, query, reply.epochs());
         return merge_json_response({{"stale", is_stale}}, *writer.describe_epoch(reply.epochs().deltas(0)));
       },
-      std::bind_front(make_rewind_request, epoch, EpochQuery()));
+      exchange->send_response);
 }
 
 void handle_list_epochs(Services& services, const ExchangePtr& exchange) {

@@ -53,7 +53,8 @@ class AgentCollector final : public RelayQueries::Collector {
   std::map<std::string, Json*> pending_items_;  // By host.
 };
 
-void add_agent_statuses(Services& services, const AgentCollector::ResponseHandler& send_response, Response response) {
+void add_agent_statuses(Services& services, const std::string& principal,
+                        const AgentCollector::ResponseHandler& send_response, Response response) {
   if (response.status != 200) return send_response(std::move(response));
   Json page = Json::parse(response.body);
   if (page["items"].empty()) return send_response(std::move(response));
@@ -61,19 +62,20 @@ void add_agent_statuses(Services& services, const AgentCollector::ResponseHandle
   query.mutable_agents()->set_query_id(uint64_t{std::random_device()()} << 32 | std::random_device()());
   query.mutable_agents()->set_first_host(page["items"].front()["host"].get<std::string>());
   query.mutable_agents()->set_last_host(page["items"].back()["host"].get<std::string>());
-  if (!services.relays.can_start_query()) {
+  if (!services.relays.can_start_query(principal)) {
     AgentCollector(std::move(page), send_response, "unknown").check_completion(kAgentQueryTimeout);
     return;
   }
   const std::string_view absent_state = services.relays.can_list_every_agent() ? "disconnected" : "unknown";
   std::ignore = services.relays.start_query(
-      std::move(query), std::make_unique<AgentCollector>(std::move(page), send_response, absent_state));
+      principal, std::move(query), std::make_unique<AgentCollector>(std::move(page), send_response, absent_state));
 }
 
 }  // namespace
 
 void handle_list_agents(Services& services, const ExchangePtr& exchange) {
-  exchange->send_response = std::bind_front(add_agent_statuses, std::ref(services), std::move(exchange->send_response));
+  exchange->send_response = std::bind_front(add_agent_statuses, std::ref(services), exchange->caller.principal,
+                                            std::move(exchange->send_response));
   handle_query(services, exchange);
 }
 

@@ -18,7 +18,7 @@ std::vector<Route> make_routes() {
       {"GET /v1/epochs",
        kToken,
        handle_list_epochs,
-       {"since", "cursor", "limit", "changes", "previous_items", "wait_ms", "kind", "name"}},
+       {"since", "cursor", "limit", "changes", "previous_items", "wait_ms", "kind", "name", "pool_names"}},
       {"GET /v1/epochs/{epoch}", kToken, handle_get_epoch},
       {"GET /v1/faults", kToken, handle_list_faults, {"cursor", "limit"}},
       {"GET /v1/faults/{id}", kToken, handle_get_fault},

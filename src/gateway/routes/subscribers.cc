@@ -64,7 +64,8 @@ class SessionCollector final : public RelayQueries::Collector {
 void handle_list_sessions(Services& services, const ExchangePtr& exchange) {
   pb::RelayQuery query;
   query.set_sessions_of_client(exchange->parameters["client"]);
-  const Status status = services.relays.start_query(query, std::make_unique<SessionCollector>(services, exchange));
+  const Status status = services.relays.start_query(exchange->caller.principal, query,
+                                                    std::make_unique<SessionCollector>(services, exchange));
   if (!status) send_error(*exchange, status.error());
 }
 

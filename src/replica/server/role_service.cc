@@ -151,13 +151,7 @@ pb::ReplicaEvent RoleService::read_history(RoleConnection& role_connection, cons
     pb::ReplicaEvent::Results& results = *event.mutable_results();
     const std::string key =
         store::make_request_key(request.get_result().principal(), request.get_result().request_id());
-    if (const auto result = history.find_result(key)) {
-      Request::ListResults with_body;
-      with_body.set_first_command_index(result->command_index());
-      with_body.set_limit(1);
-      results = history.list_results(with_body);
-      results.clear_next_command_index();
-    }
+    if (auto result = history.find_result(key)) *results.add_results() = std::move(*result);
   } else if (request.has_backup()) {
     auto chunk = node_.get_snapshot_exchange().make_chunk(role_connection.backup_sender, request.backup());
     if (!chunk) return make_error_event(make_error(chunk.error().code, chunk.error().message));
