@@ -40,7 +40,8 @@ ActingRequest make_acting_request(const ClusterMap& map, DaemonId daemon_id, Poo
   }
   const fb::Pool& pool = *find_pool(map, pool_id);
   ActingRequest request{pool_id, map.get_epoch(), map::find_acting_set(get_records(map), pool_id, pg),
-                        get_value_or_throw(locate_pg(map, pool, pg))};
+                        get_value_or_throw(locate_pg(map, pool, pg)),
+                        map::count_acting_changes(get_records(map), pool_id, pg)};
   request.change.daemons = get_value_or_throw(map::check_acting_request(
       get_records(map), pool, request.placement, daemon_id, std::move(daemons).value_or(map::DaemonList())));
   return request;
@@ -62,6 +63,7 @@ void PeeringRequests::add_request(ActingRequest request) {
   PendingRequest& pending = requests_[{request.pool_id, request.change.pg}];
   if (request.epoch < pending.epoch) return;
   const bool is_repetition = pending.epoch > 0 && request.change == pending.change &&
+                             request.change_count == pending.change_count &&
                              map::hash_mapping(request.placement) == map::hash_mapping(pending.placement);
   if (is_repetition) {
     pending.epoch = request.epoch;
@@ -81,6 +83,8 @@ bool PeeringRequests::update_request(PendingRequest& request, const ClusterMap& 
   Result<map::Placement> placement = locate_pg(map, *pool, request.change.pg);
   if (!placement || placement->up != request.placement.up) return false;
   const map::ActingSet stored = map::find_acting_set(get_records(map), request.pool_id, request.change.pg);
+  const uint64_t change_count = map::count_acting_changes(get_records(map), request.pool_id, request.change.pg);
+  if (change_count > request.change_count + 1) return false;
   const bool has_same_acting = placement->get_acting() == request.placement.get_acting();
   if (stored.sequence == request.change.sequence) {
     // A request that changes nothing still advances the sequence, which cancels those that it replaces.
@@ -93,6 +97,7 @@ bool PeeringRequests::update_request(PendingRequest& request, const ClusterMap& 
   if (!has_same_acting && std::ranges::count(request.replaced_changes, winner) == 0) return false;
   std::erase_if(request.replaced_changes, [&](const auto& change) { return change.sequence != stored.sequence; });
   request.change.sequence = stored.sequence;
+  request.change_count = change_count;
   request.placement = *std::move(placement);
   request.due_time = feed::TimePoint::min();
   request.is_sent = false;

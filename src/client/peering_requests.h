@@ -16,6 +16,7 @@ struct ActingRequest {
   Epoch epoch = 0;
   map::ActingSet change;  // With the sequence that it replaces.
   map::Placement placement;
+  uint64_t change_count = 0;  // That sequence without its wraparound.
 };
 
 // `daemons` is nullopt for a removal. Throws ClientError as Client::request_acting_set() does.

@@ -1,6 +1,7 @@
 #include "feed/daemon_notices.h"
 
 #include <set>
+#include <utility>
 
 #include "base/features.h"
 #include "map/flags.h"
@@ -38,7 +39,11 @@ DaemonState DaemonNotices::get_state(const RecordReader& records, TimePoint conf
     // While another process is up, the boot cannot be cancelled either.
     return {daemon->up() || confirmation_time < last_boot_notice_->time + kBootNoticeLifetime ? kShuttingDown : kDown};
   }
-  if (!is_own_boot && daemon->up_from_epoch() >= replacement_epoch_limit_) {
+  // A process that was paused or cut off may have skipped every epoch that shows its own boot.
+  const bool has_missed_own_boot = has_sent_requested_boot_ &&
+                                   daemon->replaced_up_from_epoch() > request_up_from_epoch_ &&
+                                   map::to_view(daemon->replaced_instance_id()) == instance_id_;
+  if (!is_own_boot && (has_missed_own_boot || daemon->up_from_epoch() >= replacement_epoch_limit_)) {
     return {.phase = kReplaced, .other_instance_id = std::string(map::to_view(daemon->instance_id()))};
   }
   const bool has_booted = !is_boot_requested_ || (is_own_boot && has_sent_requested_boot_ && !is_notice_current);
@@ -141,7 +146,7 @@ void DaemonNotices::add_boot(pb::DaemonNotice& notice, EpochNumber previous_up_f
   notice.mutable_boot()->set_previous_up_from_epoch(previous_up_from_epoch);
   notice.mutable_boot()->set_features(kSupportedFeatures);
   notice.mutable_boot()->set_serves_by_peering(serves_by_peering_);
-  has_sent_requested_boot_ = true;
+  if (!std::exchange(has_sent_requested_boot_, true)) request_up_from_epoch_ = previous_up_from_epoch;
   last_boot_notice_ = {previous_up_from_epoch, now};
 }
 

@@ -95,6 +95,7 @@ class DaemonNotices {
   bool serves_by_peering_ = false;
   bool is_boot_requested_ = false;  // By the application, and not yet seen in the map.
   bool has_sent_requested_boot_ = false;
+  EpochNumber request_up_from_epoch_ = 0;  // The record's, at the first notice of the requested boot.
   // It applies for as long as the record keeps its `up_from_epoch`.
   std::optional<BootNotice> last_boot_notice_;
   // This instance replaces another only if that has a lower `up_from_epoch`: any until its own boot, then an earlier

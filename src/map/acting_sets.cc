@@ -25,6 +25,13 @@ uint8_t get_sequence(const fb::ActingGroup* group, uint32_t pg) {
   return group != nullptr && offset < group->sequences()->size() ? group->sequences()->Get(offset) : 0;
 }
 
+void advance_sequence(fb::ActingGroupT& group, uint32_t offset) {
+  if (offset >= group.sequences.size()) group.sequences.resize(offset + 1);
+  if (++group.sequences[offset] != 0) return;
+  if (offset >= group.wrap_counts.size()) group.wrap_counts.resize(offset + 1);
+  ++group.wrap_counts[offset];
+}
+
 }  // namespace
 
 bool has_valid_shape(const fb::Pool& pool, const DaemonList& daemons) {
@@ -60,6 +67,13 @@ ActingSet get_acting_set(const fb::ActingGroup* group, uint32_t pg) {
 
 ActingSet find_acting_set(const RecordReader& records, PoolId pool_id, uint32_t pg) {
   return get_acting_set(find_decoded<fb::ActingGroup>(records, make_acting_group_key(pool_id, pg)), pg);
+}
+
+uint64_t count_acting_changes(const RecordReader& records, PoolId pool_id, uint32_t pg) {
+  const auto* group = find_decoded<fb::ActingGroup>(records, make_acting_group_key(pool_id, pg));
+  const uint32_t offset = pg % kActingGroupSize;
+  const bool has_wrapped = group != nullptr && offset < flatbuffers::VectorLength(group->wrap_counts());
+  return (has_wrapped ? uint64_t{group->wrap_counts()->Get(offset)} << 8 : 0) + get_sequence(group, pg);
 }
 
 std::vector<ActingSet> list_acting_sets(const fb::ActingGroup& group) {
@@ -100,6 +114,8 @@ std::optional<fb::ActingGroupT> apply_acting_changes(const fb::ActingGroup* grou
   result.change_count = (group == nullptr ? 0 : group->change_count()) + 1;
   if (group != nullptr)
     result.sequences.assign(group->sequences()->data(), group->sequences()->data() + group->sequences()->size());
+  if (group != nullptr && group->wrap_counts() != nullptr)
+    result.wrap_counts.assign(group->wrap_counts()->begin(), group->wrap_counts()->end());
   const auto finish_set = [&result](uint32_t offset) {
     if (result.daemons.size() == (result.end_indexes.empty() ? 0 : result.end_indexes.back())) return;
     result.pg_offsets.push_back(offset);
@@ -123,8 +139,7 @@ std::optional<fb::ActingGroupT> apply_acting_changes(const fb::ActingGroup* grou
     if (index < offsets.size() && offsets[index] == offset) ++index;
     for (const auto& id : change.daemons) result.daemons.push_back(encode_daemon_id(id));
     finish_set(offset);
-    if (offset >= result.sequences.size()) result.sequences.resize(offset + 1);
-    ++result.sequences[offset];
+    advance_sequence(result, offset);
   }
   if (!has_changed) return std::nullopt;
   copy_sets_before(kActingGroupSize);

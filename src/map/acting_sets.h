@@ -39,6 +39,8 @@ bool is_consistent(const fb::ActingGroup& group);
 ActingSet get_acting_set(const fb::ActingGroup* group, uint32_t pg);
 // Treats a malformed record as absent.
 ActingSet find_acting_set(const RecordReader& records, PoolId pool_id, uint32_t pg);
+// The PG's sequence without its wraparound.
+uint64_t count_acting_changes(const RecordReader& records, PoolId pool_id, uint32_t pg);
 // Returns the PGs that have a temporary acting set, in ascending order.
 std::vector<ActingSet> list_acting_sets(const fb::ActingGroup& group);
 // Compares two versions of one record, either of which may be null.

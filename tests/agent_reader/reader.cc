@@ -135,6 +135,7 @@ class Reader {
             {"error_message", status.error_message},
             {"error_count", status.error_count},
             {"is_up", status.daemon_phase == CLUSTERMAP_DAEMON_UP},
+            {"is_replaced", status.daemon_phase == CLUSTERMAP_DAEMON_REPLACED},
             {"wakeup_count", wakeup_count_}};
   }
 

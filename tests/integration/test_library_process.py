@@ -11,6 +11,7 @@ import pytest
 from harness import BINARY_DIRECTORY, wait_until
 from harness.agents import Host
 from harness.library import ClientError
+from harness.subscribers import create_daemon
 
 
 @pytest.fixture
@@ -86,3 +87,26 @@ def test_library_writes_nothing_to_standard_output(cluster, open_client, config_
             driver.call_method("wait_for_epoch", epoch=1 << 40, timeout_ms=100)
     driver.stdin.close()
     assert driver.stdout.read() == ""
+
+
+def test_process_that_missed_its_own_boot_does_not_take_the_id_back(cluster):
+    def get_instance_id():
+        return cluster.members[0].get("/v1/daemons/1").json["item"].get("instance_id")
+
+    with Host(cluster, "host0") as host:
+        create_daemon(cluster, 1, host="host0", public_key=host.public_key)
+        first, second = (host.start_reader(daemon_id=1, instance_id=name) for name in ("first", "second"))
+        for reader in (first, second):
+            reader.wait_until_attached()
+        # The notice waits in the agent's socket, so the process is paused before its boot.
+        host.agent.send_signal(signal.SIGSTOP)
+        first.call_method("boot_daemon")
+        first.call_method("get_status")
+        first.process.send_signal(signal.SIGSTOP)
+        host.agent.send_signal(signal.SIGCONT)
+        wait_until(lambda: get_instance_id() == "first", "the first boot")
+        second.call_method("boot_daemon")
+        second.wait_for_status(is_up=True)
+        first.process.send_signal(signal.SIGCONT)
+        wait_until(lambda: get_instance_id() == "first" or first.call_method("get_status")["is_replaced"], "a result")
+        assert get_instance_id() == "second"

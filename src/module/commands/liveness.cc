@@ -38,6 +38,10 @@ Status boot_daemon(Transaction& transaction, const Command& command, fb::DaemonT
   daemon.serves_by_peering = command.fields.get_number("serves_by_peering") != 0;
   daemon.down_reason = fb::DownReason::Unknown;
   daemon.down_reporters.clear();
+  if (!daemon.instance_id.empty() && daemon.instance_id != command.fields.get_text("instance_id")) {
+    daemon.replaced_instance_id = daemon.instance_id;
+    daemon.replaced_up_from_epoch = daemon.up_from_epoch;
+  }
   daemon.up_from_epoch = transaction.get_header().epoch;
   daemon.instance_id = command.fields.get_text("instance_id");
   daemon.addresses.clear();

@@ -126,6 +126,18 @@ TEST_F(ActingSetTest, NoticeOrCommandThatIsLateBy256ChangesUndoesNoLaterDecision
   EXPECT_EQ(get_stored_set(), DaemonList());
 }
 
+TEST_F(ActingSetTest, LibraryDropsARequestThatWasDecided256ChangesAgo) {
+  const client::ActingRequest request = client::make_acting_request(get_map(), 0, kVolumes, kPg, DaemonList{8});
+  for (int count = 0; count < 256; ++count) {
+    const auto daemons = count % 2 == 0 ? std::optional(DaemonList{4, 8}) : nullopt;
+    for (const auto& notice : request_acting_set(4, daemons)) tracker.add_notice(notice, now);
+    while (get_stored_set() != daemons.value_or(DaemonList())) run_controller({}, 10ms);
+  }
+  get_library(0).add_request(request);
+  EXPECT_TRUE(collect_notices().empty());
+  EXPECT_EQ(run_controller(request_acting_set(0, DaemonList{8})), 1);
+}
+
 TEST_F(ActingSetTest, RequestEndsWhenUpChangesAndReturns) {
   constexpr uint32_t kSelectedPg = 1;  // It has no override.
   const DaemonList up = get_acting(kVolumes, kSelectedPg);
