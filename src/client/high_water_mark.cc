@@ -2,11 +2,14 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cstddef>
 #include <system_error>
+#include <tuple>
 
+#include "base/encoding.h"
 #include "clustermap/error.h"
 
 namespace clustermap::client {
@@ -33,17 +36,42 @@ Record decode_record(const std::string& contents) {
   return record;
 }
 
+bool is_valid(const Record& record) { return record.checksum == compute_checksum(record); }
+
+std::filesystem::path make_copy_path(const std::filesystem::path& path) {
+  const Digest digest = compute_sha256({std::filesystem::canonical(path).native()});
+  return "/dev/shm/clustermap-mark-" + encode_hex(to_view(digest).substr(0, 16));
+}
+
+// Returns no descriptor if the directory is unusable, or another user owns the file.
+UniqueDescriptor open_copy(const std::filesystem::path& path) {
+  UniqueDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
+  struct stat status{};
+  const bool is_own = fstat(file.get(), &status) == 0 && S_ISREG(status.st_mode) && status.st_uid == geteuid();
+  return is_own ? std::move(file) : UniqueDescriptor();
+}
+
+// A file system that was mounted again has lost the unsynced updates of `record`, which the copy still has.
+Record select_latest_record(const Record& record, const UniqueDescriptor& copy_file) {
+  Record copy;
+  if (!is_valid(record) || pread(copy_file.get(), &copy, sizeof(copy), 0) < 0 || !is_valid(copy)) return record;
+  const bool is_later = copy.boot_id_hash == kDeferredToAgent ? copy.epoch >= record.epoch : copy.epoch > record.epoch;
+  return is_later ? copy : record;
+}
+
 }  // namespace
 
 EpochNumber read_high_water_mark(const std::filesystem::path& path) {
   if (!std::filesystem::exists(path)) return 0;
   const Record record = decode_record(os::read_file(path));
-  return record.checksum == compute_checksum(record) ? record.epoch : EpochNumber{};
+  return is_valid(record) ? record.epoch : EpochNumber{};
 }
 
 HighWaterMark::HighWaterMark(const std::filesystem::path& path, std::string_view boot_id)
     : is_new_(!std::filesystem::exists(path)),
       file_(path, O_WRONLY | O_CREAT, 0600),
+      copy_path_(make_copy_path(path)),
+      copy_file_(open_copy(copy_path_)),
       boot_id_hash_(compute_sha256({boot_id})) {
   const int lock_result = flock(file_.get_descriptor(), LOCK_EX | LOCK_NB);
   if (lock_result != 0 && errno == EWOULDBLOCK) {
@@ -51,23 +79,26 @@ HighWaterMark::HighWaterMark(const std::filesystem::path& path, std::string_view
   }
   file_.check_result(lock_result, "cannot lock ");
   const std::string contents = os::read_file(path);
-  const Record record = decode_record(contents);
+  const Record record = select_latest_record(decode_record(contents), copy_file_);
   const bool is_current = record.boot_id_hash == kCleanShutdown || record.boot_id_hash == boot_id_hash_;
-  if (is_current && record.checksum == compute_checksum(record)) epoch_ = record.epoch;
-  if (record.boot_id_hash == kDeferredToAgent && record.checksum == compute_checksum(record)) {
+  if (is_current && is_valid(record)) epoch_ = record.epoch;
+  if (record.boot_id_hash == kDeferredToAgent && is_valid(record)) {
     deferred_epoch_ = record.epoch;
   }
   try {
-    if (is_new_ && contents.empty()) set_epoch(0);
+    if (!is_new_ || !contents.empty()) return;
+    set_epoch(0);
+    os::sync_parent_directory(path);
   } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): the next update reports it.
   }
 }
 
 HighWaterMark::~HighWaterMark() {
-  if (!is_dirty_ || !epoch_) return;
+  if (!is_dirty_ && !epoch_) return;
   try {
-    write_record(*epoch_, kCleanShutdown);
+    if (epoch_) write_record(*epoch_, kCleanShutdown);
     file_.sync_to_disk();
+    unlink(copy_path_.c_str());
   } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): the next start treats this as a crash.
   }
 }
@@ -98,6 +129,7 @@ void HighWaterMark::update_record(EpochNumber epoch, const Digest& boot_id_hash)
 void HighWaterMark::write_record(EpochNumber epoch, const Digest& boot_id_hash) const {
   Record record{.epoch = epoch, .boot_id_hash = boot_id_hash};
   record.checksum = compute_checksum(record);
+  std::ignore = pwrite(copy_file_.get(), &record, sizeof(record), 0);
   file_.check_result(pwrite(file_.get_descriptor(), &record, sizeof(record), 0), "cannot write ");
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/ids.h"
 #include "os/close_on_fork.h"
+#include "os/descriptors.h"
 #include "os/files.h"
 #include "records/sha256.h"
 
@@ -13,7 +14,8 @@ namespace clustermap::client {
 EpochNumber read_high_water_mark(const std::filesystem::path& path);
 
 // A file with the highest epoch that the application may have seen. It is synced only on the first update and on
-// destruction. In between it names the kernel's boot id, and is valid only while that kernel's page cache lives.
+// destruction. In between it names the kernel's boot id, and is valid only while that kernel runs. A copy in
+// /dev/shm, if that is writable, keeps the updates that the file system loses meanwhile.
 // Throws std::system_error for I/O errors.
 class HighWaterMark {
  public:
@@ -36,6 +38,8 @@ class HighWaterMark {
   bool is_new_;
   os::File file_;
   os::CloseOnFork close_on_fork_{file_.get_descriptor()};  // A child would keep the lock after the parent's exit.
+  std::filesystem::path copy_path_;
+  UniqueDescriptor copy_file_;
   Digest boot_id_hash_;
   std::optional<EpochNumber> epoch_;
   std::optional<EpochNumber> deferred_epoch_;
