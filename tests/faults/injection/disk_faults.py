@@ -82,6 +82,7 @@ def revert_host_with_lagging_members(injector):
 
         def revert_host():
             restore_copy()
+            members[0].delete_memory_files()
             injector.context.record_event("host_rollback", member_id=members[0].id)
 
         lose_disk_with_lagging_members(injector, members, revert_host, is_detectable_alone=False)

@@ -3,6 +3,7 @@
 import shutil
 import signal
 import subprocess
+import tomllib
 
 from harness import BINARY_DIRECTORY, REPOSITORY_DIRECTORY, Member, Node
 
@@ -66,6 +67,7 @@ class LocalCluster:
         self.program = OLD_PROGRAM
         addresses = network.member_addresses[:MEMBER_COUNT]
         self._run_program("init", "--members", ",".join(addresses))
+        self.cluster_id = tomllib.loads((directory / "client.toml").read_text())["cluster_id"]
         self.members = [LocalMember(self, member_id, address) for member_id, address in enumerate(addresses, 1)]
         self.relay = self._create_relay(RELAY_NAME, network.relay_address)
         self.rack_relays = list(map(self._create_relay, ("rack-a", "rack-b"), network.subscriber_addresses))
@@ -101,6 +103,7 @@ class LocalCluster:
 
     def delete_member(self, member):
         member.kill()
+        member.delete_memory_files()
         self.members.remove(member)
         if member.has_tmpfs:
             subprocess.run(["umount", "--lazy", member.directory], check=True)
