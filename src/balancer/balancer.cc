@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <deque>
 #include <ranges>
 #include <set>
 
@@ -21,12 +22,32 @@ constexpr uint64_t kMaxVisitCount = 200'000'000;
 // Repeatedly takes the daemon that is furthest from its target, and moves one copy between it and the daemon that is
 // furthest in the other direction. While daemons are outside the tolerance on both sides, each move then corrects two
 // of them, so no plan has fewer moves. Every move lowers the sum of the squared deviations, so the process ends.
+// Where the failure domains permit no such move, a chain of moves passes a copy on through other daemons.
 class Balancer {
  public:
   explicit Balancer(PgTable& table) : table_(table) {
     for (uint32_t index = 0; index < table.daemons.size(); ++index) add_daemon(index);
     candidates_ = order_;
   }
+
+  // Makes one move, or else one chain of at most `max_count` moves, because a part of a chain does not help. Returns
+  // the index of the PG of each.
+  std::vector<uint32_t> make_moves(size_t max_count = SIZE_MAX) {
+    if (const std::optional<uint32_t> pg_index = make_move()) return {*pg_index};
+    std::vector<uint32_t> chain = find_chain(true);
+    if (chain.empty()) chain = find_chain(false);
+    std::vector<uint32_t> pg_indexes;
+    if (chain.empty() || chain.size() - 1 > max_count) return pg_indexes;
+    for (size_t index = 1; index < chain.size(); ++index) {
+      const std::optional<uint32_t> pg_index = try_move(make_entry(chain[index - 1]), make_entry(chain[index]));
+      if (!pg_index) break;
+      pg_indexes.push_back(*pg_index);
+    }
+    return pg_indexes;
+  }
+
+ private:
+  using Entry = std::pair<double, uint32_t>;  // A daemon's deviation and index.
 
   // Returns the index of the PG that it changed, or nullopt if no move helps.
   std::optional<uint32_t> make_move() {
@@ -45,17 +66,61 @@ class Balancer {
     return std::nullopt;
   }
 
- private:
-  using Entry = std::pair<double, uint32_t>;  // A daemon's deviation and index.
+  // Returns the daemons of a shortest chain, in the order in which each passes a copy to the next. It starts at one
+  // with too many copies if `is_for_excess`, and otherwise ends at one with too few.
+  std::vector<uint32_t> find_chain(bool is_for_excess) {
+    std::vector<Entry> origins(order_.begin(), order_.end());
+    if (is_for_excess) std::ranges::reverse(origins);
+    // What a failed search reached is of no use to the next origin, which deviates less.
+    std::set<uint32_t> unreached_indexes;
+    for (const Entry& entry : origins) unreached_indexes.insert(entry.second);
+    for (const auto& [deviation, index] : origins) {
+      if ((is_for_excess ? deviation : -deviation) <= kTolerance) break;
+      if (unreached_indexes.erase(index) == 0) continue;
+      std::vector<uint32_t> chain = search_chain(index, is_for_excess, unreached_indexes);
+      if (is_for_excess) std::ranges::reverse(chain);
+      if (!chain.empty()) return chain;
+    }
+    return {};
+  }
+
+  // A breadth-first search. The result ends with `origin`.
+  std::vector<uint32_t> search_chain(uint32_t origin, bool is_for_excess, std::set<uint32_t>& unreached_indexes) {
+    absl::flat_hash_map<uint32_t, uint32_t> parents;
+    for (std::deque queue{origin}; !queue.empty() && visit_count_ < kMaxVisitCount; queue.pop_front()) {
+      const uint32_t current = queue.front();
+      for (auto item = unreached_indexes.begin(); item != unreached_indexes.end();) {
+        const uint32_t next = *item++;
+        const auto [source, target] = is_for_excess ? std::pair(current, next) : std::pair(next, current);
+        if (!can_receive(target) || !has_movable_pg(source, target)) continue;
+        unreached_indexes.erase(next);
+        parents[next] = current;
+        queue.push_back(next);
+        const double difference = make_entry(origin).first - make_entry(next).first;
+        if ((is_for_excess ? difference : -difference) <= kTolerance) continue;
+        std::vector<uint32_t> chain{next};
+        while (chain.back() != origin) chain.push_back(parents.at(chain.back()));
+        return chain;
+      }
+    }
+    return {};
+  }
+
+  bool has_movable_pg(uint32_t source_index, uint32_t target_index) {
+    const std::vector<uint32_t>& pg_indexes = table_.daemons[source_index].pg_indexes;
+    visit_count_ += pg_indexes.size() + 1;
+    return std::ranges::any_of(
+        pg_indexes, [&](uint32_t index) { return table_.can_move(table_.pgs[index], source_index, target_index); });
+  }
+
+  Entry make_entry(uint32_t index) const { return {table_.daemons[index].get_deviation(), index}; }
 
   Entry get_worst() const {
     const Entry& lowest = *candidates_.begin();
     return -lowest.first > candidates_.rbegin()->first ? lowest : *candidates_.rbegin();
   }
 
-  void add_daemon(uint32_t index) {
-    candidates_.insert(*order_.emplace(table_.daemons[index].get_deviation(), index).first);
-  }
+  void add_daemon(uint32_t index) { candidates_.insert(*order_.insert(make_entry(index)).first); }
 
   bool can_receive(uint32_t index) const {
     const fb::Daemon& daemon = *table_.daemons[index].record;
@@ -103,11 +168,7 @@ class Balancer {
   std::optional<uint32_t> choose_pg(uint32_t source_index, uint32_t target_index) {
     const PgTable::Daemon& source = table_.daemons[source_index];
     const PgTable::Daemon& target = table_.daemons[target_index];
-    const auto is_movable = [&](uint32_t index) {
-      return table_.can_move(table_.pgs[index], source_index, target_index);
-    };
-    visit_count_ += source.pg_indexes.size() + 1;
-    if (std::ranges::none_of(source.pg_indexes, is_movable)) return std::nullopt;
+    if (!has_movable_pg(source_index, target_index)) return std::nullopt;
     absl::flat_hash_map<uint32_t, int> differences;  // By pool index.
     for (const uint32_t index : source.pg_indexes) ++differences[table_.pgs[index].pool_index];
     for (const uint32_t index : target.pg_indexes) --differences[table_.pgs[index].pool_index];
@@ -115,8 +176,8 @@ class Balancer {
         static_cast<double>(source.record->weight()) - static_cast<double>(target.record->weight());
     std::optional<std::tuple<bool, bool, bool, double, uint32_t>> best;
     for (const uint32_t index : source.pg_indexes) {
-      if (!is_movable(index)) continue;
       const PgTable::Pg& pg = table_.pgs[index];
+      if (!table_.can_move(pg, source_index, target_index)) continue;
       const bool is_return = std::ranges::count(pg.computed_ids, DaemonId{target.record->id()}) > 0 &&
                              std::ranges::count(pg.computed_ids, DaemonId{source.record->id()}) == 0;
       const double difference =
@@ -172,15 +233,21 @@ Result<BalancePlan> plan_balance(const RecordReader& records, double step_ratio)
   }
   Balancer balancer(*table);
   std::set<uint32_t> changed_indexes;
-  while (const std::optional<uint32_t> index = balancer.make_move()) {
-    changed_indexes.insert(*index);
-    ++plan.move_count;
-    if (--remaining_counts[table->pgs[*index].pool_index] == 0) break;
+  for (size_t max_count = SIZE_MAX; max_count > 0;) {
+    const std::vector<uint32_t> indexes = balancer.make_moves(max_count);
+    if (indexes.empty()) break;
+    for (const uint32_t index : indexes) {
+      changed_indexes.insert(index);
+      ++plan.move_count;
+      uint64_t& remaining_count = remaining_counts[table->pgs[index].pool_index];
+      if (remaining_count > 0) --remaining_count;
+    }
+    max_count = std::ranges::min(remaining_counts);
   }
   plan.step_move_count = plan.move_count;
   for (const uint32_t index : changed_indexes) plan.step_changes.push_back(describe_change(*table, table->pgs[index]));
   plan.step_movement = measure_changes(records, plan.step_changes);
-  while (balancer.make_move()) ++plan.move_count;
+  while (const size_t count = balancer.make_moves().size()) plan.move_count += count;
   plan.final_deviation = table->get_max_deviation();
   return plan;
 }

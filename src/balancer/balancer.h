@@ -28,7 +28,8 @@ struct BalancePlan {
   std::vector<PoolMovement> step_movement;
 };
 
-// The first step moves at most `step_ratio` of each pool's copies, but at least one if any must move.
+// The first step moves at most `step_ratio` of each pool's copies, but at least one move or chain of moves if any is
+// needed.
 Result<BalancePlan> plan_balance(const RecordReader& records, double step_ratio);
 
 }  // namespace clustermap::balancer

@@ -4,6 +4,7 @@
 
 #include <cmath>
 #include <map>
+#include <random>
 #include <set>
 
 #include "map/placement.h"
@@ -115,6 +116,28 @@ TEST_F(BalancerTest, ReachesTheWeightedMeanWithTheFewestMovesInBoundedSteps) {
   EXPECT_EQ(plan.move_count, std::max(excess, deficit));
   EXPECT_EQ(apply_steps(0.01), plan.move_count);
   expect_balance();
+}
+
+TEST_F(BalancerTest, ReachesEveryShareInRandomClustersWhereNoRackHasOverAThirdOfTheWeight) {
+  for (uint32_t seed = 0; seed < 3000; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random_engine(seed);
+    records = {};
+    daemons.clear();
+    std::map<std::string, uint64_t> rack_weights;
+    uint64_t total_weight = 0;
+    add_daemons(8 + random_engine() % 8, [&](fb::DaemonT& daemon) {
+      daemon.host = "host" + std::to_string(daemon.id);
+      daemon.rack = "rack" + std::to_string(random_engine() % 5);
+      daemon.weight <<= random_engine() % 3;
+      rack_weights[daemon.rack] += daemon.weight;
+      total_weight += daemon.weight;
+    });
+    if (std::ranges::any_of(rack_weights, [&](const auto& item) { return 3 * item.second > total_weight; })) continue;
+    add_pool(test::make_pool(1, 64, 3));
+    apply_steps(seed % 2 == 0 ? 1 : 0.03);
+    expect_balance();
+  }
 }
 
 TEST_F(BalancerTest, MovesOneCopyOfAPgWhileOtherPgsCanMove) {
