@@ -27,6 +27,15 @@ CommandBodies BatchSchedule::select_batch(const CommandBodies& pending, ServiceT
   return batch;
 }
 
+ServiceTime BatchSchedule::get_next_interval_start(const Evidence& evidence) const {
+  ServiceTime start_time = interval_end_time_;
+  if (!evidence.first_report_time) return start_time;
+  for (size_t index = 0; index < reported_interval_starts_.size(); ++index) {
+    start_time = std::max(start_time, reported_interval_starts_[index] + kReportedBatchSpans[index]);
+  }
+  return start_time;
+}
+
 bool BatchSchedule::is_batch_due(size_t new_count, ServiceTime now, const Evidence& evidence) {
   if (new_count == 0) {
     first_pending_time_.reset();
@@ -36,11 +45,15 @@ bool BatchSchedule::is_batch_due(size_t new_count, ServiceTime now, const Eviden
   if (!has_oversized_batch_) {
     first_pending_time_ = first_pending_time_.value_or(now);
     const ServiceTime gather_end_time = *first_pending_time_ + (evidence.is_conclusive ? ServiceTime() : kGatherDelay);
-    if (now < std::max(gather_end_time, interval_end_time_)) return false;
+    const ServiceTime earliest_start_time = get_next_interval_start(evidence);
+    if (now < std::max(gather_end_time, earliest_start_time)) return false;
     // An older report was held back by a delay of its own, which shifts the whole burst.
     const bool has_recent_report = evidence.first_report_time && *evidence.first_report_time > now - kBatchInterval;
     const ServiceTime cause_time = has_recent_report ? *evidence.first_report_time : *first_pending_time_;
-    interval_end_time_ = std::max({interval_end_time_, cause_time, now - kBatchInterval}) + kBatchInterval;
+    const ServiceTime start_time = std::max({earliest_start_time, cause_time, now - kBatchInterval});
+    interval_end_time_ = start_time + kBatchInterval;
+    if (evidence.first_report_time) reported_interval_starts_.push_front(start_time);
+    if (reported_interval_starts_.size() > kReportedBatchSpans.size()) reported_interval_starts_.pop_back();
     first_pending_time_.reset();
   }
   has_oversized_batch_ = new_count > kMaxBatchSize;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+#include <deque>
 #include <optional>
 #include <unordered_map>
 
@@ -9,8 +11,9 @@
 namespace clustermap::controller {
 
 // Groups one kind of internal command into batches, each of which becomes one epoch. Does no I/O.
-// Each interval has at most one batch. No command therefore waits longer than kBatchInterval, and reports that arrive
-// within 2 s make at most four batches, however they are spread.
+// Each interval has at most one batch, so commands that arrive within 2 s make at most four batches, however they are
+// spread. The intervals of reported failures double, which extends that window to 4.9 s: it also holds the reports that
+// are delayed in delivery, and those that count only after a delay.
 class BatchSchedule {
  public:
   // What the failure reports say about the pending commands.
@@ -20,6 +23,8 @@ class BatchSchedule {
   };
 
   static constexpr ServiceTime kBatchInterval{700};
+  // The minimum time from a batch of reported failures until the next one, the second next and the third next.
+  static constexpr std::array kReportedBatchSpans{kBatchInterval, 3 * kBatchInterval, 7 * kBatchInterval};
   static constexpr ServiceTime kGatherDelay{20};
   static constexpr size_t kMaxBatchSize = 1000;
   static constexpr Backoff kRetryBackoff{std::chrono::seconds(1), std::chrono::seconds(30)};
@@ -34,12 +39,14 @@ class BatchSchedule {
     Backoff::Duration delay;
   };
 
+  ServiceTime get_next_interval_start(const Evidence& evidence) const;
   bool is_batch_due(size_t new_count, ServiceTime now, const Evidence& evidence);
 
   std::unordered_map<std::string, Retry> retries_;
   bool has_oversized_batch_ = false;
   std::optional<ServiceTime> first_pending_time_;
   ServiceTime interval_end_time_{};
+  std::deque<ServiceTime> reported_interval_starts_;  // Of the latest batches of reported failures, newest first.
 };
 
 }  // namespace clustermap::controller

@@ -55,11 +55,27 @@ TEST(BatchSchedule, CountsTheIntervalsOfABurstFromItsFirstReport) {
   auto arrivals = make_arrivals(201, 10ms);
   arrivals.erase(arrivals.begin(), arrivals.find(400ms));
   const auto submissions = run_schedule(arrivals, {.first_report_time = 0ms});
-  ASSERT_EQ(submissions.size(), 4);
+  ASSERT_EQ(submissions.size(), 3);
   EXPECT_EQ(submissions.back().time, 2100ms);
 }
 
-TEST(BatchSchedule, GroupsAnyTwoSecondsOfCommandsIntoFourBatchesAndDelaysNoneByOver700Ms) {
+TEST(BatchSchedule, GroupsFailuresIntoFourBatchesIfTheirReportsAreDelayedByUpTo2800Ms) {
+  for (uint32_t seed = 0; seed < 2000; ++seed) {
+    std::mt19937 random_engine(seed);
+    std::multimap<ServiceTime, std::string> arrivals;
+    while (arrivals.size() <= seed % 40) {
+      const ServiceTime time = 3s + random_engine() % 201 * 10ms + random_engine() % 281 * 10ms;
+      arrivals.emplace(time, std::to_string(time.count()) + " " + std::to_string(arrivals.size()));
+    }
+    const auto submissions = run_schedule(arrivals, {3s, seed % 2 == 0});
+    ASSERT_LE(submissions.size(), 4) << seed;
+    for (const auto& [time, bodies] : submissions) {
+      for (const std::string& body : bodies) ASSERT_LE(time - ServiceTime(std::stoi(body)), 2800ms) << seed;
+    }
+  }
+}
+
+TEST(BatchSchedule, GroupsAnyTwoSecondsOfCommandsIntoFourBatchesAndBoundsTheirDelay) {
   for (uint32_t seed = 0; seed < 2000; ++seed) {
     std::mt19937 random_engine(seed);
     // The reports arrive from 3 s to 5 s. In half of the runs, each counts only after 2 s.
@@ -73,8 +89,9 @@ TEST(BatchSchedule, GroupsAnyTwoSecondsOfCommandsIntoFourBatchesAndDelaysNoneByO
          {std::optional<ServiceTime>(), std::optional<ServiceTime>(3s)}) {
       const auto submissions = run_schedule(arrivals, {report_time, seed % 2 == 0});
       ASSERT_LE(submissions.size(), 4) << seed;
+      const ServiceTime max_delay = report_time ? 2800ms : 700ms;
       for (const auto& [time, bodies] : submissions) {
-        for (const std::string& body : bodies) ASSERT_LE(time - ServiceTime(std::stoi(body)), 700ms) << seed;
+        for (const std::string& body : bodies) ASSERT_LE(time - ServiceTime(std::stoi(body)), max_delay) << seed;
       }
     }
   }
