@@ -24,23 +24,38 @@ const fb::Daemon* find_daemon(const RecordReader& records, DaemonId id) {
 // The graph of the current reports, summed by daemon and by rack.
 class FailureReports::ReportGraph {
  public:
-  struct Rack {
+  struct Domain {
+    absl::flat_hash_set<std::string_view> reported_hosts;  // Outside of it.
+    // Set if its own reports suggest that it is cut off: for how long they have done so.
+    std::optional<ServiceTime> suspicion_duration;
+
+    // The reports of both sides have had the time to arrive, so they can be compared.
+    bool is_comparable() const { return suspicion_duration >= kReciprocalDelay; }
+  };
+  struct Rack : Domain {
     std::string_view name;
     size_t up_count = 0;
     size_t reported_count = 0;  // Its daemons that other racks report.
     size_t target_count = 0;    // The daemons of other racks that it reports.
+    size_t split_count = 0;     // Its daemons that both report and are reported by its other hosts.
     absl::flat_hash_set<const Rack*> reporting_racks;
     absl::flat_hash_set<const Rack*> reported_racks;
 
     // 0 unless most of its daemons are reported.
     size_t get_suspicion() const { return 2 * reported_count > up_count ? reporting_racks.size() : 0; }
+    // Its hosts do not reach each other, as after the failure of its switch.
+    bool is_split() const { return split_count >= 2 && 2 * split_count > up_count; }
   };
   struct Daemon {
     const fb::Daemon* record = nullptr;
     std::string_view host;
+    Domain* host_domain = nullptr;
     Rack* rack = nullptr;
-    std::vector<std::pair<const Daemon*, ServiceTime>> reporters;  // With the time of each one's first report.
+    std::vector<std::pair<Daemon*, ServiceTime>> reporters;  // With the time of each one's first report.
     size_t reporting_host_count = 0;
+    size_t reporting_rack_count = 0;  // Other than its own.
+    bool reports_own_rack = false;
+    bool is_reported_by_own_rack = false;
     absl::flat_hash_set<const Rack*> reported_racks;
 
     bool is_up() const { return record != nullptr && record->up(); }
@@ -57,6 +72,7 @@ class FailureReports::ReportGraph {
     if (daemon.record == nullptr) return daemon;
     const std::string_view rack_name = to_view(daemon.record->rack());
     daemon.host = to_view(daemon.record->host());
+    daemon.host_domain = &hosts_[daemon.host];
     daemon.rack = &racks_[rack_name];
     daemon.rack->name = rack_name;
     const auto up_count = reports_.rack_up_counts_.find(rack_name);
@@ -70,15 +86,48 @@ class FailureReports::ReportGraph {
     absl::flat_hash_set<Rack*> other_racks;
     for (const auto& [reporter, time] : target.reporters) {
       if (required_host_count_ > 1 || reporter->host != target.host) hosts.insert(reporter->host);
-      if (reporter->rack != target.rack) other_racks.insert(reporter->rack);
+      if (reporter->host != target.host) reporter->host_domain->reported_hosts.insert(target.host);
+      if (reporter->rack != target.rack) {
+        other_racks.insert(reporter->rack);
+      } else if (reporter->host != target.host) {
+        reporter->reports_own_rack = target.is_reported_by_own_rack = true;
+      }
     }
     target.reporting_host_count = hosts.size();
+    target.reporting_rack_count = other_racks.size();
     if (!other_racks.empty()) ++target.rack->reported_count;
     for (Rack* rack : other_racks) {
       ++rack->target_count;
+      rack->reported_hosts.insert(target.host);
       rack->reported_racks.insert(target.rack);
       target.rack->reporting_racks.insert(rack);
     }
+  }
+
+  // Call after count_reporters(). Finds the racks and hosts that may be cut off, and updates both arguments.
+  void find_suspects(SuspicionTimes& rack_times, SuspicionTimes& host_times, ServiceTime now) {
+    for (const auto& [id, daemon] : daemons_) {
+      if (daemon.reports_own_rack && daemon.is_reported_by_own_rack) ++daemon.rack->split_count;
+    }
+    update_suspicions(racks_, rack_times, now, [this](const Rack& rack) {
+      return reports_most_racks(rack) || reports_only_other_rack(rack) || (rack.is_split() && rack.target_count > 0);
+    });
+    update_suspicions(hosts_, host_times, now, [this](const Domain& host) {
+      return host.reported_hosts.size() >= 2 && 2 * host.reported_hosts.size() >= reports_.up_host_count_;
+    });
+  }
+
+  // The reporter's own reports suggest that it is cut off, and those of the target's side do not, or not yet.
+  static bool is_report_doubtful(const Daemon& reporter, const Daemon& target) {
+    const Rack& destination = *target.rack;
+    // Failures that are scattered over the racks make each of them report most others.
+    const bool is_scattered = destination.suspicion_duration && destination.get_suspicion() == 0;
+    if (reporter.rack != target.rack && reporter.rack->suspicion_duration && !destination.is_comparable() &&
+        !is_scattered) {
+      return true;
+    }
+    return reporter.host_domain->suspicion_duration && !target.host_domain->is_comparable() &&
+           target.reporting_rack_count < kImmediateRackCount;
   }
 
   size_t get_required_host_count() const { return required_host_count_; }
@@ -103,6 +152,17 @@ class FailureReports::ReportGraph {
   }
 
  private:
+  static void update_suspicions(auto& domains, SuspicionTimes& times, ServiceTime now, const auto& is_suspect) {
+    const SuspicionTimes previous_times = std::exchange(times, {});
+    for (auto& [name, domain] : domains) {
+      if (!is_suspect(domain)) continue;
+      const auto previous = previous_times.find(name);
+      const ServiceTime start_time = previous == previous_times.end() ? now : previous->second;
+      times.emplace(name, start_time);
+      domain.suspicion_duration = now - start_time;
+    }
+  }
+
   // Returns how long a report must stand before it counts, or nullopt if the reporter is more suspect than the target.
   std::optional<ServiceTime> get_delay(const Daemon& reporter, const Daemon& target) const {
     const Rack& source = *reporter.rack;
@@ -110,6 +170,7 @@ class FailureReports::ReportGraph {
     if (&source != &destination) {
       if (source.get_suspicion() > destination.get_suspicion()) return std::nullopt;
       if (source.get_suspicion() > 0 && source.get_suspicion() == destination.get_suspicion()) {
+        if (source.is_split() != destination.is_split()) return break_tie(destination.is_split());
         return break_tie(std::pair(source.up_count, source.name) > std::pair(destination.up_count, destination.name));
       }
       // The reports against a rack that is cut off may arrive seconds after its own.
@@ -132,10 +193,17 @@ class FailureReports::ReportGraph {
     return rack_count >= 2 && 2 * rack_count >= reports_.rack_up_counts_.size() && rack.target_count > rack.up_count;
   }
 
+  // In a cluster of two racks. A single failed host, or a rack of under half the size, is a likelier cause than `rack`.
+  bool reports_only_other_rack(const Rack& rack) const {
+    return reports_.rack_up_counts_.size() == 2 && rack.reported_hosts.size() >= 2 &&
+           2 * rack.target_count > rack.up_count && (*rack.reported_racks.begin())->get_suspicion() > 0;
+  }
+
   const FailureReports& reports_;
   size_t required_host_count_;
   absl::node_hash_map<DaemonId, Daemon> daemons_;
   absl::node_hash_map<std::string_view, Rack> racks_;
+  absl::node_hash_map<std::string_view, Domain> hosts_;
 };
 
 void FailureReports::add_report(DaemonId reporter_id, bool is_reporter_up,
@@ -153,9 +221,10 @@ void FailureReports::add_report(DaemonId reporter_id, bool is_reporter_up,
   } else if (target.reports.size() < kMaxReportsPerTarget || target.reports.contains(reporter_id) ||
              (is_reporter_up && std::erase_if(target.reports, [](const auto& item) { return item.second.is_void; }))) {
     Report& stored = target.reports.try_emplace(reporter_id, Report{.first_time = now}).first->second;
+    if (stored.is_void && is_reporter_up) stored.first_time = now;
     stored.last_time = now;
     stored.is_from_rack_relay = is_from_rack_relay;
-    stored.is_void |= !is_reporter_up;
+    stored.is_void = !is_reporter_up;
   }
 }
 
@@ -213,12 +282,26 @@ std::optional<ServiceTime> FailureReports::find_verification_delay(DaemonId targ
   return target.reported_racks.contains(source) ? std::optional(kReciprocalDelay) : std::nullopt;
 }
 
+// No delay can tell a late report of the other side from a missing one, but a daemon that has died is also silent.
+bool FailureReports::needs_confirmation(DaemonId target_id, ReportGraph& graph, ServiceTime now) const {
+  const ReportGraph::Daemon& target = graph.get_daemon(target_id);
+  if (target.reporting_host_count < graph.get_required_host_count() || silent_ids_.contains(target_id)) return false;
+  return std::ranges::all_of(targets_.at(target_id).reports, [&](const auto& item) {
+    const auto& [reporter_id, report] = item;
+    return report.is_void || (report.was_reporter_isolated && now < report.first_time + kResumptionDelay) ||
+           ReportGraph::is_report_doubtful(graph.get_daemon(reporter_id), target);
+  });
+}
+
 void FailureReports::drop_obsolete_reports(ReportGraph& graph, ServiceTime now) {
   for (auto item = targets_.begin(); item != targets_.end();) {
     auto& [id, target] = *item;
     ReportGraph::Daemon& daemon = graph.get_daemon(id);
-    std::erase_if(target.reports,
-                  [&](const auto& report) { return now - report.second.last_time >= report_lifetime_; });
+    const ServiceTime lifetime =
+        std::max(report_lifetime_, target.has_awaited_confirmation ? kConfirmationLifetime : ServiceTime());
+    std::erase_if(target.reports, [&](const auto& report) {
+      return now - report.second.last_time >= (report.second.is_void ? report_lifetime_ : lifetime);
+    });
     if (target.reports.empty() || !daemon.is_up() || daemon.record->up_from_epoch() != target.up_from_epoch) {
       item = targets_.erase(item);
       continue;
@@ -248,22 +331,41 @@ void FailureReports::evaluate_reports(ServiceTime now) {
     }
     graph.count_reporters(daemon);
   }
+  graph.find_suspects(rack_suspicion_times_, host_suspicion_times_, now);
 
   failed_ids_.clear();
   reported_ids_.clear();
+  unconfirmed_count_ = 0;
+  for (auto& [id, target] : targets_) {
+    const ReportGraph::Daemon& daemon = graph.get_daemon(id);
+    if (!daemon.reporters.empty()) reported_ids_.insert(id);
+    if (needs_confirmation(id, graph, now)) {
+      target.has_awaited_confirmation = true;
+      unverified_ids_.push_back(id);
+      unconfirmed_count_ +=
+          std::ranges::any_of(daemon.reporters, [&](auto& item) { return now - item.second >= kLongDelay; });
+    } else if (graph.has_failed(daemon, now)) {
+      failed_ids_.push_back(id);
+    }
+  }
+  find_isolated_daemons(graph);
+}
+
+void FailureReports::find_isolated_daemons(ReportGraph& graph) {
   isolated_ids_.clear();
   absl::node_hash_map<DaemonId, std::string_view> first_unreachable_hosts;
   for (const auto& [id, target] : targets_) {
+    if (std::ranges::binary_search(failed_ids_, id)) continue;
     const ReportGraph::Daemon& daemon = graph.get_daemon(id);
-    if (!daemon.reporters.empty()) reported_ids_.insert(id);
-    if (graph.has_failed(daemon, now)) {
-      failed_ids_.push_back(id);
-      continue;
-    }
     for (const auto& [reporter_id, report] : target.reports) {
       if (!report.is_void) continue;
       const std::string_view first_host = first_unreachable_hosts.try_emplace(reporter_id, daemon.host).first->second;
       if (first_host != daemon.host || graph.get_required_host_count() == 1) isolated_ids_.insert(reporter_id);
+    }
+  }
+  for (auto& [id, target] : targets_) {
+    for (auto& [reporter_id, report] : target.reports) {
+      report.was_reporter_isolated |= report.is_void && isolated_ids_.contains(reporter_id);
     }
   }
 }

@@ -11,7 +11,8 @@
 namespace clustermap::controller {
 
 // Decides which daemons have failed from their peers' reports. Where two sides of a partition report each other, it
-// believes the side that fewer others report. Does no I/O.
+// believes the side that fewer others report. Reports whose senders may all be cut off count only against a daemon that
+// is silent, however late the other side's reports are. Does no I/O.
 class FailureReports {
  public:
   // Reports from fewer than three other racks wait this long for contradicting ones.
@@ -21,18 +22,25 @@ class FailureReports {
   // The further wait of reports that only the target's own report supports. It exceeds the time until a real failure,
   // which the target may be reporting, is committed.
   static constexpr ServiceTime kReciprocalDelay{4000};
+  // Reports that wait for their target's silence last at least this long, which exceeds a missed beacon.
+  static constexpr ServiceTime kConfirmationLifetime{16'000};
+  // After the boot of an isolated daemon, its peers need a heartbeat timeout to report it again.
+  static constexpr ServiceTime kResumptionDelay{60'000};
 
   static constexpr size_t kMaxReportsPerTarget = 256;
 
   FailureReports(const RecordReader& records, ServiceTime report_lifetime)
       : records_(records), report_lifetime_(report_lifetime) {}
 
-  // `is_reporter_up` is false if the reporting process is marked down. Such a report never counts, even after a boot.
+  // `is_reporter_up` is false if the reporting process is marked down. Such a report does not count, and starts anew
+  // when it is repeated after a boot.
   void add_report(DaemonId reporter_id, bool is_reporter_up, const pb::DaemonNotice::FailureReport& report,
                   ServiceTime now, bool is_from_rack_relay = false);
   void clear_reports() {
     targets_.clear();
     silent_ids_.clear();
+    rack_suspicion_times_.clear();
+    host_suspicion_times_.clear();
   }
   // Call about once per second.
   void count_daemons(const std::vector<const fb::Daemon*>& up_daemons);
@@ -42,8 +50,11 @@ class FailureReports {
   // Drops obsolete reports, and updates the answers of the functions below.
   void evaluate_reports(ServiceTime now);
   const std::vector<DaemonId>& get_failed_ids() const { return failed_ids_; }
-  // The daemons whose reports count only once they are silent, because one rack's relay may have forged them.
+  // The daemons whose reports count only once they are silent, because one rack's relay may have forged them, or
+  // because their reporters may be cut off.
   const std::vector<DaemonId>& get_unverified_ids() const { return unverified_ids_; }
+  // The number of daemons that have been reported for kLongDelay, but only by daemons that may be cut off.
+  size_t get_unconfirmed_count() const { return unconfirmed_count_; }
   // It is conclusive if some daemons are reported and each of them has failed.
   BatchSchedule::Evidence get_evidence() const;
   // Returns up to `max_count` daemons whose reports against `id` count.
@@ -60,21 +71,30 @@ class FailureReports {
     ServiceTime last_time{};
     bool is_void = false;
     bool is_from_rack_relay = false;
+    bool was_reporter_isolated = false;  // While the report was void.
   };
   struct Target {
     EpochNumber up_from_epoch = 0;
-    std::map<DaemonId, Report> reports;  // By reporter.
+    bool has_awaited_confirmation = false;
+    std::map<DaemonId, Report> reports{};  // By reporter.
   };
+  // By the name of a rack or host: since when its own reports suggest that it is cut off.
+  using SuspicionTimes = std::map<std::string, ServiceTime, std::less<>>;
 
   // Also records in `graph` which racks each daemon has reported for kReciprocalDelay.
   void drop_obsolete_reports(ReportGraph& graph, ServiceTime now);
   std::optional<ServiceTime> find_verification_delay(DaemonId target_id, ReportGraph& graph) const;
+  bool needs_confirmation(DaemonId target_id, ReportGraph& graph, ServiceTime now) const;
+  void find_isolated_daemons(ReportGraph& graph);
 
   const RecordReader& records_;
   ServiceTime report_lifetime_;
   std::map<DaemonId, Target> targets_;
   std::map<std::string, size_t, std::less<>> rack_up_counts_;
   size_t up_host_count_ = 0;
+  SuspicionTimes rack_suspicion_times_;
+  SuspicionTimes host_suspicion_times_;
+  size_t unconfirmed_count_ = 0;
   std::vector<DaemonId> failed_ids_;
   std::vector<DaemonId> unverified_ids_;
   std::set<DaemonId> reported_ids_;

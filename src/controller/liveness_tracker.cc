@@ -291,6 +291,10 @@ std::vector<pb::ReplicaStatus::Warning> LivenessTracker::list_warnings(ServiceTi
                           "latter holds for {} s of silence",
                           max_silence_seconds),
               "unset nodown, or run `clustermapctl daemon mark-down --force`");
+  add_warning(
+      reports_.get_unconfirmed_count(), "mark_down_blocked",
+      "are reported but stay up, because they send beacons and their reporters may be the ones that are cut off",
+      "check the data network, and run `clustermapctl daemon mark-down` for the side that has lost it");
   add_warning(held_boot_count_, "daemons_isolated",
               "are kept down because they still report peers that the other daemons can reach",
               "repair their data network; they boot when they withdraw their reports");

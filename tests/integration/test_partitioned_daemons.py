@@ -54,6 +54,17 @@ def test_only_the_isolated_rack_goes_down_and_it_stays_down_until_the_repair(cre
     assert [record["up_from_epoch"] for record in daemons.get_records()[6:]] == boot_epochs[6:]
 
 
+def test_healthy_rack_of_two_stays_up_although_its_reports_are_late(create_cluster):
+    daemons = Daemons(create_cluster(member_count=1), [(f"rack{n // 3}", f"host{n}") for n in range(6)])
+    links = [(a, b) for a in range(6) for b in range(6) if a != b and max(a, b) >= 3]
+    daemons.cut_links = [(a, b) for a, b in links if a >= 3 and b < 3]
+    wait_until(lambda: daemons.send_notices() or "mark_down_blocked" in daemons.list_warning_codes(), "the warning")
+    assert daemons.send_notices() == []
+    daemons.cut_links = links
+    wait_until(lambda: len(daemons.send_notices()) >= 3, "one rack down")
+    assert daemons.send_notices() == [3, 4, 5]
+
+
 def test_dead_host_of_two_goes_down_by_the_reports_of_the_other(create_cluster):
     daemons = Daemons(create_cluster(member_count=3), [("rack0", f"host{n // 2}") for n in range(4)])
     del daemons.connections[2], daemons.connections[3]

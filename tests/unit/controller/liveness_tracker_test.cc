@@ -47,6 +47,27 @@ class Liveness : public testing::Test {
     return entry;
   }
 
+  void send_report(DaemonId reporter_id, DaemonId target_id) {
+    auto entry = make_entry(reporter_id);
+    entry.mutable_notice()->mutable_failure_report()->set_target_id(target_id);
+    entry.mutable_notice()->mutable_failure_report()->set_target_up_from_epoch(kBootEpoch);
+    tracker.add_notice(entry, now);
+  }
+
+  // Repeats the reports every second, and returns the time until the first failure, or `timeout`.
+  ServiceTime repeat_reports(const std::vector<DaemonId>& reporter_ids, const std::vector<DaemonId>& target_ids,
+                             ServiceTime timeout, DaemonId first_beacon_sender = 0) {
+    const ServiceTime start_time = now;
+    while (now < start_time + timeout) {
+      for (const DaemonId reporter_id : reporter_ids) {
+        for (const DaemonId target_id : target_ids) send_report(reporter_id, target_id);
+      }
+      if (!tracker.list_failures(now).empty()) break;
+      advance_time(1s, first_beacon_sender);
+    }
+    return now - start_time;
+  }
+
   // The target is daemon 0.
   void send_reports(std::initializer_list<DaemonId> reporter_ids, EpochNumber up_from_epoch = kBootEpoch,
                     bool withdrawn = false) {
@@ -238,6 +259,38 @@ TEST_F(Liveness, IgnoresReportsFromDownOrReplacedProcesses) {
   send_reports({2, 4, 6, 8});
   set_up_state(2, false);
   EXPECT_THAT(list_confirmed_failures(), IsEmpty());
+}
+
+TEST_F(Liveness, ReportThatBeganWhileItsSenderWasDownCountsWhenRepeatedAfterTheBoot) {
+  advance_time(1s);
+  for (const DaemonId id : {4, 8}) set_up_state(id, false);
+  EXPECT_EQ(repeat_reports({4, 8}, {0}, 5s), 5s);
+  for (const DaemonId id : {4, 8}) set_up_state(id, true);
+  EXPECT_THAT(list_confirmed_failures(), IsEmpty());
+  EXPECT_EQ(repeat_reports({4, 8}, {0}, 100s), 2s);
+}
+
+TEST_F(Liveness, ReportsOfAnIsolatedDaemonWaitAMinuteAfterItsBoot) {
+  advance_time(1s);
+  for (const DaemonId id : {4, 8}) set_up_state(id, false);
+  EXPECT_EQ(repeat_reports({4, 8}, {0, 2}, 5s), 5s);
+  for (const DaemonId id : {4, 8}) set_up_state(id, true);
+  EXPECT_EQ(repeat_reports({4, 8}, {0, 2}, 100s), 60s);
+}
+
+TEST_F(Liveness, RackThatReportsMostRacksMarksOnlySilentDaemonsDown) {
+  const std::vector<DaemonId> target_ids{0, 1, 2, 3, 4, 5, 6, 7};
+  EXPECT_EQ(repeat_reports({8, 10}, target_ids, 1000s), 1000s);
+  EXPECT_THAT(list_warning_codes(), ElementsAre("mark_down_blocked"));
+  EXPECT_EQ(repeat_reports({8, 10}, target_ids, 100s, 2), 13s);
+  EXPECT_THAT(tracker.list_failures(now), ElementsAre(HasSubstr(R"("id":0)"), HasSubstr(R"("id":1)")));
+}
+
+TEST_F(Liveness, ReportsThatAreNotRepeatedLastUntilTheirTargetsHaveMissedABeacon) {
+  advance_time(1s);
+  EXPECT_EQ(repeat_reports({8, 10}, {0, 1, 2, 3, 4, 5, 6, 7}, 1s, 8), 1s);
+  advance_time(12s, 8);
+  EXPECT_THAT(tracker.list_failures(now), SizeIs(8));
 }
 
 TEST_F(Liveness, NodownBlocksReportsButNotShutdown) {

@@ -18,9 +18,11 @@ struct Partition {
   uint32_t rack_count;
   uint32_t hosts_per_rack;
   uint32_t daemons_per_host;
-  uint32_t isolated_host_count;  // The first hosts.
-  uint32_t peer_count;           // 0 means all daemons.
-  ServiceTime healthy_side_lag;  // The healthy side's reports start this much later.
+  uint32_t isolated_host_count;      // The first hosts.
+  uint32_t peer_count;               // 0 means all daemons.
+  ServiceTime healthy_side_lag;      // The healthy side's reports start this much later.
+  bool are_hosts_cut_apart = false;  // The isolated hosts do not reach each other either.
+  bool is_order_reversed = false;    // The isolated hosts and racks have the greatest names.
 };
 
 void PrintTo(const Partition& partition, std::ostream* stream) { *stream << partition.name; }
@@ -32,13 +34,14 @@ class PartitionTest : public testing::TestWithParam<Partition> {
     for (DaemonId id = 0; id < daemons.size(); ++id) {
       fb::DaemonT& daemon = daemons[id];
       daemon.id = id;
-      daemon.host = "host" + std::to_string(id / shape.daemons_per_host);
-      daemon.rack = "rack" + std::to_string(id / shape.daemons_per_host / shape.hosts_per_rack);
+      const size_t host_index = (shape.is_order_reversed ? daemons.size() - 1 - id : id) / shape.daemons_per_host;
+      daemon.host = "host" + std::to_string(host_index);
+      daemon.rack = "rack" + std::to_string(host_index / shape.hosts_per_rack);
       daemon.up_from_epoch = 1;
       store_daemon(id, true);
       for (uint32_t index = 0; index < (shape.peer_count == 0 ? id : shape.peer_count / 2); ++index) {
         const DaemonId peer_id = shape.peer_count == 0 ? index : random_engine() % daemons.size();
-        if (is_isolated(id) == is_isolated(peer_id)) continue;
+        if (!is_link_cut(id, peer_id)) continue;
         for (const auto& [reporter_id, target_id] : {std::pair(id, peer_id), std::pair(peer_id, id)}) {
           const ServiceTime start_time = random_engine() % 10 * kStep;
           cut_links.push_back(
@@ -49,6 +52,11 @@ class PartitionTest : public testing::TestWithParam<Partition> {
   }
 
   bool is_isolated(DaemonId id) const { return id < shape.isolated_host_count * shape.daemons_per_host; }
+
+  bool is_link_cut(DaemonId id, DaemonId peer_id) const {
+    return is_isolated(id) != is_isolated(peer_id) || (shape.are_hosts_cut_apart && is_isolated(id) &&
+                                                       id / shape.daemons_per_host != peer_id / shape.daemons_per_host);
+  }
 
   void store_daemon(DaemonId id, bool is_up) {
     daemons[id].up = is_up;
@@ -82,6 +90,11 @@ class PartitionTest : public testing::TestWithParam<Partition> {
       entry.mutable_notice()->mutable_failure_report()->set_target_up_from_epoch(daemons[target_id].up_from_epoch);
       tracker.add_notice(entry, now);
     }
+    for (DaemonId id = 0; now % 5s == 0s && id < daemons.size(); ++id) {
+      entry.set_daemon_id(id);
+      entry.mutable_notice()->set_beacon(true);
+      tracker.add_notice(entry, now);
+    }
     for (const auto& [id, count] : down_counts) {
       if (daemons[id].up) continue;
       entry.set_daemon_id(id);
@@ -101,7 +114,7 @@ class PartitionTest : public testing::TestWithParam<Partition> {
 };
 
 TEST_P(PartitionTest, OnlyTheIsolatedSideGoesDownOnceAndReturnsAfterTheRepair) {
-  run_for(30s);
+  run_for(std::max<ServiceTime>(30s, shape.healthy_side_lag + 24s));
   std::map<DaemonId, int> expected_counts;
   for (DaemonId id = 0; is_isolated(id); ++id) expected_counts[id] = 1;
   EXPECT_EQ(down_counts, expected_counts);
@@ -114,18 +127,27 @@ TEST_P(PartitionTest, OnlyTheIsolatedSideGoesDownOnceAndReturnsAfterTheRepair) {
   EXPECT_TRUE(std::ranges::all_of(daemons, &fb::DaemonT::up));
 }
 
-INSTANTIATE_TEST_SUITE_P(Shapes, PartitionTest,
-                         testing::Values(Partition{"OneRackOfThree", 3, 2, 3, 2, 0, 0s},
-                                         Partition{"OneRackOfThreeReportsFirst", 3, 2, 3, 2, 0, 6s},
-                                         Partition{"OneRackOfTwo", 2, 3, 2, 3, 0, 0s},
-                                         Partition{"OneRackOfTwenty", 20, 10, 20, 10, 24, 0s},
-                                         Partition{"OneRackOfTwentyReportsFirst", 20, 10, 20, 10, 24, 6s},
-                                         Partition{"TwoRacksOfTwenty", 20, 10, 20, 20, 24, 0s},
-                                         Partition{"TwoRacksOfTwentyReportFirst", 20, 10, 20, 20, 24, 6s},
-                                         Partition{"TwoHostsOfOneRack", 1, 8, 2, 2, 0, 0s},
-                                         Partition{"TwoHostsOfThreeRacks", 3, 5, 2, 2, 0, 0s},
-                                         Partition{"OneHostOfTwo", 1, 2, 3, 1, 0, 0s}),
-                         [](const auto& parameter) { return parameter.param.name; });
+INSTANTIATE_TEST_SUITE_P(
+    Shapes, PartitionTest,
+    testing::Values(Partition{"OneRackOfThree", 3, 2, 3, 2, 0, 0s},
+                    Partition{"OneRackOfThreeReportsFirst", 3, 2, 3, 2, 0, 6s},
+                    Partition{"OneRackOfTwo", 2, 3, 2, 3, 0, 0s}, Partition{"OneRackOfTwenty", 20, 10, 20, 10, 24, 0s},
+                    Partition{"OneRackOfTwentyReportsFirst", 20, 10, 20, 10, 24, 6s},
+                    Partition{"TwoRacksOfTwenty", 20, 10, 20, 20, 24, 0s},
+                    Partition{"TwoRacksOfTwentyReportFirst", 20, 10, 20, 20, 24, 6s},
+                    Partition{"TwoHostsOfOneRack", 1, 8, 2, 2, 0, 0s},
+                    Partition{"TwoHostsOfThreeRacks", 3, 5, 2, 2, 0, 0s}, Partition{"OneHostOfTwo", 1, 2, 3, 1, 0, 0s},
+                    Partition{"SwitchOfFirstRackOfTwo", 2, 3, 2, 3, 0, 0s, true},
+                    Partition{"SwitchOfLastRackOfTwo", 2, 3, 2, 3, 0, 0s, true, true},
+                    Partition{"SwitchOfLastRackOfTwoReportsFirst", 2, 10, 10, 10, 24, 12s, true, true},
+                    Partition{"OneRackOfThreeReportsMinuteEarlier", 3, 2, 3, 2, 0, 60s},
+                    Partition{"OneRackOfFiveReportsMinuteEarlier", 5, 3, 1, 3, 0, 60s, false, true},
+                    Partition{"OneRackOfTwentyReportsMuchEarlier", 20, 10, 5, 10, 24, 12s},
+                    Partition{"ThreeRacksOfTenReportFirst", 10, 3, 2, 9, 0, 12s},
+                    Partition{"SwitchesOfTwoRacksOfFourReportFirst", 4, 3, 1, 6, 0, 12s, true, true},
+                    Partition{"TwoHostsOfOneRackReportFirst", 1, 8, 2, 2, 0, 12s},
+                    Partition{"TwoHostsOfThreeRacksReportFirst", 3, 5, 2, 2, 0, 12s}),
+    [](const auto& parameter) { return parameter.param.name; });
 
 }  // namespace
 }  // namespace clustermap::controller
