@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 #include <vector>
 
 namespace clustermap {
@@ -19,6 +20,13 @@ void add_delay(Rack& rack, uint32_t delay_ms) {
   if (delay_ms >= kMinListedDelayMs && rack.delays_ms_size() < kMaxDelaysPerRack) rack.add_delays_ms(delay_ms);
 }
 
+void add_answered_delay(Rack& rack, uint32_t delay_ms) {
+  if (delay_ms >= kMinAnsweredDelayMs && std::cmp_less(rack.answered_delays_ms_size(), rack.connection_count()) &&
+      rack.answered_delays_ms_size() < kMaxDelaysPerRack) {
+    rack.add_answered_delays_ms(delay_ms);
+  }
+}
+
 }  // namespace
 
 bool has_listed_delays(const pb::DaemonDelays& report) {
@@ -29,13 +37,14 @@ bool has_expired(const pb::DaemonDelays& report, std::chrono::nanoseconds age) {
   return age >= (has_listed_delays(report) ? 6 * kListedDelayInterval : 3 * kDaemonDelayInterval);
 }
 
-void DaemonDelaySum::add_connection(uint64_t rack_hash, uint32_t delay_ms) {
+void DaemonDelaySum::add_connection(uint64_t rack_hash, uint32_t delay_ms, uint32_t answered_delay_ms) {
   Rack& rack = racks_[rack_hash];
   rack.set_connection_count(rack.connection_count() + 1);
   add_delay(rack, delay_ms);
+  add_answered_delay(rack, answered_delay_ms);
 }
 
-void DaemonDelaySum::add_report(const pb::DaemonDelays& report, uint32_t offset_ms) {
+void DaemonDelaySum::add_report(const pb::DaemonDelays& report, uint32_t offset_ms, uint32_t answered_offset_ms) {
   for (const Rack& reported : report.racks()) {
     Rack& rack = racks_[reported.name_hash()];
     // The limit covers all reports, so that no rack can raise the number of ignored delays at will.
@@ -46,6 +55,12 @@ void DaemonDelaySum::add_report(const pb::DaemonDelays& report, uint32_t offset_
     for (int index = 0; index < delay_count; ++index) {
       add_delay(rack, offset_ms + (index < reported.delays_ms_size() ? reported.delays_ms(index) : 0));
     }
+    for (int index = 0; index < count && (index < reported.answered_delays_ms_size() || answered_offset_ms > 0);
+         ++index) {
+      add_answered_delay(
+          rack,
+          answered_offset_ms + (index < reported.answered_delays_ms_size() ? reported.answered_delays_ms(index) : 0));
+    }
   }
 }
 
@@ -53,7 +68,7 @@ pb::DaemonDelays DaemonDelaySum::encode_report() const {
   pb::DaemonDelays report;
   int delay_count = 0;
   for (const auto& [hash, rack] : racks_) {
-    delay_count += rack.delays_ms_size();
+    delay_count += rack.delays_ms_size() + rack.answered_delays_ms_size();
     if (report.racks_size() == kMaxReportedRackCount || delay_count > kMaxReportedDelayCount) break;
     (*report.add_racks() = rack).set_name_hash(hash);
   }
@@ -75,6 +90,18 @@ uint32_t DaemonDelaySum::find_limiting_delay_ms() const {
   if (delays_ms.size() <= ignored_count) return 0;
   std::ranges::nth_element(delays_ms, delays_ms.begin() + static_cast<ptrdiff_t>(ignored_count), std::greater());
   return delays_ms[ignored_count];
+}
+
+uint32_t DaemonDelaySum::find_slow_rack_delay_ms() const {
+  uint32_t max_delay_ms = 0;
+  for (const auto& [hash, rack] : racks_) {
+    const size_t index = std::max<size_t>(1, rack.connection_count() / 2);
+    std::vector<uint32_t> delays_ms(rack.answered_delays_ms().begin(), rack.answered_delays_ms().end());
+    if (delays_ms.size() <= index) continue;
+    std::ranges::nth_element(delays_ms, delays_ms.begin() + static_cast<ptrdiff_t>(index), std::greater());
+    max_delay_ms = std::max(max_delay_ms, delays_ms[index]);
+  }
+  return max_delay_ms;
 }
 
 }  // namespace clustermap

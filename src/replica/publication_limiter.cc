@@ -36,6 +36,13 @@ constexpr double kSlowStartOvershoot = 2;
 // integrates the rate already, so the integral term alone would oscillate.
 constexpr double kProportionalGain = 0.3;
 constexpr double kIntegralGain = 0.03;
+// A daemon turns stale at a delay of 3 s. The answers that measure a rack's delay are late by that delay.
+constexpr double kRackTargetDelayMs = 150;
+// Per update, while that delay is above or below the target.
+constexpr double kRackDecreaseFactor = 0.85;
+constexpr double kRackIncreaseFactor = 1.015;
+// A rack's relay may lie, so it can reduce bulk writers no further than this.
+constexpr double kMinRackRate = PublicationLimiter::kGuaranteedRate;
 
 }  // namespace
 
@@ -54,12 +61,13 @@ void PublicationLimiter::advance_time(Duration now) {
   update_delay();
   update_normal_delay();
   update_rate();
+  update_rack_rate();
   update_time_ = now;
 }
 
 void PublicationLimiter::start_batch() {
   const Seconds elapsed_time = now_ - std::exchange(batch_time_, now_);
-  balance_ = std::min(balance_ + rate_ * elapsed_time.count(), rate_ * kMaxBalanceDuration.count());
+  balance_ = std::min(balance_ + get_rate() * elapsed_time.count(), get_rate() * kMaxBalanceDuration.count());
   batch_bytes_ = 0;
 }
 
@@ -71,6 +79,7 @@ void PublicationLimiter::update_delay() {
   if (!sum.is_empty() || !daemon_report_time_) daemon_report_time_ = now_;
   has_daemons_ = now_ < *daemon_report_time_ + kDaemonReportTimeout;
   delay_ms_ = sum.find_limiting_delay_ms();
+  slow_rack_delay_ms_ = sum.find_slow_rack_delay_ms();
 }
 
 // A delay that remains when bulk writes are fewer than the normal ones counts as normal too. Otherwise a burst would
@@ -100,8 +109,18 @@ void PublicationLimiter::update_rate() {
     factor = is_slow_start_ ? kSlowStartFactor : 1 / kSlowStartOvershoot;
   }
   // A rate that is not used up is not tested, so it does not grow.
-  if (error >= 0 && exhaustion_time_ < update_time_) return;
+  if (error >= 0 && (exhaustion_time_ < update_time_ || rack_rate_ < rate_)) return;
   rate_ = std::clamp(rate_ * factor, kMinRate, kMaxRate);
+}
+
+void PublicationLimiter::update_rack_rate() {
+  if (slow_rack_delay_ms_ > kRackTargetDelayMs) {
+    rack_rate_ = std::max(get_rate() * kRackDecreaseFactor, kMinRackRate);
+  } else if (now_ >= bulk_time_ + kIdleTimeout) {
+    rack_rate_ = std::numeric_limits<double>::infinity();
+  } else if (rack_rate_ < rate_) {
+    rack_rate_ *= kRackIncreaseFactor;
+  }
 }
 
 bool PublicationLimiter::is_guaranteed(const TokenBucket& flow_bucket, uint64_t published_bytes) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <limits>
 #include <map>
 
 #include "base/token_bucket.h"
@@ -33,7 +35,7 @@ class PublicationLimiter {
 
   uint32_t get_delay_ms() const { return delay_ms_; }
   // Bytes per second beyond the guaranteed rate.
-  double get_rate() const { return rate_; }
+  double get_rate() const { return std::min(rate_, rack_rate_); }
 
  private:
   static constexpr double kInitialRate = 1000 * kBytesPerChange;
@@ -48,6 +50,7 @@ class PublicationLimiter {
   void update_delay();
   void update_normal_delay();
   void update_rate();
+  void update_rack_rate();
 
   std::map<SourceId, Report> reports_;
   paxos::Duration now_{};
@@ -65,6 +68,8 @@ class PublicationLimiter {
   double normal_delay_ms_ = 0;  // The mean of `delay_ms_` without bulk writes.
   double previous_error_ = 0;
   double rate_ = kInitialRate;
+  uint32_t slow_rack_delay_ms_ = 0;
+  double rack_rate_ = std::numeric_limits<double>::infinity();  // The limit for the rack that `delay_ms_` ignores.
   double balance_ = 0;  // Bytes. A command is admitted whole, and the next waits until the debt is paid.
   // Bounds the sum of the flows' guaranteed rates.
   TokenBucket guaranteed_bucket_{2 * kGuaranteedRate, kGuaranteedRate};

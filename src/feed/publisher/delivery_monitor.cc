@@ -94,6 +94,7 @@ void DeliveryMonitor::handle_report(Downstream& downstream, EpochNumber epoch, T
   state.is_failing = epoch < state.probed_epoch;
   if (!state.is_overdue) sample_queueing_delay(downstream, now);
   const Duration delay = now - (state.receipt_times ? state.receipt_times->first : state.probe_time);
+  state.answer_time = now;
   state.latest_sample = {delay, now + std::max(delay, kMinSampleLifetime)};
   if (delay >= state.worst_sample.get_delay(now)) state.worst_sample = {delay, now + kWorstSampleLifetime};
   if (!state.receipt_times) return;

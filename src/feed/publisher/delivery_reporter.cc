@@ -28,6 +28,13 @@ bool is_silent(const Downstream& downstream, TimePoint now) {
 
 uint32_t to_milliseconds(Duration duration) { return static_cast<uint32_t>(std::min<Duration>(duration, 24h) / 1ms); }
 
+// An overloaded downstream answers ever later, whereas a stalled one was prompt until it stopped answering.
+bool has_answered_late(const DeliveryState& state, TimePoint now) {
+  constexpr Duration kMinLateDelay = 40ms;
+  constexpr Duration kMaxAnswerAge = 2s;
+  return state.latest_sample.delay >= kMinLateDelay && now < state.answer_time + kMaxAnswerAge;
+}
+
 // Returns 0 unless the map has a daemon of `downstream`.
 uint64_t find_rack_hash(const RecordReader& records, const Downstream& downstream) {
   for (const auto& [id, session] : downstream.sessions) {
@@ -84,14 +91,15 @@ pb::DaemonDelays DeliveryReporter::collect_daemon_delays(TimePoint now) {
   for (Downstream& downstream : monitor_.get_daemon_tier()) {
     if (downstream.is_standby() || is_silent(downstream, now)) continue;
     const uint32_t delay_ms = to_milliseconds(monitor_.get_current_delay(downstream, now));
+    const uint32_t answered_delay_ms = has_answered_late(downstream.delivery, now) ? delay_ms : 0;
     if (const SubtreeReport* subtree = downstream.subtree.get()) {
       if (!has_expired(subtree->daemon_delays, now - subtree->daemon_delay_time)) {
-        sum.add_report(subtree->daemon_delays, delay_ms);
+        sum.add_report(subtree->daemon_delays, delay_ms, answered_delay_ms);
       }
     } else if (downstream.identity.kind != Kind::kRelay) {
       uint64_t& rack_hash = downstream.delivery.rack_hash;
       if (looks_up_racks || rack_hash == 0) rack_hash = find_rack_hash(context_.get_records(), downstream);
-      sum.add_connection(rack_hash, delay_ms);
+      sum.add_connection(rack_hash, delay_ms, answered_delay_ms);
     }
   }
   return sum.encode_report();

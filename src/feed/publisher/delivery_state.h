@@ -25,6 +25,7 @@ struct DeliveryState {
   // When the publisher received the oldest epoch of the probed write, and a random one. Absent without an epoch.
   std::optional<std::pair<TimePoint, TimePoint>> receipt_times{};
   TimePoint sample_time{};  // When the unanswered probe was written, or last counted with its age.
+  TimePoint answer_time{};  // Of `latest_sample`.
   Sample latest_sample{};
   Sample worst_sample{};
   Duration mean_delay{};

@@ -64,7 +64,7 @@ void copy_agent_statuses(const RackIndex& racks, std::string_view rack, const pb
   }
 }
 
-// The leader ignores the worst rack, and a share of all connections.
+// One rack can limit bulk writers only to a floor, and the leader ignores a share of all connections.
 void copy_daemon_delays(const RackIndex& racks, std::string_view rack, const pb::DaemonDelays& delays,
                         pb::DaemonDelays& limited) {
   if (delays.racks().empty()) return;
@@ -73,6 +73,7 @@ void copy_daemon_delays(const RackIndex& racks, std::string_view rack, const pb:
   for (const pb::DaemonDelays::Rack& reported : delays.racks()) {
     sum.set_connection_count(racks.limit_daemon_count(rack, sum.connection_count() + reported.connection_count()));
     sum.mutable_delays_ms()->MergeFrom(reported.delays_ms());
+    sum.mutable_answered_delays_ms()->MergeFrom(reported.answered_delays_ms());
   }
 }
 

@@ -156,10 +156,25 @@ TEST_F(PublicationControlTest, OneLargeBatchAtATimePrecedesAFence) {
   EXPECT_LT(run_load(8s, 1000).max_lag, 1s);
 }
 
-TEST_F(PublicationControlTest, IgnoresTheWorstRackAndAStalledHost) {
+TEST_F(PublicationControlTest, IgnoresAStalledRackAndAStalledHost) {
   start_fleet(100'000);
-  for (size_t index = 0; index <= kRackSize; ++index) set_capacity(index, 100);
+  for (size_t index = 0; index <= kRackSize; ++index) set_capacity(index, 1);
   EXPECT_GT(run_load(2s, 20).bulk_rate, 8500);
+}
+
+TEST_F(PublicationControlTest, KeepsTheDaemonsOfASlowRackFresh) {
+  start_fleet(100'000);
+  for (size_t index = 0; index < kRackSize; ++index) set_capacity(index, 2000);
+  const Figures figures = run_load(20s, 20);
+  EXPECT_LT(figures.max_lag, 2s);
+  EXPECT_GT(figures.bulk_rate, 1000);
+}
+
+TEST_F(PublicationControlTest, ARackThatNeverCatchesUpLeavesBulkWritersAFloor) {
+  start_fleet(100'000);
+  for (size_t index = 0; index < kRackSize; ++index) set_capacity(index, 100);
+  run_load(4s, 20);
+  EXPECT_GT(run_load(4s, 20).bulk_rate, 500);
 }
 
 TEST_F(PublicationControlTest, IgnoresAStalledRelay) {

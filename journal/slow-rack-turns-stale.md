@@ -1,0 +1,30 @@
+# Bulk writes let the slowest rack's daemons turn stale
+
+Status: current. Found by a model reading the journal and the manual.
+
+## Symptom
+
+In the feed's simulation, one rack that applies 2,000 changes/s was 18 s behind after 20 s of a burst of 10,000.
+
+## Cause
+
+The leader ignores the worst rack, so that a stalled one limits nobody. Its signal could not tell slow from stalled.
+
+## Fix
+
+Relays also list the delays of the connections that have answered a probe at least 40 ms late within 2 s. A stalled host
+was prompt until it stopped. If most of a rack's connections have such a delay above 150 ms, a second rate falls by 15%
+every 25 ms, and otherwise it recovers slowly. It stops at 300 changes/s beyond the guaranteed rates, because a rack's
+relay may lie. The same burst then has a worst lag of 1.3 s at 1,211 changes/s.
+
+The first attempt used only the delays that answers had measured. It failed, because each answer of an overloaded host
+takes five times as long as the last, and the rate recovered between them.
+
+Cost: bulk writes run below the pace of the slowest rack. A rack that is slower than the floor, or one slow host, can
+still turn stale.
+
+## Test
+
+`KeepsTheDaemonsOfASlowRackFresh` and `ARackThatNeverCatchesUpLeavesBulkWritersAFloor` in `publication_control_test.cc`.
+The test that the worst rack is ignored used hosts that apply 100 changes/s, and so asserted this bug. Its hosts now
+stall.
