@@ -34,7 +34,7 @@ struct PgInterval {
 struct PgChanges {
   std::vector<PgId> added;
   std::vector<PgId> removed;
-  std::vector<PgId> changed;  // They remain with the daemon, and have started a new PgInterval.
+  std::vector<PgId> changed;  // They remain with the daemon, and may have started a new PgInterval.
 };
 
 // The PGs that have one daemon in `daemons` or `acting`, kept without placing every PG again. Not thread-safe.
@@ -45,8 +45,9 @@ class DaemonPgs {
   DaemonPgs& operator=(DaemonPgs&&) noexcept;
   ~DaemonPgs();
 
-  // Compares `map` with that of the previous call, or with the empty map. If epochs lie between the two, a change that
-  // they made and reverted is missed. Throws as ClusterMap::locate_pg() does, and then keeps the previous PGs.
+  // Compares `map` with that of the previous call, or with the empty map. If epochs lie between the two, every
+  // remaining PG is `changed`, because they may have made a change and reverted it. Throws as ClusterMap::locate_pg()
+  // does, and then keeps the previous PGs.
   PgChanges update_map(const ClusterMap& map);
   std::vector<PgId> list_pgs() const;
 

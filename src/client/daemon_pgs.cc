@@ -23,13 +23,16 @@ class DaemonPgs::Implementation {
     const ClusterMap previous_map = std::exchange(map_, map);
     const bool was_complete = std::exchange(is_complete_, false);
     PgChanges changes;
-    if (!was_complete || !client::has_same_placement_sections(previous_map, map)) {
+    // Skipped epochs may have started an interval and then restored the previous state.
+    const bool has_gap = map.get_epoch() != complete_epoch_ && map.get_epoch() != complete_epoch_ + 1;
+    if (!was_complete || has_gap || !client::has_same_placement_sections(previous_map, map)) {
       update_named_pgs(previous_map);
       IntervalStates states = compute_states();
-      changes = compare_states(states);
+      changes = compare_states(states, has_gap);
       states_ = std::move(states);
     }
     is_complete_ = true;
+    complete_epoch_ = map.get_epoch();
     return changes;
   }
 
@@ -113,13 +116,13 @@ class DaemonPgs::Implementation {
     return states;
   }
 
-  PgChanges compare_states(const IntervalStates& states) const {
+  PgChanges compare_states(const IntervalStates& states, bool has_gap) const {
     PgChanges changes;
     for (const auto& [id, state] : states) {
       const auto previous = states_.find(id);
       if (previous == states_.end()) {
         changes.added.push_back(id);
-      } else if (!state.is_same_interval(previous->second)) {
+      } else if (has_gap || !state.is_same_interval(previous->second)) {
         changes.changed.push_back(id);
       }
     }
@@ -131,7 +134,8 @@ class DaemonPgs::Implementation {
 
   const DaemonId daemon_id_;
   ClusterMap map_;
-  bool is_complete_ = true;  // `states_` is that of `map_`.
+  bool is_complete_ = true;   // `states_` is that of `map_`.
+  Epoch complete_epoch_ = 0;  // That of `states_`.
   // By key, for each override and group of acting sets that names the daemon.
   std::map<std::string, std::vector<PgId>, std::less<>> named_pgs_;
   std::map<PoolId, client::PgCandidates> candidates_;

@@ -20,7 +20,7 @@ class PgId(NamedTuple):
 
 
 class PgChanges(NamedTuple):
-    """The PGs in `changed` remain with the daemon, and have started a new interval."""
+    """The PGs in `changed` remain with the daemon, and may have started a new interval."""
 
     added: list[PgId]
     removed: list[PgId]
@@ -96,7 +96,7 @@ class DaemonPgs:
             self._library.clustermap_release_map(ctypes.byref(self._map))
 
     def update_map(self, subscriber: Subscriber) -> PgChanges:
-        """Advances `pgs` to `subscriber.state`. A change that was reverted since the previous call is missed.
+        """Advances `pgs` to `subscriber.state`. If that skips epochs, every remaining PG is `changed`.
 
         After an exception, `pgs` is unchanged, and the next call returns the changes.
         """

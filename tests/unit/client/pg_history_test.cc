@@ -138,6 +138,19 @@ TEST_F(PgHistoryTest, DaemonPgsAreKeptIfAPoolCannotBePlaced) {
   EXPECT_THAT(pgs.list_pgs(), testing::ElementsAre(PgId{1, 0}));
 }
 
+TEST_F(PgHistoryTest, DaemonPgsReportAnIntervalThatEndedWithinAGap) {
+  create_small_cluster();
+  DaemonPgs pgs(0);
+  pgs.update_map(map);
+  for (const bool is_up : {false, true}) {
+    daemons[0].up = is_up;
+    put_daemon(daemons[0]);
+    seal_epoch();
+  }
+  EXPECT_THAT(pgs.update_map(map).changed, testing::ElementsAre(PgId{1, 0}));
+  EXPECT_THAT(pgs.update_map(map).changed, testing::IsEmpty());
+}
+
 class RandomPgHistoryTest : public PgHistoryTest, public testing::WithParamInterface<uint32_t> {
  protected:
   uint32_t draw_number(size_t count) { return random() % count; }
@@ -266,6 +279,7 @@ TEST_P(RandomPgHistoryTest, DaemonPgsEqualTheFullComputation) {
   std::map<PgId, IntervalState> previous_states;
   size_t change_count = 0;
   for (int step = 0; step < 300; ++step) {
+    const Epoch previous_epoch = map.get_epoch();
     // Some epochs are skipped.
     do {
       for (uint32_t count = draw_number(3); count > 0; --count) draw_number(3) == 0 ? change_pool() : change_daemon();
@@ -280,7 +294,9 @@ TEST_P(RandomPgHistoryTest, DaemonPgsEqualTheFullComputation) {
       std::ranges::set_difference(pgs, previous_pgs, std::back_inserter(expected.added));
       std::ranges::set_difference(previous_pgs, pgs, std::back_inserter(expected.removed));
       std::ranges::set_intersection(previous_pgs, pgs, std::back_inserter(expected.changed));
-      std::erase_if(expected.changed, [&](PgId pg) { return states.at(pg).is_same_interval(previous_states.at(pg)); });
+      std::erase_if(expected.changed, [&](PgId pg) {
+        return map.get_epoch() == previous_epoch + 1 && states.at(pg).is_same_interval(previous_states.at(pg));
+      });
       const ClusterMap tracked_map = id % 2 == 0 ? map : remove_delta_values(map);
       ASSERT_THAT(trackers[id].update_map(tracked_map),
                   testing::FieldsAre(expected.added, expected.removed, expected.changed))
