@@ -22,9 +22,10 @@ from harness.epochs import advance_epoch
 from harness.relay_connection import FrameStream
 from harness.scripted_replica import get_message_type
 from harness.signed_hello import add_agent, hash_name, send_relay_hello
-from harness.subscribers import create_daemon
+from harness.subscribers import create_daemon, grant_client
 
 BEACON_REQUEST_TIMEOUT_S = 3
+MAX_RACK_SESSIONS = 1 << 17
 BOOT_NOTICE = {"boot": {"addresses": ["198.51.100.1:6800"]}}
 
 
@@ -283,14 +284,31 @@ def test_rack_relay_blocks_a_feature_only_for_its_own_subscribers(cluster, stack
         session = {"id": session_id, "client_name": f"vm{session_id}", "instance_id": "1", "agent_host": host}
         connection.send_request(report={"attached": [session | {"features": features}]})
 
+    for name in ("vm1", "vm2", "vm3"):
+        grant_client(cluster, name)
+    attach_client(4, "own", features=0)  # The map has no such client.
     attach_client(1, "other", features=0)
     attach_client(2, "", features=0)
     attach_client(3, "own", features=1)
     wait_until(lambda: member.get("/v1/sessions?client=vm3").json["items"], "the session of the relay's own rack")
-    assert len(member.get("/v1/sessions").json["items"]) == 1
+    assert len(member.get("/v1/sessions").json["items"]) == 2
     cluster.apply_command({"type": "feature.require", "feature": "acting_sets"})
     refusal = cluster.resolve_command({"type": "feature.require", "feature": "client_assignment"})
     assert b"behind relay a0" in refusal.body and b"vm3" in refusal.body
+    cluster.apply_command({"type": "client.revoke", "name": "vm3"})
+    command = {"type": "feature.require", "feature": "client_assignment"}
+    wait_until(lambda: cluster.resolve_command(command).status == 200, "the feature after the revocation")
+
+
+def test_session_limit_of_a_rack_relay_covers_all_of_its_connections(cluster, stack):
+    relay = cluster.add_relay("a0", rack="rack0")
+    first, second = (connect_as_relay(stack, relay, []) for _ in range(2))
+    for first_id in range(0, MAX_RACK_SESSIONS, 2048):
+        sessions = [{"id": id, "client_name": "vm", "instance_id": "1"} for id in range(first_id, first_id + 2048)]
+        first.send_request(report={"attached": sessions})
+    first.request_confirmation()
+    second.send_request(report={"attached": sessions[:1]})
+    assert second.wait_for_event("disconnect").code == "overloaded"
 
 
 def test_oversized_fields_of_a_rack_relay_do_not_disconnect_its_upstream(cluster, stack):

@@ -119,7 +119,7 @@ TEST_F(CredentialTest, EnrollerOnlyAddsAgents) {
   for (const auto& [principal, body] : make_sample_commands()) {
     if (body["type"] != "agent.add") EXPECT_EQ(apply_json(body, "enroller"), "forbidden type") << body;
   }
-  json addition{{"type", "agent.add"}, {"host", "host-0"}, {"public_key", make_public_key(1)}};
+  json addition{{"type", "agent.add"}, {"host", "hypervisor"}, {"public_key", make_public_key(1)}};
   EXPECT_EQ(apply_json(addition, "operator"), "forbidden type");
   EXPECT_EQ(apply_json(addition, "enroller"), "applied");
   EXPECT_EQ(apply_json(addition, "enroller"), "applied");
@@ -127,6 +127,19 @@ TEST_F(CredentialTest, EnrollerOnlyAddsAgents) {
   EXPECT_EQ(apply_json(addition, "enroller"), "forbidden host");
   EXPECT_EQ(apply_json(addition), "applied");
   EXPECT_FALSE(map.migrate_records({3, 2}));
+}
+
+TEST_F(CredentialTest, AnEnrollerCannotAddTheAgentOfABootedDaemon) {
+  map.apply_valid_command({{"type", "token.create"},
+                           {"name", "enroller"},
+                           {"role", "enroller"},
+                           {"token_sha256", make_token_hash("enroller")}});
+  json addition{{"type", "agent.add"}, {"host", "host-1"}, {"public_key", make_public_key(1)}};
+  EXPECT_EQ(apply_json(addition, "enroller"), "forbidden host");
+  EXPECT_EQ(apply_json(addition), "applied");
+  map.apply_valid_command(make_daemon_creation(100, 100, 0));
+  addition["host"] = "host-100";
+  EXPECT_EQ(apply_json(addition, "enroller"), "applied");
 }
 
 }  // namespace
