@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "agent/local_address.h"
 #include "agent/local_server.h"
 #include "agent/state_directory.h"
 #include "base/encoding.h"
@@ -58,6 +59,8 @@ class Agent final : Environment, client::SessionListener {
     if (cached_epoch && indexer_.try_index_cached_epoch(cached_epoch, state_directory_.get_cache(), get_time())) {
       dispatcher_.handle_epoch(cached_epoch);
     }
+    if (const std::string reason = indexer_.describe_unused_cache(); !reason.empty())
+      spdlog::warn("cache_unused reason={}", reason);
     admission_ = state_directory_.load_admission();
     start_service_if_ready();
     session_.emplace(group_,
@@ -94,6 +97,8 @@ class Agent final : Environment, client::SessionListener {
       dispatcher_.handle_timer();
     });
   }
+
+  bool is_local_address(const map::IpAddress& address) const override { return agent::is_local_address(address); }
 
   void start_generation() override {
     store_.revoke_generation();

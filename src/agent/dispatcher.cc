@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "protocol/revocations.h"
 
 namespace clustermap::agent {
 namespace {
@@ -15,6 +16,14 @@ Digest to_digest(std::string_view bytes) {
   Digest digest{};
   bytes.copy(digest.data(), digest.size());
   return digest;
+}
+
+bool may_change_revocations(const feed::VerifiedEpoch& epoch) {
+  if (!epoch.delta) return true;
+  for (const auto& [key, value] : epoch.delta->get_writes()) {  // NOLINT(readability-use-anyofallof): not a range.
+    if (key.starts_with(kRevocationPrefix)) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -68,7 +77,10 @@ Status Dispatcher::handle_request(SubscriberId id, const pb::AttachmentRequest& 
       }
       break;
     case pb::AttachmentRequest::kGetHistory:
-      return past_epochs_.add_request(id, request.get_history(), subscriber.sections);
+      if (Status status = past_epochs_.add_request(id, request.get_history(), subscriber.sections, epoch_->state.epoch);
+          !status)
+        return status;
+      break;
     default:
       return Error{ErrorCode::kMalformed, "the request is unknown, or belongs to the handshake"};
   }
@@ -96,6 +108,7 @@ void Dispatcher::set_source_address(const map::IpAddress& address) {
   std::erase(source_addresses_, address);
   if (source_addresses_.size() == kMaxSourceAddressCount) source_addresses_.erase(source_addresses_.begin());
   source_addresses_.push_back(address);
+  remove_former_addresses();
   if (readers_.get_reader_count() == 0) return;
   for (auto& [id, subscriber] : subscribers_) subscriber.reader.set_agent_addresses(source_addresses_);
   const SubscriberIds ids = readers_.list_readers();
@@ -104,10 +117,21 @@ void Dispatcher::set_source_address(const map::IpAddress& address) {
   send_all_pending_events();
 }
 
+// Call it before each decision. An address that the host has given up may now be another machine's.
+void Dispatcher::remove_former_addresses() {
+  const map::IpAddress current_address = source_addresses_.back();
+  const auto is_former = [&](const map::IpAddress& address) {
+    return address != current_address && !environment_.is_local_address(address);
+  };
+  if (std::erase_if(source_addresses_, is_former) == 0) return;
+  for (auto& [id, subscriber] : subscribers_) subscriber.reader.set_agent_addresses(source_addresses_);
+}
+
 void Dispatcher::handle_epoch(const feed::VerifiedEpochPtr& epoch) {
   const SubscriberIds ids = epoch->delta ? readers_.find_affected_readers(*epoch->delta) : readers_.list_readers();
   const bool may_change_access = !ids.empty();
   if (may_change_access) {
+    remove_former_addresses();
     if (readers_.has_unauthorized_reader(ids, epoch->state.records, host_)) start_generation();
     reauthorize_subscribers(ids, epoch->state.records);
   }
@@ -118,7 +142,11 @@ void Dispatcher::handle_epoch(const feed::VerifiedEpochPtr& epoch) {
   recent_hashes_.push_back(to_digest(epoch->state.hash));
   if (recent_hashes_.size() > kRecentHashCount) recent_hashes_.pop_front();
 
-  if (may_change_access || is_new_generation) send_all_pending_events();
+  const bool has_new_revocations = may_change_revocations(*epoch);
+  if (has_new_revocations) {
+    for (auto& [id, subscriber] : subscribers_) subscriber.needs_revocations = lacks_revocations(subscriber.sections);
+  }
+  if (may_change_access || is_new_generation || has_new_revocations) send_all_pending_events();
   send_epoch_events();
   if (!pending_admissions_.empty()) decide_applications();
 }
@@ -172,7 +200,8 @@ void Dispatcher::handle_timer() {
 
 void Dispatcher::decide_applications() {
   // The first epoch calls this function again.
-  if (!epoch_) return;
+  if (!epoch_ || pending_admissions_.empty()) return;
+  remove_former_addresses();
   const feed::TimePoint now = environment_.get_time();
   for (auto entry = pending_admissions_.begin(); entry != pending_admissions_.end();) {
     const feed::TimePoint hello_time = entry->second.hello_time;
@@ -252,12 +281,13 @@ void Dispatcher::reauthorize_subscribers(const SubscriberIds& ids, const RecordR
 
 void Dispatcher::start_generation() {
   environment_.start_generation();
+  readers_.clear();
   leave_generation();
 }
 
-// send_all_pending_events() must follow before the next epoch.
+// send_all_pending_events() must follow before the next epoch. `readers_` remains, because a generation that the store
+// starts by itself goes on writing to the files of the sections that it has not compacted.
 void Dispatcher::leave_generation() {
-  readers_.clear();
   for (auto& [id, subscriber] : subscribers_) {
     if (subscriber.is_on_current_generation()) subscriber.mapped_epoch = epoch_->state.epoch;
     subscriber.needs_generation = true;
@@ -279,6 +309,12 @@ void Dispatcher::send_pending_events(SubscriberId id, Subscriber& subscriber) {
     CHECK_INVARIANT(static_cast<bool>(authorize_reader(epoch_->state.records, subscriber.reader, host_)));
     subscriber.needs_generation = false;
     subscriber.offered_epoch = epoch_->state.epoch;
+    subscriber.needs_revocations = lacks_revocations(subscriber.sections);
+  }
+  if (subscriber.needs_revocations) {
+    pb::AttachmentEvent event;
+    *event.mutable_revocations() = encode_revocations(epoch_->state);
+    subscriber.needs_revocations = !environment_.try_send_event(id, event);
   }
   if (subscriber.needs_epoch_event) {
     subscriber.announced_epoch = epoch_->state.epoch;

@@ -72,10 +72,12 @@ class Dispatcher {
     bool needs_epoch_event = false;  // For the newest epoch, without a delta.
     bool needs_staleness_event = false;
     bool needs_clock_event = false;
+    bool needs_revocations = false;
 
     bool is_on_current_generation() const { return !needs_generation && !offered_epoch; }
   };
 
+  void remove_former_addresses();
   void decide_applications();
   Result<SectionMask> decide_admission(const Application& application, bool is_confirmed) const;
   Status check_held_epoch(const Application& application, bool is_confirmed) const;

@@ -4,6 +4,7 @@
 
 #include "feed/epoch_verifier.h"
 #include "feed/freshness.h"
+#include "map/address.h"
 #include "protocol/agent.pb.h"
 
 namespace clustermap::agent {
@@ -19,6 +20,9 @@ class Environment {
   virtual feed::TimePoint get_time() const = 0;
   // Asks for a call of Dispatcher::handle_timer() at `time` or earlier.
   virtual void schedule_timer(feed::TimePoint time) = 0;
+
+  // Whether an interface of the host has `address`.
+  virtual bool is_local_address(const map::IpAddress& address) const = 0;
 
   // After it, the descriptors of earlier generations show no later epoch and no later confirmation.
   virtual void start_generation() = 0;

@@ -16,15 +16,21 @@ constexpr feed::Duration kThrottleDelay = std::chrono::milliseconds(10);
 
 }  // namespace
 
-Status PastEpochQueue::add_request(SubscriberId id, const pb::HistoryQuery& query, SectionMask permitted_sections) {
+Status PastEpochQueue::add_request(SubscriberId id, const pb::HistoryQuery& query, SectionMask permitted_sections,
+                                   EpochNumber newest_epoch) {
   Requester& requester = requesters_[id];
-  requester.permitted_sections = permitted_sections;
   if (requester.queued_queries.size() + requester.forwarded_count + requester.answers.size() >=
       kMaxUnansweredPastEpochs) {
     return Error{ErrorCode::kOverloaded, fmt::format("a subscriber may have at most {} unanswered get_history requests",
                                                      kMaxUnansweredPastEpochs)};
   }
-  requester.queued_queries.push_back(query);
+  if (query.first_epoch() > newest_epoch) {
+    const auto page = std::make_shared<pb::HistoryPage>();
+    page->set_newest_epoch(newest_epoch);
+    requester.answers.push_back({query, page});
+    return {};
+  }
+  requester.queued_queries.push_back({query, limit_query(restrict_query(query, permitted_sections), newest_epoch)});
   forward_requests();
   return {};
 }
@@ -67,11 +73,10 @@ void PastEpochQueue::forward_requests() {
       return environment_.schedule_timer(now + kThrottleDelay);
     }
     auto& [id, requester] = *entry;
-    const pb::HistoryQuery query = requester.queued_queries.front();
+    const auto [query, permitted_query] = requester.queued_queries.front();
     requester.queued_queries.pop_front();
     last_served_id_ = id;
-    const auto [forwarded, is_new] =
-        forwarded_queries_.try_emplace(restrict_query(query, requester.permitted_sections));
+    const auto [forwarded, is_new] = forwarded_queries_.try_emplace(permitted_query);
     forwarded->second.emplace(id, query);
     ++requester.forwarded_count;
     if (is_new) environment_.request_history(forwarded->first);

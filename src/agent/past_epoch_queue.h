@@ -22,8 +22,10 @@ class PastEpochQueue {
 
   explicit PastEpochQueue(Environment& environment) : environment_(environment) {}
 
+  // The answer, which may be ready at once, has no epoch after `newest_epoch`, for which the subscriber is authorized.
   // Returns `overloaded` if the subscriber has too many unanswered requests.
-  Status add_request(SubscriberId id, const pb::HistoryQuery& query, SectionMask permitted_sections);
+  Status add_request(SubscriberId id, const pb::HistoryQuery& query, SectionMask permitted_sections,
+                     EpochNumber newest_epoch);
   void remove_subscriber(SubscriberId id);
   // Returns the subscribers that now have an answer.
   std::set<SubscriberId> handle_answer(const Answer& answer);
@@ -33,9 +35,13 @@ class PastEpochQueue {
   void forward_requests();
 
  private:
+  struct QueuedQuery {
+    pb::HistoryQuery query;
+    pb::HistoryQuery permitted_query;
+  };
+
   struct Requester {
-    SectionMask permitted_sections = 0;
-    std::deque<pb::HistoryQuery> queued_queries;
+    std::deque<QueuedQuery> queued_queries;
     size_t forwarded_count = 0;
     std::deque<Delivery> answers;
   };

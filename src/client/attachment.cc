@@ -1,6 +1,8 @@
 #include "client/attachment.h"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <random>
 
@@ -18,10 +20,30 @@ using namespace std::chrono_literals;
 constexpr Backoff kRetryDelay{10ms, 1s};
 // An agent that has lost its relay decides an admission once its map is stale.
 constexpr feed::Duration kHandshakeTimeout = feed::kMaxFreshAge + 2s;
-// Only an agent whose store is stale is pinged.
-constexpr feed::Duration kPingTimeout = 2s;
+// An agent is pinged only while its store's confirmation has `suspect_age`.
+struct PingTiming {
+  feed::Duration suspect_age;
+  feed::Duration timeout;
+};
+constexpr PingTiming kPingTiming{feed::kMaxFreshAge, 2s};
+// An agent renews its confirmation at an age of 1.25 s, and peers report a daemon that lags for 3 s.
+constexpr PingTiming kEarlyPingTiming{1500ms, 700ms};
+// Added to the age of a store whose agent has an expired credential, so that it never counts as fresh.
+constexpr feed::Duration kExpiredCredentialAge = 24h;
 // A slower exchange of clock readings is repeated, because the store would look older than it is.
 constexpr feed::Duration kMaxClockError = 50ms;
+
+bool is_writable_only_by_owner(const struct stat& status) { return (status.st_mode & (S_IWGRP | S_IWOTH)) == 0; }
+
+// Whether only root, this user, or the user to whom root has given the directory can have created `socket_path`.
+bool is_in_protected_directory(const std::filesystem::path& socket_path) {
+  std::error_code error;
+  const std::filesystem::path directory = std::filesystem::canonical(socket_path, error).parent_path();
+  struct stat status = {};
+  if (error || stat(directory.c_str(), &status) != 0 || !is_writable_only_by_owner(status)) return false;
+  if (status.st_uid == 0 || status.st_uid == geteuid()) return true;
+  return stat(directory.parent_path().c_str(), &status) == 0 && status.st_uid == 0 && is_writable_only_by_owner(status);
+}
 
 }  // namespace
 
@@ -42,9 +64,13 @@ Attachment::Attachment(net::Poller& poller, const ClientConfig& config, Attachme
   start_timer({}, [this] { connect_to_agent(); });
 }
 
+feed::Duration Attachment::get_clock_offset() const {
+  return link_.has_expired_credential ? link_.clock_offset - kExpiredCredentialAge : link_.clock_offset;
+}
+
 feed::TimePoint Attachment::get_confirmation_time() const {
   const feed::TimePoint time = is_connected() ? listener_.get_store_confirmation_time() : feed::kNeverConfirmed;
-  return time == feed::kNeverConfirmed ? time : time + link_.clock_offset;
+  return time == feed::kNeverConfirmed ? time : time + get_clock_offset();
 }
 
 void Attachment::set_epoch_notifications(bool is_enabled) {
@@ -110,6 +136,7 @@ Status Attachment::handle_frame(std::string_view payload) {
   if (event.has_indexed_epochs() && event.indexed_epochs().code_hash() == get_code_hash()) {
     link_.indexed_epochs = {event.indexed_epochs().first(), event.indexed_epochs().last()};
   }
+  if (event.has_revocations()) listener_.handle_revocations(event.revocations());
   if (event.has_history_page()) handle_history_page(event.history_page());
   if (event.has_beacon_request()) {
     pb::DaemonNotice notice;
@@ -155,8 +182,17 @@ Status Attachment::handle_greeting(const pb::AttachmentEvent::Greeting& greeting
                              kAgentProtocolVersion)};
   }
   const AttachmentListener::HeldEpoch held = listener_.get_held_epoch();
-  const Result<std::string> public_key =
-      net::verify_agent_credential(greeting.credential(), ca_file_, cluster_id_, held.records, net::get_unix_time_ms());
+  const auto verify_credential = [&](bool accepts_expired) {
+    return net::verify_agent_credential(greeting.credential(), ca_file_, cluster_id_, held.records,
+                                        net::get_unix_time_ms(), accepts_expired);
+  };
+  Result<std::string> public_key = verify_credential(false);
+  // An agent that has been cut off cannot renew its credential. The key may have been withdrawn since, so the socket's
+  // directory must exclude other users.
+  if (!public_key && listener_.is_cut_off() && is_in_protected_directory(options_.socket_path)) {
+    link_.has_expired_credential = true;
+    public_key = verify_credential(true);
+  }
   if (!public_key) return public_key.error();
   const std::string message = make_agent_greeting_message(link_.challenge, greeting.challenge(), link_.socket_id);
   if (greeting.challenge().size() != kAgentChallengeBytes ||
@@ -224,22 +260,27 @@ void Attachment::handle_history_page(const pb::HistoryPage& page) {
   listener_.handle_history_page(page);
 }
 
-// Runs when the store would turn stale. An agent that answers pings is kept, so a loss of quorum moves no subscriber.
+// Runs when the store would reach `suspect_age`. An agent that answers pings is kept, so a loss of quorum moves no
+// subscriber.
 void Attachment::check_agent() {
   const feed::TimePoint now = os::BootClock::now();
   const feed::TimePoint confirmation_time = get_confirmation_time();
-  const bool is_store_stale = feed::is_stale(confirmation_time, now);
-  const bool has_unanswered_ping = link_.clock_request_time.has_value();
-  if (is_store_stale && has_unanswered_ping && !socket_->has_input()) {
-    return handle_close({ErrorCode::kTimeout, "its store is stale and it does not answer"});
+  if (link_.has_expired_credential && !feed::is_stale(confirmation_time, now - kExpiredCredentialAge)) {
+    return handle_close({ErrorCode::kTlsError, "its credential has expired, although it reaches the cluster"});
   }
-  if (!has_unanswered_ping && (is_store_stale || link_.clock_error > kMaxClockError)) {
+  const PingTiming& timing = options_.leaves_hung_agent_early ? kEarlyPingTiming : kPingTiming;
+  const bool is_suspect = confirmation_time <= now - timing.suspect_age;
+  const bool has_unanswered_ping = link_.clock_request_time.has_value();
+  if (is_suspect && has_unanswered_ping && !socket_->has_input()) {
+    return handle_close({ErrorCode::kTimeout, "its store is not being confirmed, and it does not answer"});
+  }
+  if (!has_unanswered_ping && (is_suspect || link_.clock_error > kMaxClockError)) {
     link_.clock_request_time = now;
     link_.needs_ping = true;
   }
   send_pending_requests();
-  const bool is_waiting = is_store_stale || link_.clock_request_time;
-  start_timer(is_waiting ? kPingTimeout : confirmation_time + feed::kMaxFreshAge - now, [this] {
+  const bool is_waiting = is_suspect || link_.clock_request_time;
+  start_timer(is_waiting ? timing.timeout : confirmation_time + timing.suspect_age - now, [this] {
     failure_count_ = 0;
     check_agent();
   });

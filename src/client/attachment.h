@@ -26,6 +26,8 @@ struct AttachmentOptions {
   std::string private_key{};     // The 32-byte Ed25519 seed.
   std::string source_address{};  // The IP address to which address fences apply; empty for the agent's.
   SectionMask sections = kPublishedSections;
+  // Gives up on an agent that hangs before the store is stale, and so before a daemon's peers report its lag.
+  bool leaves_hung_agent_early = false;
 };
 
 // Its functions run only from Poller::process_events(). They may call the attachment, but must not destroy it.
@@ -58,6 +60,9 @@ class AttachmentListener {
   // `revoked`, `blocklisted` and `unauthenticated` are the cluster's denials. Any other code, such as
   // `connection_failed` (there is no agent) or `timeout` (it hangs), leaves a direct connection possible.
   virtual void handle_disconnect(const Error& error) = 0;
+  virtual void handle_revocations(const pb::Revocations& /*revocations*/) {}
+  // Whether the subscriber has no other source of a map, because it cannot reach the cluster.
+  virtual bool is_cut_off() const { return false; }
   // Answers request_history(). `page` is unverified.
   virtual void handle_history_page(const pb::HistoryPage& page) = 0;
 };
@@ -76,7 +81,7 @@ class Attachment final : net::LocalSocket::Owner {
   const std::string& get_error() const { return error_; }
   // Added to a time of the agent, it gives a time of this process that is not later. Valid while is_connected(); it can
   // grow before a call of handle_store_change().
-  feed::Duration get_clock_offset() const { return link_.clock_offset; }
+  feed::Duration get_clock_offset() const;
   // Those that the agent had indexed with this library's code when it sent its latest history page.
   EpochRange get_indexed_epochs() const { return link_.indexed_epochs; }
   // On this process's clock; feed::kNeverConfirmed while disconnected.
@@ -126,6 +131,7 @@ class Attachment final : net::LocalSocket::Owner {
     // A lower bound of this process's clock minus the agent's, which differ between time namespaces.
     feed::Duration clock_offset = feed::Duration::min();
     feed::Duration clock_error = feed::Duration::max();
+    bool has_expired_credential = false;
     bool is_suspended = false;
     bool is_admitted = false;
     bool needs_ping = false;

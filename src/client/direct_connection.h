@@ -22,6 +22,8 @@ class DirectConnection final : private SessionListener {
     // `relay_epoch` is that of the relay's refusal, or 0. handle_direct_change() follows.
     virtual void handle_direct_failure(const Error& error, EpochNumber relay_epoch) = 0;
     virtual void handle_history_page(const pb::HistoryPage& page) = 0;
+    virtual void handle_revocations(const pb::Revocations& revocations) = 0;
+    virtual const RecordSet& get_revocations() const = 0;
     // The grant permits only `sections`, so the owner must replace this connection.
     virtual void handle_permitted_sections(SectionMask sections) = 0;
     // See ReadScheduler.
@@ -38,6 +40,7 @@ class DirectConnection final : private SessionListener {
   // The newest that is indexed.
   const ClusterMap& get_map() const { return indexer_.get_map(); }
   EpochRange get_indexed_epochs() const { return indexer_.get_indexed_epochs(); }
+  std::string describe_unused_cache() const { return indexer_.describe_unused_cache(); }
   bool has_caught_up() const { return session_.has_caught_up() && indexer_.is_current(); }
   // Of get_map().
   feed::TimePoint get_confirmation_time() const;
@@ -61,6 +64,7 @@ class DirectConnection final : private SessionListener {
   void handle_feed_start(const feed::FeedStart& start) override;
   void handle_disconnect(const Error& error) override;
   void handle_history_page(const pb::HistoryPage& page) override { owner_.handle_history_page(page); }
+  const RecordReader* get_revocations() const override { return &owner_.get_revocations(); }
   void handle_relay_event(const pb::RelayEvent& event) override;
 
   Owner& owner_;

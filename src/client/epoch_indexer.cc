@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <csignal>
+
 #include "protocol/quarantine.h"
 
 namespace clustermap::client {
@@ -18,6 +20,22 @@ VerifiedEpochPtr remove_delta(const VerifiedEpochPtr& epoch) {
   return epoch->delta ? std::make_shared<const VerifiedEpoch>(epoch->state) : epoch;
 }
 
+// Delays the signals that ask for an exit, unless another thread takes them.
+class DeferredTermination {
+ public:
+  DeferredTermination() {
+    sigset_t signals;
+    sigemptyset(&signals);
+    for (const int signal_number : {SIGTERM, SIGINT, SIGHUP}) sigaddset(&signals, signal_number);
+    pthread_sigmask(SIG_BLOCK, &signals, &previous_signals_);
+  }
+  DeferredTermination(const DeferredTermination&) = delete;
+  ~DeferredTermination() { pthread_sigmask(SIG_SETMASK, &previous_signals_, nullptr); }
+
+ private:
+  sigset_t previous_signals_{};
+};
+
 }  // namespace
 
 EpochIndexer::EpochIndexer(ClusterMap map, std::function<void()> on_failure)
@@ -27,8 +45,29 @@ EpochIndexer::EpochIndexer(ClusterMap map, std::function<void()> on_failure)
 
 bool EpochIndexer::try_index_cached_epoch(VerifiedEpochPtr epoch, const MapCache& cache, feed::TimePoint now) {
   newest_epoch_ = std::move(epoch);
-  marked_cache_ = &cache;
-  return cache.try_mark_indexing() && try_index_epoch(newest_epoch_, now);
+  const std::string hash = newest_epoch_->state.hash;
+  if (cache.was_indexed(hash)) return try_index_epoch(newest_epoch_, now);
+  if (cache.has_indexing_mark()) {
+    marked_cache_ = &cache;
+    return false;
+  }
+  // A library has no signal handlers, so it cannot tell its own crash from another exit, and sets the mark beforehand.
+  const DeferredTermination deferred_termination;
+  const std::function<void()> on_failure = on_failure_;
+  if (on_failure) {
+    on_failure_ = [&] {
+      cache.try_mark_indexing();
+      on_failure();
+    };
+  } else {
+    cache.try_mark_indexing();
+  }
+  const bool is_indexed = try_index_epoch(newest_epoch_, now);
+  on_failure_ = on_failure;
+  if (is_indexed) cache.record_indexed_epoch(hash);
+  // An exception has ended no process.
+  cache.clear_indexing_mark();
+  return is_indexed;
 }
 
 void EpochIndexer::add_epoch(VerifiedEpochPtr epoch) {

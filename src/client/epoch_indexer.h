@@ -33,6 +33,10 @@ class EpochIndexer {
   // Gives get_map() and all later maps BucketLayout::kUnsplit. Returns false if it has done so before.
   bool try_merge_buckets();
 
+  // Empty unless the cached epoch was not indexed, and no other has been since.
+  std::string describe_unused_cache() const {
+    return marked_cache_ != nullptr ? marked_cache_->describe_indexing_mark() : "";
+  }
   State get_state() const { return state_; }
   // get_map() is the session's epoch, so the session's confirmations hold for it.
   bool is_current() const { return !newest_epoch_; }

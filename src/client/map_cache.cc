@@ -2,10 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
 
 #include <fstream>
 
 #include "client/cache_files.h"
+#include "client/code_hash.h"
 #include "protocol/framing.h"
 
 namespace clustermap::client {
@@ -16,6 +18,9 @@ using Path = std::filesystem::path;
 constexpr std::string_view kPartialSnapshotPrefix = "snapshot.";
 constexpr std::string_view kIndexingMarkName = "indexing";
 constexpr std::string_view kPermittedSectionsName = "permitted-sections";
+constexpr std::string_view kIndexedEpochName = "indexed";
+constexpr std::string_view kRevocationsName = "revocations";
+constexpr auto kStallDuration = std::chrono::seconds(1);
 constexpr size_t kMinCompactionBytes = 1 << 20;
 constexpr auto kRetryInterval = std::chrono::seconds(5);
 
@@ -43,16 +48,41 @@ size_t write_snapshot(const Path& path, const VerifiedEpoch& epoch, const std::s
   return byte_count;
 }
 
+// Returns an empty string if `path` is unreadable.
+std::string read_optional_file(const Path& path) try { return os::read_file(path); } catch (const std::system_error&) {
+  return "";
+}
+
 }  // namespace
+
+class MapCache::WriteScope {
+ public:
+  explicit WriteScope(MapCache& cache) : cache_(cache) { cache_.write_start_time_ = std::chrono::steady_clock::now(); }
+  WriteScope(const WriteScope&) = delete;
+  ~WriteScope() { cache_.write_start_time_ = std::chrono::steady_clock::time_point::max(); }
+
+ private:
+  MapCache& cache_;
+};
 
 MapCache::MapCache(const Path& directory, std::string_view boot_id, double compaction_ratio)
     : directory_(std::filesystem::absolute(directory)),
+      indexing_mark_path_(directory_ / kIndexingMarkName),
       compaction_ratio_(compaction_ratio),
       mark_(create_mark_path(directory_), boot_id),
       minimum_epoch_(mark_.get_epoch()) {
   // A new mark beside a snapshot replaces one that was deleted.
   if (minimum_epoch_ == EpochNumber{0} && std::filesystem::exists(directory_ / kSnapshotName)) minimum_epoch_.reset();
   for (const Path& path : list_files(directory_, kPartialSnapshotPrefix)) std::filesystem::remove(path);
+}
+
+MapCache::~MapCache() {
+  if (pending_snapshot_.valid()) pending_snapshot_.wait();
+  try {
+    collect_snapshot();
+    if (!error_.empty() && unwritten_epoch_) rewrite_files();
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the next start downloads the map.
+  }
 }
 
 VerifiedEpochPtr MapCache::load_epoch(SectionMask sections) {
@@ -79,15 +109,49 @@ void MapCache::store_permitted_sections(SectionMask sections) try {
   record_error(error);
 }
 
+pb::Revocations MapCache::read_revocations() const {
+  pb::Revocations revocations;
+  if (!parse_message(read_optional_file(directory_ / kRevocationsName), revocations)) revocations.Clear();
+  return revocations;
+}
+
+void MapCache::store_revocations(const pb::Revocations& revocations) try {
+  const WriteScope scope(*this);
+  os::write_file(directory_ / kRevocationsName, revocations.SerializeAsString());
+} catch (const std::system_error& error) {
+  record_error(error);
+}
+
 // A directory needs no data block and no descriptor. If the disk refuses it, the map is indexed all the same.
-bool MapCache::try_mark_indexing() const {
+bool MapCache::try_mark_indexing() const { return mkdir(indexing_mark_path_.c_str(), 0700) == 0 || errno != EEXIST; }
+
+bool MapCache::has_indexing_mark() const {
   std::error_code error;
-  return std::filesystem::create_directory(directory_ / kIndexingMarkName, error) || error;
+  return std::filesystem::exists(indexing_mark_path_, error);
+}
+
+std::string MapCache::describe_indexing_mark() const {
+  return fmt::format("the cached map is not used, because a process ended while indexing it; remove {} to try again",
+                     indexing_mark_path_.string());
+}
+
+bool MapCache::was_indexed(std::string_view hash) const {
+  return read_optional_file(directory_ / kIndexedEpochName) == get_code_hash().append(hash);
+}
+
+// Losing the file is harmless, so it is not synced.
+void MapCache::record_indexed_epoch(std::string_view hash) const {
+  std::ofstream(directory_ / kIndexedEpochName) << get_code_hash() << hash;
+}
+
+std::string MapCache::describe_stall() const {
+  if (write_start_time_.load() > std::chrono::steady_clock::now() - kStallDuration) return "";
+  return fmt::format("a write to {} is blocked, and no epoch arrives until it ends", directory_.string());
 }
 
 void MapCache::clear_indexing_mark() const {
   std::error_code error;
-  std::filesystem::remove(directory_ / kIndexingMarkName, error);
+  std::filesystem::remove(indexing_mark_path_, error);
 }
 
 void MapCache::store_epoch(const VerifiedEpoch& epoch) {
@@ -97,8 +161,20 @@ void MapCache::store_epoch(const VerifiedEpoch& epoch) {
 }
 
 void MapCache::store_epochs(EpochNumber first_epoch, std::string_view delta_frames, const VerifiedEpoch& last_epoch) {
-  poll_snapshot();
-  if (!error_.empty() && std::chrono::steady_clock::now() < retry_time_) return;
+  collect_snapshot();
+  if (error_.empty() || std::chrono::steady_clock::now() >= retry_time_)
+    write_epochs(first_epoch, delta_frames, last_epoch);
+  const bool may_be_lost = !error_.empty() || pending_snapshot_.valid();
+  unwritten_epoch_ = may_be_lost ? std::make_shared<const VerifiedEpoch>(last_epoch.state) : nullptr;
+}
+
+void MapCache::rewrite_files() {
+  write_epochs(unwritten_epoch_->state.epoch, "", *unwritten_epoch_);
+  if (minimum_epoch_) try_raise_mark(*minimum_epoch_, false);
+}
+
+void MapCache::write_epochs(EpochNumber first_epoch, std::string_view delta_frames, const VerifiedEpoch& last_epoch) {
+  const WriteScope scope(*this);
   try {
     if (error_.empty() && !delta_frames.empty()) {
       append_deltas(first_epoch, delta_frames);
@@ -116,6 +192,7 @@ bool MapCache::try_raise_mark(EpochNumber epoch, bool is_stale) {
   if (minimum_epoch_ ? epoch < *minimum_epoch_ : is_stale) return false;
   minimum_epoch_ = epoch;
   try {
+    const WriteScope scope(*this);
     mark_.set_epoch(epoch);
   } catch (const std::system_error& error) {
     record_error(error);
@@ -130,6 +207,7 @@ bool MapCache::try_defer_mark_to_agent(EpochNumber epoch, bool is_stale, bool wa
   if (!minimum_epoch_ && !was_confirmed) return false;
   minimum_epoch_.reset();
   try {
+    const WriteScope scope(*this);
     mark_.defer_to_agent(epoch);
   } catch (const std::system_error& error) {
     record_error(error);
@@ -138,11 +216,17 @@ bool MapCache::try_defer_mark_to_agent(EpochNumber epoch, bool is_stale, bool wa
 }
 
 void MapCache::poll_snapshot() {
+  collect_snapshot();
+  if (!error_.empty() && unwritten_epoch_ && std::chrono::steady_clock::now() >= retry_time_) rewrite_files();
+}
+
+void MapCache::collect_snapshot() {
   if (!pending_snapshot_.valid() || pending_snapshot_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) {
     return;
   }
   try {
     snapshot_bytes_ = pending_snapshot_.get();
+    if (error_.empty()) unwritten_epoch_ = nullptr;
   } catch (const std::exception& error) {
     record_error(error);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <future>
 
@@ -16,17 +17,26 @@ class MapCache {
   // The snapshot is rewritten when the deltas are `compaction_ratio` times as large.
   // Throws ClientError `cache_locked`, or std::system_error.
   MapCache(const std::filesystem::path& directory, std::string_view boot_id, double compaction_ratio = 1);
+  // Tries once more to write an epoch that an error has left unwritten.
+  ~MapCache();
 
   // Returns the newest intact epoch, or nullptr. Call it before store_epoch().
   VerifiedEpochPtr load_epoch(SectionMask sections);
   // The sections that the client's grant permitted when it last requested all. By default, all.
   SectionMask read_permitted_sections() const;
   void store_permitted_sections(SectionMask sections);
+  // For a client without the topology section. By default, none.
+  pb::Revocations read_revocations() const;
+  void store_revocations(const pb::Revocations& revocations);
   // A process marks the loaded epoch before it indexes it, and clears the mark once it has indexed any epoch. Returns
   // false if an earlier process has not cleared it, so that a map which ends each process is not indexed at each start.
-  // Both are thread-safe.
+  // These five are thread-safe, and the first is async-signal-safe.
   bool try_mark_indexing() const;
+  bool has_indexing_mark() const;
   void clear_indexing_mark() const;
+  // Whether this code has already indexed the epoch with `hash` at a start, so that it needs no mark.
+  bool was_indexed(std::string_view hash) const;
+  void record_indexed_epoch(std::string_view hash) const;
   // Appends the delta of `epoch`, which must follow the last loaded or stored epoch. Starts a snapshot on another
   // thread if `epoch` has no delta, or the deltas have outgrown the last snapshot.
   void store_epoch(const VerifiedEpoch& epoch);
@@ -44,16 +54,28 @@ class MapCache {
 
   // The last I/O error, until writing is retried; otherwise empty.
   const std::string& get_error() const { return error_; }
-  // Collects the result of a finished snapshot, without waiting.
+  std::string describe_indexing_mark() const;
+  // Thread-safe. Empty unless a write has blocked for over a second.
+  std::string describe_stall() const;
+  // Collects the result of a finished snapshot, without waiting. Some time after an error, it writes the last epoch
+  // again.
   void poll_snapshot();
 
  private:
+  class WriteScope;
+
+  void collect_snapshot();
+  void write_epochs(EpochNumber first_epoch, std::string_view delta_frames, const VerifiedEpoch& last_epoch);
+  void rewrite_files();
   void append_deltas(EpochNumber first_epoch, std::string_view frames);
   void start_snapshot(const VerifiedEpoch& epoch);
   void record_error(const std::exception& error);
 
   std::filesystem::path directory_;
+  std::filesystem::path indexing_mark_path_;
   double compaction_ratio_;
+  std::atomic<std::chrono::steady_clock::time_point> write_start_time_ = std::chrono::steady_clock::time_point::max();
+  VerifiedEpochPtr unwritten_epoch_;  // The last that was stored, while an error or a pending snapshot may lose it.
   HighWaterMark mark_;
   std::optional<EpochNumber> minimum_epoch_;
   std::optional<os::File> segment_;

@@ -26,9 +26,10 @@ bool is_member_lagging(const pb::HistoryPage& page) {
 
 Error make_missing_epoch_error(const pb::HistoryPage& page) {
   const uint64_t epoch = page.query().first_epoch();
+  if (!page.error().empty()) return {ErrorCode::kUnavailable, page.error()};
   if (is_member_lagging(page)) {
     return {ErrorCode::kUnavailable,
-            fmt::format("epoch {} is needed, but the relay's member is at epoch {}", epoch, page.newest_epoch())};
+            fmt::format("epoch {} is needed, but the relay or its member is at epoch {}", epoch, page.newest_epoch())};
   }
   const std::string oldest = page.oldest_epoch() == 0 ? "" : fmt::format("; its oldest is {}", page.oldest_epoch());
   return {ErrorCode::kNotFound,
@@ -66,10 +67,19 @@ void PastMaps::handle_page(const pb::HistoryPage& page, EpochRange safe_epochs) 
     } else if (const pb::HistoryQuery query = reconstruction->make_query();
                HistoryQueryOrder::get_key(query) == HistoryQueryOrder::get_key(page.query())) {
       const Status status = reconstruction->handle_page(page);
+      if (!status && status.error().code == ErrorCode::kUnavailable &&
+          now + 2 * kRetryDelay < reconstruction->get_request().deadline) {
+        postponed_queries_.insert(reconstruction->make_query());
+        continue;
+      }
       status && reconstruction->has_unindexed_epochs() ? index_epochs(reconstruction, safe_epochs)
                                                        : continue_request(reconstruction, status);
     }
   }
+}
+
+void PastMaps::retry_requests() {
+  for (const pb::HistoryQuery& query : std::exchange(postponed_queries_, {})) send_query_(query);
 }
 
 void PastMaps::index_epochs(Position reconstruction, EpochRange safe_epochs) {
@@ -115,6 +125,7 @@ PastMaps::Reconstruction::Reconstruction(Request request, const std::deque<Clust
 pb::HistoryQuery PastMaps::Reconstruction::make_query() const {
   pb::HistoryQuery query = select_epochs();
   query.set_accepts_quarantined_records(true);
+  query.set_accepts_error(true);
   return query;
 }
 
@@ -125,6 +136,7 @@ pb::HistoryQuery PastMaps::Reconstruction::select_epochs() const {
 }
 
 Status PastMaps::Reconstruction::handle_page(const pb::HistoryPage& page) {
+  if (!page.error().empty() || is_member_lagging(page)) return make_missing_epoch_error(page);
   needs_rebuild_ |= quarantined_.add_records(page.quarantined_records());
   if (is_rewinding_) return handle_rewind_page(page);
   if (!page.deltas().empty()) return apply_deltas(page);
@@ -140,8 +152,6 @@ Status PastMaps::Reconstruction::handle_rewind_page(const pb::HistoryPage& page)
     rewinder_.emplace(page.deltas(0), request_.sections, later_map_);
     return {};
   }
-  // Deltas from an early map would take long, or find that one of them is trimmed.
-  if (is_member_lagging(page)) return make_missing_epoch_error(page);
   // The epochs that release 0.1 stored have no previous records, and are reached by deltas alone.
   if (page.rewound_count() > 0) {
     const Result<VerifiedEpochPtr> epoch = rewinder_->add_page(page);

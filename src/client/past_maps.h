@@ -36,11 +36,17 @@ class PastMaps {
   explicit PastMaps(QuerySender send_query, CrashGuard* guard = nullptr)
       : send_query_(std::move(send_query)), guard_(guard) {}
 
+  // The delay between a page that postpones a request and retry_requests().
+  static constexpr std::chrono::milliseconds kRetryDelay{100};
+
   // Takes every map in ascending order, starting with that of epoch 0.
   void record_map(const ClusterMap& map);
   void add_request(Request request);
   // This code has already indexed `safe_epochs`, so they need no trial, whose cost grows with the application's memory.
   void handle_page(const pb::HistoryPage& page, EpochRange safe_epochs = {});
+  // A request is postponed, until shortly before its deadline, while its relay lags or has no upstream.
+  bool has_postponed_requests() const { return !postponed_queries_.empty(); }
+  void retry_requests();
 
  private:
   class Reconstruction {
@@ -91,6 +97,7 @@ class PastMaps {
   CrashGuard* guard_;
   std::deque<ClusterMap> checkpoints_;  // The first is epoch 0 and the last is the newest map.
   std::list<Reconstruction> reconstructions_;
+  HistoryQuerySet postponed_queries_;
 };
 
 }  // namespace clustermap::client

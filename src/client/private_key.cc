@@ -10,6 +10,7 @@
 #include <array>
 
 #include "base/encoding.h"
+#include "net/check_allocation.h"
 #include "net/ed25519.h"
 #include "os/files.h"
 
@@ -23,7 +24,7 @@ using Seed = std::array<unsigned char, net::kEd25519KeyBytes>;
 std::string encode_pem(std::string_view seed) {
   const auto* seed_bytes = reinterpret_cast<const unsigned char*>(seed.data());
   const KeyPtr key(EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr, seed_bytes, seed.size()), EVP_PKEY_free);
-  const BioPtr output(BIO_new(BIO_s_mem()), BIO_free);
+  const BioPtr output(net::check_allocation(BIO_new(BIO_s_mem())), BIO_free);
   if (PEM_write_bio_PrivateKey(output.get(), key.get(), nullptr, nullptr, 0, nullptr, nullptr) != 1) {
     throw ClientError("io_error", "OpenSSL failed to encode an Ed25519 key");
   }
@@ -33,7 +34,7 @@ std::string encode_pem(std::string_view seed) {
 }
 
 std::optional<Seed> decode_pem(std::string_view pem) {
-  const BioPtr input(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())), BIO_free);
+  const BioPtr input(net::check_allocation(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size()))), BIO_free);
   // OpenSSL's default callback would prompt on the terminal.
   const auto refuse_passphrase = [](char*, int, int, void*) { return -1; };
   // PEM_read_bio_PrivateKey() would take over 1 ms to try the decoders of every algorithm.

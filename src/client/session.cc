@@ -7,6 +7,7 @@
 #include "base/features.h"
 #include "client/session_link.h"
 #include "net/ed25519.h"
+#include "protocol/revocations.h"
 #include "protocol/subscriber_handshake.h"
 
 namespace clustermap::client {
@@ -88,7 +89,10 @@ class Session::Implementation final : public LinkOwner {
     return subscriber_.check_certificate(link_id, certificate_name);
   }
 
-  const RecordReader* get_records() const override { return epoch_ ? &epoch_->state.records : nullptr; }
+  const RecordReader* get_records() const override {
+    if (!epoch_ || lacks_revocations(group_.sections)) return listener_.get_revocations();
+    return &epoch_->state.records;
+  }
 
  private:
   friend class Session;

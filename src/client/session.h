@@ -45,6 +45,8 @@ class SessionListener {
   // cause. `error.code` is that of RelayEvent.Disconnect (such as `revoked`), `connection_failed`, `connection_closed`,
   // `tls_error`, `timeout`, `malformed`, or a verification error.
   virtual void handle_disconnect(const Error& /*error*/) {}
+  // The revocations of certificates, for a session without the topology section. They come from `revocations` events.
+  virtual const RecordReader* get_revocations() const { return nullptr; }
   // Answers request_history(). `page` is unverified.
   virtual void handle_history_page(const pb::HistoryPage& /*page*/) {}
   // `agent_admission`, `barrier_epoch`, `disconnect` (before handle_disconnect()), and any other event of the feeding

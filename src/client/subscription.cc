@@ -8,7 +8,9 @@
 
 #include "base/check.h"
 #include "net/denied_keys.h"
+#include "net/initialize_tls.h"
 #include "os/boot_id.h"
+#include "protocol/revocations.h"
 
 namespace clustermap::client {
 namespace {
@@ -69,6 +71,9 @@ Subscription::Subscription(const ClientConfig& config, SubscriptionOptions optio
       source_(options_.sections),
       past_maps_(std::bind_front(&Subscription::request_history, this), &crash_guard_) {
   past_maps_.record_map(get_map());
+  if (options_.allows_direct_connection) net::initialize_tls();
+  if (cache_) revocations_ = cache_->read_revocations();
+  revoked_records_ = decode_revocations(revocations_);
   if (options_.daemon_id) {
     notices_.emplace(*options_.daemon_id, options_.instance_id, std::bind_front(&Subscription::send_notice, this));
     peering_requests_.emplace(*options_.daemon_id, std::bind_front(&Subscription::send_notice, this));
@@ -89,15 +94,17 @@ Subscription::~Subscription() {
 void Subscription::start_connections() {
   set_state(SourceState::kAttaching);
   if (!options_.agent_socket->empty()) {
-    attachment_.emplace(poller_, config_,
-                        AttachmentOptions{.socket_path = *options_.agent_socket,
-                                          .daemon_id = options_.daemon_id,
-                                          .client_name = options_.client_name,
-                                          .instance_id = options_.instance_id,
-                                          .private_key = options_.private_key,
-                                          .source_address = options_.source_address,
-                                          .sections = options_.sections},
-                        static_cast<AttachmentListener&>(*this));
+    attachment_.emplace(
+        poller_, config_,
+        AttachmentOptions{.socket_path = *options_.agent_socket,
+                          .daemon_id = options_.daemon_id,
+                          .client_name = options_.client_name,
+                          .instance_id = options_.instance_id,
+                          .private_key = options_.private_key,
+                          .source_address = options_.source_address,
+                          .sections = options_.sections,
+                          .leaves_hung_agent_early = options_.daemon_id && options_.allows_direct_connection},
+        static_cast<AttachmentListener&>(*this));
     update_notifications();
   }
   std::error_code error;
@@ -164,6 +171,7 @@ SubscriptionStatus Subscription::get_status() const {
                       "it is slow",
                       options_.agent_socket->string());
   }
+  if (direct_ && status.cache_error.empty()) status.cache_error = direct_->describe_unused_cache();
   if (direct_ && attachment_) status.agent_error = attachment_->get_error();
   status.update_staleness(status.is_stale);
   return status;
@@ -222,8 +230,29 @@ AttachmentListener::HeldEpoch Subscription::get_held_epoch() const {
   const ClusterMap map = get_map();
   const EpochNumber marked_epoch = cache_ ? cache_->get_mark_lower_bound() : EpochNumber{};
   const EpochState& contents = map.get_state().contents;
-  if (marked_epoch > contents.epoch) return {.epoch = marked_epoch, .records = contents.records};
-  return {contents.epoch, contents.hash, contents.records};
+  const RecordSet& records =
+      contents.epoch == 0 || lacks_revocations(contents.sections) ? revoked_records_ : contents.records;
+  if (marked_epoch > contents.epoch) return {.epoch = marked_epoch, .records = records};
+  return {contents.epoch, contents.hash, records};
+}
+
+bool Subscription::is_cut_off() const {
+  return !options_.allows_direct_connection || (direct_ && has_failed_directly_ && !is_connected());
+}
+
+// A relay that lags, or whose member was removed, has an earlier list.
+void Subscription::handle_revocations(const pb::Revocations& revocations) {
+  if (revocations.epoch() <= revocations_.epoch()) return;
+  const bool has_changed = !std::ranges::equal(revocations.subjects(), revocations_.subjects());
+  revocations_ = revocations;
+  if (!has_changed) return;
+  revoked_records_ = decode_revocations(revocations_);
+  if (cache_) cache_->store_revocations(revocations_);
+}
+
+void Subscription::handle_direct_failure(const Error& error, EpochNumber epoch) {
+  has_failed_directly_ = !is_denial(error.code);
+  record_failure(error, epoch);
 }
 
 Status Subscription::handle_generation(std::vector<UniqueDescriptor> descriptors, SectionMask sections) {
@@ -290,7 +319,10 @@ void Subscription::handle_history_page(const pb::HistoryPage& page) {
   EpochRange safe_epochs = direct_ ? direct_->get_indexed_epochs() : attachment_->get_indexed_epochs();
   // An agent computes no placement, so an epoch that precedes this process may still have ended its predecessor.
   safe_epochs.first = std::max(safe_epochs.first, first_attached_epoch_);
+  const bool is_retry_scheduled = past_maps_.has_postponed_requests();
   past_maps_.handle_page(page, safe_epochs);
+  if (is_retry_scheduled || !past_maps_.has_postponed_requests()) return;
+  history_timer_.start_at(net::Clock::now() + PastMaps::kRetryDelay, [this] { past_maps_.retry_requests(); });
 }
 
 void Subscription::schedule_direct_connection(net::Clock::duration delay, SectionMask sections) {
@@ -304,6 +336,7 @@ void Subscription::connect_directly(SectionMask sections) {
   }
   set_state(SourceState::kAwaitingFallback);
   if (cache_) cache_->store_permitted_sections(options_.sections == kPublishedSections ? sections : kPublishedSections);
+  has_failed_directly_ = false;
   direct_ = std::make_unique<DirectConnection>(static_cast<DirectConnection::Owner&>(*this), poller_, config_, options_,
                                                sections, get_map(), cache_.get());
   set_state(SourceState::kDirect);

@@ -60,6 +60,8 @@ class Subscription final : private AttachmentListener, private DirectConnection:
   void require_own_process() const;
 
   SubscriptionStatus get_status() const;
+  // Thread-safe. Empty unless process_events() is blocked in a write to the cache.
+  std::string describe_cache_stall() const { return cache_ ? cache_->describe_stall() : ""; }
   // The agent's store, if attached. While its epoch stays the same, only process_events() can change the map.
   const std::optional<StoreReader>& get_store() const { return reader_; }
   void prefetch_map() const { source_.prefetch_map(); }
@@ -96,9 +98,13 @@ class Subscription final : private AttachmentListener, private DirectConnection:
   void handle_disconnect(const Error& error) override;
   void handle_history_page(const pb::HistoryPage& page) override;
 
+  bool is_cut_off() const override;
+  void handle_revocations(const pb::Revocations& revocations) override;
+  const RecordSet& get_revocations() const override { return revoked_records_; }
+
   void handle_direct_map(const ClusterMap& map) override { past_maps_.record_map(map); }
   void handle_direct_change() override { publish_state(); }
-  void handle_direct_failure(const Error& error, EpochNumber epoch) override { record_failure(error, epoch); }
+  void handle_direct_failure(const Error& error, EpochNumber epoch) override;
   void handle_permitted_sections(SectionMask sections) override { schedule_direct_connection({}, sections); }
   // Returns true if nothing would notice that an epoch is read late.
   bool check_idleness() override;
@@ -145,6 +151,11 @@ class Subscription final : private AttachmentListener, private DirectConnection:
   CrashGuard crash_guard_{poller_};
   PastMaps past_maps_;
   HistoryQuerySet unanswered_queries_;
+  net::Poller::Timer history_timer_{poller_};
+  // Used while the map lacks the topology section.
+  pb::Revocations revocations_;
+  RecordSet revoked_records_;
+  bool has_failed_directly_ = false;  // The last failure of `direct_` was no denial.
   Failure failure_;
   bool is_waiting_ = false;
   net::Clock::time_point map_request_time_;

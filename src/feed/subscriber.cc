@@ -30,6 +30,7 @@ Subscriber::Subscriber(SubscriberContext& context, pb::SubscriberHello hello, Ve
       hello_(std::move(hello)) {
   hello_.set_accepts_compression(true);
   hello_.set_accepts_merged_delta(true);
+  hello_.set_accepts_revocations(true);
   hello_.set_reports_delivery(true);
   hello_.set_release(std::string(get_release()));
   // It costs a lookup per write, and saves bytes that matter only in a fleet of direct subscribers.
@@ -148,7 +149,7 @@ Status Subscriber::handle_event(SubscriberLink& link, pb::RelayEvent& event, std
     if (is_feeding && !link.is_admitted()) handle_rack_relays(event.rack_relays(), now);
     return {};
   }
-  if (event.has_agent_admission()) {
+  if (event.has_agent_admission() || event.has_revocations()) {
     effects_.emplace_back(effect::DeliverEvent{std::move(event)});
     return {};
   }
@@ -187,10 +188,7 @@ Status Subscriber::handle_feed_event(pb::RelayEvent& event, std::string_view pay
     return epochs ? install_epochs(*feeding_, *std::move(epochs)) : epochs.error();
   }
   if (event.has_snapshot_chunk()) return handle_chunk(event.snapshot_chunk(), payload, now);
-  if (event.has_merged_delta()) {
-    Result<VerifiedEpochPtr> epoch = verify_merged_delta(get_held(), std::move(*event.mutable_merged_delta()));
-    return epoch ? install_after_gap(*epoch, now) : epoch.error();
-  }
+  if (event.has_merged_delta()) return handle_merged_delta(std::move(*event.mutable_merged_delta()), now);
   if (event.has_report_held_epoch()) {
     pb::SubscriberRequest request;
     request.set_held_epoch(get_held().epoch);
@@ -227,6 +225,20 @@ Status Subscriber::handle_chunk(const pb::SnapshotChunk& chunk, std::string_view
   return install_after_gap(*epoch, now);
 }
 
+// Its base is the last epoch that the feeding link has delivered, which a mirror may have overtaken.
+Status Subscriber::handle_merged_delta(pb::EpochDelta delta, TimePoint now) {
+  const bool is_overtaken = feeding_->may_repeat_epochs() && feeding_->get_received_epoch() < get_held().epoch;
+  if (feeding_->may_repeat_epochs() && delta.epoch() <= get_held().epoch) {
+    feeding_->record_received_epoch(delta.epoch());
+    return {};
+  }
+  const Result<VerifiedEpochPtr> epoch = verify_merged_delta(get_held(), std::move(delta));
+  if (epoch) return install_after_gap(*epoch, now);
+  if (!is_overtaken) return epoch.error();
+  // It omits a record that the gap has changed and reverted, and the held epoch lies between the two.
+  return Error{ErrorCode::kEpochGap, fmt::format("a merged delta does not apply to epoch {}", get_held().epoch)};
+}
+
 Status Subscriber::install_after_gap(const VerifiedEpochPtr& epoch, TimePoint now) {
   if (epoch->state.epoch <= get_held().epoch) {
     feeding_->record_received_epoch(epoch->state.epoch);
@@ -235,10 +247,15 @@ Status Subscriber::install_after_gap(const VerifiedEpochPtr& epoch, TimePoint no
                                                           uint64_t{epoch->state.epoch}, uint64_t{get_held().epoch})};
   }
   if (timing_.keeps_standby) context_.relays.update_from_map(epoch->state);
-  feeding_->handle_snapshot();
-  if (standby_) standby_->handle_snapshot();
-  confirmation_time_ = kNeverConfirmed;
-  update_status(now);
+  if (epoch->merged_delta) {
+    // It descends from the held epoch, so the confirmations remain valid, but it may have skipped a pending one.
+    feeding_->expedite_request();
+  } else {
+    feeding_->handle_snapshot();
+    if (standby_) standby_->handle_snapshot();
+    confirmation_time_ = kNeverConfirmed;
+    update_status(now);
+  }
   overtaken_epochs_.clear();
   return install_epochs(*feeding_, std::make_shared<const std::vector<VerifiedEpochPtr>>(1, epoch));
 }

@@ -61,6 +61,7 @@ class Subscriber {
   Status handle_event(SubscriberLink& link, pb::RelayEvent& event, std::string_view payload, TimePoint now);
   Status handle_feed_event(pb::RelayEvent& event, std::string_view payload, TimePoint now);
   Status handle_chunk(const pb::SnapshotChunk& chunk, std::string_view payload, TimePoint now);
+  Status handle_merged_delta(pb::EpochDelta delta, TimePoint now);
   Status install_after_gap(const VerifiedEpochPtr& epoch, TimePoint now);
   Status install_epochs(SubscriberLink& link, EpochBatch epochs);
   void start_feed(std::string_view cause, TimePoint now);

@@ -10,6 +10,7 @@
 #include <memory>
 
 #include "base/revocation.h"
+#include "net/check_allocation.h"
 #include "net/denied_keys.h"
 #include "net/tls_context.h"
 #include "os/files.h"
@@ -52,7 +53,9 @@ std::shared_ptr<T> decode_once(const std::string& bytes, const auto& decode) {
 std::shared_ptr<X509> decode_certificate(const std::string& bytes) {
   return decode_once<X509>(bytes, [&] {
     const unsigned char* input = to_input(bytes);
-    return Owned<X509>(d2i_X509(nullptr, &input, std::ssize(bytes)), X509_free);
+    Owned<X509> certificate(d2i_X509(nullptr, &input, std::ssize(bytes)), X509_free);
+    if (certificate && !is_fully_decoded(certificate.get())) certificate.reset();
+    return certificate;
   });
 }
 
@@ -60,11 +63,13 @@ std::shared_ptr<X509> decode_certificate(const std::string& bytes) {
 std::shared_ptr<X509_STORE> load_authorities(const std::filesystem::path& ca_file) try {
   const std::string text = os::read_file(ca_file);
   return decode_once<X509_STORE>(text, [&] {
-    const Owned<BIO> input(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())), BIO_vfree);
+    const Owned<BIO> input(check_allocation(BIO_new_mem_buf(text.data(), static_cast<int>(text.size()))), BIO_vfree);
     Owned<X509_STORE> store(nullptr, X509_STORE_free);
     while (const Owned<X509> certificate{PEM_read_bio_X509_AUX(input.get(), nullptr, nullptr, nullptr), X509_free}) {
-      if (!store) store.reset(X509_STORE_new());
-      X509_STORE_add_cert(store.get(), certificate.get());
+      if (!store) store.reset(check_allocation(X509_STORE_new()));
+      if (is_fully_decoded(certificate.get()) && X509_STORE_add_cert(store.get(), certificate.get()) == 1) continue;
+      store.reset();
+      break;
     }
     ERR_clear_error();
     return store;
@@ -81,7 +86,8 @@ std::string encode_certificate(const X509* certificate) {
 }
 
 Owned<STACK_OF(X509)> decode_chain(const pb::AgentCredential& credential) {
-  Owned<STACK_OF(X509)> chain(sk_X509_new_null(), [](STACK_OF(X509) * stack) { sk_X509_pop_free(stack, X509_free); });
+  Owned<STACK_OF(X509)> chain(check_allocation(sk_X509_new_null()),
+                              [](STACK_OF(X509) * stack) { sk_X509_pop_free(stack, X509_free); });
   for (const std::string& bytes : credential.chain()) {
     if (const auto link = decode_certificate(bytes)) X509_add_cert(chain.get(), link.get(), X509_ADD_FLAG_UP_REF);
   }
@@ -92,8 +98,8 @@ Status verify_certificate(X509* certificate, STACK_OF(X509) * chain, const std::
                           int64_t unix_time_ms) {
   const std::shared_ptr<X509_STORE> store = load_authorities(ca_file);
   if (!store) return make_credential_error(fmt::format("cannot be verified: {} does not load", ca_file.string()));
-  const Owned<X509_STORE_CTX> context(X509_STORE_CTX_new(), X509_STORE_CTX_free);
-  X509_STORE_CTX_init(context.get(), store.get(), certificate, chain);
+  const Owned<X509_STORE_CTX> context(check_allocation(X509_STORE_CTX_new()), X509_STORE_CTX_free);
+  if (X509_STORE_CTX_init(context.get(), store.get(), certificate, chain) != 1) throw std::bad_alloc();
   X509_STORE_CTX_set_time(context.get(), 0, unix_time_ms / 1000);
   if (X509_verify_cert(context.get()) == 1) return {};
   return make_credential_error(fmt::format("has a certificate that {} does not verify: {}", ca_file.string(),
@@ -114,7 +120,7 @@ Status check_issuer(const X509* certificate, const std::filesystem::path& ca_fil
 
 bool is_signed_by(const pb::AgentCredential& credential, X509* certificate) {
   const std::string message = make_claims_message(credential);
-  const Owned<EVP_MD_CTX> context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  const Owned<EVP_MD_CTX> context(check_allocation(EVP_MD_CTX_new()), EVP_MD_CTX_free);
   return EVP_DigestVerifyInit(context.get(), nullptr, nullptr, nullptr, X509_get0_pubkey(certificate)) == 1 &&
          EVP_DigestVerify(context.get(), to_input(credential.signature()), credential.signature().size(),
                           to_input(message), message.size()) == 1;
@@ -143,7 +149,7 @@ std::string issue_agent_credential(SSL_CTX* context, std::string_view cluster_id
   std::string& signature = *credential.mutable_signature();
   signature.resize(EVP_PKEY_get_size(key));
   size_t size = signature.size();
-  const Owned<EVP_MD_CTX> digest(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  const Owned<EVP_MD_CTX> digest(check_allocation(EVP_MD_CTX_new()), EVP_MD_CTX_free);
   if (EVP_DigestSignInit(digest.get(), nullptr, nullptr, nullptr, key) != 1 ||
       EVP_DigestSign(digest.get(), to_output(signature), &size, to_input(message), message.size()) != 1) {
     throw std::runtime_error("OpenSSL failed to sign an agent's credential");
@@ -154,7 +160,7 @@ std::string issue_agent_credential(SSL_CTX* context, std::string_view cluster_id
 
 Result<std::string> verify_agent_credential(std::string_view encoded_credential, const std::filesystem::path& ca_file,
                                             std::string_view cluster_id, const RecordReader& records,
-                                            int64_t unix_time_ms) {
+                                            int64_t unix_time_ms, bool accepts_expired) {
   pb::AgentCredential credential;
   pb::AgentCredential::Claims claims;
   if (!parse_message(encoded_credential, credential) || !parse_message(credential.claims(), claims)) {
@@ -170,7 +176,7 @@ Result<std::string> verify_agent_credential(std::string_view encoded_credential,
   if (claims.cluster_id() != cluster_id) {
     return make_credential_error(fmt::format("has cluster_id {:?}, not {:?}", claims.cluster_id(), cluster_id));
   }
-  if (claims.expires_at_ms() <= unix_time_ms) {
+  if (!accepts_expired && claims.expires_at_ms() <= unix_time_ms) {
     return make_credential_error(fmt::format("expired {} s ago", (unix_time_ms - claims.expires_at_ms()) / 1000));
   }
   return claims.public_key();

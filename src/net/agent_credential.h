@@ -24,6 +24,6 @@ std::string issue_agent_credential(SSL_CTX* context, std::string_view cluster_id
 // Returns the agent's public key, or `tls_error`. `records` and the deny list beside `ca_file` can revoke the issuer.
 Result<std::string> verify_agent_credential(std::string_view encoded_credential, const std::filesystem::path& ca_file,
                                             std::string_view cluster_id, const RecordReader& records,
-                                            int64_t unix_time_ms);
+                                            int64_t unix_time_ms, bool accepts_expired = false);
 
 }  // namespace clustermap::net

@@ -6,6 +6,7 @@
 
 #include <stdexcept>
 
+#include "net/check_allocation.h"
 #include "os/system_call.h"
 
 namespace clustermap::net {
@@ -36,7 +37,7 @@ std::string SigningKey::get_public_key() const {
 }
 
 std::string SigningKey::sign_message(std::string_view message) const {
-  const DigestContext context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  const DigestContext context(check_allocation(EVP_MD_CTX_new()), EVP_MD_CTX_free);
   std::string signature(kSignatureBytes, '\0');
   size_t size = signature.size();
   if (EVP_DigestSignInit(context.get(), nullptr, nullptr, nullptr, key_.get()) != 1 ||
@@ -49,7 +50,7 @@ std::string SigningKey::sign_message(std::string_view message) const {
 bool verify_signature(std::string_view public_key, std::string_view message, std::string_view signature) {
   const std::unique_ptr<EVP_PKEY, void (*)(EVP_PKEY*)> key(
       EVP_PKEY_new_raw_public_key(EVP_PKEY_ED25519, nullptr, to_input(public_key), public_key.size()), EVP_PKEY_free);
-  const DigestContext context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  const DigestContext context(check_allocation(EVP_MD_CTX_new()), EVP_MD_CTX_free);
   const bool is_valid =
       key && EVP_DigestVerifyInit(context.get(), nullptr, nullptr, nullptr, key.get()) == 1 &&
       EVP_DigestVerify(context.get(), to_input(signature), signature.size(), to_input(message), message.size()) == 1;

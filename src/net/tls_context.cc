@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/revocation.h"
+#include "net/check_allocation.h"
 #include "net/denied_keys.h"
 #include "os/files.h"
 
@@ -45,7 +46,7 @@ void check_loaded(int result, std::string_view item, const std::filesystem::path
 }
 
 std::shared_ptr<SSL_CTX> load_context(const TlsFiles& files, TlsContext::Mode mode) {
-  std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  std::shared_ptr<SSL_CTX> context(check_allocation(SSL_CTX_new(TLS_method())), SSL_CTX_free);
   SSL_CTX* handle = context.get();
   const bool verifies_peer = mode == TlsContext::Mode::kVerifyPeer;
   SSL_CTX_set_min_proto_version(handle, verifies_peer ? TLS1_3_VERSION : TLS1_2_VERSION);
@@ -62,6 +63,11 @@ std::shared_ptr<SSL_CTX> load_context(const TlsFiles& files, TlsContext::Mode mo
   // Every peer already has the CA certificate; sending it would only cost the peer a parse.
   SSL_CTX_set_mode(handle, SSL_MODE_NO_AUTO_CHAIN);
   check_loaded(SSL_CTX_load_verify_file(handle, files.ca_file.c_str()), "CA certificate", files.ca_file);
+  const auto* authorities = X509_STORE_get0_objects(SSL_CTX_get_cert_store(handle));
+  for (int index = 0; index < sk_X509_OBJECT_num(authorities); ++index) {
+    X509* authority = X509_OBJECT_get0_X509(sk_X509_OBJECT_value(authorities, index));
+    check_loaded(authority == nullptr || is_fully_decoded(authority) ? 1 : 0, "CA certificate", files.ca_file);
+  }
   if (const auto& file = files.identity_file; !file.empty()) {
     check_loaded(SSL_CTX_use_certificate_chain_file(handle, file.c_str()), "certificate", file);
     check_loaded(SSL_CTX_use_PrivateKey_file(handle, file.c_str(), SSL_FILETYPE_PEM), "private key", file);

@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "base/encoding.h"
+#include "net/check_allocation.h"
 #include "net/tls_context.h"
 
 namespace clustermap::net {
@@ -48,7 +49,7 @@ int write_bio(BIO* /*bio*/, const char* data, size_t size, size_t* written_size)
 
 BIO* create_bio() {
   static BIO_METHOD* const method = [] {
-    BIO_METHOD* created = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "TlsSocket");
+    BIO_METHOD* created = check_allocation(BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "TlsSocket"));
     BIO_meth_set_read_ex(created, read_bio);
     BIO_meth_set_write_ex(created, write_bio);
     BIO_meth_set_ctrl(created, [](BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH ? 1L : 0L; });

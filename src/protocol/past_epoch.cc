@@ -58,4 +58,9 @@ pb::HistoryQuery restrict_query(pb::HistoryQuery query, SectionMask permitted_se
   return query;
 }
 
+pb::HistoryQuery limit_query(pb::HistoryQuery query, EpochNumber last_epoch) {
+  query.set_limit(std::min<uint64_t>(query.limit(), last_epoch - query.first_epoch() + 1));
+  return query;
+}
+
 }  // namespace clustermap

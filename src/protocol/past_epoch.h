@@ -15,7 +15,7 @@ std::optional<SectionDigests> get_section_digests(const pb::EpochDelta& delta);
 struct HistoryQueryOrder {
   static auto get_key(const pb::HistoryQuery& query) {
     return std::tuple(query.first_epoch(), query.limit(), query.sections(), query.rewinds(),
-                      query.accepts_quarantined_records());
+                      query.accepts_quarantined_records(), query.accepts_error());
   }
   bool operator()(const pb::HistoryQuery& left, const pb::HistoryQuery& right) const {
     return get_key(left) < get_key(right);
@@ -44,5 +44,7 @@ pb::HistoryQuery make_history_query(EpochNumber first_epoch, uint64_t limit, Sec
 
 // Returns `query` with those of its sections that are in `permitted_sections`, or with all of these if there is none.
 pb::HistoryQuery restrict_query(pb::HistoryQuery query, SectionMask permitted_sections);
+// Returns `query` without the epochs after `last_epoch`, which must not precede its first.
+pb::HistoryQuery limit_query(pb::HistoryQuery query, EpochNumber last_epoch);
 
 }  // namespace clustermap

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "net/ed25519.h"
+#include "protocol/revocations.h"
 #include "protocol/subscriber_handshake.h"
 
 namespace clustermap::feed {
@@ -38,6 +39,7 @@ Result<pb::SubscriberHello> authenticate_hello(const PublisherContext& context, 
   downstream.accepts_compression = hello.accepts_compression();
   downstream.accepts_suffix_reuse = hello.accepts_suffix_reuse();
   downstream.accepts_merged_delta = hello.accepts_merged_delta();
+  downstream.needs_revocations = hello.accepts_revocations() && lacks_revocations(downstream.sections);
   downstream.delivery.is_reported = hello.reports_delivery();
   if (hello.release().size() <= kMaxReleaseBytes) downstream.delivery.release = hello.release();
 

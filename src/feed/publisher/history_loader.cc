@@ -38,11 +38,13 @@ void HistoryLoader::schedule_retry() {
 }
 
 void HistoryLoader::request_deltas() {
-  const pb::HistoryQuery query = make_history_query(next_epoch_, last_epoch_ - next_epoch_ + 1);
+  pb::HistoryQuery query = make_history_query(next_epoch_, last_epoch_ - next_epoch_ + 1);
+  query.set_accepts_error(true);
   context_.upstream.read_history(query, [this, load_number = load_number_](const auto& reply) {
     if (load_number != load_number_) return;
     // After a failover, the upstream's member may lag.
-    if (!reply || (reply->newest_epoch() != 0 && reply->newest_epoch() < next_epoch_)) return schedule_retry();
+    if (!reply || !reply->error().empty() || (reply->newest_epoch() != 0 && reply->newest_epoch() < next_epoch_))
+      return schedule_retry();
     progress_time_ = context_.host.get_time();
     if (const std::optional<EpochNumber> next_epoch = add_deltas(*reply); next_epoch && *next_epoch <= last_epoch_) {
       next_epoch_ = *next_epoch;

@@ -1,6 +1,7 @@
 #include "feed/publisher/past_epoch_service.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "protocol/past_epoch.h"
 
@@ -56,21 +57,32 @@ Status PastEpochService::add_request(Downstream& downstream, const Request& requ
 }
 
 void PastEpochService::fetch_next_page() {
-  while (!requests_.empty() && find_requester(requests_.front()) == nullptr) requests_.pop_front();
+  // A downstream is authorized only up to this epoch. The upstream may have a later one that fences it.
+  const EpochNumber newest_epoch = history_.get_newest_epoch();
+  while (!requests_.empty() && (find_requester(requests_.front()) == nullptr || newest_epoch == 0 ||
+                                requests_.front().query.first_epoch() > newest_epoch)) {
+    pb::HistoryPage page;
+    page.set_newest_epoch(newest_epoch);
+    finish_request(newest_epoch == 0 ? Error{ErrorCode::kUnavailable, "the relay has no epoch yet"} : Result(page));
+  }
   if (requests_.empty()) return;
   const Downstream& requester = *find_requester(requests_.front());
-  pb::HistoryQuery query = restrict_query(requests_.front().query, requester.sections);
+  pb::HistoryQuery query = limit_query(restrict_query(requests_.front().query, requester.sections), newest_epoch);
   // Subscribers that do not read their pages must not exhaust the memory that all share.
   if (requester.is_blocked || *unsent_bytes_ >= kMaxUnsentBytes / 2) query.set_limit(std::min(query.limit(), 1U));
   context_.upstream.read_history(query, [this](Result<pb::HistoryPage> page) {
-    if (Downstream* downstream = find_requester(requests_.front())) {
-      --downstream->pending_past_epoch_count;
-      const Status status = send_answer(*downstream, requests_.front(), std::move(page));
-      if (!status) disconnect_(*downstream, status.error());
-    }
-    requests_.pop_front();
+    finish_request(std::move(page));
     fetch_next_page();
   });
+}
+
+void PastEpochService::finish_request(Result<pb::HistoryPage> page) {
+  if (Downstream* downstream = find_requester(requests_.front())) {
+    --downstream->pending_past_epoch_count;
+    const Status status = send_answer(*downstream, requests_.front(), std::move(page));
+    if (!status) disconnect_(*downstream, status.error());
+  }
+  requests_.pop_front();
 }
 
 Downstream* PastEpochService::find_requester(const Request& request) const {
@@ -80,7 +92,13 @@ Downstream* PastEpochService::find_requester(const Request& request) const {
 Status PastEpochService::send_answer(Downstream& downstream, const Request& request, Result<pb::HistoryPage> page) {
   const EpochNumber epoch = request.query.first_epoch();
   if (!page) {
-    return Error{ErrorCode::kUnavailable, fmt::format("cannot read epoch {}: {}", epoch, page.error().message)};
+    const std::string message = fmt::format("cannot read epoch {}: {}", epoch, page.error().message);
+    // A subscriber leaves a stale relay by itself if there is a better one, but must be made to leave a fresh one.
+    if (!request.query.accepts_error() || !context_.upstream.is_stale()) return Error{ErrorCode::kUnavailable, message};
+    if (log_bucket_.try_take_tokens(1, context_.host.get_time()))
+      spdlog::info("history_read_failed reason={}", message);
+    page = pb::HistoryPage();
+    page->set_error(message);
   }
   if (*unsent_bytes_ >= kMaxUnsentBytes) {
     return Error{ErrorCode::kOverloaded, fmt::format("the relay holds {} bytes of unsent past epochs", *unsent_bytes_)};

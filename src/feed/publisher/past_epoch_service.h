@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/token_bucket.h"
 #include "feed/publisher/distributor.h"
 
 namespace clustermap::feed {
@@ -29,6 +30,7 @@ class PastEpochService {
 
   Status add_request(Downstream& downstream, const Request& request);
   void fetch_next_page();
+  void finish_request(Result<pb::HistoryPage> page);
   Downstream* find_requester(const Request& request) const;
   Status send_answer(Downstream& downstream, const Request& request, Result<pb::HistoryPage> page);
 
@@ -36,6 +38,7 @@ class PastEpochService {
   const EpochHistory& history_;
   Distributor& distributor_;
   Disconnector disconnect_;
+  BasicTokenBucket<os::BootClock> log_bucket_{1, 10};
   std::deque<Request> requests_;  // The first is at the upstream.
   // Shared with the deleters of the answers, which may outlive this object.
   std::shared_ptr<size_t> unsent_bytes_ = std::make_shared<size_t>(0);

@@ -9,6 +9,7 @@
 #include "feed/relay_directory.h"
 #include "map/keys.h"
 #include "map/racks.h"
+#include "protocol/revocations.h"
 #include "protocol/subscriber_handshake.h"
 
 namespace clustermap::feed {
@@ -149,6 +150,7 @@ Status Publisher::admit_downstream(Downstream& downstream) {
                             list_rack_relays(context_.get_records(), downstream.identity.name, event)) {
     downstream.control_frames.push_back(encode_event(event));
   }
+  if (downstream.needs_revocations) downstream.control_frames.push_back(make_revocations());
   accept_request(downstream);
   return {};
 }
@@ -370,6 +372,7 @@ void Publisher::restart_history(bool loads_history) {
   distributor_.start_round();
   enforce_access(downstreams);
   update_refusal();
+  send_revocations();
 }
 
 void Publisher::handle_delta(const pb::EpochDelta& delta) {
@@ -382,6 +385,24 @@ void Publisher::handle_delta(const pb::EpochDelta& delta) {
   for (const pb::Write& write : delta.writes()) {
     if (write.key().starts_with(kRevocationPrefix)) update_refusal();
     enforce_access(index_.find_affected(write.key()));
+  }
+  const auto is_revocation = [](const pb::Write& write) { return write.key().starts_with(kRevocationPrefix); };
+  if (std::ranges::any_of(delta.writes(), is_revocation)) send_revocations();
+}
+
+Frame Publisher::make_revocations() const {
+  pb::RelayEvent event;
+  *event.mutable_revocations() = encode_revocations(context_.upstream.get_state());
+  return encode_event(event);
+}
+
+void Publisher::send_revocations() {
+  Frame frame;
+  for (Downstream* downstream : index_.find_by_key_prefix("")) {
+    if (!downstream->needs_revocations) continue;
+    if (!frame) frame = make_revocations();
+    downstream->control_frames.push_back(frame);
+    distributor_.request_service(*downstream);
   }
 }
 

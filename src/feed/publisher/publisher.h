@@ -92,6 +92,8 @@ class Publisher {
   void restart_history(bool loads_history);
   void enforce_access(const std::vector<Downstream*>& downstreams);
   void update_refusal();
+  Frame make_revocations() const;
+  void send_revocations();
   Frame make_feed_path() const;
   void send_feed_paths();
   void update_own_issuer_key();

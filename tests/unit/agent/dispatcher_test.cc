@@ -314,6 +314,7 @@ TEST(Dispatcher, AppliesFencesToAnEarlierSourceAddress) {
 TEST(Dispatcher, ServesPastEpochsBesideASubscriberThatDoesNotRead) {
   Scenario scenario;
   SimulatedHost& host = scenario.host;
+  for (int count = 0; count < 205; ++count) scenario.commit_epoch();
   const SubscriberId stalled_id = scenario.attach_and_map(make_application(false, 0));
   const SubscriberId id = scenario.attach_and_map(make_application(false, 1));
   for (EpochNumber epoch = 100; epoch < 164; ++epoch) host.send_request(stalled_id, make_past_epoch_request(epoch));
@@ -339,6 +340,50 @@ TEST(Dispatcher, RefusesTheNoticeOfAClient) {
   request.mutable_notice()->set_shutdown(true);
   scenario.host.send_request(id, request);
   EXPECT_EQ(scenario.get_disconnect_code(id), ErrorCode::kForbidden);
+}
+
+TEST(Dispatcher, RevokesTheMappingOfADepartedReaderAfterACompaction) {
+  Scenario scenario;
+  const SubscriberId id = scenario.attach_and_map(make_application(false, 0));
+  scenario.host.close_socket(id);
+  scenario.host.notice_close(id);
+  scenario.host.compacts_next_epoch = true;
+  scenario.commit_epoch();
+  scenario.confirm_epochs();
+  const size_t generation_count = scenario.host.generation_count;
+  scenario.builder.write_record(map::make_client_key("vm0"), std::nullopt);
+  scenario.commit_epoch();
+  scenario.confirm_epochs();
+  EXPECT_EQ(scenario.host.generation_count, generation_count + 1);
+}
+
+TEST(Dispatcher, IgnoresTheFenceOfAnAddressThatTheHostHasGivenUp) {
+  Scenario scenario;
+  const SubscriberId id = scenario.attach_and_map(make_application(false, 0));
+  scenario.host.dispatcher->set_source_address(*map::parse_ip_address("10.0.9.9"));
+  scenario.host.local_addresses.clear();
+  // The host checks each mapping against the address of its process.
+  scenario.host.processes.at(id).reader.identity.address.ip = *map::parse_ip_address("10.0.9.9");
+  scenario.builder.write_record(map::make_address_blocklist_key("10.0.0.1"), "x");
+  scenario.commit_epoch();
+  Application application = make_application(false, 1);
+  application.reader.identity.address = scenario.host.processes.at(id).reader.identity.address;
+  EXPECT_EQ(scenario.get_disconnect_code(scenario.attach_and_map(application)), std::nullopt);
+  EXPECT_EQ(scenario.get_disconnect_code(id), std::nullopt);
+}
+
+TEST(Dispatcher, FetchesNoEpochAfterThePublishedOne) {
+  Scenario scenario;
+  SimulatedHost& host = scenario.host;
+  const SubscriberId id = scenario.attach_and_map(make_application(false, 0));
+  pb::AttachmentRequest request = make_past_epoch_request(1);
+  request.mutable_get_history()->set_limit(10);
+  host.send_request(id, request);
+  host.send_request(id, make_past_epoch_request(2));
+  ASSERT_THAT(host.past_epoch_requests, testing::SizeIs(1));
+  EXPECT_EQ(host.past_epoch_requests.front().limit(), 1);
+  host.receive_event(id);
+  EXPECT_THAT(host.processes.at(id).past_epochs, testing::ElementsAre(2));
 }
 
 }  // namespace

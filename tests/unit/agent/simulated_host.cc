@@ -61,6 +61,7 @@ void SimulatedHost::notice_close(SubscriberId id) {
 void SimulatedHost::restart_agent() {
   for (auto& [id, process] : processes) process.is_known_to_agent = false;
   generation_ = std::make_shared<feed::VerifiedEpochPtr>();
+  ++revocation_count_;
   past_epoch_requests.clear();
   dispatcher.emplace(static_cast<Environment&>(*this), std::string(kName));
   dispatcher->set_source_address(*map::parse_ip_address("10.0.0.1"));
@@ -74,13 +75,18 @@ void SimulatedHost::advance_time(feed::Duration duration) {
 }
 
 void SimulatedHost::start_generation() {
+  ++revocation_count_;
+  replace_generation();
+}
+
+void SimulatedHost::replace_generation() {
   generation_ = std::make_shared<feed::VerifiedEpochPtr>(*generation_);
   ++generation_count;
 }
 
 bool SimulatedHost::publish_epoch(const feed::VerifiedEpochPtr& epoch) {
   const bool is_new_generation = std::exchange(compacts_next_epoch, false) || !epoch->delta;
-  if (is_new_generation) start_generation();
+  if (is_new_generation) replace_generation();
   *generation_ = epoch;
   check_mappings();
   return is_new_generation;
@@ -108,7 +114,7 @@ bool SimulatedHost::try_send_generation(SubscriberId id, SectionMask sections) {
   if (!try_send_event(id, event)) return false;
   Process& process = processes.at(id);
   EXPECT_EQ(std::ranges::count_if(process.socket, [](const auto& entry) { return entry.first.has_generation(); }), 1);
-  process.received_mappings.push_back({generation_, sections});
+  process.received_mappings.push_back({generation_, sections, revocation_count_});
   check_mappings();
   return true;
 }
@@ -118,11 +124,11 @@ void SimulatedHost::close_connection(SubscriberId id, const Error& reason) {
   processes.at(id).disconnect = reason;
 }
 
-// Earlier generations no longer change.
+// Revoked generations no longer change.
 void SimulatedHost::check_mappings() const {
   for (const auto& [id, process] : processes) {
     for (const Mapping& mapping : process.received_mappings) {
-      if (mapping.generation != generation_) continue;
+      if (mapping.revocation_count != revocation_count_) continue;
       const EpochState& state = (*generation_)->state;
       const Status status = feed::authorize_identity(state.records, process.reader.identity, mapping.sections);
       EXPECT_TRUE(status) << "process " << id << " can read epoch " << state.epoch << ": " << status.error().message;

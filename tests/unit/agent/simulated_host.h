@@ -18,6 +18,7 @@ class SimulatedHost final : Environment {
   struct Mapping {
     std::shared_ptr<feed::VerifiedEpochPtr> generation;  // Its newest epoch.
     SectionMask sections = 0;
+    size_t revocation_count = 0;  // The files of a section are shared by the generations between two revocations.
   };
 
   struct Process {
@@ -55,9 +56,13 @@ class SimulatedHost final : Environment {
   std::optional<feed::TimePoint> confirmation_request_time;
   std::deque<pb::HistoryQuery> past_epoch_requests;
   size_t generation_count = 0;
+  std::vector<map::IpAddress> local_addresses{*map::parse_ip_address("10.0.0.1")};
 
  private:
   void schedule_timer(feed::TimePoint time) override { timer_time_ = std::min(timer_time_, time); }
+  bool is_local_address(const map::IpAddress& address) const override {
+    return std::ranges::count(local_addresses, address) > 0;
+  }
   void start_generation() override;
   bool publish_epoch(const feed::VerifiedEpochPtr& epoch) override;
   pb::AttachmentEvent::IndexedEpochs encode_indexed_epochs() const override { return {}; }
@@ -72,11 +77,13 @@ class SimulatedHost final : Environment {
   bool is_peer_closed(SubscriberId id) const override { return processes.at(id).is_closed; }
   void close_connection(SubscriberId id, const Error& reason) override;
 
+  void replace_generation();
   void check_mappings() const;
 
   feed::TimePoint now_{std::chrono::hours(1)};
   feed::TimePoint timer_time_ = feed::TimePoint::max();
   std::shared_ptr<feed::VerifiedEpochPtr> generation_;
+  size_t revocation_count_ = 0;
 };
 
 }  // namespace clustermap::agent

@@ -171,5 +171,14 @@ TEST_F(MapCacheTest, RefusesSecondUser) {
   EXPECT_EQ(catch_error_code([&] { const MapCache second(directory, "boot"); }), "cache_locked");
 }
 
+TEST_F(MapCacheTest, WritesTheLastEpochAfterAnErrorWithoutAnotherEpoch) {
+  const fs::path obstacle = directory / "deltas-00000000000000000002";
+  fs::create_directory(obstacle);
+  publish_deltas(1);
+  EXPECT_NE(cache->get_error(), "");
+  fs::remove(obstacle);
+  EXPECT_EQ(reopen_cache(), 2);
+}
+
 }  // namespace
 }  // namespace clustermap::client

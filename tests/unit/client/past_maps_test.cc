@@ -137,8 +137,23 @@ TEST_F(PastMapsTest, DoesNotReplayTheWholeHistoryWhenTheMemberLags) {
     if (page.query().rewinds()) page.clear_rewound_count();
   });
   EXPECT_EQ(query_count, 2);
-  ASSERT_FALSE(results.at(5990));
-  EXPECT_EQ(results.at(5990).error().code, ErrorCode::kUnavailable);
+  EXPECT_TRUE(results.empty());
+  past_maps->retry_requests();
+  EXPECT_EQ(answer_queries(), 10);
+  expect_map(5990);
+}
+
+TEST_F(PastMapsTest, RepeatsAQueryThatTheRelayCouldNotRead) {
+  add_request({.epoch = 5});
+  answer_queries([](pb::HistoryPage& page) {
+    page.clear_deltas();
+    page.set_error("no upstream relay answered");
+  });
+  EXPECT_TRUE(results.empty());
+  ASSERT_TRUE(past_maps->has_postponed_requests());
+  past_maps->retry_requests();
+  answer_queries();
+  expect_map(5);
 }
 
 TEST_F(PastMapsTest, ReportsACorruptForwardDeltaOnlyToTheRequestsThatNeedIt) {
@@ -166,7 +181,8 @@ TEST_F(PastMapsTest, ReportsTrimmedCorruptAndUnreplicatedEpochs) {
     page.clear_deltas();
     page.set_newest_epoch(4999);
   });
-  EXPECT_EQ(results.at(5000).error().code, ErrorCode::kUnavailable);
+  EXPECT_FALSE(results.contains(5000));
+  EXPECT_TRUE(past_maps->has_postponed_requests());
 }
 
 }  // namespace

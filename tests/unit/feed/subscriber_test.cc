@@ -120,6 +120,63 @@ TEST_F(SubscriberTest, TriesTheNextRelayIfTheAdmissionOfAStandbyTakesSeconds) {
   EXPECT_GT(newest_link_id, link_id);
 }
 
+// The epochs 3, 4 and 5 add a record, delete it and add another.
+class MergedDeltaTest : public SubscriberTest {
+ protected:
+  MergedDeltaTest() {
+    receive_greeting(2);
+    receive_heartbeat(2);
+    confirm_epoch(cached_epoch->state.hash);
+    for (const auto& [key, value] : {std::pair("t/a", "1"), {"t/a", nullptr}, {"t/b", "2"}}) {
+      builder.write_record(key, value == nullptr ? std::nullopt : std::optional<std::string_view>(value));
+      deltas_.push_back(builder.seal_delta()->delta->to_message());
+    }
+  }
+
+  // The feeding relay stays silent, so the subscriber opens a standby, which then mirrors `count` epochs.
+  void mirror_deltas(size_t count) {
+    const LinkId feeding_id = link_id;
+    receive_event([](auto& event) { event.mutable_heartbeat()->set_cannot_confirm(true); });
+    while (newest_link_id == link_id) advance_time(100ms);
+    subscriber->handle_connect(link_id = newest_link_id, now);
+    receive_greeting(2);
+    receive_heartbeat(2);
+    for (size_t index = 0; index < count; ++index)
+      receive_event([&](auto& event) { *event.mutable_delta() = deltas_[index]; });
+    link_id = feeding_id;
+  }
+
+  void receive_merged_delta() {
+    receive_event([&](auto& event) { *event.mutable_merged_delta() = deltas_.back(); });
+  }
+
+ private:
+  std::vector<pb::EpochDelta> deltas_;
+};
+
+TEST_F(MergedDeltaTest, KeepsTheConfirmation) {
+  receive_merged_delta();
+  EXPECT_FALSE(status.is_stale);
+}
+
+TEST_F(MergedDeltaTest, IsSkippedIfTheMirrorHasPassedIt) {
+  mirror_deltas(3);
+  const LinkId feeding_id = std::exchange(link_id, newest_link_id);
+  builder.write_record("t/c", "3");
+  receive_deltas(1);
+  link_id = feeding_id;
+  receive_merged_delta();
+  EXPECT_TRUE(status.is_connected);
+  EXPECT_NE(error.code, ErrorCode::kHashMismatch);
+}
+
+TEST_F(MergedDeltaTest, IsNoHashMismatchIfTheMirrorIsWithinItsGap) {
+  mirror_deltas(1);
+  receive_merged_delta();
+  EXPECT_TRUE(status.is_connected);
+  EXPECT_NE(error.code, ErrorCode::kHashMismatch);
+}
+
 TEST_F(SubscriberTest, RefusesADeltaBeforeItsAdmission) {
   receive_greeting(2);
   receive_deltas(1);

@@ -1,0 +1,23 @@
+# A failed history read disconnected the agent every 5 s
+
+Status: current. Found by a model testing the client library.
+
+## Symptom
+
+During an outage, one request for a past map made a standalone relay disconnect the agent repeatedly, also after the
+requester had exited.
+
+## Cause
+
+A disconnection was the only way to report a failed read, and the agent repeats unanswered queries on each connection.
+
+## Fix
+
+A stale relay answers with a page that has `error`, if the query has `accepts_error`. The library repeats the query
+until its deadline, so nothing outlives the requester. A fresh relay still disconnects: its subscriber would otherwise
+never try a member that can read the epoch. Queries of a library of 0.4 behave as before.
+
+## Test
+
+`test_past_map_request_outlasts_an_outage_without_disconnecting_the_agent` in
+`tests/integration/test_delivery_faults.py`, and `tests/unit/publisher/past_epoch_test.cc`.

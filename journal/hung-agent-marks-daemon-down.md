@@ -1,0 +1,22 @@
+# A paused agent got its healthy daemon marked down
+
+Status: current. Found by a model testing the object store.
+
+## Symptom
+
+While one agent was paused, the peers reported its daemon for lagging by 3 s.
+
+## Cause
+
+The library pinged the agent only once the store was stale, and then waited 2 s: up to 5 s in all.
+
+## Fix
+
+A daemon pings once the confirmation is 1.5 s old, which a healthy agent does not reach, and waits 0.7 s. It thus
+connects directly within 2.2 s. Clients keep the longer times, because they are many and nobody reports them. Cost: an
+agent that is busy for that long loses its daemons until it answers again, and without quorum each daemon pings every
+0.7 s.
+
+## Test
+
+`test_daemon_leaves_a_hung_agent_before_a_client_does` in `tests/integration/test_delivery_faults.py`.

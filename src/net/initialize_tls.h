@@ -1,0 +1,9 @@
+#pragma once
+
+namespace clustermap::net {
+
+// Runs OpenSSL's one-time initializations, once per process. OpenSSL never repeats one that has failed, so a process
+// that may need TLS only when it is short of memory calls this at its start. Throws std::bad_alloc.
+void initialize_tls();
+
+}  // namespace clustermap::net
