@@ -56,6 +56,12 @@ StatusNotices encode_status_report(const StatusReport& report, Epoch newest_epoc
   return notices;
 }
 
+void StatusSender::add_report(StatusNotices notices) {
+  ++report_count_;
+  for (pb::DaemonNotice& notice : notices) notice.mutable_status_report()->set_sequence(report_count_);
+  next_ = std::move(notices);
+}
+
 bool StatusSender::send_due_notices(const std::function<void(const pb::DaemonNotice&)>& send, feed::TimePoint now) {
   if (current_.empty() && !next_.empty() && report_bucket_.try_take_tokens(1, now)) current_.swap(next_);
   for (; !current_.empty() && notice_bucket_.try_take_tokens(1, now); current_.pop_front()) send(current_.front());

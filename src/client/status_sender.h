@@ -21,13 +21,14 @@ class StatusSender {
   static constexpr std::chrono::milliseconds kPollInterval{100};
 
   // Replaces a report whose first notice is not sent yet.
-  void add_report(StatusNotices notices) { next_ = std::move(notices); }
+  void add_report(StatusNotices notices);
   // Returns true if some remain, for a call after kPollInterval.
   bool send_due_notices(const std::function<void(const pb::DaemonNotice&)>& send, feed::TimePoint now);
 
  private:
   StatusNotices current_;
   StatusNotices next_;
+  uint64_t report_count_ = 0;
   BasicTokenBucket<os::BootClock> report_bucket_{5, 5};
   BasicTokenBucket<os::BootClock> notice_bucket_{150, 64};
 };

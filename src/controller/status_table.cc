@@ -17,6 +17,9 @@ void StatusTable::add_notice(const RecordReader& records, const pb::DaemonNotice
     return;
   }
   DaemonReport& report = edit_report(sender->id());
+  // Notices can overtake each other when the daemon changes its relay or its agent.
+  if (report.up_from_epoch == sender->up_from_epoch() && message.sequence() < report.sequence) return;
+  report.sequence = message.sequence();
   pg_report_count_ -= report.pgs.size();
   if (std::exchange(report.up_from_epoch, sender->up_from_epoch()) != sender->up_from_epoch()) report.pgs.clear();
   report.used_bytes = message.used_bytes();
@@ -25,7 +28,7 @@ void StatusTable::add_notice(const RecordReader& records, const pb::DaemonNotice
   const size_t max_count = std::min(kMaxPgReportsPerDaemon, kMaxPgReportCount - pg_report_count_);
   for (const pb::DaemonNotice::PgStatus& pg : message.pgs()) {
     const auto previous = report.pgs.find({pg.pool_id(), pg.pg()});
-    // Notices can overtake each other when the daemon changes its relay.
+    // Without a sequence, only the epoch orders the notices.
     if (previous == report.pgs.end() ? report.pgs.size() >= max_count : previous->second.epoch > message.epoch())
       continue;
     const auto& ids = pg.complete_daemon_ids();
