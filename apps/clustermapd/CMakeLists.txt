@@ -1,4 +1,4 @@
-set(agent_sources agent_command.cc logging.cc service_manager.cc)
+set(agent_sources agent_command.cc log_sink.cc logging.cc service_manager.cc)
 add_library(clustermapd_agent STATIC ${agent_sources})
 target_compile_definitions(clustermapd_agent PUBLIC CLUSTERMAP_VERSION="${PROJECT_VERSION}")
 target_link_libraries(clustermapd_agent PUBLIC clustermap_agent CLI11::CLI11)

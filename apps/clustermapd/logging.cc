@@ -2,7 +2,6 @@
 
 #include <spdlog/cfg/helpers.h>
 #include <spdlog/pattern_formatter.h>
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <syslog.h>
@@ -10,6 +9,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "log_sink.h"
 #include "net/tls_context.h"
 
 namespace clustermap::server {
@@ -52,7 +52,9 @@ void configure_logging(const std::string& role, MemberId member_id) {
   formatter->add_flag<JsonMessageFlag>('*').add_flag<SyslogPriorityFlag>('<').set_pattern(
       fmt::format(R"({}{{"time":"%Y-%m-%dT%H:%M:%S.%eZ","level":"%l",{}"role":"{}","pid":%P,"message":%*}})",
                   is_logging_to_journal() ? "%<" : "", member_field, role));
-  spdlog::set_default_logger(spdlog::stderr_logger_mt(role));
+  // A thread of the worker would be outside its seccomp filter.
+  spdlog::set_default_logger(
+      std::make_shared<spdlog::logger>(role, create_log_sink(/*may_start_thread=*/role != "worker")));
   net::TlsContext::enable_logging();
   spdlog::set_formatter(std::move(formatter));
   if (const char* level = std::getenv("CLUSTERMAP_LOG_LEVEL")) spdlog::cfg::helpers::load_levels(level);
