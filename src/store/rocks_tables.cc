@@ -4,12 +4,14 @@
 #include <rocksdb/convenience.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/listener.h>
 #include <rocksdb/perf_level.h>
 #include <rocksdb/table.h>
 #include <spdlog/spdlog.h>
 
 #include <array>
 #include <atomic>
+#include <mutex>
 
 #include "store/manifest_check.h"
 #include "store/table_file_check.h"
@@ -40,6 +42,29 @@ class TrimmedBlockFilter final : public rocksdb::CompactionFilter {
   const char* Name() const override { return "TrimmedBlockFilter"; }
 
   std::atomic<uint64_t> first_retained_block = 0;
+};
+
+// SyncWAL() records a closed log in the MANIFEST without excluding flushes. If one deletes that log first and the
+// MANIFEST is replaced in between, RocksDB 7.8 reports "Missing WAL" at the next start. A flush syncs the closed logs
+// before it begins, so it has to wait only for the sync that is in progress then.
+class FlushGate final : public rocksdb::EventListener {
+ public:
+  rocksdb::Status sync_log(rocksdb::DB& database) {
+    const std::lock_guard lock(mutex_);
+    ++sync_phase_;
+    rocksdb::Status status = database.SyncWAL();
+    ++sync_phase_;
+    sync_phase_.notify_all();
+    return status;
+  }
+
+  void OnFlushBegin(rocksdb::DB* /*database*/, const rocksdb::FlushJobInfo& /*flush*/) override {
+    if (const uint32_t phase = sync_phase_; phase % 2 == 1) sync_phase_.wait(phase);
+  }
+
+ private:
+  std::mutex mutex_;
+  std::atomic<uint32_t> sync_phase_ = 0;  // Odd during a sync. Successive syncs could starve a waiter for mutex_.
 };
 
 // Replaces RocksDB's own log file, which cannot be written on a full disk.
@@ -130,6 +155,7 @@ struct RocksTables::State {
   rocksdb::ColumnFamilyHandle* get_handle(Table table) const { return handles[static_cast<size_t>(table)].get(); }
 
   TrimmedBlockFilter filter;
+  std::shared_ptr<FlushGate> flush_gate = std::make_shared<FlushGate>();
   std::unique_ptr<rocksdb::Env> environment =
       rocksdb::NewCompositeEnv(add_manifest_recording(add_table_file_check(create_zero_filling_file_system())));
   std::unique_ptr<rocksdb::DB> database;
@@ -149,7 +175,8 @@ RocksTables::RocksTables(const std::filesystem::path& directory, Mode mode) : st
     descriptors.emplace_back(name,
                              make_table_options(static_cast<Table>(descriptors.size()), block_cache, state_->filter));
   }
-  const rocksdb::DBOptions options = make_database_options(mode, *state_->environment);
+  rocksdb::DBOptions options = make_database_options(mode, *state_->environment);
+  options.listeners.push_back(state_->flush_gate);
   std::vector<rocksdb::ColumnFamilyHandle*> handles;
   rocksdb::DB* database = nullptr;
   check_status(mode == Mode::kReadOnly
@@ -205,7 +232,7 @@ void RocksTables::write_batches(std::span<const std::shared_ptr<const WriteBatch
   if (combined.Count() > 0) check_status(state_->database->Write({}, &combined));
 }
 
-void RocksTables::sync_writes() { check_status(state_->database->SyncWAL()); }
+void RocksTables::sync_writes() { check_status(state_->flush_gate->sync_log(*state_->database)); }
 
 void RocksTables::discard_range(const Mutation& mutation) {
   const rocksdb::Slice begin(mutation.key);
