@@ -171,13 +171,14 @@ void Core::advance_time(Duration elapsed_time) {
 
 void Core::report_disconnected(MemberId peer_id) {
   context_.failure_detector.record_disconnection(peer_id);
+  log_fetcher_.handle_disconnection(peer_id);
   if (auto* follower = std::get_if<Follower>(&state_)) follower->handle_peer_loss(peer_id);
 }
 
 void Core::report_partial_message(MemberId peer_id) {
+  log_fetcher_.handle_partial_message(peer_id);
   if (!context_.is_reachable(peer_id)) return;
   context_.failure_detector.record_contact(peer_id, context_.now);
-  log_fetcher_.handle_partial_message(peer_id);
   if (auto* follower = std::get_if<Follower>(&state_)) follower->handle_partial_message(peer_id);
   if (auto* leader = std::get_if<Leader>(&state_)) leader->handle_partial_message(peer_id);
 }

@@ -3,8 +3,16 @@
 #include <algorithm>
 
 namespace clustermap::paxos {
+namespace {
+
+// A saturated link pauses for longer than the election timeout, and each repeated Fetch would add a window to its
+// queue.
+constexpr Duration kPartialReplyTimeout = std::chrono::seconds(3);
+
+}  // namespace
 
 void LogFetcher::request_segment() {
+  if (context_.now - partial_reply_time_ < kPartialReplyTimeout) return;
   if (context_.is_recent(request_time_) && context_.is_reachable(source_id_)) return;
   if (context_.is_disk_backlogged()) return;
   pb::PaxosPosition best_position = context_.get_log().get_last_position();
@@ -17,6 +25,7 @@ void LogFetcher::request_segment() {
   }
   if (source_id_ == 0) return;
   request_time_ = context_.now;
+  is_window_expected_ = true;
   pb::PaxosMessage::Fetch& fetch = *context_.queue_message(source_id_).mutable_fetch();
   fetch.set_nonce(nonce_);
   if (context_.get_log().contains(cursor_.index(), cursor_.hash())) *fetch.mutable_cursor() = cursor_;
@@ -46,17 +55,27 @@ bool LogFetcher::handle_fetch_reply(MemberId sender_id, pb::PaxosMessage& messag
   pb::PaxosMessage::Segment& segment = *reply.mutable_segment();
   if (context_.acceptor.merge_segment(segment) != Acceptor::MergeResult::kMerged) {
     context_.request_snapshot(sender_id, segment);
+    partial_reply_time_ = kDistantPast;
+    is_window_expected_ = false;
     return false;
   }
   cursor_ = context_.get_log().get_position(segment.previous_index() + segment.entries_size());
   context_.acceptor.advance_commit_index(std::min(cursor_.index(), message.commit_position().index()));
   request_time_ = reply.has_more() ? context_.now : kDistantPast;
-  if (!reply.has_more()) ++nonce_;
+  if (reply.has_more()) return true;
+  ++nonce_;
+  is_window_expected_ = false;
+  partial_reply_time_ = kDistantPast;
   return true;
 }
 
 void LogFetcher::handle_partial_message(MemberId peer_id) {
-  if (peer_id == source_id_ && context_.is_recent(request_time_)) request_time_ = context_.now;
+  if (peer_id != source_id_ || !is_window_expected_ || context_.now - request_time_ >= kPartialReplyTimeout) return;
+  request_time_ = partial_reply_time_ = context_.now;
+}
+
+void LogFetcher::handle_disconnection(MemberId peer_id) {
+  if (peer_id == source_id_) partial_reply_time_ = kDistantPast;
 }
 
 }  // namespace clustermap::paxos

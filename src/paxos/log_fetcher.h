@@ -17,11 +17,14 @@ class LogFetcher {
   // Returns whether the segment was merged into the log.
   bool handle_fetch_reply(MemberId sender_id, pb::PaxosMessage& message);
   void handle_partial_message(MemberId peer_id);
+  void handle_disconnection(MemberId peer_id);
 
  private:
   Context& context_;
   MemberId source_id_ = 0;
   Duration request_time_ = kDistantPast;
+  bool is_window_expected_ = false;
+  Duration partial_reply_time_ = kDistantPast;  // When bytes of the requested window last arrived.
   uint64_t nonce_ = 0;  // Changes with every merged window, so that a duplicate reply causes no further request.
   pb::PaxosPosition cursor_;
 };

@@ -93,6 +93,29 @@ TEST_F(Replication, EntryLargerThanTheWindowSurvivesASlowLink) {
   EXPECT_EQ(members[1].chosen_payloads.size(), 1);
 }
 
+TEST_F(Replication, FetchIsNotRepeatedWhileItsReplyArrivesWithPauses) {
+  start_cluster(3);
+  partition_network({{1, 2}});
+  propose(1, "a");
+  withheld_packets.clear();
+  std::vector<MemberId> source_ids;
+  is_delivered = [&](const Packet& packet) {
+    if (packet.message.has_fetch()) source_ids.push_back(packet.receiver_id);
+    return packet.receiver_id != 3 || packet.message.has_recover_reply();
+  };
+  start_member(3);
+  run_for(100ms);
+  ASSERT_EQ(source_ids.size(), 1);
+  for (int count = 0; count < 10; ++count) {
+    get_core(3).report_partial_message(source_ids[0]);
+    run_for(2 * settings.election_timeout);
+  }
+  EXPECT_EQ(source_ids.size(), 1);
+  get_core(3).report_disconnected(source_ids[0]);
+  run_for(100ms);
+  EXPECT_EQ(source_ids.size(), 2);
+}
+
 TEST_F(Replication, FollowerBehindTheTrimmedLogInstallsASnapshot) {
   settings.retained_bytes = 1000;
   start_cluster(3);
