@@ -12,9 +12,12 @@ namespace {
 // This row exists while the stored state is at least as new as every epoch that this member has served.
 constexpr const char* kCaughtUpKey = "caught_up";
 constexpr Duration kTrimInterval = std::chrono::seconds(1);
+constexpr Duration kLeaderTransferInterval = std::chrono::milliseconds(100);
 constexpr Duration kNeededEpochLifetime = std::chrono::minutes(10);
 // A member whose disk delays a seal for longer reports that its data is stale.
 constexpr Duration kMaxPublicationDelay = std::chrono::seconds(2);
+// Large epochs alone, on a disk that keeps up, must not pause the log.
+constexpr Duration kMinBacklogDelay = std::chrono::milliseconds(500);
 // The time for which the process was stopped must not count against a command or a peer.
 constexpr Duration kMaxTimeStep = std::chrono::milliseconds(250);
 // The leader and its two fastest followers normally decide a result, which is then installed within this time. The
@@ -51,7 +54,9 @@ Node::Node(NodeOptions options, store::Database& database, Host& host)
       snapshots_(context_, store_, options_.random_seed),
       needs_catch_up_(!database.find_row(store::Table::kState, kCaughtUpKey)),
       ballot_(core_->get_ballot()),
-      elected_ballot_(ballot_) {}
+      elected_ballot_(ballot_) {
+  store_.get_history().set_page_time_limit(options_.settings.page_time_limit);
+}
 
 std::unique_ptr<paxos::Core> Node::start_core() {
   const paxos::StartOptions start_options{.member_id = options_.member_id,
@@ -82,7 +87,7 @@ void Node::handle_peer_message(MemberId sender_id, pb::PeerMessage message) {
   if (storage_failure_) return;
   switch (message.body_case()) {
     case pb::PeerMessage::kPaxos:
-      return core_->handle_message(sender_id, std::move(*message.mutable_paxos()));
+      return handle_paxos_message(sender_id, std::move(*message.mutable_paxos()));
     case pb::PeerMessage::kReport:
       if (leader_) leader_->get_proposer().add_report(sender_id, std::move(*message.mutable_report()));
       return;
@@ -92,6 +97,8 @@ void Node::handle_peer_message(MemberId sender_id, pb::PeerMessage message) {
       return forwarder_.add_reply(std::move(*message.mutable_forward_reply()));
     case pb::PeerMessage::kTransferRequest:
       return snapshots_.handle_request(sender_id, message.transfer_request());
+    case pb::PeerMessage::kTransferKeepalive:
+      return snapshots_.handle_keepalive(sender_id);
     case pb::PeerMessage::kTransferChunk:
       if (auto completion = snapshots_.handle_chunk(std::move(*message.mutable_transfer_chunk()))) {
         install_snapshot(std::move(*completion));
@@ -100,6 +107,25 @@ void Node::handle_peer_message(MemberId sender_id, pb::PeerMessage message) {
     default:
       return;
   }
+}
+
+bool Node::is_publication_backlogged() const {
+  return synced_seal_announcer_.get_pending_write_count() >= options_.settings.max_unpublished_writes &&
+         synced_seal_announcer_.get_delay() >= kMinBacklogDelay;
+}
+
+void Node::handle_paxos_message(MemberId sender_id, pb::PaxosMessage message) {
+  // The Accept still counts as a heartbeat, and the leader repeats the entries.
+  if (message.has_accept() && is_publication_backlogged()) {
+    message.mutable_accept()->mutable_segment()->clear_entries();
+    message.mutable_accept()->clear_tentative_segment();
+  }
+  core_->handle_message(sender_id, std::move(message));
+}
+
+void Node::handle_partial_message(MemberId sender_id) {
+  core_->report_partial_message(sender_id);
+  snapshots_.handle_partial_message(sender_id);
 }
 
 void Node::handle_peer_disconnection(MemberId peer_id) {
@@ -197,7 +223,8 @@ void Node::flush_effects() {
   publish_states();
   send_member_status();
   if (storage_failure_) return;
-  snapshots_.continue_transfers(buffer_.get_unwritten_bytes());
+  snapshots_.continue_transfers(buffer_.get_unwritten_bytes(), is_publication_backlogged());
+  is_state_changed_ |= snapshots_.take_state_change();
   submit_writes();
 }
 
@@ -256,8 +283,19 @@ void Node::handle_core_effects() {
 
   add_accepted_entries();
   if (core_->get_state() != paxos::State::kLeader || !core_->is_ballot_established()) return;
+  // It would take the retry of an applied command for a new one.
+  if (lacks_request_ids()) return transfer_to_complete_member();
   if (!leader_) leader_.emplace(context_, std::bind_front(&Node::send_forward_reply, this));
   leader_->get_proposer().finish_renewal();
+}
+
+void Node::transfer_to_complete_member() {
+  if (context_.now < next_transfer_time_) return;
+  next_transfer_time_ = context_.now + kLeaderTransferInterval;
+  for (const pb::PaxosMember& peer : core_->get_peers()) {
+    const pb::MemberStatus& status = members_.get_status(peer.id());
+    if (status.executes_commands() && !status.lacks_request_ids() && core_->transfer_leadership(peer.id())) return;
+  }
 }
 
 void Node::send_messages(std::vector<paxos::OutgoingMessage>& messages) {

@@ -35,7 +35,7 @@ class Node {
   void advance_time(Duration elapsed_time);
   // Ignores `routed_message`.
   void handle_peer_message(MemberId sender_id, pb::PeerMessage message);
-  void handle_partial_message(MemberId sender_id) { core_->report_partial_message(sender_id); }
+  void handle_partial_message(MemberId sender_id);
   void handle_peer_disconnection(MemberId peer_id);
   void handle_write_progress(const store::WriteProgress& progress);
   void handle_worker_result(pb::InvocationResult result);
@@ -91,6 +91,10 @@ class Node {
   void install_snapshot(store::TransferReceiver::Completion completion);
 
   void update_leader();
+  bool lacks_request_ids() const { return store_.get_history().has_gap(store::Series::kResults); }
+  void transfer_to_complete_member();
+  bool is_publication_backlogged() const;
+  void handle_paxos_message(MemberId sender_id, pb::PaxosMessage message);
   void propose_entries();
   void handle_core_effects();
   void write_log(const paxos::Write& write);
@@ -158,6 +162,7 @@ class Node {
   bool announced_quorum_ = false;
   Duration next_status_time_{};
   Duration next_trim_time_{};
+  Duration next_transfer_time_{};
   EpochNumber oldest_needed_epoch_ = 0;  // Until the first request after a start, any epoch may be needed.
   Duration needed_epoch_time_ = context_.now;
 

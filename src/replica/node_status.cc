@@ -45,6 +45,7 @@ pb::MemberStatus Node::make_member_status() const {
   status.set_offered_module(options_.offered_module_hash);
   status.set_epoch(is_suspect() ? EpochNumber{} : get_published_state().epoch);
   status.set_key_sha256(host_.get_key_sha256());
+  status.set_lacks_request_ids(lacks_request_ids());
   status.set_executes_commands(quorum_seal_count_.has_value());
   if (storage_failure_ || role == paxos::State::kHalted) {
     status.set_state("failed");
@@ -119,6 +120,11 @@ void Node::add_warnings(pb::ReplicaStatus& status) const {
   if (status.suspect()) {
     add_warning(status, "disk_suspect", "this member's disk is empty, restored or damaged, so it serves no data",
                 recovery_remedy);
+  }
+  if (store_.get_history().has_gaps()) {
+    add_warning(status, "history_incomplete",
+                "this member votes, and is downloading the results and epochs that it missed",
+                "wait; if the warning stays, start the members that are down");
   }
   if (context_.find_member(options_.member_id) == nullptr) {
     add_warning(status, "not_a_member", fmt::format("member {} is not in the configuration", options_.member_id),

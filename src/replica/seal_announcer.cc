@@ -17,8 +17,11 @@ SealAnnouncer::SealAnnouncer(const Context& context, Stage stage)
 
 void SealAnnouncer::add_sealed_state(uint64_t sequence, std::shared_ptr<const pb::StateUpdate> update) {
   const store::StateStore& store = context_.sequencer.get_store();
-  pending_.push_back(
-      {sequence, store.get_state().seal_count(), context_.now, store.get_sealed_state(), std::move(update)});
+  const uint64_t write_count = update ? update->delta().writes_size() + update->system_writes_size()
+                                      : store.get_sealed_state().records.get_record_count();
+  pending_write_count_ += write_count;
+  pending_.push_back({sequence, store.get_state().seal_count(), context_.now, store.get_sealed_state(),
+                      std::move(update), write_count});
 }
 
 void SealAnnouncer::publish_states(uint64_t sequence) {
@@ -28,6 +31,7 @@ void SealAnnouncer::publish_states(uint64_t sequence) {
     const bool is_new_epoch = pending.state.epoch != state_.epoch;
     state_ = std::move(pending.state);
     seal_count_ = pending.seal_count;
+    pending_write_count_ -= pending.write_count;
     if (pending.update && (pending.update->has_delta() || !is_new_epoch)) {
       context_.host.publish_update(stage_, *pending.update);
     } else {

@@ -31,6 +31,8 @@ class SealAnnouncer {
   uint64_t get_seal_count() const { return seal_count_; }
   // How long the oldest unpublished seal has waited for the disk.
   Duration get_delay() const { return pending_.empty() ? Duration() : context_.now - pending_.front().seal_time; }
+  // The writes of the unpublished states, each of which retains the memory of the records that it replaced.
+  uint64_t get_pending_write_count() const { return pending_write_count_; }
 
  private:
   struct PendingState {
@@ -39,6 +41,7 @@ class SealAnnouncer {
     Duration seal_time;
     EpochState state;
     std::shared_ptr<const pb::StateUpdate> update;
+    uint64_t write_count;
   };
   struct Barrier {
     paxos::ReadTicket ticket;
@@ -52,6 +55,7 @@ class SealAnnouncer {
   EpochState state_;
   uint64_t seal_count_;
   std::deque<PendingState> pending_;
+  uint64_t pending_write_count_ = 0;
   std::deque<Barrier> barriers_;
   size_t confirmed_barrier_count_ = 0;
   paxos::ReadTicket last_immediate_ticket_ = 0;

@@ -23,6 +23,14 @@ struct Settings {
   uint64_t max_unresolved_commands = 16'384;
   uint64_t max_unresolved_bytes = 16 << 20;
   uint64_t max_unresolved_fuel = 190'000'000;  // Less than two commands with the largest limit.
+  // A voter with an intact disk whose snapshot download has lasted this long defers the rest of the history, because a
+  // majority may be waiting for its vote.
+  paxos::Duration history_deferral_delay = std::chrono::seconds(2);
+  // A member takes no entries while the epochs that wait for its stalled disk have this many writes. Each write retains
+  // the tree nodes that it replaced, which take a few KiB.
+  uint64_t max_unpublished_writes = 50'000;
+  // History is read on the event loop. Only parse_settings() sets this, because a simulation must not use real time.
+  store::PageTimer::Limit page_time_limit;
   // Tokens of a principal for commands that fault after commit. The table [gateway] sets it.
   int64_t fault_burst = 64;
   // Execute a command when its entry is accepted, so that the command and its result share one fsync. Otherwise it is

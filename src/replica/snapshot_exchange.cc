@@ -5,9 +5,11 @@
 namespace clustermap::replica {
 namespace {
 
-constexpr Duration kRequestTimeout = std::chrono::seconds(1);
+constexpr Duration kKeepaliveInterval = std::chrono::seconds(1);
 constexpr Duration kIdleTimeout = std::chrono::seconds(10);
 constexpr size_t kMaxUnwrittenBytes = 16 << 20;
+// The log is in memory, so a receiver that is slower than the writes must not retain it without limit.
+constexpr uint64_t kMaxRetainedBytesPerUpload = 256 << 20;
 
 }  // namespace
 
@@ -17,19 +19,38 @@ Result<pb::TransferChunk> SnapshotExchange::make_chunk(store::TransferSender& se
                            [&] { return context_.core.make_checkpoint(store_.get_state().applied_index()); });
 }
 
-void SnapshotExchange::handle_request(MemberId receiver_id, const pb::TransferRequest& request) {
-  Upload& upload = uploads_[receiver_id];
+uint64_t SnapshotExchange::count_history_bytes() const {
+  const store::History& history = store_.get_history();
+  return history.get_range(store::Series::kCommands).total_weight() +
+         history.get_range(store::Series::kEpochs).total_weight();
+}
+
+void SnapshotExchange::handle_request(MemberId receiver_id, pb::TransferRequest request) {
+  // Before the upgrade is finalized, the receiver may return to a release that refuses a store with gaps.
+  if (context_.sequencer.get_active_module() != context_.members.get_status(context_.member_id).offered_module()) {
+    request.clear_may_defer_history();
+  }
+  // A majority has applied every result but the latest ones, which may therefore exist on too few other members.
+  const store::TransferSender new_sender(2 * context_.settings.max_unresolved_commands);
+  if (!request.end_rows().empty()) uploads_.erase(receiver_id);
+  Upload& upload = uploads_.try_emplace(receiver_id, new_sender).first->second;
   upload.request_time = context_.now;
   auto chunk = make_chunk(upload.sender, request);
   if (!chunk) return spdlog::error("snapshot_refused receiver_id={} reason={}", receiver_id, chunk.error().message);
+  if (chunk->has_state()) upload.snapshot_history_bytes = count_history_bytes();
   pb::PeerMessage message;
   *message.mutable_transfer_chunk() = std::move(*chunk);
   context_.host.send_to_peer(receiver_id, message);
 }
 
+void SnapshotExchange::handle_keepalive(MemberId receiver_id) {
+  if (uploads_.contains(receiver_id)) uploads_.at(receiver_id).request_time = context_.now;
+}
+
 paxos::LogIndex SnapshotExchange::get_releasable_index() const {
   paxos::LogIndex index = store_.get_state().applied_index();
   for (const auto& [receiver_id, upload] : uploads_) {
+    if (count_history_bytes() - upload.snapshot_history_bytes > kMaxRetainedBytesPerUpload) continue;
     index = std::min<paxos::LogIndex>(index, upload.sender.get_snapshot_index().value_or(index));
   }
   return index;
@@ -38,19 +59,25 @@ paxos::LogIndex SnapshotExchange::get_releasable_index() const {
 void SnapshotExchange::start_download(MemberId sender_id) {
   if (!download_) {
     spdlog::info("snapshot_download_started sender_id={}", sender_id);
-    download_ = {{store_.get_state(), random_() / 2 + 1}, sender_id, context_.now, context_.now, std::nullopt};
-  } else if (sender_id != download_->sender_id && context_.now - download_->chunk_time >= kRequestTimeout) {
-    download_->sender_id = sender_id;
-    download_->chunk_time = context_.now;
-    download_->request_time.reset();
+    download_ = {{store_.get_state(), random_() / 2 + 1}, sender_id, context_.now};
   }
-  download_->demand_time = context_.now;
+  download_->next_sender_id = sender_id;
+  download_->activity_time = context_.now;
+  backfill_.cancel_request();
+}
+
+void SnapshotExchange::handle_partial_message(MemberId sender_id) {
+  if (!download_) return backfill_.handle_partial_message(sender_id);
+  if (sender_id != download_->sender_id || !download_->timer.is_waiting()) return;
+  download_->timer.record_partial_message(context_.now);
+  download_->activity_time = context_.now;
 }
 
 std::optional<store::TransferReceiver::Completion> SnapshotExchange::handle_chunk(pb::TransferChunk chunk) {
-  if (!download_ || !download_->request_time || !download_->receiver.is_expected(chunk)) return std::nullopt;
-  download_->request_time.reset();
-  download_->chunk_time = context_.now;
+  if (!download_) is_state_changed_ |= backfill_.handle_chunk(chunk);
+  if (!download_ || !download_->receiver.is_expected(chunk)) return std::nullopt;
+  download_->timer.record_chunk(context_.now);
+  download_->activity_time = context_.now;
   auto completion = download_->receiver.add_chunk(std::move(chunk),
                                                   std::bind_front(&store::History::import_row, &store_.get_history()));
   if (!completion) {
@@ -62,22 +89,34 @@ std::optional<store::TransferReceiver::Completion> SnapshotExchange::handle_chun
   return std::move(*completion);
 }
 
-void SnapshotExchange::continue_transfers(size_t unwritten_bytes) {
+void SnapshotExchange::continue_transfers(size_t unwritten_bytes, bool is_publication_backlogged) {
   std::erase_if(uploads_,
                 [&](const auto& upload) { return context_.now - upload.second.request_time >= kIdleTimeout; });
-  if (download_ && context_.now - std::max(download_->demand_time, download_->chunk_time) >= kIdleTimeout) {
-    download_.reset();
+  if (download_ && context_.now - download_->activity_time >= kIdleTimeout) download_.reset();
+  if (unwritten_bytes > kMaxUnwrittenBytes || is_publication_backlogged) return;
+  if (!download_) {
+    is_state_changed_ |= backfill_.send_request();
+  } else if (download_->timer.is_request_due(context_.now)) {
+    request_chunk();
+  } else if (context_.now - download_->keepalive_time >= kKeepaliveInterval) {
+    download_->keepalive_time = context_.now;
+    pb::PeerMessage message;
+    message.set_transfer_keepalive(true);
+    context_.host.send_to_peer(download_->sender_id, message);
   }
-  if (!download_ || unwritten_bytes > kMaxUnwrittenBytes) return;
-  // The timeout doubles with every unanswered request, so a slow link still makes progress.
-  if (const auto request_time = download_->request_time;
-      request_time && context_.now - *request_time <
-                          std::clamp(*request_time - download_->chunk_time, kRequestTimeout, kIdleTimeout / 2)) {
-    return;
-  }
-  download_->request_time = context_.now;
+}
+
+void SnapshotExchange::request_chunk() {
+  if (download_->timer.is_silent(context_.now)) download_->sender_id = download_->next_sender_id;
+  download_->timer.record_request(context_.now);
+  download_->keepalive_time = context_.now;
   pb::PeerMessage message;
-  *message.mutable_transfer_request() = download_->receiver.make_request();
+  pb::TransferRequest& request = *message.mutable_transfer_request() = download_->receiver.make_request();
+  request.set_max_chunk_bytes(download_->timer.get_chunk_bytes());
+  // A new member, or one that has lost data, must become a complete copy before it counts as one.
+  const pb::PaxosMember* member = context_.find_member(context_.member_id);
+  request.set_may_defer_history(member != nullptr && !member->learner() && !context_.core.is_suspect() &&
+                                context_.now - download_->start_time >= context_.settings.history_deferral_delay);
   context_.host.send_to_peer(download_->sender_id, message);
 }
 

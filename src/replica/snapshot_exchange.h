@@ -2,7 +2,7 @@
 
 #include <random>
 
-#include "replica/context.h"
+#include "replica/history_backfill.h"
 #include "store/transfer.h"
 
 namespace clustermap::replica {
@@ -12,39 +12,52 @@ namespace clustermap::replica {
 class SnapshotExchange {
  public:
   SnapshotExchange(const Context& context, store::StateStore& store, uint64_t random_seed)
-      : context_(context), store_(store), random_(random_seed) {}
+      : context_(context), store_(store), random_(random_seed), backfill_(context, store.get_history(), random_()) {}
 
   // During a download, changes to `sender_id` only if the current sender is silent.
   void start_download(MemberId sender_id);
-  void handle_request(MemberId receiver_id, const pb::TransferRequest& request);
+  void handle_request(MemberId receiver_id, pb::TransferRequest request);
+  void handle_keepalive(MemberId receiver_id);
+  void handle_partial_message(MemberId sender_id);
   // Returns the snapshot after its last chunk.
   std::optional<store::TransferReceiver::Completion> handle_chunk(pb::TransferChunk chunk);
   // Requests the next chunk and ends idle transfers. `unwritten_bytes` is the backlog of this member's disk.
-  void continue_transfers(size_t unwritten_bytes);
+  void continue_transfers(size_t unwritten_bytes, bool is_publication_backlogged);
 
   Result<pb::TransferChunk> make_chunk(store::TransferSender& sender, const pb::TransferRequest& request) const;
   // The receivers of this member's snapshots will need the log after this index.
   paxos::LogIndex get_releasable_index() const;
   bool is_receiving() const { return download_.has_value(); }
+  // Whether a gap of the history has shrunk since the last call, so that the store's state must be written.
+  bool take_state_change() { return std::exchange(is_state_changed_, false); }
 
  private:
   struct Upload {
     store::TransferSender sender;
     Duration request_time{};
+    uint64_t snapshot_history_bytes = 0;  // count_history_bytes() when the snapshot was taken.
   };
   struct Download {
     store::TransferReceiver receiver;
     MemberId sender_id;
-    Duration demand_time;
-    Duration chunk_time;
-    std::optional<Duration> request_time;
+    Duration start_time;
+    MemberId next_sender_id = 0;  // Takes over if the sender is silent.
+    Duration activity_time{};     // Of the last demand for a snapshot, or of the last bytes from the sender.
+    Duration keepalive_time{};
+    ChunkTimer timer{};
   };
+
+  void request_chunk();
+  // All bytes that were ever appended to the commands and the epochs, which approximates those of the log.
+  uint64_t count_history_bytes() const;
 
   const Context& context_;
   store::StateStore& store_;
   std::mt19937_64 random_;
   std::map<MemberId, Upload> uploads_;
   std::optional<Download> download_;
+  HistoryBackfill backfill_;  // Runs only between downloads.
+  bool is_state_changed_ = false;
 };
 
 }  // namespace clustermap::replica

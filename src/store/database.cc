@@ -19,7 +19,7 @@
 // Records, results and the applied index change in one atomic write. The weight of a row is its result count in
 // `results`, and its size elsewhere. Trimming only advances a row number in `replicated_state`; whole files are deleted
 // later, and compaction drops the index rows. Only the leader looks up request ids, so members that trim at different
-// times cannot disagree.
+// times cannot disagree. A series may have gaps, which `replicated_state` lists; see series_range.h.
 #include "store/database.h"
 
 #include <fmt/format.h>

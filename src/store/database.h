@@ -16,6 +16,9 @@ namespace clustermap::store {
 
 // Covers the rows, the transfer stream and the backup file.
 inline constexpr uint32_t kFormatVersion = 1;
+// Replaces it in a store whose history has gaps. Release 0.4.0 would take them for trimmed rows, and refuses this.
+inline constexpr uint32_t kGapFormatVersion = 1001;
+inline constexpr const char* kFormatVersionKey = "format_version";
 
 enum class Table : uint8_t {
   kState,

@@ -16,6 +16,7 @@ using ListRequest = pb::ReplicaRequest::ListResults;
 constexpr std::string_view kFaultPrefix = "f";
 // These limits bound the time for which one read occupies the event loop.
 constexpr size_t kMaxReplyBytes = 512 << 10;
+constexpr size_t kMaxParsedCommandBytes = 16 << 20;
 constexpr size_t kMaxScannedResults = 5000;
 constexpr uint32_t kMaxListedResults = 1000;
 constexpr uint64_t kMaxListedEpochs = 250;
@@ -41,6 +42,11 @@ bool matches_request(const pb::CommandResult& result, const ListRequest& request
   if (request.descending() ? result.command_index() > first_index : result.command_index() < first_index) return false;
   if (request.faults_only() && !result.error().has_fault()) return false;
   return !request.has_principal() || result.principal() == request.principal();
+}
+
+bool exceeds_page_limits(size_t reply_bytes, size_t parsed_bytes, const PageTimer& timer) {
+  return reply_bytes >= kMaxReplyBytes || parsed_bytes >= kMaxParsedCommandBytes ||
+         (reply_bytes > 0 && timer.has_expired());
 }
 
 // A binary search for the last row in [low, high) that satisfies `predicate`. Returns `low` if there is none.
@@ -117,13 +123,41 @@ void History::import_row(Series series, uint64_t row_number, std::string row) {
   buffer_.put_row(get_table(series), encode_number(row_number), std::move(row));
 }
 
+bool History::has_gaps() const { return std::ranges::any_of(state_.series(), store::has_gap); }
+
+uint64_t History::find_first_required_row(Series series, uint64_t result_count) const {
+  const pb::SeriesRange& range = get_range(series);
+  if (series == Series::kCommands) return state_.first_unresolved_batch();
+  if (series == Series::kResults) return find_first_retained_row(series, std::max<uint64_t>(result_count, 1));
+  // The next seal continues the sample of the newest epoch.
+  return series == Series::kEpochs && range.end() > range.first() ? range.end() - 1 : range.end();
+}
+
+void History::fill_gap_row(Series series, std::string row) {
+  import_row(series, get_first_gap(get_range(series)).first(), std::move(row));
+  add_gap_row(get_mutable_range(series));
+}
+
+void History::abandon_gaps(Series series, uint64_t row_number) {
+  drop_rows_before(get_mutable_range(series), std::min(row_number, get_range(series).first()));
+}
+
+bool History::has_later_result(std::string_view request_key, uint64_t block_number) const {
+  const uint64_t end_block = get_range(Series::kResults).end();
+  if (block_number + 1 >= end_block) return false;
+  const auto row = buffer_.find_row(Table::kRequests, request_key);
+  return row && decode_number(*row) > block_number && decode_number(*row) < end_block;
+}
+
 void History::index_results(uint64_t block_number, const pb::ResultBlock& block) {
   const std::string number = encode_number(block_number);
   absl::btree_set<std::string_view> principals;
   bool has_fault = false;
   for (const pb::CommandResult& result : block.results()) {
     if (!result.request_id().empty()) {
-      buffer_.put_row(Table::kRequests, make_request_key(result.principal(), result.request_id()), number);
+      std::string request_key = make_request_key(result.principal(), result.request_id());
+      if (!has_later_result(request_key, block_number))
+        buffer_.put_row(Table::kRequests, std::move(request_key), number);
     }
     principals.insert(result.principal());
     has_fault = has_fault || result.error().has_fault();
@@ -212,6 +246,7 @@ uint64_t History::find_first_retained_epoch_row(const Retention& retention) cons
 }
 
 void History::trim_rows(const Retention& retention) {
+  if (has_gaps()) return;
   const uint64_t first_block = find_first_retained_block(retention);
   uint64_t first_batch = find_first_retained_row(Series::kCommands, retention.command_bytes);
   if (first_block > get_range(Series::kResults).first()) {
@@ -278,25 +313,30 @@ pb::ReplicaEvent::Results History::list_results(const ListRequest& request) cons
   pb::ReplicaEvent::Results reply;
   size_t reply_bytes = 0;
   size_t scanned_count = 0;
+  size_t parsed_bytes = 0;
   std::optional<uint64_t> loaded_batch;
   pb::LogPayload batch;
   const auto add_body = [&](pb::CommandResult& result, uint64_t batch_number) {
     if (batch_number < get_range(Series::kCommands).first()) return;
     if (std::exchange(loaded_batch, batch_number) != batch_number) {
-      parse_row(read_commands(batch_number).payload(), batch);
+      const pb::PaxosEntry entry = read_commands(batch_number);
+      parsed_bytes += entry.payload().size();
+      parse_row(entry.payload(), batch);
     }
     const auto position = static_cast<int>(result.command_index() - batch.commands().first_command_index());
     result.set_body(get_audit_body(batch.commands().commands(position)));
   };
 
   auto block_number = seek_block(request, find_block(first_index));
+  const PageTimer timer = start_page_timer();
   while (block_number) {
     auto block = read_message<pb::ResultBlock>(Series::kResults, *block_number);
     for (int offset = 0; offset < block.results_size(); ++offset) {
       const int position = request.descending() ? block.results_size() - 1 - offset : offset;
       pb::CommandResult& result = *block.mutable_results(position);
       const bool is_match = matches_request(result, request, first_index);
-      const bool is_full = std::cmp_equal(reply.results_size(), limit) || reply_bytes >= kMaxReplyBytes;
+      const bool is_full =
+          std::cmp_equal(reply.results_size(), limit) || exceeds_page_limits(reply_bytes, parsed_bytes, timer);
       if ((is_match && is_full) || ++scanned_count > kMaxScannedResults) {
         reply.set_next_command_index(result.command_index());
         return reply;
@@ -322,10 +362,11 @@ void History::visit_epochs(EpochNumber first_epoch, uint64_t limit,
   if (first_epoch < get_oldest_epoch() || first_epoch > state_.epoch()) return;
   const pb::SeriesRange& range = get_range(Series::kEpochs);
   const uint64_t first_row = range.first() + (first_epoch - get_oldest_epoch());
+  const PageTimer timer = start_page_timer();
   pb::StoredEpoch stored;
   for (uint64_t row_number = first_row; row_number < std::min(range.end(), first_row + limit); ++row_number) {
     parse_row(std::string_view(read_row(Series::kEpochs, row_number)).substr(kNumberBytes), stored);
-    if (!visitor(stored)) return;
+    if (!visitor(stored) || timer.has_expired()) return;
   }
 }
 
@@ -368,6 +409,17 @@ pb::EncodedEpochsEvent::Epochs History::read_previous_records(EpochNumber first_
   return reply;
 }
 
+bool History::needs_missing_rows(const pb::ReplicaRequest& request) const {
+  if (request.has_get_epochs()) {
+    return has_gap(Series::kEpochs) && request.get_epochs().first_epoch() < get_oldest_epoch();
+  }
+  if (request.has_get_result()) {
+    return has_gap(Series::kResults) &&
+           !find_result(make_request_key(request.get_result().principal(), request.get_result().request_id()));
+  }
+  return request.has_list_results() && has_gaps();
+}
+
 std::string History::read_next_sampled_key() const {
   std::string key;
   visit_epochs(state_.epoch(), 1, [&key](const pb::StoredEpoch& stored) {
@@ -378,9 +430,12 @@ std::string History::read_next_sampled_key() const {
 }
 
 bool History::matches_chain_hash(uint64_t block_count, std::string_view chain_hash) const {
-  const pb::SeriesRange& range = get_range(Series::kResults);
-  if (block_count <= range.first() || block_count > range.end()) return true;
-  return read_message<pb::ResultBlock>(Series::kResults, block_count - 1).chain_hash() == chain_hash;
+  return block_count == 0 || !contains_row(get_range(Series::kResults), block_count - 1) ||
+         read_chain_hash(block_count) == chain_hash;
+}
+
+std::string History::read_chain_hash(uint64_t block_count) const {
+  return read_message<pb::ResultBlock>(Series::kResults, block_count - 1).chain_hash();
 }
 
 }  // namespace clustermap::store

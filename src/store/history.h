@@ -6,6 +6,8 @@
 #include "base/section.h"
 #include "protocol/local.pb.h"
 #include "protocol/store.pb.h"
+#include "store/page_timer.h"
+#include "store/series_range.h"
 #include "store/write_buffer.h"
 
 namespace clustermap::store {
@@ -37,13 +39,17 @@ class History {
   // Updates `state.series`, which the caller stores in the same batch.
   History(WriteBuffer& buffer, pb::ReplicatedState& state) : buffer_(buffer), state_(state) {}
 
+  // A page of results, epochs or transferred rows ends early once it has waited this long for the disk.
+  void set_page_time_limit(PageTimer::Limit limit) { page_time_limit_ = limit; }
+  PageTimer start_page_timer() const { return PageTimer(page_time_limit_); }
+
   // Returns the row number.
   uint64_t append_commands(const pb::PaxosEntry& entry);
   // Moves the reproducers of faults out of `block`.
   void append_results(pb::ResultBlock& block);
   // The weight of the row excludes `rewind`, so that it equals the weight which release 0.1 computes.
   void append_epoch(pb::StoredEpoch epoch, const pb::StoredEpoch& rewind);
-  // Never trims a command that has no result.
+  // Never trims a command that has no result. Does nothing while a series has a gap.
   void trim_rows(const Retention& retention);
   void discard_rows_before(Series series, uint64_t row_number);
 
@@ -55,6 +61,8 @@ class History {
   pb::EncodedEpochsEvent::Epochs read_epochs(EpochNumber first_epoch, uint64_t limit, SectionMask sections) const;
   pb::EncodedEpochsEvent::Epochs read_previous_records(EpochNumber first_epoch, uint64_t limit,
                                                        SectionMask sections) const;
+  // Whether the answer to `request` could differ if there were no gaps.
+  bool needs_missing_rows(const pb::ReplicaRequest& request) const;
   // That of the newest epoch.
   std::string read_next_sampled_key() const;
   // False only if the first `block_count` result blocks are known to end in another chain hash.
@@ -66,7 +74,22 @@ class History {
   // Stores and indexes another replica's row. It stays invisible until the range includes it.
   void import_row(Series series, uint64_t row_number, std::string row);
 
+  // Old rows are missing, and readers see only those after the last gap, as if the others were trimmed.
+  bool has_gap(Series series) const { return store::has_gap(get_range(series)); }
+  bool has_gaps() const;
+  // The first row that a snapshot must include, if it is to have the latest `result_count` results.
+  uint64_t find_first_required_row(Series series, uint64_t result_count) const;
+  // Stores and indexes the first row of the first gap.
+  void fill_gap_row(Series series, std::string row);
+  // Treats the rows before `row_number` as trimmed, except those after the last gap.
+  void abandon_gaps(Series series, uint64_t row_number = UINT64_MAX);
+  // That after the first `block_count` result blocks, the last of which must be stored.
+  std::string read_chain_hash(uint64_t block_count) const;
+
  private:
+  pb::SeriesRange& get_mutable_range(Series series) { return *state_.mutable_series(static_cast<int>(series)); }
+  // A trimmed request id may have been used again, in a block that is already indexed.
+  bool has_later_result(std::string_view request_key, uint64_t block_number) const;
   uint64_t append_row(Series series, const google::protobuf::MessageLite& message, std::optional<uint64_t> weight);
   void index_results(uint64_t block_number, const pb::ResultBlock& block);
   template <typename Message>
@@ -86,6 +109,7 @@ class History {
 
   WriteBuffer& buffer_;
   pb::ReplicatedState& state_;
+  PageTimer::Limit page_time_limit_;
 };
 
 }  // namespace clustermap::store

@@ -22,7 +22,6 @@ namespace {
 
 constexpr std::array<const char*, kTableCount> kTableNames = {
     "default", "log", "records", "commands", "results", "epochs", "reproducers", "requests", "audit_index"};
-constexpr const char* kFormatVersionKey = "format_version";
 // A restart replays at most this much of the write-ahead log.
 constexpr size_t kMaxWalBytes = 32 << 20;
 constexpr size_t kBlockCacheBytes = 16 << 20;
@@ -186,7 +185,7 @@ RocksTables::RocksTables(const std::filesystem::path& directory, Mode mode) : st
   for (rocksdb::ColumnFamilyHandle* handle : handles) state_->handles.emplace_back(handle);
 
   const auto version = find_row(Table::kState, kFormatVersionKey);
-  if (version && decode_number(*version) != kFormatVersion) {
+  if (version && decode_number(*version) != kFormatVersion && decode_number(*version) != kGapFormatVersion) {
     throw std::runtime_error(fmt::format("{} has store format version {}, and this program supports only version {}",
                                          directory.string(), decode_number(*version), kFormatVersion));
   }

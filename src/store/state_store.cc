@@ -20,6 +20,7 @@ std::string make_unsealed_key(uint64_t row_number) { return "unsealed/" + encode
 StateStore::StateStore(WriteBuffer& buffer) : buffer_(buffer), history_(buffer, state_) {
   parse_row(buffer_.find_row(Table::kState, kStateKey).value_or(""), state_);
   while (std::cmp_less(state_.series_size(), kAllSeries.size())) state_.add_series();
+  has_stored_gaps_ = history_.has_gaps();
   load_sealed_records();
   installed_records_.replace_records(sealed_.records);
   while (const auto row = buffer_.find_row(Table::kState, make_unsealed_key(unsealed_row_count_))) {
@@ -94,6 +95,8 @@ void StateStore::seal_writes_after_gap(EpochNumber epoch) {
   CHECK_INVARIANT(epoch > state_.epoch());
   state_.set_epoch(epoch - 1);
   has_unsealed_published_writes_ = true;
+  // No other member of the new history could supply the missing rows.
+  for (const Series series : kAllSeries) history_.abandon_gaps(series);
   history_.discard_rows_before(Series::kEpochs, history_.get_range(Series::kEpochs).end());
   seal_writes();
 }
@@ -120,6 +123,9 @@ void StateStore::write_state() {
                     unsealed_writes_.substr(stored_unsealed_bytes_));
     stored_unsealed_bytes_ = unsealed_writes_.size();
   }
+  if (const bool has_gaps = history_.has_gaps(); std::exchange(has_stored_gaps_, has_gaps) != has_gaps) {
+    buffer_.put_row(Table::kState, kFormatVersionKey, encode_number(has_gaps ? kGapFormatVersion : kFormatVersion));
+  }
   buffer_.put_row(Table::kState, kStateKey, state_.SerializeAsString());
   buffer_.set_counters(get_counters());
 }
@@ -140,8 +146,7 @@ void StateStore::install_snapshot(StateSnapshot snapshot) {
   });
   // This store may have trimmed rows since the transfer began.
   for (int index = 0; index < state_.series_size(); ++index) {
-    pb::SeriesRange& range = *snapshot.state.mutable_series(index);
-    range.set_first(std::max(range.first(), state_.series(index).first()));
+    drop_rows_before(*snapshot.state.mutable_series(index), get_oldest_row(state_.series(index)));
   }
   clear_unsealed_writes();
   state_ = std::move(snapshot.state);

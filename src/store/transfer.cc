@@ -7,35 +7,99 @@
 namespace clustermap::store {
 namespace {
 
-constexpr size_t kMaxChunkRowBytes = 2 << 20;
-// Limits a chunk to about 1,000 small rows, whose lookups occupy the sender for a few milliseconds.
-constexpr size_t kRowOverheadBytes = 2 << 10;
+constexpr size_t kMaxChunkBytes = 2 << 20;
+// The lookups of this many rows occupy the sender for a few milliseconds.
+constexpr size_t kMaxChunkRowCount = 1000;
 constexpr int kRecordChunksPerTransferChunk = 8;
+// Another transfer starts at a random request number.
+constexpr uint64_t kMaxRepetitionCount = 1 << 16;
 
-// Returns true if `chunk` now reaches the end of every series.
-bool add_history_rows(const pb::TransferRequest& request, const History& history, pb::TransferChunk& chunk) {
-  size_t row_bytes = 0;
-  for (const Series series : kAllSeries) {
-    const pb::SeriesRange& range = history.get_range(series);
-    pb::TransferChunk::Rows& rows = *chunk.add_series();
-    rows.set_first_row(std::max(range.first(), request.next_rows(static_cast<int>(series))));
-    for (uint64_t row_number = rows.first_row(); row_number < range.end(); ++row_number) {
-      if (row_bytes >= kMaxChunkRowBytes) return false;
-      std::string row = history.read_row(series, row_number);
-      row_bytes += row.size() + kRowOverheadBytes;
-      rows.add_rows(std::move(row));
+size_t get_max_chunk_bytes(const pb::TransferRequest& request) {
+  return request.max_chunk_bytes() == 0 ? kMaxChunkBytes : std::min<size_t>(request.max_chunk_bytes(), kMaxChunkBytes);
+}
+
+// Copies rows into one chunk, up to its limits.
+class RowCopier {
+ public:
+  RowCopier(const pb::TransferRequest& request, const History& history)
+      : history_(history), max_bytes_(get_max_chunk_bytes(request)) {}
+
+  // Copies the stored rows from rows.first_row() to `end_row` or to a gap. Returns false if they do not all fit.
+  bool copy_rows(Series series, uint64_t end_row, pb::TransferChunk::Rows& rows) {
+    const pb::SeriesRange& range = history_.get_range(series);
+    for (uint64_t number = rows.first_row(); number < end_row && contains_row(range, number); ++number) {
+      if (row_bytes_ >= max_bytes_ || row_count_ == kMaxChunkRowCount || (row_count_ > 0 && timer_.has_expired())) {
+        return false;
+      }
+      ++row_count_;
+      row_bytes_ += (*rows.add_rows() = history_.read_row(series, number)).size();
     }
+    return true;
   }
-  return true;
+
+ private:
+  const History& history_;
+  PageTimer timer_ = history_.start_page_timer();
+  size_t max_bytes_;
+  size_t row_bytes_ = 0;
+  size_t row_count_ = 0;
+};
+
+void add_gap_rows(const pb::TransferRequest& request, const History& history, pb::TransferChunk& chunk) {
+  // This store cannot tell yet whether it has the receiver's history.
+  if (request.result_block_count() > history.get_range(Series::kResults).end()) return;
+  RowCopier copier(request, history);
+  for (const Series series : kAllSeries) {
+    const auto index = static_cast<int>(series);
+    pb::TransferChunk::Rows& rows = *chunk.add_series();
+    rows.set_first_row(std::max(get_oldest_row(history.get_range(series)), request.next_rows(index)));
+    copier.copy_rows(series, request.end_rows(index), rows);
+  }
 }
 
 }  // namespace
 
+Result<bool> TransferSender::add_history_rows(const pb::TransferRequest& request, const History& history,
+                                              pb::TransferChunk& chunk) {
+  if (!request.may_defer_history()) {
+    first_required_rows_.reset();
+  } else if (!first_required_rows_) {
+    std::ranges::transform(kAllSeries, first_required_rows_.emplace().begin(), [&](Series series) {
+      return history.find_first_required_row(series, required_result_count_);
+    });
+  }
+  RowCopier copier(request, history);
+  for (const Series series : kAllSeries) {
+    const auto index = static_cast<int>(series);
+    const pb::SeriesRange& range = history.get_range(series);
+    const uint64_t first_row =
+        std::max({range.first(), request.next_rows(index), first_required_rows_ ? first_required_rows_->at(index) : 0});
+    pb::TransferChunk::Rows& rows = *chunk.add_series();
+    rows.set_first_row(first_row);
+    rows.set_follows_gap(first_row > std::max(get_oldest_row(range), request.next_rows(index)));
+    if (rows.follows_gap() && !request.may_defer_history()) {
+      return Error{ErrorCode::kRecovering, "this member is still downloading its history from its peers"};
+    }
+    if (!copier.copy_rows(series, range.end(), rows)) return false;
+  }
+  return true;
+}
+
+bool TransferSender::is_repeated(const pb::TransferRequest& request) const {
+  return last_chunk_.snapshot_id() != 0 &&
+         request.request_number() - last_request_.request_number() < kMaxRepetitionCount &&
+         request.snapshot_id() == last_request_.snapshot_id() &&
+         request.next_record_chunk() == last_request_.next_record_chunk() &&
+         std::ranges::equal(request.next_rows(), last_request_.next_rows());
+}
+
 Result<pb::TransferChunk> TransferSender::make_chunk(const pb::TransferRequest& request, const StateStore& store,
                                                      const CheckpointFactory& make_checkpoint) try {
-  if (request.next_rows_size() != kAllSeries.size()) {
+  if (request.next_rows_size() != kAllSeries.size() ||
+      (!request.end_rows().empty() && request.end_rows_size() != kAllSeries.size())) {
     return Error{ErrorCode::kInvalidArgument,
-                 fmt::format("next_rows has {} elements, expected {}", request.next_rows_size(), kAllSeries.size())};
+                 fmt::format("next_rows has {} elements and end_rows {}, expected {}", request.next_rows_size(),
+                             request.end_rows_size(), kAllSeries.size())};
   }
   if (!store.get_history().matches_chain_hash(request.result_block_count(), request.chain_hash())) {
     return Error{ErrorCode::kHistoryDiverged, fmt::format("the receiver has another chain hash after {} result blocks",
@@ -44,11 +108,23 @@ Result<pb::TransferChunk> TransferSender::make_chunk(const pb::TransferRequest& 
   pb::TransferChunk chunk;
   chunk.set_request_number(request.request_number());
   chunk.set_format_version(kFormatVersion);
+  if (!request.end_rows().empty()) {
+    add_gap_rows(request, store.get_history(), chunk);
+    return chunk;
+  }
+  if (is_repeated(request)) {
+    last_chunk_.set_request_number(request.request_number());
+    return last_chunk_;
+  }
   const bool continues_snapshot =
       encoder_ && request.snapshot_id() == snapshot_id_ && request.next_record_chunk() == next_record_chunk_;
   if (!continues_snapshot) {
-    if (!add_history_rows(request, store.get_history(), chunk)) return chunk;
+    const Result<bool> has_all_rows = add_history_rows(request, store.get_history(), chunk);
+    if (!has_all_rows) return has_all_rows.error();
+    if (!*has_all_rows) return chunk;
+    first_required_rows_.reset();
     StateSnapshot snapshot = store.take_snapshot();
+    for (pb::SeriesRange& range : *snapshot.state.mutable_series()) range.clear_earlier_rows();
     snapshot_id_ = request.request_number();
     snapshot_index_ = snapshot.state.applied_index();
     encoder_.emplace(std::move(snapshot.sealed), kAllSections);
@@ -58,13 +134,19 @@ Result<pb::TransferChunk> TransferSender::make_chunk(const pb::TransferRequest& 
     *chunk.mutable_checkpoint() = make_checkpoint();
   }
   chunk.set_snapshot_id(snapshot_id_);
-  for (; !encoder_->is_done() && chunk.record_chunks_size() < kRecordChunksPerTransferChunk; ++next_record_chunk_) {
-    *chunk.add_record_chunks() = encoder_->encode_next_chunk();
+  size_t record_bytes = 0;
+  for (; !encoder_->is_done() && chunk.record_chunks_size() < kRecordChunksPerTransferChunk &&
+         record_bytes < get_max_chunk_bytes(request);
+       ++next_record_chunk_) {
+    record_bytes += (*chunk.add_record_chunks() = encoder_->encode_next_chunk()).ByteSizeLong();
   }
   if (encoder_->is_done()) encoder_.reset();
+  last_request_ = request;
+  last_chunk_ = chunk;
   return chunk;
 } catch (const QuarantineError& error) {
   encoder_.reset();
+  last_chunk_.Clear();
   return Error{ErrorCode::kUnavailable, error.what()};
 }
 
@@ -72,7 +154,7 @@ TransferReceiver::TransferReceiver(const pb::ReplicatedState& own_state, uint64_
   request_.set_request_number(first_request_number - 1);
   request_.mutable_next_rows()->Resize(kAllSeries.size(), 0);
   for (int series = 0; series < own_state.series_size(); ++series) {
-    first_rows_.at(series) = own_state.series(series).first();
+    ranges_.at(series) = own_state.series(series);
     request_.set_next_rows(series, own_state.series(series).end());
   }
   request_.set_result_block_count(request_.next_rows(static_cast<int>(Series::kResults)));
@@ -81,15 +163,34 @@ TransferReceiver::TransferReceiver(const pb::ReplicatedState& own_state, uint64_
 
 const pb::TransferRequest& TransferReceiver::make_request() {
   request_.set_request_number(request_.request_number() + 1);
+  ++open_request_count_;
   return request_;
 }
 
 void TransferReceiver::add_rows(Series series, pb::TransferChunk::Rows& rows, const RowHandler& on_row) {
   const auto index = static_cast<int>(series);
   uint64_t row_number = rows.first_row();
-  if (row_number != request_.next_rows(index)) first_rows_.at(index) = row_number;
+  pb::SeriesRange& range = ranges_.at(index);
+  if (row_number > range.end()) rows.follows_gap() ? add_gap(range, row_number) : drop_rows_before(range, row_number);
   for (std::string& row : *rows.mutable_rows()) on_row(series, row_number++, std::move(row));
+  range.set_end(row_number);
   request_.set_next_rows(index, row_number);
+}
+
+// An earlier sender may have been so far ahead of the last one that it skipped the rows which `state` needs.
+bool TransferReceiver::adopt_ranges(pb::ReplicatedState& state) const {
+  for (const Series series : kAllSeries) {
+    pb::SeriesRange& range = *state.mutable_series(static_cast<int>(series));
+    const pb::SeriesRange& received = ranges_.at(static_cast<int>(series));
+    const bool needs_last_row =
+        (series == Series::kResults || series == Series::kEpochs) && range.end() > range.first();
+    const uint64_t required_row =
+        series == Series::kCommands ? state.first_unresolved_batch() : range.end() - (needs_last_row ? 1 : 0);
+    if (received.first() > required_row) return false;
+    range.set_first(received.first());
+    *range.mutable_earlier_rows() = received.earlier_rows();
+  }
+  return true;
 }
 
 Result<std::optional<TransferReceiver::Completion>> TransferReceiver::add_chunk(pb::TransferChunk chunk,
@@ -105,6 +206,7 @@ Result<std::optional<TransferReceiver::Completion>> TransferReceiver::add_chunk(
     return Error{ErrorCode::kMalformedSnapshot,
                  "a transfer chunk has records without a state, or a wrong number of series"};
   }
+  open_request_count_ = 0;
   for (int index = 0; index < chunk.series_size(); ++index) {
     add_rows(kAllSeries.at(index), *chunk.mutable_series(index), on_row);
   }
@@ -114,8 +216,8 @@ Result<std::optional<TransferReceiver::Completion>> TransferReceiver::add_chunk(
     snapshot.state = std::move(*chunk.mutable_state());
     snapshot.unsealed_writes = std::move(*chunk.mutable_unsealed_writes());
     completion_.checkpoint = std::move(*chunk.mutable_checkpoint());
-    for (int index = 0; index < snapshot.state.series_size(); ++index) {
-      snapshot.state.mutable_series(index)->set_first(first_rows_.at(index));
+    if (!adopt_ranges(snapshot.state)) {
+      return Error{ErrorCode::kMalformedSnapshot, "the state is older than the history rows that came before it"};
     }
     decoder_.emplace(kAllSections);
   }
@@ -129,6 +231,37 @@ Result<std::optional<TransferReceiver::Completion>> TransferReceiver::add_chunk(
     }
   }
   return std::optional<Completion>();
+}
+
+pb::TransferRequest make_gap_request(const History& history, Series series) {
+  pb::TransferRequest request;
+  // Release 0.4 ignores `end_rows`, and sends no row of the other series either.
+  request.mutable_next_rows()->Resize(kAllSeries.size(), UINT64_MAX);
+  request.mutable_end_rows()->Resize(kAllSeries.size(), 0);
+  const pb::RowRange gap = get_first_gap(history.get_range(series));
+  request.set_next_rows(static_cast<int>(series), gap.first());
+  request.set_end_rows(static_cast<int>(series), gap.end());
+  // A peer that lags behind this member can still verify the first visible block.
+  if (const pb::SeriesRange& results = history.get_range(Series::kResults); results.end() > results.first()) {
+    request.set_result_block_count(results.first() + 1);
+    request.set_chain_hash(history.read_chain_hash(results.first() + 1));
+  }
+  return request;
+}
+
+bool add_gap_chunk(History& history, Series series, pb::TransferChunk& chunk) {
+  if (chunk.format_version() != kFormatVersion || chunk.series_size() <= static_cast<int>(series)) return false;
+  pb::TransferChunk::Rows& rows = *chunk.mutable_series(static_cast<int>(series));
+  const pb::SeriesRange& range = history.get_range(series);
+  const bool is_trimmed = rows.first_row() > get_first_gap(range).first();
+  if (is_trimmed) history.abandon_gaps(series, rows.first_row());
+  uint64_t row_number = rows.first_row();
+  for (std::string& row : *rows.mutable_rows()) {
+    if (!has_gap(range) || row_number != get_first_gap(range).first()) break;
+    history.fill_gap_row(series, std::move(row));
+    ++row_number;
+  }
+  return is_trimmed || row_number > rows.first_row();
 }
 
 }  // namespace clustermap::store

@@ -11,13 +11,28 @@ class TransferSender {
   // Describes the Paxos log at the store's applied index.
   using CheckpointFactory = std::function<pb::PaxosCheckpoint()>;
 
-  // Returns `history_diverged` if the receiver has results that `store` contradicts.
+  TransferSender() = default;
+  // A snapshot that defers history still has the latest `required_result_count` results.
+  explicit TransferSender(uint64_t required_result_count) : required_result_count_(required_result_count) {}
+
+  // Answers a repeated request with the same chunk. Errors: `history_diverged` if the receiver has results that `store`
+  // contradicts, and `recovering` if it needs rows from a gap of `store`.
   Result<pb::TransferChunk> make_chunk(const pb::TransferRequest& request, const StateStore& store,
                                        const CheckpointFactory& make_checkpoint);
   // The applied index of the state that is being sent, after which the receiver will need the log.
   std::optional<uint64_t> get_snapshot_index() const { return snapshot_index_; }
 
  private:
+  // Returns true if `chunk` now reaches the end of every series.
+  Result<bool> add_history_rows(const pb::TransferRequest& request, const History& history, pb::TransferChunk& chunk);
+  bool is_repeated(const pb::TransferRequest& request) const;
+
+  uint64_t required_result_count_ = UINT64_MAX;
+  // For each series, the end of the rows that the next snapshot defers. It stays fixed, or each chunk could add a gap.
+  std::optional<std::array<uint64_t, kAllSeries.size()>> first_required_rows_;
+  // The latest request that advanced the snapshot, and its answer.
+  pb::TransferRequest last_request_;
+  pb::TransferChunk last_chunk_;
   uint64_t snapshot_id_ = 0;
   std::optional<uint64_t> snapshot_index_;
   std::optional<SnapshotEncoder> encoder_;
@@ -35,19 +50,30 @@ class TransferReceiver {
   // `own_state` is what the receiver holds. `first_request_number` must be nonzero and differ between transfers.
   TransferReceiver(const pb::ReplicatedState& own_state, uint64_t first_request_number);
 
-  // Supersedes all earlier requests.
+  // Requests the next chunk, or repeats the request for it.
   const pb::TransferRequest& make_request();
-  bool is_expected(const pb::TransferChunk& chunk) const { return chunk.request_number() == request_.request_number(); }
+  // `chunk` answers any of the requests since the last chunk.
+  bool is_expected(const pb::TransferChunk& chunk) const {
+    return request_.request_number() - chunk.request_number() < open_request_count_;
+  }
   // Returns the verified state after the last chunk. Errors: `unsupported_version` and those of SnapshotDecoder.
   Result<std::optional<Completion>> add_chunk(pb::TransferChunk chunk, const RowHandler& on_row);
 
  private:
   void add_rows(Series series, pb::TransferChunk::Rows& rows, const RowHandler& on_row);
+  // Replaces the sender's ranges in `state` with the receiver's. Returns false if required rows are missing.
+  bool adopt_ranges(pb::ReplicatedState& state) const;
 
   pb::TransferRequest request_;
-  std::array<uint64_t, kAllSeries.size()> first_rows_{};  // Of the consecutive rows that end at request_.next_rows.
+  uint64_t open_request_count_ = 0;
+  std::array<pb::SeriesRange, kAllSeries.size()> ranges_;  // The rows that the receiver has.
   Completion completion_;
   std::optional<SnapshotDecoder> decoder_;
 };
+
+// Requests the start of the first gap of `series`. The caller sets the request number.
+pb::TransferRequest make_gap_request(const History& history, Series series);
+// Takes the answer to that request. Returns false if it did not shorten the gap.
+bool add_gap_chunk(History& history, Series series, pb::TransferChunk& chunk);
 
 }  // namespace clustermap::store

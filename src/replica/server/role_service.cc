@@ -130,7 +130,9 @@ void RoleService::queue_epoch_read(SessionId id, pb::ProcessRole role, const Req
 void RoleService::send_epochs(SessionId id, const Request& request) {
   if (!role_connections_.contains(id)) return;
   RoleConnection& role_connection = role_connections_.at(id);
-  if (node_.is_suspect()) return send_reply(id, request.tag(), read_history(role_connection, request));
+  if (node_.is_suspect() || node_.get_store().get_history().needs_missing_rows(request)) {
+    return send_reply(id, request.tag(), read_history(role_connection, request));
+  }
   pb::EncodedEpochsEvent event;
   event.set_tag(request.tag());
   *event.mutable_epochs() = node_.read_epochs(role_connection.get_stage(), request.get_epochs());
@@ -144,6 +146,10 @@ pb::ReplicaEvent RoleService::read_history(RoleConnection& role_connection, cons
                    fmt::format("member {} serves no data until it has recovered from its peers", member_id_)));
   }
   const store::History& history = node_.get_store().get_history();
+  if (history.needs_missing_rows(request)) {
+    return make_error_event(make_error(
+        ErrorCode::kRecovering, fmt::format("member {} is still downloading its history from its peers", member_id_)));
+  }
   pb::ReplicaEvent event;
   if (request.has_list_results()) {
     *event.mutable_results() = history.list_results(request.list_results());

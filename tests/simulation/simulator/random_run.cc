@@ -26,6 +26,8 @@ ClusterOptions draw_cluster_options(Scheduler& scheduler) {
   options.settings.result_timeout = scheduler.draw_element<Duration>({1s, options.settings.result_timeout});
   options.settings.max_unresolved_commands = scheduler.draw_element<uint64_t>({32, 1000});
   options.settings.apply_at_accept = scheduler.draw_chance(0.8);
+  if (paxos.recovery_timeout < 1s) options.settings.history_deferral_delay = 0s;
+  if (paxos.max_message_bytes == 500) options.settings.max_unpublished_writes = 5;
   options.previous_release_probability = scheduler.draw_element<double>({0, 0, 0, 0.3});
   return options;
 }

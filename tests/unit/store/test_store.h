@@ -19,6 +19,10 @@ class TestStore {
   StateStore* operator->() { return &*store_; }
   StateStore& operator*() { return *store_; }
 
+  uint64_t read_format_version() {
+    return decode_number(database_->get_buffer().find_row(Table::kState, kFormatVersionKey).value_or(""));
+  }
+
   void submit_writes() {
     store_->write_state();
     database_->get_buffer().submit_batch();

@@ -72,6 +72,40 @@ TEST_F(TransferTest, LeavesNoGapWhenTheSenderTrimsDuringTheTransfer) {
       26);
 }
 
+TEST_F(TransferTest, ContinuesASnapshotWhenEveryRequestIsRepeated) {
+  for (int index = 0; index < 40; ++index)
+    source.install_write("t/" + std::to_string(index), std::string(200'000, 'v'));
+  source->seal_writes();
+  TransferSender sender;
+  TransferReceiver receiver({}, 1);
+  const auto request_chunk = [&] {
+    return *sender.make_chunk(receiver.make_request(), *source, [] { return pb::PaxosCheckpoint(); });
+  };
+  for (int chunk_count = 0; chunk_count < 20; ++chunk_count) {
+    const std::array chunks = {request_chunk(), request_chunk()};
+    ASSERT_TRUE(receiver.is_expected(chunks.at(chunk_count % 2)));
+    const auto completion = receiver.add_chunk(chunks.at(chunk_count % 2), [](Series, uint64_t, const std::string&) {});
+    ASSERT_TRUE(completion);
+    if (*completion) return;
+    EXPECT_FALSE(receiver.is_expected(chunks[0]) || receiver.is_expected(chunks[1]));
+  }
+  FAIL() << "the snapshot restarts";
+}
+
+TEST_F(TransferTest, RefusesAStateThatIsOlderThanTheReceivedRows) {
+  append_epochs(source, 30);
+  source->get_history().trim_rows({.result_count = 10, .epoch_count = 10});
+  TestStore lagging_source;
+  append_epochs(lagging_source, 5);
+  TransferReceiver receiver({}, 1);
+  const auto copy_chunk = [&](TestStore& store) {
+    auto chunk = TransferSender().make_chunk(receiver.make_request(), *store, [] { return pb::PaxosCheckpoint(); });
+    return receiver.add_chunk(*chunk, [](Series, uint64_t, const std::string&) {});
+  };
+  ASSERT_TRUE(copy_chunk(source));
+  EXPECT_FALSE(copy_chunk(lagging_source));
+}
+
 TEST_F(TransferTest, RefusesAReceiverWithAnotherHistory) {
   append_epochs(source, 3);
   destination.append_block("bob", 1);

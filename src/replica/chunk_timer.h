@@ -1,0 +1,64 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "paxos/types.h"
+
+namespace clustermap::replica {
+
+// Decides when the receiver of a transfer repeats its one open request, and how large a chunk it requests.
+class ChunkTimer {
+ public:
+  using Duration = paxos::Duration;
+
+  bool is_waiting() const { return request_time_.has_value(); }
+  bool is_silent(Duration now) const { return is_waiting() && now - activity_time_ >= timeout_; }
+  // No request is open, or the open one has timed out.
+  bool is_request_due(Duration now) const {
+    return !is_waiting() || is_silent(now) || now - *request_time_ >= kMaxRequestAge;
+  }
+  uint32_t get_chunk_bytes() const { return chunk_bytes_; }
+
+  void record_request(Duration now) {
+    if (is_waiting()) {
+      timeout_ = std::min(2 * timeout_, kMaxTimeout);
+    } else {
+      first_request_time_ = now;
+    }
+    request_time_ = activity_time_ = now;
+  }
+
+  // Part of a message from the sender has arrived. It may be the chunk, or precede it.
+  void record_partial_message(Duration now) { activity_time_ = now; }
+
+  // Returns the time since the first request for the chunk.
+  Duration record_chunk(Duration now) {
+    const Duration elapsed_time = now - first_request_time_;
+    if (elapsed_time > kTargetChunkTime) chunk_bytes_ = std::max(chunk_bytes_ / 2, kMinChunkBytes);
+    if (elapsed_time < kTargetChunkTime / 2) chunk_bytes_ = std::min(chunk_bytes_ * 2, kMaxChunkBytes);
+    if (request_time_ == first_request_time_) timeout_ = std::max(timeout_ / 2, kMinTimeout);
+    request_time_.reset();
+    return elapsed_time;
+  }
+
+  void cancel_request() { request_time_.reset(); }
+
+ private:
+  static constexpr Duration kMinTimeout = std::chrono::seconds(1);
+  static constexpr Duration kMaxTimeout = std::chrono::seconds(5);
+  // Other large messages must not hide the loss of a request for ever.
+  static constexpr Duration kMaxRequestAge = std::chrono::seconds(20);
+  // Log entries wait behind a chunk, and a broken connection loses it.
+  static constexpr Duration kTargetChunkTime = std::chrono::milliseconds(500);
+  static constexpr uint32_t kMinChunkBytes = 64 << 10;
+  static constexpr uint32_t kMaxChunkBytes = 2 << 20;
+
+  std::optional<Duration> request_time_;
+  Duration first_request_time_{};  // For the awaited chunk.
+  Duration activity_time_{};
+  Duration timeout_ = kMinTimeout;
+  uint32_t chunk_bytes_ = 256 << 10;
+};
+
+}  // namespace clustermap::replica

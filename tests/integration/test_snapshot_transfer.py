@@ -1,0 +1,88 @@
+"""Snapshots over slow links."""
+
+import base64
+import contextlib
+import os
+import shutil
+import socket
+
+from harness import wait_until
+from harness.replica_connection import list_warning_codes
+from harness.slow_link import SlowLink
+
+
+def start_behind_links(cluster, stack, bytes_per_second):
+    """Starts member 1. It has the lowest id, so it and its peers use only the connections that it opens."""
+    member = cluster.members[0]
+    links = []
+    for peer in cluster.members[1:]:
+        link = SlowLink(cluster.ports.allocate_ports(), peer.port, bytes_per_second)
+        links.append(stack.enter_context(contextlib.closing(link)))
+        member.config_file.write_text(member.config_file.read_text().replace(peer.address, f"127.0.0.1:{link.port}"))
+    member.start()
+    return links
+
+
+def make_attribute_command(key, value, scope="cluster"):
+    return {"type": "attribute.set", "scope": scope, "key": key, "value": value}
+
+
+def set_attributes(cluster, values, request_id):
+    commands = [make_attribute_command(key, value) for key, value in values.items()]
+    return cluster.apply_command({"type": "batch", "commands": commands}, request_id=request_id)
+
+
+def test_restarted_majority_writes_before_its_lagging_member_has_the_history(create_cluster):
+    cluster = create_cluster(member_count=3, settings={"replica": {"retained_log_bytes": 2000}})
+    lagging, current = cluster.members[:2]
+    cluster.wait_for_convergence()
+    lagging.terminate()
+
+    def send_batch(number):
+        values = {f"key-{index}": str(number).ljust(4000, "x") for index in range(25)}
+        return set_attributes(cluster, values, f"batch-{number}")
+
+    # The history has 45 MB, for which the link needs 150 s.
+    answers = [send_batch(number) for number in range(150)]
+    cluster.wait_for_convergence(cluster.members[1:])
+    cluster.kill_nodes()
+    current.start()
+    # After a failed connection through the link, member 1 would try the address in the log.
+    wait_until(lambda: socket.create_connection(("127.0.0.1", current.port)), "the peer port of member 2").close()
+    with contextlib.ExitStack() as stack:
+        links = start_behind_links(cluster, stack, 300_000)
+        set_attributes(cluster, {"after": "restart"}, "after-restart")
+        assert send_batch(100)["log_index"] == answers[100]["log_index"]
+        assert "history_incomplete" in list_warning_codes(lagging)
+        paths = [f"/v1/epochs/{answers[140]['epoch']}", "/v1/commands?limit=3"]
+        assert [lagging.get(path).status for path in paths] == [503, 503]
+
+        for link in links:
+            link.bytes_per_second = None
+        wait_until(lambda: "history_incomplete" not in list_warning_codes(lagging), "the download of the history")
+        cluster.wait_for_convergence()
+        assert lagging.get(paths[0]).json["changes"] == current.get(paths[0]).json["changes"]
+        assert lagging.get(paths[1]).json["items"] == current.get(paths[1]).json["items"]
+
+
+def test_snapshot_finishes_on_a_link_that_needs_seconds_for_each_megabyte(create_cluster):
+    retention = {"retained_log_bytes": 2000, "retained_epochs": 1, "retained_command_bytes": 1000}
+    cluster = create_cluster(member_count=3, settings={"replica": retention})
+    member = cluster.members[0]
+    member.terminate()
+    shutil.rmtree(member.data_directory)
+    for pool_index in range(5):
+        commands = [{"type": "pool.create", "name": f"pool-{pool_index}", "pg_count": 1, "size": 3}]
+        for index in range(200):
+            value = base64.b64encode(os.urandom(3000)).decode()
+            commands.append(make_attribute_command(f"key-{index}", value, f"pool:pool-{pool_index}"))
+        epoch = cluster.apply_command({"type": "batch", "commands": commands})["epoch"]
+
+    def is_history_trimmed():
+        cluster.apply_command(make_attribute_command("counter", os.urandom(500).hex()))
+        return all(peer.get(f"/v1/epochs/{epoch}").status == 410 for peer in cluster.members[1:])
+
+    wait_until(is_history_trimmed, "the trimming of the history")
+    with contextlib.ExitStack() as stack:
+        start_behind_links(cluster, stack, 500_000)
+        cluster.wait_for_convergence()

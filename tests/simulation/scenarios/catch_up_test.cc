@@ -1,0 +1,96 @@
+// Members that lag behind the log, or whose disk does.
+#include "scenario.h"
+
+namespace clustermap::simulation {
+namespace {
+
+class CatchUp : public testing::TestWithParam<int> {
+ protected:
+  static ClusterOptions make_options() {
+    ClusterOptions options{.member_count = 3};
+    options.settings.paxos.retained_bytes = 1000;
+    options.settings.max_unresolved_commands = 4;
+    options.settings.history_deferral_delay = 0s;
+    options.settings.max_unpublished_writes = 10;
+    return options;
+  }
+
+  void SetUp() override {
+    spdlog::set_level(spdlog::level::off);
+    ASSERT_TRUE(client.wait_for_write(cluster.get_machines(), 1s));
+    scheduler.run_for(500ms);
+  }
+
+  const Client::Request& apply_command(Machine& machine) {
+    const Client::Request& request = client.submit_command(machine, make_map_command("t/0"));
+    EXPECT_TRUE(scheduler.run_until([&] { return request.result.has_value(); }, 5s));
+    return request;
+  }
+
+  static const store::History& get_history(const Machine& machine) {
+    return machine.get_node()->get_store().get_history();
+  }
+
+  Scheduler scheduler{static_cast<uint64_t>(GetParam())};
+  Cluster cluster{scheduler, make_options()};
+  Client client{cluster};
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, CatchUp, testing::Range(0, 4));
+
+TEST_P(CatchUp, LeaderWithoutOldRequestIdsAppliesNoRetry) {
+  Machine& lagging = cluster.get_machine(1);
+  Machine& current = cluster.get_machine(2);
+  lagging.crash_process(/*closes_connections=*/true);
+  ASSERT_TRUE(client.wait_for_write({&current}, 1s));
+  const Client::Request& original = apply_command(current);
+  // The download of these results takes several round trips, and so outlasts an election.
+  for (int count = 0; count < 12000; ++count) apply_command(current);
+  const Client::Request& missed = apply_command(current);
+  for (int count = 0; count < 20; ++count) apply_command(current);
+  cluster.get_network().set_conditions({.latency = 50ms});
+  lagging.start_process();
+  ASSERT_TRUE(scheduler.run_until([&] { return get_history(lagging).has_gap(store::Series::kResults); }, 5s));
+  ASSERT_TRUE(scheduler.run_until([&] { return lagging.get_node()->get_core().has_quorum(); }, 5s));
+  scheduler.run_for(120ms);
+  for (Machine* peer : {&current, &cluster.get_machine(3)}) {
+    if (peer != cluster.find_leader()) peer->crash_process(/*closes_connections=*/true);
+  }
+  Machine& leader = *cluster.find_leader();
+  scheduler.run_for(60ms);
+  leader.post_input([](replica::Node& node) { EXPECT_TRUE(node.transfer_leadership()); });
+  ASSERT_TRUE(scheduler.run_until([&] { return cluster.find_leader() == &lagging; }, 5s));
+  ASSERT_TRUE(get_history(lagging).has_gap(store::Series::kResults));
+
+  for (const Client::Request* request : {&missed, &original}) {
+    std::optional<pb::SubmitAnswer> answer;
+    lagging.post_input([&](replica::Node& node) {
+      pb::ReplicaRequest::Submit submit;
+      *submit.add_commands() = request->command;
+      node.submit_commands(submit, [&](const pb::ReplicaEvent::SubmitReply& reply) { answer = reply.answers(0); });
+    });
+    ASSERT_TRUE(scheduler.run_until([&] { return answer.has_value(); }, 10s));
+    EXPECT_EQ(answer.value_or(pb::SubmitAnswer()).result().command_index(),
+              request->result.value_or(pb::CommandResult()).command_index());
+  }
+  EXPECT_TRUE(scheduler.run_until([&] { return !get_history(lagging).has_gaps(); }, 20s));
+}
+
+TEST_P(CatchUp, StalledDiskQueuesABoundedNumberOfStates) {
+  Machine& leader = *cluster.find_leader();
+  Machine& follower = cluster.get_machine(leader.get_id() % 3 + 1);
+  follower.set_sync_latency(10s);
+  const auto apply_commands = [&] {
+    for (int count = 0; count < 20; ++count) apply_command(leader);
+    scheduler.run_for(1s);
+    return follower.get_node()->get_published_state(replica::Stage::kChosen).epoch;
+  };
+  const EpochNumber last_queued_epoch = apply_commands();
+  EXPECT_EQ(last_queued_epoch, leader.get_node()->get_published_state().epoch);
+  for (int round = 0; round < 3; ++round) EXPECT_EQ(apply_commands(), last_queued_epoch);
+  follower.set_sync_latency(1ms);
+  const EpochNumber epoch = leader.get_node()->get_published_state().epoch;
+  EXPECT_TRUE(scheduler.run_until([&] { return follower.get_node()->get_published_state().epoch == epoch; }, 20s));
+}
+
+}  // namespace
+}  // namespace clustermap::simulation

@@ -1,0 +1,154 @@
+#include "store/transfer.h"
+#include "unit/store/test_store.h"
+
+namespace clustermap::store {
+namespace {
+
+constexpr uint64_t kRequiredResultCount = 2;
+
+void append_epochs(TestStore& store, int count) {
+  for (; count > 0; --count) {
+    store.append_block("ann", 1);
+    store.install_write("t/" + std::to_string(store->get_state().epoch()), "value");
+    store->seal_writes();
+  }
+}
+
+Status copy_snapshot(TestStore& source, TestStore& destination, bool may_defer_history = true) {
+  TransferSender sender(kRequiredResultCount);
+  TransferReceiver receiver(destination->get_state(), 1);
+  while (true) {
+    pb::TransferRequest request = receiver.make_request();
+    request.set_may_defer_history(may_defer_history);
+    auto chunk = sender.make_chunk(request, *source, [] { return pb::PaxosCheckpoint(); });
+    if (!chunk) return chunk.error();
+    auto completion = receiver.add_chunk(*chunk, std::bind_front(&History::import_row, &destination->get_history()));
+    if (!completion) return completion.error();
+    if (!*completion) continue;
+    destination->install_snapshot(std::move((*completion)->snapshot));
+    destination.reopen_store();
+    return {};
+  }
+}
+
+// Copies one row at a time, and restarts `destination` after each, until `source` has no more of them.
+void fill_gaps(TestStore& source, TestStore& destination) {
+  for (const Series series : kAllSeries) {
+    while (destination->get_history().has_gap(series)) {
+      pb::TransferRequest request = make_gap_request(destination->get_history(), series);
+      request.set_max_chunk_bytes(1);
+      auto chunk = TransferSender().make_chunk(request, *source, {});
+      if (!chunk || !add_gap_chunk(destination->get_history(), series, *chunk)) break;
+      destination.reopen_store();
+    }
+  }
+}
+
+void expect_equal_history(TestStore& actual, TestStore& expected) {
+  ASSERT_EQ(actual->get_state().SerializeAsString(), expected->get_state().SerializeAsString());
+  for (const Series series : kAllSeries) {
+    const pb::SeriesRange& range = expected->get_history().get_range(series);
+    for (uint64_t number = range.first(); number < range.end(); ++number) {
+      EXPECT_EQ(actual->get_history().read_row(series, number), expected->get_history().read_row(series, number));
+    }
+  }
+  const auto page = expected->get_history().list_results({});
+  for (const pb::CommandResult& result : page.results()) {
+    EXPECT_TRUE(actual->get_history().find_result(make_request_key("ann", result.request_id())));
+  }
+}
+
+class DeferredHistoryTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    append_epochs(destination, 3);
+    append_epochs(source, 10);
+    ASSERT_TRUE(copy_snapshot(source, destination));
+    ASSERT_TRUE(destination->get_history().has_gap(Series::kResults));
+  }
+
+  TestStore source;
+  TestStore destination;
+};
+
+TEST_F(DeferredHistoryTest, ReceiverContinuesWithoutTrimmingAndThenGetsEveryRow) {
+  append_epochs(source, 3);
+  append_epochs(destination, 3);
+  destination->get_history().trim_rows({.result_count = 1, .epoch_count = 1});
+  fill_gaps(source, destination);
+  expect_equal_history(destination, source);
+}
+
+TEST_F(DeferredHistoryTest, SecondSnapshotAddsASecondGap) {
+  append_epochs(source, 10);
+  ASSERT_TRUE(copy_snapshot(source, destination));
+  EXPECT_EQ(destination->get_history().get_range(Series::kResults).earlier_rows_size(), 2);
+  fill_gaps(source, destination);
+  expect_equal_history(destination, source);
+}
+
+TEST_F(DeferredHistoryTest, GapNeverLooksLikeTrimmedRowsToAnotherReceiver) {
+  TestStore third;
+  const Status status = copy_snapshot(destination, third, /*may_defer_history=*/false);
+  ASSERT_FALSE(status);
+  EXPECT_EQ(status.error().code, ErrorCode::kRecovering);
+  ASSERT_TRUE(copy_snapshot(destination, third));
+  fill_gaps(destination, third);
+  EXPECT_TRUE(third->get_history().has_gap(Series::kResults));
+  fill_gaps(source, third);
+  expect_equal_history(third, source);
+}
+
+TEST_F(DeferredHistoryTest, MembersWithDifferentGapsCompleteEachOther) {
+  append_epochs(source, 10);
+  append_epochs(destination, 10);
+  TestStore third;
+  append_epochs(third, 10);
+  ASSERT_TRUE(copy_snapshot(source, third));
+  fill_gaps(third, destination);
+  fill_gaps(destination, third);
+  expect_equal_history(destination, source);
+  expect_equal_history(third, source);
+}
+
+TEST_F(DeferredHistoryTest, RowsThatTheSenderHasTrimmedAreNotAwaited) {
+  source->get_history().trim_rows({.result_count = 5, .epoch_count = 5});
+  fill_gaps(source, destination);
+  expect_equal_history(destination, source);
+}
+
+TEST_F(DeferredHistoryTest, TakesNoRowsFromAnotherHistory) {
+  for (const int block_count : {6, 12}) {
+    TestStore other;
+    for (int count = 0; count < block_count; ++count) other.append_block("bob", 1);
+    fill_gaps(other, destination);
+    EXPECT_EQ(get_first_gap(destination->get_history().get_range(Series::kResults)).first(), 3);
+  }
+}
+
+TEST_F(DeferredHistoryTest, OldResultDoesNotReplaceALaterOneWithItsRequestId) {
+  pb::ResultBlock block;
+  pb::CommandResult& result = *block.add_results();
+  result.set_command_index(11);
+  result.set_principal("ann");
+  result.set_request_id("r5");
+  destination->get_history().append_results(block);
+  fill_gaps(source, destination);
+  ASSERT_FALSE(destination->get_history().has_gaps());
+  const auto found = destination->get_history().find_result(make_request_key("ann", "r5"));
+  EXPECT_EQ(found.value_or(pb::CommandResult()).command_index(), 11);
+}
+
+TEST_F(DeferredHistoryTest, EarlierReleasesRefuseTheStoreOnlyWhileItHasAGap) {
+  EXPECT_EQ(destination.read_format_version(), kGapFormatVersion);
+  fill_gaps(source, destination);
+  EXPECT_EQ(destination.read_format_version(), kFormatVersion);
+}
+
+TEST_F(DeferredHistoryTest, NewHistoryHasNoGap) {
+  destination->seal_writes_after_gap(100);
+  EXPECT_FALSE(destination->get_history().has_gaps());
+}
+
+}  // namespace
+}  // namespace clustermap::store
