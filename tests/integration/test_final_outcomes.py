@@ -11,6 +11,7 @@ from harness.replica_connection import ReplicaConnection, make_daemon_command, m
 
 UPLOAD_COUNT = 72
 OVERRIDE_COUNT = 400
+MAX_DENIED_KEY_COUNT = 1024
 
 
 def submit_commands(member, commands):
@@ -68,3 +69,18 @@ def test_large_result_is_answered_while_uploads_fill_buffer_budget(create_cluste
         response = leader.send_request("POST", target, None if is_cancellation else resize)
     assert (response.status, response.json["status"]) == (200, "applied")
     assert len(response.body) > 16 << 10
+
+
+@pytest.mark.xfail(strict=True, reason="the gateway checks a cluster operation before it looks up its request id")
+def test_retry_of_applied_cluster_operation_passes_limit_that_was_reached_later(create_cluster):
+    member = create_cluster(member_count=1).members[0]
+
+    def deny_key(index, request_id=None):
+        return member.send_request("POST", "/v1/revocations", {"key_sha256": f"{index:064x}"}, request_id=request_id)
+
+    first_response = deny_key(0, "first")
+    assert member.send_request("DELETE", f"/v1/revocations/{0:064x}").status == 200
+    for index in range(1, MAX_DENIED_KEY_COUNT + 1):
+        assert deny_key(index).status == 200
+    assert deny_key(0, "second").json["error"]["code"] == "limit_exceeded"
+    assert deny_key(0, "first").json == first_response.json
