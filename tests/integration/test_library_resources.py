@@ -79,6 +79,17 @@ def test_mark_of_an_interrupted_start_is_reported_or_ignored(host, open_driver, 
     assert open_driver(**options).call_method("get_map")["epoch"] >= epoch
 
 
+@pytest.mark.xfail(strict=True, reason="SIGKILL while a library first indexes its cached map looks like a crash on it")
+def test_cache_is_used_after_a_kill_during_its_first_start(host, open_driver, tmp_path):
+    options = {"agent_socket": "", "cache_directory": tmp_path / "cache"}
+    driver = open_driver(**options)
+    epoch = driver.call_method("wait_for_epoch", epoch=advance_epoch(host.cluster))["epoch"]
+    driver.expect_clean_exit()
+    host.cluster.kill_nodes()
+    (options["cache_directory"] / host.cluster.cluster_id / "indexing").mkdir()  # As the killed process leaves it.
+    assert open_driver(**options).call_method("get_map")["epoch"] >= epoch
+
+
 @contextlib.contextmanager
 def stall_cache(host, open_driver, tmp_path):
     """Yields a direct client whose cache blocks writes, and an epoch that was acknowledged meanwhile."""
