@@ -101,7 +101,9 @@ class Daemon {
   void restart_pg(const ClusterMap& map, PgId id) {
     if (const auto entry = primaries_.extract(id)) entry.mapped()->stop();
     const auto pool = map.find_pool(id.pool_id);
-    if (!pool || pool->erasure_k > 0 || map.locate_pg(id.pool_id, id.pg).primary != id_) return;
+    // A restore can lower pg_count.
+    if (!pool || pool->erasure_k > 0 || id.pg >= pool->pg_count) return;
+    if (map.locate_pg(id.pool_id, id.pg).primary != id_) return;
     // The map may still show an earlier process of this daemon as up.
     if (map.find_daemon_details(id_)->instance_id != client_.get_instance_id()) return;
     (primaries_[id] = std::make_shared<PrimaryPg>(client_, local_copies_, map, id, !is_stopping_))->start();

@@ -171,7 +171,8 @@ void Peering::query_all_daemons(Epoch first_known_epoch) {
       const bool was_absent = std::ranges::any_of(copy->second.absences, [&](const auto& absence) {
         return absence.first < first_known_epoch && first_epoch < absence.second;
       });
-      if (!was_absent && (is_new || copy->second.created_epoch <= first_epoch)) continue;
+      // A daemon that was created again after a restore records an absence, because its record names no process.
+      if (is_new || (!was_absent && copy->second.created_epoch <= first_epoch)) continue;
       are_all_lost &= daemon.lost_epoch > first_epoch;
     }
     missing_ids.push_back(id);

@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from harness import wait_until
-from object_store.store import POOL_NAME, Client, Store
+from object_store.store import POOL_NAME, Client, Daemon, Store
 
 
 @pytest.fixture
@@ -95,3 +95,37 @@ def test_recreated_pool_finds_its_objects_on_other_daemons(store):
     store.apply_command("client.grant", **grant)
     resume_io(store)
     assert store.client.read_object("object0") == value
+
+
+def test_daemons_that_were_added_after_the_backup_do_not_block_peering(store):
+    store.start(pg_count=4, object_count=8)
+    backup_file = save_backup(store)
+    added_daemons = [Daemon(store, daemon_id, has_agent=False) for daemon_id in (8, 9)]
+    store.daemons += added_daemons
+    store.start_daemons()
+    store.wait_until_clean()
+    values = [store.client.write_object(name) for name in store.names]
+    for daemon in added_daemons:
+        daemon.kill()
+    restore_map(store, backup_file)
+    for daemon in added_daemons:
+        location = {"host": f"host{daemon.id}", "rack": "rack4"}
+        store.apply_command("daemon.create", id=daemon.id, weight=1, public_key=store.public_key, **location)
+    store.start_daemons()
+    resume_io(store)
+    assert [store.client.read_object(name) for name in store.names] == values
+
+
+def test_daemons_survive_a_restore_from_before_a_split(store):
+    store.start(pg_count=4, object_count=8)
+    backup_file = save_backup(store)
+    split = {"name": POOL_NAME, "pg_count": 8, "placement_pg_count": 8}
+    store.apply_command("pool.update", **split)
+    values = [store.client.write_object(name) for name in store.names]
+    restore_map(store, backup_file)
+    epoch = store.apply_command("blocklist.add", client="vm", instance_id="other")
+    wait_until(lambda: store.get_json(f"/v1/barrier?epoch={epoch}&timeout_ms=500")["reached"], "the barrier")
+    store.apply_command("pool.update", **split)
+    resume_io(store)
+    assert [store.client.read_object(name) for name in store.names] == values
+    assert all(daemon.process.poll() is None for daemon in store.daemons)
