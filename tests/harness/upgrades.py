@@ -94,7 +94,7 @@ def contains_fields(items: list[Any], expected_items: list[Any]) -> bool:
     )
 
 
-def make_cycle(number: int) -> list[Any]:
+def make_cycle(number: int, forces_replacement: bool) -> list[Any]:
     """Uses every command type of the first release. It leaves a pool, a client and a fence."""
     name = f"cycle-{number}"
     daemon_id = FIRST_CYCLE_DAEMON_ID + 2 * number
@@ -104,7 +104,7 @@ def make_cycle(number: int) -> list[Any]:
     temporary = f"temporary-{number}"
     return [
         {"type": "batch", "commands": [daemon | {"id": daemon_id}, daemon | {"id": daemon_id + 1}]},
-        {"type": "daemon.replace", "id": daemon_id, "public_key": key, "force": True},
+        {"type": "daemon.replace", "id": daemon_id, "public_key": key, "force": forces_replacement},
         {"type": "daemon.reweight", "id": daemon_id, "weight": 2},
         {"type": "daemon.mark_in", "id": daemon_id},
         {"type": "host.move", "host": name, "rack": "moved"},
@@ -137,14 +137,18 @@ def make_cycle(number: int) -> list[Any]:
 
 
 @contextlib.contextmanager
-def run_command_cycles(cluster: Cluster, first_number: int = 0) -> Iterator[None]:
-    """Applies cycles through all members in turn. Afterwards, asserts that every member has the records of each."""
+def run_command_cycles(cluster: Cluster, first_number: int = 0, has_first_module: bool = False) -> Iterator[None]:
+    """Applies cycles through all members in turn. Afterwards, asserts that every member has the records of each.
+
+    `daemon.replace` has `force` only if the cluster starts on the module of release 0.1 or 0.2, which cannot guard it.
+    """
+    forces_replacement = has_first_module or cluster.run_program("--version").startswith("clustermapd 0.2.")
     stop_event = threading.Event()
 
     def send_cycles() -> range:
         for number in itertools.count(first_number):
             with CommandSender(cluster, number, cluster.admin_token) as sender:
-                for command in make_cycle(number):
+                for command in make_cycle(number, forces_replacement):
                     answer = sender.resolve_command(command)
                     while answer.get("error", {}).get("retryable"):
                         time.sleep(0.05)

@@ -64,7 +64,7 @@ def test_restored_map_runs_on_its_own_module_and_is_upgraded_under_load(cluster,
 
     with Subscriber(cluster.client_config_file, grant_client(cluster, "probe")) as subscriber:
         subscriber.wait_for_epoch(expected["map"]["epoch"] + 1)
-        with BackgroundLoad(cluster, rate=20) as load, run_command_cycles(cluster, first_number=100):
+        with BackgroundLoad(cluster, rate=20) as load, run_command_cycles(cluster, 100, has_first_module=True):
             for other in cluster.members:
                 replace_program(other, "clustermapd", erase_disk=other is cluster.members[1])
             for index, fields in enumerate(({}, {"rollback": True}, {})):
