@@ -7,10 +7,10 @@ import signal
 import sys
 from pathlib import Path
 
-from faults.checker import ALL_CHECKS, CHECKS, PACING_CHECKS, RESTORE_CHECKS
+from faults.checker import ALL_CHECKS, CHECKS, PACING_CHECKS, POWER_LOSS_CHECKS, RESTORE_CHECKS
 from faults.checker.history import History, load_events
 from faults.checker.report import print_report
-from faults.injection import pacing_faults
+from faults.injection import pacing_faults, power_faults
 from faults.injection.network import UNSHARE_COMMAND
 from faults.injection.subscriber_faults import fence_clients
 from faults.local_run import ALL_FAULTS, create_workload, record_local_run
@@ -20,14 +20,18 @@ from faults.workload.subscriber_host import SubscriberHost
 
 SIMULATOR_REPORT_LINE_COUNT = 14
 STOP_SIGNALS = {signal.SIGINT, signal.SIGTERM}
+SCENARIO_CHECKS = {"restores": RESTORE_CHECKS, "pacing": PACING_CHECKS, "power-loss": POWER_LOSS_CHECKS}
 
 
 def check_history(options):
-    check_names = {"restores": RESTORE_CHECKS, "pacing": PACING_CHECKS}.get(options.scenario, CHECKS)
+    check_names = SCENARIO_CHECKS.get(options.scenario, CHECKS)
     return 0 if print_report(History(load_events(options.directory)), check_names, options.skip) else 1
 
 
 def run_locally(options):
+    if options.scenario == "power-loss":
+        # A user namespace cannot mount a loop device.
+        options.network = "loopback"
     if options.network == "namespaces" and not options.unshared:
         os.execvp(UNSHARE_COMMAND[0], [*UNSHARE_COMMAND, *sys.orig_argv, "--unshared"])
     try:
@@ -88,7 +92,7 @@ def parse_options():
     run.add_argument("--duration", type=float, default=1, help="seconds of faults; each runs at least once")
     run.add_argument("--seed", type=int, default=1, help="seed of the order and the targets of the faults")
     run.add_argument("--simulator", metavar="OPTIONS", help="also run clustermap-sim, as in --simulator='--rate 200'")
-    fault_names = [fault.__name__ for fault in ALL_FAULTS + pacing_faults.FAULTS]
+    fault_names = [fault.__name__ for fault in ALL_FAULTS + pacing_faults.FAULTS + power_faults.FAULTS]
     run.add_argument("--faults", nargs="+", choices=fault_names, metavar="FAULT", help="only these of: %(choices)s")
     run.add_argument(
         "--network",
@@ -115,6 +119,8 @@ def parse_options():
         scenarios = {"restores": "restores and held epochs", "pacing": "bulk writes and lagging daemons"}
         if command is record:
             scenarios["upgrade"] = "a cluster that starts on release 0.2"
+        else:
+            scenarios["power-loss"] = "the loss of unsynced writes, which needs root and uses the loopback network"
         group = command.add_mutually_exclusive_group()
         for name, subject in scenarios.items():
             description = f"the scenario with {subject}"

@@ -5,7 +5,7 @@ import itertools
 
 from faults.checker.availability_checks import ANSWER_TIMEOUT_S, DETECTION_TIMEOUT_S, select_events
 from faults.checker.freshness_checks import MAX_AGE_S
-from faults.checker.history import find_value
+from faults.checker.history import RoleExit, find_value, parse_role_exits
 from faults.checker.library_checks import group_samples
 from faults.checker.records import (
     ACTING_GROUP_PREFIX,
@@ -100,6 +100,16 @@ def apply_command_despite_version_mismatch(history):
 @register_corruption("writes_are_linearizable")
 def apply_poison(history):
     history.commands[history.acknowledgements[-1].request_id].kind = "poison"
+
+
+@register_corruption("writes_are_linearizable")
+def reject_command_as_timeout_at_once(history):
+    def is_prompt(result):
+        return history.attempts_by_request_id[result.request_id][-1].time < history.commands[result.request_id].time + 1
+
+    request_id = next(result.request_id for result in history.log if result.code == "fault" and is_prompt(result))
+    for state in history.get_events("member_state"):
+        state.results = [[*row[:-1], "timeout"] if row[0] == request_id else row for row in state.results]
 
 
 @register_corruption("reads_are_current")
@@ -422,4 +432,10 @@ def delay_quorum(history):
 
 @register_corruption("roles_never_crash")
 def report_segmentation_fault(history):
-    find_event(history, "member_log").exits.add(("replica", 11))
+    find_event(history, "member_log").exits.append(RoleExit(0, "replica", "signal=11"))
+
+
+@register_corruption("roles_never_crash")
+def report_exit_with_error(history):
+    line = '{"time":"2000-01-01T00:00:00.000Z","message":"role_exited role=gateway exit_status=1 restart_delay_ms=20"}'
+    find_event(history, "member_log").exits += parse_role_exits(line)

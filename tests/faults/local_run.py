@@ -3,7 +3,7 @@
 import contextlib
 import subprocess
 
-from faults.injection import disk_faults, network_faults, pacing_faults, process_faults, slow_link_faults
+from faults.injection import disk_faults, network_faults, pacing_faults, power_faults, process_faults, slow_link_faults
 from faults.injection.hold_faults import hold_feed
 from faults.injection.injector import Injector
 from faults.injection.local_cluster import RELAY_NAME, RELAY_RACK, LocalCluster
@@ -75,12 +75,18 @@ def record_local_run(options):
     faults = ALL_FAULTS if has_namespaces else LOOPBACK_FAULTS
     if options.scenario == "pacing":
         faults = pacing_faults.FAULTS if has_namespaces else pacing_faults.LOOPBACK_FAULTS
+    has_power_loss = options.scenario == "power-loss"
+    if has_power_loss:
+        faults = power_faults.FAULTS
     faults = [fault for fault in faults if not options.faults or fault.__name__ in options.faults]
     faults = [fault for fault in faults if not (options.without_agents and fault in AGENT_FAULTS)]
     if options.scenario == "restores":
         faults = [restore_repeatedly, hold_feed]
     network = NamespaceNetwork() if has_namespaces else LoopbackNetwork()
-    with LocalCluster(options.directory / "cluster", network, has_namespaces) as cluster:
+    with (
+        LocalCluster(options.directory / "cluster", network, has_namespaces) as cluster,
+        power_faults.mount_member_disks(cluster) if has_power_loss else contextlib.nullcontext(),
+    ):
         cluster.start_members(cluster.members)
         config_file = cluster.directory / "client.toml"
         with create_workload(options, config_file) as workload:

@@ -55,6 +55,5 @@ def keep_long_round_after_slow_link(history):
 
 
 @register_corruption("relay_loss_causes_no_election")
-def elect_leader_after_two_losses(history):
-    for loss in history.get_events("relay_loss")[:2]:
-        loss.election_counts[0] = 1
+def elect_leader_after_one_loss(history):
+    find_event(history, "relay_loss").election_counts[0] = 1

@@ -3,7 +3,9 @@
 import functools
 
 from faults import corruptions
+from faults.checker.availability_checks import ABORT_CAUSE, MAX_CANARY_ABORTS_PER_HOLD
 from faults.checker.freshness_checks import MAX_AGE_S
+from faults.checker.history import RoleExit
 from faults.corruptions import find_event
 
 RESTORE_CORRUPTIONS = []
@@ -58,6 +60,18 @@ def delay_quorum(history):
         attempt.time = find_event(history, "restore").time + 31
 
 
+@register_corruption("barriers_hold_across_restores")
+def confirm_barrier_for_daemon_of_discarded_history(history):
+    for sample in history.get_events("sample"):
+        sample.epoch = min(sample.epoch, find_event(history, "restore").epoch - 1)
+
+
+@register_corruption("discarded_epochs_fail_barriers")
+def reach_barrier_for_discarded_epoch(history):
+    for barrier in history.get_events("restored_barrier"):
+        barrier.is_reached = True
+
+
 @register_corruption("held_epochs_reach_nobody")
 def send_held_epoch(history):
     find_event(history, "update").epoch = find_event(history, "hold").epoch
@@ -66,3 +80,14 @@ def send_held_epoch(history):
 @register_corruption("held_epochs_reach_nobody")
 def pass_held_epoch_to_callback(history):
     find_event(history, "sample").callback_epochs.append(find_event(history, "hold").repair_epoch - 1)
+
+
+@register_corruption("roles_never_crash")
+def abort_canary_during_restore(history):
+    find_event(history, "member_log").exits.append(RoleExit(find_event(history, "restore").time, "canary", ABORT_CAUSE))
+
+
+@register_corruption("roles_never_crash")
+def abort_canary_repeatedly_during_hold(history):
+    role_exit = RoleExit(find_event(history, "hold").time, "canary", ABORT_CAUSE)
+    find_event(history, "member_log").exits += [role_exit] * (MAX_CANARY_ABORTS_PER_HOLD + 1)

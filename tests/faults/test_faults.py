@@ -5,7 +5,6 @@ import math
 import multiprocessing
 import shutil
 import subprocess
-import warnings
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -15,7 +14,7 @@ from faults.checker import CHECKS, NO_EVIDENCE, run_check
 from faults.checker.history import History, load_events
 from faults.checker.records import MapHasher
 from faults.corruptions import CORRUPTIONS
-from faults.injection.network import has_network_namespaces
+from faults.injection.network import require_network_namespaces
 
 pytestmark = pytest.mark.timeout(1200)
 
@@ -27,11 +26,8 @@ INHERITED_EVENTS = []
 def events(tmp_path_factory, request):
     """The history of a run that passes every check. After a failure its directory remains, for `fault-test check`."""
     directory = tmp_path_factory.mktemp("faults")
-    network = "namespaces"
-    if not has_network_namespaces():
-        warnings.warn("user namespaces or veth are unavailable, so the fault test omits network faults")
-        network = "loopback"
-    subprocess.run([Path(__file__).with_name("fault-test"), "run", directory, "--network", network], check=True)
+    require_network_namespaces()
+    subprocess.run([Path(__file__).with_name("fault-test"), "run", directory], check=True)
     recorded_events = sorted(load_events(directory), key=lambda event: event.time)
     # A collection in a forked child would copy every page of the history.
     gc.freeze()
@@ -41,7 +37,7 @@ def events(tmp_path_factory, request):
         shutil.rmtree(directory)
 
 
-@pytest.mark.parametrize("disk_loss", ["erase_disk", "restore_disk", "revert_host"])
+@pytest.mark.parametrize("disk_loss", ["erase_disk", "restore_disk", "revert_volume", "revert_host"])
 def test_lost_disk_with_two_lagging_members_loses_no_acknowledged_write(events, disk_loss):
     history = History(events)
     assert f"{disk_loss}_with_lagging_members" in [outage.name for outage in history.get_events("outage")]

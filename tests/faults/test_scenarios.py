@@ -2,21 +2,19 @@
 
 import shutil
 import subprocess
-import warnings
 from pathlib import Path
 
 import pytest
 
 from faults.checker import ALL_CHECKS, CHECKS, NO_EVIDENCE, run_check
 from faults.checker.history import History, load_events
-from faults.injection.network import has_network_namespaces
+from faults.injection.network import require_network_namespaces
 from faults.pacing_corruptions import PACING_CORRUPTIONS
 from faults.restore_corruptions import RESTORE_CORRUPTIONS
 
 pytestmark = pytest.mark.timeout(600)
 
 OWN_CHECK_NAMES = sorted(set(ALL_CHECKS) - set(CHECKS))
-SLOW_LINK_CHECK_NAME = "readers_recover_from_slow_links"
 
 
 def record_scenario(path, request, *options):
@@ -34,11 +32,8 @@ def restore_directory(tmp_path_factory, request):
 
 @pytest.fixture(scope="module")
 def pacing_directory(tmp_path_factory, request):
-    options = []
-    if not has_network_namespaces():
-        warnings.warn("user namespaces or veth are unavailable, so the pacing scenario omits slow links")
-        options = ["--network", "loopback", "--skip", SLOW_LINK_CHECK_NAME]
-    yield from record_scenario(tmp_path_factory.mktemp("pacing"), request, "--pacing", *options)
+    require_network_namespaces()
+    yield from record_scenario(tmp_path_factory.mktemp("pacing"), request, "--pacing")
 
 
 def expect_detection(directory, check_name, corrupt_history):
@@ -54,13 +49,11 @@ def test_restore_check_detects_corruption(restore_directory, check_name, corrupt
 
 @pytest.mark.parametrize("check_name, corrupt_history", PACING_CORRUPTIONS)
 def test_pacing_check_detects_corruption(pacing_directory, check_name, corrupt_history):
-    if check_name == SLOW_LINK_CHECK_NAME and not has_network_namespaces():
-        pytest.skip("a slow link needs network namespaces")
     expect_detection(pacing_directory, check_name, corrupt_history)
 
 
 def test_every_check_has_a_corruption():
-    assert sorted({check_name for check_name, _ in RESTORE_CORRUPTIONS + PACING_CORRUPTIONS}) == OWN_CHECK_NAMES
+    assert {check_name for check_name, _ in RESTORE_CORRUPTIONS + PACING_CORRUPTIONS} >= set(OWN_CHECK_NAMES)
 
 
 @pytest.mark.parametrize("check_name", OWN_CHECK_NAMES)

@@ -37,11 +37,13 @@ RESTORE_CHECKS = collect_checks(restore_checks) | {
         "epochs_increase",
         "members_never_regress",
         "subscribers_catch_up",
+        "fences_hold",
         "ready_members_are_fresh",
         "relay_claims_are_fresh",
         "library_claims_are_fresh",
         "library_epochs_increase",
         "library_subscribers_catch_up",
+        "library_fences_hold",
         "agents_and_readers_never_crash",
         "roles_never_crash",
     )
@@ -50,10 +52,16 @@ RESTORE_CHECKS = collect_checks(restore_checks) | {
 PACING_CHECKS = collect_checks(pacing_checks) | {
     name: check
     for name, check in CHECKS.items()
-    if name in RESTORE_CHECKS
+    if name in RESTORE_CHECKS.keys() - {"fences_hold", "library_fences_hold"}
     or name.endswith("_without_quorum")
     or name in ("one_hash_per_epoch", "fences_last_their_ttl", "fences_refuse_admission", "running_daemons_stay_up")
     or name in collect_checks(command_checks).keys() - {"new_commands_wait_for_finalization"}
+}
+# A run with power losses has no upgrade, and fences no process of the library.
+POWER_LOSS_CHECKS = {
+    name: check
+    for name, check in CHECKS.items()
+    if name not in ("new_commands_wait_for_finalization", "library_fences_hold")
 }
 ALL_CHECKS = CHECKS | RESTORE_CHECKS | PACING_CHECKS
 NO_EVIDENCE = "the history has no evidence for this check"

@@ -1,6 +1,7 @@
 """The promises about outages. An `outage` event covers only a period in which its fault was certainly in force."""
 
 import bisect
+import collections
 import math
 
 # The time that a member may take to notice that it has no quorum, and then to answer a request.
@@ -9,8 +10,10 @@ ANSWER_TIMEOUT_S = 2
 QUORUM_TIMEOUT_S = 30
 # Exceeds the clients' timeouts.
 MAX_REQUEST_DURATION_S = 30
-SIGABRT = 6
-SIGKILL = 9
+INJECTED_EXIT_CAUSE = "signal=9"
+ABORT_CAUSE = "signal=6"
+# From docs/poison.md.
+MAX_CANARY_ABORTS_PER_HOLD = 2
 
 
 def select_events(events, start_time, end_time):
@@ -118,8 +121,26 @@ def check_quorum_after_restart(history):
             yield duration_s <= QUORUM_TIMEOUT_S, ("the first command after", restart, "took", duration_s, "s")
 
 
+def find_hold(history, time):
+    """Returns the latest hold whose record a canary may have indexed at `time`, or None."""
+    for hold in reversed(history.get_events("hold")):
+        if history.find_earliest_time(hold.epoch) <= time <= hold.time + DETECTION_TIMEOUT_S:
+            return hold
+    return None
+
+
 def check_roles_never_crash(history):
-    """No role ends with a signal other than the injected SIGKILL, except for the canary in a run with a hold."""
-    expected_exits = {("canary", SIGABRT)} if history.get_events("hold") else set()
+    """A role ends only with the injected SIGKILL. The canary may also abort twice during each hold."""
     for log in history.get_events("member_log"):
-        yield all(signal == SIGKILL for _, signal in log.exits - expected_exits), (log.file, "reports", log.exits)
+        abort_counts = collections.Counter()
+        unexpected_exits = []
+        for role_exit in log.exits:
+            is_canary_abort = (role_exit.role, role_exit.cause) == ("canary", ABORT_CAUSE)
+            if is_canary_abort and (hold := find_hold(history, role_exit.time)):
+                abort_counts[hold.epoch] += 1
+                is_expected = abort_counts[hold.epoch] <= MAX_CANARY_ABORTS_PER_HOLD
+            else:
+                is_expected = role_exit.cause == INJECTED_EXIT_CAUSE
+            if not is_expected:
+                unexpected_exits.append(role_exit)
+        yield not unexpected_exits, (log.file, "reports", unexpected_exits)

@@ -3,9 +3,13 @@
 import bisect
 import collections
 import itertools
+import math
 
 from faults.checker.history import FINAL_STATUSES, find_value, get_result
 from faults.checker.records import Register
+
+# From docs/result-agreement.md.
+RESULT_TIMEOUT_S = 5
 
 
 class RunningMaximum:
@@ -24,10 +28,21 @@ def is_new_module_active(history, log_index):
     return bool(find_value(activations, log_index))
 
 
+def may_time_out(history, command):
+    """`timeout` needs 5 s without two results, which only an outage or overlapping faults of members can cause."""
+    attempts = history.attempts_by_request_id[command.request_id]
+    end_time = min((attempt.time for attempt in attempts if attempt.status in FINAL_STATUSES), default=math.inf)
+    if end_time - command.time < RESULT_TIMEOUT_S:
+        return False
+    faults = [fault for fault in history.get_events("fault") if fault.name == "overlap_random_faults"]
+    periods = faults + history.get_events("outage")
+    return any(period.start_time < end_time and command.time < period.time for period in periods)
+
+
 def predict_error_codes(history, result, versions):
     """Returns the codes that the sequential model permits for a command in the log. None stands for `applied`."""
     command = history.commands[result.request_id]
-    codes = {"timeout"}
+    codes = {"timeout"} if may_time_out(history, command) else set()
     if any(attempt.action == "cancel" for attempt in history.attempts_by_request_id[result.request_id]):
         codes.add("cancelled")
     if command.kind == "poison":

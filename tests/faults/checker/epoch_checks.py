@@ -1,19 +1,15 @@
 """The promises to subscribers."""
 
 import bisect
-import functools
 import itertools
-import math
 
 from faults.checker.freshness_checks import MAX_AGE_S
 from faults.checker.history import find_value
 from faults.checker.records import MapHasher
 
-# From docs/liveness.md: reports that arrive over 2 s make at most 4 epochs, and each further 750 ms may add one.
+# From docs/liveness.md.
 REPORT_COUNT = 600
-REPORT_DURATION_S = 2
 MAX_FAILURE_EPOCH_COUNT = 4
-BATCH_INTERVAL_S = 0.75
 
 
 def check_one_hash_per_epoch(history):
@@ -50,7 +46,7 @@ def check_epochs_increase(history):
 def check_members_never_regress(history):
     """A member never serves a read from an older epoch than before, even after a restart or the loss of its disk.
 
-    The exception is a stale read after the rollback of a whole host, which the member cannot detect alone.
+    The exception is a stale read after a host has booted from a snapshot, which leaves the member no evidence.
     """
     previous_reads = {}
     for read in history.served_reads:
@@ -82,10 +78,8 @@ def check_failure_reports_are_batched(history):
             epochs = [epoch for epoch, is_up in history.daemon_changes[daemon_id] if epoch > boot_epoch and not is_up]
             yield epochs, ("daemon", daemon_id, "was reported but stays up")
             down_epochs.update(epochs[:1])
-        # An overloaded sender needs more than 2 s.
-        excess_s = max(0, max(times, default=0) - min(times, default=0) - REPORT_DURATION_S)
-        limit = MAX_FAILURE_EPOCH_COUNT + math.ceil(excess_s / BATCH_INTERVAL_S)
-        yield len(down_epochs) <= limit, ("the reports made the epochs", down_epochs, "but the limit is", limit)
+        duration_s = max(times, default=0) - min(times, default=0)
+        yield len(down_epochs) <= MAX_FAILURE_EPOCH_COUNT, ("reports in", duration_s, "s made the epochs", down_epochs)
 
 
 def check_running_daemons_stay_up(history):
@@ -133,16 +127,6 @@ def check_barriers_outlast_down_daemons(history):
 
     A member in an `old_release` period runs release 0.2, which promises instead to name each such daemon.
     """
-    # An epoch is chosen after each command of an earlier one was first sent.
-    send_times = [
-        (ack.epoch, min(attempt.start_time for attempt in history.attempts_by_request_id[ack.request_id]))
-        for ack in history.acknowledgements
-    ]
-
-    @functools.cache
-    def get_earliest_time(epoch):
-        return max((time for earlier_epoch, time in send_times if earlier_epoch < epoch), default=0)
-
     for barrier in history.get_events("barrier"):
         is_old_release = any(
             period.member_id == barrier.member_id and period.start_time < barrier.start_time < period.time
@@ -156,5 +140,5 @@ def check_barriers_outlast_down_daemons(history):
             if is_old_release:
                 yield daemon_id in barrier.unconfirmed_ids, ("daemon", daemon_id, "is not named in", barrier)
             else:
-                stop_time = min(get_earliest_time(down_epochs[-1]), barrier.start_time) + MAX_AGE_S
+                stop_time = min(history.find_earliest_time(down_epochs[-1]), barrier.start_time) + MAX_AGE_S
                 yield barrier.time >= stop_time, ("daemon", daemon_id, "may serve until", stop_time, "after", barrier)

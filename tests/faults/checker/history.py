@@ -3,6 +3,7 @@
 import base64
 import bisect
 import collections
+import itertools
 import json
 import re
 from datetime import datetime
@@ -26,6 +27,19 @@ from faults.checker.records import (
 FINAL_STATUSES = ("applied", "rejected")
 
 Result = collections.namedtuple("Result", "request_id status log_index epoch code")
+# `cause` is the supervisor's text, such as "signal=9" or "exit_status=1".
+RoleExit = collections.namedtuple("RoleExit", "time role cause")
+
+
+def parse_log_time(line):
+    """Returns 0 for a line without a time."""
+    match = re.search(r'\{"time":"([^"]+)"', line)
+    return datetime.fromisoformat(match[1]).timestamp() if match else 0
+
+
+def parse_role_exits(log_text):
+    matches = re.findall(r"^(.*?)role_exited role=(\S+) (\S+)", log_text, re.MULTILINE)
+    return [RoleExit(parse_log_time(prefix), role, cause) for prefix, role, cause in matches]
 
 
 def load_events(directory):
@@ -38,9 +52,7 @@ def load_events(directory):
         text = file.read_text(errors="replace")
         for time in re.findall(r'^\{"time":"([^"]+)".*"replica_state ', text, re.MULTILINE):
             events.append(SimpleNamespace(type="leader_change", time=datetime.fromisoformat(time).timestamp()))
-        matches = re.findall(r"role_exited role=(\w+) signal=(\d+)", text)
-        exits = {(role, int(signal)) for role, signal in matches}
-        events.append(SimpleNamespace(type="member_log", time=0, file=file.name, exits=exits))
+        events.append(SimpleNamespace(type="member_log", time=0, file=file.name, exits=parse_role_exits(text)))
     return events
 
 
@@ -161,6 +173,19 @@ class History:
     @cached_property
     def published_request_ids(self):
         return {value.request_id for changes in self.register_changes.values() for _, value in changes if value}
+
+    def find_earliest_time(self, epoch):
+        """Returns a time before `epoch` was chosen, which is after each command of an earlier one was first sent."""
+        return find_value(self._latest_send_times, epoch - 1) or 0
+
+    @cached_property
+    def _latest_send_times(self):
+        """For each acknowledged epoch, the latest time at which a command up to that epoch was first sent."""
+        pairs = sorted(
+            (ack.epoch, min(attempt.start_time for attempt in self.attempts_by_request_id[ack.request_id]))
+            for ack in self.acknowledgements
+        )
+        return list(itertools.accumulate(pairs, lambda previous, pair: (pair[0], max(previous[1], pair[1]))))
 
     def _collect_changes(self, key_prefix, parse_name, decode_value):
         changes = collections.defaultdict(list)

@@ -78,15 +78,21 @@ def check_library_fences_hold(history):
                 yield sample.stale, (sample, "was admitted after", fence)
 
 
+def find_next_sample(samples, time):
+    """Returns the first of one reader's `samples` that began after `time`, or None if the reader restarted then."""
+    index = bisect.bisect(samples, time, key=lambda sample: sample.start_time)
+    is_same_process = 0 < index < len(samples) and samples[index].instance_id == samples[index - 1].instance_id
+    return samples[index] if is_same_process else None
+
+
 def check_library_barriers_hold(history):
     """After a barrier is reached, get_map() of an up daemon returns no older epoch, even if the daemon was paused."""
     for daemon_id, samples in group_samples(history, "daemon_id").items():
         changes = history.daemon_changes[daemon_id]
         for barrier in history.get_events("barrier"):
-            index = bisect.bisect(samples, barrier.time, key=lambda sample: sample.start_time)
             is_up = find_value(changes, barrier.epoch) and find_value(changes, barrier.answer_epoch)
-            if is_up and 0 < index < len(samples) and samples[index].instance_id == samples[index - 1].instance_id:
-                yield samples[index].epoch >= barrier.epoch, (samples[index], "follows", barrier)
+            if is_up and (sample := find_next_sample(samples, barrier.time)):
+                yield sample.epoch >= barrier.epoch, (sample, "follows", barrier)
 
 
 def check_agents_and_readers_never_crash(history):

@@ -106,7 +106,6 @@ def check_readers_recover_from_slow_links(history):
 
 
 def check_relay_loss_causes_no_election(history):
-    """A busy machine may cause an election at any time, so that which coincides with one loss is not attributed."""
-    losses = history.get_events("relay_loss")
-    if len(losses) > 2:
-        yield sum(any(loss.election_counts) for loss in losses) <= 1, ("elections followed", losses)
+    """No member observes an election between the loss of all rack relays and their agents' return."""
+    for loss in history.get_events("relay_loss"):
+        yield not any(loss.election_counts), ("an election followed", loss)

@@ -4,6 +4,8 @@ A `restore` event is recorded before any member starts again. Its `stop_time` fo
 `epoch` is the first of the new history, and `source_epoch` that of the backup, the survivor or the newer cache.
 `backup_start_time` precedes the backup, and is 0 for another source. `survivor_id` is None unless that is a survivor.
 
+A `restored_barrier` is the answer to a barrier for `epoch`, with the `up_daemon_ids` that were up before and after it.
+
 A `hold` has the `epoch` that added a record on which the canary aborts, and the `repair_epoch` that removed it.
 """
 
@@ -13,6 +15,7 @@ from types import SimpleNamespace
 
 from faults.checker.availability_checks import QUORUM_TIMEOUT_S, measure_restart, select_events
 from faults.checker.freshness_checks import MAX_AGE_S
+from faults.checker.library_checks import find_next_sample, group_samples
 from faults.checker.records import CLIENT_PREFIX, MapHasher
 
 
@@ -96,6 +99,23 @@ def check_quorum_after_restore(history):
     for restore in history.get_events("restore"):
         duration_s = measure_restart(history, restore)
         yield duration_s <= QUORUM_TIMEOUT_S, ("the first command after", restore, "took", duration_s, "s")
+
+
+def check_barriers_hold_across_restores(history):
+    """After a barrier is reached, an up daemon's get_map() has no older epoch, such as one of the discarded history."""
+    samples_by_daemon = group_samples(history, "daemon_id")
+    for barrier in history.get_events("restored_barrier"):
+        for daemon_id in barrier.up_daemon_ids if barrier.is_reached else ():
+            if sample := find_next_sample(samples_by_daemon[daemon_id], barrier.time):
+                yield sample.epoch >= barrier.epoch, (sample, "follows", barrier)
+
+
+def check_discarded_epochs_fail_barriers(history):
+    """A barrier fails for an epoch that a restore has discarded, although every daemon holds a greater number."""
+    for barrier in history.get_events("restored_barrier"):
+        for restore in select_events(history.get_events("restore"), 0, barrier.start_time):
+            if restore.source_epoch < barrier.epoch < restore.epoch:
+                yield not barrier.is_reached, (barrier, "was reached after", restore)
 
 
 def check_held_epochs_reach_nobody(history):

@@ -75,8 +75,15 @@ def restore_disk_with_lagging_members(injector):
         lose_disk_with_lagging_members(injector, members, restore_copy)
 
 
+def revert_volume_with_lagging_members(injector):
+    """progress.bin is rolled back too, but the machine keeps running, so the member must detect it alone."""
+    members = injector.shuffle_members()
+    with save_directory(members[0], members[0].directory, keeps_identity=True) as restore_copy:
+        lose_disk_with_lagging_members(injector, members, restore_copy)
+
+
 def revert_host_with_lagging_members(injector):
-    """progress.bin is rolled back too, so only the lagging members can contradict the disk."""
+    """The machine also reboots, so only the lagging members can contradict the disk."""
     members = injector.shuffle_members()
     with save_directory(members[0], members[0].directory, keeps_identity=True) as restore_copy:
 
@@ -179,6 +186,7 @@ def delay_follower_fsync(injector):
 FAULTS = [
     erase_disk_with_lagging_members,
     restore_disk_with_lagging_members,
+    revert_volume_with_lagging_members,
     revert_host_with_lagging_members,
     lose_majority_of_disks,
     erase_two_disks,

@@ -26,6 +26,7 @@ class LocalMember(Member):
         self.address = address
         self.slow_fsync_file = cluster.directory / f"slow-fsync-{member_id}"
         self.clock_shift_s = 0
+        self.disk = None  # A LoopDisk in the scenario with power losses.
         self.has_tmpfs = cluster.has_namespaces and member_id % 2 == 0
         if self.has_tmpfs:
             files = {file: file.read_bytes() for file in self.directory.iterdir()}

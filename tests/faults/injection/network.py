@@ -21,6 +21,12 @@ def has_network_namespaces():
     return subprocess.run([*UNSHARE_COMMAND, "/bin/ip", "link", "add", "type", "veth"]).returncode == 0
 
 
+def require_network_namespaces():
+    assert has_network_namespaces(), (
+        "the network faults need user namespaces and veth; `fault-test run --network loopback` runs the other faults"
+    )
+
+
 def run_ip_commands(commands, command_prefix=()):
     subprocess.run([*command_prefix, "/bin/ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
 

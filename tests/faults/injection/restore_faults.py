@@ -5,10 +5,14 @@ import shutil
 import signal
 import subprocess
 
+from faults.injection.subscriber_faults import fence_clients
 from faults.recorder import get_time
-from harness import BINARY_DIRECTORY
+from faults.workload.barriers import request_barrier
+from faults.workload.subscribers import FencedSubscribers
+from harness import BINARY_DIRECTORY, wait_until
 
 COMMANDS_PER_HISTORY = 50
+FENCE_KIND_COUNT = 3
 
 
 def run_backup_command(member, verb, *arguments):
@@ -28,6 +32,7 @@ def restore_cluster(injector, backup=None, cache_directory=None, erased_names=()
     """Kills every member, and restores on one: from `backup`, or else from its own store."""
     cluster = injector.cluster
     restoring_member = injector.choose_member()
+    last_epoch = injector.context.read_current("/v1/status")["epoch"]
     cluster.kill_members(cluster.members)
     stop_time = get_time()
     for member in cluster.members:
@@ -50,12 +55,24 @@ def restore_cluster(injector, backup=None, cache_directory=None, erased_names=()
     cluster.start_members(cluster.members)
     injector.wait_for_members(cluster.members)
     injector.workload.wait_for_applied_commands(COMMANDS_PER_HISTORY)
+    request_barrier(injector.context, last_epoch)
+
+
+def fence_subscribers(injector, fenced_subscribers, host):
+    """Requires running hosts. A restore may discard a grant or a fence, so these begin and end in one history."""
+    injector.wait_for_hosts()
+    wait_until(lambda: request_barrier(injector.context) == 200, "a barrier in the new history")
+    for _ in range(FENCE_KIND_COUNT):
+        fenced_subscribers.fence_subscriber()
+    fence_clients(injector.random, host)
 
 
 def restore_repeatedly(injector):
     direct_host, paused_host, *_, agent_host = injector.hosts
+    fenced_subscribers = FencedSubscribers(injector.context)
     first_backup = save_backup(injector, "first.backup")
     restore_cluster(injector, first_backup)
+    fence_subscribers(injector, fenced_subscribers, direct_host)
     second_backup = save_backup(injector, "second.backup")
 
     # The paused processes miss two histories, and only the clock separates the numbers of the second from the first.
@@ -65,6 +82,7 @@ def restore_repeatedly(injector):
     restore_cluster(injector, second_backup, erased_names=("counters.bin", "progress.bin", "members.bin"))
     injector.start_processes()
     restore_cluster(injector)
+    fence_subscribers(injector, fenced_subscribers, agent_host)
 
     for process, directory in [
         (direct_host.daemon, direct_host.directory / direct_host.daemon.name),
@@ -74,3 +92,4 @@ def restore_repeatedly(injector):
         process.stop()
         restore_cluster(injector, first_backup, directory)
         injector.start_processes()
+    fence_subscribers(injector, fenced_subscribers, agent_host)

@@ -7,6 +7,7 @@ import itertools
 import multiprocessing.managers
 import time
 
+from faults.workload.barriers import request_barrier
 from faults.workload.client_groups import ClientGroup, DaemonGroup, ProbeGroup, RateLimitedDaemonGroup, SubscriberGroup
 from faults.workload.commands import RegisterClients, make_grant, summarize_register, summarize_result
 from faults.workload.context import PRINCIPAL
@@ -188,3 +189,4 @@ class RestoreWorkload(Workload):
 
         add_permanent_record()
         self._scenario_threads.start_loop(add_permanent_record, 0.02)
+        self._scenario_threads.start_loop(functools.partial(request_barrier, self.context), 0.1)
