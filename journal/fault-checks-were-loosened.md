@@ -19,7 +19,7 @@ Nothing failed. Each of these would have passed:
 | No network fault at all | Without namespaces the test only warned | It fails |
 | The loss of unsynced writes under load | SIGKILL keeps the page cache | The scenario `--power-loss` |
 
-The product passed each stricter check. The wait of bulk writes needed [a fix](bulk-write-waited-at-each-leader.md).
+The product passed each stricter check. [The wait of bulk writes](bulk-write-waited-at-each-leader.md) has its own entry.
 
 ## Exemptions that remain
 
