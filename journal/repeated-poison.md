@@ -1,6 +1,6 @@
 # A poison body that is sent again
 
-Status: current. Commit: 63630d0.
+Status: replaced by [repeated-poison-was-refused-forever.md](repeated-poison-was-refused-forever.md). Commit: 63630d0.
 
 One token sends 34 valid commands a second, and 6 copies of one that exhausts memory at apply. Five members, 15 s, one run
 each:

@@ -26,7 +26,8 @@ std::string format_forbidden_grant(std::string_view fields, std::string_view pub
   return body.insert(body.size() - 1, fmt::format(",{}", fields));
 }
 
-// The leader does not execute a costly body twice, so each differs from all others, also from those of earlier runs.
+// The leader charges a repeated costly body to a separate flow, so each differs from all others, also from those of
+// earlier runs.
 std::string format_poison(std::string_view kind, std::string_view stage) {
   return format_forbidden_grant(fmt::format(R"("inject":{{"kind":"{}","stage":"{}"}})", kind, stage),
                                 encode_base64(net::generate_challenge()));

@@ -72,12 +72,14 @@ AdmissionQueue::Ticket::Ticket(const pb::Command& command)
       // A dry run that ends in a conflict omits writes that the command may make in the log.
       published_bytes_(std::max<uint64_t>(command.published_bytes(), command.body().size())) {}
 
-AdmissionQueue::Flow& AdmissionQueue::get_flow(const pb::Command& command) {
-  const std::pair key(command.principal(), command.is_priority());
+AdmissionQueue::Flow& AdmissionQueue::get_flow(const std::string& principal, bool is_priority, bool is_repetition) {
+  const std::tuple key(principal, is_priority, is_repetition);
   auto entry = flows_.find(key);
   if (entry == flows_.end()) {
     const TokenBucket fault_tokens(kTokensPerSecond, static_cast<double>(settings_.fault_burst));
-    entry = flows_.emplace(key, Flow{key.first, key.second, fault_tokens, kBonusTokens, kInitialWindowSize}).first;
+    const uint64_t window_size = is_repetition ? 1 : kInitialWindowSize;
+    entry =
+        flows_.emplace(key, Flow{principal, is_priority, is_repetition, fault_tokens, kBonusTokens, window_size}).first;
   }
   entry->second.is_recently_used = true;
   return entry->second;
@@ -96,8 +98,9 @@ bool AdmissionQueue::is_within_limits(const Work& work, const Ticket& ticket, ui
          sum.fuel <= settings_.max_unresolved_fuel / 100 * percent;
 }
 
-std::optional<pb::CommandError> AdmissionQueue::push_command(const pb::Command& command, Ticket& ticket, Duration now) {
-  Flow& flow = get_flow(command);
+std::optional<pb::CommandError> AdmissionQueue::push_command(const pb::Command& command, Ticket& ticket, Duration now,
+                                                             bool is_repetition) {
+  Flow& flow = get_flow(command.principal(), command.is_priority(), is_repetition);
   const Duration delay = get_fault_delay(flow.fault_tokens, now);
   if (delay > kMaxFaultDelay || (delay > 0s && flow.queue.size() + flow.unresolved.command_count > 0)) {
     return make_fault_refusal(flow.principal, delay);
@@ -262,7 +265,13 @@ bool AdmissionQueue::charge_result(const Ticket& ticket, const pb::CommandResult
     ++flow.window_size;
   }
   count_unresolved(ticket, -1);
-  return cost > 1 && result.error().has_fault();
+  const bool is_costly_fault = cost > 1 && result.error().has_fault();
+  if (is_costly_fault && !flow.is_repetition) {
+    // The first repetition waits as it would in `flow`. A debt does not grow, or other bodies could prevent each retry.
+    TokenBucket& tokens = get_flow(flow.principal, flow.is_priority, /*is_repetition=*/true).fault_tokens;
+    if (get_fault_delay(tokens, now) == 0s) tokens.take_tokens(cost, time);
+  }
+  return is_costly_fault;
 }
 
 }  // namespace clustermap::replica

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <tuple>
 
 #include "base/token_bucket.h"
 #include "replica/outcome.h"
@@ -12,7 +13,8 @@ namespace clustermap::replica {
 
 // Decides when each command may enter the log, where every later command waits for its execution. It bounds the
 // unresolved work of each flow and of all, shares that bound fairly, and charges each result to its flow. A flow is the
-// priority commands, or the other commands, of one principal. Does no I/O.
+// priority commands, or the other commands, of one principal. Each has a second flow for the repetitions of its costly
+// faults. Does no I/O.
 class AdmissionQueue {
  private:
   struct Flow;
@@ -22,6 +24,9 @@ class AdmissionQueue {
   class Ticket {
    public:
     explicit Ticket(const pb::Command& command);
+
+    // As given to push_command().
+    bool is_repetition() const { return flow_->is_repetition; }
 
    private:
     friend AdmissionQueue;
@@ -38,7 +43,8 @@ class AdmissionQueue {
   explicit AdmissionQueue(const Settings& settings) : settings_(settings) {}
 
   // Returns the refusal if the command cannot wait.
-  std::optional<pb::CommandError> push_command(const pb::Command& command, Ticket& ticket, paxos::Duration now);
+  std::optional<pb::CommandError> push_command(const pb::Command& command, Ticket& ticket, paxos::Duration now,
+                                               bool is_repetition = false);
   // Returns the next command that may enter the log, which then counts as unresolved, or nullptr.
   Ticket* take_command(paxos::Duration now);
   // Removes the commands that have waited too long, and returns each with its refusal.
@@ -67,6 +73,7 @@ class AdmissionQueue {
   struct Flow {
     std::string principal;
     bool is_priority;
+    bool is_repetition;
     TokenBucket fault_tokens;
     TokenBucket bonus_tokens;
     uint64_t window_size;  // Unresolved commands. No fuel limit bounds the cost of a command that crashes workers.
@@ -79,7 +86,8 @@ class AdmissionQueue {
     bool is_recently_used = true;
   };
 
-  Flow& get_flow(const pb::Command& command);
+  Flow& get_flow(const std::string& principal, bool is_priority, bool is_repetition);
+  Flow& get_flow(const pb::Command& command) { return get_flow(command.principal(), command.is_priority(), false); }
   Work get_work(const Ticket& ticket) const;
   bool is_within_limits(const Work& work, const Ticket& ticket, uint64_t percent) const;
   bool can_publish(const Flow& flow) const;
@@ -96,7 +104,7 @@ class AdmissionQueue {
 
   const Settings& settings_;
   PublicationLimiter publication_limiter_;
-  std::map<std::pair<std::string, bool>, Flow> flows_;
+  std::map<std::tuple<std::string, bool, bool>, Flow> flows_;
   std::vector<Flow*> waiting_flows_;
   std::array<Work, 2> queued_{};  // Indexed by Flow::is_priority.
   Work unresolved_;

@@ -144,13 +144,15 @@ void Leader::admit_commands(const pb::WriteSet& bootstrap_writes) {
     std::unique_ptr<OpenCommand> open = std::move(queued_.extract(ticket).mapped());
     pb::Command command = std::move(open->queued_command);
     // While this one waited, its token may have been revoked, or a copy may have faulted.
-    const auto error = check_credential(command);
-    if (error) refuse_command(*open, *error);
-    if (error || try_refuse_repetition(command, *open)) {
+    if (const auto error = check_credential(command)) {
+      refuse_command(*open, *error);
       queue_.release_command(*open);
-      continue;
+    } else if (!open->is_repetition() && faulted_commands_.contains(command)) {
+      queue_.release_command(*open);
+      queue_command(std::move(command), std::move(open));
+    } else {
+      propose_command(std::move(command), std::move(open));
     }
-    propose_command(std::move(command), std::move(open));
   }
 }
 
@@ -250,18 +252,9 @@ void Leader::handle_command(pb::Command& command, Waiter waiter, const std::opti
   }
 }
 
-bool Leader::try_refuse_repetition(const pb::Command& command, OpenCommand& open) {
-  if (!faulted_commands_.contains(command)) return false;
-  const RecordSet& records = context_.sequencer.get_store().get_installed_records();
-  const auto refusal = faulted_commands_.check_repetition(command, records, context_.now);
-  if (!refusal) return false;
-  refuse_command(open, *refusal);
-  return true;
-}
-
 void Leader::queue_command(pb::Command command, std::unique_ptr<OpenCommand> open) {
-  if (try_refuse_repetition(command, *open)) return;
-  if (const auto refusal = queue_.push_command(command, *open, context_.now)) return refuse_command(*open, *refusal);
+  const auto refusal = queue_.push_command(command, *open, context_.now, faulted_commands_.contains(command));
+  if (refusal) return refuse_command(*open, *refusal);
   open->queued_command = std::move(command);
   queued_[open.get()].swap(open);
 }
@@ -287,8 +280,7 @@ void Leader::handle_installation(const Installation& installation) {
   for (const pb::CommandResult& result : installation.block.results()) {
     OpenCommand& admitted = *admitted_.at(0);
     if (queue_.charge_result(admitted, result, execution->fault_fuel_used(), context_.now)) {
-      const RecordSet& records = context_.sequencer.get_store().get_installed_records();
-      faulted_commands_.add_fault(result, execution->fault_reproducer(), records, context_.now);
+      faulted_commands_.add_fault(result);
     } else if (!result.has_error()) {
       faulted_commands_.remove_command(result);
     }

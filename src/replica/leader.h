@@ -79,8 +79,6 @@ class Leader {
   void repeat_command(OpenCommand& previous, pb::Command command, uint64_t required_fuel_limit);
   // Refuses the command for its waiters if it cannot wait.
   void queue_command(pb::Command command, std::unique_ptr<OpenCommand> open);
-  // Returns true if it has refused `command` for the waiters of `open`.
-  bool try_refuse_repetition(const pb::Command& command, OpenCommand& open);
   bool is_membership_changing() const;
   // For a cancellation, which no worker runs, and for a cluster operation during a rolling upgrade, the only check
   // after the gateway's.

@@ -38,7 +38,7 @@ def make_poison(kind: str, stage: str, **injection: str) -> dict[str, Any]:
 
 
 def make_unique_poison(kind: str, stage: str) -> dict[str, Any]:
-    """The leader refuses to execute a body again that has caused a costly fault."""
+    """The leader charges the repetitions of a body that has caused a costly fault to a separate flow."""
     return make_poison(kind, stage) | {"instance_id": uuid.uuid4().hex}
 
 

@@ -94,12 +94,8 @@ def test_a_flood_of_the_longest_loops_gets_one_into_the_log(create_cluster, kind
     token = create_token(cluster, "flooder", "operator")
     command = create_overrides(cluster) | {"inject": {"kind": kind, "stage": "apply"}}
 
-    def send_loop(index):
-        unique_command = command | {"size": 4 + index // 2, "min_size": 2 + index % 2}
-        return cluster.members[index % 3].send_command(unique_command, token=token)
-
     with ThreadPoolExecutor(10) as executor:
-        responses = executor.map(send_loop, range(10))
+        responses = executor.map(lambda index: cluster.members[index % 3].send_command(command, token=token), range(10))
         cluster.apply_command(FENCE)
         boot_daemon(member, connection, 1)
         codes = sorted(response.json["error"]["code"] for response in responses)
@@ -147,7 +143,7 @@ def test_a_fault_is_charged_on_every_member_although_nobody_waits_for_it(create_
         wait_until(has_committed_command, "the commit")
         first.kill()
     wait_until(list_faults, "the result")
-    response = second.send_command(command | {"size": 5}, token=token)
+    response = second.send_command(command, token=token)
     assert (response.status, response.json["error"]["code"]) == (429, "fault_rate_limited")
     assert int(response.headers["Retry-After"]) > 3
 
@@ -162,7 +158,7 @@ def test_retries_of_a_faulted_command_are_not_charged(create_cluster):
     assert response.json["status"] == "applied"
 
 
-def test_a_repeated_poison_body_is_refused_and_the_valid_commands_of_its_token_apply(create_cluster):
+def test_a_repeated_poison_body_is_rejected_and_the_valid_commands_of_its_token_apply(create_cluster):
     cluster = create_cluster("clustermapd-faults", member_count=3)
     token = create_token(cluster, "mixed", "orchestrator")
 
@@ -175,29 +171,25 @@ def test_a_repeated_poison_body_is_refused_and_the_valid_commands_of_its_token_a
 
     poison = make_poison("unbounded_allocation", "apply")
     indexes = itertools.count()
-    assert send_round(next(indexes), poison)["status"] == "rejected"
     answers = [send_round(next(indexes), poison) for _ in range(30)]
-    assert {(answer["status"], answer["error"]["code"]) for answer in answers} == {("refused", "fault_rate_limited")}
+    assert {(answer["status"], answer["error"]["code"]) for answer in answers} == {("rejected", "fault")}
     assert send_round(next(indexes), poison | {"instance_id": "other"})["status"] == "rejected"
 
 
-def test_a_poison_body_is_executed_again_once_a_record_that_it_read_has_changed(create_cluster):
+def test_a_poison_body_is_executed_again_and_applies_once_its_trigger_is_removed(create_cluster):
     cluster = create_cluster("clustermapd-faults", member_count=3)
     create_pool(cluster, "trigger")
     poison = make_poison("unbounded_allocation", "apply", if_pool_exists="trigger")
-    log_index = cluster.members[0].send_command(poison).json["log_index"]
-    for index, member in enumerate(cluster.members):
-        cluster.apply_command({"type": "blocklist.add", "client": "vm", "instance_id": str(index)})
-        response = member.send_command(poison)
-        assert response.status == 429 and f"log_index {log_index};" in response.json["error"]["message"]
+    assert [member.send_command(poison).json["status"] for member in cluster.members] == ["rejected"] * 3
     delete_pool(cluster, "trigger")
     assert cluster.members[0].send_command(poison).json["status"] == "applied"
 
 
-def test_few_of_many_concurrent_worker_crashes_enter_the_log(create_cluster):
+@pytest.mark.parametrize("make_command", [make_poison, make_unique_poison])
+def test_few_of_many_concurrent_worker_crashes_enter_the_log(create_cluster, make_command):
     cluster = create_cluster("clustermapd-faults", member_count=3)
     token = create_token(cluster, "flooder", "orchestrator")
-    flood = flood_with_commands(cluster, token, 150, lambda _: make_unique_poison("worker_crash", "apply"))
+    flood = flood_with_commands(cluster, token, 150, lambda _: make_command("worker_crash", "apply"))
     with flood as answer_counts:
         wait_until(lambda: list_items(cluster.members[0], "/v1/faults"), "the first fault")
         cluster.apply_command(FENCE)

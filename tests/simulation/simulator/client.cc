@@ -41,10 +41,7 @@ size_t Client::retry_unknown_requests(Machine& machine) {
     ++unknown_count;
     pb::Command command = request.command;
     // The retry of a membership command may be refused forever, which says nothing about its first attempt.
-    if (command.kind() != pb::Command::MAP || request.is_body_blocked) {
-      command.set_kind(pb::Command::CANCEL);
-      command.clear_body();
-    }
+    if (command.kind() != pb::Command::MAP) command.set_kind(pb::Command::CANCEL);
     send_attempt(machine, request, command);
   }
   return unknown_count;
@@ -71,8 +68,6 @@ void Client::handle_answer(Request& request, const pb::SubmitAnswer& answer) {
   }
   if (answer.has_refused()) {
     scheduler_.record_event("answer_refused", "request={} {}", request_id, answer.refused().message());
-    request.is_body_blocked =
-        request.command.body().starts_with('!') && answer.refused().message().starts_with("the same command faulted");
     if (++request.refusal_count == request.attempt_count) cluster_.get_checker().record_refusal(request_id);
     return;
   }

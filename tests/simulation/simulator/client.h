@@ -15,7 +15,6 @@ class Client {
     bool is_single_epoch = false;
     int attempt_count = 0;
     int refusal_count = 0;
-    bool is_body_blocked = false;  // The leader refuses this poison for about a minute.
     std::optional<pb::CommandResult> result{};
 
     bool is_finished() const { return result || refusal_count == attempt_count; }

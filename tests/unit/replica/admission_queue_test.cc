@@ -26,14 +26,14 @@ class AdmissionQueueTest : public testing::Test {
 
   // Returns the code of the refusal, or an empty string.
   std::string push_command(const std::string& principal, uint64_t fuel_limit = kSmallFuel, bool is_priority = false,
-                           size_t body_size = 100) {
+                           size_t body_size = 100, bool is_repetition = false) {
     pb::Command command;
     command.set_principal(principal);
     command.set_fuel_limit(fuel_limit);
     command.set_is_priority(is_priority);
     command.set_body(std::string(body_size, ' '));
     Request& request = requests.emplace_back(AdmissionQueue::Ticket(command), command);
-    return queue.push_command(command, request, now).value_or(pb::CommandError()).code();
+    return queue.push_command(command, request, now, is_repetition).value_or(pb::CommandError()).code();
   }
 
   // Returns the principals of the commands that enter the log.
@@ -178,6 +178,27 @@ TEST_F(AdmissionQueueTest, ValidCommandsPayForPoisonWithDifferentBodies) {
     for (take_commands(); !log.empty(); take_commands()) resolve_command();
     if (step * 6 % 17 < 6) ASSERT_NO_FATAL_FAILURE(run_commands(1, "memory_exhausted"));
   }
+}
+
+TEST_F(AdmissionQueueTest, RepetitionsContinueAtTheRateOfTheirTokensAndDelayNoOtherCommand) {
+  int executed_count = 0;
+  for (int step = 0; step < 600; ++step, now += 100ms) {
+    push_command("s", kSmallFuel, false, 100, /*is_repetition=*/true);
+    for (take_commands(); !log.empty(); ++executed_count) resolve_command("sandbox_failure");
+    ASSERT_NO_FATAL_FAILURE(run_commands(1, ""));
+  }
+  // The burst of 64 tokens and 6 for each second, at 16 tokens for each fault.
+  EXPECT_NEAR(executed_count, (64 + 60 * 6) / 16.0, 1);
+}
+
+TEST_F(AdmissionQueueTest, FaultsOfOtherBodiesDoNotPreventARepetition) {
+  for (int step = 0; step < 600; ++step, now += 100ms) {
+    ASSERT_NO_FATAL_FAILURE(run_commands(3, ""));
+    if (step % 2 == 0) ASSERT_NO_FATAL_FAILURE(run_commands(1, "memory_exhausted"));
+  }
+  EXPECT_EQ(push_command("s", kSmallFuel, false, 100, /*is_repetition=*/true), "");
+  now += 1s;
+  EXPECT_EQ(take_commands(), "s");
 }
 
 TEST_F(AdmissionQueueTest, ChargesTheFuelThatWasUsedOrElseTheLimit) {
