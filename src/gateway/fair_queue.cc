@@ -25,7 +25,8 @@ std::optional<Batch> FairQueue::take_batch(size_t idle_worker_count, net::Clock:
   decltype(flows_)::pointer next = nullptr;
   for (auto& entry : flows_) {
     const auto& [id, flow] = entry;
-    const size_t occupied_count = id.is_read ? read_worker_count_ : flow.worker_count;
+    const size_t occupied_count =
+        (id.is_read ? read_worker_count_ : flow.worker_count) + (flow.has_faulted ? faulting_worker_count_ : 0);
     if (flow.jobs.empty() || now < flow.resume_time || idle_worker_count < (occupied_count == 0 ? 1 : 2)) continue;
     if (next == nullptr || flow.virtual_time < next->second.virtual_time) next = &entry;
   }
@@ -35,9 +36,10 @@ std::optional<Batch> FairQueue::take_batch(size_t idle_worker_count, net::Clock:
   virtual_time_ = std::max(virtual_time_, flow.virtual_time);
   ++flow.worker_count;
   if (id.is_read) ++read_worker_count_;
+  if (flow.has_faulted) ++faulting_worker_count_;
   // The cost of a read does not predict that of the next one.
   const size_t max_job_count = id.is_read ? 1 : std::max<size_t>(1, kBatchFuel / flow.fuel_per_job);
-  Batch batch{.flow_id = id};
+  Batch batch{.flow_id = id, .follows_fault = flow.has_faulted};
   for (size_t size = 0; !flow.jobs.empty() && batch.jobs.size() < max_job_count && size < kMaxBatchBytes;) {
     size += flow.jobs.front().invocation.command().body().size();
     batch.jobs.push_back(std::move(flow.jobs.front()));
@@ -65,6 +67,8 @@ void FairQueue::finish_batch(const Batch& batch, net::Clock::duration worker_tim
   }
   --flow.worker_count;
   if (batch.flow_id.is_read) --read_worker_count_;
+  if (batch.follows_fault) --faulting_worker_count_;
+  flow.has_faulted = batch.has_crashed || batch.has_trapped;
 }
 
 std::vector<Job> FairQueue::take_expired_jobs(net::Clock::time_point now) {

@@ -36,12 +36,15 @@ struct Batch {
   std::deque<Job> jobs;
   size_t initial_job_count = 0;
   uint64_t fuel_used = 0;
-  bool has_crashed = false;  // A job crashed the worker process.
+  bool has_crashed = false;    // A job crashed the worker process.
+  bool has_trapped = false;    // The module faulted on a job.
+  bool follows_fault = false;  // The flow's previous batch crashed or trapped.
 };
 
 // Decides which jobs an idle worker runs next: those of the flow that has used the least worker time. The last idle
-// worker is not given to a principal whose commands already occupy one, nor to reads if any read occupies one, so a
-// slow flow leaves a worker for the others. Does no I/O. See journal/admission-and-fairness.md.
+// worker is not given to a principal whose commands already occupy one, nor to reads if any read occupies one, nor to
+// a flow that has just faulted if any such flow occupies one, so slow flows leave a worker for the others. Does no I/O.
+// See journal/admission-and-fairness.md.
 class FairQueue {
  public:
   void push_job(Job job);
@@ -67,12 +70,14 @@ class FairQueue {
     net::Clock::duration crash_backoff{};
     net::Clock::time_point resume_time;
     size_t worker_count = 0;
+    bool has_faulted = false;  // In its latest batch.
     bool is_recently_used = false;
   };
 
   std::map<FlowId, Flow> flows_;
   net::Clock::duration virtual_time_{};  // Of the flow served last. A flow saves no credit while it is idle.
   size_t read_worker_count_ = 0;
+  size_t faulting_worker_count_ = 0;  // Of the batches with `follows_fault`.
 };
 
 }  // namespace clustermap::gateway

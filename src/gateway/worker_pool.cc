@@ -97,6 +97,7 @@ void WorkerPool::dispatch_batches() {
 void WorkerPool::handle_result(Worker& worker, const pb::InvocationResult& result) {
   is_interpreting_ = worker.client->is_interpreting();
   worker.batch->fuel_used += result.fuel_used();
+  worker.batch->has_trapped |= result.verdict() == pb::InvocationResult::FAULT;
   std::deque<Job>& jobs = worker.batch->jobs;
   if (!jobs.empty()) {  // Otherwise this answers the probe of handle_loss().
     jobs.front().on_result(jobs.front().invocation, &result, worker.state);

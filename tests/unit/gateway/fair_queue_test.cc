@@ -71,6 +71,21 @@ TEST_F(FairQueueTest, ReservesTheLastWorkerForAnotherPrincipal) {
   EXPECT_EQ(queue.take_batch(1).value().flow_id.principal, "other");
 }
 
+TEST_F(FairQueueTest, PoisonOfManyPrincipalsLeavesAWorkerForTheOthers) {
+  for (const char* principal : {"a", "b", "c", "d"}) push_jobs(principal, 10);
+  for (int index = 0; index < 4; ++index) {
+    Batch batch = queue.take_batch(3).value();
+    batch.has_trapped = true;
+    batch.fuel_used = 100'000'000;
+    queue.finish_batch(batch, 500ms);
+  }
+  ASSERT_TRUE(queue.take_batch(3));
+  ASSERT_TRUE(queue.take_batch(2));
+  ASSERT_FALSE(queue.take_batch(1));
+  push_jobs("valid", 1);
+  EXPECT_EQ(queue.take_batch(1).value().flow_id.principal, "valid");
+}
+
 TEST_F(FairQueueTest, ReadsOfManyPrincipalsLeaveAWorkerForCommands) {
   for (const char* principal : {"a", "b", "c"}) push_jobs(principal, 1, pb::Invocation::QUERY);
   EXPECT_TRUE(queue.take_batch(3));
