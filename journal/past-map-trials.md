@@ -30,4 +30,5 @@ The agent's earlier epochs do not count, because it computes no placement: a bug
 again and again. In a later epoch such a bug still ends the process once, as a lookup in the newest map would.
 
 The event loop does not wait for the child. The limit of 10 s is CPU time for each epoch, so neither a long page nor a
-starved host becomes `index_failed`. If `fork()` fails, the step runs unguarded, because the daemon could otherwise never peer.
+starved host becomes `index_failed`. A failed `fork()` skipped the
+trial until [past-map-ran-without-a-trial.md](past-map-ran-without-a-trial.md).

@@ -1,6 +1,7 @@
 #include "client/crash_guard.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
@@ -9,6 +10,7 @@
 
 #include <array>
 #include <csignal>
+#include <system_error>
 #include <tuple>
 
 namespace clustermap::client {
@@ -47,6 +49,13 @@ void restore_default_signals() {
   _exit(0);
 }
 
+// For a call that has just set errno.
+Error make_start_error(const char* function_name) {
+  const std::string reason = std::generic_category().message(errno);
+  return {ErrorCode::kUnavailable,
+          fmt::format("it must be tried in a child process, but {} failed: {}", function_name, reason)};
+}
+
 }  // namespace
 
 CrashGuard::~CrashGuard() {
@@ -66,20 +75,20 @@ void CrashGuard::start_next_trial() {
   const Trial trial = std::move(waiting_trials_.front());
   waiting_trials_.pop_front();
   const net::Clock::time_point start_time = net::Clock::now();
-  const bool is_started = try_start_child(trial);
+  const Status status = start_child(trial);
   // fork() copies the application's page tables, so concurrent requests get half of the event loop's time for it.
   const net::Clock::time_point now = net::Clock::now();
   if (!waiting_trials_.empty()) start_timer_.start_at(now + (now - start_time), [this] { start_next_trial(); });
-  if (!is_started) trial.on_result({});
+  if (!status) trial.on_result(status);
 }
 
-bool CrashGuard::try_start_child(const Trial& trial) {
+Status CrashGuard::start_child(const Trial& trial) {
   std::array<int, 2> descriptors{};
-  if (pipe2(descriptors.data(), O_CLOEXEC | O_NONBLOCK) != 0) return false;
+  if (pipe2(descriptors.data(), O_CLOEXEC | O_NONBLOCK) != 0) return make_start_error("pipe2");
   UniqueDescriptor read_end(descriptors[0]);
   const UniqueDescriptor write_end(descriptors[1]);
   const pid_t process_id = fork();
-  if (process_id < 0) return false;
+  if (process_id < 0) return make_start_error("fork");
   if (process_id == 0) run_child(trial, write_end.get());
   const auto child = children_.insert(children_.end(), {process_id, std::move(read_end), trial.on_result});
   // epoll reports a hang-up without being asked to.
@@ -89,7 +98,7 @@ bool CrashGuard::try_start_child(const Trial& trial) {
     children_.erase(child);
     on_result(status);
   });
-  return true;
+  return {};
 }
 
 // Success is read from the pipe, because the application may reap the child or ignore SIGCHLD.

@@ -18,8 +18,8 @@ class CrashGuard {
     // and use no descriptor.
     std::function<bool()> run_step;
     net::Clock::time_point deadline;
-    // Takes `index_failed` if a step crashed or looped, and `unavailable` if its process was killed or has passed
-    // `deadline`. It is never called from add_trial().
+    // Takes `index_failed` if a step crashed or looped, and `unavailable` if its process could not start, was killed
+    // or has passed `deadline`. It is never called from add_trial().
     std::function<void(const Status&)> on_result;
   };
 
@@ -27,7 +27,6 @@ class CrashGuard {
   CrashGuard(const CrashGuard&) = delete;
   ~CrashGuard();
 
-  // If the process may not fork, the trial succeeds without running: a daemon could otherwise never peer.
   void add_trial(Trial trial);
 
  private:
@@ -38,7 +37,7 @@ class CrashGuard {
   };
 
   void start_next_trial();
-  bool try_start_child(const Trial& trial);
+  Status start_child(const Trial& trial);
   Status reap_child(const Child& child);
 
   net::Poller& poller_;

@@ -1,5 +1,7 @@
 """A record that the members' canaries pass, and that an agent or a library of another release fails on."""
 
+import itertools
+import resource
 import signal
 import subprocess
 import time
@@ -36,6 +38,10 @@ def start_direct_reader(host, program=READER, **options):
 
 def fetch_result(reader, method, **arguments):
     return wait_until(lambda: reader.call_method(method, **arguments), f"the result of {method}")
+
+
+def count_page_faults_of_children(reader):
+    return int(Path(f"/proc/{reader.process.pid}/stat").read_text().split()[10])
 
 
 def expect_crash(start_reader):
@@ -196,6 +202,25 @@ def test_a_past_map_never_ends_or_blocks_a_library(cluster, kind):
         assert not has_child()
 
 
+def test_a_past_map_fails_while_no_child_can_be_started(cluster):
+    good_epoch = create_pool(cluster, "no-child")
+    bad_epoch = create_pool(cluster, "inject.index.abort")
+    delete_pool(cluster, "inject.index.abort")
+    with Host(cluster, "no-child") as host:
+        host.grant_client("vm")
+        reader = start_direct_reader(host, client_name="vm")
+        reader.wait_for_status(is_stale=False)
+        process_id = reader.process.pid
+        open_descriptors = {int(path.name) for path in Path(f"/proc/{process_id}/fd").iterdir()}
+        first_unused = next(number for number in itertools.count() if number not in open_descriptors)
+        limits = resource.prlimit(process_id, resource.RLIMIT_NOFILE)
+        resource.prlimit(process_id, resource.RLIMIT_NOFILE, (first_unused, limits[1]))
+        with pytest.raises(AssertionError, match="unavailable.*pipe2 failed: Too many open files"):
+            fetch_result(reader, "fetch_past_map", epoch=bad_epoch)
+        resource.prlimit(process_id, resource.RLIMIT_NOFILE, limits)
+        assert fetch_result(reader, "fetch_past_map", epoch=good_epoch) == good_epoch
+
+
 def test_an_epoch_that_an_agent_with_other_code_has_indexed_is_still_tried(cluster):
     with Host(cluster, "other-code") as host:
         reader = host.attach_client("vm", program=READER)
@@ -214,10 +239,18 @@ def test_only_earlier_epochs_fork(cluster, host, uses_agent):
     epochs = [host.grant_client(f"later-{uses_agent}-{index}") for index in range(3)]
     reader.wait_for_epoch(epochs[2])
 
-    def count_page_faults_of_children():
-        return int(Path(f"/proc/{reader.process.pid}/stat").read_text().split()[10])
-
     assert fetch_result(reader, "fetch_past_map", epoch=epochs[1]) == epochs[1]
-    assert count_page_faults_of_children() == 0
+    assert count_page_faults_of_children(reader) == 0
     assert fetch_result(reader, "fetch_past_map", epoch=earlier_epoch) == earlier_epoch
-    assert count_page_faults_of_children() > 0
+    assert count_page_faults_of_children(reader) > 0
+
+
+@pytest.mark.xfail(strict=True, reason="it runs in the application, so a crash in placement would end that")
+def test_the_placement_in_a_later_epoch_is_tried_in_a_child(cluster, host):
+    reader = start_direct_reader(host, client_name="vm")
+    reader.wait_for_status(is_stale=False)
+    epoch = create_pool(cluster, "later")
+    reader.wait_for_epoch(epoch)
+    pg_range = {"pool_id": get_pool_id(cluster, "later"), "first_epoch": epoch, "last_epoch": epoch}
+    assert fetch_result(reader, "fetch_past_intervals", **pg_range) == [epoch]
+    assert count_page_faults_of_children(reader) > 0
