@@ -21,6 +21,7 @@
 #include "restore.h"
 #include "sandbox/fault_bundle.h"
 #include "sandbox/worker.h"
+#include "write_check.h"
 
 namespace clustermap::server {
 namespace {
@@ -206,7 +207,8 @@ class CommandLine {
     worker->add_option("--module-directory", directory_)->required();
     worker->callback([this] {
       run_child("worker", 0, [this] {
-        return sandbox::run_worker(net::ChildProcess::kInheritedDescriptor, directory_, sandbox::get_embedded_module());
+        return sandbox::run_worker(net::ChildProcess::kInheritedDescriptor, directory_, sandbox::get_embedded_module(),
+                                   check_writes);
       });
     });
   }

@@ -394,7 +394,8 @@ bool try_process_record(NativeStep step, std::string_view key, std::string_view 
 
 bool try_process_writes(NativeStep step, const Writes& writes, const std::function<void()>& process,
                         const std::function<void(const Writes&)>& process_alone) {
-  if (quarantine == nullptr || writes.empty()) return process(), true;
+  if (quarantine == nullptr || writes.empty())
+    return inject_and_process({.step = step, .writes = &writes}, process), true;
   return try_run_writes(step, writes, process_alone != nullptr, [&](const Input& input) {
     run_step(input, [&] { input.writes == &writes ? process() : process_alone(*input.writes); });
     return true;
@@ -409,8 +410,11 @@ void run_index_step(const std::function<void()>& process, milliseconds cpu_limit
 }
 
 std::optional<std::string> try_serialize_epoch(const pb::EpochDelta& delta) {
-  if (quarantine == nullptr || delta.writes().empty()) return delta.SerializeAsString();
   std::string output;
+  if (quarantine == nullptr || delta.writes().empty()) {
+    try_process_writes(NativeStep::kEpoch, delta.writes(), [&] { output = delta.SerializeAsString(); });
+    return output;
+  }
   bool has_failed = false;
   const auto serialize = [&](const Input& input) {
     has_failed = input.writes == &delta.writes() ? !try_serialize_message(input, delta, output)

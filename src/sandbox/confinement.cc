@@ -36,7 +36,9 @@ constexpr int kExecutorCalls[] = {SCMP_SYS(read),
                                   SCMP_SYS(restart_syscall),
                                   SCMP_SYS(recvmsg),
                                   SCMP_SYS(ppoll),
-                                  SCMP_SYS(lseek)};
+                                  SCMP_SYS(lseek),
+                                  SCMP_SYS(getrandom),
+                                  SCMP_SYS(setitimer)};
 constexpr int kAdditionalZygoteCalls[] = {SCMP_SYS(clone),       SCMP_SYS(set_robust_list), SCMP_SYS(kill),
                                           SCMP_SYS(wait4),       SCMP_SYS(prctl),           SCMP_SYS(getppid),
                                           SCMP_SYS(close_range), SCMP_SYS(seccomp)};

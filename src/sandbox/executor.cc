@@ -1,5 +1,6 @@
 #include "sandbox/executor.h"
 
+#include <sys/time.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -20,6 +21,10 @@ namespace {
 // While requests are waiting, results leave in one write per interval.
 constexpr auto kFlushInterval = std::chrono::milliseconds(1);
 constexpr size_t kSignalStackBytes = 256 << 10;
+// The CPU time after which a WriteCheck counts as an endless loop. Each term is over 20 times what the check needs.
+constexpr std::chrono::microseconds kMinCheckCpuLimit = std::chrono::milliseconds(500);
+constexpr std::chrono::microseconds kCheckCpuLimitPerWrite{500};
+constexpr std::chrono::microseconds kCheckCpuLimitPerByte{1};
 
 // The events that are not written yet. It is global because the handler of fatal signals completes it.
 struct {
@@ -54,7 +59,7 @@ void install_fatal_signal_handler() {
   struct sigaction action = {};
   action.sa_sigaction = report_fatal_signal;
   action.sa_flags = SA_SIGINFO | SA_ONSTACK;
-  for (const int signal_number : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP}) {
+  for (const int signal_number : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGVTALRM}) {
     check_system_call(sigaction(signal_number, &action, nullptr), "sigaction");
   }
 }
@@ -64,11 +69,38 @@ void flush_output() {
   output.frames.clear();
 }
 
+// A repair must be able to write anything, and a migration that has begun must end.
+bool needs_write_check(const pb::Invocation& invocation) {
+  const pb::Command::Kind kind = invocation.command().kind();
+  return invocation.operation() == pb::Invocation::APPLY &&
+         (kind == pb::Command::MAP || kind == pb::Command::ADD_MEMBER || kind == pb::Command::UPDATE_MEMBER);
+}
+
+// Raises SIGVTALRM after `limit` of CPU time in user mode, or never if it is 0.
+void set_cpu_limit(std::chrono::microseconds limit) {
+  const itimerval timer{
+      .it_value = {.tv_sec = limit.count() / std::micro::den, .tv_usec = limit.count() % std::micro::den}};
+  check_system_call(setitimer(ITIMER_VIRTUAL, &timer, nullptr), "setitimer");
+}
+
+void run_write_check(WriteCheck check_writes, const Writes& writes) {
+  std::chrono::microseconds limit = kMinCheckCpuLimit;
+  for (const pb::Write& write : writes) {
+    limit += kCheckCpuLimitPerWrite + kCheckCpuLimitPerByte * static_cast<int64_t>(write.value().size());
+  }
+  set_cpu_limit(limit);
+  check_writes(writes);
+  set_cpu_limit({});
+}
+
 // An exception is a fault of the host, unless the machine lacks a resource.
-pb::InvocationResult run_invocation(Invoker& invoker, SpeculativeRecords& records,
-                                    const pb::Invocation& invocation) try {
+pb::InvocationResult run_invocation(Invoker& invoker, SpeculativeRecords& records, const pb::Invocation& invocation,
+                                    WriteCheck check_writes) try {
   output.is_invoking = true;
   pb::InvocationResult result = invoker.run_invocation(records, invocation);
+  if (check_writes != nullptr && !result.writes().empty() && needs_write_check(invocation)) {
+    run_write_check(check_writes, result.writes());
+  }
   output.is_invoking = false;
   return result;
 } catch (const std::bad_alloc&) {
@@ -81,7 +113,7 @@ pb::InvocationResult run_invocation(Invoker& invoker, SpeculativeRecords& record
 
 }  // namespace
 
-void run_executor(int descriptor, Invoker& invoker) {
+void run_executor(int descriptor, Invoker& invoker, WriteCheck check_writes) {
   output.descriptor = descriptor;
   close_range(STDERR_FILENO + 1, descriptor - 1, 0);
   close_range(descriptor + 1, ~0U, 0);
@@ -100,7 +132,7 @@ void run_executor(int descriptor, Invoker& invoker) {
     const pb::WorkerRequest& request = reader.read_request();
     if (request.has_invocation()) {
       if (output.frames.empty()) flush_deadline = std::chrono::steady_clock::now() + kFlushInterval;
-      *event.mutable_result() = run_invocation(invoker, records, request.invocation());
+      *event.mutable_result() = run_invocation(invoker, records, request.invocation(), check_writes);
       if (request.invocation().operation() == pb::Invocation::APPLY) encode_outcome(*event.mutable_result());
       event.set_is_interpreting(invoker.is_interpreting());
       append_frame(output.frames, event);

@@ -58,7 +58,7 @@ def fetch_result(reader, method, **arguments):
 
 @pytest.mark.parametrize("kind", ["abort", "throw", "infinite_loop"])
 def test_subscribers_keep_the_last_good_epoch_until_one_command_repairs_the_map(cluster, host, kind):
-    poison = f"inject.index.{kind}"
+    poison = f"unchecked.index.{kind}"
     attached = host.attach_client("vm", program=READER, queues_updates=True)
     host.boot_daemon(0)
     readers = [attached, start_direct_reader(host, queues_updates=True)]
@@ -88,7 +88,7 @@ def test_subscribers_keep_the_last_good_epoch_until_one_command_repairs_the_map(
 
 
 def test_no_relay_replays_a_held_epoch_even_if_its_member_has_missed_the_hold(cluster):
-    poison = "inject.index.abort"
+    poison = "unchecked.index.abort"
     credentials = grant_client(cluster, "vm")
     good_epoch, good_hash = cluster.wait_for_convergence()
 
@@ -129,13 +129,13 @@ def test_past_maps_and_intervals_across_a_hold(cluster, host):
     attached = host.attach_client("vm", program=READER)
     create_daemon(cluster, 0)
     first_epoch = create_pool(cluster, "data")
-    bad_epoch = create_pool(cluster, "inject.index.abort")
+    bad_epoch = create_pool(cluster, "unchecked.index.abort")
     wait_for_hold(cluster, "p/pool/")
     in_epoch = cluster.apply_command({"type": "daemon.mark_in", "id": 0, "force": True})["epoch"]
     out_epoch = cluster.apply_command({"type": "daemon.mark_out", "id": 0, "force": True})["epoch"]
-    repair_epoch = delete_pool(cluster, "inject.index.abort")
+    repair_epoch = delete_pool(cluster, "unchecked.index.abort")
 
-    create_daemon(cluster, 1, device_class="inject.index.abort")
+    create_daemon(cluster, 1, device_class="unchecked.index.abort")
     wait_for_hold(cluster, "t/daemon/")
     daemon_epoch = cluster.wait_for_convergence()[0]
     last_epoch = cluster.apply_command({"type": "daemon.remove", "id": 1, "force": True})["epoch"]
@@ -169,7 +169,7 @@ def test_a_paused_or_killed_canary_and_a_bug_in_one_delta_hold_nothing(cluster, 
         reader.wait_until_attached().wait_for_epoch(epoch)
 
     # The indexes of a whole map do not read this record.
-    reader.wait_for_epoch(host.grant_client("inject.index.abort"))
+    reader.wait_for_epoch(host.grant_client("unchecked.index.abort"))
     assert host.agent.process.poll() is None
     assert not any("feed_held" in member.log_file.read_text() for member in cluster.members)
 
@@ -178,16 +178,16 @@ def test_a_new_subscriber_gets_the_last_good_epoch_after_all_members_restart_in_
     host.agent.stop()
     good_epoch = host.grant_client("vm")
     # The epoch before the write of the remaining pool has the deleted one, so the search must continue.
-    create_pool(cluster, "inject.index.abort")
-    create_pool(cluster, "other.inject.index.abort")
+    create_pool(cluster, "unchecked.index.abort")
+    create_pool(cluster, "other.unchecked.index.abort")
     for index in range(300):
         add_fence(cluster, f"during{index}")
-    delete_pool(cluster, "inject.index.abort")
+    delete_pool(cluster, "unchecked.index.abort")
     restart_cluster(cluster)
 
     reader = host.start_reader(client_name="vm", program=READER, socket_path=host.agent.directory / "absent")
     reader.wait_for_epoch(good_epoch)
     assert reader.get_epoch() == good_epoch and reader.call_method("get_status")["is_stale"]
     wait_for_hold(cluster, "p/pool/")
-    reader.wait_for_epoch(delete_pool(cluster, "other.inject.index.abort"))
+    reader.wait_for_epoch(delete_pool(cluster, "other.unchecked.index.abort"))
     reader.wait_for_status(is_stale=False)

@@ -69,7 +69,7 @@ def get_restart_count(member, role):
     ("step", "kind"), [*(("epoch", kind) for kind in (*KINDS, "stray_write")), ("delta", "null_dereference")]
 )
 def test_epoch_that_cannot_be_encoded_reaches_subscribers_as_a_snapshot(cluster, step, kind):
-    poison = f"inject.{step}.{kind}"
+    poison = f"unchecked.{step}.{kind}"
     with Subscriber(cluster.client_config_file, grant_client(cluster, "vm")) as subscriber:
         check_subscriber(cluster, subscriber)
         epoch = add_poison(cluster, poison)
@@ -89,7 +89,7 @@ def test_epoch_that_cannot_be_encoded_reaches_subscribers_as_a_snapshot(cluster,
 
 @pytest.mark.parametrize("kind", KINDS)
 def test_failure_in_the_encoding_of_an_epoch_ends_no_replica(cluster, kind):
-    poison = f"inject.epoch.{kind}"
+    poison = f"unchecked.epoch.{kind}"
     with expect_stable_cluster(cluster):
         cluster.apply_command(make_fence(poison))
         cluster.apply_command(make_fence("later"))
@@ -98,12 +98,12 @@ def test_failure_in_the_encoding_of_an_epoch_ends_no_replica(cluster, kind):
 
 def test_stray_write_in_the_encoding_of_an_epoch_restarts_the_replica(create_cluster):
     cluster = create_cluster("clustermapd-faults", member_count=1)
-    cluster.apply_command(make_fence("inject.epoch.stray_write"))
+    cluster.apply_command(make_fence("unchecked.epoch.stray_write"))
     wait_until(lambda: get_restart_count(cluster.members[0], "replica") == 2, "two restarts")
 
 
 def test_snapshots_pause_until_the_record_is_removed_and_deltas_continue(cluster, tmp_path):
-    poison = "inject.snapshot.null_dereference"
+    poison = "unchecked.snapshot.null_dereference"
     credentials = grant_client(cluster, "vm")
     relay = cluster.add_relay("edge")
     member = cluster.members[0]
@@ -142,7 +142,7 @@ def test_health_says_that_a_record_blocks_the_feed_and_one_command_repairs_it(cr
     """Several relay processes fail on the same chunk at once."""
     cluster = create_cluster("clustermapd-faults", member_count=1, settings={"relay": {"process_count": 4}})
     member = cluster.members[0]
-    poison = "inject.epoch.abort.inject.snapshot.abort"
+    poison = "unchecked.epoch.abort.unchecked.snapshot.abort"
     credentials = grant_client(cluster, "vm")
     with contextlib.ExitStack() as stack:
         subscribers = [stack.enter_context(Subscriber(cluster.client_config_file, credentials)) for _ in range(12)]
@@ -162,7 +162,7 @@ def test_health_says_that_a_record_blocks_the_feed_and_one_command_repairs_it(cr
 
 
 def test_member_with_an_empty_disk_recovers_once_the_record_is_removed(cluster):
-    poison = "inject.snapshot.abort"
+    poison = "unchecked.snapshot.abort"
     add_poison(cluster, poison)
     erased = cluster.members[0]
     erased.kill()
@@ -174,7 +174,7 @@ def test_member_with_an_empty_disk_recovers_once_the_record_is_removed(cluster):
 
 
 def test_response_shows_a_record_that_cannot_be_formatted_as_undecodable(cluster):
-    poison = "inject.response.abort"
+    poison = "unchecked.response.abort"
     epoch = add_poison(cluster, poison)
     with_changes = f"/v1/epochs/{epoch}?consistency=linearizable"
     ballot = cluster.wait_for_leader().get_status()["ballot"]
@@ -187,22 +187,22 @@ def test_response_shows_a_record_that_cannot_be_formatted_as_undecodable(cluster
 
 
 def test_controller_skips_the_record_and_serves_the_others(cluster):
-    create_daemon(cluster, 9, host="inject.timer.null_dereference")
+    create_daemon(cluster, 9, host="unchecked.timer.null_dereference")
     wait_for_quarantine(cluster.members, "timer", "t/daemon/")
     leader = cluster.wait_for_leader()
-    cluster.apply_command(make_fence("inject.timer.throw", ttl_seconds=1))
-    wait_for_quarantine([leader], "timer", 'inject.timer.throw", so a fence there does not expire')
+    cluster.apply_command(make_fence("unchecked.timer.throw", ttl_seconds=1))
+    wait_for_quarantine([leader], "timer", 'unchecked.timer.throw", so a fence there does not expire')
     cluster.apply_command(make_fence("other", ttl_seconds=1))
     wait_until(lambda: len(list_items(leader, "/v1/blocklist")) == 1, "the expiry of the other fence")
     boot_and_fail_daemon(cluster, leader.subscriber_port, 0)
     assert get_restart_count(leader, "controller") == 4
-    cluster.apply_command(make_fence("inject.timer.throw", "blocklist.remove"))
+    cluster.apply_command(make_fence("unchecked.timer.throw", "blocklist.remove"))
     remove_poison(cluster, {"type": "daemon.remove", "id": 9})
 
 
 def test_a_thousand_such_records_cost_a_bounded_number_of_restarts(cluster):
     leader = cluster.wait_for_leader()
-    cluster.apply_command(make_batch(f"inject.timer.throw.{index}" for index in range(1000)))
+    cluster.apply_command(make_batch(f"unchecked.timer.throw.{index}" for index in range(1000)))
     wait_until(lambda: get_restart_count(leader, "controller") == 7, "the suspension of the blocklist scan")
     wait_until(lambda: "all records under" in str(leader.get_status()["health"]), "its warning")
     boot_and_fail_daemon(cluster, leader.subscriber_port, 0)
@@ -210,7 +210,7 @@ def test_a_thousand_such_records_cost_a_bounded_number_of_restarts(cluster):
 
 
 def test_production_build_has_no_injection_and_another_executable_starts_without_quarantine(cluster):
-    poison = "inject.epoch.abort"
+    poison = "unchecked.epoch.abort"
     add_poison(cluster, poison)
     wait_for_quarantine(cluster.members, "epoch", poison)
     cluster.kill_nodes()

@@ -212,7 +212,7 @@ def test_fault_is_reproduced_and_its_sender_is_revoked(site):
 
 def test_record_that_holds_the_feed_is_repaired(site):
     site.install_cluster("clustermapd-faults")
-    name = "inject.index.abort"
+    name = "unchecked.index.abort"
     site.run_clustermapctl(f"pool create {name} --pg-count 8 --size 3")
     wait_until(lambda: "feed_held" in site.run_script("clustermapctl status || true"), "the hold")
     assert "p/pool/" in site.run_runbook("repair-record", repair=f"(pool delete {name} --confirm {name} --yes)")

@@ -1,4 +1,5 @@
 // Only the test builds link this file. A record whose key or value contains "inject.STEP.KIND" triggers a bug.
+// With "unchecked.STEP.KIND", the workers' check of the writes misses that bug, so the record is committed.
 #include <cstdlib>
 #include <stdexcept>
 
@@ -13,13 +14,16 @@ namespace {
   return buffer[0] == 0 ? recurse_without_limit(buffer) + buffer[1] : 0;
 }
 
+bool is_worker = false;
+
 void run_requested_bug(NativeStep step, std::string_view key, std::string_view value) {
   const auto contains_text = [&](std::string_view text) {
     return key.find(text) != std::string_view::npos || value.find(text) != std::string_view::npos;
   };
-  if (!contains_text("inject.")) return;
+  if (!contains_text("inject.") && !contains_text("unchecked.")) return;
   const auto is_requested = [&](const char* kind) {
-    return contains_text("inject." + std::string(get_name(step)) + "." + kind);
+    const std::string bug = std::string(get_name(step)) + "." + kind;
+    return contains_text("inject." + bug) || (!is_worker && contains_text("unchecked." + bug));
   };
   volatile char zero = 0;
   char* volatile null_pointer = nullptr;
@@ -36,7 +40,11 @@ void run_requested_bug(NativeStep step, std::string_view key, std::string_view v
   }
 }
 
-[[gnu::constructor]] void install_hook() { inject_native_bug = run_requested_bug; }
+// glibc passes a constructor the arguments of main().
+[[gnu::constructor]] void install_hook(int argument_count, char** arguments) {
+  is_worker = argument_count > 1 && std::string_view(arguments[1]) == "worker";
+  inject_native_bug = run_requested_bug;
+}
 
 }  // namespace
 }  // namespace clustermap

@@ -15,7 +15,7 @@ def hold_feed(injector):
     """After each repair the relays restart again, and load a history with the held epochs."""
     for inject_fault in (kill_leader, restart_all, restart_relays):
         injector.wait_for_hosts()
-        fence = {"client": "poison", "instance_id": f"inject.index.abort.{inject_fault.__name__}"}
+        fence = {"client": "poison", "instance_id": f"unchecked.index.abort.{inject_fault.__name__}"}
         first_epoch = injector.context.apply_command({"type": "blocklist.add"} | fence)["epoch"]
         inject_fault(injector)
         injector.start_processes()

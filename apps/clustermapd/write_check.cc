@@ -1,0 +1,126 @@
+#include "write_check.h"
+
+#include <algorithm>
+#include <limits>
+#include <tuple>
+
+#include "client/map_state.h"
+#include "controller/blocklist_expiry.h"
+#include "controller/guarded_records.h"
+#include "controller/liveness_tracker.h"
+#include "feed/publisher/epoch_history.h"
+#include "gateway/record_namer.h"
+#include "map/keys.h"
+#include "map/record_codec.h"
+#include "map/record_json.h"
+#include "protocol/quarantine.h"
+
+namespace clustermap::server {
+namespace {
+
+constexpr uint32_t kPlacedPgCount = 8;  // Of each pool.
+constexpr uint32_t kPlaceholderPoolSize = 3;
+constexpr uint64_t kPlaceholderWeight = 1'000'000;
+
+bool has_key_with_prefix(const RecordSet& records, std::string_view prefix) {
+  return records.seek_key(prefix).value_or("").starts_with(prefix);
+}
+
+// Daemons are indexed and placed only for a pool, and a pool is placed only on daemons.
+void add_placeholders(RecordSet& records, Writes& writes) {
+  const auto put_record = [&](const std::string& key, const std::string& value) {
+    records.put_record(key, value);
+    add_write(writes, key, value);
+  };
+  const bool has_daemon = has_key_with_prefix(records, map::kDaemonPrefix);
+  const bool has_pool = has_key_with_prefix(records, map::kPoolPrefix);
+  if (has_daemon && !has_pool) {
+    fb::PoolT pool;
+    pool.id = 1;
+    pool.name = "placeholder";
+    pool.pg_count = kPlacedPgCount;
+    pool.size = pool.min_size = kPlaceholderPoolSize;
+    put_record(map::make_pool_key(pool.id), map::encode_record(pool));
+  } else if (has_pool && !has_daemon) {
+    const auto* pool = map::find_decoded<fb::Pool>(records, *records.seek_key(map::kPoolPrefix));
+    if (pool == nullptr) return;
+    fb::DaemonT daemon;
+    daemon.device_class = map::to_view(pool->device_class());
+    daemon.weight = kPlaceholderWeight;
+    daemon.up = daemon.is_in = true;
+    for (const uint32_t daemon_count = pool->size(); daemon.id < daemon_count; ++daemon.id) {
+      daemon.host = daemon.rack = std::to_string(daemon.id);
+      put_record(map::make_daemon_key(daemon.id), map::encode_record(daemon));
+    }
+  }
+}
+
+void check_encoders(const EpochState& state, const pb::EpochDelta& delta) {
+  std::ignore = try_serialize_epoch(delta);
+  feed::EpochHistory(/*max_bytes=*/0).append_delta(delta, std::nullopt);
+  for (SnapshotEncoder encoder(state, kAllSections); !encoder.is_done();) encoder.encode_next_chunk();
+}
+
+void check_responses(const RecordSet& records, const Writes& writes) {
+  gateway::RecordNamer namer(records);
+  for (const pb::Write& write : writes) {
+    // Unlike that of `write`, this value is aligned.
+    const std::optional<std::string_view> value = records.find_record(write.key());
+    try_process_record(NativeStep::kResponse, write.key(), write.value(), [&] {
+      map::JsonWriter writer;
+      map::write_change(writer, records, write.key(), value);
+      namer.observe_write(write);
+      std::ignore = namer.format_name(write.key());
+    });
+  }
+}
+
+void check_timers(const RecordSet& records) {
+  const controller::GuardedRecords guarded_records(records);
+  controller::BlocklistExpiry().list_expiries(guarded_records, std::numeric_limits<int64_t>::max());
+  if (!has_key_with_prefix(records, map::kDaemonPrefix)) return;
+  controller::LivenessTracker(guarded_records, {}).scan_daemons({});
+}
+
+// A ClientError is an answer to the application, and no failure.
+void check_placements(const ClusterMap& cluster_map) try {
+  std::ignore = cluster_map.list_daemons();
+  for (const PoolInfo& pool : cluster_map.list_pools()) {
+    const uint32_t count = std::min(pool.pg_count, kPlacedPgCount);
+    for (uint32_t index = 0; index < count; ++index) {
+      std::ignore = cluster_map.get_pg_mapping(pool.id, (pool.pg_count - 1) - index * (pool.pg_count / count));
+    }
+  }
+} catch (const ClientError&) {
+  return;
+}
+
+// The records are indexed both as a delta and as a snapshot.
+void check_subscriber(const RecordSet& records, const pb::EpochDelta& delta) {
+  const EpochState state{.epoch = delta.epoch(), .sections = kPublishedSections, .records = records};
+  static const ClusterMap empty_map =
+      client::advance_map({}, std::make_shared<feed::VerifiedEpoch>(EpochState{.sections = kPublishedSections}));
+  client::advance_map(empty_map, std::make_shared<feed::VerifiedEpoch>(state, Delta(delta)));
+  check_placements(client::advance_map({}, std::make_shared<feed::VerifiedEpoch>(state)));
+}
+
+}  // namespace
+
+void check_writes(const Writes& writes) {
+  EpochState state{.epoch = 1, .sections = kAllSections};
+  pb::EpochDelta delta;
+  delta.set_epoch(state.epoch);
+  for (const pb::Write& write : writes) {
+    if (!write.has_value()) continue;
+    state.records.put_record(write.key(), write.value());
+    if (contains_key(kPublishedSections, write.key())) *delta.add_writes() = write;
+  }
+  check_encoders(state, delta);
+  if (delta.writes().empty()) return;
+  check_responses(state.records, delta.writes());
+  check_timers(state.records);
+  add_placeholders(state.records, *delta.mutable_writes());
+  check_subscriber(state.records, delta);
+}
+
+}  // namespace clustermap::server

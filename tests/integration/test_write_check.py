@@ -1,0 +1,91 @@
+"""A command whose writes make native code fail is rejected, and no process but the workers notices it."""
+
+import subprocess
+
+import pytest
+
+from clustermap.subscriber import Subscriber
+from harness import BINARY_DIRECTORY
+from harness.load import list_items
+from harness.pools import create_pool
+from harness.stability import expect_stable_cluster
+from harness.subscribers import grant_client
+from harness.upgrades import get_warning_codes
+
+STEPS = ("epoch", "delta", "snapshot", "index", "response", "timer")
+KINDS = ("throw", "abort", "null_dereference", "deep_recursion", "infinite_loop")
+
+
+@pytest.fixture(scope="module")
+def cluster(open_cluster):
+    with open_cluster("clustermapd-faults", member_count=3, settings={"gateway": {"fault_burst": 10**9}}) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def credentials(cluster):
+    return grant_client(cluster, "vm")
+
+
+def make_fence(instance_id):
+    return {"type": "blocklist.add", "client": "other", "instance_id": instance_id}
+
+
+def make_batch(instance_id):
+    return {"type": "batch", "commands": [make_fence("first"), make_fence(instance_id), make_fence("last")]}
+
+
+def expect_rejection(cluster, credentials, command):
+    with expect_stable_cluster(cluster):
+        answer = cluster.members[0].send_command(command).json
+        assert (answer["status"], answer.get("error", {}).get("fault")) == ("rejected", "sandbox_failure")
+        epoch = cluster.apply_command(make_fence(str(answer["log_index"])))["epoch"]
+        with Subscriber(cluster.client_config_file, credentials) as subscriber:
+            subscriber.wait_for_epoch(epoch)
+            assert not any(b"inject." in key + value for key, value in subscriber.state.records.items())
+        for member in cluster.members:
+            assert not {"feed_held", "record_quarantined"} & set(get_warning_codes(member))
+    return answer
+
+
+@pytest.mark.parametrize("step", STEPS)
+def test_a_stray_write_in_any_step_rejects_the_whole_command(cluster, credentials, step):
+    expect_rejection(cluster, credentials, make_batch(f"inject.{step}.stray_write"))
+    assert not {"first", "last"} & {item["instance_id"] for item in list_items(cluster.members[0], "/v1/blocklist")}
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_record_that_subscribers_fail_on_holds_no_feed(cluster, credentials, kind):
+    expect_rejection(cluster, credentials, make_fence(f"inject.index.{kind}"))
+
+
+@pytest.mark.parametrize("step", ["index", "timer"])
+def test_a_daemon_is_checked(cluster, credentials, step):
+    command = {"type": "daemon.create", "id": 1, "host": f"inject.{step}.abort", "rack": "rack", "weight": 1}
+    expect_rejection(cluster, credentials, command)
+
+
+def test_the_fault_can_be_replayed(cluster, credentials, tmp_path):
+    answer = expect_rejection(cluster, credentials, make_batch("inject.index.abort"))
+    bundle = tmp_path / "bundle"
+    bundle.write_bytes(cluster.members[0].get(f"/v1/faults/{answer['log_index']}/bundle").body)
+    subprocess.run([BINARY_DIRECTORY / "clustermapd-faults", "fault", "replay", bundle], check=True)
+
+
+def test_a_bad_record_that_is_already_committed_blocks_neither_other_commands_nor_its_deletion(create_cluster):
+    cluster = create_cluster("clustermapd", member_count=1)
+    fence = {"client": "vm", "instance_id": "inject.index.abort"}
+    cluster.apply_command({"type": "blocklist.add"} | fence)
+    cluster.kill_nodes()
+    cluster.members[0].start("clustermapd-faults")
+    cluster.wait_for_leader()
+    create_pool(cluster, "data")
+    cluster.apply_command({"type": "blocklist.remove"} | fence)
+    assert list_items(cluster.members[0], "/v1/blocklist") == []
+
+
+@pytest.mark.xfail(strict=True, reason="a bug that the check of the writes misses is found only after the commit")
+@pytest.mark.parametrize("bug", ["epoch.stray_write", "index.abort"])
+def test_a_bug_that_only_occurs_outside_the_workers_rejects_the_command(create_cluster, bug):
+    cluster = create_cluster("clustermapd-faults", member_count=1)
+    assert cluster.resolve_command(make_fence(f"unchecked.{bug}")).json["status"] == "rejected"
