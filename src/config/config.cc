@@ -8,6 +8,7 @@
 #include <charconv>
 
 #include "base/encoding.h"
+#include "base/revocation.h"
 #include "config/toml_file.h"
 
 namespace clustermap {
@@ -137,6 +138,8 @@ NodeConfig load_node_config(const std::filesystem::path& file) {
     config.upstream_relays = source.get_endpoints("upstream_relays", net::parse_endpoint);
   }
   config.tls = {source.get_path("ca_file"), source.get_path("identity_file")};
+  // Peers take a member's id from its certificate.
+  if (config.member_id != 0) config.tls.required_name = make_member_name(config.member_id);
   config.data_directory = config.file.parent_path() / "data";
   config.module_directory = config.data_directory / "modules";
   config.run_directory = config.file.parent_path() / "run";

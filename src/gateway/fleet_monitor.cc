@@ -56,9 +56,28 @@ Warning make_stale_warning(std::string_view name) {
 
 }  // namespace
 
-bool FleetMonitor::update_warnings(const RecordReader& records, Answers answers) {
+void RelayProcessCounter::add_answer(MemberId member_id, const pb::RelayAnswer& answer) {
+  Counts& counts = counts_[member_id];
+  ++counts.answer_count;
+  counts.expected_count = std::max(counts.expected_count, answer.member_process_count());
+}
+
+std::set<MemberId> RelayProcessCounter::list_silent_members(const pb::ReplicaStatus& status) const {
+  std::set<MemberId> member_ids;
+  for (const pb::ReplicaStatus::Member& member : status.members()) {
+    if (!is_voting(member)) continue;
+    const auto entry = counts_.find(member.id());
+    if (entry == counts_.end() || entry->second.answer_count < entry->second.expected_count)
+      member_ids.insert(member.id());
+  }
+  return member_ids;
+}
+
+bool FleetMonitor::update_warnings(const RecordReader& records, Answers answers,
+                                   const std::set<MemberId>& silent_member_ids) {
   ++poll_count_;
   check_relays(records, answers);
+  check_members(silent_member_ids);
   check_attachments(answers);
   if (awaits_agent_lists_) check_agents(records, answers);
   // `agent_hash_sum` would be shorter than the lists, but the relay of one rack can give it any value.
@@ -95,6 +114,16 @@ void FleetMonitor::check_relays(const RecordReader& records, Answers answers) {
     if (!record_failure(hash, previous_failures, relay_failures_)) return;
     relay_warnings_.push_back(is_connected ? make_stale_warning(name) : make_unreachable_warning(name));
   });
+}
+
+void FleetMonitor::check_members(const std::set<MemberId>& silent_member_ids) {
+  const FailurePolls previous_failures = std::exchange(member_failures_, {});
+  for (const uint32_t member_id : silent_member_ids) {
+    if (!record_failure(member_id, previous_failures, member_failures_)) continue;
+    relay_warnings_.push_back(
+        make_warning("relay_unreachable", fmt::format("a relay process of member {} is silent", member_id),
+                     "read that member's log and restart it; until then, the process feeds no subscriber"));
+  }
 }
 
 void FleetMonitor::check_attachments(Answers answers) {

@@ -16,6 +16,11 @@ namespace {
 constexpr std::chrono::milliseconds kRefreshTimeout{250};
 constexpr std::chrono::minutes kRecentFaultAge{10};
 constexpr std::chrono::seconds kRoleWarningLifetime{5};
+// A gateway reports its warnings and limits every second.
+constexpr std::chrono::seconds kMaxGatewayMessageAge{3};
+constexpr std::chrono::milliseconds kMemoryLimitsTimeout{2500};
+// A restart or a change of the leader takes less.
+constexpr int kMinSilentTickCount = 10;
 
 std::string get_version(const EpochState& state) { return state.hash + get_active_module(state); }
 
@@ -130,15 +135,80 @@ std::vector<Warning> HealthMonitor::get_replica_warnings() const {
   return warnings;
 }
 
-std::optional<std::string> HealthMonitor::find_memory_shortage(const pb::MapBudget& budget) const {
-  std::map<MemberId, pb::MemoryLimits> member_limits = shared_warnings_.list_memory_limits();
-  member_limits[replica_.get_status().member_id()] = read_memory_limits();
+void HealthMonitor::check_member_memory(const pb::MapBudget& budget, std::function<void(Status)> on_done) {
+  memory_checks_.push_back({budget, std::move(on_done), net::Clock::now() + kMemoryLimitsTimeout});
+  complete_memory_checks();
+}
+
+void HealthMonitor::complete_memory_checks() {
+  for (MemoryCheck& check : std::exchange(memory_checks_, {})) {
+    if (const std::optional<Status> verdict = find_memory_verdict(check)) {
+      check.on_done(*verdict);
+    } else {
+      memory_checks_.push_back(std::move(check));
+    }
+  }
+}
+
+std::optional<Status> HealthMonitor::find_memory_verdict(const MemoryCheck& check) const {
+  auto member_limits = shared_warnings_.list_memory_limits();
+  member_limits[config_.member_id] = read_memory_limits();
   for (const auto& [member_id, limits] : member_limits) {
     if (!replica_.get_state().records.find_record(map::make_member_key(member_id))) continue;
-    const std::optional<std::string> shortage = describe_memory_shortage(limits, budget);
-    if (shortage) return fmt::format("member {}: {}", member_id, *shortage);
+    if (const std::optional<std::string> shortage = describe_memory_shortage(limits, check.budget)) {
+      return Error{ErrorCode::kFailedPrecondition,
+                   fmt::format("member {}: {}; raise that limit and restart the member first", member_id, *shortage)};
+    }
   }
-  return std::nullopt;
+  if (!replica_.get_status().quorum()) return make_no_quorum_error();
+  for (const pb::ReplicaStatus::Member& member : replica_.get_status().members()) {
+    // A gateway of release 0.2 reports no limits.
+    if (member.id() == config_.member_id || shared_warnings_.find_message_age(member.id())) continue;
+    if (net::Clock::now() < check.deadline) return std::nullopt;
+    return Error{
+        ErrorCode::kFailedPrecondition,
+        fmt::format("member {} has not reported its memory limits since the gateway of member {} started; start "
+                    "it, remove it, or send the request to a member that has run longer",
+                    member.id(), config_.member_id)};
+  }
+  return Status();
+}
+
+std::set<MemberId> HealthMonitor::list_silent_gateways() const {
+  std::set<MemberId> member_ids;
+  for (const pb::ReplicaStatus::Member& member : replica_.get_status().members()) {
+    if (!is_voting(member) || member.id() == config_.member_id) continue;
+    const std::optional<net::Clock::duration> age = shared_warnings_.find_message_age(member.id());
+    if (!age || *age >= kMaxGatewayMessageAge) member_ids.insert(member.id());
+  }
+  return member_ids;
+}
+
+void HealthMonitor::handle_tick() {
+  complete_memory_checks();
+  const auto previous_counts = std::exchange(gateway_silence_counts_, {});
+  controller_silence_count_ = replica_.is_stale() ? 0 : controller_silence_count_ + 1;
+  if (replica_.is_stale()) return;
+  for (const MemberId member_id : list_silent_gateways()) {
+    const auto previous = previous_counts.find(member_id);
+    gateway_silence_counts_[member_id] = previous == previous_counts.end() ? 1 : previous->second + 1;
+  }
+}
+
+// The warnings of a silent role expire, which must not look like the end of their causes.
+void HealthMonitor::append_silent_roles(std::vector<Warning>& warnings) const {
+  if (controller_silence_count_ >= kMinSilentTickCount) {
+    warnings.push_back(make_warning(
+        "role_silent", "the leader's controller is silent, so no daemon is marked up or down and no PG state is known",
+        "run `clustermapctl leader transfer`, then read the previous leader's log and restart it"));
+  }
+  for (const auto& [member_id, tick_count] : gateway_silence_counts_) {
+    if (tick_count < kMinSilentTickCount) continue;
+    warnings.push_back(make_warning(
+        "role_silent",
+        fmt::format("the gateway of member {} is silent, so that member's warnings are unknown", member_id),
+        "read that member's log and restart it"));
+  }
 }
 
 std::vector<Warning> HealthMonitor::list_own_warnings() const {
@@ -172,6 +242,10 @@ std::vector<Warning> HealthMonitor::list_own_warnings() const {
   }
   check_certificates(tls_.get_current(), warnings);
   for (Warning& warning : warnings) SharedWarnings::attribute_warning(warning, config_.member_id);
+  if (const std::string& error = tls_.get_reload_error(); !error.empty()) {
+    warnings.push_back(make_reload_warning(fmt::format("member {}: {}", config_.member_id, error)));
+    warnings.back().set_member_id(config_.member_id);
+  }
   return warnings;
 }
 
@@ -179,6 +253,7 @@ std::vector<Warning> HealthMonitor::get_warnings(const std::vector<Warning>& mod
   std::vector<Warning> warnings = list_own_warnings();
   shared_warnings_.append_peer_warnings(warnings);
   relays_.append_warnings(warnings);
+  append_silent_roles(warnings);
   warnings.insert(warnings.end(), module_warnings.begin(), module_warnings.end());
   if (net::Clock::now() - controller_warnings_time_ < kRoleWarningLifetime) {
     warnings.insert(warnings.end(), controller_warnings_.warnings().begin(), controller_warnings_.warnings().end());
@@ -189,6 +264,7 @@ std::vector<Warning> HealthMonitor::get_warnings(const std::vector<Warning>& mod
 void HealthMonitor::set_controller_warnings(const pb::ControllerWarnings& warnings) {
   controller_warnings_ = warnings;
   controller_warnings_time_ = net::Clock::now();
+  controller_silence_count_ = 0;
 }
 
 void HealthMonitor::set_canary_warnings(const pb::MemberWarnings& warnings) {
@@ -198,6 +274,7 @@ void HealthMonitor::set_canary_warnings(const pb::MemberWarnings& warnings) {
 
 void HealthMonitor::handle_member_warnings(MemberId member_id, pb::MemberWarnings warnings) {
   if (member_id != config_.member_id) shared_warnings_.handle_warnings(member_id, std::move(warnings));
+  complete_memory_checks();
 }
 
 void HealthMonitor::query_module() {

@@ -23,7 +23,10 @@ class HealthMonitor {
         tls_(tls),
         config_(config),
         wait_timer_(loop),
-        shared_warnings_(loop, replica, [this] { return list_own_warnings(); }) {}
+        shared_warnings_(loop, replica, [this] { return list_own_warnings(); }),
+        tick_timer_(loop) {
+    tick_timer_.start_periodic(std::chrono::seconds(1), [this] { handle_tick(); });
+  }
 
   // Updates the cached warnings of the module and the latest committed fault. Calls `on_done` when that is complete,
   // or after 250 ms.
@@ -33,14 +36,28 @@ class HealthMonitor {
   void read_warnings(std::function<void(std::vector<Warning>, const EpochState& state)> on_done);
   // The subset that concerns consensus and reveals nothing of the map.
   std::vector<Warning> get_replica_warnings() const;
-  // Describes a member whose last known memory limits are too low for a map at `budget`.
-  std::optional<std::string> find_memory_shortage(const pb::MapBudget& budget) const;
+  // Calls `on_done` with `failed_precondition` if a member's last known memory limits are too low for a map at
+  // `budget`, or if it has reported none since the start of this process and does not within about 3 s.
+  void check_member_memory(const pb::MapBudget& budget, std::function<void(Status)> on_done);
+  // The other voting members whose current warnings are unknown.
+  std::set<MemberId> list_silent_gateways() const;
   // They expire unless their sender repeats them.
   void set_controller_warnings(const pb::ControllerWarnings& warnings);
   void set_canary_warnings(const pb::MemberWarnings& warnings);
   void handle_member_warnings(MemberId member_id, pb::MemberWarnings warnings);
 
  private:
+  struct MemoryCheck {
+    pb::MapBudget budget;
+    std::function<void(Status)> on_done;
+    net::Clock::time_point deadline;
+  };
+
+  // Returns nullopt while the check must wait for a member's limits.
+  std::optional<Status> find_memory_verdict(const MemoryCheck& check) const;
+  void complete_memory_checks();
+  void handle_tick();
+  void append_silent_roles(std::vector<Warning>& warnings) const;
   std::vector<Warning> list_own_warnings() const;
   std::vector<Warning> get_warnings(const std::vector<Warning>& module_warnings) const;
   void query_module();
@@ -57,6 +74,11 @@ class HealthMonitor {
   std::vector<net::Callback> waiters_;
   net::Timer wait_timer_;
   SharedWarnings shared_warnings_;
+  net::Timer tick_timer_;
+  std::vector<MemoryCheck> memory_checks_;
+  // Consecutive ticks with quorum, so that neither an outage nor a pause of this process counts.
+  int controller_silence_count_ = 0;
+  std::map<MemberId, int> gateway_silence_counts_;
   std::vector<Warning> module_warnings_;
   std::string module_warnings_version_;  // The epoch hash and the module hash.
   pb::ControllerWarnings controller_warnings_;

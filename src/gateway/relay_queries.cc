@@ -139,8 +139,14 @@ void RelayQueries::poll_metrics() {
   if (replica_.get_status().quorum()) {
     std::vector<const pb::RelayAnswer*> answers;
     answers.reserve(processes_.size());
-    for (const auto& [id, process] : processes_) answers.push_back(&process.metrics_answer);
-    query.set_lists_agents(fleet_.update_warnings(replica_.get_state().records, answers));
+    RelayProcessCounter counter;
+    for (const auto& [id, process] : processes_) {
+      answers.push_back(&process.metrics_answer);
+      counter.add_answer(id.first, process.metrics_answer);
+    }
+    const std::set<MemberId> silent_member_ids = counter.list_silent_members(replica_.get_status());
+    propagation_.set_silent_members(silent_member_ids, net::Clock::now());
+    query.set_lists_agents(fleet_.update_warnings(replica_.get_state().records, answers, silent_member_ids));
   } else {
     // Every relay and agent is stale without quorum, and needs time to recover afterwards.
     fleet_ = {};

@@ -20,6 +20,11 @@ class SharedWarnings {
   void append_peer_warnings(std::vector<Warning>& warnings) const;
   // The latest that each member has sent, however long ago.
   std::map<MemberId, pb::MemoryLimits> list_memory_limits() const;
+  // The time since the member's latest message, if it has sent one.
+  std::optional<net::Clock::duration> find_message_age(MemberId member_id) const {
+    const auto entry = entries_.find(member_id);
+    return entry == entries_.end() ? std::nullopt : std::optional(net::Clock::now() - entry->second.time);
+  }
 
  private:
   struct Entry {

@@ -19,6 +19,15 @@ inline Warning make_warning(std::string code, std::string message, std::string r
   return warning;
 }
 
+inline Warning make_reload_warning(std::string message) {
+  return make_warning("certificate_reload_failed", std::move(message),
+                      "replace that file; the node uses its previous contents, and may fail at its next start");
+}
+
+inline bool is_voting(const pb::ReplicaStatus::Member& member) {
+  return member.state() == "leader" || member.state() == "follower";
+}
+
 // Appends `certificate_expiring` if `day_count`, a result of net::count_remaining_days(), is below 30.
 inline void check_expiry(int day_count, std::string_view description, const char* remedy,
                          std::vector<Warning>& warnings) {

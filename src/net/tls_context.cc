@@ -71,6 +71,11 @@ std::shared_ptr<SSL_CTX> load_context(const TlsFiles& files, TlsContext::Mode mo
   if (const auto& file = files.identity_file; !file.empty()) {
     check_loaded(SSL_CTX_use_certificate_chain_file(handle, file.c_str()), "certificate", file);
     check_loaded(SSL_CTX_use_PrivateKey_file(handle, file.c_str(), SSL_FILETYPE_PEM), "private key", file);
+    const std::string name = get_identity(SSL_CTX_get0_certificate(handle)).name;
+    if (!files.required_name.empty() && name != files.required_name) {
+      throw std::runtime_error(fmt::format("the certificate in {} has the name {:?}, expected {:?}", file.string(),
+                                           name, files.required_name));
+    }
   }
   return context;
 }
@@ -97,12 +102,32 @@ void TlsContext::reload_files() {
       context_ = load_context(files_, mode_);
       own_identity_ = get_identity(SSL_CTX_get0_certificate(context_.get()));
       loaded_contents_ = std::move(contents);
+      loaded_ca_contents_.clear();
       if (is_logging_enabled) spdlog::info("certificate_reloaded file={}", files_.identity_file.string());
     }
   } catch (const std::runtime_error& error) {
     reload_error_ = error.what();
     if (is_logging_enabled) spdlog::warn("certificate_reload_failed error={}", reload_error_);
+    reload_authorities();
   }
+}
+
+// Keeps the loaded certificate, so that an unusable identity file does not keep a retired CA trusted.
+void TlsContext::reload_authorities() try {
+  if (files_.identity_file.empty()) return;
+  std::string contents = os::read_file(files_.ca_file);
+  if (contents == loaded_ca_contents_) return;
+  std::shared_ptr<SSL_CTX> context = load_context({.ca_file = files_.ca_file}, mode_);
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(context_.get(), static_cast<void*>(&chain));
+  check_loaded(SSL_CTX_use_cert_and_key(context.get(), SSL_CTX_get0_certificate(context_.get()),
+                                        SSL_CTX_get0_privatekey(context_.get()), chain, 1),
+               "previous certificate", files_.identity_file);
+  context_ = std::move(context);
+  loaded_ca_contents_ = std::move(contents);
+  loaded_contents_.clear();
+} catch (const std::runtime_error& error) {
+  reload_error_ = error.what();
 }
 
 void TlsContext::enable_logging() { is_logging_enabled = true; }

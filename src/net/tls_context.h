@@ -16,6 +16,7 @@ namespace clustermap::net {
 struct TlsFiles {
   std::filesystem::path ca_file;        // One CA certificate, or two during a rotation.
   std::filesystem::path identity_file;  // Certificate and private key in one PEM file; empty for none.
+  std::string required_name{};          // Unless empty, a certificate with another common name does not load.
 };
 
 // A TLS 1.3 context that trusts only `ca_file` and reloads its files when they change. Not thread-safe.
@@ -31,8 +32,8 @@ class TlsContext {
   // Throws std::runtime_error if a file cannot be loaded.
   TlsContext(TlsFiles files, Mode mode);
 
-  // Returns the context for a new connection. Checks the files at most once per second, and keeps the previous context
-  // if they do not load. The pointer is valid until the next call; an SSL object holds its own reference.
+  // Returns the context for a new connection. Checks the files at most once per second, and keeps the previous contents
+  // of one that does not load. The pointer is valid until the next call; an SSL object holds its own reference.
   SSL_CTX* get_current();
 
   // Returns `revoked` if the local deny list has the key of `peer`, or if `records` has a revocation of its key or its
@@ -51,10 +52,12 @@ class TlsContext {
 
  private:
   void reload_files();
+  void reload_authorities();
 
   TlsFiles files_;
   Mode mode_;
   std::string loaded_contents_;
+  std::string loaded_ca_contents_;  // Only while the identity file does not load.
   std::shared_ptr<SSL_CTX> context_;
   PeerIdentity own_identity_;
   std::set<std::string> denied_keys_;

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "canary/past_states.h"
+#include "relay/settings.h"
 
 namespace clustermap::relay {
 namespace {
@@ -17,7 +18,8 @@ constexpr size_t kMaxAgentQueryCount = 512;
 }  // namespace
 
 ReplicaUpstream::ReplicaUpstream(net::EventLoop& loop, const NodeConfig& config, feed::Publisher& publisher)
-    : publisher_(publisher),
+    : member_process_count_(load_settings(config).process_count),
+      publisher_(publisher),
       gate_({.on_snapshot = [this] { publisher_.handle_snapshot(); },
              .on_delta = std::bind_front(&feed::Publisher::handle_delta, &publisher),
              .on_gap = std::bind_front(&feed::Publisher::handle_gap, &publisher)}),
@@ -174,6 +176,7 @@ pb::RelayAnswer ReplicaUpstream::answer_query(const pb::RelayQuery& query) {
   }
   static const uint64_t process_nonce = uint64_t{std::random_device()()} << 32 | std::random_device()();
   answer.set_process_nonce(process_nonce);
+  answer.set_member_process_count(member_process_count_);
   answer.mutable_metrics()->insert(metrics.begin(), metrics.end());
   *answer.mutable_fleet_status() = publisher_.collect_fleet_status();
   if (query.lists_agents()) {

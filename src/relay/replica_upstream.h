@@ -45,6 +45,7 @@ class ReplicaUpstream final : public feed::Upstream {
   pb::RelayAnswer answer_query(const pb::RelayQuery& query);
   void flush_notices();
 
+  uint32_t member_process_count_;
   feed::Publisher& publisher_;
   CanaryGate gate_;
   std::optional<CanaryLink> canary_;

@@ -186,7 +186,10 @@ def test_peer_port_refuses_a_member_with_wrong_credentials(create_cluster, misma
     if mismatch == "certificate_authority":
         shutil.copy(create_cluster(start=False).members[2].directory / "identity.pem", member.directory)
     elif mismatch == "certificate_name":
-        shutil.copy(cluster.create_relay("edge").directory / "identity.pem", member.directory)
+        # A member refuses to start with that certificate, so a relay listens on its port.
+        relay = cluster.create_relay("edge")
+        relay.config_file.write_text(relay.config_file.read_text().replace(f":{relay.port}", f":{member.port}"))
+        member = relay
     else:
         member.config_file.write_text(member.config_file.read_text().replace(cluster.cluster_id, "0" * 32))
         shutil.rmtree(member.data_directory)

@@ -1,6 +1,7 @@
 // Operations on the map service itself. They do not run the active module, so they work when it is defective.
-#include <fmt/ranges.h>
+#include <fmt/format.h>
 
+#include "gateway/relay_release_check.h"
 #include "gateway/routes/routes.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
@@ -112,23 +113,18 @@ int64_t get_budget_limit(const Json& fields, const std::string& name, int64_t mi
   return value;
 }
 
-// A map that outgrows the members' memory would end every replica at each start. Lowering a limit is always admitted.
-void check_budget_fits_memory(const Services& services, pb::MapBudget budget) {
+// Returns the limits of `budget` that exceed the current ones.
+pb::MapBudget select_raised_limits(const Services& services, pb::MapBudget budget) {
   const pb::MapBudget current = decode_map_budget(services.replica.get_state().records.find_record(kMapBudgetKey));
   if (budget.max_records() <= current.max_records()) budget.clear_max_records();
   if (budget.max_bytes() <= current.max_bytes()) budget.clear_max_bytes();
-  if (budget.max_records() == 0 && budget.max_bytes() == 0) return;
-  if (const std::optional<std::string> shortage = services.health.find_memory_shortage(budget)) {
-    throw Error{ErrorCode::kFailedPrecondition,
-                fmt::format("{}; raise that limit and restart the member first", *shortage)};
-  }
+  return budget;
 }
 
-// Such a relay would not enforce the restrictions that the new module can write.
-void check_relays_upgraded(const Services& services) {
-  const std::vector<std::string> messages = describe_outdated_relays(services);
-  if (messages.empty() || get_active_module(services.replica.get_state()) == services.offered_module) return;
-  throw Error{ErrorCode::kUpgradeBlocked, fmt::format("{}; upgrade or stop each of them", fmt::join(messages, "; "))};
+void submit_if_permitted(Services& services, const ExchangePtr& exchange, const pb::Command& command,
+                         const Status& status) {
+  if (!status) return send_error(*exchange, status.error());
+  submit_command(services, exchange, command);
 }
 
 void roll_back_upgrade(Services& services, const ExchangePtr& exchange) {
@@ -171,21 +167,30 @@ void handle_set_budget(Services& services, const ExchangePtr& exchange) {
   if (sandbox::read_module_description(wasm).interface->version == 1) {
     throw Error{ErrorCode::kFailedPrecondition, "the active module has no budget; finalize the upgrade first"};
   }
-  check_budget_fits_memory(services, budget);
   Json description{{"type", "budget.set"}};
   description.update(fields);
   auto command = make_operation(pb::Command::SET_BUDGET, description, 0);
   command.set_body(budget.SerializeAsString());
-  submit_command(services, exchange, std::move(command));
+  // A map that outgrows the members' memory would end every replica at each start. Lowering a limit is always admitted.
+  const pb::MapBudget raised_limits = select_raised_limits(services, budget);
+  if (raised_limits.max_records() == 0 && raised_limits.max_bytes() == 0) {
+    return submit_command(services, exchange, std::move(command));
+  }
+  services.health.check_member_memory(
+      raised_limits, std::bind_front(submit_if_permitted, std::ref(services), exchange, std::move(command)));
 }
 
 void handle_finalize_upgrade(Services& services, const ExchangePtr& exchange) {
   if (get_switch(parse_fields(exchange->body, {"rollback"}), "rollback")) return roll_back_upgrade(services, exchange);
-  check_relays_upgraded(services);
   auto command = make_operation(pb::Command::ACTIVATE_MODULE,
                                 {{"type", "upgrade.finalize"}, {"module", services.offered_module}}, 0);
   command.set_body(std::string(services.offered_wasm));
-  submit_command(services, exchange, std::move(command));
+  if (get_active_module(services.replica.get_state()) == services.offered_module) {
+    return submit_command(services, exchange, std::move(command));
+  }
+  // An outdated relay would not enforce the restrictions that the new module can write.
+  check_relay_releases(services, exchange->caller.principal,
+                       std::bind_front(submit_if_permitted, std::ref(services), exchange, std::move(command)));
 }
 
 void handle_add_member(Services& services, const ExchangePtr& exchange) {

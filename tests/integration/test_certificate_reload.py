@@ -1,0 +1,56 @@
+"""A member's identity file is replaced by one that it must not use."""
+
+import shutil
+import ssl
+
+from harness import wait_until
+from harness.replica_connection import ReplicaConnection
+
+
+def list_reload_messages(member):
+    return [item["message"] for item in member.get_status()["health"] if item["code"] == "certificate_reload_failed"]
+
+
+def test_member_neither_reloads_nor_starts_with_another_members_certificate(create_cluster):
+    observer, member, other = create_cluster(member_count=3).members
+    identity = (member.directory / "identity.pem").read_text()
+    shutil.copy(other.directory / "identity.pem", member.directory)
+    cause = 'has the name "member-3", expected "member-2"'
+    (message,) = wait_until(lambda: list_reload_messages(observer), "the warning")
+    assert message.startswith("member 2: ") and cause in message
+    for port in (member.port, member.https_port, member.subscriber_port):
+        assert ssl.get_server_certificate(("127.0.0.1", port)) in identity
+
+    member.terminate()
+    log_length = len(member.log_file.read_text())
+    member.start()
+    assert member.process.wait(60) == 1
+    assert cause in member.log_file.read_text()[log_length:]
+
+
+def test_truncated_identity_file_is_reported_and_does_not_keep_a_ca_trusted(create_cluster):
+    cluster = create_cluster(member_count=1)
+    (member,) = cluster.members
+    identity_file, ca_file = member.directory / "identity.pem", member.directory / "ca.pem"
+    identity, authority = identity_file.read_bytes(), ca_file.read_bytes()
+    relay_identity_file = cluster.create_relay("edge").directory / "identity.pem"
+
+    def is_certificate_refused():
+        """After a successful handshake, the peer port answers a relay's Hello with an error."""
+        try:
+            with ReplicaConnection(member, "RELAY", relay_identity_file) as connection:
+                connection.receive_event("error")
+        except (OSError, EOFError):
+            return True
+        return False
+
+    identity_file.write_bytes(b"")
+    (message,) = wait_until(lambda: list_reload_messages(member), "the warning")
+    assert str(identity_file) in message
+    assert not is_certificate_refused()
+    ca_file.write_bytes(create_cluster(start=False).ca_file.read_bytes())
+    wait_until(is_certificate_refused, "the refusal of the previous CA")
+
+    identity_file.write_bytes(identity)
+    ca_file.write_bytes(authority)
+    wait_until(lambda: not list_reload_messages(member) and not is_certificate_refused(), "the reload")

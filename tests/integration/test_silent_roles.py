@@ -1,0 +1,109 @@
+"""Health, propagation and the checks of cluster operations while a process of a member gives no evidence."""
+
+import contextlib
+import os
+import signal
+
+from harness import wait_until
+from harness.signed_hello import hash_name, send_relay_hello
+from harness.subscribers import expect_event, grant_client, send_hello
+from harness.upgrades import finalize_upgrade, replace_program
+
+
+@contextlib.contextmanager
+def pause_process(member, role):
+    process_id = member.find_process_ids(role)[0]
+    os.kill(process_id, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(process_id, signal.SIGCONT)
+
+
+def list_messages(member, *codes):
+    return [item["message"] for item in member.get_status()["health"] if item["code"] in codes]
+
+
+def test_health_names_a_silent_relay_process_gateway_and_controller(create_cluster):
+    cluster = create_cluster(member_count=3, settings={"relay": {"process_count": 2}})
+    leader = cluster.wait_for_leader()
+    first, second = (member for member in cluster.members if member is not leader)
+    codes = ("relay_unreachable", "role_silent")
+    with pause_process(first, "relay"), pause_process(second, "gateway"), contextlib.ExitStack() as stack:
+        for member in cluster.members:
+            stack.enter_context(pause_process(member, "controller"))
+        wait_until(lambda: len(list_messages(leader, *codes)) == 3, "three warnings")
+        assert [message.split(" is silent")[0] for message in list_messages(leader, *codes)] == [
+            f"a relay process of member {first.id}", f"the gateway of member {second.id}", "the leader's controller"
+        ]
+        assert f"member-{first.id}" in [item["name"] for item in leader.get("/v1/propagation").json["slowest"]]
+    wait_until(lambda: not any(list_messages(member, *codes) for member in cluster.members), "the end of the warnings")
+
+
+def test_subscriber_of_a_silent_relay_process_is_not_current_until_it_has_moved(create_cluster):
+    cluster = create_cluster(member_count=3, settings={"relay": {"process_count": 1}})
+    observer, member, _ = cluster.members
+    client = grant_client(cluster, "vm")
+
+    def get_counts():
+        propagation = observer.get("/v1/propagation").json
+        return propagation["current_count"], propagation["subscriber_count"]
+
+    with contextlib.closing(send_hello(cluster, member.subscriber_port, client)) as connection:
+        expect_event(connection, "heartbeat")
+        wait_until(lambda: get_counts()[1] == 1, "the subscriber")
+        with pause_process(member, "relay"):
+            wait_until(lambda: list_messages(observer, "relay_unreachable"), "the warning")
+            assert get_counts() == (0, 1)
+            with contextlib.closing(send_hello(cluster, observer.subscriber_port, client)):
+                wait_until(lambda: get_counts() == (1, 1), "the moved subscriber")
+
+
+def test_finalization_after_a_gateways_restart_is_refused_for_an_outdated_relay(create_cluster):
+    cluster = create_cluster(member_count=1)
+    member, relay = cluster.members[0], cluster.add_relay("edge")
+    replace_program(member, "clustermapd-next")
+
+    def connect_as_relay():
+        connection = send_relay_hello(cluster, member.subscriber_port, "edge", relay.directory / "identity.pem")
+        return connection.close() if connection.receive_event().HasField("disconnect") else connection
+
+    with contextlib.closing(wait_until(connect_as_relay, "the admission")) as connection:
+
+        def report_and_finalize():
+            status = {"name_hash": hash_name("edge"), "certificate_day_count": 1000}
+            connection.send_request(report={"fleet_status": {"relays": [status]}})
+            answer = finalize_upgrade(member)
+            return not answer.get("error", {}).get("retryable") and answer
+
+        os.kill(member.find_process_ids("gateway")[0], signal.SIGKILL)
+        answer = wait_until(report_and_finalize, "a final answer")
+    assert answer["status"] == "refused" and "relay edge runs an earlier release" in answer["error"]["message"]
+
+
+def test_finalization_waits_for_a_silent_relay_process(create_cluster):
+    (member,) = create_cluster(member_count=1).members
+    replace_program(member, "clustermapd-next")
+    with pause_process(member, "relay"):
+        answer = finalize_upgrade(member)
+        assert answer["status"] == "refused" and answer["error"]["code"] == "unavailable"
+    assert finalize_upgrade(member)["status"] == "applied"
+
+
+def test_budget_is_not_raised_while_a_members_limits_are_unknown(create_cluster):
+    cluster = create_cluster(member_count=3)
+    member, _, stopped_member = cluster.members
+
+    def set_budget(max_records):
+        return member.send_request("POST", "/v1/budget", {"max_records": max_records}).json
+
+    stopped_member.terminate()
+    member.terminate()
+    member.start()
+    cluster.wait_for_leader()
+    assert set_budget(10_000)["status"] == "applied"
+    answer = set_budget(20_000)
+    assert answer["status"] == "refused" and "member 3 has not reported its memory limits" in answer["error"]["message"]
+    stopped_member.start()
+    cluster.wait_for_leader()
+    assert set_budget(20_000)["status"] == "applied"
