@@ -1,6 +1,7 @@
 """The status page in Chromium."""
 
 import base64
+import contextlib
 import os
 import signal
 
@@ -133,7 +134,31 @@ def test_narrow_page_is_readable_and_keeps_focus_and_selection_under_load(create
         wait_until(lambda: browser.execute_script(script) > epoch + 20, "later epochs on the page")
     assert browser.switch_to.active_element == summary
     assert browser.execute_script("return getSelection().toString()") == selected_text != ""
+    script = "return getComputedStyle(document.querySelector('#members').previousElementSibling, '::after').content"
+    assert "not updated" in browser.execute_script(script)
     wait_for_text(browser, "epochs", '"flag":"pause"')
+
+
+def test_page_shows_a_silent_relay_and_that_it_has_not_counted_every_fault(create_cluster, browser):
+    cluster = create_cluster("clustermapd-faults", member_count=1)
+    (member,) = cluster.members
+    poison = {"type": "blocklist.add", "address": "192.0.2.1", "inject": {"kind": "throw", "stage": "validate"}}
+
+    def add_fault_and_count():
+        member.send_command(poison)
+        return len(member.get("/v1/faults?limit=1000").json["items"])
+
+    while add_fault_and_count() <= 200:
+        pass
+    with contextlib.closing(connect_daemon(member, 7)):
+        open_page(browser, cluster)
+        wait_for_text(browser, "faults", "at least 200")
+        wait_for_text(browser, "propagation", "/1 subscribers are current")
+        for process_id in member.find_process_ids("relay"):
+            os.kill(process_id, signal.SIGSTOP)
+        wait_for_text(browser, "health", "a relay process of member 1 is silent")
+        wait_for_text(browser, "propagation", "0/1 subscribers are current")
+        wait_for_text(browser, "propagation", "member-1")
 
 
 def test_page_blames_only_the_member_that_serves_it(create_cluster, browser):

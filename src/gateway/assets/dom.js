@@ -69,10 +69,11 @@ function patchNode(node, replacement) {
   patchChildren(node, [...replacement.childNodes]);
 }
 
-// Does nothing while text in the container is selected, unless `isUrgent`: an outdated value would mislead.
+// While text in the container is selected, it is only marked as frozen, unless `isUrgent`: an outdated value would mislead.
 export function updateContent(selector, children, isUrgent = false) {
   const container = getElement(selector);
   const selection = document.getSelection();
-  if (!isUrgent && !selection.isCollapsed && selection.containsNode(container, true)) return;
+  const isFrozen = !isUrgent && !selection.isCollapsed && selection.containsNode(container, true);
+  if (container.classList.toggle("frozen", isFrozen)) return;
   patchChildren(container, [...createElement("div", "", ...children).childNodes]);
 }

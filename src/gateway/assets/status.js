@@ -2,6 +2,7 @@ import {createDetails, createElement, createLabel, createTable, getElement, upda
 
 const REFRESH_INTERVAL_MS = 2000;
 const SILENCE_WARNING_MS = 2500;
+const SILENT_RELAY_LAG_MS = 2000;
 const REQUEST_TIMEOUT_MS = 10000;
 const TOKEN_KEY = "clustermap-token";
 const EPOCH_COUNT = 5;
@@ -12,6 +13,8 @@ const MAX_COMMAND_CHARACTERS = 2000;
 const detailContents = new Map();
 // The faults of each cause and principal since the page was opened, so that frequent faults displace no rare one.
 const faultsByCause = new Map();
+// Some faults were not fetched, so the counts are lower bounds.
+let hasSkippedFaults = false;
 // The newest epoch to list. While it is null, the list follows the cluster.
 let selectedEpoch = null;
 let newestListedEpoch = 0;
@@ -135,8 +138,11 @@ function createPropagation(propagation) {
   const {current_count: currentCount, subscriber_count: count, p50_ms: p50, p99_ms: p99} = propagation;
   const times = p99 > 0 ? `; an epoch takes ${p50} ms at p50 and ${p99} ms at p99` : "";
   const rows = propagation.slowest.map((item) => [item.kind, item.name, `${item.lag_ms} ms`]);
+  // The subscribers of a silent relay may be unknown.
+  const hasSilentRelay = propagation.slowest.some((item) => item.kind === "relay" && item.lag_ms >= SILENT_RELAY_LAG_MS);
+  const isCurrent = currentCount === count && !hasSilentRelay && !propagation.stale;
   return [
-    createElement("p", "", createLabel(currentCount === count ? "good" : "warning", `${currentCount}/${count} subscribers are current`), times),
+    createElement("p", "", createLabel(isCurrent ? "good" : "warning", `${currentCount}/${count} subscribers are current`), times),
     createTable(["Slowest", "Name", "Lag"], rows, "Nobody lags."),
   ];
 }
@@ -183,7 +189,19 @@ function describeFaultedCommand(fault) {
   return fault.body;
 }
 
+const getFaultLimit = () => faultsByCause.size === 0 ? MAX_ROW_COUNT : 50;
+
+// A page has up to the limit of the faults before commit, and as many of those after it.
+function hasFaultGap(faults) {
+  const isKnown = (fault) => [...faultsByCause.values()].some(({ids}) => ids.has(fault.id));
+  const refused = faults.items.filter((fault) => fault.status === "refused");
+  const rejected = faults.items.filter((fault) => fault.status !== "refused");
+  return (refused.length >= getFaultLimit() && !isKnown(refused.at(-1))) ||
+    (Boolean(faults.next_cursor) && !isKnown(rejected.at(-1)));
+}
+
 function createFaults(faults) {
+  hasSkippedFaults ||= hasFaultGap(faults);
   for (const fault of faults.items) {
     const cause = JSON.stringify([fault.stage, fault.fault, fault.function, fault.principal]);
     const {latest, ids} = faultsByCause.get(cause) ?? {latest: fault, ids: new Set()};
@@ -191,7 +209,7 @@ function createFaults(faults) {
   }
   const groups = [...faultsByCause.values()].sort((left, right) => right.latest.timestamp_ms - left.latest.timestamp_ms);
   const rows = groups.slice(0, MAX_ROW_COUNT).map(({latest: fault, ids}) => [
-    formatTime(fault.timestamp_ms), ids.size, fault.principal, `${fault.fault} at ${fault.stage}`,
+    formatTime(fault.timestamp_ms), `${hasSkippedFaults ? "at least " : ""}${ids.size}`, fault.principal, `${fault.fault} at ${fault.stage}`,
     createCode(fault.detail), createCode(describeFaultedCommand(fault)), createCode(`clustermapctl fault export ${fault.id}`),
   ]);
   return [createTable(["Latest", "Count", "Principal", "Fault", "Detail", "Request", "Next step"], rows, "No faults.")];
@@ -213,6 +231,7 @@ function signOut(message) {
   ++refreshCount;
   detailContents.clear();
   faultsByCause.clear();
+  hasSkippedFaults = false;
   selectedEpoch = null;
   showSignIn(true);
   showError(message);
@@ -253,7 +272,7 @@ async function refreshPage() {
     const openKeys = [...document.querySelectorAll("#racks > [open]")].map((details) => details.dataset.key);
     const responses = await Promise.all([
       ...["/v1/status", "/v1/upgrade", "/v1/topology", "/v1/propagation"].map(fetchJson), fetchEpochs(),
-      fetchJson(`/v1/faults?limit=${faultsByCause.size === 0 ? MAX_ROW_COUNT : 50}`), ...openKeys.map(loadDetails),
+      fetchJson(`/v1/faults?limit=${getFaultLimit()}`), ...openKeys.map(loadDetails),
     ]);
     if (count === refreshCount) renderPage(responses);
   } catch (error) {
