@@ -22,6 +22,7 @@ from harness.replica_connection import ReplicaConnection, make_local_command
 from harness.stability import restart_cluster
 from harness.subscribers import boot_daemon, connect_daemon
 from harness.tokens import create_token
+from harness.upgrades import transfer_leadership
 
 FENCE = {"type": "blocklist.add", "address": "192.0.2.1"}
 
@@ -146,6 +147,18 @@ def test_a_fault_is_charged_on_every_member_although_nobody_waits_for_it(create_
     response = second.send_command(command, token=token)
     assert (response.status, response.json["error"]["code"]) == (429, "fault_rate_limited")
     assert int(response.headers["Retry-After"]) > 3
+
+
+@pytest.mark.xfail(strict=True, reason="fault tokens exist only in the memory of the leader")
+def test_a_new_leader_keeps_the_fault_limit_of_a_principal(create_cluster):
+    cluster = create_cluster("clustermapd-faults", member_count=3)
+    token = create_token(cluster, "sender", "operator")
+    command = create_overrides(cluster) | {"inject": {"kind": "infinite_loop", "stage": "apply"}}
+    leader = cluster.wait_for_leader()
+    successor = next(member for member in cluster.members if member is not leader)
+    leader.send_command(command, token=token)
+    transfer_leadership(successor)
+    assert successor.send_command(command, token=token).status == 429
 
 
 def test_retries_of_a_faulted_command_are_not_charged(create_cluster):
