@@ -9,6 +9,7 @@
 #include "map/keys.h"
 #include "map/record_codec.h"
 #include "replica/history_keys.h"
+#include "start_states.h"
 
 namespace clustermap::server {
 namespace {
@@ -30,6 +31,7 @@ void visit_tables(const RecordSet& records, std::string_view prefix, const auto&
 struct Credential {
   Records records;
   uint64_t version = 0;  // The command that last changed it. 0 after a repair.
+  std::string access{};  // The fields that decide who may do what.
 };
 
 using Tokens = std::map<std::string, Credential>;  // By name.
@@ -40,6 +42,7 @@ Tokens group_tokens(const RecordSet& records) {
     Credential& credential = tokens[token.name()->str()];
     credential.records.emplace(key, value);
     credential.version = std::max(credential.version, token.version());
+    credential.access += value;
   });
   return tokens;
 }
@@ -82,7 +85,9 @@ struct State : SurvivingRecords {
 
 // Names one credential in every state.
 struct Subject {
+  std::string name;  // For the operator.
   std::string origin_key;
+  std::string start_key;
   bool is_published = true;
   std::function<Credential(const RecordSet&, const Tokens&)> read_credential;
 };
@@ -91,15 +96,40 @@ struct Subject {
 struct Change {
   const State* state;
   Credential credential;
+  bool is_concurrent = false;  // The restored state has a change of access that the survivor lacks.
+  bool is_outdated = false;    // That change is newer, and this one is no deletion.
 };
 
-bool have_same_access(const Credential& left, const Credential& right) {
-  const auto encode_access = [](const Credential& credential) {
-    fb::ClientT client = map::unpack_record(*map::decode_record<fb::Client>(credential.records.begin()->second));
-    client.version = 0;
-    return map::encode_record(client);
-  };
-  return encode_access(left) == encode_access(right);
+std::string encode_access(const fb::Client& record) {
+  fb::ClientT client = map::unpack_record(record);
+  client.version = 0;
+  return map::encode_record(client);
+}
+
+std::string encode_access(const auto& agent_or_daemon) {
+  return std::string(map::to_view(agent_or_daemon.public_key()));
+}
+
+// The result refers to `name`.
+Subject make_token_subject(const std::string& name) {
+  return {"token " + name, map::join_parts({replica::kTokenOriginKeyPrefix, name}),
+          map::join_parts({replica::kTokenStartKeyPrefix, name}), false,
+          [&name](const RecordSet&, const Tokens& tokens) {
+            return tokens.contains(name) ? tokens.at(name) : Credential();
+          }};
+}
+
+// The result refers to `key`.
+template <typename Table>
+Subject make_record_subject(std::string_view key) {
+  return {std::string(key), map::join_parts({replica::kRecordOriginKeyPrefix, key}),
+          map::join_parts({replica::kRecordStartKeyPrefix, key}), true, [key](const RecordSet& records, const Tokens&) {
+            const auto* record = map::find_decoded<Table>(records, key);
+            if (record == nullptr) return Credential();
+            return Credential{{{std::string(key), std::string(*records.find_record(key))}},
+                              record->version(),
+                              encode_access(*record)};
+          }};
 }
 
 int64_t get_expiry_time_ms(const fb::BlocklistEntry& entry) {
@@ -111,12 +141,18 @@ class RestrictionFinder {
   RestrictionFinder(const RestoredState& restored, std::span<const SurvivingRecords> survivors,
                     CommandIndex first_index)
       : source_(restored.source), records_(restored.records), first_index_(first_index) {
-    if (restored.has_cache) {
+    const std::vector<State> states(survivors.begin(), survivors.end());
+    if (restored.cache_epoch) {
       cache_range_ = find_version_range(records_);
+      // A deletion leaves no version, but the cache has every chosen command of an earlier epoch of its history.
+      for (const State& state : states) {
+        if (state.has_published_sections && state.epoch < *restored.cache_epoch &&
+            contains_index({*state.lineage.ranges.rbegin()}, cache_range_->first))
+          cache_range_->second = std::max<uint64_t>(cache_range_->second, state.chosen_index);
+      }
       continues_source_ = contains_index({*source_.lineage.ranges.rbegin()}, cache_range_->first);
       inputs_.cached.insert(*cache_range_);
     }
-    const std::vector<State> states(survivors.begin(), survivors.end());
     for (const State& state : states) {
       if (state.has_published_sections) add_input(state);
       // Only the newest state of a branch knows what was created again, and which fences were lifted.
@@ -130,12 +166,9 @@ class RestrictionFinder {
 
   void restrict_tokens() {
     for (const auto& [name, token] : source_.tokens) {
-      const Subject subject{map::join_parts({replica::kTokenOriginKeyPrefix, name}), false,
-                            [&name](const RecordSet&, const Tokens& tokens) {
-                              return tokens.contains(name) ? tokens.at(name) : Credential();
-                            }};
+      const Subject subject = make_token_subject(name);
       const std::vector<Change> changes = list_changes(subject);
-      if (changes.empty()) continue;
+      if (changes.empty() || changes.front().is_outdated) continue;
       const Credential& later = changes.front().credential;
       for (const auto& [key, value] : token.records) add_write(writes_, key, std::nullopt);
       for (const auto& [key, value] : later.records) add_write(writes_, key, value);
@@ -154,7 +187,7 @@ class RestrictionFinder {
           const bool is_revoked = newest.credential.records.empty();
           // The newest change may lack another history's change of a key, a grant or an assignment.
           if (is_revoked || !std::ranges::all_of(changes, [&](const Change& other) {
-                return have_same_access(newest.credential, other.credential);
+                return !other.is_concurrent && other.credential.access == newest.credential.access;
               })) {
             names_[is_revoked ? "clients that stay revoked"
                               : "clients that two histories changed differently, and that you must grant again"]
@@ -179,6 +212,7 @@ class RestrictionFinder {
   void restrict_agents() {
     visit_changes<fb::Agent>(
         map::kAgentPrefix, [&](std::string_view key, const Subject& subject, const std::vector<Change>& changes) {
+          if (changes.front().is_outdated) return;
           names_["agents that stay removed or keep their later key"].emplace_back(key.substr(map::kAgentPrefix.size()));
           add_write(writes_, key, changes.front().state->records.find_record(key));
           record_origin(subject, changes.front().credential);
@@ -236,8 +270,29 @@ class RestrictionFinder {
     }
   }
 
+  void record_start_states() {
+    RecordSet result = records_;
+    apply_writes(result, writes_);
+    const Tokens result_tokens = group_tokens(result);
+    const auto record_subject = [&](const Subject& subject) {
+      std::vector<StartState> states = read_start_states(source_.records, subject.start_key);
+      const bool is_deleted = subject.read_credential(result, result_tokens).records.empty();
+      for (const RecordSet* records : {&source_.records, &records_}) {
+        const Credential credential = read_credential(subject, *records, source_.tokens);
+        if (credential.access.empty()) continue;
+        states.push_back({source_.command_index, get_version(credential, source_),
+                          compute_access_digest(credential.access), is_deleted});
+      }
+      if (!states.empty()) add_write(start_state_writes_, subject.start_key, encode_start_states(states));
+    };
+    for (const auto& [name, token] : source_.tokens) record_subject(make_token_subject(name));
+    visit_subjects<fb::Client>(map::kClientPrefix, record_subject);
+    visit_subjects<fb::Agent>(map::kAgentPrefix, record_subject);
+    visit_subjects<fb::Daemon>(map::kDaemonPrefix, record_subject);
+  }
+
   LaterRestrictions take_restrictions() {
-    LaterRestrictions restrictions{std::move(writes_), {}, std::move(inputs_)};
+    LaterRestrictions restrictions{std::move(writes_), {}, std::move(inputs_), std::move(start_state_writes_)};
     for (const auto& [title, names] : names_) {
       restrictions.descriptions.push_back(
           fmt::format("{} ({}): {}{}", title, names.size(),
@@ -283,9 +338,16 @@ class RestrictionFinder {
            read_origin(state.records, subject.origin_key).version >= version;
   }
 
+  // A deletion and a repair leave no version, so they count as the last command of `state`.
+  static uint64_t get_version(const Credential& credential, const State& state) {
+    return credential.version == 0 ? uint64_t{state.command_index} : credential.version;
+  }
+
   bool had_source_credential(const State& survivor, const Subject& subject, const Credential& credential) const {
-    if (credential.records.empty()) return false;
-    const uint64_t version = credential.version == 0 ? uint64_t{source_.command_index} : credential.version;
+    return !credential.records.empty() && had_source_version(survivor, subject, get_version(credential, source_));
+  }
+
+  bool had_source_version(const State& survivor, const Subject& subject, uint64_t version) const {
     if (subject.is_published && contains_index(survivor.lineage.inputs.replaced, version))
       return had_version(survivor, subject, version);
     if (version <= survivor.find_last_shared_index(source_)) return true;
@@ -297,9 +359,74 @@ class RestrictionFinder {
     return had_version(survivor, subject, version);
   }
 
-  // Returns the changes of the survivors that had the restored state of `subject`, without those that another one has
+  // Whether the restored state descends from the command `version`, or from a restore that read it.
+  bool includes_version(const Subject& subject, uint64_t version) const {
+    const auto has_read_version = [&](const State& state) {
+      return had_version(state, subject, version) || contains_index(state.lineage.inputs.surviving, version);
+    };
+    if (has_read_version(source_)) return true;
+    if (!subject.is_published || !cache_range_) return false;
+    return contains_index({*cache_range_}, version) || std::ranges::any_of(survivors_, [&](const State& state) {
+             return contains_index(state.lineage.ranges, cache_range_->second) && has_read_version(state);
+           });
+  }
+
+  // Returns the newest known state of `subject` that both the source and `survivor` had.
+  std::optional<StartState> find_shared_state(const State& survivor, const Subject& subject,
+                                              const Credential& in_source) const {
+    if (had_source_credential(survivor, subject, in_source))
+      return StartState{.access_digest = compute_access_digest(in_source.access)};
+    const uint64_t divergence_index = find_divergence_index(source_.records, survivor.records);
+    std::optional<StartState> shared;
+    const auto add_state = [&](const StartState& state) {
+      // The credential of an earlier restore may have been deleted before the divergence.
+      if (state.source_index >= divergence_index && (!shared || state.version > shared->version)) shared = state;
+    };
+    for (const StartState& state : read_start_states(source_.records, subject.start_key)) {
+      if (!state.is_deleted && had_source_version(survivor, subject, state.version)) add_state(state);
+    }
+    for (const StartState& state : read_start_states(survivor.records, subject.start_key)) {
+      const bool is_replaced = subject.is_published && contains_index(survivor.lineage.inputs.replaced, state.version);
+      if (!is_replaced && had_version(source_, subject, state.version)) add_state(state);
+    }
+    return shared;
+  }
+
+  // If release 0.4 or earlier made the branch, nothing shows whether `survivor` has withdrawn `subject` or never had
+  // it.
+  void report_unrecorded_start(const State& survivor, const Subject& subject) {
+    const uint64_t divergence_index = find_divergence_index(source_.records, survivor.records);
+    if (std::max(source_.lineage.unrecorded_input_end, survivor.lineage.unrecorded_input_end) <= divergence_index)
+      return;
+    // Every member that took part in that restore has archived its store.
+    if (survivor.path.filename() == "store" && source_.lineage.unrecorded_input_end > divergence_index) {
+      throw std::runtime_error(fmt::format(
+          "the store {} may have withdrawn {}, which changed after a restore by release 0.4 or earlier; restore from "
+          "the backup that that restore used, or move the store away to restore without its revocations",
+          survivor.path.string(), subject.name));
+    }
+    auto& names =
+        names_["credentials to review, which the other branch of a restore by release 0.4 may have withdrawn"];
+    if (names.empty() || names.back() != subject.name) names.push_back(subject.name);
+  }
+
+  // `survivor` never had `restored`. Returns its change of access since the last state that they shared, if any.
+  std::optional<Change> find_branch_change(const State& survivor, const Subject& subject, const Credential& restored,
+                                           const Credential& in_source) {
+    const Credential credential = read_credential(subject, survivor);
+    const uint64_t version = get_version(credential, survivor);
+    if (credential.access == restored.access || includes_version(subject, version)) return std::nullopt;
+    const auto shared = find_shared_state(survivor, subject, in_source);
+    if (!shared) report_unrecorded_start(survivor, subject);
+    if (!shared || compute_access_digest(credential.access) == shared->access_digest) return std::nullopt;
+    const bool is_concurrent = compute_access_digest(restored.access) != shared->access_digest;
+    return Change{&survivor, credential, is_concurrent,
+                  is_concurrent && !credential.records.empty() && version < restored.version};
+  }
+
+  // Returns the changes of the survivors that had `subject`, without those that the restored state or another one has
   // superseded. A deletion is first, and otherwise the newest. In any other survivor, an absence is no revocation.
-  std::vector<Change> list_changes(const Subject& subject) const {
+  std::vector<Change> list_changes(const Subject& subject) {
     const Credential restored = read_credential(subject, records_, source_.tokens);
     const Credential in_source = read_credential(subject, source_);
     std::vector<Change> changes;
@@ -315,7 +442,11 @@ class RestrictionFinder {
       // A history that had an earlier state of it has deleted it, and has outlived the restored state.
       const bool is_later_deletion = credential.records.empty() && survivor.chosen_index > restored.version &&
                                      had_source_credential(survivor, subject, in_source);
-      if (had_restored || is_later_deletion) changes.push_back({&survivor, std::move(credential)});
+      if (had_restored || is_later_deletion) {
+        changes.push_back({&survivor, std::move(credential)});
+      } else if (auto change = find_branch_change(survivor, subject, restored, in_source)) {
+        changes.push_back(std::move(*change));
+      }
     }
     std::vector<Change> current_changes;
     std::ranges::copy_if(changes, std::back_inserter(current_changes), [&](const Change& change) {
@@ -325,9 +456,7 @@ class RestrictionFinder {
              });
     });
     std::ranges::sort(current_changes, std::greater(), [](const Change& change) {
-      const uint64_t version = change.credential.version;
-      return std::tuple(change.credential.records.empty(),
-                        version == 0 ? uint64_t{change.state->command_index} : version,
+      return std::tuple(change.credential.records.empty(), get_version(change.credential, *change.state),
                         change.state->lineage.inputs.surviving.empty());
     });
     // Of an original and its copies, only the first remains.
@@ -339,16 +468,20 @@ class RestrictionFinder {
 
   // Calls `visitor` with the key, the subject and the changes of each published record that a survivor has changed.
   template <typename Table>
-  void visit_changes(std::string_view prefix, const auto& visitor) const {
+  void visit_changes(std::string_view prefix, const auto& visitor) {
     visit_tables<Table>(records_, prefix, [&](std::string_view key, std::string_view, const Table&) {
-      const Subject subject{map::join_parts({replica::kRecordOriginKeyPrefix, key}), true,
-                            [key](const RecordSet& records, const Tokens&) {
-                              const auto* record = map::find_decoded<Table>(records, key);
-                              if (record == nullptr) return Credential();
-                              return Credential{{{std::string(key), std::string(*records.find_record(key))}},
-                                                record->version()};
-                            }};
+      const Subject subject = make_record_subject<Table>(key);
       if (const std::vector<Change> changes = list_changes(subject); !changes.empty()) visitor(key, subject, changes);
+    });
+  }
+
+  // Visits each subject that the source or the cache has.
+  template <typename Table>
+  void visit_subjects(std::string_view prefix, const auto& visitor) const {
+    visit_tables<Table>(records_, prefix,
+                        [&](auto key, auto, const Table&) { visitor(make_record_subject<Table>(key)); });
+    visit_tables<Table>(source_.records, prefix, [&](auto key, auto, const Table&) {
+      if (!records_.find_record(key)) visitor(make_record_subject<Table>(key));
     });
   }
 
@@ -383,6 +516,7 @@ class RestrictionFinder {
   std::vector<State> survivors_;
   RestoreInputs inputs_;
   Writes writes_;
+  Writes start_state_writes_;
   std::map<std::string_view, std::vector<std::string>> names_;  // By what happened to them.
 };
 
@@ -397,6 +531,7 @@ LaterRestrictions find_later_restrictions(const RestoredState& restored, std::sp
   finder.restrict_agents();
   finder.restrict_daemons(time_ms);
   finder.add_fences(unrelated_maps);
+  finder.record_start_states();
   return finder.take_restrictions();
 }
 

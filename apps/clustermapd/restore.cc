@@ -258,16 +258,16 @@ class RestorePlan {
   }
 
   void keep_later_restrictions() {
-    const RestoredState restored{
-        {summary_.records, source_index_, summary_.chosen_index}, records_, cache_epoch_.has_value()};
+    const RestoredState restored{{summary_.records, source_index_, summary_.chosen_index}, records_, cache_epoch_};
     const LaterRestrictions restrictions =
         find_later_restrictions(restored, files_.list_survivors(), files_.list_later_unrelated_maps(),
                                 history_.counters.command_index, history_.time_ms);
     write_record(map::join_parts({replica::kRestoreInputsKeyPrefix, map::format_key_number(history_.counters.pool_id)}),
                  encode_restore_inputs(history_.counters.command_index, restrictions.inputs));
+    add_writes(restrictions.start_state_writes);
+    std::ranges::copy(restrictions.descriptions, std::back_inserter(restriction_descriptions_));
     if (restrictions.writes.empty()) return;
     add_writes(restrictions.writes);
-    std::ranges::copy(restrictions.descriptions, std::back_inserter(restriction_descriptions_));
     rebuild_derived_records();
   }
 

@@ -30,6 +30,12 @@ std::vector<fs::path> list_stores(const fs::path& data_directory) {
   return paths;
 }
 
+// Unlike counters.bin, this file is current after a power loss. Returns 0 if it is absent.
+uint64_t read_synced_epoch(const fs::path& directory) {
+  const std::string value = store::ProgressFile(directory / "epoch.bin", store::kNumberBytes).read_contents().value;
+  return value.empty() ? 0 : store::decode_number(value);
+}
+
 }  // namespace
 
 void SurvivingFiles::check_member_directory(const fs::path& directory, std::string_view cluster_id) {
@@ -48,8 +54,10 @@ void SurvivingFiles::check_member_directory(const fs::path& directory, std::stri
 
 void SurvivingFiles::add_directory(const fs::path& directory) {
   const size_t earlier_store_count = stores_.size();
-  add_stores(directory / "data");
-  if (const auto observation = replica::read_counter_observation(directory)) observations_.push_back(*observation);
+  const auto observation = replica::read_counter_observation(directory);
+  if (observation) observations_.push_back(*observation);
+  add_stores(directory / "data",
+             std::max<uint64_t>(read_synced_epoch(directory), observation ? uint64_t{observation->counters.epoch} : 0));
   const auto stores = std::span(stores_).subspan(earlier_store_count);
   const bool has_unrelated_store =
       !stores.empty() && stores.front().path.filename() == "store" && !is_related(stores.front());
@@ -79,7 +87,7 @@ bool SurvivingFiles::try_add_token_file(const fs::path& directory, std::span<con
   return true;
 }
 
-void SurvivingFiles::add_stores(const fs::path& data_directory) {
+void SurvivingFiles::add_stores(const fs::path& data_directory, uint64_t recorded_epoch) {
   bool has_recovered = false;
   for (const fs::path& path : list_stores(data_directory)) {
     StoreSummary store;
@@ -94,12 +102,18 @@ void SurvivingFiles::add_stores(const fs::path& data_directory) {
       warnings_.push_back(problem + "; the member has since recovered from its peers");
       continue;
     }
-    if (store.installed_epoch == 0) continue;
-    has_recovered |= path.filename() == "store" && store.is_intact && store.damage.empty() && is_related(store);
+    // RocksDB reads a write-ahead log that is missing, truncated or starts with a zeroed sector without an error.
+    if (path.filename() == "store" && store.damage.empty() && store.installed_epoch < recorded_epoch &&
+        (store.installed_epoch == 0 || is_related(store))) {
+      store.damage =
+          fmt::format("its member had reached epoch {}, so it may lack fences and revocations", recorded_epoch);
+    }
     if (!store.damage.empty()) {
       warnings_.push_back(fmt::format("the store {} is damaged, and readable only up to epoch {}: {}", path.string(),
                                       uint64_t{store.installed_epoch}, store.damage));
     }
+    if (store.installed_epoch == 0) continue;
+    has_recovered |= path.filename() == "store" && store.is_intact && store.damage.empty() && is_related(store);
     if (!is_related(store)) {
       warnings_.push_back(
           fmt::format("the store {} is of another bootstrap than the source, so it revokes nothing", path.string()));
@@ -128,14 +142,16 @@ std::vector<SurvivingRecords> SurvivingFiles::list_survivors() const {
   std::ranges::sort(stores, std::greater(), [](const StoreSummary* store) { return store->last_position; });
   std::vector<SurvivingRecords> survivors;
   for (const StoreSummary* store : stores) {
-    const auto newest = std::ranges::find_if(survivors, [&](const SurvivingRecords& survivor) {
-      return find_divergence_index(survivor.records, store->records) == UINT64_MAX;
+    const auto newest = std::ranges::find_if(survivors, [&](const SurvivingRecords& other) {
+      return find_divergence_index(other.records, store->records) == UINT64_MAX;
     });
+    const SurvivingRecords survivor{store->records, store->counters.command_index, store->chosen_index,
+                                    true,           store->installed_epoch,        store->path};
     // A log that lacks a chosen command is not the newest, whatever its position.
     if (newest == survivors.end()) {
-      survivors.push_back({store->records, store->counters.command_index, store->chosen_index});
+      survivors.push_back(survivor);
     } else if (store->chosen_index > newest->command_index) {
-      *newest = {store->records, store->counters.command_index, store->chosen_index};
+      *newest = survivor;
     } else {
       newest->chosen_index = std::max(newest->chosen_index, store->chosen_index);
     }

@@ -27,7 +27,8 @@ class SurvivingFiles {
   const std::vector<std::string>& get_warnings() const { return warnings_; }
 
  private:
-  void add_stores(const std::filesystem::path& data_directory);
+  // `recorded_epoch` is the last one that the member's current store has held.
+  void add_stores(const std::filesystem::path& data_directory, uint64_t recorded_epoch);
   // Returns false if the file is of another bootstrap. `stores` are those of `directory`.
   bool try_add_token_file(const std::filesystem::path& directory, std::span<const replica::StoreSummary> stores);
   bool has_source_bootstrap_id(const RecordSet& records) const;

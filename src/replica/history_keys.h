@@ -13,5 +13,8 @@ inline constexpr std::string_view kRestoreInputsKeyPrefix = "s/restore_inputs/";
 // The version that a restore last copied from a surviving member, by record key or by token name.
 inline constexpr std::string_view kRecordOriginKeyPrefix = "s/restore_origin/record/";
 inline constexpr std::string_view kTokenOriginKeyPrefix = "s/restore_origin/token/";
+// The states with which restores started, by record key or by token name (apps/clustermapd/start_states.h).
+inline constexpr std::string_view kRecordStartKeyPrefix = "s/restore_start/record/";
+inline constexpr std::string_view kTokenStartKeyPrefix = "s/restore_start/token/";
 
 }  // namespace clustermap::replica

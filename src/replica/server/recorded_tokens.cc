@@ -24,8 +24,9 @@ std::optional<std::string> read_body(const std::filesystem::path& file) {
 void record_tokens(const std::filesystem::path& member_directory, const RecordSet& records,
                    CommandIndex command_index) {
   pb::WriteSet write_set;
-  for (const std::string_view prefix : {kBootstrapIdKey, kLostPoolIdsKeyPrefix, kRestoreInputsKeyPrefix,
-                                        kTokenOriginKeyPrefix, kRestoreSourceKeyPrefix, kTokenKeyPrefix}) {
+  for (const std::string_view prefix :
+       {kBootstrapIdKey, kLostPoolIdsKeyPrefix, kRestoreInputsKeyPrefix, kTokenOriginKeyPrefix, kTokenStartKeyPrefix,
+        kRestoreSourceKeyPrefix, kTokenKeyPrefix}) {
     records.scan_records(prefix, {}, [&](std::string_view key, std::string_view value) {
       add_write(*write_set.mutable_writes(), key, value);
       return true;

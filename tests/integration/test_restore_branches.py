@@ -1,0 +1,162 @@
+"""A restore keeps a withdrawal of access although another history has changed the same record."""
+
+import pytest
+
+from harness.agents import create_key_file
+from harness.subscribers import fill_cache
+from harness.tokens import create_token, hash_token
+from test_restore import list_items, save_backup, write_cache
+from test_restore_histories import FENCE, copy_member, erase_machine, list_names, restore_member
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    return create_cluster(member_count=1)
+
+
+@pytest.fixture
+def keys(tmp_path):
+    return [create_key_file(tmp_path / f"key-{index}.pem") for index in range(3)]
+
+
+def grant_key(cluster, name, key):
+    return cluster.apply_command({"type": "client.grant", "name": name, "public_keys": [key], "pools": {}})
+
+
+def assign_client(cluster, name, instance_id):
+    cluster.apply_command({"type": "client.assign", "name": name, "instance_ids": [instance_id]})
+
+
+def create_daemon(cluster, daemon_id, key):
+    location = {"host": "h", "rack": "r", "weight": 1}
+    cluster.apply_command({"type": "daemon.create", "id": daemon_id, "public_key": key} | location)
+
+
+def replace_daemon(cluster, daemon_id, key):
+    cluster.apply_command({"type": "daemon.replace", "id": daemon_id, "public_key": key, "force": True})
+
+
+def reweight_daemon(cluster, daemon_id):
+    cluster.apply_command({"type": "daemon.reweight", "id": daemon_id, "weight": 2, "force": True})
+
+
+def list_daemon_keys(cluster):
+    return [item.get("public_key") or None for item in list_items(cluster, "daemons")]
+
+
+@pytest.mark.parametrize("source_history", ["restored", "original"])
+def test_withdrawal_in_another_branch_applies_to_a_record_that_the_source_changed(
+    cluster, tmp_path, keys, source_history
+):
+    member = cluster.members[0]
+    for name in ("rekeyed", "revoked", "untouched"):
+        grant_key(cluster, name, keys[0])
+    for daemon_id in (1, 2):
+        create_daemon(cluster, daemon_id, keys[0])
+    create_token(cluster, "automation", "admin")
+    backup_file = save_backup(cluster, tmp_path / "backup")
+
+    def withdraw_access():
+        cluster.apply_command({"type": "token.revoke", "name": "automation"})
+        cluster.apply_command({"type": "client.revoke", "name": "revoked"})
+        grant_key(cluster, "rekeyed", keys[1])
+        replace_daemon(cluster, 1, keys[1])
+        reweight_daemon(cluster, 2)
+        copy_member(member, tmp_path / "missed")
+
+    def change_records():
+        cluster.apply_command({"type": "token.rotate", "name": "automation", "token_sha256": hash_token("second")})
+        grant_key(cluster, "created", keys[0])
+        for name in ("rekeyed", "revoked", "untouched"):
+            assign_client(cluster, name, "a")
+        reweight_daemon(cluster, 1)
+        replace_daemon(cluster, 2, keys[2])
+        save_backup(cluster, tmp_path / "newer")
+
+    is_source_restored = source_history == "restored"
+    (withdraw_access if is_source_restored else change_records)()
+    erase_machine(member)
+    restore_member(cluster, "--file", backup_file)
+    cluster.start()
+    (change_records if is_source_restored else withdraw_access)()
+
+    source = ["--from-survivor"] if is_source_restored else ["--file", tmp_path / "newer"]
+    assert "grant again (1): rekeyed" in restore_member(cluster, *source, "--member-dir", tmp_path / "missed").stderr
+    cluster.start()
+    assert list_names(cluster, "tokens") == ["admin"]
+    assert list_names(cluster, "clients") == ["created", "untouched"]
+    assert list_daemon_keys(cluster) == [None, keys[2]]
+
+    # The restored cluster knows those withdrawals, so what it grants afterwards is final.
+    create_token(cluster, "automation", "reader")
+    for name in ("rekeyed", "revoked"):
+        grant_key(cluster, name, keys[2])
+    replace_daemon(cluster, 1, keys[2])
+    restore_member(cluster, "--from-survivor", "--member-dir", tmp_path / "missed")
+    cluster.start()
+    assert list_names(cluster, "tokens") == ["admin", "automation"]
+    assert list_names(cluster, "clients") == ["created", "rekeyed", "revoked", "untouched"]
+    assert list_daemon_keys(cluster) == [keys[2]] * 2
+
+
+def test_cache_of_the_first_history_does_not_revert_the_second(cluster, tmp_path, keys):
+    for name in ("both", "first", "second"):
+        grant_key(cluster, name, keys[0])
+    create_daemon(cluster, 1, keys[0])
+    backup_file = save_backup(cluster, tmp_path / "backup")
+    for name in ("both", "first"):
+        assign_client(cluster, name, "old")
+    replace_daemon(cluster, 1, keys[1])
+    write_cache(cluster, tmp_path / "cache")
+    erase_machine(cluster.members[0])
+    restore_member(cluster, "--file", backup_file)
+    cluster.start()
+    for name in ("both", "second"):
+        grant_key(cluster, name, keys[1])
+    reweight_daemon(cluster, 1)
+
+    process = restore_member(cluster, "--file", backup_file, "--cache", tmp_path / "cache")
+    assert "grant again (1): both" in process.stderr
+    cluster.start()
+    cache, first, second = list_items(cluster, "clients")
+    assert (cache["name"], first["instance_ids"], second["public_keys"]) == ("cache", ["old"], [keys[1]])
+    assert list_daemon_keys(cluster) == [keys[1]]
+
+
+def test_store_that_is_older_than_the_cache_adds_no_lifted_fence(cluster, tmp_path):
+    backup_file = save_backup(cluster, tmp_path / "backup")
+
+    def lift_fence(key):
+        grant_key(cluster, "cache", key)
+        cluster.apply_command(FENCE)
+        copy_member(cluster.members[0], tmp_path / "lagging")
+        cluster.start()
+        return cluster.apply_command(FENCE | {"type": "blocklist.remove"})["epoch"]
+
+    fill_cache(cluster.client_config_file, tmp_path / "cache", lift_fence)
+    erase_machine(cluster.members[0])
+    restore_member(cluster, "--file", backup_file, "--cache", tmp_path / "cache", "--member-dir", tmp_path / "lagging")
+    cluster.start()
+    assert list_items(cluster, "blocklist") == []
+
+
+@pytest.mark.parametrize("fault, counter_name", [("zeroed", "counters.bin"), ("missing", "epoch.bin")])
+def test_store_whose_log_reads_as_empty_is_reported_as_damaged(cluster, tmp_path, fault, counter_name):
+    member = cluster.members[0]
+    backup_file = save_backup(cluster, tmp_path / "backup")
+    member.terminate()
+    cluster.start()
+    cluster.apply_command(FENCE)
+    directory = copy_member(member, tmp_path / "survivor")
+    erase_machine(member)
+    arguments = ["--file", backup_file, "--member-dir", directory]
+    assert "damaged" not in restore_member(cluster, *arguments).stderr.replace(str(tmp_path), "")
+
+    for name in {"counters.bin", "epoch.bin"} - {counter_name}:
+        (directory / name).unlink()
+    log_file = max((directory / "data/store").glob("*.log"))
+    if fault == "zeroed":
+        log_file.write_bytes(bytes(512) + log_file.read_bytes()[512:])
+    else:
+        log_file.unlink()
+    assert f"{directory / 'data/store'} is damaged" in restore_member(cluster, *arguments).stderr

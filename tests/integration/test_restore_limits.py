@@ -1,0 +1,140 @@
+"""Restores whose inputs lack evidence of a history, and the known issues among them."""
+
+import json
+import os
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness import wait_until
+from harness.agents import create_key_file
+from harness.known_issues import check_promise, mark_known_issue
+from harness.tokens import create_token
+from test_restore import get_time_ms, run_backup_command, save_backup, write_cache
+from test_restore_branches import assign_client, grant_key
+from test_restore_clock import DAY_MS
+from test_restore_histories import FENCE, copy_member, erase_machine, list_names, restore_member
+
+requires_release = pytest.mark.skipif(
+    "CLUSTERMAP_RELEASE_DIRECTORY" not in os.environ, reason="needs the programs of an earlier release"
+)
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    return create_cluster(member_count=1, start=False)
+
+
+def select_release(member):
+    member.program = str(Path(os.environ["CLUSTERMAP_RELEASE_DIRECTORY"]).absolute() / "bin/clustermapd")
+
+
+def run_own_program(member, verb, *arguments):
+    subprocess.run([member.program, "backup", verb, "--config", member.config_file, *arguments], check=True)
+
+
+def wait_for_recorded_token(member, name):
+    file = member.directory / "tokens.bin"
+    wait_until(lambda: file.exists() and name.encode() in file.read_bytes(), f"token {name} in tokens.bin")
+
+
+@mark_known_issue("no file shows that an earlier restore had a later clock")
+def test_restore_with_an_earlier_clock_than_a_lost_restore_reuses_no_epoch(cluster, tmp_path):
+    member = cluster.start()
+    source = ["--file", save_backup(cluster, tmp_path / "backup")]
+    # The first restore gets the numbers of a clock that is a day later.
+    lost_epoch = json.loads(restore_member(cluster, *source, "--min-epoch", get_time_ms() + DAY_MS).stdout)["epoch"]
+    erase_machine(member)
+    epoch = json.loads(restore_member(cluster, *source).stdout)["epoch"]
+    check_promise(epoch > lost_epoch, f"epoch {epoch} is below the lost history's {lost_epoch}")
+
+
+@mark_known_issue("a revocation is acknowledged before tokens.bin and revocations.bin have it")
+def test_acknowledged_revocation_survives_the_loss_of_every_store(cluster, tmp_path):
+    member = cluster.start()
+    create_token(cluster, "automation", "admin")
+    backup_file = save_backup(cluster, tmp_path / "backup")
+    wait_for_recorded_token(member, "automation")
+    # A directory in its place delays the file's replacement until after the crash.
+    token_file = member.directory / "tokens.bin"
+    token_file.rename(tmp_path / "tokens.bin")
+    token_file.mkdir()
+    cluster.apply_command({"type": "token.revoke", "name": "automation"})
+    member.kill()
+    token_file.rmdir()
+    shutil.move(tmp_path / "tokens.bin", token_file)
+    shutil.rmtree(member.data_directory)
+
+    restore_member(cluster, "--file", backup_file)
+    cluster.start()
+    check_promise(list_names(cluster, "tokens") == ["admin"], "the revoked token exists")
+
+
+@requires_release
+@mark_known_issue("the tokens.bin of a bootstrap by release 0.4 does not identify that bootstrap")
+def test_token_file_of_another_bootstrap_of_an_earlier_release_revokes_nothing(cluster, tmp_path):
+    member = cluster.members[0]
+    select_release(member)
+    cluster.start()
+    create_token(cluster, "automation", "reader")
+    run_own_program(member, "save", tmp_path / "backup")
+    erase_machine(member)
+    cluster.start()
+    for index in range(4):
+        cluster.apply_command(FENCE | {"instance_id": str(index)})
+    create_token(cluster, "marker", "reader")
+    wait_for_recorded_token(member, "marker")
+    member.kill()
+    shutil.rmtree(member.data_directory)
+
+    restore_member(cluster, "--file", tmp_path / "backup")
+    member.program = "clustermapd"
+    cluster.start()
+    check_promise("automation" in list_names(cluster, "tokens"), "the backup's token is revoked")
+
+
+@requires_release
+def test_store_that_a_restore_of_an_earlier_release_missed_is_ambiguous(cluster, tmp_path):
+    member = cluster.members[0]
+    select_release(member)
+    cluster.start()
+    grant_key(cluster, "vm", create_key_file(tmp_path / "key.pem"))
+    run_own_program(member, "save", tmp_path / "backup")
+    cluster.apply_command({"type": "client.revoke", "name": "vm"})
+    missed_directory = copy_member(member, tmp_path / "missed")
+    erase_machine(member)
+    run_own_program(member, "restore", "--file", tmp_path / "backup")
+    cluster.start()
+    assign_client(cluster, "vm", "a")
+
+    member.terminate()
+    arguments = ["--from-survivor", "--member-dir", missed_directory]
+    store = missed_directory / "data/store"
+    assert f"{store} may have withdrawn" in run_backup_command(member, "restore", *arguments, exit_code=1).stderr
+    assert not list(member.data_directory.glob("before-restore*"))
+    store.rename(store.with_name("before-restore-1"))
+    assert re.search(r"may have withdrawn \(1\): \S*vm", restore_member(cluster, *arguments).stderr)
+    restore_member(cluster, "--file", tmp_path / "backup", "--member-dir", missed_directory)
+    member.program = "clustermapd"
+    cluster.start()
+    assert list_names(cluster, "clients") == []
+
+
+@mark_known_issue("without a store of its branch, nothing shows whether a cache ever had a record that it lacks")
+def test_cache_of_a_branch_without_a_store_revokes_nothing_in_the_next_restore(cluster, tmp_path):
+    member = cluster.start()
+    older_file = save_backup(cluster, tmp_path / "older")
+    grant_key(cluster, "vm", create_key_file(tmp_path / "key.pem"))
+    newer_file = save_backup(cluster, tmp_path / "newer")
+    restore_member(cluster, "--file", older_file)
+    cluster.start()
+    write_cache(cluster, tmp_path / "cache")
+    erase_machine(member)
+
+    restore_member(cluster, "--file", newer_file, "--cache", tmp_path / "cache")
+    restore_member(cluster, "--file", newer_file)
+    cluster.start()
+    check_promise(list_names(cluster, "clients") == ["vm"], "a client that nobody revoked is absent")
