@@ -112,17 +112,61 @@ def test_import_that_release_0_4_began_is_resumed(ctl, tmp_path, prefix, force):
 
 
 def test_rerun_cancels_a_delayed_batch(ctl, tmp_path, prefix):
-    delayed_requests = []
-
-    def delay_write(request_id, body):
-        if request_id is None:
-            return 404, {"error": {"code": "not_found", "message": "no result"}}
-        delayed_requests.append((body, request_id))
-
     command = f"import {write_commands(tmp_path, make_attributes(prefix, 2))}"
-    with serve_responses(ctl.cluster, delay_write) as address:
-        ctl.run_command(f"{command} --member {address} --timeout 1", 6)
+    delayed_request = run_import_without_response(ctl, command)
     ctl.run_command(f"{command} --batch-size 1")
     overwrite_attributes(ctl, prefix, 2)
-    assert ctl.cluster.resolve_command(*delayed_requests[0]).json["error"]["code"] == "cancelled"
+    assert ctl.cluster.resolve_command(*delayed_request).json["error"]["code"] == "cancelled"
+    assert list_values(ctl, prefix) == ["later"] * 2
+
+
+def run_import_without_response(ctl, command, **options):
+    """Returns the body and the request id of the first batch, which does not reach the cluster."""
+    requests = []
+
+    def drop_write(request_id, body):
+        if request_id is None:
+            return 404, {"error": {"code": "not_found", "message": "no result"}}
+        requests.append((body, request_id))
+
+    with serve_responses(ctl.cluster, drop_write) as address:
+        ctl.run_command(f"{command} --member {address} --timeout 1", 6, **options)
+    return requests[0]
+
+
+def test_rerun_with_another_token_finds_the_batch_that_was_in_flight(ctl, tmp_path, prefix):
+    command = f"import {write_commands(tmp_path, make_attributes(prefix, 3))} --batch-size 2"
+    token = create_token(ctl.cluster, "interrupted", "operator")
+    request = run_import_without_response(ctl, command, env={"CLUSTERMAP_TOKEN": token})
+    assert ctl.cluster.resolve_command(*request, token=token).status == 200
+    overwrite_attributes(ctl, prefix, 2)
+    assert ctl.get_json(command)["resumed_count"] == 2
+    assert list_values(ctl, prefix) == ["later"] * 2 + ["imported"]
+
+
+@pytest.mark.parametrize("is_index_retained", [True, False])
+def test_rerun_searches_the_audit_trail_from_the_logged_index(ctl, tmp_path, prefix, is_index_retained):
+    command = f"import {write_commands(tmp_path, [UNSAFE_COMMAND])}"
+    environment = {"XDG_STATE_HOME": str(tmp_path)}
+    last_index = ctl.cluster.apply_command(make_attributes(prefix, 1)[0])["log_index"]
+    ctl.cluster.members[0].get("/v1/flags?consistency=linearizable")
+    ctl.run_command(command, 4, env=environment)
+    (log_file,) = tmp_path.glob("clustermapctl/progress-*")
+    assert log_file.read_text().endswith(f" {last_index}\n")
+    if not is_index_retained:
+        log_file.write_text(log_file.read_text().replace(f" {last_index}\n", " 1000000\n"))
+    environment["CLUSTERMAP_TOKEN"] = create_token(ctl.cluster, f"search-{int(is_index_retained)}", "operator")
+    error = ctl.run_command(command, 4 if is_index_retained else 2, env=environment).stderr
+    assert ("may have applied" in error) != is_index_retained
+
+
+def test_batch_that_a_rerun_found_by_its_result_is_skipped_with_another_token(ctl, tmp_path, prefix):
+    path = write_commands(tmp_path, [*make_attributes(prefix, 2), UNSAFE_COMMAND])
+    command = f"import {path} --batch-size 2 --request-id {prefix}"
+    ctl.run_command(command, 4)
+    environment = {"XDG_STATE_HOME": str(tmp_path)}
+    ctl.run_command(command, 4, env=environment)
+    overwrite_attributes(ctl, prefix, 2)
+    environment["CLUSTERMAP_TOKEN"] = create_token(ctl.cluster, "third-run", "operator")
+    ctl.run_command(command, 4, env=environment)
     assert list_values(ctl, prefix) == ["later"] * 2

@@ -14,7 +14,8 @@ from clustermapctl.operation import Invocation
 class ImportLog:
     """Supplements the cluster's results, which belong to one principal, are trimmed, and omit a request in flight.
 
-    Each line is "sent REQUEST_ID" or "applied REQUEST_ID_PREFIX LOG_INDEX". If `is_new`, no earlier run had the id.
+    Each line is "sent REQUEST_ID LOG_INDEX", with the index of an earlier result or 0, or "applied REQUEST_ID_PREFIX
+    LOG_INDEX". If `is_new`, no earlier run had the id.
     """
 
     def __init__(self, path: str, import_id: str, is_new: bool) -> None:
@@ -25,13 +26,15 @@ class ImportLog:
         with contextlib.suppress(OSError), open(path, encoding="ascii", errors="replace") as file:
             text = file.read()
         self.indexes_by_prefix = {prefix: int(index) for prefix, index in re.findall(r"applied (\S+) (\d+)\n", text)}
-        match = re.search(r"sent ([\w-]+)\n\Z", text, re.ASCII)
+        match = re.search(r"sent ([\w-]+) (\d+)\n\Z", text, re.ASCII)
         self.unresolved_request_id = match[1] if match else None
+        self.unresolved_since_index = int(match[2]) if match else 0
 
-    def record_submission(self, request_id: str) -> None:
-        self._append_line(f"sent {request_id}")
+    def record_submission(self, request_id: str, since_index: int) -> None:
+        self._append_line(f"sent {request_id} {since_index}")
 
     def record_application(self, request_id_prefix: str, log_index: int) -> None:
+        self.indexes_by_prefix[request_id_prefix] = log_index
         self._append_line(f"applied {request_id_prefix} {log_index}")
 
     def _append_line(self, line: str) -> None:

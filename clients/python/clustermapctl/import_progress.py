@@ -7,18 +7,22 @@ the known ones end, and keeps the boundaries of those that are applied.
 
 import bisect
 import concurrent.futures
+import contextlib
 import hashlib
+import itertools
 from collections.abc import Iterable
 from typing import Any
 
 from clustermap import Client, NotFoundError
 from clustermap.transport import encode_body
+from clustermapctl.epochs import iterate_results
 from clustermapctl.import_batches import Batch, BatchSplitter, build_command, make_next_batch
 from clustermapctl.import_log import ImportLog
 from clustermapctl.operation import UsageError
 from clustermapctl.values import MAX_BATCH_SIZE
 
 _LOOKUP_THREAD_COUNT = 8
+_RESTART_HINT = "pass a new --request-id to apply the whole file, after removing the lines that are still in effect"
 _ALL_BATCH_SIZES = range(1, MAX_BATCH_SIZE + 1)
 
 
@@ -36,13 +40,13 @@ class ImportProgress:
             index for index, entry in enumerate(splitter.entries) if entry.command["type"] != "daemon.create"
         ]
         self._applied_epochs: dict[Batch, int | None] = {}
+        self._last_log_index = 0  # Of a result that precedes the next submission.
 
     def plan_batches(self, batch_size: int) -> list[Batch]:
         """Returns the batches up to the last applied one, and then the remaining entries in batches of `batch_size`."""
         batches: list[Batch] = []
         if self._log.unresolved_request_id:
-            # Otherwise it could be applied after this run has sent the same commands in another batch.
-            self._client.cancel_command(self._log.unresolved_request_id)
+            self._resolve_request(self._log.unresolved_request_id, self._log.unresolved_since_index)
         if not self._log.is_new:
             # Up to release 0.4.0, a run with another batch size started again at the first entry.
             sequences = map(self._extend_batches, self._find_continuations(None, _ALL_BATCH_SIZES))
@@ -51,8 +55,12 @@ class ImportProgress:
 
     def find_applied_epoch(self, batch: Batch) -> int | None:
         if batch not in self._applied_epochs and not self._log.is_new:
-            epochs = (self._read_attempts(self._make_prefix(batch, is_forced))[1] for is_forced in (False, True))
-            self._applied_epochs[batch] = next(filter(None, epochs), None) or self._find_logged_epoch(batch)
+            prefixes = [self._make_prefix(batch, is_forced) for is_forced in (False, True)]
+            epochs = itertools.chain(
+                (self._read_attempts(prefix)[1] for prefix in prefixes),
+                (self._find_logged_epoch(batch, prefix) for prefix in prefixes),
+            )
+            self._applied_epochs[batch] = next(filter(None, epochs), None)
         return self._applied_epochs.get(batch)
 
     def submit_batch(self, batch: Batch, command: Any) -> Any:
@@ -61,14 +69,45 @@ class ImportProgress:
         request_id, applied_epoch = self._read_attempts(prefix)
         if applied_epoch is not None and self.find_applied_epoch(batch) is None:
             return {"epoch": applied_epoch}  # A concurrent run, or a delayed request, has applied it.
-        self._log.record_submission(request_id)
+        self._log.record_submission(request_id, self._last_log_index or self._read_last_log_index())
         result = self._client.submit_command(command, request_id)
+        self._last_log_index = result["log_index"]
         self._log.record_application(prefix, result["log_index"])
         return result
 
-    def _find_logged_epoch(self, batch: Batch) -> int | None:
+    def _read_last_log_index(self) -> int:
+        with contextlib.suppress(NotFoundError):
+            for result in self._client.read_json("/v1/commands", {"order": "desc", "limit": 1})["items"]:
+                return int(result["log_index"])
+        return 0
+
+    def _resolve_request(self, request_id: str, since_index: int) -> None:
+        """Logs `request_id` if it was applied for any principal. Its result would follow that of `since_index`."""
+        # Otherwise it could be applied after this run has sent the same commands in another batch.
+        own_result = self._client.cancel_command(request_id)
+        if own_result["status"] == "applied":
+            log_index: int | None = own_result["log_index"]
+        else:
+            log_index = self._search_audit_trail(request_id, since_index)
+        if log_index is not None:
+            self._log.record_application(request_id.rpartition("-")[0], log_index)
+
+    def _search_audit_trail(self, request_id: str, since_index: int) -> int | None:
+        """Returns the log index at which `request_id` was applied, if it was."""
+        is_complete = since_index == 0
+        for result in iterate_results(self._client, since_index):
+            is_complete |= result["log_index"] == since_index
+            if result["request_id"] == request_id and result["status"] == "applied":
+                return int(result["log_index"])
+        if not is_complete:
+            raise UsageError(
+                f"an earlier run may have applied request {request_id}, but the results from log index {since_index} "
+                f"are trimmed or a restore has reverted them; {_RESTART_HINT}"
+            )
+        return None
+
+    def _find_logged_epoch(self, batch: Batch, prefix: str) -> int | None:
         """The audit trail has the results of every principal."""
-        prefix = self._make_prefix(batch)
         if (log_index := self._log.indexes_by_prefix.get(prefix)) is None:
             return None
         parameters = {"since": log_index, "limit": 1, "consistency": "linearizable"}
@@ -77,8 +116,7 @@ class ImportProgress:
                 return int(result["epoch"])
         raise UsageError(
             f"an earlier run applied the commands from line {self.splitter.entries[batch.start].line_number}, but "
-            "their result is trimmed or a restore has reverted them; pass a new --request-id to apply the whole file, "
-            "after removing the lines that are still in effect"
+            f"their result is trimmed or a restore has reverted them; {_RESTART_HINT}"
         )
 
     def _extend_batches(self, batches: list[Batch]) -> list[Batch]:
@@ -142,4 +180,7 @@ class ImportProgress:
             except NotFoundError:
                 return request_id, applied_epoch
             applied_epoch = result.get("epoch", applied_epoch)
+            # A later run may have another principal.
+            if "epoch" in result and request_id_prefix not in self._log.indexes_by_prefix:
+                self._log.record_application(request_id_prefix, result["log_index"])
             attempt_index += 1
