@@ -21,8 +21,9 @@ Release 0.4 recorded no such state. If its restore missed a store that differs i
 the restored history stops and asks for the original backup. For an archived store, which that restore has usually read,
 it names the credentials.
 
-**Cost.** A system record of about 80 bytes for each token, client, agent and daemon key that existed at a restore. It is
-never deleted, and grows by about 50 bytes at each restore that finds another version.
+**Cost.** A system record of about 100 bytes for each token, client, agent and daemon key that existed at a restore. It is
+never deleted, and grows by about 60 bytes at each restore that finds another version. It counts toward the budget of the
+map: 100,000 clients took 12 MB before a restore, and 21 MB in twice as many records after it.
 
 **Test.** `tests/integration/test_restore_branches.py`:
 `test_withdrawal_in_another_branch_applies_to_a_record_that_the_source_changed` and
