@@ -22,6 +22,8 @@ constexpr uint64_t kDefaultFuelLimit = 250'000;  // Of a command without a dry r
 constexpr uint64_t kMinExecutedFuel = 50'000;
 // Replicating, installing and sealing large writes takes many times as long as computing them.
 constexpr uint64_t kExecutedFuelFactor = 16;
+// A command that has waited at earlier leaders still gets this fraction of the timeout to enter the log.
+constexpr int kMinWaitDivisor = 20;
 constexpr uint64_t kInitialWindowSize = 32;
 constexpr Duration kSweepInterval = 1s;
 
@@ -118,11 +120,18 @@ std::optional<pb::CommandError> AdmissionQueue::push_command(const pb::Command& 
   }
   ticket.flow_ = &flow;
   ticket.arrival_time_ = now;
+  const Duration timeout = settings_.result_timeout;
+  ticket.deadline_ =
+      now + (flow.is_priority ? timeout : std::max(timeout - ticket.earlier_wait_, timeout / kMinWaitDivisor));
   if (flow.queue.empty()) {
     waiting_flows_.push_back(&flow);
     flow.virtual_fuel = std::max(flow.virtual_fuel, virtual_fuel_);
   }
-  flow.queue.push_back(&ticket);
+  // Only the front expires, so the queue is in order of deadlines.
+  const bool is_last = flow.queue.empty() || flow.queue.back()->deadline_ <= ticket.deadline_;
+  flow.queue.insert(
+      is_last ? flow.queue.end() : std::ranges::upper_bound(flow.queue, ticket.deadline_, {}, &Ticket::deadline_),
+      &ticket);
   add_work(flow.queued, get_work(ticket), 1);
   add_work(queued, get_work(ticket), 1);
   return std::nullopt;
@@ -191,7 +200,7 @@ std::vector<std::pair<AdmissionQueue::Ticket*, pb::CommandError>> AdmissionQueue
     while (!flow->queue.empty()) {
       if (delay > kMaxFaultDelay || (delay > 0s && flow->queue.size() > 1)) {
         expired.emplace_back(pop_ticket(*flow), make_fault_refusal(flow->principal, delay));
-      } else if (flow->queue.front()->arrival_time_ + settings_.result_timeout <= now) {
+      } else if (flow->queue.front()->deadline_ <= now) {
         const std::string message = fmt::format("the command waited {} ms for the log, {}",
                                                 settings_.result_timeout / 1ms, describe_timeout(*flow));
         expired.emplace_back(pop_ticket(*flow), make_error(ErrorCode::kOverloaded, message));

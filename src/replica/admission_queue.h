@@ -25,6 +25,9 @@ class AdmissionQueue {
    public:
     explicit Ticket(const pb::Command& command);
 
+    // The time at earlier leaders, which counts toward the timeout unless the command has priority.
+    void set_earlier_wait(paxos::Duration duration) { earlier_wait_ = duration; }
+
     // As given to push_command().
     bool is_repetition() const { return flow_->is_repetition; }
 
@@ -37,7 +40,9 @@ class AdmissionQueue {
     uint64_t published_bytes_;
     Flow* flow_ = nullptr;
     bool is_exempt_ = false;
+    paxos::Duration earlier_wait_{};
     paxos::Duration arrival_time_{};
+    paxos::Duration deadline_{};
   };
 
   explicit AdmissionQueue(const Settings& settings) : settings_(settings) {}

@@ -120,6 +120,7 @@ void Forwarder::send_attempt(Submissions::iterator position, MemberId leader_id)
   forward.set_ballot(context_.core.get_elected_ballot());
   forward.set_session(session_);
   forward.set_attempt(last_attempt_);
+  forward.set_waited_ms(static_cast<uint32_t>((context_.now - submission.start_time) / milliseconds(1)));
   sender_(leader_id, submission.message);
 }
 

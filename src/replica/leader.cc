@@ -196,6 +196,7 @@ std::optional<pb::CommandError> Leader::find_reason_to_decline(const pb::Replica
 void Leader::handle_forward(MemberId origin_id, pb::Forward forward) {
   const auto submission = std::make_shared<Submission>();
   submission->origin_id = origin_id;
+  submission->earlier_wait = std::chrono::milliseconds(forward.waited_ms());
   submission->reply.set_session(forward.session());
   submission->reply.set_attempt(forward.attempt());
   pb::ReplicaEvent::SubmitReply& reply = *submission->reply.mutable_reply();
@@ -247,6 +248,7 @@ void Leader::handle_command(pb::Command& command, Waiter waiter, const std::opti
     held_activation_ = std::move(open);
   } else {
     std::unique_ptr<OpenCommand> open = open_command(command, std::move(request_key));
+    open->set_earlier_wait(waiter.submission->earlier_wait);
     add_waiter(*open, std::move(waiter));
     queue_command(std::move(command), std::move(open));
   }

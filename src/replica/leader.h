@@ -38,6 +38,7 @@ class Leader {
     MemberId origin_id = 0;
     pb::ForwardReply reply;
     size_t unanswered_count = 0;
+    Duration earlier_wait{};
   };
   struct Waiter {
     std::shared_ptr<Submission> submission;

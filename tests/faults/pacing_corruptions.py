@@ -7,7 +7,7 @@ from faults.checker.availability_checks import ANSWER_TIMEOUT_S, select_events
 from faults.checker.pacing_checks import (
     CATCH_UP_TIMEOUT_S,
     MAX_CURRENT_LAG_S,
-    MAX_WAIT_ACROSS_LEADERS_S,
+    MAX_WAIT_S,
     select_bulk_attempts,
 )
 from faults.corruptions import find_event
@@ -36,7 +36,7 @@ def delay_each_small_change_by_one_bulk_write(history):
 @register_corruption("waiting_writes_time_out")
 def keep_bulk_write_waiting(history):
     attempt = select_bulk_attempts(history, history.get_events("attempt"))[0]
-    attempt.start_time -= MAX_WAIT_ACROSS_LEADERS_S + ANSWER_TIMEOUT_S
+    attempt.start_time -= MAX_WAIT_S + ANSWER_TIMEOUT_S
 
 
 @register_corruption("stalls_never_stop_writers")

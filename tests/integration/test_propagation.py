@@ -5,6 +5,7 @@ import itertools
 import signal
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -15,6 +16,8 @@ from harness.subscribers import create_daemon, expect_event, send_hello
 from harness.tokens import create_token
 
 _NUMBERS = itertools.count()
+WAITING_WRITE_COUNT = 12
+WAIT_BEFORE_TRANSFER_S = 3.5
 
 
 @pytest.fixture(scope="module")
@@ -155,6 +158,30 @@ def test_bulk_writes_wait_for_lagging_daemons_while_fences_and_the_normal_load_p
         for _ in range(50):
             assert member.send_command(make_change()).json["status"] == "applied"
     wait_until(lambda: member.send_command(make_bulk_change(), token=token).status == 200, "admission afterwards")
+
+
+def test_wait_of_a_bulk_write_does_not_start_again_at_a_new_leader(cluster):
+    """A member ends a write as `timeout` after 8 s, which a second wait of 5 s would reach."""
+    member = cluster.members[0]
+
+    def send_bulk_change():
+        answer = member.send_command(make_bulk_change(), request_id=f"bulk-{next(_NUMBERS)}").json
+        return answer.get("error", {}).get("code")
+
+    def transfer_during_wait():
+        """Returns the writes' error codes if some were still waiting after the transfer."""
+        with ThreadPoolExecutor(WAITING_WRITE_COUNT) as executor:
+            futures = [executor.submit(send_bulk_change) for _ in range(WAITING_WRITE_COUNT)]
+            time.sleep(WAIT_BEFORE_TRANSFER_S)
+            is_transferred = member.send_request("POST", "/v1/leader/transfer").status == 200
+            is_waiting = not all(future.done() for future in futures)
+        return is_transferred and is_waiting and {future.result() for future in futures}
+
+    with connect_lagging_daemons(cluster, ["east", "east", "west", "west"]):
+        wait_until(lambda: send_bulk_change() == "overloaded", "a refusal")
+        codes = wait_until(transfer_during_wait, "a transfer while bulk writes wait")
+    wait_until(lambda: send_bulk_change() is None, "admission afterwards")
+    assert "overloaded" in codes and "timeout" not in codes
 
 
 def test_a_command_is_charged_for_what_it_publishes(cluster):

@@ -16,7 +16,6 @@ from faults.checker.library_checks import group_samples
 
 # From docs/limits.md.
 MAX_WAIT_S = 5
-MAX_WAIT_ACROSS_LEADERS_S = 8
 # The leader's lowest rate admits fewer than 3 before a stall times out.
 MIN_BULK_COMMAND_COUNT = 20
 # Waiting for the daemons to apply one bulk command takes longer.
@@ -67,14 +66,14 @@ def check_exempt_writes_never_wait(history):
 
 
 def check_waiting_writes_time_out(history):
-    """A bulk write is refused after 5 s at one leader, and is answered within 8 s. One must have timed out."""
+    """A bulk write fails after 5 s, also across leaders, and is `refused` by a single one. One must have timed out."""
     attempts = select_bulk_attempts(history, history.get_events("attempt"))
     if any(attempt.code == "overloaded" for attempt in attempts):
         for attempt in attempts:
             if not is_undisturbed(history, attempt):
                 continue
             has_one_leader = not select_events(history.get_events("leader_change"), attempt.start_time, attempt.time)
-            timeout_s = (MAX_WAIT_S if has_one_leader else MAX_WAIT_ACROSS_LEADERS_S) + ANSWER_TIMEOUT_S
+            timeout_s = MAX_WAIT_S + ANSWER_TIMEOUT_S
             yield get_duration(attempt) < timeout_s, (attempt, "must be answered within", timeout_s, "s")
             if has_one_leader and attempt.action == "submit" and attempt.code == "overloaded":
                 yield attempt.status == "refused", (attempt, "must be refused")

@@ -33,6 +33,7 @@ class AdmissionQueueTest : public testing::Test {
     command.set_is_priority(is_priority);
     command.set_body(std::string(body_size, ' '));
     Request& request = requests.emplace_back(AdmissionQueue::Ticket(command), command);
+    request.set_earlier_wait(earlier_wait);
     return queue.push_command(command, request, now, is_repetition).value_or(pb::CommandError()).code();
   }
 
@@ -70,6 +71,7 @@ class AdmissionQueueTest : public testing::Test {
   std::list<Request> requests;
   std::deque<Request*> log;
   paxos::Duration now{};
+  paxos::Duration earlier_wait{};
 };
 
 class NewLeaderAdmissionTest : public AdmissionQueueTest {
@@ -139,6 +141,26 @@ TEST_F(AdmissionQueueTest, RefusesACommandThatHasWaitedForTheResultTimeout) {
   take_commands();
   EXPECT_TRUE(queue.take_expired_commands(now + settings.result_timeout - 1ms).empty());
   EXPECT_EQ(queue.take_expired_commands(now + settings.result_timeout).at(0).second.code(), "overloaded");
+}
+
+TEST_F(AdmissionQueueTest, TheWaitAtEarlierLeadersCountsAlsoBehindANewerCommand) {
+  for (int index = 0; index < 2; ++index) push_command("a", kLargestFuel);
+  take_commands();
+  earlier_wait = 3s;
+  push_command("a", kLargestFuel);
+  EXPECT_TRUE(queue.take_expired_commands(now + 2s - 1ms).empty());
+  const auto expired = queue.take_expired_commands(now + 2s);
+  ASSERT_EQ(expired.size(), 1);
+  EXPECT_EQ(expired[0].first, &requests.back());
+}
+
+TEST_F(AdmissionQueueTest, ALongEarlierWaitLeavesTimeToEnterTheLogAndShortensNoPriorityWait) {
+  earlier_wait = 7s;
+  push_command("a");
+  push_command("b", kSmallFuel, /*is_priority=*/true);
+  EXPECT_TRUE(queue.take_expired_commands(now + 200ms).empty());
+  EXPECT_EQ(queue.take_expired_commands(now + settings.result_timeout - 1ms).size(), 1);
+  EXPECT_EQ(take_commands(), "b");
 }
 
 TEST_F(AdmissionQueueTest, FewOfManyConcurrentWorkerCrashesEnterTheLog) {
