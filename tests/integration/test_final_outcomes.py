@@ -71,7 +71,6 @@ def test_large_result_is_answered_while_uploads_fill_buffer_budget(create_cluste
     assert len(response.body) > 16 << 10
 
 
-@pytest.mark.xfail(strict=True, reason="the gateway checks a cluster operation before it looks up its request id")
 def test_retry_of_applied_cluster_operation_passes_limit_that_was_reached_later(create_cluster):
     member = create_cluster(member_count=1).members[0]
 

@@ -87,14 +87,14 @@ std::string encode_revocation_write(const std::string& subject, const std::strin
   return write_set.SerializeAsString();
 }
 
-void check_revocation_count(const RecordReader& records) {
+Status check_revocation_count(const RecordReader& records) {
   size_t count = 0;
   records.scan_records(kRevocationPrefix, {}, [&](std::string_view key, std::string_view) {
     return (count += is_key_sha256(key.substr(kRevocationPrefix.size())) ? 1 : 0) < kMaxDeniedKeyCount;
   });
-  if (count < kMaxDeniedKeyCount) return;
-  throw Error{ErrorCode::kLimitExceeded,
-              fmt::format("the deny list has the maximum of {} keys; delete those of expired certificates", count)};
+  if (count < kMaxDeniedKeyCount) return {};
+  return Error{ErrorCode::kLimitExceeded,
+               fmt::format("the deny list has the maximum of {} keys; delete those of expired certificates", count)};
 }
 
 bool get_switch(const Json& fields, const std::string& name) {
@@ -121,10 +121,17 @@ pb::MapBudget select_raised_limits(const Services& services, pb::MapBudget budge
   return budget;
 }
 
+// The retry of a command that has a result gets that result, even if its precondition no longer holds.
 void submit_if_permitted(Services& services, const ExchangePtr& exchange, const pb::Command& command,
                          const Status& status) {
-  if (!status) return send_error(*exchange, status.error());
-  submit_command(services, exchange, command);
+  if (status) return submit_command(services, exchange, command);
+  if (!exchange->has_idempotency_key) return send_error(*exchange, status.error());
+  const std::string& principal = exchange->caller.principal;
+  services.history.send_lookup(principal, make_result_request(principal, exchange->request_id),
+                               [&services, exchange, command, status](const pb::ReplicaEvent& reply) {
+                                 if (reply.results().results().empty()) return send_error(*exchange, status.error());
+                                 submit_command(services, exchange, command);
+                               });
 }
 
 void roll_back_upgrade(Services& services, const ExchangePtr& exchange) {
@@ -234,13 +241,13 @@ void handle_add_revocation(Services& services, const ExchangePtr& exchange) {
   }
   const RecordReader& records = services.replica.get_state().records;
   const auto* previous = map::find_decoded<fb::Revocation>(records, make_revocation_key(*key));
-  if (previous == nullptr) check_revocation_count(records);
+  const Status status = previous == nullptr ? check_revocation_count(records) : Status();
 
   auto command =
       make_operation(pb::Command::REPAIR, {{"type", "revocation.add"}, {"key_sha256", *key}, {"reason", reason}}, 0);
   command.set_body(
       encode_revocation_write(*key, reason, previous == nullptr ? net::get_unix_time_ms() : previous->revoked_at_ms()));
-  submit_command(services, exchange, std::move(command));
+  submit_if_permitted(services, exchange, command, status);
 }
 
 void handle_remove_revocation(Services& services, const ExchangePtr& exchange) {
