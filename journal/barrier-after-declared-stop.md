@@ -33,6 +33,12 @@ quorum, through which serving by peering promises to continue for any time. So t
 | A second declaration, such as `--stopped` | It moves the same trust to another word, and blocks every barrier for operators who follow today's runbook |
 | Stop at any mark-down that a peer reports | No safer for barriers, and it stops I/O that a mere mark-down must not stop |
 
+## What a model testing the fix found
+
+A peer that had restarted refused the heartbeat, because the stale map named its previous process. Any process now
+answers a heartbeat, and its verdict counts if it has the peer's key. A successor's boot also ended the barrier's wait
+at once; it now starts the same 3 s.
+
 ## Test
 
 `tests/object_store/test_store_declared_stop.py`, whose totally isolated case is expected to fail, and

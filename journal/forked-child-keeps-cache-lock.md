@@ -17,6 +17,11 @@ A `pthread_atfork` handler replaces the lock's descriptor and the agent's socket
 record lock is not inherited, but any `close` of the file in the process would release it, and earlier releases would
 not see it. A direct connection is still inherited.
 
+## What a model testing the fix found
+
+The child kept the list of descriptors. If it closed them, reused their numbers and forked, its own files became
+`/dev/null`. The handler now clears the list (`test_second_fork_keeps_the_descriptors_that_the_child_has_opened`).
+
 ## Test
 
 `test_forked_child_keeps_neither_the_cache_lock_nor_the_session` in `tests/integration/test_library_process.py`.

@@ -14,11 +14,13 @@ reconnecting process skips that epoch.
 
 ## Fix
 
-A daemon's record names the process that the current one replaced, and its last boot. A process that finds itself there,
-with a boot after its request, has been replaced. Yielding to any boot after the notice needs no field, but a restarted
-daemon would then yield to the late boot notice of its own dead predecessor. The record holds one process, so two
-successors in one pause still hide the first. Cost: one instance id and 8 bytes in each daemon's record.
+A daemon's record has the last boot of the process that the current one replaced. If that is after its own request, two
+processes have booted since, and it has been replaced. Yielding to any one boot after the notice needs no field, but a
+restarted daemon would then yield to the late boot notice of its own dead predecessor. The first version also stored and
+compared the replaced instance id. A model testing the fix hid that by restarting the successor once. Cost: 8 bytes in
+each daemon's record.
 
 ## Test
 
-`test_process_that_missed_its_own_boot_does_not_take_the_id_back` in `tests/integration/test_library_process.py`.
+`test_process_that_missed_its_own_boot_does_not_take_the_id_back` in `tests/integration/test_library_process.py`, and
+`YieldsAfterTwoOtherBootsButNotAfterTheLateOneOfItsPredecessor`.

@@ -37,12 +37,13 @@ class Daemon {
 
   Json handle_request(const Json& request, const std::string& peer_ip) {
     const std::string type = request.at("type");
-    if (type != "heartbeat") heartbeats_.check_not_declared_stopped();
+    if (type == "heartbeat") return heartbeats_.handle_request(request);
+    heartbeats_.check_not_declared_stopped();
     if (type != "get" && type != "put") {
       if (request.at("receiver_instance_id") != client_.get_instance_id()) {
         throw std::runtime_error("the address belongs to another process, of daemon " + std::to_string(id_));
       }
-      return type == "heartbeat" ? heartbeats_.handle_request(request) : local_copies_.handle_request(request);
+      return local_copies_.handle_request(request);
     }
     if (is_value_too_large(request)) return {{"too_large", true}};
     // A real store would take the name and the key from a TLS handshake.

@@ -32,7 +32,11 @@ Json Heartbeats::handle_request(const Json& request) const {
   const auto sender = map.find_daemon_details(request.at("sender_id"));
   const bool is_stopped = !sender || request.at("instance_id") != sender->instance_id ||
                           (!sender->is_up && sender->lost_epoch >= sender->up_from_epoch);
-  return {{"epoch", map.get_epoch()}, {"is_sender_stopped", is_stopped}};
+  const auto own_daemon = map.find_daemon_details(own_id_);
+  return {{"epoch", map.get_epoch()},
+          {"is_sender_stopped", is_stopped},
+          {"instance_id", client_.get_instance_id()},
+          {"public_key", own_daemon ? own_daemon->public_key : ""}};
 }
 
 // A peer with an earlier map may not know this process yet, but its epoch then has no effect.
@@ -40,8 +44,14 @@ Epoch Heartbeats::send_heartbeat(const ClusterMap& map, DaemonId peer_id) {
   const Json request{{"type", "heartbeat"}, {"sender_id", own_id_}, {"instance_id", client_.get_instance_id()}};
   const Json response = call_daemon(map, peer_id, request, kProbeInterval);
   const Epoch epoch = response.at("epoch");
+  const clustermap::DaemonDetails peer = map.find_daemon_details(peer_id).value();
   const std::lock_guard lock(mutex_);
-  if (response.at("is_sender_stopped")) stopped_epoch_ = std::max(stopped_epoch_, epoch);
+  // A stale map does not name a peer that has restarted, whose key still shows that it is of this cluster.
+  if (response.at("is_sender_stopped") && response.at("public_key") == peer.public_key) {
+    stopped_epoch_ = std::max(stopped_epoch_, epoch);
+  }
+  if (response.at("instance_id") != peer.instance_id)
+    throw std::runtime_error("the address belongs to another process");
   return epoch;
 }
 

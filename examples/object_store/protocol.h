@@ -89,7 +89,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CopyInfo, started_epoch, manifest, created_ep
 //   get                                    Returns {"value"}, {} or {"denied"}. After an error the client retries.
 //   put       value, request_number        Returns {}, {"denied"}, {"full"} or {"too_large"}.
 // Between daemons:
-//   heartbeat sender_id, instance_id       Returns {"epoch", "is_sender_stopped"}, by the daemon's map.
+//   heartbeat sender_id, instance_id       Any process returns {"epoch", "is_sender_stopped", "instance_id",
+//   "public_key"}.
 
 inline bool is_value_too_large(const Json& request) {
   return request.at("type") == "put" && request.at("value").dump().size() > kMaxValueBytes;

@@ -39,10 +39,10 @@ DaemonState DaemonNotices::get_state(const RecordReader& records, TimePoint conf
     // While another process is up, the boot cannot be cancelled either.
     return {daemon->up() || confirmation_time < last_boot_notice_->time + kBootNoticeLifetime ? kShuttingDown : kDown};
   }
-  // A process that was paused or cut off may have skipped every epoch that shows its own boot.
-  const bool has_missed_own_boot = has_sent_requested_boot_ &&
-                                   daemon->replaced_up_from_epoch() > request_up_from_epoch_ &&
-                                   map::to_view(daemon->replaced_instance_id()) == instance_id_;
+  // A process that was paused or cut off may have skipped every epoch that shows its own boot. One other boot since the
+  // request may be the late one of its predecessor, but not two.
+  const bool has_missed_own_boot =
+      is_boot_requested_ && has_sent_requested_boot_ && daemon->replaced_up_from_epoch() > request_up_from_epoch_;
   if (!is_own_boot && (has_missed_own_boot || daemon->up_from_epoch() >= replacement_epoch_limit_)) {
     return {.phase = kReplaced, .other_instance_id = std::string(map::to_view(daemon->instance_id()))};
   }

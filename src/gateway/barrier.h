@@ -12,7 +12,7 @@ namespace clustermap::gateway {
 //    only from a later epoch.
 // 2. Each unconfirmed process that is no longer up has had time to stop: by freshness since it went down, or since the
 //    start if that is earlier; by peering since the last confirmation, because until then a peer could renew its lease,
-//    and since an operator declared it stopped, which its peers then tell it.
+//    and since an operator or a successor's boot declared it stopped, which its peers then tell it.
 // 3. If an unconfirmed down process serves by peering, every PG of the pools that such daemons serve has peered. That
 //    process may be cut off with its whole acting set, and the current map does not tell which PGs that set had.
 class Barrier {

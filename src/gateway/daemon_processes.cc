@@ -45,7 +45,7 @@ void DaemonProcesses::update_daemon(const EpochState& state, DaemonId id, feed::
   Process& process = latest_.try_emplace(id, Process{.id = id, .down_epoch = state.epoch}).first->second;
   const bool is_same_process = daemon != nullptr && map::to_view(daemon->instance_id()) == process.instance_id;
   const bool is_declared_stopped =
-      process.may_serve_stale_map && (daemon == nullptr || map::is_declared_stopped(*daemon));
+      process.may_serve_stale_map && (!is_same_process || map::is_declared_stopped(*daemon));
   const bool is_marked_down = process.is_up && !(is_same_process && daemon->up());
   if (is_marked_down) process.down_epoch = state.epoch;
   if (is_marked_down || is_declared_stopped) {

@@ -24,6 +24,8 @@ void replace_descriptors() {
     for (const int descriptor : registry.descriptors) dup3(placeholder, descriptor, O_CLOEXEC);
     close(placeholder);
   }
+  // The child may close these numbers and reuse them.
+  registry.descriptors.clear();
   registry.mutex.unlock();
 }
 

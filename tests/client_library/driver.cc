@@ -1,5 +1,6 @@
 // Exposes libclustermap.so to the integration tests: one JSON request and one JSON response per line.
 #include <clustermap/client.h>
+#include <fcntl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -58,6 +59,26 @@ pid_t fork_idle_child() {
   _exit(0);
 }
 
+bool run_in_child(const std::function<bool()>& check) {
+  const pid_t process_id = fork();
+  if (process_id == 0) _exit(check() ? 0 : 1);
+  int wait_status = 0;
+  return waitpid(process_id, &wait_status, 0) == process_id && wait_status == 0;
+}
+
+// Returns whether the descriptors that a child opens under the client's numbers still work in the child's child.
+bool fork_twice() {
+  return run_in_child([] {
+    closefrom(3);
+    std::vector<int> descriptors(64);
+    std::ranges::generate(descriptors, [] { return open("/dev/zero", O_RDONLY); });
+    return run_in_child([&] {
+      char byte = 0;
+      return std::ranges::all_of(descriptors, [&](int descriptor) { return read(descriptor, &byte, 1) == 1; });
+    });
+  });
+}
+
 class Driver {
  public:
   Json handle_request(const Json& request) {
@@ -91,6 +112,7 @@ class Driver {
     if (method == "get_daemon_status") return describe_daemon(client_->get_daemon_status());
     if (method == "fork") return fork_children(request.at("child_count"));
     if (method == "fork_idle_child") return fork_idle_child();
+    if (method == "fork_twice") return fork_twice();
     if (method == "release_callback") return is_callback_blocked_ = false, is_callback_blocked_.notify_all(), nullptr;
     if (method == "has_flag") return client_->get_map().has_flag(request.value("flag", ""));
     if (method == "locate_object") {

@@ -51,6 +51,10 @@ def test_forked_child_keeps_neither_the_cache_lock_nor_the_session(cluster, open
         wait_until(lambda: not has_session(), "the end of the session")
 
 
+def test_second_fork_keeps_the_descriptors_that_the_child_has_opened(open_client, tmp_path):
+    assert open_client(cache_directory=tmp_path / "cache").call_method("fork_twice")
+
+
 @pytest.mark.parametrize("restarts_agent", [True, False], ids=["attached", "direct"])
 def test_running_client_keeps_its_deny_list_if_the_file_turns_malformed(
     cluster, open_client, config_file, restarts_agent

@@ -18,22 +18,32 @@ TOTAL_ISOLATION = pytest.mark.xfail(
 )
 
 
+def restart_daemons(store, daemons):
+    for daemon in daemons:
+        daemon.kill()
+    mark_daemons(store, "daemon.mark_down", daemons)
+    store.start_daemons(daemons)
+
+
 @pytest.mark.parametrize(
-    "command_type, is_isolated",
+    "command_type, peer_state",
     [
-        ("daemon.mark_lost", False),
-        ("daemon.replace", False),
-        ("daemon.remove", False),
-        pytest.param("daemon.mark_lost", True, marks=TOTAL_ISOLATION),
+        ("daemon.mark_lost", "running"),
+        ("daemon.replace", "running"),
+        ("daemon.remove", "running"),
+        ("daemon.mark_lost", "restarted"),
+        pytest.param("daemon.mark_lost", "unreachable", marks=TOTAL_ISOLATION),
     ],
 )
-def test_fenced_instance_cannot_write_after_a_successful_barrier(create_cluster, command_type, is_isolated):
+def test_fenced_instance_cannot_write_after_a_successful_barrier(create_cluster, command_type, peer_state):
     with Store(create_cluster(member_count=1, settings=SETTINGS)) as store:
         store.start(pg_count=1, flags=["nodown"], has_only_agents=True)
         primary, *_ = daemons = get_acting_daemons(store)
         with cut_off_from_map(daemons):
-            if is_isolated:
+            if peer_state == "unreachable":
                 store.network.isolate_daemons({daemon.id for daemon in daemons})
+            if peer_state == "restarted":
+                restart_daemons(store, [daemon for daemon in store.daemons if daemon not in daemons])
             epoch = store.apply_command("blocklist.add", client="vm", instance_id="fenced")
             mark_daemons(store, "daemon.mark_down", daemons)
             assert not request_barrier(store, epoch, 4000)["reached"]

@@ -39,7 +39,6 @@ Status boot_daemon(Transaction& transaction, const Command& command, fb::DaemonT
   daemon.down_reason = fb::DownReason::Unknown;
   daemon.down_reporters.clear();
   if (!daemon.instance_id.empty() && daemon.instance_id != command.fields.get_text("instance_id")) {
-    daemon.replaced_instance_id = daemon.instance_id;
     daemon.replaced_up_from_epoch = daemon.up_from_epoch;
   }
   daemon.up_from_epoch = transaction.get_header().epoch;

@@ -70,6 +70,20 @@ TEST_F(DaemonNoticesTest, YieldsToALaterInstance) {
   EXPECT_TRUE(advance_seconds(20).empty());
 }
 
+TEST_F(DaemonNoticesTest, YieldsAfterTwoOtherBootsButNotAfterTheLateOneOfItsPredecessor) {
+  put_daemon(kOwnId, false, 5, "predecessor");
+  notices.request_boot({"10.0.0.1:6800"});
+  advance_seconds(1);
+  put_daemon(kOwnId, true, 7, "predecessor");
+  EXPECT_EQ(advance_seconds(1).at(0).boot().previous_up_from_epoch(), 7);
+  fb::DaemonT daemon = test::make_daemon(kOwnId);
+  daemon.instance_id = "third";
+  daemon.up_from_epoch = 12;
+  daemon.replaced_up_from_epoch = 10;
+  test::put_object(records, daemon);
+  EXPECT_EQ(get_state().phase, kReplaced);
+}
+
 TEST_F(DaemonNoticesTest, ReplacesAnEarlierInstanceInARestoredMap) {
   notices.request_boot({"10.0.0.1:6800"});
   put_daemon(kOwnId, true, 9, "own");

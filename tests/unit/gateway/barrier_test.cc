@@ -120,6 +120,14 @@ TEST_F(BarrierTest, OutlastsAProcessThatServesByPeeringAfterItIsDeclaredStopped)
   EXPECT_LE(Barrier(processes, now).get_stop_time(), now);
 }
 
+TEST_F(BarrierTest, OutlastsADownProcessThatServesByPeeringAfterItsSuccessorBoots) {
+  boot_daemon(0, "old", /*serves_by_peering=*/true);
+  mark_down(0);
+  now += 1min;
+  boot_daemon(0, "new", /*serves_by_peering=*/true);
+  EXPECT_EQ(Barrier(processes, now).get_stop_time(), now + kStopDelay);
+}
+
 TEST_F(BarrierTest, OutlastsTheProcessesThatASnapshotMayHide) {
   boot_daemon(0, "a");
   processes.handle_snapshot(state, now += 1min);
