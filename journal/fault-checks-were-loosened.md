@@ -36,9 +36,9 @@ Fences in the background of the restore scenario were not built: a restore may d
 
 ## Cost
 
-The main run has one more fault, of about 14 s. The restore scenario takes about 15 s longer, and the power losses 90 s in a
-file of their own.
+At a load average of about 150 on 32 cores, the main run's new fault took 14 to 20 s, and the restores 64 s instead of 38 s. The
+power losses took 90 to 150 s, in a file of their own.
 
 ## Tests
 
-Each stricter check has a corruption in `tests/faults`. `test_power_loss_scenario.py` fails on 0.4.0.
+Each stricter check has a corruption in `tests/faults`. The zeroed sector of `test_power_loss_scenario.py` fails on 0.4.0.
