@@ -8,8 +8,10 @@
 
 **Fix.** A trial that cannot start fails the call with `unavailable`, and names the system call and its error.
 
-**Cost.** A process that may not fork gets no map or interval from before its start, so such a daemon cannot peer until `fork` is
-allowed.
+The first version also failed it where a seccomp filter forbids `fork`. Such a daemon could then never peer, although 0.4 documents
+that setup, so it still runs without a trial (`crash_guard_test.cc`).
+
+**Cost.** Past maps from before a process's start fail while it lacks memory, processes or descriptors.
 
 **What remains.** Epochs that the same code has indexed during the life of the process are not tried, although indexing computes no
 placement. A crash in the placement of `fetch_past_intervals` there ends the process once.

@@ -88,6 +88,10 @@ Status CrashGuard::start_child(const Trial& trial) {
   UniqueDescriptor read_end(descriptors[0]);
   const UniqueDescriptor write_end(descriptors[1]);
   const pid_t process_id = fork();
+  if (process_id < 0 && errno != EAGAIN && errno != ENOMEM) {
+    trial.on_result({});
+    return {};
+  }
   if (process_id < 0) return make_start_error("fork");
   if (process_id == 0) run_child(trial, write_end.get());
   const auto child = children_.insert(children_.end(), {process_id, std::move(read_end), trial.on_result});

@@ -27,6 +27,7 @@ class CrashGuard {
   CrashGuard(const CrashGuard&) = delete;
   ~CrashGuard();
 
+  // If a seccomp filter forbids fork(), the trial succeeds without running: a daemon could otherwise never peer.
   void add_trial(Trial trial);
 
  private:

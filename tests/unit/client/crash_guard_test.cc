@@ -1,0 +1,44 @@
+#include "client/crash_guard.h"
+
+#include <gtest/gtest.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <poll.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+
+namespace clustermap::client {
+namespace {
+
+void make_fork_fail(uint32_t error_number) {
+  std::array instructions{sock_filter BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                          sock_filter BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_clone, 0, 1),
+                          sock_filter BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | error_number),
+                          sock_filter BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
+  const sock_fprog program{instructions.size(), instructions.data()};
+  prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+  if (prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program) != 0) _exit(2);
+}
+
+// Exits with 0 if the trial succeeds.
+[[noreturn]] void run_trial_without_fork(uint32_t error_number) {
+  make_fork_fail(error_number);
+  net::Poller poller;
+  CrashGuard guard(poller);
+  guard.add_trial({.run_step = [] { return false; },
+                   .deadline = net::Clock::now() + std::chrono::minutes(1),
+                   .on_result = [](const Status& status) { _exit(status ? 0 : 1); }});
+  while (true) {
+    pollfd descriptor{poller.get_descriptor(), POLLIN, 0};
+    poll(&descriptor, 1, -1);
+    poller.process_events();
+  }
+}
+
+TEST(CrashGuardDeathTest, SkipsTheTrialOnlyIfTheProcessMayNeverFork) {
+  EXPECT_EXIT(run_trial_without_fork(EPERM), testing::ExitedWithCode(0), "");
+  EXPECT_EXIT(run_trial_without_fork(EAGAIN), testing::ExitedWithCode(1), "");
+}
+
+}  // namespace
+}  // namespace clustermap::client
