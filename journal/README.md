@@ -115,3 +115,135 @@ names the last commit that changed its substance.
 - [Baseline](baseline.md)
 - [The reference workload after the fan-out work](reference-benchmark.md)
 - [Measuring faults, and waiting for subscribers](fault-benchmark.md)
+
+## Bugs
+
+One file for each: who found it, how it showed, its cause, its fix or the failed attempts, and its test.
+
+- [600 failure reports made five epochs](five-failure-epochs.md)
+- [A barrier never succeeded after an agent's mirror led its feed](barrier-after-leading-mirror.md)
+- [A barrier succeeded while daemons that were declared stopped still served](barrier-after-declared-stop.md)
+- [A bulk write's 5 s started again at each leader](bulk-write-waited-at-each-leader.md)
+- [A cache that lost its unsynced writes without a reboot went backwards](cache-loses-unsynced-writes.md)
+- [A canary's restart caused a false hash mismatch](merged-delta-behind-mirror.md)
+- [A cancellation answered `rejected`, and the command was then applied](cancellation-rejected-then-applied.md)
+- [A candidate that needed a stalled disk blocked every election](stalled-candidate.md)
+- [A client in a global variable crashed at exit](global-client-at-exit.md)
+- [A client showed an owner, but was not protected](owner-without-protection.md)
+- [A client with a restricted grant could not load its own cache](cache-with-restricted-grant.md)
+- [A daemon of the example store answered for the previous owner of its port](store-reused-address.md)
+- [A damaged MANIFEST dropped request ids silently](damaged-manifest-dropped-request-ids.md)
+- [A damaged members.bin stopped a member](damaged-members-file.md)
+- [A delayed status report replaced a newer one](delayed-report-replaced-a-newer-one.md)
+- [A direct client never received a section that its grant gained](widened-grant-at-direct-client.md)
+- [A download restarted without end on a slow link](snapshot-restarted-on-slow-link.md)
+- [A drain of daemons in maintenance ignored the step limit](drain-in-maintenance-ignored-steps.md)
+- [A failed certificate reload was only logged](silent-certificate-reload-failure.md)
+- [A failed history read disconnected the agent every 5 s](history-read-disconnects-agent.md)
+- [A fence of a host's former address denied its subscribers](former-agent-address.md)
+- [A fenced client behind a stale relay was never told](denial-behind-stale-relay.md)
+- [A finalization and a budget passed their checks for lack of evidence](checks-without-evidence.md)
+- [A forked child kept the cache's lock](forked-child-keeps-cache-lock.md)
+- [A full log pipe blocked every role](blocked-log-pipe.md)
+- [A higher min_size stopped a degraded PG](raised-min-size-stopped-io.md)
+- [A history page carried the epoch that fenced its receiver](history-page-with-fencing-epoch.md)
+- [A learner that never started blocked the recovery of all voters](learner-blocked-recovery.md)
+- [A long poll outlived its token and its quorum](long-poll-outlived-token.md)
+- [A loss of data was judged by an outdated configuration](loss-judged-by-old-configuration.md)
+- [A malformed deny list left a running subscriber without a source](malformed-deny-list-at-reconnection.md)
+- [A member that missed replacements never asked the new members](lagging-member-and-new-peers.md)
+- [A member voted with another member's certificate](other-members-certificate.md)
+- [A member without a store crash-looped on a full disk](no-space-for-a-new-store.md)
+- [A past map could end the application](past-map-ran-without-a-trial.md)
+- [A paused agent got its healthy daemon marked down](hung-agent-marks-daemon-down.md)
+- [A pool that had left its daemons blocked no erasure](moved-pool-counted-as-unplaced.md)
+- [A power loss erased the evidence of a member's votes](unsynced-progress-mark.md)
+- [A process that was paused during its boot took the id back](paused-boot-takes-id-back.md)
+- [A rack's relay blocked features, and an enroller spoke for running daemons](invented-sessions-and-enrolled-agents.md)
+- [A read error truncated the example store's journal](store-journal-read-error.md)
+- [A reader could block every barrier of a member](reader-blocked-barriers.md)
+- [A record that failed native code was committed](committed-record-failed-native-code.md)
+- [A relay offers an older epoch after a power loss](older-epoch-after-power-loss.md)
+- [A repeated `undo` reported an applied request as rejected](undo-reported-applied-as-rejected.md)
+- [A repeated import applied earlier batches again](import-applied-batches-again.md)
+- [A repeated restore revived revoked credentials](repeated-restore-revived-credentials.md)
+- [A report of an earlier interval counted again](report-of-an-earlier-interval.md)
+- [A report that began while its sender was down never counted](void-failure-reports.md)
+- [A restarted majority waited for its lagging member's history](history-download-delayed-quorum.md)
+- [A restore accepted a directory of no member](restore-accepted-a-wrong-directory.md)
+- [A restore did not notice a write-ahead log that read as empty](restore-missed-an-emptied-log.md)
+- [A restore from a cache dropped the protection of clients](restore-dropped-client-ownership.md)
+- [A restore from before a split aborted the example store's daemons](store-restore-before-split.md)
+- [A restore ignored the end of a survivor's log](restore-ignored-the-log-tail.md)
+- [A restore ignored the other branch of a record that both had changed](restore-ignored-the-other-branch.md)
+- [A restore readmitted a removed member](restore-readmitted-a-removed-member.md)
+- [A restore silently skipped a damaged store](restore-skipped-a-damaged-store.md)
+- [A restore took an empty cluster for revocations](restore-took-an-empty-cluster-for-revocations.md)
+- [A restore with a cache revived a lifted fence](restore-revived-a-lifted-fence.md)
+- [A restore with a slow clock reused numbers](restore-with-a-slow-clock-reused-numbers.md)
+- [A restored cluster needed all its members](restore-needed-all-members.md)
+- [A retry whose request id was trimmed is applied again](retry-after-trimming.md)
+- [A revoked admin token still changed the cluster](revoked-admin-changed-cluster.md)
+- [A revoked mapping received records after a compaction](mapping-after-compaction.md)
+- [A scan ended without an error at a damaged block](scan-ended-at-damaged-block.md)
+- [A signal during a start disabled the cached map](signal-during-cached-start.md)
+- [A stale relay's admission cleared a denial](denial-cleared-by-stale-relay.md)
+- [A stalled cache disk stops a direct subscriber's epochs](stalled-cache-disk.md)
+- [A stalled disk exhausted a member's memory](stalled-disk-exhausted-memory.md)
+- [A subscriber without the topology section ignored revocations](revocations-without-topology.md)
+- [After a write error, an idle cache stayed empty](cache-after-write-error.md)
+- [An acting set stayed longer than a lowered size](acting-set-longer-than-size.md)
+- [An agent that was cut off for 7 days admitted nobody](expired-agent-credential.md)
+- [An applied command was answered `refused`](applied-command-answered-refused.md)
+- [An empty high-water mark counted as epoch 0](empty-high-water-mark.md)
+- [An enroller changed the rack of an existing agent](enroller-changed-agent-rack.md)
+- [An import with another token repeated an interrupted batch](import-repeated-an-interrupted-batch.md)
+- [An inactive PG cleared its pool's quota flag](inactive-pg-cleared-quota-flag.md)
+- [An interrupted `token rotate` lost the new secret](interrupted-rotation-lost-secret.md)
+- [An old copy blocked a PG of the example store](store-old-copy-blocks-peering.md)
+- [An update hid a change of the subscriber's sections](changed-sections-without-gap.md)
+- [Any orchestrator could lift the fences of a revoked client](revoked-client-fences-lifted.md)
+- [Bulk writes let the slowest rack's daemons turn stale](slow-rack-turns-stale.md)
+- [Daemons that were added after the backup blocked the example store](store-new-daemons-after-restore.md)
+- [Dry runs wrote version 0](dry-run-wrote-version-zero.md)
+- [Evidence survived a change of placement](evidence-ignored-placement.md)
+- [Failed daemons that stayed up counted as copies](failed-daemons-counted-as-copies.md)
+- [Health was `ok` while a member's relay process hung](silent-member-roles.md)
+- [Large objects blocked the example store's backfill](store-large-objects.md)
+- [No PG peered after a restore](restore-blocked-peering.md)
+- [One principal's reads of a result disconnected the gateway](result-reads-disconnected-gateway.md)
+- [One reader of history deposed a leader with a slow disk](history-reads-on-slow-disk.md)
+- [One slow plan blocked every plan of a member](slow-plan-blocked-planner.md)
+- [One start in 2^20 hid a loss of data](incarnation-block-boundary.md)
+- [Past maps failed at once while one member was cut off](past-map-from-lagging-member.md)
+- [Release 0.2 accepts a daemon that serves by peering, and needs `force` during its upgrade](old-programs-before-a-rollback.md)
+- [RocksDB could report a missing write-ahead log in a healthy store](false-missing-wal.md)
+- [The Python client drew final conclusions from partial answers](python-client-gave-up-on-other-members.md)
+- [The Python client read another process's response](python-client-read-another-process-response.md)
+- [The Python subscriber swallowed a signal and lost a record](python-subscriber-swallowed-signal.md)
+- [The balancer stopped 1.14 PGs from a share](balancer-stopped-early.md)
+- [The capacity check took an erasure shard for a whole copy](capacity-check-overestimated-erasure-pools.md)
+- [The example store accepted another daemon's disk](store-exchanged-disks.md)
+- [The example store read an old value after the replace of a running primary](store-lease-of-replaced-primary.md)
+- [The fault test tolerated what the manual forbids](fault-checks-were-loosened.md)
+- [The healthy side of a partition was marked down](healthy-side-marked-down.md)
+- [The library applied an acting set that was decided 256 changes ago](acting-request-after-256-changes.md)
+- [The library ended its application when OpenSSL lacked memory](openssl-allocation-failure.md)
+- [The library wrote log lines to the application's standard output](library-logs-to-standard-output.md)
+- [The poison of several tokens occupied all of a gateway's workers](poison-of-several-tokens-occupied-all-workers.md)
+- [The recording of revocations failed silently](recording-of-revocations-failed-silently.md)
+- [The reinstalled first member of a grown cluster started a second history](reinstalled-first-member.md)
+- [The rename of a pool changed past epochs](pool-rename-changed-past-epochs.md)
+- [The retry of a poison command could be refused forever](repeated-poison-was-refused-forever.md)
+- [The retry of an applied cluster operation was refused](cluster-operation-retry-refused.md)
+- [The rollback of a member's whole directory started a second history](whole-directory-rollback.md)
+- [The sources of moved members started again](old-copies-of-moved-members.md)
+- [The status page showed outdated values as current](status-page-outdated-values.md)
+- [The token limit counted previous secrets, and blocked `token recover`](token-limit-counted-secrets.md)
+- [Three commands evaded the guards on the map](commands-evaded-map-guards.md)
+- [Where the documents promised less than the brief, or contradicted each other](promise-discrepancies.md)
+- [Without reports, commands went below min_size](min-size-without-reports.md)
+- [`DaemonPgs` missed an interval within a gap](daemon-pgs-after-gap.md)
+- [`clustermapctl` altered or dropped what was typed](clustermapctl-altered-input.md)
+- [`undo` deleted a pool that nobody had reported empty](undo-deleted-unreported-pool.md)
+- [`undo` succeeded without restoring exactly its command](undo-was-inexact.md)
