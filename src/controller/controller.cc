@@ -65,7 +65,7 @@ class Controller {
         records_(replica_.get_state().records),
         tracker_(records_, read_settings(config)),
         status_(loop, replica_.get_state(), records_,
-                [this](bool needs_notice) { return tracker_.list_suspect_daemons(needs_notice, get_service_time()); }),
+                [this] { return tracker_.list_suspect_daemons(get_service_time()); }),
         tick_timer_(loop) {
     tick_timer_.start_periodic(kTickInterval, [this] { handle_tick(); });
   }

@@ -52,11 +52,12 @@ void LivenessTracker::add_notice(const pb::DaemonNoticeBatch::Entry& entry, Serv
   if (is_booted_process || notice.has_boot())
     get_timers(*sender, now).answers_beacon_requests = entry.answers_beacon_requests();
   if (!sender->up() || !is_booted_process) {
+    if (notice.has_boot()) get_timers(*sender, now).last_boot_request_time = now;
     if (notice.has_boot() || (notice.has_cancel_boot() && !sender->up())) boot_requests_[sender->id()] = {entry, now};
     return;
   }
   DaemonTimers& timers = get_timers(*sender, now);
-  timers.last_beacon = now;
+  timers.last_beacon = timers.last_notice_time = now;
   timers.beacon_request_count = 0;
   reports_.set_silent(sender->id(), false);
   if (evidence_.contains(sender->id())) get_evidence(*sender).has_beacon_timed_out = false;
@@ -307,20 +308,34 @@ std::vector<pb::ReplicaStatus::Warning> LivenessTracker::list_warnings(ServiceTi
   return warnings;
 }
 
-SuspectDaemons LivenessTracker::list_suspect_daemons(bool needs_notice, ServiceTime now) const {
+SuspectDaemons LivenessTracker::list_suspect_daemons(ServiceTime now) const {
   // One faulty daemon may report all its peers.
   constexpr size_t kMinReporterCount = 2;
   SuspectDaemons suspects;
   for (const auto& [id, failure] : due_failures_) suspects.failed_ids.insert(id);
-  for (const auto& [id, timers] : timers_) {
-    if (!timers.is_up) continue;
-    if ((needs_notice && timers.last_beacon <= listening_start_) ||
-        now - std::max(listening_start_, timers.last_beacon) >= kMissedBeaconAge ||
+  records_.scan_records(map::kDaemonPrefix, "", [&](std::string_view, std::string_view value) {
+    const auto* daemon = map::decode_record<fb::Daemon>(value);
+    if (daemon == nullptr || !daemon->up()) return true;
+    const DaemonId id = daemon->id();
+    const ServiceTime notice_time = get_last_notice_time(*daemon);
+    const bool has_notice = notice_time > listening_start_;
+    const bool is_overdue = now - std::max(listening_start_, notice_time) >= kMissedBeaconAge;
+    if (!has_notice && !is_overdue) suspects.awaited_ids.insert(id);
+    if (!has_notice || is_overdue ||
         (reports_.is_reported(id) && reports_.list_reporters(id, kMinReporterCount).size() == kMinReporterCount)) {
       suspects.doubtful_ids.insert(id);
     }
-  }
+    return true;
+  });
   return suspects;
+}
+
+// The timers may be absent or of an earlier boot until the next scan.
+ServiceTime LivenessTracker::get_last_notice_time(const fb::Daemon& daemon) const {
+  const auto entry = timers_.find(daemon.id());
+  if (entry == timers_.end()) return {};
+  const DaemonTimers& timers = entry->second;
+  return timers.up_from_epoch == daemon.up_from_epoch() ? timers.last_notice_time : timers.last_boot_request_time;
 }
 
 const fb::Daemon* LivenessTracker::find_daemon(DaemonId id) const {
@@ -338,6 +353,7 @@ LivenessTracker::DaemonTimers& LivenessTracker::get_timers(const fb::Daemon& dae
   if (is_same_boot && timers.is_up == daemon.up()) return timers;
   restarted.was_reported = is_same_boot && timers.was_reported;
   restarted.answers_beacon_requests = timers.answers_beacon_requests;
+  restarted.last_notice_time = restarted.last_boot_request_time = timers.last_boot_request_time;
   reports_.set_silent(daemon.id(), false);
   return timers = restarted;
 }

@@ -43,8 +43,8 @@ class LivenessTracker {
   CommandBodies list_mark_outs(ServiceTime now) const;
   // Names each guard that holds a transition back. Call after the functions above.
   std::vector<pb::ReplicaStatus::Warning> list_warnings(ServiceTime now) const;
-  // With `needs_notice`, a daemon is doubtful until this leader has received a notice from it.
-  SuspectDaemons list_suspect_daemons(bool needs_notice, ServiceTime now) const;
+  // Reads every daemon record. An up daemon is doubtful until this leader has received a notice of its current boot.
+  SuspectDaemons list_suspect_daemons(ServiceTime now) const;
   void handle_rejection(const pb::CommandError& error, ServiceTime now);
 
  private:
@@ -74,11 +74,15 @@ class LivenessTracker {
     bool answers_beacon_requests = false;  // By the route of its latest notice.
     int beacon_request_count = 0;          // Since that notice.
     ServiceTime next_beacon_request_time{};
+    // Unlike `last_beacon`, only a received notice sets these.
+    ServiceTime last_notice_time{};  // Of this boot, its request included.
+    ServiceTime last_boot_request_time{};
   };
 
   const fb::Daemon* find_daemon(DaemonId id) const;
   bool is_flag_set(std::string_view flag, const fb::Daemon& daemon) const;
   DaemonTimers& get_timers(const fb::Daemon& daemon, ServiceTime now);
+  ServiceTime get_last_notice_time(const fb::Daemon& daemon) const;
   FailureEvidence& get_evidence(const fb::Daemon& daemon);
   void check_beacons(const std::vector<const fb::Daemon*>& up_daemons, ServiceTime now);
   bool is_field_accepted(const std::string& name, ServiceTime now) const;

@@ -80,10 +80,11 @@ void StatusMonitor::start_survey() {
   const ServiceTime listening_time = now_ - *listening_start_;
   const auto query = risk_query == nullptr ? std::nullopt : std::optional(*risk_query);
   const bool are_reports_pending = listening_time < kReportArrivalTime;
-  SuspectDaemons suspects = list_suspects_(are_reports_pending);
+  SuspectDaemons suspects = list_suspects_();
   WithdrawalContext context{.epoch = state_.epoch,
                             .versions = query ? history_.copy_versions() : std::vector<PlacementVersion>(),
                             .doubtful_ids = std::move(suspects.doubtful_ids),
+                            .awaited_ids = std::move(suspects.awaited_ids),
                             .are_reports_pending = are_reports_pending};
   background_.run_task(
       [this, records = state_.records, table = table_, query, failed_ids = std::move(suspects.failed_ids),

@@ -20,7 +20,7 @@ class StatusMonitor {
   static constexpr double kAvailableRatio = 0.93;
 
   // See LivenessTracker::list_suspect_daemons().
-  using SuspectSource = std::function<SuspectDaemons(bool needs_notice)>;
+  using SuspectSource = std::function<SuspectDaemons()>;
 
   // `records` are those of `state`.
   StatusMonitor(net::EventLoop& loop, const EpochState& state, const RecordReader& records, SuspectSource list_suspects)

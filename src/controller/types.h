@@ -17,8 +17,10 @@ using CommandBodies = std::vector<std::string>;
 // The daemons that the map shows as up, but whose copies may be gone.
 struct SuspectDaemons {
   std::set<DaemonId> failed_ids{};  // Their mark-down is due.
-  // They are reported or have missed a beacon, or this leader is new and has not heard from them.
+  // They are reported or have missed a beacon, or this leader has not heard from them.
   std::set<DaemonId> doubtful_ids{};
+  // Those of `doubtful_ids` whose first notice to this leader is not yet overdue.
+  std::set<DaemonId> awaited_ids{};
 };
 
 }  // namespace clustermap::controller

@@ -152,6 +152,9 @@ class WithdrawalCheck {
 
   bool lacks_reports() const { return unreported_.pg_count > 0; }
   bool lacks_notices() const { return !suspect_ids_.empty(); }
+  bool needs_awaited_daemon() const {
+    return std::ranges::any_of(suspect_ids_, [this](DaemonId id) { return context_.awaited_ids.contains(id); });
+  }
 
   void write_answer(pb::ControllerAnswer& answer) {
     for (std::string& risk : list_risks()) answer.add_risks(std::move(risk));
@@ -400,6 +403,7 @@ std::optional<pb::ControllerAnswer> check_withdrawal(PgSurveyor& surveyor, const
   if (!query.needs_evidence()) return answer;
   // A command that passed without reports is valid until the map records one, and must not follow this one.
   if (answer.risks().empty() && surveyor.has_reports() && !surveyor.has_recorded_reports()) return std::nullopt;
+  if (check.needs_awaited_daemon()) return std::nullopt;
   if (context.are_reports_pending && ((check.lacks_reports() && expects_reports) || check.lacks_notices()))
     return std::nullopt;
   return answer;

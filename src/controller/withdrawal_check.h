@@ -11,6 +11,7 @@ struct WithdrawalContext {
   // Up to `epoch`. A report from before the first does not count.
   std::vector<PlacementVersion> versions{};
   std::set<DaemonId> doubtful_ids{};  // See SuspectDaemons.
+  std::set<DaemonId> awaited_ids{};
   bool are_reports_pending = false;
 };
 
@@ -23,8 +24,8 @@ struct WithdrawalContext {
 // every acting daemon counts as complete, and an erasure is also refused if the map shows that it may remove the last
 // copy of a PG.
 //
-// Returns nullopt if a command must ask again: the first reports are not yet recorded in the map, or a notice is
-// missing while `are_reports_pending`.
+// Returns nullopt if a command must ask again: the first reports are not yet recorded in the map, a notice is
+// missing while `are_reports_pending`, or a needed daemon is in `awaited_ids`.
 std::optional<pb::ControllerAnswer> check_withdrawal(PgSurveyor& surveyor, const pb::ControllerQuery& query,
                                                      const WithdrawalContext& context);
 
