@@ -58,14 +58,15 @@ std::string make_weight_index_key(const fb::Daemon& daemon) {
   return concatenate_text(kWeightIndexPrefix, kWeightIndexBase - get_nominal_weight(daemon), "/", daemon.id());
 }
 
-uint64_t find_largest_weight(const RecordReader& records, const std::function<bool(std::string_view)>& is_excluded) {
-  uint64_t weight = 0;
+DaemonWeights find_largest_weights(const RecordReader& records,
+                                   const std::function<bool(std::string_view)>& is_excluded) {
+  DaemonWeights weights;
   records.scan_records(kWeightIndexPrefix, {}, [&](std::string_view, std::string_view key) {
     const auto* daemon = is_excluded(key) ? nullptr : map::find_decoded<fb::Daemon>(records, key);
-    if (daemon != nullptr) weight = get_nominal_weight(*daemon);
+    if (daemon != nullptr) weights = {get_nominal_weight(*daemon), daemon->peak_weight()};
     return daemon == nullptr;
   });
-  return weight;
+  return weights;
 }
 
 }  // namespace clustermap::module

@@ -30,7 +30,12 @@ std::string format_weight(uint64_t weight);
 
 // Key order is that of descending nominal weight.
 std::string make_weight_index_key(const fb::Daemon& daemon);
-// Returns the greatest nominal weight of the daemons whose keys `is_excluded` rejects, or 0 if there is none.
-uint64_t find_largest_weight(const RecordReader& records, const std::function<bool(std::string_view key)>& is_excluded);
+struct DaemonWeights {
+  uint64_t nominal = 0;
+  uint64_t peak = 0;  // See `peak_weight` of the record.
+};
+// Returns those of a daemon with the greatest nominal weight among the keys that `is_excluded` rejects, or zeros.
+DaemonWeights find_largest_weights(const RecordReader& records,
+                                   const std::function<bool(std::string_view key)>& is_excluded);
 
 }  // namespace clustermap::module

@@ -133,7 +133,8 @@ class NetEffect {
       if (raised == nullptr || weight > get_nominal_weight(*raised->current)) raised = &daemon;
     }
     if (raised == nullptr) return {};
-    uint64_t previous_largest = find_largest_weight(records_, [this](auto key) { return daemons_.contains(key); });
+    uint64_t previous_largest =
+        find_largest_weights(records_, [this](auto key) { return daemons_.contains(key); }).nominal;
     uint64_t current_largest = previous_largest;
     for (const auto& [key, daemon] : daemons_) {
       if (&daemon == raised) continue;

@@ -118,7 +118,8 @@ Status reweight_daemon(Transaction& transaction, const Command& command, fb::Dae
   const fb::Daemon* initial = command.is_forced ? nullptr : find_initial_daemon(transaction, daemon);
   const uint64_t nominal_weight =
       initial != nullptr ? get_nominal_weight(*initial) : std::max(daemon.weight, daemon.drained_weight);
-  uint64_t peak_weight = std::max(nominal_weight, initial != nullptr ? initial->peak_weight() : daemon.peak_weight);
+  const uint64_t recorded_peak = initial != nullptr ? initial->peak_weight() : daemon.peak_weight;
+  uint64_t peak_weight = std::max(nominal_weight, recorded_peak);
   const bool is_draining = weight < nominal_weight && (weight == 0 || command.fields.get_number("draining") != 0);
   daemon.weight = weight;
   daemon.drained_weight = daemon.peak_weight = 0;
@@ -126,8 +127,10 @@ Status reweight_daemon(Transaction& transaction, const Command& command, fb::Dae
   bool is_drained = is_draining;
   if (!is_draining) {
     const std::string daemon_key = map::make_daemon_key(daemon.id);
-    const uint64_t largest_weight = find_largest_weight(transaction, [&](auto key) { return key == daemon_key; });
-    if (largest_weight > 0) peak_weight = std::min(peak_weight, largest_weight);
+    // The other daemons may be shrinking too, so they count with their peak, and never lower a recorded one.
+    const DaemonWeights largest = find_largest_weights(transaction, [&](auto key) { return key == daemon_key; });
+    if (largest.nominal > 0)
+      peak_weight = std::min(peak_weight, std::max({largest.nominal, largest.peak, recorded_peak}));
     is_drained = weight * kMaxWeightFactor < peak_weight;
   }
   if (is_drained) daemon.drained_weight = nominal_weight;

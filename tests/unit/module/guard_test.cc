@@ -83,6 +83,16 @@ TEST_F(GuardTest, SeparateSmallCutsAddUp) {
   for (DaemonId id = 0; id < 7; ++id) EXPECT_EQ(apply_json(make_mark("out", id * 3)), "applied");
 }
 
+TEST_F(GuardTest, CutsOfTheLargestDaemonsAddUpWhileTheyShrinkTogether) {
+  for (DaemonId id = 0; id < 24; ++id) map.apply_valid_command(add_force(make_reweight(id, id % 3 == 0 ? 8 : 1)));
+  for (const double weight : {4.0, 2.0, 1.0}) {
+    for (DaemonId id = 0; id < 24; id += 3) ASSERT_EQ(apply_json(make_reweight(id, weight)), "applied");
+  }
+  // Daemon 21 was the only one of the largest weight at each of its cuts.
+  EXPECT_EQ(apply_json(make_reweight(21, 0.5)), "unsafe_change id");
+  EXPECT_EQ(apply_json(make_reweight(0, 0.5)), "unsafe_change id");
+}
+
 TEST_F(GuardTest, CorrectedWeightDoesNotCountLater) {
   for (const json& command : {make_reweight(0, 68.2), make_reweight(0, 6.82), make_mark("out", 0)})
     EXPECT_EQ(apply_json(command), "applied") << command;
