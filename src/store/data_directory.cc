@@ -151,8 +151,13 @@ void DataDirectory::record_progress(std::string_view mark) {
   }
 }
 
-void DataDirectory::record_epoch(EpochNumber epoch) {
+void DataDirectory::record_epoch(EpochNumber epoch) try {
   epoch_file_.write_contents(get_store_identity(), encode_number(epoch));
+  has_written_epoch_ = true;
+} catch (const std::system_error& error) {
+  // Only the creation needs free space outside the store, which must not be a condition for voting.
+  if (has_written_epoch_ || !epoch_file_.read_contents().value.empty()) throw;
+  if (!std::exchange(has_logged_epoch_failure_, true)) spdlog::warn("epoch_not_recorded error={}", error.what());
 }
 
 bool DataDirectory::is_disk_full() const {

@@ -40,6 +40,7 @@ class DataDirectory {
   // Both are durable on return. The store must have synced the value before: a power loss between two concurrent syncs
   // would look like a loss of data, on all members at once.
   void record_progress(std::string_view mark);
+  // If the epoch file cannot be created, logs a warning and records nothing. The next call tries again.
   void record_epoch(EpochNumber epoch);
   // 0 unless an epoch of the current store is recorded.
   EpochNumber read_recorded_epoch() const;
@@ -61,6 +62,8 @@ class DataDirectory {
   std::filesystem::path path_;
   ProgressFile mark_file_;
   ProgressFile epoch_file_;
+  bool has_written_epoch_ = false;
+  bool has_logged_epoch_failure_ = false;
   std::string memory_file_prefix_;  // Cleared after a failed write.
   std::optional<ProgressFile> memory_file_;
   std::string store_identity_;  // Read at the first write.

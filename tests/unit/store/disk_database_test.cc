@@ -329,6 +329,32 @@ TEST_F(DiskDatabaseTest, OpensForReadingWhileNothingCanBeWritten) {
   EXPECT_EQ(open_database().check_store(), kCurrent);
 }
 
+// A store of release 0.4 has no epoch file, and the file system outside the store may have no space for one.
+TEST_F(DiskDatabaseTest, DefersTheCreationOfTheEpochFileButRequiresItsUpdates) {
+  append_entries(1);
+  fs::remove(root.get_path() / "epoch.bin");
+  DataDirectory upgraded(directory.get_path(), root.get_path() / "progress");
+  rlimit original_limit{};
+  getrlimit(RLIMIT_FSIZE, &original_limit);
+  std::signal(SIGXFSZ, SIG_IGN);
+  const auto throws_without_space = [&](EpochNumber epoch) {
+    const rlimit zero_limit{0, original_limit.rlim_max};
+    setrlimit(RLIMIT_FSIZE, &zero_limit);
+    bool has_thrown = false;
+    try {
+      upgraded.record_epoch(epoch);
+    } catch (const std::system_error&) {
+      has_thrown = true;
+    }
+    setrlimit(RLIMIT_FSIZE, &original_limit);
+    return has_thrown;
+  };
+  EXPECT_FALSE(throws_without_space(6));
+  upgraded.record_epoch(7);
+  EXPECT_EQ(upgraded.read_recorded_epoch(), 7);
+  EXPECT_TRUE(throws_without_space(8));
+}
+
 TEST_F(DiskDatabaseTest, RefusesAnotherFormatVersionWithoutTreatingItAsDamage) {
   append_entries(1);
   {
