@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "controller/withdrawal_check.h"
 #include "gateway/command_admission.h"
 #include "gateway/command_declarations.h"
@@ -27,7 +29,11 @@ class EvidenceTest : public ModuleTest {
   // Runs an admission up to its submission or its outcome. A query without an answer is returned too.
   Admission::Effect admit_command(const json& body, uint32_t interface_version = abi::kFirstEvidenceVersion) {
     Admission admission({.is_current = true}, {});
-    auto dry_run = std::get<Admission::RunDryRun>(admission.start(make_command(body.dump())));
+    return run_attempt(admission, admission.start(make_command(body.dump())), interface_version);
+  }
+  Admission::Effect run_attempt(Admission& admission, Admission::Effect first_effect,
+                                uint32_t interface_version = abi::kFirstEvidenceVersion) {
+    auto dry_run = std::get<Admission::RunDryRun>(std::move(first_effect));
     dry_run.invocation.set_timestamp_ms(map.timestamp_ms);
     pb::InvocationResult result = invoke_natively(map.records, abi::Operation::kAdmit, dry_run.invocation);
     result.set_interface_version(interface_version);
@@ -136,6 +142,28 @@ TEST_F(EvidenceTest, MovementDeadlineExcusesAStopButNoErasure) {
   EXPECT_EQ(apply_after_change(stop, change), "applied");
   map.timestamp_ms += abi::kMovementLifetime.count() + 1;
   EXPECT_EQ(apply_after_change(stop, change), "stale_evidence");
+}
+
+// Expected failure: from its third attempt on, a stop passes despite a change of placement since its check.
+// EXPECT_NONFATAL_FAILURE fails once that is fixed, and must then be removed.
+TEST_F(EvidenceTest, ThirdAttemptOfAStopIsCheckedAgainAfterAPgHasMovedOntoItsDaemon) {
+  record_reports();
+  const json change = R"({"type": "override.set", "pool": "volumes", "pg": 1, "daemons": [0, 13, 17]})"_json;
+  Admission admission({.is_current = true}, {});
+  Admission::Effect effect = admission.start(make_command(make_daemon_command("mark_down", 0).dump()));
+  const auto apply_attempt = [&] {
+    return apply_after_change(std::get<Admission::SubmitCommand>(run_attempt(admission, effect)).command, change);
+  };
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    ASSERT_EQ(apply_attempt(), "stale_evidence");
+    pb::SubmitAnswer answer;
+    answer.mutable_result()->mutable_error()->set_code("stale_evidence");
+    admission.handle_submit_answer(answer, {});
+    admission.handle_timer();
+    effect = admission.handle_read_barrier({});
+  }
+  const std::string result = apply_attempt();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result, "stale_evidence"), "applied");
 }
 
 TEST_F(EvidenceTest, CommandThatPassedWithoutReportsCannotFollowOneThatUsedThem) {
