@@ -1,5 +1,9 @@
 """Expected failures that a failure of the test's setup does not satisfy."""
 
+import contextlib
+import time
+from collections.abc import Callable
+
 import pytest
 
 
@@ -15,3 +19,14 @@ def check_promise(is_kept: bool, description: str) -> None:
 def mark_known_issue(reason: str) -> pytest.MarkDecorator:
     """The test must fail in check_promise()."""
     return pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason=reason)
+
+
+def is_reached_within(condition: Callable[[], bool], timeout_s: float) -> bool:
+    """As wait_until(), but returns False after the timeout."""
+    deadline = time.monotonic() + timeout_s
+    while time.monotonic() < deadline:
+        with contextlib.suppress(OSError):
+            if condition():
+                return True
+        time.sleep(0.02)
+    return False

@@ -1,0 +1,45 @@
+"""One read of history stalls on the leader's disk."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import BINARY_DIRECTORY, wait_until
+from harness.floods import make_batch
+from harness.known_issues import check_promise, mark_known_issue
+from harness.replica_connection import make_daemon_command, read_replica_status
+from harness.upgrades import transfer_leadership
+
+
+@mark_known_issue("history is read on the replica's event loop, which then sends no heartbeat")
+def test_stalled_history_read_causes_no_election(create_cluster, tmp_path):
+    cluster = create_cluster(member_count=3)
+    leader, follower, _ = cluster.members
+    for batch_index in range(10):
+        fence = {"type": "blocklist.add", "client": f"vm{batch_index}"}
+        cluster.apply_command(make_batch([fence | {"instance_id": f"{index:0128}"} for index in range(200)]))
+    cluster.wait_for_convergence()
+    # The restart moves the history from memory to a table file. Nothing has read the audit trail since.
+    leader.terminate()
+    library = BINARY_DIRECTORY.parent / "test-bin/libstalled_read.so"
+    variables = [f"LD_PRELOAD={library}", f"STALLED_READ_DIRECTORY={tmp_path}", "ASAN_OPTIONS=verify_asan_link_order=0"]
+    leader.start(command_prefix=["env", *variables])
+    cluster.wait_for_leader()
+
+    def transfer_and_get_ballot():
+        transfer_leadership(leader)
+        status = read_replica_status(follower)
+        return status.leader_id == leader.id and status.ballot
+
+    ballot = wait_until(transfer_and_get_ballot, f"a ballot of member {leader.id}")
+    (tmp_path / "armed").touch()
+    with ThreadPoolExecutor(1) as executor:
+        try:
+            read = executor.submit(leader.get, "/v1/commands?limit=100")
+            wait_until(lambda: (tmp_path / "stalled").exists() or read.done(), "the stall or the end of the read")
+            assert (tmp_path / "stalled").exists() or read.result().status == 200
+            command = make_daemon_command(0)
+            wait_until(lambda: follower.send_command(command, request_id="write").status == 200, "a write")
+            new_ballot = read_replica_status(follower).ballot
+        finally:
+            for name in ("armed", "stalled"):
+                (tmp_path / name).unlink(missing_ok=True)
+    check_promise(new_ballot == ballot, f"the ballot changed from {ballot} to {new_ballot}")
