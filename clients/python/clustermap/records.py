@@ -114,6 +114,7 @@ class Daemon(Record):
     serves_by_peering: _Bool = False
     former_classes: Annotated[tuple[str, ...], _read_strings] = ()
     peak_weight: _Weight = 0
+    replaced_up_from_epoch: _UInt64 = 0
 
 
 @dataclass(frozen=True)
@@ -201,6 +202,7 @@ class ActingGroup(Record):
     end_indexes: Annotated[tuple[int, ...], _make_vector_reader("H")]
     daemons: Annotated[tuple[int, ...], _make_vector_reader("I")]
     change_count: _UInt32 = 0
+    wrap_counts: Annotated[tuple[int, ...], _make_vector_reader("I")] = ()
 
     def get_acting_sets(self) -> dict[int, tuple[int | None, ...]]:
         """Returns the daemons by PG, with None for an erasure shard without a daemon."""
