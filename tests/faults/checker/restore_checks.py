@@ -114,8 +114,8 @@ def check_discarded_epochs_fail_barriers(history):
     """A barrier fails for an epoch that a restore has discarded, although every daemon holds a greater number."""
     for barrier in history.get_events("restored_barrier"):
         for restore in select_events(history.get_events("restore"), 0, barrier.start_time):
-            if restore.source_epoch < barrier.epoch < restore.epoch:
-                yield not barrier.is_reached, (barrier, "was reached after", restore)
+            if restore.source_epoch < barrier.epoch < restore.epoch and barrier.http_status in (200, 410, 504):
+                yield not barrier.is_reached and barrier.http_status == 410, (barrier, "was accepted after", restore)
 
 
 def check_held_epochs_reach_nobody(history):

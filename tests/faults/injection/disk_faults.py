@@ -35,10 +35,17 @@ def save_directory(member, directory, keeps_identity):
         yield restore_directory
 
 
+@contextlib.contextmanager
 def save_disk(injector, member):
-    """Selects one of the restores that a member can detect without its peers."""
+    """Selects one of the restores that a member can detect without its peers, also after a reboot."""
     variants = [(member.data_directory, False), (member.data_directory, True), (member.directory, False)]
-    return save_directory(member, *injector.random.choice(variants))
+    with save_directory(member, *injector.random.choice(variants)) as restore_directory:
+
+        def restore_disk():
+            restore_directory()
+            member.delete_memory_files()
+
+        yield restore_disk
 
 
 def lose_disk_with_lagging_members(injector, members, lose_disk, is_detectable_alone=True):

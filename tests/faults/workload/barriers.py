@@ -24,6 +24,7 @@ def request_barrier(context, epoch=None):
         start_time=start_time,
         time=end_time,
         epoch=epoch,
+        http_status=http_status,
         is_reached=bool(answer.get("reached")),
         up_daemon_ids=[daemon_id for daemon_id, _ in previous_boots & read_boots(context)[1]],
     )
