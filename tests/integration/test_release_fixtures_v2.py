@@ -1,4 +1,4 @@
-"""The files of a killed member, a backup and a later subscriber cache that releases 0.2.0 to 0.4.0 wrote.
+"""The files of a killed member, a backup and a later subscriber cache that releases 0.2.0 to 0.5.0 wrote.
 
 clustermapd-next embeds another module than the fixture, as a later release does.
 """
@@ -14,7 +14,7 @@ from harness.subscribers import grant_client
 from harness.upgrades import check_equal_results, contains_fields, replace_program, switch_module
 
 
-@pytest.fixture(params=[2, 3, 4], ids="v{}".format)
+@pytest.fixture(params=[2, 3, 4, 5], ids="v{}".format)
 def expected(tmp_path, request):
     version = request.param
     return extract_fixture(f"member-backup-and-cache-v{version}.tar.xz", tmp_path) | {"version": version}
