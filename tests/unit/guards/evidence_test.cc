@@ -140,6 +140,11 @@ TEST_F(EvidenceTest, MovementDeadlineExcusesAStopButNoErasure) {
   const json change = R"({"type": "daemon.reweight", "id": 4, "weight": 7})"_json;
   EXPECT_EQ(apply_after_change(erasure, change), "stale_evidence");
   EXPECT_EQ(apply_after_change(stop, change), "applied");
+  // Only the claims of the counted copies detect these changes of placement.
+  for (const json& withdrawal :
+       {make_daemon_command("mark_out", 4), R"({"type": "daemon.reweight", "id": 4, "weight": 0})"_json}) {
+    EXPECT_EQ(apply_after_change(stop, withdrawal), "stale_evidence") << withdrawal;
+  }
   map.timestamp_ms += abi::kMovementLifetime.count() + 1;
   EXPECT_EQ(apply_after_change(stop, change), "stale_evidence");
 }
