@@ -18,6 +18,8 @@
 namespace clustermap::server {
 namespace {
 
+// The cost of a placement grows with the daemons, and the executor's CPU limit is only linear in the writes.
+constexpr size_t kMaxPlacedPoolCount = 4;
 constexpr uint32_t kPlacedPgCount = 8;  // Of each pool.
 constexpr uint32_t kPlaceholderPoolSize = 3;
 constexpr uint64_t kPlaceholderWeight = 1'000'000;
@@ -85,7 +87,9 @@ void check_timers(const RecordSet& records) {
 // A ClientError is an answer to the application, and no failure.
 void check_placements(const ClusterMap& cluster_map) try {
   std::ignore = cluster_map.list_daemons();
+  size_t placed_pool_count = 0;
   for (const PoolInfo& pool : cluster_map.list_pools()) {
+    if (++placed_pool_count > kMaxPlacedPoolCount) break;
     const uint32_t count = std::min(pool.pg_count, kPlacedPgCount);
     for (uint32_t index = 0; index < count; ++index) {
       std::ignore = cluster_map.get_pg_mapping(pool.id, (pool.pg_count - 1) - index * (pool.pg_count / count));

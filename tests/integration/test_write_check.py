@@ -1,11 +1,13 @@
 """A command whose writes make native code fail is rejected, and no process but the workers notices it."""
 
+import itertools
 import subprocess
 
 import pytest
 
 from clustermap.subscriber import Subscriber
 from harness import BINARY_DIRECTORY
+from harness.floods import PUBLIC_KEY
 from harness.load import list_items
 from harness.pools import create_pool
 from harness.stability import expect_stable_cluster
@@ -82,6 +84,26 @@ def test_a_bad_record_that_is_already_committed_blocks_neither_other_commands_no
     create_pool(cluster, "data")
     cluster.apply_command({"type": "blocklist.remove"} | fence)
     assert list_items(cluster.members[0], "/v1/blocklist") == []
+
+
+def test_a_valid_batch_of_many_daemons_and_pools_is_no_fault(create_cluster):
+    """Very unequal weights and wide pools make each placement expensive."""
+    cluster = create_cluster("clustermapd", member_count=1)
+
+    def apply_batch(commands):
+        cluster.apply_command({"type": "batch", "commands": commands, "force": True})
+
+    ids = range(500)
+    daemon = {"type": "daemon.create", "weight": 1, "public_key": PUBLIC_KEY}
+    pool = {"type": "pool.create", "pg_count": 8, "erasure": {"k": 24, "m": 8}, "failure_domain": "rack"}
+    apply_batch([daemon | {"id": id, "host": f"h{id}", "rack": f"r{id}"} for id in ids])
+    apply_batch([{"type": "daemon.mark_in", "id": id} for id in ids])
+    for number, (heavy_count, ratio) in enumerate(itertools.product((20, 24, 28), (0.5, 0.55, 0.6))):
+        # Every weight changes in each batch, so that the batch writes every daemon.
+        weights = [round((1000 * ratio**id if id < heavy_count else 0) + (number + 2) / 10**6, 6) for id in ids]
+        reweights = [{"type": "daemon.reweight", "id": id, "weight": weights[id]} for id in ids]
+        apply_batch(reweights + [pool | {"name": f"p{id}"} for id in ids])
+        apply_batch([{"type": "pool.delete", "name": f"p{id}", "confirm": f"p{id}", "force": True} for id in ids])
 
 
 @pytest.mark.xfail(strict=True, reason="a bug that the check of the writes misses is found only after the commit")
