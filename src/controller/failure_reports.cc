@@ -110,7 +110,8 @@ class FailureReports::ReportGraph {
       if (daemon.reports_own_rack && daemon.is_reported_by_own_rack) ++daemon.rack->split_count;
     }
     update_suspicions(racks_, rack_times, now, [this](const Rack& rack) {
-      return reports_most_racks(rack) || reports_only_other_rack(rack) || (rack.is_split() && rack.target_count > 0);
+      return reports_most_racks(rack) || is_only_reporter_of_racks(rack) || reports_only_other_rack(rack) ||
+             (rack.is_split() && rack.target_count > 0);
     });
     update_suspicions(hosts_, host_times, now, [this](const Domain& host) {
       return host.reported_hosts.size() >= 2 && 2 * host.reported_hosts.size() >= reports_.up_host_count_;
@@ -125,6 +126,12 @@ class FailureReports::ReportGraph {
     if (reporter.rack != target.rack && reporter.rack->suspicion_duration && !destination.is_comparable() &&
         !is_scattered) {
       return true;
+    }
+    // If the target's rack has most hosts, every healthy host reports most hosts. The racks are compared instead.
+    if (reporter.rack != target.rack &&
+        destination.get_suspicion() > std::max<size_t>(1, reporter.rack->get_suspicion()) &&
+        (destination.is_comparable() || target.reported_racks.contains(reporter.rack))) {
+      return false;
     }
     return reporter.host_domain->suspicion_duration && !target.host_domain->is_comparable() &&
            target.reporting_rack_count < kImmediateRackCount;
@@ -191,6 +198,11 @@ class FailureReports::ReportGraph {
   bool reports_most_racks(const Rack& rack) const {
     const size_t rack_count = rack.reported_racks.size();
     return rack_count >= 2 && 2 * rack_count >= reports_.rack_up_counts_.size() && rack.target_count > rack.up_count;
+  }
+
+  // No other rack reports two of the racks that `rack` reports. They may be its only peers, however many racks exist.
+  static bool is_only_reporter_of_racks(const Rack& rack) {
+    return std::ranges::count(rack.reported_racks, size_t{1}, &Rack::get_suspicion) >= 2;
   }
 
   // In a cluster of two racks. A single failed host, or a rack of under half the size, is a likelier cause than `rack`.

@@ -18,27 +18,33 @@ struct Partition {
   uint32_t rack_count;
   uint32_t hosts_per_rack;
   uint32_t daemons_per_host;
-  uint32_t isolated_host_count;      // The first hosts.
-  uint32_t peer_count;               // 0 means all daemons.
-  ServiceTime healthy_side_lag;      // The healthy side's reports start this much later.
-  bool are_hosts_cut_apart = false;  // The isolated hosts do not reach each other either.
-  bool is_order_reversed = false;    // The isolated hosts and racks have the greatest names.
+  uint32_t isolated_host_count;           // The first hosts.
+  uint32_t peer_count;                    // 0 means all daemons.
+  ServiceTime healthy_side_lag;           // The healthy side's reports start this much later.
+  bool are_hosts_cut_apart = false;       // The isolated hosts do not reach each other either.
+  bool is_order_reversed = false;         // The isolated hosts and racks have the greatest names.
+  uint32_t extra_host_count = 0;          // Further hosts of the first rack.
+  uint32_t peer_rack_count = UINT32_MAX;  // Only the daemons of the first racks have peers.
 };
 
 void PrintTo(const Partition& partition, std::ostream* stream) { *stream << partition.name; }
 
 class PartitionTest : public testing::TestWithParam<Partition> {
  protected:
-  PartitionTest() : daemons(size_t{shape.rack_count} * shape.hosts_per_rack * shape.daemons_per_host) {
+  PartitionTest()
+      : daemons((size_t{shape.rack_count} * shape.hosts_per_rack + shape.extra_host_count) * shape.daemons_per_host) {
     std::mt19937 random_engine(1);
     for (DaemonId id = 0; id < daemons.size(); ++id) {
       fb::DaemonT& daemon = daemons[id];
       daemon.id = id;
       const size_t host_index = (shape.is_order_reversed ? daemons.size() - 1 - id : id) / shape.daemons_per_host;
       daemon.host = "host" + std::to_string(host_index);
-      daemon.rack = "rack" + std::to_string(host_index / shape.hosts_per_rack);
+      const size_t rack_index =
+          (host_index - std::min<size_t>(host_index, shape.extra_host_count)) / shape.hosts_per_rack;
+      daemon.rack = "rack" + std::to_string(rack_index);
       daemon.up_from_epoch = 1;
       store_daemon(id, true);
+      if (rack_index >= shape.peer_rack_count) continue;
       for (uint32_t index = 0; index < (shape.peer_count == 0 ? id : shape.peer_count / 2); ++index) {
         const DaemonId peer_id = shape.peer_count == 0 ? index : random_engine() % daemons.size();
         if (!is_link_cut(id, peer_id)) continue;
@@ -129,24 +135,28 @@ TEST_P(PartitionTest, OnlyTheIsolatedSideGoesDownOnceAndReturnsAfterTheRepair) {
 
 INSTANTIATE_TEST_SUITE_P(
     Shapes, PartitionTest,
-    testing::Values(Partition{"OneRackOfThree", 3, 2, 3, 2, 0, 0s},
-                    Partition{"OneRackOfThreeReportsFirst", 3, 2, 3, 2, 0, 6s},
-                    Partition{"OneRackOfTwo", 2, 3, 2, 3, 0, 0s}, Partition{"OneRackOfTwenty", 20, 10, 20, 10, 24, 0s},
-                    Partition{"OneRackOfTwentyReportsFirst", 20, 10, 20, 10, 24, 6s},
-                    Partition{"TwoRacksOfTwenty", 20, 10, 20, 20, 24, 0s},
-                    Partition{"TwoRacksOfTwentyReportFirst", 20, 10, 20, 20, 24, 6s},
-                    Partition{"TwoHostsOfOneRack", 1, 8, 2, 2, 0, 0s},
-                    Partition{"TwoHostsOfThreeRacks", 3, 5, 2, 2, 0, 0s}, Partition{"OneHostOfTwo", 1, 2, 3, 1, 0, 0s},
-                    Partition{"SwitchOfFirstRackOfTwo", 2, 3, 2, 3, 0, 0s, true},
-                    Partition{"SwitchOfLastRackOfTwo", 2, 3, 2, 3, 0, 0s, true, true},
-                    Partition{"SwitchOfLastRackOfTwoReportsFirst", 2, 10, 10, 10, 24, 12s, true, true},
-                    Partition{"OneRackOfThreeReportsMinuteEarlier", 3, 2, 3, 2, 0, 60s},
-                    Partition{"OneRackOfFiveReportsMinuteEarlier", 5, 3, 1, 3, 0, 60s, false, true},
-                    Partition{"OneRackOfTwentyReportsMuchEarlier", 20, 10, 5, 10, 24, 12s},
-                    Partition{"ThreeRacksOfTenReportFirst", 10, 3, 2, 9, 0, 12s},
-                    Partition{"SwitchesOfTwoRacksOfFourReportFirst", 4, 3, 1, 6, 0, 12s, true, true},
-                    Partition{"TwoHostsOfOneRackReportFirst", 1, 8, 2, 2, 0, 12s},
-                    Partition{"TwoHostsOfThreeRacksReportFirst", 3, 5, 2, 2, 0, 12s}),
+    testing::Values(
+        Partition{"OneRackOfThree", 3, 2, 3, 2, 0, 0s}, Partition{"OneRackOfThreeReportsFirst", 3, 2, 3, 2, 0, 6s},
+        Partition{"OneRackOfTwo", 2, 3, 2, 3, 0, 0s}, Partition{"OneRackOfTwenty", 20, 10, 20, 10, 24, 0s},
+        Partition{"OneRackOfTwentyReportsFirst", 20, 10, 20, 10, 24, 6s},
+        Partition{"TwoRacksOfTwenty", 20, 10, 20, 20, 24, 0s},
+        Partition{"TwoRacksOfTwentyReportFirst", 20, 10, 20, 20, 24, 6s},
+        Partition{"TwoHostsOfOneRack", 1, 8, 2, 2, 0, 0s}, Partition{"TwoHostsOfThreeRacks", 3, 5, 2, 2, 0, 0s},
+        Partition{"OneHostOfTwo", 1, 2, 3, 1, 0, 0s}, Partition{"SwitchOfFirstRackOfTwo", 2, 3, 2, 3, 0, 0s, true},
+        Partition{"SwitchOfLastRackOfTwo", 2, 3, 2, 3, 0, 0s, true, true},
+        Partition{"SwitchOfLastRackOfTwoReportsFirst", 2, 10, 10, 10, 24, 12s, true, true},
+        Partition{"OneRackOfThreeReportsMinuteEarlier", 3, 2, 3, 2, 0, 60s},
+        Partition{"OneRackOfFiveReportsMinuteEarlier", 5, 3, 1, 3, 0, 60s, false, true},
+        Partition{"OneRackOfTwentyReportsMuchEarlier", 20, 10, 5, 10, 24, 12s},
+        Partition{"ThreeRacksOfTenReportFirst", 10, 3, 2, 9, 0, 12s},
+        Partition{"SwitchesOfTwoRacksOfFourReportFirst", 4, 3, 1, 6, 0, 12s, true, true},
+        Partition{"TwoHostsOfOneRackReportFirst", 1, 8, 2, 2, 0, 12s},
+        Partition{"TwoHostsOfThreeRacksReportFirst", 3, 5, 2, 2, 0, 12s},
+        Partition{"RackWithFiveOfNineHosts", 3, 2, 1, 5, 0, 0s, false, false, 3},
+        Partition{"RackWithThreeOfFiveHosts", 3, 1, 2, 3, 0, 0s, false, false, 2},
+        Partition{"RackWithFiveOfNineHostsReportsFirst", 3, 2, 1, 5, 0, 12s, false, false, 3},
+        Partition{"RackWithPeersInTwoOfSevenRacksReportsFirst", 7, 2, 1, 2, 0, 5s, false, false, 0, 3},
+        Partition{"RackWithPeersInThreeOfTenRacksReportsMinuteEarlier", 10, 3, 2, 3, 0, 60s, false, false, 0, 4}),
     [](const auto& parameter) { return parameter.param.name; });
 
 }  // namespace
