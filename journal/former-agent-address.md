@@ -15,7 +15,8 @@ The agent kept its last 16 source addresses without expiry, starting with the ca
 
 Before each decision it drops every earlier address that no interface has. `getifaddrs()` needs `AF_NETLINK`, which the
 unit forbids, and `bind()` accepts foreign addresses with `ip_nonlocal_bind`. It therefore connects a UDP socket to the
-address and compares the source that the kernel selects. Cost: four system calls for each earlier address. Behind NAT,
+address and compares the source that the kernel selects ([for IPv4, it now lists the addresses](secondary-agent-address.md)).
+Cost: four system calls for each earlier address. Behind NAT,
 only the latest address counts.
 
 ## Test
