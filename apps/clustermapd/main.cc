@@ -196,9 +196,11 @@ class CommandLine {
   void add_child_commands() {
     CLI::App* role = add_node_command(app_, "role", "", [this](NodeConfig config) {
       config.canary_socket = canary_socket_;
+      config.relay_process_count = relay_process_count_;
       run_child(name_, config.member_id, [&] { return run_role(config, name_); });
     });
     role->group("")->add_option("--canary-socket", canary_socket_);
+    role->add_option("--process-count", relay_process_count_);
     role->add_option("name", name_)
         ->required()
         ->check(CLI::IsMember({"replica", "canary", "gateway", "controller", "relay"}));
@@ -238,6 +240,7 @@ class CommandLine {
   MemberId member_id_ = 0;
   uint16_t base_port_ = 0;
   std::string canary_socket_;
+  uint32_t relay_process_count_ = 0;
   int exit_status_ = 0;
 };
 

@@ -6,6 +6,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <ranges>
 #include <thread>
 
@@ -109,11 +110,15 @@ void run_node(const NodeConfig& config) {
   configure_logging("supervisor", config.member_id);
   std::vector<ChildSpecification> children;
   const std::filesystem::path canary_socket = config.run_directory / "canary.sock";
-  for (const std::string& role : list_roles(config)) {
+  const std::vector<std::string> roles = list_roles(config);
+  for (const std::string& role : roles) {
     std::vector<std::string>& arguments =
         children.emplace_back(role).arguments = {"role", role, "--config", config.file};
     if (config.member_id != 0 && (role == "canary" || role == "relay")) {
       arguments.insert(arguments.end(), {"--canary-socket", canary_socket});
+    }
+    if (config.member_id != 0 && role == "relay") {
+      arguments.insert(arguments.end(), {"--process-count", std::to_string(std::ranges::count(roles, role))});
     }
   }
   // Reports an unusable certificate before any child starts.

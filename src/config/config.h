@@ -51,6 +51,7 @@ struct NodeConfig {
   std::filesystem::path replica_socket;       // run/replica.sock
   std::filesystem::path restart_counts_file;  // run/restart_counts.json: {"ROLE": COUNT}, from the supervisor.
   std::filesystem::path canary_socket;  // Not from the file: the supervisor passes it to a member's canary and relays.
+  uint32_t relay_process_count = 0;     // Likewise: the number that it runs, although the file may have changed since.
   std::filesystem::path quarantine_file;
   RoleSettings replica, gateway, relay, controller;
 };

@@ -5,7 +5,6 @@
 #include <random>
 
 #include "canary/past_states.h"
-#include "relay/settings.h"
 
 namespace clustermap::relay {
 namespace {
@@ -18,7 +17,7 @@ constexpr size_t kMaxAgentQueryCount = 512;
 }  // namespace
 
 ReplicaUpstream::ReplicaUpstream(net::EventLoop& loop, const NodeConfig& config, feed::Publisher& publisher)
-    : member_process_count_(load_settings(config).process_count),
+    : member_process_count_(config.relay_process_count),
       publisher_(publisher),
       gate_({.on_snapshot = [this] { publisher_.handle_snapshot(); },
              .on_delta = std::bind_front(&feed::Publisher::handle_delta, &publisher),

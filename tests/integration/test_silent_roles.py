@@ -90,6 +90,17 @@ def test_finalization_waits_for_a_silent_relay_process(create_cluster):
     assert finalize_upgrade(member)["status"] == "applied"
 
 
+def test_restarted_relay_process_ignores_a_process_count_that_was_raised_for_the_next_start(create_cluster):
+    (member,) = create_cluster(member_count=1, settings={"relay": {"process_count": 1}}).members
+    replace_program(member, "clustermapd-next")
+    member.write_settings({"relay": {"process_count": 2}})
+    (process_id,) = wait_until(lambda: member.find_process_ids("relay"), "the relay process")
+    os.kill(process_id, signal.SIGKILL)
+    wait_until(lambda: set(member.find_process_ids("relay")) - {process_id}, "the restart of the relay process")
+    wait_until(lambda: finalize_upgrade(member)["status"] == "applied", "the finalization")
+    wait_until(lambda: not list_messages(member, "relay_unreachable"), "the end of the warning")
+
+
 def test_budget_is_not_raised_while_a_members_limits_are_unknown(create_cluster):
     cluster = create_cluster(member_count=3)
     member, _, stopped_member = cluster.members
