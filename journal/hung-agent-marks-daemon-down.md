@@ -17,6 +17,11 @@ connects directly within 2.2 s. Clients keep the longer times, because they are 
 agent that is busy for that long loses its daemons until it answers again, and without quorum each daemon pings every
 0.7 s.
 
+A model testing delivery found a further cost: 2 to 4 of 12 pauses of 1.4 s detached the daemon, which was then stale
+until its direct connection was confirmed (milliseconds on loopback). The previous release stayed fresh. Keeping the
+agent's confirmation would be unsafe, because the agent confirms barriers for a daemon that has left. Connecting directly
+before closing the attachment would be safe, and is not implemented.
+
 ## Test
 
 `test_daemon_leaves_a_hung_agent_before_a_client_does` in `tests/integration/test_delivery_faults.py`.
