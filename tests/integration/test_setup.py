@@ -14,9 +14,12 @@ import tomllib
 import pytest
 
 from harness import BINARY_DIRECTORY, wait_until
+from harness.certificate_proxy import run_certificate_proxy
 from harness.cluster import REPOSITORY_DIRECTORY
 from harness.ports import PortRange
+from harness.replica_connection import ReplicaConnection
 from harness.rest import send_request
+from harness.scripted_replica import get_message_type
 
 
 def run_clustermapd(*arguments, input_text=""):
@@ -175,7 +178,6 @@ def test_new_certificate_is_served_without_a_restart(create_cluster):
     "mismatch, expected_log_text",
     [
         ("certificate_authority", "certificate verify failed"),
-        ("certificate_name", "certificate has the name"),
         ("cluster_id", "refused this member"),
     ],
 )
@@ -185,11 +187,6 @@ def test_peer_port_refuses_a_member_with_wrong_credentials(create_cluster, misma
     member.kill()
     if mismatch == "certificate_authority":
         shutil.copy(create_cluster(start=False).members[2].directory / "identity.pem", member.directory)
-    elif mismatch == "certificate_name":
-        # A member refuses to start with that certificate, so a relay listens on its port.
-        relay = cluster.create_relay("edge")
-        relay.config_file.write_text(relay.config_file.read_text().replace(f":{relay.port}", f":{member.port}"))
-        member = relay
     else:
         member.config_file.write_text(member.config_file.read_text().replace(cluster.cluster_id, "0" * 32))
         shutil.rmtree(member.data_directory)
@@ -198,10 +195,45 @@ def test_peer_port_refuses_a_member_with_wrong_credentials(create_cluster, misma
     cluster.wait_for_leader(others)
 
     others[1].kill()
-    wait_until(lambda: not others[0].get_status()["quorum"], "loss of quorum")
+    assert_lasting_quorum_loss(others[0])
+
+
+def assert_lasting_quorum_loss(member):
+    wait_until(lambda: not member.get_status()["quorum"], "loss of quorum")
     for _ in range(30):
-        assert not others[0].get_status()["quorum"]
+        assert not member.get_status()["quorum"]
         time.sleep(0.1)
+
+
+def test_peer_port_refuses_a_member_with_a_relays_certificate(create_cluster):
+    cluster, foreign_cluster = create_cluster(member_count=3), create_cluster(member_count=3, start=False)
+    first, second, member = cluster.members
+    relay_identity_file = cluster.create_relay("edge").directory / "identity.pem"
+    with ReplicaConnection(first, "REPLICA", relay_identity_file) as connection:
+        answer = get_message_type("PeerMessage").FromString(connection.stream.receive_frame(60))
+        assert answer.hello_refusal.code == b"forbidden"
+
+    # A member does not start with that certificate, so a proxy presents it. Another CA prevents direct connections.
+    member.kill()
+    own_identity_file = shutil.copy(member.directory / "identity.pem", cluster.directory / "own.pem")
+    foreign_member = foreign_cluster.members[2]
+    for name in ("identity.pem", "ca.pem"):
+        shutil.copy(foreign_member.directory / name, member.directory)
+    config_text = re.sub(r"(?m)^(listen = .*:)\d+", rf"\g<1>{foreign_member.port}", member.config_file.read_text())
+    member.config_file.write_text(config_text)
+    contexts = {}
+    for peer in foreign_cluster.members:
+        contexts[f"member-{peer.id}"] = context = ssl.create_default_context(cafile=foreign_cluster.ca_file)
+        context.load_cert_chain(peer.directory / "identity.pem")
+    member.start()
+
+    with run_certificate_proxy(member.port, relay_identity_file, cluster.ca_file, foreign_member.port, contexts):
+        wait_until(lambda: "certificate has the name" in first.log_file.read_text(), "the refusal in the log")
+        cluster.wait_for_leader([first, second])
+        second.kill()
+        assert_lasting_quorum_loss(first)
+    with run_certificate_proxy(member.port, own_identity_file, cluster.ca_file, foreign_member.port, contexts):
+        wait_until(lambda: first.get_status()["quorum"], "quorum through the proxy with the member's certificate")
 
 
 def test_syntax_error_in_the_inventory_names_its_file_and_line(create_cluster):

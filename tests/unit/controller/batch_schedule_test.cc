@@ -89,7 +89,7 @@ TEST(BatchSchedule, GroupsAnyTwoSecondsOfCommandsIntoFourBatchesAndBoundsTheirDe
          {std::optional<ServiceTime>(), std::optional<ServiceTime>(3s)}) {
       const auto submissions = run_schedule(arrivals, {report_time, seed % 2 == 0});
       ASSERT_LE(submissions.size(), 4) << seed;
-      const ServiceTime max_delay = report_time ? 2800ms : 700ms;
+      const ServiceTime max_delay = report_time ? 1400ms : 700ms;
       for (const auto& [time, bodies] : submissions) {
         for (const std::string& body : bodies) ASSERT_LE(time - ServiceTime(std::stoi(body)), max_delay) << seed;
       }
