@@ -16,12 +16,14 @@ constexpr int kMaxDelaysPerRack = 1024;
 // One in this many connections may be slow for reasons of its own.
 constexpr uint64_t kConnectionsPerIgnoredDelay = 20;
 
+uint32_t count_hosts(const Rack& rack) { return rack.connection_count() - rack.duplicate_count(); }
+
 void add_delay(Rack& rack, uint32_t delay_ms) {
   if (delay_ms >= kMinListedDelayMs && rack.delays_ms_size() < kMaxDelaysPerRack) rack.add_delays_ms(delay_ms);
 }
 
 void add_answered_delay(Rack& rack, uint32_t delay_ms) {
-  if (delay_ms >= kMinAnsweredDelayMs && std::cmp_less(rack.answered_delays_ms_size(), rack.connection_count()) &&
+  if (delay_ms >= kMinAnsweredDelayMs && std::cmp_less(rack.answered_delays_ms_size(), count_hosts(rack)) &&
       rack.answered_delays_ms_size() < kMaxDelaysPerRack) {
     rack.add_answered_delays_ms(delay_ms);
   }
@@ -37,11 +39,16 @@ bool has_expired(const pb::DaemonDelays& report, std::chrono::nanoseconds age) {
   return age >= (has_listed_delays(report) ? 6 * kListedDelayInterval : 3 * kDaemonDelayInterval);
 }
 
-void DaemonDelaySum::add_connection(uint64_t rack_hash, uint32_t delay_ms, uint32_t answered_delay_ms) {
+void DaemonDelaySum::add_connection(uint64_t rack_hash, uint32_t delay_ms, uint32_t answered_delay_ms,
+                                    bool is_duplicate) {
   Rack& rack = racks_[rack_hash];
   rack.set_connection_count(rack.connection_count() + 1);
   add_delay(rack, delay_ms);
-  add_answered_delay(rack, answered_delay_ms);
+  if (is_duplicate) {
+    rack.set_duplicate_count(rack.duplicate_count() + 1);
+  } else {
+    add_answered_delay(rack, answered_delay_ms);
+  }
 }
 
 void DaemonDelaySum::add_report(const pb::DaemonDelays& report, uint32_t offset_ms, uint32_t answered_offset_ms) {
@@ -55,7 +62,10 @@ void DaemonDelaySum::add_report(const pb::DaemonDelays& report, uint32_t offset_
     for (int index = 0; index < delay_count; ++index) {
       add_delay(rack, offset_ms + (index < reported.delays_ms_size() ? reported.delays_ms(index) : 0));
     }
-    for (int index = 0; index < count && (index < reported.answered_delays_ms_size() || answered_offset_ms > 0);
+    const int duplicate_count = static_cast<int>(std::min<int64_t>(reported.duplicate_count(), count));
+    rack.set_duplicate_count(rack.duplicate_count() + duplicate_count);
+    const int host_count = count - duplicate_count;
+    for (int index = 0; index < host_count && (index < reported.answered_delays_ms_size() || answered_offset_ms > 0);
          ++index) {
       add_answered_delay(
           rack,
@@ -95,7 +105,7 @@ uint32_t DaemonDelaySum::find_limiting_delay_ms() const {
 uint32_t DaemonDelaySum::find_slow_rack_delay_ms() const {
   uint32_t max_delay_ms = 0;
   for (const auto& [hash, rack] : racks_) {
-    const size_t index = std::max<size_t>(1, rack.connection_count() / 2);
+    const size_t index = std::max<size_t>(1, count_hosts(rack) / 2);
     std::vector<uint32_t> delays_ms(rack.answered_delays_ms().begin(), rack.answered_delays_ms().end());
     if (delays_ms.size() <= index) continue;
     std::ranges::nth_element(delays_ms, delays_ms.begin() + static_cast<ptrdiff_t>(index), std::greater());

@@ -22,14 +22,15 @@ bool has_expired(const pb::DaemonDelays& report, std::chrono::nanoseconds age);
 // Sums connections and reports by rack. Its size is bounded, so that one report holds it.
 class DaemonDelaySum {
  public:
-  void add_connection(uint64_t rack_hash, uint32_t delay_ms, uint32_t answered_delay_ms = 0);
+  // `is_duplicate` means that another connection represents the host.
+  void add_connection(uint64_t rack_hash, uint32_t delay_ms, uint32_t answered_delay_ms = 0, bool is_duplicate = false);
   // The offsets are the delays to the sender of `report`.
   void add_report(const pb::DaemonDelays& report, uint32_t offset_ms = 0, uint32_t answered_offset_ms = 0);
   pb::DaemonDelays encode_report() const;
   // The delay that all daemons are within, except those of the worst rack and of a few other hosts. Returns 0 if it is
   // below kMinListedDelayMs.
   uint32_t find_limiting_delay_ms() const;
-  // The longest answered delay of a majority of one rack's connections, which are at least two. Returns 0 if it is
+  // The longest answered delay of a majority of one rack's hosts, which are at least two. Returns 0 if it is
   // below kMinAnsweredDelayMs.
   uint32_t find_slow_rack_delay_ms() const;
   bool is_empty() const { return racks_.empty(); }

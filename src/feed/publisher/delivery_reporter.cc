@@ -99,7 +99,10 @@ pb::DaemonDelays DeliveryReporter::collect_daemon_delays(TimePoint now) {
     } else if (downstream.identity.kind != Kind::kRelay) {
       uint64_t& rack_hash = downstream.delivery.rack_hash;
       if (looks_up_racks || rack_hash == 0) rack_hash = find_rack_hash(context_.get_records(), downstream);
-      sum.add_connection(rack_hash, delay_ms, answered_delay_ms);
+      const bool is_duplicate =
+          downstream.identity.is_daemon() && rack_hash != 0 &&
+          representatives_.is_duplicate(context_.get_records(), downstream.identity.daemon_id, now);
+      sum.add_connection(rack_hash, delay_ms, answered_delay_ms, is_duplicate);
     }
   }
   return sum.encode_report();

@@ -2,6 +2,7 @@
 
 #include "feed/publisher/distributor.h"
 #include "feed/publisher/downstream_index.h"
+#include "feed/publisher/host_representatives.h"
 
 namespace clustermap::feed {
 
@@ -28,6 +29,7 @@ class DeliveryReporter {
   const DownstreamIndex& index_;
   Distributor& distributor_;
   DeliveryMonitor& monitor_;
+  HostRepresentatives representatives_;
   mutable pb::DeliveryStatus status_;
   mutable TimePoint status_time_;
   TimePoint collection_time_;

@@ -72,6 +72,7 @@ void copy_daemon_delays(const RackIndex& racks, std::string_view rack, const pb:
   sum.set_name_hash(hash_name(rack));
   for (const pb::DaemonDelays::Rack& reported : delays.racks()) {
     sum.set_connection_count(racks.limit_daemon_count(rack, sum.connection_count() + reported.connection_count()));
+    sum.set_duplicate_count(sum.duplicate_count() + reported.duplicate_count());
     sum.mutable_delays_ms()->MergeFrom(reported.delays_ms());
     sum.mutable_answered_delays_ms()->MergeFrom(reported.answered_delays_ms());
   }

@@ -23,12 +23,13 @@ class PublicationControlTest : public testing::Test {
     Duration max_lag;  // Of the last daemon, and so of a fence.
   };
 
-  // Each daemon applies about `capacity` changes per second.
-  void start_fleet(int capacity) {
+  // Each daemon applies about `capacity` changes per second. The first `shared_host_size` daemons have one host.
+  void start_fleet(int capacity, size_t shared_host_size = 1) {
     spdlog::set_level(spdlog::level::off);
     fleet.emplace(1, FleetOptions{.member_count = 3, .daemon_count = kDaemonCount, .epochs_per_second = 0});
     for (size_t index = 0; index < kDaemonCount; ++index) {
       fb::DaemonT daemon = test::make_daemon(index, 1, kRackSize);
+      if (index < shared_host_size) daemon.host = test::make_daemon(0, 1, kRackSize).host;
       const std::string key = get_signing_key().get_public_key();
       daemon.public_key.assign(key.begin(), key.end());
       fleet->service.put_object(daemon);
@@ -168,6 +169,18 @@ TEST_F(PublicationControlTest, KeepsTheDaemonsOfASlowRackFresh) {
   const Figures figures = run_load(20s, 20);
   EXPECT_LT(figures.max_lag, 2s);
   EXPECT_GT(figures.bulk_rate, 1000);
+}
+
+TEST_F(PublicationControlTest, IgnoresASlowHostWithMostOfItsRacksDaemons) {
+  start_fleet(100'000, 2);
+  for (size_t index = 0; index < 2; ++index) set_capacity(index, 2000);
+  EXPECT_GT(run_load(4s, 20).bulk_rate, 8500);
+}
+
+TEST_F(PublicationControlTest, KeepsASlowRackFreshIfItsDaemonsShareHosts) {
+  start_fleet(100'000, 2);
+  for (size_t index = 0; index < kRackSize; ++index) set_capacity(index, 2000);
+  EXPECT_LT(run_load(8s, 20).max_lag, 2s);
 }
 
 TEST_F(PublicationControlTest, ARackThatNeverCatchesUpLeavesBulkWritersAFloor) {
