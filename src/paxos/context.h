@@ -54,7 +54,8 @@ struct Context {
   std::mt19937_64 random;
   Duration now{};  // The sum of the ticks.
   bool is_recovering = true;
-  Ballot elected_ballot = 0;  // As in PaxosMessage.
+  bool is_publication_backlogged = false;  // See Core::set_publication_backlogged().
+  Ballot elected_ballot = 0;               // As in PaxosMessage.
   Acceptor acceptor;
   std::map<MemberId, PeerState> peers;
   FailureDetector failure_detector{settings.election_timeout};

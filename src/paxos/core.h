@@ -27,6 +27,8 @@ class Core {
 
   // `sender_id` must be authenticated, but need not be among get_peers(): this member's configuration may be old.
   void handle_message(MemberId sender_id, pb::PaxosMessage message);
+  // While `is_backlogged`, an Accept counts only as a heartbeat. The leader repeats its entries afterwards.
+  void set_publication_backlogged(bool is_backlogged) { context_.is_publication_backlogged = is_backlogged; }
   // Call about every 10 ms. At most one heartbeat interval counts per call, so the time for which this process was
   // descheduled is not taken for a peer's silence.
   void advance_time(Duration elapsed_time);

@@ -65,7 +65,9 @@ bool Follower::handle_accept(pb::PaxosMessage& message) {
   is_late_voter_ = accept.is_late_voter();
   pb::PaxosMessage::Segment& segment = *accept.mutable_segment();
   // Rewinds and leader changes reopen the leader's window, so it alone does not bound the queue of a stalled disk.
-  if (context_.acceptor.get_unsynced_bytes() >= context_.settings.max_unsynced_bytes) {
+  const bool drops_entries = context_.is_publication_backlogged ||
+                             context_.acceptor.get_unsynced_bytes() >= context_.settings.max_unsynced_bytes;
+  if (drops_entries) {
     segment.clear_entries();
     accept.clear_tentative_segment();
   }
@@ -82,7 +84,8 @@ bool Follower::handle_accept(pb::PaxosMessage& message) {
   if (context_.acceptor.get_commit_index() >= message.commit_position().index()) caught_up_time_ = context_.now;
 
   reply_.set_generation(accept.generation());
-  reply_.set_mismatch(result == Acceptor::MergeResult::kMismatch);
+  // A mismatch makes the leader resend its window at once. The first heartbeat after the backlog reports it.
+  reply_.set_mismatch(result == Acceptor::MergeResult::kMismatch && !drops_entries);
   is_reply_due_ = is_reply_due_ || reply_.mismatch() || accept.heartbeat_round() > reply_.heartbeat_round();
   reply_.set_heartbeat_round(std::max(reply_.heartbeat_round(), accept.heartbeat_round()));
   return true;

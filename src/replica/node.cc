@@ -115,11 +115,7 @@ bool Node::is_publication_backlogged() const {
 }
 
 void Node::handle_paxos_message(MemberId sender_id, pb::PaxosMessage message) {
-  // The Accept still counts as a heartbeat, and the leader repeats the entries.
-  if (message.has_accept() && is_publication_backlogged()) {
-    message.mutable_accept()->mutable_segment()->clear_entries();
-    message.mutable_accept()->clear_tentative_segment();
-  }
+  if (message.has_accept()) core_->set_publication_backlogged(is_publication_backlogged());
   core_->handle_message(sender_id, std::move(message));
 }
 

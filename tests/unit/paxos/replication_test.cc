@@ -49,6 +49,32 @@ TEST_F(Replication, StalledFollowerReceivesOneWindow) {
   EXPECT_THAT(members[2].chosen_payloads, SizeIs(100));
 }
 
+// The parameter selects why member 2 drops entries: a publication backlog (true) or max_unsynced_bytes (false).
+class BackloggedFollower : public TestCluster, public testing::WithParamInterface<bool> {};
+
+TEST_P(BackloggedFollower, ReceivesNoEntryTwiceUntilTheBacklogEnds) {
+  settings.max_unsynced_bytes = 5000;
+  start_cluster();
+  get_core(2).set_publication_backlogged(GetParam());
+  members[2].is_disk_stalled = !GetParam();
+  int sent_entry_count = 0;
+  is_delivered = [&](const Packet& packet) {
+    if (packet.receiver_id != 2) return true;
+    sent_entry_count += packet.message.accept().segment().entries_size();
+    return sent_entry_count < 1000;  // Terminates a resend loop.
+  };
+  for (int i = 0; i < 20; ++i) propose(1, std::string(1000, 'a'));
+  run_for(1s);
+  EXPECT_EQ(sent_entry_count, 20);
+  EXPECT_LT(get_core(2).get_last_index(), get_core(1).get_last_index());
+  get_core(2).set_publication_backlogged(false);
+  members[2].is_disk_stalled = false;
+  run_for(1s);
+  EXPECT_THAT(members[2].chosen_payloads, SizeIs(20));
+}
+
+INSTANTIATE_TEST_SUITE_P(Causes, BackloggedFollower, testing::Bool());
+
 TEST_F(Replication, UnchosenBytesAreBounded) {
   settings.max_unchosen_bytes = 1000;
   start_cluster();
