@@ -14,6 +14,8 @@ constexpr auto kAnswerTimeout = 3s;
 constexpr auto kMemberTimeout = 500ms;
 // A relay of the map that is absent for this long has been stopped, rather than being in a failover.
 constexpr auto kAbsentRelayTimeout = 2s;
+// The parents' reports and health still name a relay's previous process for up to 3 s.
+constexpr auto kOutdatedReportTimeout = 4s;
 
 class ReleaseCollector final : public RelayQueries::Collector {
  public:
@@ -49,6 +51,7 @@ class ReleaseCollector final : public RelayQueries::Collector {
       }
     }
     if (!messages.empty()) {
+      if (elapsed_time < kOutdatedReportTimeout) return std::nullopt;
       return Error{ErrorCode::kUpgradeBlocked,
                    fmt::format("{}; upgrade or stop each of them", fmt::join(messages, "; "))};
     }
