@@ -217,6 +217,7 @@ EpochNumber Session::get_batch_end_epoch() const { return implementation_->batch
 
 bool Session::is_connected() const { return implementation_->status_.is_connected; }
 
+EpochNumber Session::get_relay_epoch() const { return implementation_->subscriber_.get_relay_epoch(); }
 bool Session::has_caught_up() const { return implementation_->status_.has_caught_up; }
 
 feed::TimePoint Session::get_confirmation_time() const { return implementation_->status_.confirmation_time; }

@@ -73,6 +73,8 @@ class Session {
   bool is_connected() const;
   // Connected, and holds at least the epoch of the relay's latest heartbeat.
   bool has_caught_up() const;
+  // The newest that the feeding relay has announced, or 0.
+  EpochNumber get_relay_epoch() const;
   // get_epoch() has every command that was acknowledged before this time. feed::kNeverConfirmed while disconnected.
   feed::TimePoint get_confirmation_time() const;
   // Whether the confirmation time is, at this call, feed::kMaxFreshAge or longer ago.

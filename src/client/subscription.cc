@@ -353,13 +353,13 @@ void Subscription::update_failure() {
   if (error && (!failure_.error || failure_.error->code != error->code)) record_failure(*error, 0);
 }
 
-// A stale relay or agent admits by its own epoch, which may precede the denial.
+// A stale relay or agent admits by its own epoch, which may precede another one's denial. That of the agent has no
+// `relay_epoch`, and the agent's epochs do not decrease.
 bool Subscription::is_denial_current() const {
   if (!failure_.error || !is_denial(failure_.error->code)) return false;
-  const feed::TimePoint confirmation_time = direct_ ? direct_->get_confirmation_time() : get_confirmation_time();
-  const EpochNumber epoch = (direct_ ? direct_->get_map() : get_map()).get_epoch();
-  return feed::is_stale(confirmation_time, os::BootClock::now()) &&
-         (failure_.relay_epoch == 0 || epoch < failure_.relay_epoch);
+  if (!direct_) return is_stale() && get_map().get_epoch() < failure_.relay_epoch;
+  return feed::is_stale(direct_->get_confirmation_time(), os::BootClock::now()) &&
+         (failure_.relay_epoch == 0 || direct_->get_session().get_relay_epoch() < failure_.relay_epoch);
 }
 
 void Subscription::record_failure(const Error& error, EpochNumber relay_epoch) {

@@ -51,6 +51,8 @@ class Subscriber {
   DaemonNotices& get_notices() const;
   // Makes the daemon's notices due.
   void expedite_notices(TimePoint now);
+  // The newest that the feeding relay has announced, or 0.
+  EpochNumber get_relay_epoch() const { return is_connected() ? feeding_->get_announced_epoch() : EpochNumber{}; }
 
  private:
   using Goal = AttemptSchedule::Goal;

@@ -77,3 +77,19 @@ def test_fenced_client_behind_a_stale_relay_is_denied_until_the_fence_is_lifted(
         assert denials == sorted(denials) and driver.call_method("get_status")["is_denied"]
         cluster.apply_command({"type": "blocklist.remove", "client": "vm", "instance_id": "old"})
     wait_until(lambda: not driver.call_method("get_status")["is_denied"], "the end of the denial", 120)
+
+
+def test_denial_ends_when_the_agent_admits_the_client_without_quorum(create_cluster):
+    cluster = create_cluster(member_count=1)
+    with Host(cluster, "host0") as host:
+        witness = host.attach_client("witness")
+        client = host.attach_client("vm", instance_id="old")
+        add_fence(cluster, "vm", "old")
+        client.wait_for_status(is_denied=True)
+        client.process.send_signal(signal.SIGSTOP)
+        removal = {"type": "blocklist.remove", "client": "vm", "instance_id": "old"}
+        witness.wait_for_epoch(cluster.apply_command(removal)["epoch"])
+        cluster.members[0].kill()
+        witness.wait_for_status(is_stale=True)
+        client.process.send_signal(signal.SIGCONT)
+        assert not client.wait_for_status(uses_agent=True)["is_denied"]
