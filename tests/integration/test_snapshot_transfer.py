@@ -56,6 +56,9 @@ def test_restarted_majority_writes_before_its_lagging_member_has_the_history(cre
         assert "history_incomplete" in list_warning_codes(lagging)
         paths = [f"/v1/epochs/{answers[140]['epoch']}", "/v1/commands?limit=3"]
         assert [lagging.get(path).status for path in paths] == [503, 503]
+        deferred_paths = [f"/v1/barrier?epoch={answers[140]['epoch']}", "/v1/epochs?limit=20"]
+        assert [lagging.get(path).json.get("error", {}).get("code") for path in deferred_paths] == ["recovering"] * 2
+        assert lagging.get("/v1/barrier?epoch=0").status == 200
 
         for link in links:
             link.bytes_per_second = None
@@ -63,6 +66,7 @@ def test_restarted_majority_writes_before_its_lagging_member_has_the_history(cre
         cluster.wait_for_convergence()
         assert lagging.get(paths[0]).json["changes"] == current.get(paths[0]).json["changes"]
         assert lagging.get(paths[1]).json["items"] == current.get(paths[1]).json["items"]
+        assert [lagging.get(path).status for path in deferred_paths] == [200, 200]
 
 
 def test_snapshot_finishes_on_a_link_that_needs_seconds_for_each_megabyte(create_cluster):

@@ -119,7 +119,8 @@ void handle_barrier(Services& services, const ExchangePtr& exchange) {
   if (!exchange->parameters.contains("epoch")) throw_invalid_parameter("epoch", "is required");
   const EpochNumber epoch = parse_integer("epoch", exchange->parameters["epoch"], 0, state.epoch);
   const std::chrono::milliseconds timeout(find_integer(exchange->parameters, "timeout_ms", 1, 60'000).value_or(10'000));
-  services.replica.send_request(make_epochs_request(kMaxInteger, 1),
+  // Reads no delta. It fails with `recovering` if the member is still downloading the child of `epoch`.
+  services.replica.send_request(make_epochs_request(epoch == 0 ? kMaxInteger : epoch + 1, /*limit=*/0),
                                 [&services, exchange, epoch, timeout](const pb::ReplicaEvent& reply) {
                                   if (reply.has_error())
                                     return exchange->send_response(make_error_response(*exchange, 503, reply.error()));

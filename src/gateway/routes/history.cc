@@ -293,9 +293,10 @@ void handle_list_epochs(Services& services, const ExchangePtr& exchange) {
   if (first_epoch) return send_from(*first_epoch);
 
   // The latest `limit` epochs, or those of them that are retained. The first request only learns the oldest epoch.
+  // If it fails because the member is still downloading `earliest_epoch`, the second request reports that error.
   const EpochNumber current_epoch = services.replica.get_state().epoch;
   const EpochNumber earliest_epoch = current_epoch + 1 - std::min<EpochNumber>(query.limit, current_epoch);
-  services.replica.send_request(make_epochs_request(kMaxInteger, 1),
+  services.replica.send_request(make_epochs_request(earliest_epoch, /*limit=*/0),
                                 [send_from, earliest_epoch](const pb::ReplicaEvent& reply) {
                                   send_from(std::max<EpochNumber>(earliest_epoch, reply.epochs().oldest_epoch()));
                                 });
