@@ -27,6 +27,23 @@ bool affects_quorum(const pb::Command& command) {
   return is_membership_command(command) || !list_denied_keys(command).empty();
 }
 
+// A leader without all request ids admits no command, so every majority needs a voter that has them.
+std::optional<pb::CommandError> check_remaining_request_ids(const Context& context, MemberId removed_id) {
+  if (context.find_member(removed_id)->learner()) return std::nullopt;
+  size_t voter_count = 0;
+  size_t incomplete_count = 0;
+  for (const pb::PaxosMember& member : context.core.get_configuration().members()) {
+    if (member.learner() || member.id() == removed_id) continue;
+    ++voter_count;
+    if (context.members.get_status(member.id()).lacks_request_ids()) ++incomplete_count;
+  }
+  if (incomplete_count <= voter_count / 2) return std::nullopt;
+  return make_error(ErrorCode::kUnsafeChange,
+                    fmt::format("without member {}, {} of {} voters would lack old request ids; wait until health no "
+                                "longer shows history_incomplete, or set \"force\": true to proceed",
+                                removed_id, incomplete_count, voter_count));
+}
+
 // A cancellation matches every command.
 std::optional<Digest> compute_retry_hash(const pb::Command& command) {
   if (command.kind() == pb::Command::CANCEL) return std::nullopt;
@@ -365,6 +382,9 @@ std::optional<pb::CommandError> Leader::check_membership_change(const pb::Comman
                       fmt::format("without member {}, one disk would hold the only copy of the map; add a member "
                                   "first, or set \"force\": true to proceed",
                                   command.member_id()));
+  }
+  if (command.kind() == pb::Command::REMOVE_MEMBER && !command.is_forced()) {
+    return check_remaining_request_ids(context_, command.member_id());
   }
   return std::nullopt;
 }

@@ -1,0 +1,68 @@
+// Removals while other members download their deferred results.
+#include "scenario.h"
+
+namespace clustermap::simulation {
+namespace {
+
+class RemovalDuringCatchUp : public testing::TestWithParam<int> {
+ protected:
+  static ClusterOptions make_options() {
+    ClusterOptions options;
+    options.settings.paxos.retained_bytes = 1000;
+    options.settings.max_unresolved_commands = 4;
+    options.settings.history_deferral_delay = 0s;
+    return options;
+  }
+
+  void SetUp() override {
+    spdlog::set_level(spdlog::level::off);
+    ASSERT_TRUE(client.wait_for_write(cluster.get_machines(), 1s));
+    scheduler.run_for(500ms);
+  }
+
+  // Returns whether the command was applied.
+  bool apply_command(Machine& machine, pb::Command command) {
+    const Client::Request& request = client.submit_command(machine, std::move(command));
+    EXPECT_TRUE(scheduler.run_until([&] { return request.is_finished(); }, 5s));
+    return request.result && !request.result->has_error();
+  }
+
+  static bool lacks_request_ids(const Machine* machine) {
+    return machine->get_node()->get_store().get_history().has_gap(store::Series::kResults);
+  }
+
+  Scheduler scheduler{static_cast<uint64_t>(GetParam())};
+  Cluster cluster{scheduler, make_options()};
+  Client client{cluster};
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, RemovalDuringCatchUp, testing::Values(0));
+
+TEST_P(RemovalDuringCatchUp, LeavesNoMajorityWithoutRequestIds) {
+  Machine& leader = *cluster.find_leader();
+  std::vector<Machine*> followers = cluster.get_machines();
+  std::erase(followers, &leader);
+  const std::vector<Machine*> lagging = {followers[2], followers[3]};
+  const auto remove_member = [&](const Machine* member) {
+    return apply_command(leader, make_member_command(pb::Command::REMOVE_MEMBER, member->get_id()));
+  };
+  for (Machine* member : lagging) member->crash_process(/*closes_connections=*/true);
+  // The download of these results outlasts the first two removal requests.
+  for (int count = 0; count < 24000; ++count) ASSERT_TRUE(apply_command(leader, make_map_command("t/0")));
+  cluster.get_network().set_conditions({.latency = 50ms});
+  for (Machine* member : lagging) member->start_process();
+  ASSERT_TRUE(scheduler.run_until([&] { return std::ranges::all_of(lagging, lacks_request_ids); }, 5s));
+  scheduler.run_for(300ms);
+
+  // Every majority of the remaining four includes a member with all request ids.
+  ASSERT_TRUE(remove_member(followers[0]));
+  scheduler.run_for(300ms);
+  ASSERT_TRUE(std::ranges::all_of(lagging, lacks_request_ids));
+  ASSERT_FALSE(remove_member(followers[1]));
+
+  ASSERT_TRUE(scheduler.run_until([&] { return std::ranges::none_of(lagging, lacks_request_ids); }, 60s));
+  scheduler.run_for(1s);
+  EXPECT_TRUE(remove_member(followers[1]));
+}
+
+}  // namespace
+}  // namespace clustermap::simulation
