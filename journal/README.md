@@ -123,6 +123,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [600 failure reports made five epochs](five-failure-epochs.md)
 - [A barrier never succeeded after an agent's mirror led its feed](barrier-after-leading-mirror.md)
 - [A barrier succeeded while daemons that were declared stopped still served](barrier-after-declared-stop.md)
+- [A barrier took a deferred epoch for a trimmed one](barrier-took-deferred-epoch-for-trimmed.md)
 - [A bulk write's 5 s started again at each leader](bulk-write-waited-at-each-leader.md)
 - [A cache that lost its unsynced writes without a reboot went backwards](cache-loses-unsynced-writes.md)
 - [A canary's restart caused a false hash mismatch](merged-delta-behind-mirror.md)
@@ -141,12 +142,15 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A failed certificate reload was only logged](silent-certificate-reload-failure.md)
 - [A failed history read disconnected the agent every 5 s](history-read-disconnects-agent.md)
 - [A fence of a host's former address denied its subscribers](former-agent-address.md)
+- [A fence of an agent's earlier secondary address was ignored](secondary-agent-address.md)
 - [A fenced client behind a stale relay was never told](denial-behind-stale-relay.md)
 - [A finalization and a budget passed their checks for lack of evidence](checks-without-evidence.md)
+- [A finalization was refused for a relay that had just been upgraded](finalization-refused-for-stopped-relay.md)
 - [A forked child kept the cache's lock](forked-child-keeps-cache-lock.md)
 - [A full log pipe blocked every role](blocked-log-pipe.md)
 - [A higher min_size stopped a degraded PG](raised-min-size-stopped-io.md)
 - [A history page carried the epoch that fenced its receiver](history-page-with-fencing-epoch.md)
+- [A joining member keeps asking a source that refuses its snapshot](snapshot-source-with-a-gap.md)
 - [A learner that never started blocked the recovery of all voters](learner-blocked-recovery.md)
 - [A long poll outlived its token and its quorum](long-poll-outlived-token.md)
 - [A loss of data was judged by an outdated configuration](loss-judged-by-old-configuration.md)
@@ -154,6 +158,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A member that missed replacements never asked the new members](lagging-member-and-new-peers.md)
 - [A member voted with another member's certificate](other-members-certificate.md)
 - [A member without a store crash-looped on a full disk](no-space-for-a-new-store.md)
+- [A new leader counted dead daemons as copies](new-leader-counted-dead-daemons.md)
 - [A past map could end the application](past-map-ran-without-a-trial.md)
 - [A paused agent got its healthy daemon marked down](hung-agent-marks-daemon-down.md)
 - [A pool that had left its daemons blocked no erasure](moved-pool-counted-as-unplaced.md)
@@ -195,13 +200,17 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [An acting set stayed longer than a lowered size](acting-set-longer-than-size.md)
 - [An agent that was cut off for 7 days admitted nobody](expired-agent-credential.md)
 - [An applied command was answered `refused`](applied-command-answered-refused.md)
+- [An edited process count made a member look silent](edited-relay-process-count.md)
 - [An empty high-water mark counted as epoch 0](empty-high-water-mark.md)
 - [An enroller changed the rack of an existing agent](enroller-changed-agent-rack.md)
 - [An import with another token repeated an interrupted batch](import-repeated-an-interrupted-batch.md)
 - [An inactive PG cleared its pool's quota flag](inactive-pg-cleared-quota-flag.md)
 - [An interrupted `token rotate` lost the new secret](interrupted-rotation-lost-secret.md)
+- [An isolated rack with few peer racks marked them down](pool-peers-marked-down.md)
+- [An isolated rack with most of the hosts stayed up](largest-rack-stayed-up.md)
 - [An old copy blocked a PG of the example store](store-old-copy-blocks-peering.md)
 - [An update hid a change of the subscriber's sections](changed-sections-without-gap.md)
+- [An upgraded member with a full file system stopped voting](epoch-file-needed-free-space.md)
 - [Any orchestrator could lift the fences of a revoked client](revoked-client-fences-lifted.md)
 - [Bulk writes let the slowest rack's daemons turn stale](slow-rack-turns-stale.md)
 - [Daemons that were added after the backup blocked the example store](store-new-daemons-after-restore.md)
@@ -213,20 +222,25 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [No PG peered after a restore](restore-blocked-peering.md)
 - [One principal's reads of a result disconnected the gateway](result-reads-disconnected-gateway.md)
 - [One reader of history deposed a leader with a slow disk](history-reads-on-slow-disk.md)
+- [One slow host limited all bulk writers](slow-host-limited-writers.md)
 - [One slow plan blocked every plan of a member](slow-plan-blocked-planner.md)
 - [One start in 2^20 hid a loss of data](incarnation-block-boundary.md)
 - [Past maps failed at once while one member was cut off](past-map-from-lagging-member.md)
 - [Release 0.2 accepts a daemon that serves by peering, and needs `force` during its upgrade](old-programs-before-a-rollback.md)
+- [Removals left a majority without request ids](removal-left-majority-without-request-ids.md)
 - [RocksDB could report a missing write-ahead log in a healthy store](false-missing-wal.md)
 - [The Python client drew final conclusions from partial answers](python-client-gave-up-on-other-members.md)
 - [The Python client read another process's response](python-client-read-another-process-response.md)
 - [The Python subscriber swallowed a signal and lost a record](python-subscriber-swallowed-signal.md)
 - [The balancer stopped 1.14 PGs from a share](balancer-stopped-early.md)
 - [The capacity check took an erasure shard for a whole copy](capacity-check-overestimated-erasure-pools.md)
+- [The check of the writes rejected a valid batch](write-check-rejected-valid-batch.md)
 - [The example store accepted another daemon's disk](store-exchanged-disks.md)
 - [The example store read an old value after the replace of a running primary](store-lease-of-replaced-primary.md)
 - [The fault test tolerated what the manual forbids](fault-checks-were-loosened.md)
 - [The healthy side of a partition was marked down](healthy-side-marked-down.md)
+- [The largest daemons could be drained together in small steps](largest-daemons-shrank-together.md)
+- [The leader resent its window to a stalled follower in a busy loop](resend-loop-to-stalled-follower.md)
 - [The library applied an acting set that was decided 256 changes ago](acting-request-after-256-changes.md)
 - [The library ended its application when OpenSSL lacked memory](openssl-allocation-failure.md)
 - [The library wrote log lines to the application's standard output](library-logs-to-standard-output.md)
