@@ -13,16 +13,16 @@ The library cleared its failure at any admission, although a stale relay admits 
 
 ## Fix
 
-A denial lasts until the map is fresh, the denying agent admits the client, or a relay admits it that has the epoch of
-the denial.
+A denial lasts until the map is fresh, or a node that has the epoch of the denial admits the client. An agent names no
+epoch, so its denial counts for the one after the client's last.
 
 The first version waited for the client's own map, and after an agent's denial for freshness. A model that recorded a
 history under faults then saw clients denied for up to 5.3 s after their fence was lifted, in an outage or on a slow
-link.
+link. The second still did so for a client that left its paused agent for a relay in an outage, which the same record
+showed once.
 
 Cost: a client whose fence is lifted stays denied while it reaches only a relay that is older than the fence.
 
 ## Test
 
-`test_fenced_client_behind_a_stale_relay_is_denied_until_the_fence_is_lifted` and
-`test_denial_ends_when_the_agent_admits_the_client_without_quorum` in `tests/integration/test_library_grants.py`.
+The three tests of denials in `tests/integration/test_library_grants.py`.

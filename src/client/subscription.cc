@@ -353,19 +353,20 @@ void Subscription::update_failure() {
   if (error && (!failure_.error || failure_.error->code != error->code)) record_failure(*error, 0);
 }
 
-// A stale relay or agent admits by its own epoch, which may precede another one's denial. That of the agent has no
-// `relay_epoch`, and the agent's epochs do not decrease.
+// A stale relay or agent admits by its own epoch, which may precede another one's denial.
 bool Subscription::is_denial_current() const {
   if (!failure_.error || !is_denial(failure_.error->code)) return false;
-  if (!direct_) return is_stale() && get_map().get_epoch() < failure_.relay_epoch;
+  if (!direct_) return is_stale() && get_map().get_epoch() < denial_epoch_;
   return feed::is_stale(direct_->get_confirmation_time(), os::BootClock::now()) &&
-         (failure_.relay_epoch == 0 || direct_->get_session().get_relay_epoch() < failure_.relay_epoch);
+         direct_->get_session().get_relay_epoch() < denial_epoch_;
 }
 
 void Subscription::record_failure(const Error& error, EpochNumber relay_epoch) {
   ++failure_.count;
   if (is_denial(error.code)) {
     ++failure_.denial_count;
+    // An agent names no epoch, but has delivered those before its denial.
+    denial_epoch_ = relay_epoch != 0 ? relay_epoch : EpochNumber{get_map().get_epoch() + 1};
   } else if (failure_.error && is_denial(failure_.error->code)) {
     return;
   }

@@ -157,6 +157,7 @@ class Subscription final : private AttachmentListener, private DirectConnection:
   RecordSet revoked_records_;
   bool has_failed_directly_ = false;  // The last failure of `direct_` was no denial.
   Failure failure_;
+  EpochNumber denial_epoch_ = 0;
   bool is_waiting_ = false;
   net::Clock::time_point map_request_time_;
   NoticeState notice_state_ = NoticeState::kUnused;

@@ -93,3 +93,24 @@ def test_denial_ends_when_the_agent_admits_the_client_without_quorum(create_clus
         witness.wait_for_status(is_stale=True)
         client.process.send_signal(signal.SIGCONT)
         assert not client.wait_for_status(uses_agent=True)["is_denied"]
+
+
+def test_denial_of_the_agent_ends_when_a_stale_relay_with_a_later_epoch_admits_the_client(create_cluster):
+    cluster = create_cluster(member_count=1)
+    with Host(cluster, "host0") as host:
+        witness = host.attach_client("witness")
+        client = host.attach_client("vm", instance_id="old")
+        add_fence(cluster, "vm", "old")
+        client.wait_for_status(is_denied=True)
+        client.process.send_signal(signal.SIGSTOP)
+        removal = {"type": "blocklist.remove", "client": "vm", "instance_id": "old"}
+        epoch = cluster.apply_command(removal)["epoch"]
+        witness.wait_for_epoch(epoch)
+        [replica_id] = cluster.members[0].find_process_ids("replica")
+        os.kill(replica_id, signal.SIGSTOP)
+        host.callback(os.kill, replica_id, signal.SIGCONT)
+        witness.wait_for_status(is_stale=True)
+        host.agent.stop()
+        client.process.send_signal(signal.SIGCONT)
+        client.wait_for_epoch(epoch)
+        assert not client.call_method("get_status")["is_denied"]
