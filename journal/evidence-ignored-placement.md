@@ -12,14 +12,21 @@ of a temporary acting set has the same effect.
 **Fix.** The module records the index of the last command that changed an input of placement, acting sets included, and
 evidence names it. The module cannot place every PG within its fuel, so any such change makes evidence stale.
 
-That alone starves a stop under the reference workload, which changes placement many times a second. From the third
-attempt on, the gateway therefore adds a deadline of 2 s, within which a change is tolerated. The module never accepts it
-for an erasure that rests on reports: PGs that keep moving are not all active, which refuses that erasure anyway.
+That alone starves a stop under the reference workload, which changes placement many times a second. A first remedy
+tolerated a change for 2 s from the third attempt on, which left the same loss within that time. Now the module makes no
+exception, and the leader supplies the liveness: after such a stale result it admits no command that may move a PG until the
+request has its result, for at most 2 s. The hold is only in the leader's memory, since safety does not rest on it.
+
+| Rejected option | Why |
+| --- | --- |
+| Bind evidence to the changes that affect its daemons | Any reweight can move a PG onto any daemon, and the module cannot place them all |
+| A reservation in the log | The module can only reject a command, not delay it, so valid reweights would fail |
 
 **Cost.** One more write in each command that changes placement, on the commit path. Under such changes, a guarded command
-takes up to two more attempts, or more for an erasure. A stop, or an erasure without reports, on its third attempt can still
-be overtaken by a move that completes within 2 s. The fix takes effect at the finalization.
+takes more attempts, and meanwhile those changes wait, with the batches of peering requests that contain an acting set. If the
+gateway dies between two attempts, they wait the full 2 s. The fix takes effect at the finalization.
 
 **Tests.** `test_erasure_is_checked_again_after_a_pg_has_moved_onto_its_daemons` and
-`test_guarded_commands_pass_between_reweights` in `test_guard_copies.py`, `EvidenceTest.ChangeOfPlacementMakesEvidenceStale`,
-`EvidenceTest.MovementDeadlineExcusesAStopButNoErasure`, and the liveness check of `GuardSimulationTest`.
+`test_guarded_commands_pass_while_placement_changes_without_pause` in `test_guard_copies.py`,
+`EvidenceTest.ChangeOfPlacementMakesEvidenceStale`, `EvidenceTest.ThirdAttemptOfAStopIsCheckedAgainAfterAPgHasMovedOntoItsDaemon`,
+`placement_hold_test.cc`, and the liveness check of `GuardSimulationTest`.

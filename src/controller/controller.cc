@@ -191,7 +191,9 @@ class Controller {
       add_command(request, std::move(body), principal);
       if (evidence.empty()) continue;
       evidence += abi::encode_deadline(replica_.get_cluster_time_ms());
-      request.mutable_submit()->mutable_commands()->rbegin()->set_evidence(std::move(evidence));
+      pb::Command& acting_command = *request.mutable_submit()->mutable_commands()->rbegin();
+      acting_command.set_evidence(std::move(evidence));
+      acting_command.set_may_move_pg(true);
     }
     if (!request.has_submit()) return;
     request.mutable_submit()->set_single_epoch(true);

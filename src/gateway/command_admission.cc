@@ -17,8 +17,6 @@ using Effect = CommandAdmission::Effect;
 using Verdict = pb::InvocationResult;
 
 constexpr Backoff kRetryBackoff{std::chrono::milliseconds(10), std::chrono::milliseconds(1000)};
-// After this many submissions with stale evidence, placement is changing too often to wait for a pause.
-constexpr int kStrictAttemptCount = 2;
 // The module of release 0.2 names preconditions, but checks no evidence.
 constexpr uint32_t kUncheckedInterfaceVersion = 2;
 
@@ -115,6 +113,7 @@ Effect CommandAdmission::handle_dry_run(pb::Invocation& invocation, const pb::In
   command_.set_is_priority(result->is_priority());
   command_.set_fuel_limit(result->fuel_limit());
   command_.set_published_bytes(result->published_bytes());
+  command_.set_may_move_pg(result->may_move_pg() && result->preconditions().empty());
   return check_preconditions(*result, invocation.timestamp_ms(), records);
 }
 
@@ -131,8 +130,7 @@ Effect CommandAdmission::check_preconditions(const pb::InvocationResult& result,
       preconditions.add_claim(ClaimKind::kFeatureSupported, static_cast<uint64_t>(Feature::kGradualSplits));
     }
   } else if (!preconditions.is_empty()) {
-    command_.set_evidence(result.preconditions() +
-                          abi::encode_deadline(timestamp_ms, submission_count_ >= kStrictAttemptCount));
+    command_.set_evidence(result.preconditions() + abi::encode_deadline(timestamp_ms));
   }
   FeatureMask features = 0;
   for (const uint64_t number : preconditions.list_numbers(ClaimKind::kFeatureSupported)) {

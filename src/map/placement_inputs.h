@@ -2,11 +2,18 @@
 
 #include <tuple>
 
+#include "map/keys.h"
 #include "map/record_codec.h"
 
-// Compare the fields of two versions of a record that decide where PGs belong. Null, an absent record, equals nothing.
 namespace clustermap::map {
 
+// Whether the record of `key` has fields that decide where PGs belong.
+inline bool is_placement_key(std::string_view key) {
+  return key.starts_with(kDaemonPrefix) || key.starts_with(kPoolPrefix) || key.starts_with(kOverridePrefix) ||
+         key.starts_with(kActingGroupPrefix);
+}
+
+// These compare those fields in two versions of a record. Null, an absent record, equals nothing.
 inline bool has_same_position(const fb::Daemon* left, const fb::Daemon* right) {
   const auto get_position = [](const fb::Daemon& daemon) {
     return std::tuple(daemon.weight(), daemon.is_in(), to_view(daemon.host()), to_view(daemon.rack()),

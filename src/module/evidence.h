@@ -19,8 +19,8 @@ namespace clustermap::abi {
 inline constexpr int kFirstEvidenceVersion = 3;
 // From the dry run to the timestamp of the command.
 inline constexpr std::chrono::milliseconds kEvidenceLifetime{10'000};
-// The same for kMovementDeadline.
-inline constexpr std::chrono::milliseconds kMovementLifetime{2000};
+// After `stale_evidence` with this message, the leader holds changes of placement for the next attempt.
+inline constexpr std::string_view kStalePlacementMessage = "a command may have moved a PG after the check";
 // Evidence that starts with this is the text of a risk. The module rejects a request that needs evidence with it.
 inline constexpr char kDenialPrefix = '!';
 
@@ -40,13 +40,12 @@ enum class ClaimKind : char {
   kPlacementIndex = 'l',  // The last command that may have moved a PG.
 
   // What native code adds.
-  kDeadline = 'd',          // The latest timestamp of the command.
-  kMovementDeadline = 'v',  // The latest timestamp at which a request that erases no reported copy may follow a move.
-  kEpoch = 't',             // The epoch that was judged.
-  kCopy = 'u',              // A daemon whose copies were counted. It must be up since kEpoch, and not in maintenance.
-  kActiveCopy = 'a',        // The same, and it must still be in with nonzero weight.
-  kMinSize = 'p',           // A pair of a pool's id and the `min_size` that was judged.
-  kActingGroup = 'g',       // For pg.set_acting: a pair of a group's first PG and its `change_count`.
+  kDeadline = 'd',     // The latest timestamp of the command.
+  kEpoch = 't',        // The epoch that was judged.
+  kCopy = 'u',         // A daemon whose copies were counted. It must be up since kEpoch, and not in maintenance.
+  kActiveCopy = 'a',   // The same, and it must still be in with nonzero weight.
+  kMinSize = 'p',      // A pair of a pool's id and the `min_size` that was judged.
+  kActingGroup = 'g',  // For pg.set_acting: a pair of a group's first PG and its `change_count`.
 };
 
 constexpr uint64_t pack_pair(uint32_t first, uint32_t second) { return uint64_t{first} << 32 | second; }
@@ -94,11 +93,10 @@ class Claims {
   std::set<Claim> claims_;
 };
 
-// Returns the deadlines of evidence that rests on the map of `timestamp_ms`.
-inline std::string encode_deadline(int64_t timestamp_ms, bool allows_movement = false) {
+// Returns the deadline of evidence that rests on the map of `timestamp_ms`.
+inline std::string encode_deadline(int64_t timestamp_ms) {
   Claims claims;
   claims.add_claim(ClaimKind::kDeadline, timestamp_ms + kEvidenceLifetime.count());
-  if (allows_movement) claims.add_claim(ClaimKind::kMovementDeadline, timestamp_ms + kMovementLifetime.count());
   return claims.encode();
 }
 

@@ -72,7 +72,8 @@ AdmissionQueue::Ticket::Ticket(const pb::Command& command)
       counted_fuel_(fuel_limit_),
       size_bytes_(command.body().size() + command.description().size()),
       // A dry run that ends in a conflict omits writes that the command may make in the log.
-      published_bytes_(std::max<uint64_t>(command.published_bytes(), command.body().size())) {}
+      published_bytes_(std::max<uint64_t>(command.published_bytes(), command.body().size())),
+      waits_for_placement_hold_(command.may_move_pg() && !command.is_priority()) {}
 
 AdmissionQueue::Flow& AdmissionQueue::get_flow(const std::string& principal, bool is_priority, bool is_repetition) {
   const std::tuple key(principal, is_priority, is_repetition);
@@ -137,55 +138,58 @@ std::optional<pb::CommandError> AdmissionQueue::push_command(const pb::Command& 
   return std::nullopt;
 }
 
-bool AdmissionQueue::can_publish(const Flow& flow) const {
-  const Ticket& ticket = *flow.queue.front();
+bool AdmissionQueue::can_publish(const Ticket& ticket) const {
+  const Flow& flow = *ticket.flow_;
   return flow.is_priority ||
          publication_limiter_.can_admit(flow.publication_tokens, ticket.published_bytes_, ticket.arrival_time_);
 }
 
 std::string AdmissionQueue::describe_timeout(const Flow& flow) const {
-  if (can_publish(flow)) return "behind other work";
+  if (can_publish(*flow.queue.front())) return "behind other work";
   return fmt::format("because the daemons apply only {:.0f} bytes of bulk changes per second; see GET /v1/propagation",
                      publication_limiter_.get_rate());
 }
 
-AdmissionQueue::Ticket* AdmissionQueue::take_command(Duration now) {
+AdmissionQueue::Ticket* AdmissionQueue::take_command(Duration now, bool is_placement_held) {
   publication_limiter_.advance_time(now);
-  const auto get_finish_fuel = [this](const Flow* flow) {
-    return flow->virtual_fuel + get_work(*flow->queue.front()).fuel;
+  const auto get_finish_fuel = [this](const Ticket* ticket) {
+    return ticket->flow_->virtual_fuel + get_work(*ticket).fuel;
   };
-  Flow* next = nullptr;
-  Flow* next_in_reserve = nullptr;
+  const auto is_held = [&](const Ticket* ticket) { return is_placement_held && ticket->waits_for_placement_hold_; };
+  Ticket* next = nullptr;
+  Ticket* next_in_reserve = nullptr;
   for (Flow* flow : waiting_flows_) {
-    const Ticket& ticket = *flow->queue.front();
+    const auto position = std::ranges::find_if_not(flow->queue, is_held);
+    if (position == flow->queue.end()) continue;
+    Ticket& ticket = **position;
     const Work& unresolved = flow->unresolved;
     if (unresolved.command_count >= flow->window_size || get_fault_delay(flow->fault_tokens, now) > 0s) continue;
     if (unresolved.command_count > 0 && !is_within_limits(unresolved, ticket, kFlowPercent)) continue;
-    if (!can_publish(*flow)) continue;
-    if (next == nullptr || get_finish_fuel(flow) < get_finish_fuel(next)) next = flow;
+    if (!can_publish(ticket)) continue;
+    if (next == nullptr || get_finish_fuel(&ticket) < get_finish_fuel(next)) next = &ticket;
     if (flow->is_priority && is_within_limits(unresolved, ticket, kFlowReservePercent) &&
         is_within_limits(unresolved_, ticket, kPercentWithReserve) &&
-        (next_in_reserve == nullptr || get_finish_fuel(flow) < get_finish_fuel(next_in_reserve))) {
-      next_in_reserve = flow;
+        (next_in_reserve == nullptr || get_finish_fuel(&ticket) < get_finish_fuel(next_in_reserve))) {
+      next_in_reserve = &ticket;
     }
   }
   // Smaller commands do not pass one whose turn it is, or it would never fit.
-  if (next != nullptr && unresolved_.command_count > 0 &&
-      !is_within_limits(unresolved_, *next->queue.front(), kTotalPercent)) {
+  if (next != nullptr && unresolved_.command_count > 0 && !is_within_limits(unresolved_, *next, kTotalPercent)) {
     next = next_in_reserve;
   }
   if (next == nullptr) return nullptr;
-  virtual_fuel_ = std::max(virtual_fuel_, next->virtual_fuel);
-  next->virtual_fuel = get_finish_fuel(next);
-  Ticket* ticket = pop_ticket(*next);
-  if (!next->is_priority) publication_limiter_.charge_command(next->publication_tokens, ticket->published_bytes_);
-  count_unresolved(*ticket, 1);
-  return ticket;
+  Flow& flow = *next->flow_;
+  virtual_fuel_ = std::max(virtual_fuel_, flow.virtual_fuel);
+  flow.virtual_fuel = get_finish_fuel(next);
+  pop_ticket(next);
+  if (!flow.is_priority) publication_limiter_.charge_command(flow.publication_tokens, next->published_bytes_);
+  count_unresolved(*next, 1);
+  return next;
 }
 
-AdmissionQueue::Ticket* AdmissionQueue::pop_ticket(Flow& flow) {
-  Ticket* ticket = flow.queue.front();
-  flow.queue.pop_front();
+AdmissionQueue::Ticket* AdmissionQueue::pop_ticket(Ticket* ticket) {
+  Flow& flow = *ticket->flow_;
+  flow.queue.erase(std::ranges::find(flow.queue, ticket));
   if (flow.queue.empty()) std::erase(waiting_flows_, &flow);
   add_work(flow.queued, get_work(*ticket), -1);
   add_work(queued_[flow.is_priority], get_work(*ticket), -1);
@@ -199,11 +203,11 @@ std::vector<std::pair<AdmissionQueue::Ticket*, pb::CommandError>> AdmissionQueue
     const Duration delay = get_fault_delay(flow->fault_tokens, now);
     while (!flow->queue.empty()) {
       if (delay > kMaxFaultDelay || (delay > 0s && flow->queue.size() > 1)) {
-        expired.emplace_back(pop_ticket(*flow), make_fault_refusal(flow->principal, delay));
+        expired.emplace_back(pop_ticket(flow->queue.front()), make_fault_refusal(flow->principal, delay));
       } else if (flow->queue.front()->deadline_ <= now) {
         const std::string message = fmt::format("the command waited {} ms for the log, {}",
                                                 settings_.result_timeout / 1ms, describe_timeout(*flow));
-        expired.emplace_back(pop_ticket(*flow), make_error(ErrorCode::kOverloaded, message));
+        expired.emplace_back(pop_ticket(flow->queue.front()), make_error(ErrorCode::kOverloaded, message));
       } else {
         break;
       }

@@ -38,6 +38,7 @@ class AdmissionQueue {
     uint64_t counted_fuel_;  // The limit, until record_execution() lowers it.
     uint64_t size_bytes_;
     uint64_t published_bytes_;
+    bool waits_for_placement_hold_;
     Flow* flow_ = nullptr;
     bool is_exempt_ = false;
     paxos::Duration earlier_wait_{};
@@ -50,8 +51,9 @@ class AdmissionQueue {
   // Returns the refusal if the command cannot wait.
   std::optional<pb::CommandError> push_command(const pb::Command& command, Ticket& ticket, paxos::Duration now,
                                                bool is_repetition = false);
-  // Returns the next command that may enter the log, which then counts as unresolved, or nullptr.
-  Ticket* take_command(paxos::Duration now);
+  // Returns the next command that may enter the log, which then counts as unresolved, or nullptr. If
+  // `is_placement_held`, skips the commands without priority that may move a PG.
+  Ticket* take_command(paxos::Duration now, bool is_placement_held = false);
   // Removes the commands that have waited too long, and returns each with its refusal.
   std::vector<std::pair<Ticket*, pb::CommandError>> take_expired_commands(paxos::Duration now);
 
@@ -95,9 +97,9 @@ class AdmissionQueue {
   Flow& get_flow(const pb::Command& command) { return get_flow(command.principal(), command.is_priority(), false); }
   Work get_work(const Ticket& ticket) const;
   bool is_within_limits(const Work& work, const Ticket& ticket, uint64_t percent) const;
-  bool can_publish(const Flow& flow) const;
+  bool can_publish(const Ticket& ticket) const;
   std::string describe_timeout(const Flow& flow) const;
-  Ticket* pop_ticket(Flow& flow);
+  Ticket* pop_ticket(Ticket* ticket);
   void count_unresolved(const Ticket& ticket, int sign);
   void remove_idle_flows(paxos::Duration now);
 

@@ -157,7 +157,7 @@ void Leader::admit_commands(const pb::WriteSet& bootstrap_writes) {
     refuse_command(*queued_.extract(ticket).mapped(), error);
   }
   if (queued_.empty() || activations_.is_closed()) return;
-  while (AdmissionQueue::Ticket* ticket = queue_.take_command(context_.now)) {
+  while (AdmissionQueue::Ticket* ticket = queue_.take_command(context_.now, placement_hold_.is_active(context_.now))) {
     std::unique_ptr<OpenCommand> open = std::move(queued_.extract(ticket).mapped());
     pb::Command command = std::move(open->queued_command);
     // While this one waited, its token may have been revoked, or a copy may have faulted.
@@ -199,6 +199,10 @@ std::optional<pb::CommandError> Leader::find_reason_to_decline(const pb::Replica
   }
   if (submit.single_epoch() && activations_.is_closed()) {
     return make_error(ErrorCode::kMigrating, "a finalization is in progress");
+  }
+  if (submit.single_epoch() && placement_hold_.is_active(context_.now) &&
+      std::ranges::any_of(submit.commands(), &pb::Command::may_move_pg)) {
+    return make_error(ErrorCode::kOverloaded, "changes of placement wait for a guarded command");
   }
   if (submit.commands_size() == 1 && affects_quorum(submit.commands(0)) && is_membership_changing()) {
     const std::string request_key = make_request_key(submit.commands(0));
@@ -303,6 +307,7 @@ void Leader::handle_installation(const Installation& installation) {
     } else if (!result.has_error()) {
       faulted_commands_.remove_command(result);
     }
+    placement_hold_.record_result(result, context_.now);
     const auto write_result = [&](const Waiter& waiter, pb::SubmitAnswer& answer) {
       set_answer(answer, result, waiter.body_hash);
     };

@@ -5,6 +5,7 @@
 #include "replica/activation_gate.h"
 #include "replica/admission_queue.h"
 #include "replica/faulted_commands.h"
+#include "replica/placement_hold.h"
 #include "replica/proposer.h"
 
 namespace clustermap::replica {
@@ -94,6 +95,7 @@ class Leader {
   CommandIndex installed_index_;
   AdmissionQueue queue_;
   FaultedCommands faulted_commands_;
+  PlacementHold placement_hold_;
   ActivationGate activations_;
   std::unique_ptr<OpenCommand> held_activation_;
   absl::flat_hash_map<AdmissionQueue::Ticket*, std::unique_ptr<OpenCommand>> queued_;

@@ -41,6 +41,9 @@ class HostCalls final : public HostCallHandler {
   std::string take_output(abi::Channel channel) { return std::move(outputs_[static_cast<size_t>(channel)]); }
   // Omits the writes that change nothing.
   size_t count_published_bytes() const { return writes_.count_published_bytes(); }
+  bool has_written_key(bool (*matches_key)(std::string_view)) const {
+    return std::ranges::any_of(writes_.entries, [&](const auto& entry) { return matches_key(entry.first); });
+  }
   void take_writes(Writes& writes) { writes_.take_changes(records_, writes); }
   pb::Reproducer make_reproducer() const;
 

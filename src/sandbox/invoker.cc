@@ -6,6 +6,7 @@
 
 #include "map/access.h"
 #include "map/keys.h"
+#include "map/placement_inputs.h"
 #include "map/record_codec.h"
 #include "module/evidence.h"
 #include "sandbox/activation.h"
@@ -164,7 +165,10 @@ Outcome Invoker::run_active_module(const SpeculativeRecords& records, const pb::
   const bool is_oversized = operation == abi::Operation::kApply && result.response().size() > kMaxResultResponseBytes;
   if (operation == abi::Operation::kAdmit || is_oversized) result.clear_response();
   if (operation == abi::Operation::kPreview) hide_dry_run_version(result);
-  if (operation == abi::Operation::kAdmit) result.set_published_bytes(host.count_published_bytes());
+  if (operation == abi::Operation::kAdmit) {
+    result.set_published_bytes(host.count_published_bytes());
+    result.set_may_move_pg(host.has_written_key(map::is_placement_key));
+  }
   if (operation != abi::Operation::kApply) result.set_interface_version(interface.version);
   if (operation == abi::Operation::kQuery || result.verdict() != Outcome::OK) return result;
   if (operation != abi::Operation::kAdmit || !result.preconditions().empty())

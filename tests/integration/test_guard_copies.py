@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import threading
 import time
 
 import pytest
@@ -122,6 +123,32 @@ def test_guarded_commands_pass_between_reweights(fleet):
         while concurrent.futures.wait([outcomes], 0.05).not_done:
             fleet.cluster.apply_command(make_command("reweight", 9, weight=1 + time.monotonic() % 1))
     assert outcomes.result() == ["applied"] * 2
+
+
+@pytest.mark.parametrize("has_reports", [False, True])
+def test_guarded_commands_pass_while_placement_changes_without_pause(create_fleet, has_reports):
+    fleet = create_fleet(member_count=3)
+    commands = [{"type": "pool.update", "name": "a", "min_size": 3}]
+    commands += [make_command("mark_down", 3), make_command("replace", 4)]
+    if has_reports:
+        fleet.start_recorded_reports()
+        commands.append({"type": "maintenance.enter", "scope": "rack:rack5"})
+    is_finished = threading.Event()
+    reweight_outcomes = []
+
+    def send_reweights(daemon_id):
+        while not is_finished.is_set():
+            command = make_command("reweight", daemon_id, weight=1 + time.monotonic() % 1)
+            reweight_outcomes.append(get_outcome(fleet.leader.send_command(command)))
+
+    with concurrent.futures.ThreadPoolExecutor() as executor, contextlib.ExitStack() as stack:
+        stack.callback(is_finished.set)
+        senders = [executor.submit(send_reweights, daemon_id) for daemon_id in range(8, 12)]
+        wait_until(lambda: len(reweight_outcomes) >= 20, "the first reweights")
+        outcomes = [get_outcome(fleet.followers[0].send_command(command, timeout_s=120)) for command in commands]
+    assert [sender.exception() for sender in senders] == [None] * len(senders)
+    assert outcomes == ["applied"] * len(commands)
+    assert set(reweight_outcomes) == {"applied"}
 
 
 def test_failed_daemons_that_stay_up_are_no_copies(fleet):

@@ -38,7 +38,7 @@ bool has_changed_input(const Transaction::Change& change, bool (*has_same_inputs
 bool may_move_pg(const Transaction::Change& change) {
   if (change.key.starts_with(map::kDaemonPrefix)) return has_changed_input(change, map::has_same_position);
   if (change.key.starts_with(map::kPoolPrefix)) return has_changed_input(change, map::has_same_rule);
-  return change.key.starts_with(map::kOverridePrefix) || change.key.starts_with(map::kActingGroupPrefix);
+  return map::is_placement_key(change.key);
 }
 
 bool depends_on_placement(const abi::Claims& preconditions) {
@@ -84,14 +84,7 @@ Status check_min_sizes(const Transaction& transaction, const abi::Claims& eviden
 Status check_placement(const Transaction& transaction, const abi::Claims& evidence) {
   const std::vector<uint64_t> indexes = evidence.list_numbers(ClaimKind::kPlacementIndex);
   if (!indexes.empty() && indexes.front() == read_placement_index(transaction)) return {};
-  const bool erases_reported_copy = transaction.preconditions.contains(ClaimKind::kSafeToErase) &&
-                                    transaction.preconditions.contains(ClaimKind::kWithdrawalCount);
-  const std::vector<uint64_t> deadlines = evidence.list_numbers(ClaimKind::kMovementDeadline);
-  if (!erases_reported_copy && !deadlines.empty() &&
-      transaction.get_header().timestamp_ms <= static_cast<int64_t>(deadlines.front())) {
-    return {};
-  }
-  return make_stale_error("a command may have moved a PG after the check");
+  return make_stale_error(abi::kStalePlacementMessage);
 }
 
 }  // namespace

@@ -1,1 +1,1 @@
-add_clustermap_test(guards clustermap_module_support clustermap_controller clustermap_gateway)
+add_clustermap_test(guards clustermap_module_support clustermap_controller clustermap_gateway clustermap_replica)

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "controller/withdrawal_check.h"
 #include "gateway/command_admission.h"
 #include "gateway/command_declarations.h"
@@ -131,26 +129,6 @@ TEST_F(EvidenceTest, ChangeOfPlacementMakesEvidenceStale) {
   }
 }
 
-TEST_F(EvidenceTest, MovementDeadlineExcusesAStopButNoErasure) {
-  record_reports();
-  pb::Command stop = get_admitted_command(make_daemon_command("mark_down", 0));
-  pb::Command erasure = get_admitted_command(make_daemon_command("replace", 0));
-  for (pb::Command* command : {&stop, &erasure})
-    command->mutable_evidence()->append(abi::encode_deadline(map.timestamp_ms, /*allows_movement=*/true));
-  const json change = R"({"type": "daemon.reweight", "id": 4, "weight": 7})"_json;
-  EXPECT_EQ(apply_after_change(erasure, change), "stale_evidence");
-  EXPECT_EQ(apply_after_change(stop, change), "applied");
-  // Only the claims of the counted copies detect these changes of placement.
-  for (const json& withdrawal :
-       {make_daemon_command("mark_out", 4), R"({"type": "daemon.reweight", "id": 4, "weight": 0})"_json}) {
-    EXPECT_EQ(apply_after_change(stop, withdrawal), "stale_evidence") << withdrawal;
-  }
-  map.timestamp_ms += abi::kMovementLifetime.count() + 1;
-  EXPECT_EQ(apply_after_change(stop, change), "stale_evidence");
-}
-
-// Expected failure: from its third attempt on, a stop passes despite a change of placement since its check.
-// EXPECT_NONFATAL_FAILURE fails once that is fixed, and must then be removed.
 TEST_F(EvidenceTest, ThirdAttemptOfAStopIsCheckedAgainAfterAPgHasMovedOntoItsDaemon) {
   record_reports();
   const json change = R"({"type": "override.set", "pool": "volumes", "pg": 1, "daemons": [0, 13, 17]})"_json;
@@ -167,8 +145,7 @@ TEST_F(EvidenceTest, ThirdAttemptOfAStopIsCheckedAgainAfterAPgHasMovedOntoItsDae
     admission.handle_timer();
     effect = admission.handle_read_barrier({});
   }
-  const std::string result = apply_attempt();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result, "stale_evidence"), "applied");
+  EXPECT_EQ(apply_attempt(), "stale_evidence");
 }
 
 TEST_F(EvidenceTest, CommandThatPassedWithoutReportsCannotFollowOneThatUsedThem) {

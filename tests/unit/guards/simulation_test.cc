@@ -8,6 +8,7 @@
 #include "controller/withdrawal_check.h"
 #include "gateway/command_admission.h"
 #include "map/withdrawal.h"
+#include "replica/placement_hold.h"
 #include "unit/guards/storage_model.h"
 
 namespace clustermap::module_support {
@@ -56,7 +57,7 @@ class Simulation {
     EXPECT_LT(requests_.back().duration, 2s);
   }
 
-  // A stop passes although every verdict is followed by a change of placement.
+  // A stop passes although a change of placement reaches the leader after every verdict.
   void check_liveness_under_reweights() {
     for (DaemonId id = 0; id < kDaemonCount; ++id) restore_daemon(id);
     storage_.recover_pgs(map_.records);
@@ -66,7 +67,7 @@ class Simulation {
     apply_directly(creation);
     for (Time time{}; time < 1s; time += 2ms) {
       const json body{{"type", "daemon.reweight"}, {"id", kDaemonCount}, {"weight", time % 4ms == 0ms ? 2e-6 : 1e-6}};
-      schedule_event(time, [this, body] { apply_directly(body); });
+      schedule_event(time, [this, body] { submit_placement_change(body); });
     }
     start_request(make_daemon_command("mark_down", 0));
     run_events();
@@ -125,6 +126,11 @@ class Simulation {
     if (!map_.apply_command(body, principal).has_error()) seal_epoch();
   }
 
+  void submit_placement_change(const json& body) {
+    if (!placement_hold_.is_active(now_)) return apply_directly(body);
+    schedule_event(2ms, [this, body] { submit_placement_change(body); });
+  }
+
   void restore_daemon(DaemonId id) {
     const auto* daemon = map::find_decoded<fb::Daemon>(map_.records, map::make_daemon_key(id));
     const std::string host = daemon->host()->str();
@@ -136,6 +142,7 @@ class Simulation {
 
   void change_leader() {
     std::swap(controllers_[0], controllers_[1]);
+    placement_hold_ = {};
     controllers_[0] = {now_, versions_.size() - 1};
   }
 
@@ -248,6 +255,8 @@ class Simulation {
     const pb::InvocationResult outcome = map_.run_operation(abi::Operation::kApply, command);
     pb::CommandResult result;
     if (outcome.has_error()) *result.mutable_error() = outcome.error();
+    result.set_request_id(command.request_id());
+    placement_hold_.record_result(result, now_);
     if (outcome.error().code() == ErrorCode::kStaleEvidence) {
       ++stale_count;
       return result;
@@ -300,6 +309,7 @@ class Simulation {
   TestMap map_ = make_small_map();
   std::vector<RecordSet> versions_;
   controller::PlacementHistory history_{30s};
+  replica::PlacementHold placement_hold_;
   StorageModel storage_;
   std::array<Controller, 2> controllers_;  // The leader's and its predecessor's.
   std::deque<Request> requests_;

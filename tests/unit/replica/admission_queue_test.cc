@@ -31,6 +31,7 @@ class AdmissionQueueTest : public testing::Test {
     command.set_principal(principal);
     command.set_fuel_limit(fuel_limit);
     command.set_is_priority(is_priority);
+    command.set_may_move_pg(may_move_pg);
     command.set_body(std::string(body_size, ' '));
     Request& request = requests.emplace_back(AdmissionQueue::Ticket(command), command);
     request.set_earlier_wait(earlier_wait);
@@ -38,9 +39,9 @@ class AdmissionQueueTest : public testing::Test {
   }
 
   // Returns the principals of the commands that enter the log.
-  std::string take_commands() {
+  std::string take_commands(bool is_placement_held = false) {
     std::string principals;
-    while (AdmissionQueue::Ticket* ticket = queue.take_command(now)) {
+    while (AdmissionQueue::Ticket* ticket = queue.take_command(now, is_placement_held)) {
       principals += log.emplace_back(static_cast<Request*>(ticket))->command.principal();
     }
     return principals;
@@ -66,6 +67,7 @@ class AdmissionQueueTest : public testing::Test {
     }
   }
 
+  bool may_move_pg = false;
   Settings settings;
   AdmissionQueue queue{settings};
   std::list<Request> requests;
@@ -230,6 +232,18 @@ TEST_F(AdmissionQueueTest, ChargesTheFuelThatWasUsedOrElseTheLimit) {
   resolve_command("fuel_exhausted", kSmallFuel);
   run_commands(1, "timeout", kLargestFuel);
   EXPECT_EQ(push_command("s"), "fault_rate_limited");
+}
+
+TEST_F(AdmissionQueueTest, PlacementHoldDelaysOnlyPlacementChangesWithoutPriority) {
+  may_move_pg = true;
+  ASSERT_EQ(push_command("a"), "");
+  ASSERT_EQ(push_command("p", kSmallFuel, /*is_priority=*/true), "");
+  EXPECT_EQ(take_commands(/*is_placement_held=*/true), "p");
+  may_move_pg = false;
+  ASSERT_EQ(push_command("a"), "");
+  EXPECT_EQ(take_commands(/*is_placement_held=*/true), "a");
+  EXPECT_FALSE(log.back()->command.may_move_pg());
+  EXPECT_EQ(take_commands(), "a");
 }
 
 }  // namespace
