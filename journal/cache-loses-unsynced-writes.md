@@ -18,8 +18,8 @@ of the two. A clean exit deletes it. A sync for each epoch would put the disk in
 mount's id would identify the page cache too, but it changes with every container start, and a restart after a crash
 would then have no map during an outage.
 
-Cost: one more `pwrite` for each epoch of a direct client with a cache and of an agent, and a page of memory that a
-crash leaves until the next clean exit or reboot. Without a writable, lasting `/dev/shm` the old behaviour remains.
+Cost: one more `pwrite` for each epoch of a direct client with a cache, and a page of memory that a
+crash leaves until the next clean exit, reboot or [eviction](mark-copies-accumulated.md). Without a writable, lasting `/dev/shm` the old behaviour remains.
 
 ## Test
 

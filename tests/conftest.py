@@ -4,7 +4,7 @@ import shutil
 import pytest
 
 from harness import Cluster
-from harness.library import key_file, open_client, public_key, start_program  # noqa: F401
+from harness.library import key_file, open_client, public_key, remove_mark_copies, start_program  # noqa: F401
 
 LOG_TAIL_LINE_COUNT = 40
 

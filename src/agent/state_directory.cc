@@ -13,8 +13,6 @@ namespace clustermap::agent {
 namespace {
 
 constexpr auto kWriteInterval = std::chrono::seconds(1);
-// If the disk falls further behind, a snapshot replaces the pending deltas.
-constexpr size_t kMaxBatchBytes = 16 << 20;
 constexpr int kWriterNiceness = 10;
 
 // Random, so that the hosts of a fleet, which all receive the same deltas, do not write their snapshots at once.
@@ -48,16 +46,10 @@ std::optional<StateDirectory::Admission> StateDirectory::load_admission() const 
 
 void StateDirectory::store_epoch(feed::VerifiedEpochPtr epoch) {
   const std::lock_guard lock(mutex_);
-  if (!epoch->delta || batch_.delta_frames.size() >= kMaxBatchBytes) {
-    batch_.snapshot = epoch;
-    batch_.delta_frames.clear();
-    is_urgent_ = true;
-    condition_.notify_one();
-  } else {
-    if (batch_.delta_frames.empty()) batch_.first_epoch = epoch->state.epoch;
-    append_frame(batch_.delta_frames, *epoch->delta);
-  }
-  batch_.last_epoch = std::move(epoch);
+  batch_.add_epoch(std::move(epoch));
+  if (!batch_.snapshot) return;
+  is_urgent_ = true;
+  condition_.notify_one();
 }
 
 void StateDirectory::store_admission(const std::optional<Admission>& admission) {
@@ -76,7 +68,7 @@ void StateDirectory::run_writer(const std::stop_token& stop_token) {
     condition_.wait_for(lock, stop_token, kWriteInterval, [this] { return is_urgent_; });
     is_stopping = stop_token.stop_requested();
     is_urgent_ = false;
-    const Batch batch = std::exchange(batch_, {});
+    const client::EpochBatch batch = std::exchange(batch_, {});
     if (pending_admission_) admission = std::exchange(pending_admission_, std::nullopt);
     lock.unlock();
 
@@ -94,12 +86,9 @@ void StateDirectory::run_writer(const std::stop_token& stop_token) {
   }
 }
 
-void StateDirectory::write_batch(const Batch& batch) {
-  cache_.poll_snapshot();
-  if (!batch.last_epoch) return;
-  if (batch.snapshot) cache_.store_epochs(batch.snapshot->state.epoch, "", *batch.snapshot);
-  if (!batch.delta_frames.empty()) cache_.store_epochs(batch.first_epoch, batch.delta_frames, *batch.last_epoch);
-  cache_.try_raise_mark(batch.last_epoch->state.epoch, false);
+void StateDirectory::write_batch(const client::EpochBatch& batch) {
+  cache_.store_batch(batch);
+  if (batch.last_epoch) cache_.try_raise_mark(batch.last_epoch->state.epoch, false);
 }
 
 std::string StateDirectory::add_checksum(std::string_view contents) const {

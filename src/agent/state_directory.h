@@ -32,16 +32,8 @@ class StateDirectory {
   bool has_write_error() const { return has_write_error_; }
 
  private:
-  // The epochs that have not been written. It holds at most two, because each one pins memory of the store.
-  struct Batch {
-    feed::VerifiedEpochPtr snapshot;  // After a gap, the epoch that precedes the deltas.
-    EpochNumber first_epoch = 0;      // Of `delta_frames`.
-    std::string delta_frames;
-    feed::VerifiedEpochPtr last_epoch;
-  };
-
   void run_writer(const std::stop_token& stop_token);
-  void write_batch(const Batch& batch);
+  void write_batch(const client::EpochBatch& batch);
   std::string add_checksum(std::string_view contents) const;
 
   std::filesystem::path admission_file_;
@@ -51,7 +43,7 @@ class StateDirectory {
 
   std::mutex mutex_;
   std::condition_variable_any condition_;
-  Batch batch_;
+  client::EpochBatch batch_;
   std::optional<std::string> pending_admission_;  // The contents of the file.
   bool is_urgent_ = false;
   std::jthread writer_;  // Declared last: it writes what is pending before the other members are destroyed.

@@ -1,16 +1,15 @@
 #include "clustermap/client.h"
 
 #include <fmt/core.h>
-#include <pthread.h>
 
 #include <algorithm>
-#include <csignal>
 #include <thread>
 
 #include "client/callback_dispatcher.h"
 #include "client/past_intervals.h"
 #include "client/serving_gate.h"
 #include "client/subscription_thread.h"
+#include "os/signal_blocker.h"
 
 namespace clustermap::inline v1 {
 namespace {
@@ -18,23 +17,9 @@ namespace {
 using client::SubscriptionStatus;
 using client::SubscriptionThread;
 
-// Blocks signals while it exists. Threads that start meanwhile leave every signal to the application's threads.
-class SignalBlocker {
- public:
-  SignalBlocker() {
-    sigset_t all_signals;
-    sigfillset(&all_signals);
-    pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask_);
-  }
-  ~SignalBlocker() { pthread_sigmask(SIG_SETMASK, &previous_mask_, nullptr); }
-
- private:
-  sigset_t previous_mask_{};
-};
-
 template <typename Service>
 std::jthread start_service(Service& service) {
-  const SignalBlocker blocker;
+  const os::SignalBlocker blocker;
   return std::jthread([&service](const std::stop_token& stop_token) {
     const std::stop_callback on_stop(stop_token, [&service] { service.stop(); });
     service.run();

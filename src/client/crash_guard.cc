@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <poll.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
@@ -88,7 +89,7 @@ Status CrashGuard::start_child(const Trial& trial) {
   UniqueDescriptor read_end(descriptors[0]);
   const UniqueDescriptor write_end(descriptors[1]);
   const pid_t process_id = fork();
-  if (process_id < 0 && errno != EAGAIN && errno != ENOMEM) {
+  if (process_id < 0 && errno != EAGAIN && errno != ENOMEM && trial.passes_without_fork) {
     trial.on_result({});
     return {};
   }
@@ -115,6 +116,22 @@ Status CrashGuard::reap_child(const Child& child) {
     return Error{ErrorCode::kUnavailable, "the child process that tried it was killed or timed out"};
   }
   return Error{ErrorCode::kIndexFailed, "this library crashes or loops on it"};
+}
+
+Status run_trial(const std::function<void()>& step) {
+  net::Poller poller;
+  CrashGuard guard(poller);
+  std::optional<Status> result;
+  guard.add_trial({.run_step = [&] { return step(), false; },
+                   .deadline = net::Clock::now() + kMaxTrialDuration,
+                   .on_result = [&](const Status& status) { result = status; },
+                   .passes_without_fork = false});
+  while (!result.has_value()) {
+    pollfd descriptor{poller.get_descriptor(), POLLIN, 0};
+    poll(&descriptor, 1, -1);
+    poller.process_events();
+  }
+  return *result;
 }
 
 }  // namespace clustermap::client

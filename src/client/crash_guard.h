@@ -21,13 +21,14 @@ class CrashGuard {
     // Takes `index_failed` if a step crashed or looped, and `unavailable` if its process could not start, was killed
     // or has passed `deadline`. It is never called from add_trial().
     std::function<void(const Status&)> on_result;
+    // If a seccomp filter forbids fork(), the trial succeeds without running: a daemon could otherwise never peer.
+    bool passes_without_fork = true;
   };
 
   explicit CrashGuard(net::Poller& poller) : poller_(poller), start_timer_(poller) {}
   CrashGuard(const CrashGuard&) = delete;
   ~CrashGuard();
 
-  // If a seccomp filter forbids fork(), the trial succeeds without running: a daemon could otherwise never peer.
   void add_trial(Trial trial);
 
  private:
@@ -46,5 +47,8 @@ class CrashGuard {
   std::list<Trial> waiting_trials_;
   std::list<Child> children_;
 };
+
+// Runs `step` as a trial, and waits for its result. That is `unavailable` if a seccomp filter forbids fork().
+Status run_trial(const std::function<void()>& step);
 
 }  // namespace clustermap::client

@@ -4,7 +4,7 @@ namespace clustermap::client {
 
 DirectConnection::DirectConnection(Owner& owner, net::Poller& poller, const ClientConfig& config,
                                    const SubscriptionOptions& options, SectionMask sections, const ClusterMap& held_map,
-                                   MapCache* cache)
+                                   CacheWriter* cache)
     : owner_(owner),
       cache_(cache),
       requests_all_sections_(options.sections == kPublishedSections),
@@ -23,19 +23,19 @@ DirectConnection::DirectConnection(Owner& owner, net::Poller& poller, const Clie
           poller, group_.get_descriptor(), [this] { return group_.process_events({}) > 0; },
           std::bind_front(&Owner::check_idleness, &owner)) {
   first_epoch_ = get_map().get_epoch();
-  if (cache_ != nullptr && !cache_->is_mark_known()) session_.request_confirmation();
+  if (cache_ != nullptr && !cache_->get_cache().is_mark_known()) session_.request_confirmation();
 }
 
 VerifiedEpochPtr DirectConnection::load_first_epoch(SectionMask sections) {
   const EpochState& held = get_map().get_state().contents;
   if (held.epoch == 0) {
     const VerifiedEpochPtr epoch = cache_ != nullptr ? cache_->load_epoch(sections) : nullptr;
-    if (epoch) indexer_.try_index_cached_epoch(epoch, *cache_, os::BootClock::now());
+    if (epoch) indexer_.try_index_cached_epoch(epoch, cache_->get_cache(), os::BootClock::now());
     return epoch;
   }
   if (held.sections != sections) return nullptr;
   const auto epoch = std::make_shared<const VerifiedEpoch>(held);
-  if (cache_ != nullptr) cache_->store_epoch(*epoch);
+  if (cache_ != nullptr) cache_->store_epoch(epoch);
   return epoch;
 }
 
@@ -70,7 +70,7 @@ void DirectConnection::handle_epoch(const VerifiedEpochPtr& epoch) {
 void DirectConnection::advance_indexer() {
   if (indexer_.try_advance(session_.has_caught_up(), os::BootClock::now())) {
     indexer_.drain_epochs([this](const VerifiedEpochPtr& epoch) {
-      if (cache_ != nullptr) cache_->store_epoch(*epoch);
+      if (cache_ != nullptr) cache_->store_epoch(epoch);
     });
     owner_.handle_direct_map(get_map());
   }

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "client/cache_writer.h"
 #include "client/epoch_indexer.h"
-#include "client/map_cache.h"
 #include "client/read_scheduler.h"
 #include "client/session.h"
 #include "client/subscription_options.h"
@@ -32,7 +32,7 @@ class DirectConnection final : private SessionListener {
 
   // Resumes from `held_map`, or from `cache` if that map has epoch 0. `cache` may be null.
   DirectConnection(Owner& owner, net::Poller& poller, const ClientConfig& config, const SubscriptionOptions& options,
-                   SectionMask sections, const ClusterMap& held_map, MapCache* cache);
+                   SectionMask sections, const ClusterMap& held_map, CacheWriter* cache);
 
   Session& get_session() { return session_; }
   // The last one that has fed the session.
@@ -68,7 +68,7 @@ class DirectConnection final : private SessionListener {
   void handle_relay_event(const pb::RelayEvent& event) override;
 
   Owner& owner_;
-  MapCache* cache_;
+  CacheWriter* cache_;
   const bool requests_all_sections_;
   EpochIndexer indexer_;
   EpochNumber first_epoch_ = 0;  // The held or the cached one.

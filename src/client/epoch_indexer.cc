@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "client/crash_guard.h"
 #include "protocol/quarantine.h"
 
 namespace clustermap::client {
@@ -36,6 +37,22 @@ class DeferredTermination {
   sigset_t previous_signals_{};
 };
 
+// Tells whether the process that left the indexing mark was killed, or has crashed on `epoch`.
+bool try_index_in_child(const VerifiedEpochPtr& epoch, const MapCache& cache) {
+  // A seccomp filter may answer fork() by ending the process.
+  if (!cache.try_mark_failed_trial()) return false;
+  const Status status = run_trial([&] {
+    cache.clear_failed_trial_mark();
+    advance_map({}, epoch);
+  });
+  if (!status && status.error().code == ErrorCode::kIndexFailed) {
+    cache.try_mark_failed_trial();
+  } else {
+    cache.clear_failed_trial_mark();
+  }
+  return static_cast<bool>(status);
+}
+
 }  // namespace
 
 EpochIndexer::EpochIndexer(ClusterMap map, std::function<void()> on_failure)
@@ -47,7 +64,7 @@ bool EpochIndexer::try_index_cached_epoch(VerifiedEpochPtr epoch, const MapCache
   newest_epoch_ = std::move(epoch);
   const std::string hash = newest_epoch_->state.hash;
   if (cache.was_indexed(hash)) return try_index_epoch(newest_epoch_, now);
-  if (cache.has_indexing_mark()) {
+  if (cache.has_indexing_mark() && (on_failure_ || !try_index_in_child(newest_epoch_, cache))) {
     marked_cache_ = &cache;
     return false;
   }

@@ -2,14 +2,13 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
+#include <bit>
 #include <cstddef>
+#include <random>
 #include <system_error>
-#include <tuple>
 
-#include "base/encoding.h"
 #include "clustermap/error.h"
 
 namespace clustermap::client {
@@ -26,6 +25,20 @@ struct Record {
   Digest checksum{};
 };
 
+// Replaces the boot id in a record whose later updates are only in the authoritative copy.
+struct CopyReference {
+  enum class Tag : uint64_t { kDirect = 'c', kDeferred = 'd' };  // NOLINT(performance-enum-size): it is stored.
+
+  Tag tag;
+  std::array<uint64_t, 2> boot_id_hash_part;
+  uint64_t copy_id;
+};
+
+struct CopyContents {
+  Record record;
+  uint64_t copy_id = 0;
+};
+
 Digest compute_checksum(const Record& record) {
   return compute_sha256({std::string_view(reinterpret_cast<const char*>(&record), offsetof(Record, checksum))});
 }
@@ -38,23 +51,19 @@ Record decode_record(const std::string& contents) {
 
 bool is_valid(const Record& record) { return record.checksum == compute_checksum(record); }
 
-std::filesystem::path make_copy_path(const std::filesystem::path& path) {
-  const Digest digest = compute_sha256({std::filesystem::canonical(path).native()});
-  return "/dev/shm/clustermap-mark-" + encode_hex(to_view(digest).substr(0, 16));
+Record make_record(EpochNumber epoch, const Digest& boot_id_hash) {
+  Record record{.epoch = epoch, .boot_id_hash = boot_id_hash};
+  record.checksum = compute_checksum(record);
+  return record;
 }
 
-// Returns no descriptor if the directory is unusable, or another user owns the file.
-UniqueDescriptor open_copy(const std::filesystem::path& path) {
-  UniqueDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
-  struct stat status{};
-  const bool is_own = fstat(file.get(), &status) == 0 && S_ISREG(status.st_mode) && status.st_uid == geteuid();
-  return is_own ? std::move(file) : UniqueDescriptor();
+uint64_t generate_copy_id() {
+  std::random_device device;
+  return std::uniform_int_distribution<uint64_t>()(device);
 }
 
-// A file system that was mounted again has lost the unsynced updates of `record`, which the copy still has.
-Record select_latest_record(const Record& record, const UniqueDescriptor& copy_file) {
-  Record copy;
-  if (!is_valid(record) || pread(copy_file.get(), &copy, sizeof(copy), 0) < 0 || !is_valid(copy)) return record;
+// A file system that was mounted again has lost the unsynced updates of `record`, which `copy` still has.
+Record select_latest_record(const Record& record, const Record& copy) {
   const bool is_later = copy.boot_id_hash == kDeferredToAgent ? copy.epoch >= record.epoch : copy.epoch > record.epoch;
   return is_later ? copy : record;
 }
@@ -67,24 +76,21 @@ EpochNumber read_high_water_mark(const std::filesystem::path& path) {
   return is_valid(record) ? record.epoch : EpochNumber{};
 }
 
-HighWaterMark::HighWaterMark(const std::filesystem::path& path, std::string_view boot_id)
+HighWaterMark::HighWaterMark(const std::filesystem::path& path, std::string_view boot_id,
+                             const std::optional<MarkCopyOptions>& copy_options)
     : is_new_(!std::filesystem::exists(path)),
       file_(path, O_WRONLY | O_CREAT, 0600),
-      copy_path_(make_copy_path(path)),
-      copy_file_(open_copy(copy_path_)),
+      is_copy_authoritative_(copy_options && copy_options->is_authoritative),
+      copy_id_(generate_copy_id()),
       boot_id_hash_(compute_sha256({boot_id})) {
   const int lock_result = flock(file_.get_descriptor(), LOCK_EX | LOCK_NB);
   if (lock_result != 0 && errno == EWOULDBLOCK) {
     throw ClientError("cache_locked", "another client uses cache_directory " + path.parent_path().string());
   }
   file_.check_result(lock_result, "cannot lock ");
+  if (copy_options) copy_.emplace(path, *copy_options);
   const std::string contents = os::read_file(path);
-  const Record record = select_latest_record(decode_record(contents), copy_file_);
-  const bool is_current = record.boot_id_hash == kCleanShutdown || record.boot_id_hash == boot_id_hash_;
-  if (is_current && is_valid(record)) epoch_ = record.epoch;
-  if (record.boot_id_hash == kDeferredToAgent && is_valid(record)) {
-    deferred_epoch_ = record.epoch;
-  }
+  load_record(contents);
   try {
     if (!is_new_ || !contents.empty()) return;
     set_epoch(0);
@@ -94,13 +100,34 @@ HighWaterMark::HighWaterMark(const std::filesystem::path& path, std::string_view
 }
 
 HighWaterMark::~HighWaterMark() {
-  if (!is_dirty_ && !epoch_) return;
+  if (!epoch_ && !deferred_epoch_) return;
   try {
-    if (epoch_) write_record(*epoch_, kCleanShutdown);
+    write_record(epoch_ ? Update{*epoch_, kCleanShutdown} : Update{*deferred_epoch_, kDeferredToAgent});
     file_.sync_to_disk();
-    unlink(copy_path_.c_str());
+    if (copy_) copy_->remove_file();
   } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): the next start treats this as a crash.
   }
+}
+
+void HighWaterMark::load_record(const std::string& contents) {
+  Record record = decode_record(contents);
+  if (!is_valid(record)) return;
+  CopyContents copy;
+  const bool has_copy =
+      copy_ && copy_->try_read_contents(as_writable_bytes(std::span(&copy, 1))) && is_valid(copy.record);
+  const auto reference = std::bit_cast<CopyReference>(record.boot_id_hash);
+  if (reference.tag != CopyReference::Tag::kDirect && reference.tag != CopyReference::Tag::kDeferred) {
+    if (copy_ && !has_copy && record.boot_id_hash != kCleanShutdown && copy_->may_be_evicted()) return;
+    if (has_copy) record = select_latest_record(record, copy.record);
+  } else if (reference.boot_id_hash_part != std::bit_cast<CopyReference>(boot_id_hash_).boot_id_hash_part) {
+    // An agent that was confirmed after the reboot has every epoch from before it.
+    if (reference.tag == CopyReference::Tag::kDeferred) record.boot_id_hash = kDeferredToAgent;
+  } else if (has_copy && copy.copy_id == reference.copy_id) {
+    record = copy.record;
+    copy_id_ = copy.copy_id;
+  }
+  if (record.boot_id_hash == kCleanShutdown || record.boot_id_hash == boot_id_hash_) epoch_ = record.epoch;
+  if (record.boot_id_hash == kDeferredToAgent) deferred_epoch_ = record.epoch;
 }
 
 void HighWaterMark::set_epoch(EpochNumber epoch) {
@@ -115,21 +142,50 @@ void HighWaterMark::defer_to_agent(EpochNumber epoch) {
 }
 
 void HighWaterMark::update_record(EpochNumber epoch, const Digest& boot_id_hash) {
-  try {
-    write_record(epoch, boot_id_hash);
-    if (!is_dirty_) file_.sync_to_disk();
-    is_dirty_ = true;
-  } catch (const std::system_error&) {
-    // The previous record must not remain valid.
-    file_.check_result(ftruncate(file_.get_descriptor(), 1), "cannot invalidate ");
-    throw;
+  const CopyContents copy{make_record(epoch, boot_id_hash), copy_id_};
+  const bool is_copied = copy_ && copy_->try_write_contents(as_bytes(std::span(&copy, 1)));
+  // The replacement of a reference must be synced.
+  if (!is_copied && std::exchange(is_copy_authoritative_, false)) is_dirty_ = false;
+  auto reference = std::bit_cast<CopyReference>(boot_id_hash_);
+  reference.tag = boot_id_hash == kDeferredToAgent ? CopyReference::Tag::kDeferred : CopyReference::Tag::kDirect;
+  reference.copy_id = copy_id_;
+  {
+    const std::lock_guard lock(mutex_);
+    unwritten_update_ = {epoch, is_copy_authoritative_ ? std::bit_cast<Digest>(reference) : boot_id_hash};
   }
+  if (!is_copy_authoritative_ || !is_dirty_) flush_update();
 }
 
-void HighWaterMark::write_record(EpochNumber epoch, const Digest& boot_id_hash) const {
-  Record record{.epoch = epoch, .boot_id_hash = boot_id_hash};
-  record.checksum = compute_checksum(record);
-  std::ignore = pwrite(copy_file_.get(), &record, sizeof(record), 0);
+void HighWaterMark::flush_update() {
+  const std::lock_guard file_lock(file_mutex_);
+  std::unique_lock lock(mutex_);
+  const std::optional<Update> update = unwritten_update_;
+  if (!update) return;
+  lock.unlock();
+  std::string error;
+  try {
+    write_record(*update);
+    if (!is_dirty_) {
+      file_.sync_to_disk();
+      is_dirty_ = true;
+    }
+  } catch (const std::system_error& exception) {
+    // The previous record must not remain valid.
+    const bool is_invalidated = ftruncate(file_.get_descriptor(), 1) == 0;
+    error = std::string(exception.what()) + (is_invalidated ? "" : "; cannot invalidate it either");
+  }
+  lock.lock();
+  if (error.empty() && unwritten_update_ == update) unwritten_update_.reset();
+  error_ = std::move(error);
+}
+
+std::string HighWaterMark::get_error() const {
+  const std::lock_guard lock(mutex_);
+  return error_;
+}
+
+void HighWaterMark::write_record(const Update& update) const {
+  const Record record = make_record(update.epoch, update.boot_id_hash);
   file_.check_result(pwrite(file_.get_descriptor(), &record, sizeof(record), 0), "cannot write ");
 }
 

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <fstream>
 
@@ -17,10 +18,12 @@ using Path = std::filesystem::path;
 
 constexpr std::string_view kPartialSnapshotPrefix = "snapshot.";
 constexpr std::string_view kIndexingMarkName = "indexing";
+constexpr std::string_view kFailedTrialMarkName = "failed-trial";
 constexpr std::string_view kPermittedSectionsName = "permitted-sections";
 constexpr std::string_view kIndexedEpochName = "indexed";
 constexpr std::string_view kRevocationsName = "revocations";
-constexpr auto kStallDuration = std::chrono::seconds(1);
+// If the disk falls further behind, a snapshot replaces the pending deltas.
+constexpr size_t kMaxBatchBytes = 16 << 20;
 constexpr size_t kMinCompactionBytes = 1 << 20;
 constexpr auto kRetryInterval = std::chrono::seconds(5);
 
@@ -48,6 +51,9 @@ size_t write_snapshot(const Path& path, const VerifiedEpoch& epoch, const std::s
   return byte_count;
 }
 
+// A directory needs no data block and no descriptor. If the disk refuses it, the map is indexed all the same.
+bool try_create_mark(const Path& path) { return mkdir(path.c_str(), 0700) == 0 || errno != EEXIST; }
+
 // Returns an empty string if `path` is unreadable.
 std::string read_optional_file(const Path& path) try { return os::read_file(path); } catch (const std::system_error&) {
   return "";
@@ -55,21 +61,23 @@ std::string read_optional_file(const Path& path) try { return os::read_file(path
 
 }  // namespace
 
-class MapCache::WriteScope {
- public:
-  explicit WriteScope(MapCache& cache) : cache_(cache) { cache_.write_start_time_ = std::chrono::steady_clock::now(); }
-  WriteScope(const WriteScope&) = delete;
-  ~WriteScope() { cache_.write_start_time_ = std::chrono::steady_clock::time_point::max(); }
+void EpochBatch::add_epoch(VerifiedEpochPtr epoch) {
+  if (!epoch->delta || delta_frames.size() >= kMaxBatchBytes) {
+    snapshot = epoch;
+    delta_frames.clear();
+  } else {
+    if (delta_frames.empty()) first_epoch = epoch->state.epoch;
+    append_frame(delta_frames, *epoch->delta);
+  }
+  last_epoch = std::move(epoch);
+}
 
- private:
-  MapCache& cache_;
-};
-
-MapCache::MapCache(const Path& directory, std::string_view boot_id, double compaction_ratio)
+MapCache::MapCache(const Path& directory, std::string_view boot_id, double compaction_ratio,
+                   const std::optional<MarkCopyOptions>& copy_options)
     : directory_(std::filesystem::absolute(directory)),
       indexing_mark_path_(directory_ / kIndexingMarkName),
       compaction_ratio_(compaction_ratio),
-      mark_(create_mark_path(directory_), boot_id),
+      mark_(create_mark_path(directory_), boot_id, copy_options),
       minimum_epoch_(mark_.get_epoch()) {
   // A new mark beside a snapshot replaces one that was deleted.
   if (minimum_epoch_ == EpochNumber{0} && std::filesystem::exists(directory_ / kSnapshotName)) minimum_epoch_.reset();
@@ -116,14 +124,16 @@ pb::Revocations MapCache::read_revocations() const {
 }
 
 void MapCache::store_revocations(const pb::Revocations& revocations) try {
-  const WriteScope scope(*this);
   os::write_file(directory_ / kRevocationsName, revocations.SerializeAsString());
 } catch (const std::system_error& error) {
   record_error(error);
 }
 
-// A directory needs no data block and no descriptor. If the disk refuses it, the map is indexed all the same.
-bool MapCache::try_mark_indexing() const { return mkdir(indexing_mark_path_.c_str(), 0700) == 0 || errno != EEXIST; }
+bool MapCache::try_mark_indexing() const { return try_create_mark(indexing_mark_path_); }
+
+bool MapCache::try_mark_failed_trial() const { return try_create_mark(indexing_mark_path_ / kFailedTrialMarkName); }
+
+void MapCache::clear_failed_trial_mark() const { rmdir((indexing_mark_path_ / kFailedTrialMarkName).c_str()); }
 
 bool MapCache::has_indexing_mark() const {
   std::error_code error;
@@ -144,12 +154,8 @@ void MapCache::record_indexed_epoch(std::string_view hash) const {
   std::ofstream(directory_ / kIndexedEpochName) << get_code_hash() << hash;
 }
 
-std::string MapCache::describe_stall() const {
-  if (write_start_time_.load() > std::chrono::steady_clock::now() - kStallDuration) return "";
-  return fmt::format("a write to {} is blocked, and no epoch arrives until it ends", directory_.string());
-}
-
 void MapCache::clear_indexing_mark() const {
+  clear_failed_trial_mark();
   std::error_code error;
   std::filesystem::remove(indexing_mark_path_, error);
 }
@@ -168,13 +174,16 @@ void MapCache::store_epochs(EpochNumber first_epoch, std::string_view delta_fram
   unwritten_epoch_ = may_be_lost ? std::make_shared<const VerifiedEpoch>(last_epoch.state) : nullptr;
 }
 
-void MapCache::rewrite_files() {
-  write_epochs(unwritten_epoch_->state.epoch, "", *unwritten_epoch_);
-  if (minimum_epoch_) try_raise_mark(*minimum_epoch_, false);
+void MapCache::store_batch(const EpochBatch& batch) {
+  poll_snapshot();
+  if (batch.snapshot) store_epochs(batch.snapshot->state.epoch, "", *batch.snapshot);
+  if (batch.last_epoch && !batch.delta_frames.empty())
+    store_epochs(batch.first_epoch, batch.delta_frames, *batch.last_epoch);
 }
 
+void MapCache::rewrite_files() { write_epochs(unwritten_epoch_->state.epoch, "", *unwritten_epoch_); }
+
 void MapCache::write_epochs(EpochNumber first_epoch, std::string_view delta_frames, const VerifiedEpoch& last_epoch) {
-  const WriteScope scope(*this);
   try {
     if (error_.empty() && !delta_frames.empty()) {
       append_deltas(first_epoch, delta_frames);
@@ -183,7 +192,7 @@ void MapCache::write_epochs(EpochNumber first_epoch, std::string_view delta_fram
     }
     start_snapshot(last_epoch);
     error_.clear();
-  } catch (const std::system_error& error) {
+  } catch (const std::exception& error) {
     record_error(error);
   }
 }
@@ -191,12 +200,7 @@ void MapCache::write_epochs(EpochNumber first_epoch, std::string_view delta_fram
 bool MapCache::try_raise_mark(EpochNumber epoch, bool is_stale) {
   if (minimum_epoch_ ? epoch < *minimum_epoch_ : is_stale) return false;
   minimum_epoch_ = epoch;
-  try {
-    const WriteScope scope(*this);
-    mark_.set_epoch(epoch);
-  } catch (const std::system_error& error) {
-    record_error(error);
-  }
+  mark_.set_epoch(epoch);
   return true;
 }
 
@@ -206,16 +210,12 @@ bool MapCache::try_defer_mark_to_agent(EpochNumber epoch, bool is_stale, bool wa
   if (is_known ? epoch < get_mark_lower_bound() : is_stale) return false;
   if (!minimum_epoch_ && !was_confirmed) return false;
   minimum_epoch_.reset();
-  try {
-    const WriteScope scope(*this);
-    mark_.defer_to_agent(epoch);
-  } catch (const std::system_error& error) {
-    record_error(error);
-  }
+  mark_.defer_to_agent(epoch);
   return true;
 }
 
 void MapCache::poll_snapshot() {
+  mark_.flush_update();
   collect_snapshot();
   if (!error_.empty() && unwritten_epoch_ && std::chrono::steady_clock::now() >= retry_time_) rewrite_files();
 }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <chrono>
 #include <future>
 
@@ -9,14 +8,27 @@
 
 namespace clustermap::client {
 
+// Consecutive epochs that have not been written. It holds at most two, because each one pins memory of the store.
+struct EpochBatch {
+  VerifiedEpochPtr snapshot;    // After a gap, the epoch that precedes the deltas.
+  EpochNumber first_epoch = 0;  // Of `delta_frames`.
+  std::string delta_frames;
+  VerifiedEpochPtr last_epoch;
+
+  void add_epoch(VerifiedEpochPtr epoch);
+};
+
 // The map on disk: a snapshot, segments of later deltas, and a high-water mark. Loading verifies every epoch hash, so
-// corruption costs a download and never yields a wrong map. Not thread-safe.
+// corruption costs a download and never yields a wrong map. One thread may use the mark while another writes the other
+// files.
 class MapCache {
  public:
   // Creates and locks `directory`. `boot_id` identifies the running kernel.
   // The snapshot is rewritten when the deltas are `compaction_ratio` times as large.
+  // Without `copy_options`, the mark has no copy.
   // Throws ClientError `cache_locked`, or std::system_error.
-  MapCache(const std::filesystem::path& directory, std::string_view boot_id, double compaction_ratio = 1);
+  MapCache(const std::filesystem::path& directory, std::string_view boot_id, double compaction_ratio = 1,
+           const std::optional<MarkCopyOptions>& copy_options = std::nullopt);
   // Tries once more to write an epoch that an error has left unwritten.
   ~MapCache();
 
@@ -30,10 +42,14 @@ class MapCache {
   void store_revocations(const pb::Revocations& revocations);
   // A process marks the loaded epoch before it indexes it, and clears the mark once it has indexed any epoch. Returns
   // false if an earlier process has not cleared it, so that a map which ends each process is not indexed at each start.
-  // These five are thread-safe, and the first is async-signal-safe.
+  // These seven are thread-safe, and the first is async-signal-safe.
   bool try_mark_indexing() const;
   bool has_indexing_mark() const;
   void clear_indexing_mark() const;
+  // A further mark within that one: a trial of the map has failed, or fork() has ended the process. Returns false if it
+  // is already set.
+  bool try_mark_failed_trial() const;
+  void clear_failed_trial_mark() const;
   // Whether this code has already indexed the epoch with `hash` at a start, so that it needs no mark.
   bool was_indexed(std::string_view hash) const;
   void record_indexed_epoch(std::string_view hash) const;
@@ -42,6 +58,8 @@ class MapCache {
   void store_epoch(const VerifiedEpoch& epoch);
   // The same for consecutive epochs, in one write. Empty `delta_frames` stand for a gap.
   void store_epochs(EpochNumber first_epoch, std::string_view delta_frames, const VerifiedEpoch& last_epoch);
+  // Calls poll_snapshot() and store_epochs(). `batch` may be empty.
+  void store_batch(const EpochBatch& batch);
   // Raises the high-water mark to `epoch`, before the application sees it. Returns false if an earlier process saw a
   // higher epoch, or if that is unknown and `epoch` is stale.
   bool try_raise_mark(EpochNumber epoch, bool is_stale);
@@ -53,17 +71,13 @@ class MapCache {
   EpochNumber get_mark_lower_bound() const { return mark_.get_epoch_before_agent().value_or(0); }
 
   // The last I/O error, until writing is retried; otherwise empty.
-  const std::string& get_error() const { return error_; }
+  std::string get_error() const { return error_.empty() ? mark_.get_error() : error_; }
   std::string describe_indexing_mark() const;
-  // Thread-safe. Empty unless a write has blocked for over a second.
-  std::string describe_stall() const;
   // Collects the result of a finished snapshot, without waiting. Some time after an error, it writes the last epoch
-  // again.
+  // again. It also flushes the mark.
   void poll_snapshot();
 
  private:
-  class WriteScope;
-
   void collect_snapshot();
   void write_epochs(EpochNumber first_epoch, std::string_view delta_frames, const VerifiedEpoch& last_epoch);
   void rewrite_files();
@@ -74,7 +88,6 @@ class MapCache {
   std::filesystem::path directory_;
   std::filesystem::path indexing_mark_path_;
   double compaction_ratio_;
-  std::atomic<std::chrono::steady_clock::time_point> write_start_time_ = std::chrono::steady_clock::time_point::max();
   VerifiedEpochPtr unwritten_epoch_;  // The last that was stored, while an error or a pending snapshot may lose it.
   HighWaterMark mark_;
   std::optional<EpochNumber> minimum_epoch_;

@@ -9,7 +9,6 @@
 #include "base/check.h"
 #include "net/denied_keys.h"
 #include "net/initialize_tls.h"
-#include "os/boot_id.h"
 #include "protocol/revocations.h"
 
 namespace clustermap::client {
@@ -33,10 +32,10 @@ uint64_t start_counting_forks() {
   return process_fork_count;
 }
 
-std::unique_ptr<MapCache> open_cache(const std::filesystem::path& directory, const std::string& cluster_id) {
+std::unique_ptr<CacheWriter> open_cache(const std::filesystem::path& directory, const std::string& cluster_id) {
   if (directory.empty()) return nullptr;
   try {
-    return std::make_unique<MapCache>(directory / cluster_id, os::read_boot_id());
+    return std::make_unique<CacheWriter>(directory / cluster_id);
   } catch (const std::system_error& error) {
     throw ClientError(get_name(ErrorCode::kIoError), error.what());
   }
@@ -72,7 +71,7 @@ Subscription::Subscription(const ClientConfig& config, SubscriptionOptions optio
       past_maps_(std::bind_front(&Subscription::request_history, this), &crash_guard_) {
   past_maps_.record_map(get_map());
   if (options_.allows_direct_connection) net::initialize_tls();
-  if (cache_) revocations_ = cache_->read_revocations();
+  if (cache_) revocations_ = cache_->get_cache().read_revocations();
   revoked_records_ = decode_revocations(revocations_);
   if (options_.daemon_id) {
     notices_.emplace(*options_.daemon_id, options_.instance_id, std::bind_front(&Subscription::send_notice, this));
@@ -114,7 +113,7 @@ void Subscription::start_connections() {
 SectionMask Subscription::get_held_sections() const {
   const ClusterMap map = get_map();
   const bool is_cached = map.get_epoch() == 0 && cache_ && options_.sections == kPublishedSections;
-  return is_cached ? cache_->read_permitted_sections() : map.get_state().contents.sections;
+  return is_cached ? cache_->get_cache().read_permitted_sections() : map.get_state().contents.sections;
 }
 
 void Subscription::run_or_restart(const std::function<void()>& work) try {
@@ -228,7 +227,7 @@ void Subscription::change_peering_requests(const std::function<void(PeeringReque
 
 AttachmentListener::HeldEpoch Subscription::get_held_epoch() const {
   const ClusterMap map = get_map();
-  const EpochNumber marked_epoch = cache_ ? cache_->get_mark_lower_bound() : EpochNumber{};
+  const EpochNumber marked_epoch = cache_ ? cache_->get_cache().get_mark_lower_bound() : EpochNumber{};
   const EpochState& contents = map.get_state().contents;
   const RecordSet& records =
       contents.epoch == 0 || lacks_revocations(contents.sections) ? revoked_records_ : contents.records;
@@ -385,7 +384,6 @@ void Subscription::publish_direct_map() {
   if (is_released && map.get_epoch() > published_epoch) source_.publish_map(map);
   source_.set_confirmation_time(is_released ? direct_->get_confirmation_time() : feed::kNeverConfirmed);
   if (is_released) announce_map(map);
-  if (cache_) cache_->poll_snapshot();
 }
 
 void Subscription::publish_state() {

@@ -143,7 +143,7 @@ class Subscription final : private AttachmentListener, private DirectConnection:
   const feed::TimePoint start_time_ = os::BootClock::now();
   std::function<void()> on_change_ = [] {};
   net::Poller poller_;
-  std::unique_ptr<MapCache> cache_;
+  std::unique_ptr<CacheWriter> cache_;
   MapSource source_;
   SourceState state_ = SourceState::kAttaching;
   EpochNumber announced_epoch_ = 0;

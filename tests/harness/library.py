@@ -3,6 +3,7 @@
 import contextlib
 import json
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -39,12 +40,30 @@ class LineProcess(subprocess.Popen):
         self.wait()
 
 
+def list_mark_copies(directory: Path) -> list[Path]:
+    """Lists the files in /dev/shm with the high-water marks of the caches below `directory`."""
+    paths = []
+    for path in Path("/dev/shm").glob("clustermap-mark-*"):
+        with contextlib.suppress(FileNotFoundError, PermissionError):
+            if bytes(directory.resolve()) + b"/" in path.read_bytes():
+                paths.append(path)
+    return paths
+
+
+@pytest.fixture(scope="session", autouse=True)
+def remove_mark_copies(tmp_path_factory):
+    """Removes the copies that this session's killed subscribers have left."""
+    yield
+    for path in list_mark_copies(tmp_path_factory.getbasetemp()):
+        path.unlink(missing_ok=True)
+
+
 @pytest.fixture
 def start_program():
     with contextlib.ExitStack() as stack:
 
-        def start_process(program, *arguments):
-            command = [BINARY_DIRECTORY / program, *map(str, arguments)]
+        def start_process(program, *arguments, wrapper_command=()):
+            command = [*wrapper_command, BINARY_DIRECTORY / program, *map(str, arguments)]
             process = LineProcess(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
             stack.enter_context(process)
             stack.callback(process.kill)

@@ -1,8 +1,12 @@
 """The library and the agent when memory or the cache's disk fails, or a start is interrupted."""
 
 import contextlib
+import functools
+import hashlib
 import re
 import resource
+import shutil
+import signal
 import subprocess
 from pathlib import Path
 
@@ -11,6 +15,8 @@ import pytest
 from harness import wait_until
 from harness.agents import Host
 from harness.epochs import advance_epoch
+from harness.known_issues import check_promise, mark_known_issue
+from harness.library import list_mark_copies
 from harness.power_loss import mount_loop_disk, requires_root
 
 
@@ -23,8 +29,8 @@ def host(create_cluster):
 
 @pytest.fixture
 def open_driver(host, start_program):
-    def open_client(**options):
-        driver = start_program("client-driver")
+    def open_client(wrapper_command=(), **options):
+        driver = start_program("client-driver", wrapper_command=wrapper_command)
         identity = {"config_file": host.cluster.client_config_file, "key_file": host.key_file, "client_name": "vm"}
         driver.call_method("open_client", **identity, **options)
         return driver
@@ -68,18 +74,17 @@ def test_mark_of_an_interrupted_start_is_reported_or_ignored(host, open_driver, 
     host.cluster.kill_nodes()
     mark = options["cache_directory"] / host.cluster.cluster_id / "indexing"
 
-    mark.mkdir()
+    (mark / "failed-trial").mkdir(parents=True)
     driver = open_driver(**options)
     assert str(mark) in driver.call_method("get_status")["cache_error"]
     driver.expect_clean_exit()
-    mark.rmdir()
+    shutil.rmtree(mark)
     open_driver(**options).expect_clean_exit()
     # This code has now indexed the epoch, so no exit at a later start can be due to it.
     mark.mkdir()
     assert open_driver(**options).call_method("get_map")["epoch"] >= epoch
 
 
-@pytest.mark.xfail(strict=True, reason="SIGKILL while a library first indexes its cached map looks like a crash on it")
 def test_cache_is_used_after_a_kill_during_its_first_start(host, open_driver, tmp_path):
     options = {"agent_socket": "", "cache_directory": tmp_path / "cache"}
     driver = open_driver(**options)
@@ -110,7 +115,75 @@ def test_status_names_a_stalled_cache(host, open_driver, tmp_path):
 
 
 @requires_root
-@pytest.mark.xfail(strict=True, reason="an epoch is released only after the high-water mark has been written")
 def test_epochs_arrive_while_the_cache_is_stalled(host, open_driver, tmp_path):
     with stall_cache(host, open_driver, tmp_path) as (driver, epoch):
         wait_until(lambda: driver.call_method("get_map")["epoch"] >= epoch, "the epoch", 5)
+
+
+@requires_root
+@pytest.mark.parametrize("keeps_shared_memory", [True, False])
+def test_epoch_does_not_decrease_after_a_crash_during_a_stall(host, open_driver, tmp_path, keeps_shared_memory):
+    with mount_loop_disk(tmp_path / "disk", tmp_path / "disk.img") as disk, contextlib.ExitStack() as stack:
+        directory = disk.mount_point / "cache"
+
+        def start_driver():
+            driver = open_driver(agent_socket="", cache_directory=directory)
+            stack.callback(driver.kill_and_wait)
+            return driver
+
+        driver = start_driver()
+        driver.call_method("wait_until_fresh")
+        wait_until((directory / host.cluster.cluster_id / "snapshot").exists, "the cache's snapshot")
+        with freeze_file_system(disk.mount_point):
+            for _ in range(3):
+                epoch = driver.call_method("wait_for_epoch", epoch=advance_epoch(host.cluster))["epoch"]
+            shutil.copytree(directory, tmp_path / "frozen")
+            driver.kill()
+        driver.wait()
+        # Undoes the writes that were blocked.
+        shutil.rmtree(directory)
+        shutil.copytree(tmp_path / "frozen", directory)
+        (mark_copy,) = list_mark_copies(tmp_path)
+        if not keeps_shared_memory:
+            mark_copy.unlink()
+        host.cluster.kill_nodes()
+        driver = start_driver()
+        assert driver.call_method("get_map")["epoch"] == 0
+        host.cluster.start()
+        driver.call_method("wait_for_epoch", epoch=epoch)
+        driver.expect_clean_exit()
+        assert not list_mark_copies(tmp_path)
+
+
+@requires_root
+def test_cache_catches_up_after_a_stall(host, open_driver, tmp_path):
+    with mount_loop_disk(tmp_path / "disk", tmp_path / "disk.img") as disk:
+        with open_driver(agent_socket="", cache_directory=disk.mount_point) as driver:
+            driver.call_method("wait_until_fresh")
+            with freeze_file_system(disk.mount_point):
+                for _ in range(3):
+                    epoch = driver.call_method("wait_for_epoch", epoch=advance_epoch(host.cluster))["epoch"]
+            wait_until(lambda: not driver.call_method("get_status")["cache_error"], "the end of the cache's error")
+        host.cluster.kill_nodes()
+        with open_driver(agent_socket="", cache_directory=disk.mount_point) as driver:
+            assert driver.call_method("get_map")["epoch"] >= epoch
+
+
+@requires_root
+@mark_known_issue("a container may lose /dev/shm, so its epochs wait for the high-water mark on disk")
+def test_epochs_arrive_in_a_container_while_the_cache_is_stalled(host, open_driver, tmp_path):
+    with stall_cache(host, functools.partial(open_driver, ["unshare", "--ipc"]), tmp_path) as (driver, epoch):
+
+        def has_epoch():
+            return driver.call_method("get_map")["epoch"] >= epoch
+
+        wait_until(lambda: has_epoch() or "no epoch" in driver.call_method("get_status")["cache_error"], "a result")
+        check_promise(has_epoch(), f"epoch {epoch} waits for the disk")
+
+
+def test_killed_agent_leaves_no_copy_of_its_mark(host):
+    host.attach_client("vm")
+    mark_path = (host.agent.cache_directory / "high-water-mark").resolve(strict=True)
+    host.agent.send_signal(signal.SIGKILL)
+    host.agent.process.wait()
+    assert not Path(f"/dev/shm/clustermap-mark-{hashlib.sha256(bytes(mark_path)).hexdigest()[:32]}").exists()

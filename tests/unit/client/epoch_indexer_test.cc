@@ -49,7 +49,15 @@ TEST_F(EpochIndexerDeathTest, AKilledAgentKeepsItsCache) {
 
 TEST_F(EpochIndexerDeathTest, ACrashedLibraryDoesNotIndexItsCacheAgain) {
   EXPECT_EXIT(try_start(send_signal<SIGABRT>), testing::KilledBySignal(SIGABRT), "");
+  EXPECT_FALSE(try_start(send_signal<SIGABRT>));
   EXPECT_FALSE(try_start());
+}
+
+TEST_F(EpochIndexerDeathTest, AKilledLibraryKeepsItsCache) {
+  EXPECT_EXIT(try_start(send_signal<SIGKILL>), testing::KilledBySignal(SIGKILL), "");
+  // Only the child is killed.
+  EXPECT_FALSE(try_start(send_signal<SIGKILL>));
+  EXPECT_TRUE(try_start());
 }
 
 }  // namespace

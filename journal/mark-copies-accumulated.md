@@ -1,0 +1,26 @@
+# Copies of high-water marks accumulated in shared memory
+
+Status: current. Found by a model running the tests.
+
+## Symptom
+
+`/dev/shm` kept a file `clustermap-mark-*` until the next reboot for each cache directory whose last user had crashed.
+
+## Cause
+
+Only a clean exit with a known mark deleted the copy. Agents had one too, although no agent withholds an epoch because
+of its mark.
+
+## Fix
+
+An agent has no copy, and a library creates its own at the first update. It then deletes the oldest of its user's
+unlocked copies beyond 1,024. It first creates the flag `clustermap-evicted-marks-UID`, after which a crashed process's
+mark without a copy is unknown, so [a disk that lost writes](cache-loses-unsynced-writes.md) still cannot lower an epoch.
+Deleting the copies of absent directories was rejected: such a disk may only be detached, or in another mount namespace.
+
+Cost: a process whose copy was evicted has no map until a quorum confirms one.
+
+## Test
+
+`tests/unit/client/high_water_mark_test.cc`, and `test_killed_agent_leaves_no_copy_of_its_mark` in
+`tests/integration/test_library_resources.py`. A copy names its cache, so each run of pytest removes its own.

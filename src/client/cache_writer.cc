@@ -1,0 +1,135 @@
+#include "client/cache_writer.h"
+
+#include <fmt/core.h>
+
+#include "os/boot_id.h"
+#include "os/signal_blocker.h"
+
+namespace clustermap::client {
+namespace {
+
+using TimePoint = std::chrono::steady_clock::time_point;
+using Seconds = std::chrono::duration<double>;
+
+constexpr auto kStallDuration = std::chrono::seconds(1);
+constexpr auto kPollInterval = std::chrono::seconds(1);
+// Of the caller's time. A timeout for each write would let a disk that is merely slow limit the rate of epochs.
+constexpr double kMaxWaitFraction = 0.25;
+
+// Holds the time of its construction in `start_time` while it exists.
+class WriteScope {
+ public:
+  explicit WriteScope(std::atomic<TimePoint>& start_time) : start_time_(start_time) {
+    start_time_ = TimePoint::clock::now();
+  }
+  WriteScope(const WriteScope&) = delete;
+  ~WriteScope() { start_time_ = TimePoint::max(); }
+
+ private:
+  std::atomic<TimePoint>& start_time_;
+};
+
+bool is_stalled(TimePoint start_time) { return start_time <= TimePoint::clock::now() - kStallDuration; }
+
+}  // namespace
+
+CacheWriter::CacheWriter(const std::filesystem::path& directory)
+    : directory_(std::filesystem::absolute(directory)),
+      cache_(directory, os::read_boot_id(), /*compaction_ratio=*/1,
+             MarkCopyOptions{.is_authoritative = is_shared_memory_persistent()}),
+      wait_budget_(kMaxWaitFraction, Seconds(kStallDuration).count()) {
+  const os::SignalBlocker blocker;
+  thread_ = std::jthread([this](const std::stop_token& stop_token) { run_writer(stop_token); });
+}
+
+VerifiedEpochPtr CacheWriter::load_epoch(SectionMask sections) {
+  std::unique_lock lock(mutex_);
+  condition_.wait(lock, [this] { return written_count_ == queued_count_; });
+  lock.unlock();
+  const std::lock_guard file_lock(file_mutex_);
+  return cache_.load_epoch(sections);
+}
+
+void CacheWriter::store_epoch(VerifiedEpochPtr epoch) {
+  queue_write([&] { batch_.epochs.add_epoch(std::move(epoch)); });
+}
+
+void CacheWriter::store_permitted_sections(SectionMask sections) {
+  queue_write([&] { batch_.permitted_sections = sections; });
+  wait_for_writes();
+}
+
+void CacheWriter::store_revocations(const pb::Revocations& revocations) {
+  queue_write([&] { batch_.revocations = revocations; });
+  wait_for_writes();
+}
+
+bool CacheWriter::try_raise_mark(EpochNumber epoch, bool is_stale) {
+  // After a crash, a cached map below the mark is withheld.
+  wait_for_writes();
+  const WriteScope scope(mark_start_time_);
+  return cache_.try_raise_mark(epoch, is_stale);
+}
+
+bool CacheWriter::try_defer_mark_to_agent(EpochNumber epoch, bool is_stale, bool was_confirmed) {
+  const WriteScope scope(mark_start_time_);
+  return cache_.try_defer_mark_to_agent(epoch, is_stale, was_confirmed);
+}
+
+std::string CacheWriter::get_error() const {
+  if (is_stalled(batch_start_time_)) return fmt::format("a write to {} is blocked", directory_.string());
+  const std::lock_guard lock(mutex_);
+  return error_;
+}
+
+std::string CacheWriter::describe_stall() const {
+  if (!is_stalled(mark_start_time_)) return "";
+  return fmt::format("a write to {} is blocked, and no epoch arrives until it ends", directory_.string());
+}
+
+void CacheWriter::queue_write(const std::function<void()>& update_batch) {
+  std::unique_lock lock(mutex_);
+  update_batch();
+  ++queued_count_;
+  lock.unlock();
+  condition_.notify_all();
+}
+
+void CacheWriter::wait_for_writes() {
+  if (is_stalled(batch_start_time_)) return;
+  const TimePoint start_time = Clock::now();
+  std::unique_lock lock(mutex_);
+  const Seconds timeout(std::max(0.0, wait_budget_.get_token_count(start_time)));
+  condition_.wait_for(lock, timeout, [this] { return written_count_ == queued_count_; });
+  wait_budget_.take_tokens(std::min<Seconds>(Clock::now() - start_time, timeout).count(), start_time);
+}
+
+void CacheWriter::run_writer(const std::stop_token& stop_token) {
+  for (bool is_stopping = false; !is_stopping;) {
+    std::unique_lock lock(mutex_);
+    condition_.wait_for(lock, stop_token, kPollInterval, [this] { return written_count_ != queued_count_; });
+    is_stopping = stop_token.stop_requested();
+    const uint64_t queued_count = queued_count_;
+    const Batch batch = std::exchange(batch_, {});
+    lock.unlock();
+    std::string error = write_batch(batch);
+    lock.lock();
+    error_ = std::move(error);
+    written_count_ = queued_count;
+    lock.unlock();
+    condition_.notify_all();
+  }
+}
+
+std::string CacheWriter::write_batch(const Batch& batch) try {
+  const std::lock_guard lock(file_mutex_);
+  const WriteScope scope(batch_start_time_);
+  if (batch.revocations) cache_.store_revocations(*batch.revocations);
+  if (batch.permitted_sections) cache_.store_permitted_sections(*batch.permitted_sections);
+  cache_.store_batch(batch.epochs);
+  return cache_.get_error();
+} catch (const std::bad_alloc&) {
+  return "out of memory";  // Short enough to need no allocation.
+}
+
+}  // namespace clustermap::client
