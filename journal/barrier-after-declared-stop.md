@@ -20,12 +20,24 @@ interval and a lease. Before, it counted only from the mark-down.
 
 Cost: a barrier within 3 s after such a command waits for the rest of them, unless the process has confirmed it.
 
+## Total isolation
+
+An acting set that reached no other daemon was told nothing. We first held that it cannot tell this from a loss of quorum,
+through which serving by peering promises to continue. That was wrong: without quorum, the other daemons still answer. On a
+stale map, a process now serves only under a lease of 2 s from a majority of its map's up daemons, which their heartbeat
+answers renew.
+
+Cost: without the map service, the PGs of a minority stop, also if all their own daemons are healthy. A stale daemon must
+probe half of the fleet, not only the peers of its PGs. The rule binds the storage system, so one that was written for 0.4 keeps
+the gap.
+
 ## What has no fix
 
-Take two runs. In one, the three daemons are destroyed. In the other, they and the fenced VM are cut off from everything
+Take two runs. In one, a majority of the daemons is destroyed. In the other, they and the fenced VM are cut off from everything
 else. No message crosses in either, so the map service behaves the same in both, and after the operator's command the barrier
-must succeed in the first, or no VM could ever be fenced again. The daemons cannot tell the second run from a loss of
-quorum, through which serving by peering promises to continue for any time. So they serve.
+must succeed in the first, or no VM could ever be fenced again. The daemons cannot tell the second run from a failure of the
+map service and of a minority of the daemons. A larger share only moves this limit, since all daemons can be cut off, and it
+lets fewer failures stop all I/O.
 
 | Option | Why not |
 | --- | --- |
@@ -39,7 +51,10 @@ A peer that had restarted refused the heartbeat, because the stale map named its
 answers a heartbeat, and its verdict counts if it has the peer's key. A successor's boot also ended the barrier's wait
 at once; it now starts the same 3 s.
 
+Another model found that a reachable peer told nothing if the stale map showed it as down, or at an old address. A stale
+process now probes down peers, and each peer sends the declaration to the process's last address until that answers.
+
 ## Test
 
-`tests/object_store/test_store_declared_stop.py`, whose totally isolated case is expected to fail, and
+`tests/object_store/test_store_declared_stop.py`, whose isolated majority is expected to fail, and
 `OutlastsAProcessThatServesByPeeringAfterItIsDeclaredStopped` in `tests/unit/gateway/barrier_test.cc`.

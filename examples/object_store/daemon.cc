@@ -33,11 +33,16 @@ class Daemon {
   void boot(const std::string& address) {
     local_copies_.record_boot(client_.wait_until_fresh(clustermap::Client::Timeout::max()));
     client_.boot_daemon({address}, clustermap::Client::Timeout::max());
+    local_copies_.record_completed_boot();
   }
 
   Json handle_request(const Json& request, const std::string& peer_ip) {
     const std::string type = request.at("type");
     if (type == "heartbeat") return heartbeats_.handle_request(request);
+    if (type == "declare_stopped") {
+      heartbeats_.handle_declaration(request);
+      return {};
+    }
     heartbeats_.check_not_declared_stopped();
     if (type != "get" && type != "put") {
       if (request.at("receiver_instance_id") != client_.get_instance_id()) {

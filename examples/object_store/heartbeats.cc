@@ -8,6 +8,27 @@ constexpr Duration kProbeInterval{500};
 constexpr int kMaxFailureCount = 3;
 // A peer that gets no epochs blocks its PGs, although it answers.
 constexpr Duration kMaxLag{3000};
+// From the sending of a heartbeat. The rest of the barrier's 3 s lets a declaration reach the peer.
+constexpr Duration kAnswerLifetime{2000};
+
+bool is_declared_stopped(const ClusterMap& map, DaemonId id, const std::string& instance_id) {
+  const auto daemon = map.find_daemon_details(id);
+  return !daemon || instance_id != daemon->instance_id ||
+         (!daemon->is_up && daemon->lost_epoch >= daemon->up_from_epoch);
+}
+
+// Repeats `request` until any process answers at `address`.
+void send_declaration(const std::stop_token& stop_token, const std::string& address, const Json& request) {
+  while (!stop_token.stop_requested()) {
+    const Duration start_time = get_boot_time();
+    try {
+      call_address(address, request, kProbeInterval);
+      return;
+    } catch (const std::exception&) {
+      std::this_thread::sleep_for(start_time + kProbeInterval - get_boot_time());
+    }
+  }
+}
 
 }  // namespace
 
@@ -29,26 +50,30 @@ void Heartbeats::record_epoch(Epoch epoch) {
 // A process that is cut off from the map service learns only from its peers that barriers no longer wait for it.
 Json Heartbeats::handle_request(const Json& request) const {
   const ClusterMap map = client_.get_map();
-  const auto sender = map.find_daemon_details(request.at("sender_id"));
-  const bool is_stopped = !sender || request.at("instance_id") != sender->instance_id ||
-                          (!sender->is_up && sender->lost_epoch >= sender->up_from_epoch);
   const auto own_daemon = map.find_daemon_details(own_id_);
   return {{"epoch", map.get_epoch()},
-          {"is_sender_stopped", is_stopped},
+          {"is_sender_stopped", is_declared_stopped(map, request.at("sender_id"), request.at("instance_id"))},
           {"instance_id", client_.get_instance_id()},
           {"public_key", own_daemon ? own_daemon->public_key : ""}};
 }
 
+void Heartbeats::handle_declaration(const Json& request) {
+  const std::lock_guard lock(mutex_);
+  if (request.at("receiver_instance_id") == client_.get_instance_id())
+    stopped_epoch_ = std::max(stopped_epoch_, request.at("epoch").get<Epoch>());
+}
+
 // A peer with an earlier map may not know this process yet, but its epoch then has no effect.
-Epoch Heartbeats::send_heartbeat(const ClusterMap& map, DaemonId peer_id) {
+Epoch Heartbeats::send_heartbeat(const clustermap::DaemonDetails& peer) {
   const Json request{{"type", "heartbeat"}, {"sender_id", own_id_}, {"instance_id", client_.get_instance_id()}};
-  const Json response = call_daemon(map, peer_id, request, kProbeInterval);
+  const Duration send_time = get_boot_time();
+  const Json response = call_address(peer.addresses.at(0), request, kProbeInterval);
   const Epoch epoch = response.at("epoch");
-  const clustermap::DaemonDetails peer = map.find_daemon_details(peer_id).value();
   const std::lock_guard lock(mutex_);
   // A stale map does not name a peer that has restarted, whose key still shows that it is of this cluster.
-  if (response.at("is_sender_stopped") && response.at("public_key") == peer.public_key) {
-    stopped_epoch_ = std::max(stopped_epoch_, epoch);
+  if (response.at("public_key") == peer.public_key) {
+    if (response.at("is_sender_stopped")) stopped_epoch_ = std::max(stopped_epoch_, epoch);
+    answer_expiry_times_[peer.id] = send_time + kAnswerLifetime;
   }
   if (response.at("instance_id") != peer.instance_id)
     throw std::runtime_error("the address belongs to another process");
@@ -57,8 +82,25 @@ Epoch Heartbeats::send_heartbeat(const ClusterMap& map, DaemonId peer_id) {
 
 void Heartbeats::check_not_declared_stopped() const {
   const std::lock_guard lock(mutex_);
-  if (client_.get_map().get_epoch() >= stopped_epoch_) return;
-  throw std::runtime_error("epoch " + std::to_string(stopped_epoch_) + " declares this process stopped");
+  const bool is_stale = client_.is_stale();
+  const ClusterMap map = client_.get_map();
+  if (map.get_epoch() < stopped_epoch_) {
+    throw std::runtime_error("epoch " + std::to_string(stopped_epoch_) + " declares this process stopped");
+  }
+  if (is_stale && !reaches_majority(map)) {
+    throw std::runtime_error("the map is stale, and no majority of its up daemons answers heartbeats");
+  }
+}
+
+bool Heartbeats::reaches_majority(const ClusterMap& map) const {
+  const Duration now = get_boot_time();
+  int answer_surplus = 0;
+  for (const clustermap::DaemonInfo& daemon : map.list_daemons()) {
+    if (!daemon.is_up) continue;
+    const auto answer = answer_expiry_times_.find(daemon.id);
+    answer_surplus += daemon.id == own_id_ || (answer != answer_expiry_times_.end() && now < answer->second) ? 1 : -1;
+  }
+  return answer_surplus > 0;
 }
 
 // Without quorum a peer may have no source for the epoch, and a report would outlast the outage.
@@ -73,19 +115,35 @@ void Heartbeats::probe_peer(const std::stop_token& stop_token, DaemonId peer_id)
   Epoch up_from_epoch = 0;
   int failure_count = 0;
   bool is_reported = false;
+  std::optional<clustermap::DaemonDetails> process;  // Of the peer's latest boot.
+  Epoch declared_boot_epoch = 0;
+  std::jthread declaration_sender;
   while (!stop_token.stop_requested()) {
     const Duration start_time = get_boot_time();
     Duration lag{};
     const ClusterMap map = client_.get_map();
-    if (const auto peer = map.find_daemon(peer_id); peer && peer->is_up) {
+    // That process may not know this daemon's address.
+    if (process && is_declared_stopped(map, peer_id, process->instance_id) &&
+        std::exchange(declared_boot_epoch, process->up_from_epoch) != process->up_from_epoch) {
+      const Json request{{"type", "declare_stopped"},
+                         {"sender_id", own_id_},
+                         {"receiver_instance_id", process->instance_id},
+                         {"epoch", map.get_epoch()}};
+      declaration_sender = std::jthread(send_declaration, process->addresses.front(), request);
+    }
+    const auto peer = map.find_daemon_details(peer_id);
+    if (peer && !peer->addresses.empty()) process = peer;
+    // A peer that is down in a stale map may have returned.
+    if (peer && (peer->is_up || client_.is_stale())) {
       if (std::exchange(up_from_epoch, peer->up_from_epoch) != peer->up_from_epoch) failure_count = 0;
       try {
-        lag = measure_lag(send_heartbeat(map, peer_id), start_time);
+        lag = measure_lag(send_heartbeat(*peer), start_time);
         failure_count = 0;
       } catch (const std::exception&) {
         ++failure_count;
       }
-      const bool was_reported = std::exchange(is_reported, failure_count >= kMaxFailureCount || lag >= kMaxLag);
+      const bool was_reported =
+          std::exchange(is_reported, peer->is_up && (failure_count >= kMaxFailureCount || lag >= kMaxLag));
       if (is_reported) client_.report_failure(peer_id);
       if (was_reported && !is_reported) client_.withdraw_failure_report(peer_id);
     }

@@ -27,8 +27,12 @@ void LocalCopies::record_boot(const ClusterMap& map) {
   const std::lock_guard lock(mutex_);
   const Json& document = journal_.get_document();
   Json patch = {{"daemon_id", own_id_}, {"instance_ids", {{client_.get_instance_id(), true}}}};
-  if (document.contains("instance_ids") &&
-      !document["instance_ids"].contains(map.find_daemon_details(own_id_).value().instance_id)) {
+  const clustermap::DaemonDetails daemon = map.find_daemon_details(own_id_).value();
+  // A restore has lost every boot with this disk, so the map's latest boot shows no use of another since.
+  const bool is_newer_than_map =
+      daemon.up_from_epoch != 0 && document.value("created_epoch", Epoch{0}) > daemon.up_from_epoch;
+  if (document.contains("instance_ids") && !document["instance_ids"].contains(daemon.instance_id) &&
+      !is_newer_than_map) {
     Epoch last_used_epoch = 0;
     for (const Json& copy : get_member(document, "copies")) {
       last_used_epoch = std::max(last_used_epoch, copy.value("ballot", Ballot{}).first);
@@ -36,6 +40,11 @@ void LocalCopies::record_boot(const ClusterMap& map) {
     patch["absent_after_epoch"] = last_used_epoch;
   }
   journal_.apply_patch(patch);
+}
+
+void LocalCopies::record_completed_boot() {
+  const std::lock_guard lock(mutex_);
+  record_first_use();
 }
 
 // An empty or returning disk must not pass for the one that this daemon had in an earlier boot.

@@ -15,6 +15,8 @@ class LocalCopies {
 
   // Call it before the first boot of this process, with a fresh map.
   void record_boot(const ClusterMap& map);
+  // Call it after that boot, from which on the disk is in use even if it gets no PG.
+  void record_completed_boot();
   // Takes a primary's request. Throws if that primary is outdated.
   Json handle_request(const Json& request);
   uint64_t count_bytes(PgId id);

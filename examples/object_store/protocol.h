@@ -90,7 +90,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CopyInfo, started_epoch, manifest, created_ep
 //   put       value, request_number        Returns {}, {"denied"}, {"full"} or {"too_large"}.
 // Between daemons:
 //   heartbeat sender_id, instance_id       Any process returns {"epoch", "is_sender_stopped", "instance_id",
-//   "public_key"}.
+//                                          "public_key"}.
+//   declare_stopped sender_id, receiver_instance_id, epoch    Any process returns null.
 
 inline bool is_value_too_large(const Json& request) {
   return request.at("type") == "put" && request.at("value").dump().size() > kMaxValueBytes;

@@ -37,6 +37,7 @@ class Daemon:
         self.log_file = cluster.directory / f"daemon-{daemon_id}.log"
         self.directory = cluster.directory / f"daemon-{daemon_id}"
         self.process = None
+        self.key_file = None  # Replaces that of the store.
         store.network.add_proxy(daemon_id, self.port + 1, self.port)
         location = {"host": f"host{daemon_id}", "rack": f"rack{daemon_id // DAEMONS_PER_RACK}"}
         store.apply_command("daemon.create", id=daemon_id, weight=1, public_key=store.public_key, **location)
@@ -50,7 +51,7 @@ class Daemon:
         store.callback(self.kill)
 
     def start(self):
-        command = [BINARY_DIRECTORY / "object-store-daemon", self.config_file, self.store.key_file]
+        command = [BINARY_DIRECTORY / "object-store-daemon", self.config_file, self.key_file or self.store.key_file]
         command += [self.directory, str(self.id), f"127.0.0.1:{self.port}", f"127.0.0.1:{self.port + 1}"]
         with self.log_file.open("ab") as log:
             environment = self.agent.make_environment() if self.agent else os.environ

@@ -3,6 +3,7 @@
 import pytest
 
 from harness.agents import create_key_file
+from harness.known_issues import check_promise, mark_known_issue
 from object_store.store import SETTINGS, Store
 from object_store.test_store_fencing import (
     NAME,
@@ -13,9 +14,7 @@ from object_store.test_store_fencing import (
     write_until_acknowledged,
 )
 
-TOTAL_ISOLATION = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no message reaches an acting set that is cut off from its peers too"
-)
+MAJORITY_ISOLATION = mark_known_issue("a majority of the daemons cannot tell its isolation from a loss of quorum")
 
 
 def restart_daemons(store, daemons):
@@ -32,25 +31,32 @@ def restart_daemons(store, daemons):
         ("daemon.replace", "running"),
         ("daemon.remove", "running"),
         ("daemon.mark_lost", "restarted"),
-        pytest.param("daemon.mark_lost", "unreachable", marks=TOTAL_ISOLATION),
+        ("daemon.mark_lost", "unreachable"),
+        ("daemon.replace", "unknown_address"),
+        pytest.param("daemon.mark_lost", "isolated_majority", marks=MAJORITY_ISOLATION),
     ],
 )
 def test_fenced_instance_cannot_write_after_a_successful_barrier(create_cluster, command_type, peer_state):
     with Store(create_cluster(member_count=1, settings=SETTINGS)) as store:
         store.start(pg_count=1, flags=["nodown"], has_only_agents=True)
         primary, *_ = daemons = get_acting_daemons(store)
+        if peer_state in ("isolated_majority", "unknown_address"):
+            daemons += [daemon for daemon in store.daemons if daemon not in daemons][:2]
         with cut_off_from_map(daemons):
-            if peer_state == "unreachable":
-                store.network.isolate_daemons({daemon.id for daemon in daemons})
             if peer_state == "restarted":
                 restart_daemons(store, [daemon for daemon in store.daemons if daemon not in daemons])
             epoch = store.apply_command("blocklist.add", client="vm", instance_id="fenced")
             mark_daemons(store, "daemon.mark_down", daemons)
             assert not request_barrier(store, epoch, 4000)["reached"]
             write_until_acknowledged(primary, "fenced")
+            ids = {daemon.id for daemon in daemons}
+            if peer_state in ("unreachable", "isolated_majority"):
+                store.network.isolate_daemons(ids)
+            if peer_state == "unknown_address":
+                store.network.is_held = lambda call: call.get("sender_id") in ids and call["receiver_id"] not in ids
             command = {"type": command_type, "force": True}
             if command_type == "daemon.replace":
                 command["public_key"] = create_key_file(store.cluster.directory / "new.pem")
             store.apply_command("batch", commands=[command | {"id": daemon.id} for daemon in daemons])
             assert request_barrier(store, epoch, 50_000)["reached"]
-            assert primary.write_object(NAME, "fenced") != {"result": {}}
+            check_promise(primary.write_object(NAME, "fenced") != {"result": {}}, "the fenced instance wrote")

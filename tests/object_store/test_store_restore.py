@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 from harness import wait_until
+from harness.agents import create_key_file
 from object_store.store import POOL_NAME, Client, Daemon, Store
 
 
@@ -129,3 +130,30 @@ def test_daemons_survive_a_restore_from_before_a_split(store):
     resume_io(store)
     assert [store.client.read_object(name) for name in store.names] == values
     assert all(daemon.process.poll() is None for daemon in store.daemons)
+
+
+@pytest.mark.parametrize("disk_state", ["idle", "replaced"])
+def test_restarted_daemons_with_all_their_data_do_not_block_peering(store, disk_state):
+    store.start(pg_count=1)
+    backup_file = save_backup(store)
+    replaced_ids = store.get_placement("object0")["acting"][:2] if disk_state == "replaced" else []
+    key_file = store.cluster.directory / "new.pem"
+    replacement = {"public_key": create_key_file(key_file), "force": True}
+    for daemon in (store.daemons[daemon_id] for daemon_id in replaced_ids):
+        daemon.kill()
+        store.apply_command("daemon.replace", id=daemon.id, **replacement)
+        shutil.rmtree(daemon.directory)
+        daemon.key_file = key_file
+        store.start_daemons()
+        store.wait_until_clean()
+    value = store.client.write_object("object0")
+    for daemon in store.daemons:
+        daemon.kill()
+    restore_map(store, backup_file)
+    stop_daemons(store, store.daemons)
+    for daemon_id in replaced_ids:
+        store.apply_command("daemon.replace", id=daemon_id, **replacement)
+    store.start_daemons()
+    resume_io(store)
+    wait_until(lambda: store.list_results(type="get", name="object0"), "the end of peering")
+    assert store.client.read_object("object0") == value
