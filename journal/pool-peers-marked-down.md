@@ -14,9 +14,17 @@ A rack was suspect only if it reported half of all racks of the map, and more da
 ## Fix
 
 A rack is also suspect if it is the only reporter of most of two other racks. Their daemons then go down only if they
-are silent. Cost: if both peer racks really die, that is committed after 3 s, or 15 s with a new leader. A rack with a
-single peer rack among many is still believed, because that evidence equals the failure of one rack.
+are silent. Cost: if both peer racks really die, that is committed after 3 s, or 15 s with a new leader.
+
+A rack with a single peer rack was still believed, which a model then reproduced: the healthy peers went down after 2 s.
+If one rack alone reports daemons on several hosts, each now goes down only once it is silent, or has reported that rack
+for 4 s. That takes their death from 2 s to 3 s too. When both sides have reported, the evidence is a tie, which went by
+size. Status reports now break it first: a rack that shares PGs with a third one and does not report it has its uplink.
+
+Two cases remain, in which no rule can do better. If each rack is the other's only peer and only an uplink fails, the
+reports are the same whichever uplink it was. If all peers are on one host, the reports are those for which a mark-down
+after 2 s is promised.
 
 ## Test
 
-The two `RackWithPeersIn...` shapes of `partition_test.cc`.
+The `RackWithPeersIn...` and `...WithOnePeerRack...` shapes of `partition_test.cc`.

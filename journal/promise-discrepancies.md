@@ -13,7 +13,7 @@ Status: current. Found by a model that listed every promise of 0.4.
 | Some nodes serve no stale epoch | Fixed for [the agent](expired-agent-credential.md). A recovering member and an unreliable mark could only serve an older epoch than before, which another promise forbids |
 | One record can hold the feed | [Such a command is rejected](committed-record-failed-native-code.md); what that check misses is a known issue |
 | `timeout`, `sandbox_failure` and `divergent` depend on timing | Not changed. Every member records the same outcome, and a limit on time cannot be deterministic |
-| Four epochs hold only under one leader | [Fixed for delayed reports](five-failure-epochs.md). A new leader still starts its own four; not attempted |
+| Four epochs hold only under one leader | Fixed for [delayed reports](five-failure-epochs.md) and [a new leader](new-leader-restarted-failure-batches.md) |
 | "Within 700 ms, whatever the pattern" | The changelog was wrong |
 | Replacing binaries changes no accepted command, except from 0.2 | The page names the exception, which is a known issue |
 | "The cluster stays available throughout" | The runbook names the delay |
@@ -21,7 +21,7 @@ Status: current. Found by a model that listed every promise of 0.4.
 | "A subscriber with a valid key is never denied" | Fixed for [the agent](expired-agent-credential.md) and [a former address](former-agent-address.md). A node without the grant cannot know the key, and the page says so |
 | A restore keeps later fences, without a condition | The changelog was wrong |
 | Exit codes 3 to 5 and earlier batches | The table already names the stepwise commands |
-| `daemon.fail` and the 30% minimum | Not settled: the guard's hold ends after 4 beacon timeouts, and the command reference does not say so |
+| `daemon.fail` and the 30% minimum | The reference was wrong, and now says that the hold ends after 4 beacon timeouts. Without that end, dead daemons would stay up and fail every barrier |
 | A faulting body is refused for a minute | [The refusal is gone](repeated-poison-was-refused-forever.md) |
 | A hello within 5 s or 10 s | Both are right: the setting is halved while other connections wait |
 | Removed keys are ignored | The page says so |

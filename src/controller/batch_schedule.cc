@@ -27,13 +27,22 @@ CommandBodies BatchSchedule::select_batch(const CommandBodies& pending, ServiceT
   return batch;
 }
 
+void BatchSchedule::record_reported_batch(ServiceTime start_time) {
+  reported_interval_starts_.push_front(start_time);
+  if (reported_interval_starts_.size() > kReportedBatchSpans.size()) reported_interval_starts_.pop_back();
+}
+
 ServiceTime BatchSchedule::get_next_interval_start(const Evidence& evidence) const {
   ServiceTime start_time = interval_end_time_;
   if (!evidence.first_report_time) return start_time;
   for (size_t index = 0; index < reported_interval_starts_.size(); ++index) {
     start_time = std::max(start_time, reported_interval_starts_[index] + kReportedBatchSpans[index]);
   }
-  return start_time;
+  // The last batch of a burst that began under another leader waits until the reports count again.
+  const bool ends_inherited_burst = reported_interval_starts_.size() == kReportedBatchSpans.size() &&
+                                    reported_interval_starts_.back() <= leadership_start_ &&
+                                    leadership_start_ < reported_interval_starts_.back() + kReportedBatchSpans.back();
+  return ends_inherited_burst ? std::max(start_time, leadership_start_ + kTakeoverDelay) : start_time;
 }
 
 bool BatchSchedule::is_batch_due(size_t new_count, ServiceTime now, const Evidence& evidence) {
@@ -52,8 +61,7 @@ bool BatchSchedule::is_batch_due(size_t new_count, ServiceTime now, const Eviden
     const ServiceTime cause_time = has_recent_report ? *evidence.first_report_time : *first_pending_time_;
     const ServiceTime start_time = std::max({earliest_start_time, cause_time, now - kBatchInterval});
     interval_end_time_ = start_time + kBatchInterval;
-    if (evidence.first_report_time) reported_interval_starts_.push_front(start_time);
-    if (reported_interval_starts_.size() > kReportedBatchSpans.size()) reported_interval_starts_.pop_back();
+    if (evidence.first_report_time) record_reported_batch(start_time);
     first_pending_time_.reset();
   }
   has_oversized_batch_ = new_count > kMaxBatchSize;

@@ -25,6 +25,8 @@ class BatchSchedule {
   static constexpr ServiceTime kBatchInterval{700};
   // The minimum time from a batch of reported failures until the next one, the second next and the third next.
   static constexpr std::array kReportedBatchSpans{kBatchInterval, 3 * kBatchInterval, 7 * kBatchInterval};
+  // A new leader has the repeated reports after 1 s, and some count only 2 s later.
+  static constexpr ServiceTime kTakeoverDelay{3200};
   static constexpr ServiceTime kGatherDelay{20};
   static constexpr size_t kMaxBatchSize = 1000;
   static constexpr Backoff kRetryBackoff{std::chrono::seconds(1), std::chrono::seconds(30)};
@@ -32,6 +34,9 @@ class BatchSchedule {
   // `pending` is every command that has not taken effect. Returns those to submit at `now`.
   // A command that stays pending after submission is returned again with backoff and delays no other.
   CommandBodies select_batch(const CommandBodies& pending, ServiceTime now, const Evidence& evidence);
+  // A follower calls these two, so that it continues the leader's burst if it is elected.
+  void record_reported_batch(ServiceTime start_time);
+  void set_leadership_start(ServiceTime now) { leadership_start_ = now; }
 
  private:
   struct Retry {
@@ -46,6 +51,7 @@ class BatchSchedule {
   bool has_oversized_batch_ = false;
   std::optional<ServiceTime> first_pending_time_;
   ServiceTime interval_end_time_{};
+  ServiceTime leadership_start_ = ServiceTime::min();
   std::deque<ServiceTime> reported_interval_starts_;  // Of the latest batches of reported failures, newest first.
 };
 

@@ -86,6 +86,9 @@ class Controller {
   void handle_update(const pb::StateUpdate& update) {
     std::vector<std::string_view> keys;
     for (const pb::Write& write : update.delta().writes()) keys.push_back(write.key());
+    if (!is_leading() && tracker_.detect_reported_failure(keys, get_service_time())) {
+      failures_.schedule.record_reported_batch(get_service_time());
+    }
     add_epoch(std::move(keys));
   }
 
@@ -119,6 +122,7 @@ class Controller {
     const bool is_leader = is_leading();
     if (!is_leader) {
       tracker_.clear_notices(now);
+      failures_.schedule.set_leadership_start(now);
       sources_.clear_notices();
       status_.clear_notices();
       peering_.clear_notices();

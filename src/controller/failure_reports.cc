@@ -40,11 +40,19 @@ class FailureReports::ReportGraph {
     size_t split_count = 0;     // Its daemons that both report and are reported by its other hosts.
     absl::flat_hash_set<const Rack*> reporting_racks;
     absl::flat_hash_set<const Rack*> reported_racks;
+    absl::flat_hash_set<std::string_view> solely_reported_hosts;  // Of the daemons whose `sole_reporting_rack` it is.
+    absl::flat_hash_set<std::string_view> peer_rack_names;        // Those that its reported daemons share PGs with.
 
     // 0 unless most of its daemons are reported.
     size_t get_suspicion() const { return 2 * reported_count > up_count ? reporting_racks.size() : 0; }
     // Its hosts do not reach each other, as after the failure of its switch.
     bool is_split() const { return split_count >= 2 && 2 * split_count > up_count; }
+    // It has peers in a rack that it does not report, so its uplink works.
+    bool reaches_peer_rack() const {
+      return std::ranges::any_of(peer_rack_names, [this](std::string_view peer_name) {
+        return peer_name != name && std::ranges::count(reported_racks, peer_name, &Rack::name) == 0;
+      });
+    }
   };
   struct Daemon {
     const fb::Daemon* record = nullptr;
@@ -53,7 +61,8 @@ class FailureReports::ReportGraph {
     Rack* rack = nullptr;
     std::vector<std::pair<Daemon*, ServiceTime>> reporters;  // With the time of each one's first report.
     size_t reporting_host_count = 0;
-    size_t reporting_rack_count = 0;  // Other than its own.
+    size_t reporting_rack_count = 0;            // Other than its own.
+    const Rack* sole_reporting_rack = nullptr;  // Set if all its reporters are in one other rack.
     bool reports_own_rack = false;
     bool is_reported_by_own_rack = false;
     absl::flat_hash_set<const Rack*> reported_racks;
@@ -99,6 +108,10 @@ class FailureReports::ReportGraph {
     for (Rack* rack : other_racks) {
       ++rack->target_count;
       rack->reported_hosts.insert(target.host);
+      if (other_racks.size() == 1 && !target.is_reported_by_own_rack) {
+        target.sole_reporting_rack = rack;
+        rack->solely_reported_hosts.insert(target.host);
+      }
       rack->reported_racks.insert(target.rack);
       target.rack->reporting_racks.insert(rack);
     }
@@ -121,6 +134,7 @@ class FailureReports::ReportGraph {
   // The reporter's own reports suggest that it is cut off, and those of the target's side do not, or not yet.
   static bool is_report_doubtful(const Daemon& reporter, const Daemon& target) {
     const Rack& destination = *target.rack;
+    if (may_be_only_peer(reporter, target)) return true;
     // Failures that are scattered over the racks make each of them report most others.
     const bool is_scattered = destination.suspicion_duration && destination.get_suspicion() == 0;
     if (reporter.rack != target.rack && reporter.rack->suspicion_duration && !destination.is_comparable() &&
@@ -159,6 +173,13 @@ class FailureReports::ReportGraph {
   }
 
  private:
+  // One rack alone reports several hosts. They may be all the peers of a rack that is cut off, whose own reports are
+  // late.
+  static bool may_be_only_peer(const Daemon& reporter, const Daemon& target) {
+    return target.sole_reporting_rack == reporter.rack && reporter.rack->solely_reported_hosts.size() >= 2 &&
+           target.rack->get_suspicion() <= 1 && !target.reported_racks.contains(reporter.rack);
+  }
+
   static void update_suspicions(auto& domains, SuspicionTimes& times, ServiceTime now, const auto& is_suspect) {
     const SuspicionTimes previous_times = std::exchange(times, {});
     for (auto& [name, domain] : domains) {
@@ -178,6 +199,7 @@ class FailureReports::ReportGraph {
       if (source.get_suspicion() > destination.get_suspicion()) return std::nullopt;
       if (source.get_suspicion() > 0 && source.get_suspicion() == destination.get_suspicion()) {
         if (source.is_split() != destination.is_split()) return break_tie(destination.is_split());
+        if (source.reaches_peer_rack() != destination.reaches_peer_rack()) return break_tie(source.reaches_peer_rack());
         return break_tie(std::pair(source.up_count, source.name) > std::pair(destination.up_count, destination.name));
       }
       // The reports against a rack that is cut off may arrive seconds after its own.
@@ -237,6 +259,17 @@ void FailureReports::add_report(DaemonId reporter_id, bool is_reporter_up,
     stored.last_time = now;
     stored.is_from_rack_relay = is_from_rack_relay;
     stored.is_void = !is_reporter_up;
+  }
+}
+
+void FailureReports::add_peer_racks(DaemonId id, const pb::DaemonNotice::StatusReport& report) {
+  const auto target = targets_.find(id);
+  if (target == targets_.end()) return;
+  absl::flat_hash_set<DaemonId> peer_ids;
+  for (const auto& pg : report.pgs()) peer_ids.insert(pg.complete_daemon_ids().begin(), pg.complete_daemon_ids().end());
+  for (const DaemonId peer_id : peer_ids) {
+    const fb::Daemon* peer = find_daemon(records_, peer_id);
+    if (peer != nullptr && peer->up()) target->second.peer_rack_names.emplace(to_view(peer->rack()));
   }
 }
 
@@ -342,6 +375,7 @@ void FailureReports::evaluate_reports(ServiceTime now) {
         daemon.reporters.emplace_back(&graph.get_daemon(reporter_id), start_time);
     }
     graph.count_reporters(daemon);
+    daemon.rack->peer_rack_names.insert(target.peer_rack_names.begin(), target.peer_rack_names.end());
   }
   graph.find_suspects(rack_suspicion_times_, host_suspicion_times_, now);
 

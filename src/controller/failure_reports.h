@@ -36,6 +36,8 @@ class FailureReports {
   // when it is repeated after a boot.
   void add_report(DaemonId reporter_id, bool is_reporter_up, const pb::DaemonNotice::FailureReport& report,
                   ServiceTime now, bool is_from_rack_relay = false);
+  // Records the racks with which the daemon shares PGs, if it is reported.
+  void add_peer_racks(DaemonId id, const pb::DaemonNotice::StatusReport& report);
   void clear_reports() {
     targets_.clear();
     silent_ids_.clear();
@@ -77,6 +79,7 @@ class FailureReports {
     EpochNumber up_from_epoch = 0;
     bool has_awaited_confirmation = false;
     std::map<DaemonId, Report> reports{};  // By reporter.
+    std::set<std::string> peer_rack_names{};
   };
   // By the name of a rack or host: since when its own reports suggest that it is cut off.
   using SuspicionTimes = std::map<std::string, ServiceTime, std::less<>>;

@@ -60,6 +60,7 @@ void LivenessTracker::add_notice(const pb::DaemonNoticeBatch::Entry& entry, Serv
   timers.last_beacon = timers.last_notice_time = now;
   timers.beacon_request_count = 0;
   reports_.set_silent(sender->id(), false);
+  if (notice.has_status_report()) reports_.add_peer_racks(sender->id(), notice.status_report());
   if (evidence_.contains(sender->id())) get_evidence(*sender).has_beacon_timed_out = false;
   if (notice.shutdown()) get_evidence(*sender).is_shutting_down = true;
 }
@@ -70,6 +71,18 @@ void LivenessTracker::clear_notices(ServiceTime now) {
   due_failures_.clear();
   boot_requests_.clear();
   listening_start_ = now;
+}
+
+bool LivenessTracker::detect_reported_failure(const std::vector<std::string_view>& changed_keys, ServiceTime now) {
+  bool has_failure = false;
+  for (const std::string_view key : changed_keys) {
+    const auto* daemon = key.starts_with(map::kDaemonPrefix) ? map::find_decoded<fb::Daemon>(records_, key) : nullptr;
+    if (daemon == nullptr) continue;
+    const auto timers = timers_.find(daemon->id());
+    const bool was_up = timers != timers_.end() && timers->second.is_up;
+    has_failure |= !get_timers(*daemon, now).is_up && was_up && daemon->down_reason() == fb::DownReason::Reports;
+  }
+  return has_failure;
 }
 
 void LivenessTracker::scan_daemons(ServiceTime now) {

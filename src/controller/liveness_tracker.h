@@ -30,6 +30,8 @@ class LivenessTracker {
   void add_notice(const pb::DaemonNoticeBatch::Entry& entry, ServiceTime now);
   // For a member that is not the leader, and so receives no notices. Restarts the beacon timeouts.
   void clear_notices(ServiceTime now);
+  // Returns whether the epoch that wrote `changed_keys` marked a daemon down for its peers' reports.
+  bool detect_reported_failure(const std::vector<std::string_view>& changed_keys, ServiceTime now);
   // Reads every daemon record to update the timers. Call about once per second.
   void scan_daemons(ServiceTime now);
 

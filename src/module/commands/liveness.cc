@@ -169,8 +169,8 @@ constexpr CommandType kLivenessTypes[] = {
     {.name = "daemon.fail",
      .role = Role::kController,
      .summary = "Mark a daemon down",
-     .details = "Except for `shutdown`, respects the 30% minimum and counts failures less than 10 minutes apart in "
-                "`recent_down_count`",
+     .details = "Except for `shutdown`, respects the 30% minimum until 4 beacon timeouts of silence, and counts "
+                "failures less than 10 minutes apart in `recent_down_count`",
      .fields = kFailFields,
      .apply_command = update_within_ratio<fail_daemon, check_up_ratio>},
     {.name = "daemon.auto_out",

@@ -25,6 +25,7 @@ struct Partition {
   bool is_order_reversed = false;         // The isolated hosts and racks have the greatest names.
   uint32_t extra_host_count = 0;          // Further hosts of the first rack.
   uint32_t peer_rack_count = UINT32_MAX;  // Only the daemons of the first racks have peers.
+  bool has_third_peer_rack = false;       // The healthy daemons share a PG with the last daemon, and report its status.
 };
 
 void PrintTo(const Partition& partition, std::ostream* stream) { *stream << partition.name; }
@@ -99,6 +100,8 @@ class PartitionTest : public testing::TestWithParam<Partition> {
     for (DaemonId id = 0; now % 5s == 0s && id < daemons.size(); ++id) {
       entry.set_daemon_id(id);
       entry.mutable_notice()->set_beacon(true);
+      if (shape.has_third_peer_rack && !is_isolated(id))
+        entry.mutable_notice()->mutable_status_report()->add_pgs()->add_complete_daemon_ids(daemons.size() - 1);
       tracker.add_notice(entry, now);
     }
     for (const auto& [id, count] : down_counts) {
@@ -156,7 +159,12 @@ INSTANTIATE_TEST_SUITE_P(
         Partition{"RackWithThreeOfFiveHosts", 3, 1, 2, 3, 0, 0s, false, false, 2},
         Partition{"RackWithFiveOfNineHostsReportsFirst", 3, 2, 1, 5, 0, 12s, false, false, 3},
         Partition{"RackWithPeersInTwoOfSevenRacksReportsFirst", 7, 2, 1, 2, 0, 5s, false, false, 0, 3},
-        Partition{"RackWithPeersInThreeOfTenRacksReportsMinuteEarlier", 10, 3, 2, 3, 0, 60s, false, false, 0, 4}),
+        Partition{"RackWithPeersInThreeOfTenRacksReportsMinuteEarlier", 10, 3, 2, 3, 0, 60s, false, false, 0, 4},
+        Partition{"SwitchOfRackWithOnePeerRackReportsFirst", 7, 3, 1, 3, 0, 5s, true, false, 0, 2},
+        Partition{"SwitchOfRackOfTwoHostsWithOnePeerRackReportsFirst", 7, 2, 2, 2, 0, 60s, true, false, 0, 2},
+        Partition{"UplinkOfRackWithOnePeerRackReportsFirst", 7, 2, 1, 2, 0, 5s, false, false, 0, 2},
+        Partition{"UplinkOfLargerRackWithOnePeerRack", 7, 2, 2, 4, 0, 0s, false, false, 2, 2, true},
+        Partition{"UplinkOfLargerRackWithOnePeerRackReportsFirst", 7, 2, 2, 4, 0, 60s, false, false, 2, 2, true}),
     [](const auto& parameter) { return parameter.param.name; });
 
 }  // namespace
