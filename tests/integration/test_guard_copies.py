@@ -166,6 +166,8 @@ def test_failed_daemons_that_stay_up_are_no_copies(fleet):
     wait_until(lambda: send_failure_reports() or not get_usage(fleet)["clean_pg_count"], "the end of the clean state")
     send_failure_reports()
     assert "daemon 1 and 1 more: up, but" in Clustermapctl(fleet.cluster).run_command("safe-to-stop 0", 9).stdout
+    assert not is_safe(fleet, "daemons=0&erase")
+    assert send_batch(fleet.leader, "replace", [0]) == "unsafe_change"
     wait_until(lambda: send_failure_reports(True) or is_safe(fleet, "daemons=0&erase"), "the withdrawals")
 
 

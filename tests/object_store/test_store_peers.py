@@ -192,6 +192,18 @@ def test_primary_without_a_lease_reports_its_pg_as_inactive(start_store):
     wait_until(lambda: store.get_json("/v1/usage")["pools"][0]["inactive_pg_count"] == 1, "an inactive PG")
 
 
+def test_last_copy_cannot_be_erased_while_nodown_keeps_failed_daemons_up(start_store):
+    store = start_store()
+    member = store.cluster.members[0]
+    for daemon_id in (2, 4):
+        store.daemons[daemon_id].kill()
+    wait_until(lambda: "mark_down_blocked" in str(member.get("/v1/health").json), "the blocked mark-downs")
+    assert not store.get_json("/v1/safe-to-stop?daemons=0&erase")["is_safe"]
+    public_key = create_key_file(store.cluster.directory / "new.pem")
+    response = member.send_command({"type": "daemon.replace", "id": 0, "public_key": public_key})
+    assert response.json["error"]["code"] == "unsafe_change"
+
+
 def test_copy_from_a_trimmed_epoch_does_not_block_peering(start_store):
     store = start_store(settings={"replica": {"retained_epochs": 40}})
     stop_daemons(store, 0)
