@@ -41,7 +41,7 @@ void PgSurveyor::set_inputs(RecordSet records, StatusTable table, EpochNumber ep
   failed_ids_ = std::move(failed_ids);
   records_ = std::move(records);
   table_ = std::move(table);
-  is_up_to_date_ = has_recorded_reports_ = has_failed_daemon_ = false;
+  is_up_to_date_ = has_recorded_reports_ = has_failed_daemon_ = has_peering_daemon_ = false;
   const GuardedRecords reader(records_);
   std::set<std::string_view> used_classes;
   daemons_.clear();
@@ -50,6 +50,7 @@ void PgSurveyor::set_inputs(RecordSet records, StatusTable table, EpochNumber ep
     if (daemon == nullptr) return true;
     daemons_.insert({daemon->id(), {daemon, daemon->up_from_epoch()}});
     has_recorded_reports_ |= daemon->fullness() != fb::Fullness::Unreported;
+    has_peering_daemon_ |= daemon->serves_by_peering();
     has_failed_daemon_ |= has_failed(daemon->id());
     if (!map::may_hold_data(*daemon)) return true;
     used_classes.insert("");

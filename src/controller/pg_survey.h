@@ -63,6 +63,7 @@ class PgSurveyor {
   bool has_reports() const { return !table_.get_reports().empty(); }
   // Whether the map shows that a daemon has reported.
   bool has_recorded_reports() const { return has_recorded_reports_; }
+  bool has_peering_daemon() const { return has_peering_daemon_; }
 
   bool is_mark_down_due(std::optional<DaemonId> id) const { return id && failed_ids_.contains(*id); }
   const fb::Daemon* find_daemon(std::optional<DaemonId> id) const;
@@ -92,6 +93,7 @@ class PgSurveyor {
   std::map<PoolId, Pool> pools_;
   bool has_recorded_reports_ = false;
   bool has_failed_daemon_ = false;
+  bool has_peering_daemon_ = false;
 
   PlacementTable placements_;
   // As of the last try_update_pgs().

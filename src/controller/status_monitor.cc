@@ -4,8 +4,6 @@
 
 #include <nlohmann/json.hpp>
 
-#include "controller/guarded_records.h"
-#include "controller/unpeered_pgs.h"
 #include "controller/withdrawal_check.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
@@ -46,7 +44,7 @@ void StatusMonitor::clear_notices() {
   survey_ = {};
   survey_listening_time_ = {};
   ++term_;
-  background_.run_task([this] { return (surveyor_ = {}, true); }, [](bool) {});
+  background_.run_task([this] { return (surveyor_ = {}, unpeered_pgs_ = {}, true); }, [](bool) {});
 }
 
 void StatusMonitor::scan_reports(ServiceTime now) {
@@ -82,7 +80,7 @@ void StatusMonitor::start_survey() {
   const bool are_reports_pending = listening_time < kReportArrivalTime;
   SuspectDaemons suspects = list_suspects_();
   WithdrawalContext context{.epoch = state_.epoch,
-                            .versions = query ? history_.copy_versions() : std::vector<PlacementVersion>(),
+                            .versions = history_.copy_versions(),
                             .doubtful_ids = std::move(suspects.doubtful_ids),
                             .awaited_ids = std::move(suspects.awaited_ids),
                             .are_reports_pending = are_reports_pending};
@@ -90,6 +88,7 @@ void StatusMonitor::start_survey() {
       [this, records = state_.records, table = table_, query, failed_ids = std::move(suspects.failed_ids),
        context = std::move(context)] {
         surveyor_.set_inputs(records, table, context.epoch, failed_ids);
+        if (surveyor_.has_peering_daemon()) unpeered_pgs_.update_pgs(table, context.versions);
         auto answer = query ? check_withdrawal(surveyor_, *query, context) : std::nullopt;
         return std::pair(surveyor_.compute_survey(), std::move(answer));
       },
@@ -202,16 +201,16 @@ std::vector<pb::ReplicaStatus::Warning> StatusMonitor::list_warnings() const {
   return warnings;
 }
 
-// It needs no placement, so a barrier does not wait for the next survey.
+// It places only the unpeered PGs, so a barrier does not wait for the next survey.
 void StatusMonitor::answer_peering_query(const pb::ControllerQuery& query,
                                          std::function<void(pb::ControllerAnswer)> on_answer) {
   if (state_.epoch < query.min_epoch() || peering_query_count_ >= kMaxQueryCount) return;
   ++peering_query_count_;
   background_.run_task(
-      [query, records = state_.records, table = table_] {
+      [this, query, versions = history_.copy_versions(), table = table_] {
         pb::ControllerAnswer answer;
         answer.set_query_id(query.query_id());
-        *answer.mutable_unpeered_pgs() = find_unpeered_pgs(GuardedRecords(records), table, query.peering());
+        *answer.mutable_unpeered_pgs() = unpeered_pgs_.find_unpeered_pgs(table, versions, query.peering());
         return answer;
       },
       [this, on_answer = std::move(on_answer)](pb::ControllerAnswer answer) {

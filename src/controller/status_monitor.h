@@ -4,6 +4,7 @@
 
 #include "controller/pg_survey.h"
 #include "controller/placement_history.h"
+#include "controller/unpeered_pgs.h"
 #include "map/records_generated.h"
 #include "net/background_thread.h"
 #include "records/epoch_state.h"
@@ -76,10 +77,11 @@ class StatusMonitor {
   int peering_query_count_ = 0;  // In progress.
   bool is_survey_due_ = false;
   bool is_survey_running_ = false;
-  ServiceTime resume_time_{};  // Before it, only a command's query starts a survey.
-  uint64_t term_ = 0;          // Increases when the reports are cleared.
-  std::deque<Query> queries_;  // In the order of arrival, until they are answered.
-  PgSurveyor surveyor_;        // Used only by the thread of `background_`.
+  ServiceTime resume_time_{};       // Before it, only a command's query starts a survey.
+  uint64_t term_ = 0;               // Increases when the reports are cleared.
+  std::deque<Query> queries_;       // In the order of arrival, until they are answered.
+  PgSurveyor surveyor_;             // Used only by the thread of `background_`.
+  UnpeeredPgTracker unpeered_pgs_;  // Likewise.
   net::BackgroundThread background_;
 };
 

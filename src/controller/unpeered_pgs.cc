@@ -7,40 +7,75 @@ namespace clustermap::controller {
 namespace {
 
 constexpr int kMaxNamedPgCount = 100;
+constexpr size_t kMaxFormerActingSetCount = 64;
 
-struct PoolState {
-  const fb::Pool* record;
-  std::vector<bool> is_peered;  // By PG.
-};
+enum class ActingSetState : uint8_t { kStopped, kLeased, kMayServe };
 
-void mark_peered_pgs(const DaemonReport& report, EpochNumber epoch, std::map<uint32_t, PoolState>& pools) {
-  for (const auto& [id, pg] : report.pgs) {
-    const auto pool = pools.find(id.first);
-    if (pool == pools.end() || id.second >= pool->second.is_peered.size() || pg.epoch < epoch) continue;
-    if (pg.state != pb::DaemonNotice::PgStatus::INACTIVE || !pg.complete_ids.empty()) {
-      pool->second.is_peered[id.second] = true;
-    }
-  }
+// A primary needs a lease from every acting daemon, and one from a confirmed daemon carries the barrier's epoch.
+ActingSetState get_state(const map::DaemonList& acting_set, const pb::ControllerQuery::Peering& query) {
+  const auto contains_any = [&](const auto& ids) {
+    return std::ranges::any_of(acting_set,
+                               [&](auto id) { return id && std::ranges::binary_search(ids, uint32_t{*id}); });
+  };
+  if (query.unconfirmed_ids().empty()) return ActingSetState::kMayServe;
+  if (!contains_any(query.unconfirmed_ids())) return ActingSetState::kStopped;
+  return contains_any(query.confirmed_ids()) ? ActingSetState::kLeased : ActingSetState::kMayServe;
 }
 
 }  // namespace
 
-pb::ControllerAnswer::UnpeeredPgs find_unpeered_pgs(const RecordReader& records, const StatusTable& table,
-                                                    const pb::ControllerQuery::Peering& query) {
-  std::map<uint32_t, PoolState> pools;
-  for (const uint32_t id : query.pool_ids()) {
-    const auto* pool = map::find_decoded<fb::Pool>(records, map::make_pool_key(id));
-    if (pool != nullptr) pools[id] = {pool, std::vector<bool>(pool->pg_count())};
+void UnpeeredPgTracker::update_pgs(const StatusTable& table, std::span<const PlacementVersion> versions,
+                                   EpochNumber min_epoch) {
+  for (auto& [id, pg] : pgs_) pg.peered_epoch = 0;
+  for (const auto& [sender_id, daemon_report] : table.get_reports()) {
+    for (const auto& [id, report] : daemon_report->pgs) {
+      if (report.state == pb::DaemonNotice::PgStatus::INACTIVE && report.complete_ids.empty()) continue;
+      Pg& pg = pgs_[id];
+      pg.peered_epoch = std::max(pg.peered_epoch, report.epoch);
+      if (report.epoch >= pg.first_epoch) pg = {report.epoch, report.epoch};
+    }
   }
-  for (const auto& [id, report] : table.get_reports()) mark_peered_pgs(*report, query.epoch(), pools);
+  const GuardedRecords records(versions.back().sections);
+  std::map<PoolId, std::vector<PgSinceEpoch>> unpeered_pgs;
+  absl::erase_if(pgs_, [&](auto& entry) {
+    auto& [id, pg] = entry;
+    if (pg.peered_epoch >= min_epoch) return false;
+    const auto* pool = map::find_decoded<fb::Pool>(records, map::make_pool_key(id.first));
+    if (pool == nullptr || id.second >= pool->pg_count() || pg.first_epoch < versions.front().first_epoch ||
+        pg.former_acting_sets.size() > kMaxFormerActingSetCount)
+      return true;
+    unpeered_pgs[id.first].push_back({id.second, pg.first_epoch});
+    pg.first_epoch = std::max(pg.first_epoch, versions.back().first_epoch);
+    return false;
+  });
+  visit_past_placements(versions, unpeered_pgs, [this](PoolId pool_id, const map::Placement& past) {
+    std::vector<map::DaemonList>& sets = pgs_.at({pool_id, past.pg}).former_acting_sets;
+    if (std::ranges::count(sets, past.get_acting()) == 0) sets.push_back(past.get_acting());
+  });
+}
+
+pb::ControllerAnswer::UnpeeredPgs UnpeeredPgTracker::find_unpeered_pgs(const StatusTable& table,
+                                                                       std::span<const PlacementVersion> versions,
+                                                                       const pb::ControllerQuery::Peering& query) {
+  update_pgs(table, versions, query.epoch());
+  const GuardedRecords records(versions.back().sections);
   pb::ControllerAnswer::UnpeeredPgs answer;
-  for (const auto& [id, pool] : pools) {
-    for (uint32_t pg = 0; pg < pool.is_peered.size(); ++pg) {
-      if (pool.is_peered[pg]) continue;
+  for (const uint32_t pool_id : query.pool_ids()) {
+    const auto* pool = map::find_decoded<fb::Pool>(records, map::make_pool_key(pool_id));
+    for (uint32_t pg = 0; pool != nullptr && pg < pool->pg_count(); ++pg) {
+      const auto entry = pgs_.find({pool_id, pg});
+      if (entry != pgs_.end()) {
+        if (entry->second.peered_epoch >= query.epoch()) continue;
+        ActingSetState state = ActingSetState::kStopped;
+        for (const auto& acting_set : entry->second.former_acting_sets)
+          state = std::max(state, get_state(acting_set, query));
+        if (state == ActingSetState::kLeased) answer.set_has_leased_pg(true);
+        if (state != ActingSetState::kMayServe) continue;
+      }
       answer.set_count(answer.count() + 1);
       if (answer.first_pgs_size() == kMaxNamedPgCount) continue;
       pb::ControllerAnswer::UnpeeredPgs::Pg& named = *answer.add_first_pgs();
-      named.set_pool(pool.record->name()->str());
+      named.set_pool(pool->name()->str());
       named.set_pg(pg);
     }
   }

@@ -19,6 +19,7 @@ void Barrier::record_confirmation(DaemonId id, const std::string& instance_id, f
   const auto entry = pending_instances_.find(id);
   if (entry == pending_instances_.end() || entry->second != instance_id) return;
   pending_instances_.erase(entry);
+  confirmed_pending_ids_.insert(id);
   confirmation_time_ = now;
 }
 
@@ -65,8 +66,10 @@ pb::ControllerQuery::Peering Barrier::make_peering_query(const RecordReader& rec
     device_classes.insert(process.device_class);
     if (process.is_up || confirmed_ids_.contains({id, process.instance_id})) continue;
     query.set_epoch(std::max<uint64_t>(query.epoch(), process.down_epoch));
+    query.add_unconfirmed_ids(id);
   }
   if (query.epoch() == 0) return query;
+  for (const DaemonId id : confirmed_pending_ids_) query.add_confirmed_ids(id);
   records.scan_records(map::kPoolPrefix, {}, [&](std::string_view, std::string_view value) {
     const auto* pool = map::decode_record<fb::Pool>(value);
     if (pool != nullptr && device_classes.contains(map::to_view(pool->device_class()))) query.add_pool_ids(pool->id());

@@ -15,6 +15,8 @@ namespace clustermap::gateway {
 //    and since an operator or a successor's boot declared it stopped, which its peers then tell it.
 // 3. If an unconfirmed down process serves by peering, every PG of the pools that such daemons serve has peered. That
 //    process may be cut off with its whole acting set, and the current map does not tell which PGs that set had.
+//    A PG is exempt if the controller knows its acting sets since it last peered, and each has no such process, or has
+//    a confirmed one whose earlier leases have expired.
 class Barrier {
  public:
   // The epoch is chosen before `now`. `processes` must outlive the barrier.
@@ -32,6 +34,8 @@ class Barrier {
   std::set<DaemonId> list_stopping_daemons() const;
   // Condition 3 holds if the query has no pool, or if the controller finds no unpeered PG for it.
   pb::ControllerQuery::Peering make_peering_query(const RecordReader& records) const;
+  // From then on, no primary has a lease that a pending daemon granted before its confirmation.
+  feed::TimePoint get_lease_expiry_time() const { return confirmation_time_ + DaemonProcesses::kStopDelay; }
 
  private:
   using Process = DaemonProcesses::Process;
@@ -43,6 +47,7 @@ class Barrier {
   std::map<DaemonId, std::string> pending_instances_;
   std::map<ProcessId, Process> stopping_processes_;
   std::set<ProcessId> confirmed_ids_;
+  std::set<DaemonId> confirmed_pending_ids_;
 };
 
 }  // namespace clustermap::gateway

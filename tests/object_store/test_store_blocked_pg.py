@@ -1,15 +1,29 @@
-"""Barriers while a PG cannot peer, although every daemon that ever held it is up."""
+"""Barriers while a PG cannot peer."""
+
+import contextlib
+
+import pytest
 
 from harness import wait_until
 from harness.known_issues import check_promise, mark_known_issue
 from object_store.store import POOL_NAME, SETTINGS, Store
-from object_store.test_store_fencing import get_acting_daemons, mark_daemons, request_barrier
+from object_store.test_store_fencing import (
+    NAME,
+    cut_off_from_map,
+    get_acting_daemons,
+    mark_daemons,
+    request_barrier,
+    write_until_acknowledged,
+)
+
+NEW_LEADER = mark_known_issue("a new leader does not know the former acting sets of a PG that was already blocked")
 
 
-@mark_known_issue("while any daemon that serves by peering is down, a barrier waits for every PG to peer")
-def test_barrier_ignores_a_blocked_pg_that_no_down_daemon_has_held(create_cluster):
+@pytest.mark.parametrize("restarts_member", [False, pytest.param(True, marks=NEW_LEADER)])
+def test_barrier_ignores_a_blocked_pg_that_no_down_daemon_has_held(create_cluster, restarts_member):
     with Store(create_cluster(member_count=1, settings=SETTINGS)) as store:
         store.start(pg_count=1, flags=["nodown"])
+        store.wait_until_clean()
         acting_daemons = get_acting_daemons(store)
         unrelated_daemon = next(daemon for daemon in store.daemons if daemon not in acting_daemons)
         store.network.isolate_daemons({acting_daemons[0].id})
@@ -20,6 +34,9 @@ def test_barrier_ignores_a_blocked_pg_that_no_down_daemon_has_held(create_cluste
         epoch = store.apply_command("blocklist.add", client="vm", instance_id="first")
         assert request_barrier(store, epoch, 50_000)["reached"]
 
+        if restarts_member:
+            store.cluster.members[0].kill()
+            store.cluster.start()
         unrelated_daemon.kill()
         mark_daemons(store, "daemon.mark_down", [unrelated_daemon])
         assert get_acting_daemons(store) == acting_daemons
@@ -32,3 +49,20 @@ def test_barrier_ignores_a_blocked_pg_that_no_down_daemon_has_held(create_cluste
         barrier = wait_until(get_decided_barrier, "the confirmations of all up daemons")
         assert barrier["pending_pgs"] in ([], [{"pool": POOL_NAME, "pg": 0}])
         check_promise(barrier["reached"], f"the barrier failed: {barrier}")
+
+
+def test_barrier_outlasts_the_lease_of_a_cut_off_primary_whose_successor_cannot_peer(create_cluster):
+    with Store(create_cluster(member_count=1, settings=SETTINGS)) as store:
+        store.start(pg_count=1, flags=["nodown"], has_only_agents=True)
+        store.wait_until_clean()
+        primary, *replicas = get_acting_daemons(store)
+        store.network.is_held = lambda request: request["type"] == "query"
+        with contextlib.ExitStack() as stack:
+            with cut_off_from_map(replicas):
+                stack.enter_context(primary.map_route.cut_off())
+                mark_daemons(store, "daemon.mark_down", [primary])
+                epoch = store.apply_command("blocklist.add", client="vm", instance_id="fenced")
+                assert not request_barrier(store, epoch, 4000)["reached"]
+                write_until_acknowledged(primary, "fenced")
+            assert request_barrier(store, epoch, 30_000)["reached"]
+            assert "result" not in primary.send_request(type="get", name=NAME, instance_id="fenced")

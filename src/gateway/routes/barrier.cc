@@ -78,7 +78,12 @@ class BarrierCollector final : public RelayQueries::Collector {
     if (std::string encoded = query.SerializeAsString(); encoded != check_->encoded_query) {
       check_ = std::make_shared<PeeringCheck>(PeeringCheck{.encoded_query = std::move(encoded)});
     }
-    if (query.peering().pool_ids().empty() || (check_->answer && check_->answer->count() == 0)) return "";
+    if (query.peering().pool_ids().empty()) return "";
+    if (check_->answer && check_->answer->count() == 0) {
+      const bool may_have_lease =
+          check_->answer->has_leased_pg() && os::BootClock::now() < barrier_.get_lease_expiry_time();
+      return may_have_lease ? "a down daemon may serve a PG that has not peered for up to 3 s" : "";
+    }
     if (!std::exchange(check_->is_waiting, true)) {
       services_.controller.start_query(query, [check = check_](const Result<pb::ControllerAnswer>& answer) {
         check->is_waiting = false;

@@ -1,0 +1,22 @@
+# Any blocked PG failed every barrier
+
+**Found by** a model that read [the barrier's design](barrier.md), which accepted it as a cost.
+
+**Symptom.** While any daemon that serves by peering was down, a PG that could not peer failed every barrier, even if that
+daemon had never held it.
+
+**Cause.** Only a report of peering showed that no former acting set of the PG still served.
+
+**Fix.** The leader's controller collects each PG's acting sets since its last such report, from the placement history that
+it has for the guards. A set cannot serve if it has no unconfirmed down daemon, or 3 s after one of its daemons has confirmed,
+because its primary needs that daemon's lease.
+
+**What remains.** That knowledge is in the leader's memory. A PG that has not peered under the current leader, or since its
+creation, fails the barrier as before. Closing that needs past intervals from the stored epochs, which may be trimmed.
+
+Trimming no longer blocks peering itself: the primary then [asks every daemon](store-old-copy-blocks-peering.md). Retaining
+the epochs of a blocked PG without limit would let one PG fill the members' disks.
+
+**Cost.** If daemons serve by peering, each survey makes one more pass over the reports, on its background thread.
+
+**Tests.** `tests/object_store/test_store_blocked_pg.py`, whose case with a restart is expected to fail.
