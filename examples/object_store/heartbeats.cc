@@ -30,6 +30,31 @@ void send_declaration(const std::stop_token& stop_token, const std::string& addr
   }
 }
 
+// Tells a peer's process that it was declared stopped, because it may not know this daemon's address.
+class DeclarationSender {
+ public:
+  DeclarationSender(DaemonId own_id, DaemonId peer_id) : own_id_(own_id), peer_id_(peer_id) {}
+
+  void update_map(const ClusterMap& map) {
+    if (process_ && is_declared_stopped(map, peer_id_, process_->instance_id) &&
+        std::exchange(declared_boot_epoch_, process_->up_from_epoch) != process_->up_from_epoch) {
+      const Json request{{"type", "declare_stopped"},
+                         {"sender_id", own_id_},
+                         {"receiver_instance_id", process_->instance_id},
+                         {"epoch", map.get_epoch()}};
+      thread_ = std::jthread(send_declaration, process_->addresses.front(), request);
+    }
+    if (auto peer = map.find_daemon_details(peer_id_); peer && !peer->addresses.empty()) process_ = std::move(peer);
+  }
+
+ private:
+  DaemonId own_id_;
+  DaemonId peer_id_;
+  std::optional<clustermap::DaemonDetails> process_;  // Of the peer's latest boot.
+  Epoch declared_boot_epoch_ = 0;
+  std::jthread thread_;
+};
+
 }  // namespace
 
 void Heartbeats::update_peers(const ClusterMap& map) {
@@ -115,24 +140,13 @@ void Heartbeats::probe_peer(const std::stop_token& stop_token, DaemonId peer_id)
   Epoch up_from_epoch = 0;
   int failure_count = 0;
   bool is_reported = false;
-  std::optional<clustermap::DaemonDetails> process;  // Of the peer's latest boot.
-  Epoch declared_boot_epoch = 0;
-  std::jthread declaration_sender;
+  DeclarationSender declaration_sender(own_id_, peer_id);
   while (!stop_token.stop_requested()) {
     const Duration start_time = get_boot_time();
     Duration lag{};
     const ClusterMap map = client_.get_map();
-    // That process may not know this daemon's address.
-    if (process && is_declared_stopped(map, peer_id, process->instance_id) &&
-        std::exchange(declared_boot_epoch, process->up_from_epoch) != process->up_from_epoch) {
-      const Json request{{"type", "declare_stopped"},
-                         {"sender_id", own_id_},
-                         {"receiver_instance_id", process->instance_id},
-                         {"epoch", map.get_epoch()}};
-      declaration_sender = std::jthread(send_declaration, process->addresses.front(), request);
-    }
+    declaration_sender.update_map(map);
     const auto peer = map.find_daemon_details(peer_id);
-    if (peer && !peer->addresses.empty()) process = peer;
     // A peer that is down in a stale map may have returned.
     if (peer && (peer->is_up || client_.is_stale())) {
       if (std::exchange(up_from_epoch, peer->up_from_epoch) != peer->up_from_epoch) failure_count = 0;

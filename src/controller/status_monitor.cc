@@ -58,6 +58,10 @@ void StatusMonitor::advance_time(ServiceTime now) {
   start_survey();
 }
 
+void StatusMonitor::track_unpeered_pgs(std::span<const PlacementVersion> versions) {
+  if (surveyor_.has_peering_daemon()) unpeered_pgs_.update_pgs(surveyor_.get_table(), versions);
+}
+
 // One survey answers every query about usage, and one about risks, a command's if there is one.
 void StatusMonitor::start_survey() {
   if (is_survey_running_ || !listening_start_) return;
@@ -88,7 +92,7 @@ void StatusMonitor::start_survey() {
       [this, records = state_.records, table = table_, query, failed_ids = std::move(suspects.failed_ids),
        context = std::move(context)] {
         surveyor_.set_inputs(records, table, context.epoch, failed_ids);
-        if (surveyor_.has_peering_daemon()) unpeered_pgs_.update_pgs(table, context.versions);
+        track_unpeered_pgs(context.versions);
         auto answer = query ? check_withdrawal(surveyor_, *query, context) : std::nullopt;
         return std::pair(surveyor_.compute_survey(), std::move(answer));
       },

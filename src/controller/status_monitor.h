@@ -60,6 +60,8 @@ class StatusMonitor {
   // Until then, a missing report may only be on its way.
   bool has_listened_long_enough() const { return survey_listening_time_ >= StatusTable::kReportLifetime; }
   void start_survey();
+  // Runs on the thread of `background_`, after the surveyor has its inputs.
+  void track_unpeered_pgs(std::span<const PlacementVersion> versions);
   void answer_peering_query(const pb::ControllerQuery& query, std::function<void(pb::ControllerAnswer)> on_answer);
   void send_answer(uint64_t query_id, std::optional<pb::ControllerAnswer> answer);
   std::optional<bool> evaluate_pool_fullness(const fb::Pool& pool, const pb::PoolUsage& usage) const;

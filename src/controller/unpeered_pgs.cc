@@ -22,6 +22,13 @@ ActingSetState get_state(const map::DaemonList& acting_set, const pb::Controller
   return contains_any(query.confirmed_ids()) ? ActingSetState::kLeased : ActingSetState::kMayServe;
 }
 
+ActingSetState get_worst_state(const std::vector<map::DaemonList>& acting_sets,
+                               const pb::ControllerQuery::Peering& query) {
+  ActingSetState state = ActingSetState::kStopped;
+  for (const map::DaemonList& acting_set : acting_sets) state = std::max(state, get_state(acting_set, query));
+  return state;
+}
+
 }  // namespace
 
 void UnpeeredPgTracker::update_pgs(const StatusTable& table, std::span<const PlacementVersion> versions,
@@ -64,14 +71,12 @@ pb::ControllerAnswer::UnpeeredPgs UnpeeredPgTracker::find_unpeered_pgs(const Sta
     const auto* pool = map::find_decoded<fb::Pool>(records, map::make_pool_key(pool_id));
     for (uint32_t pg = 0; pool != nullptr && pg < pool->pg_count(); ++pg) {
       const auto entry = pgs_.find({pool_id, pg});
-      if (entry != pgs_.end()) {
-        if (entry->second.peered_epoch >= query.epoch()) continue;
-        ActingSetState state = ActingSetState::kStopped;
-        for (const auto& acting_set : entry->second.former_acting_sets)
-          state = std::max(state, get_state(acting_set, query));
-        if (state == ActingSetState::kLeased) answer.set_has_leased_pg(true);
-        if (state != ActingSetState::kMayServe) continue;
-      }
+      const bool is_known = entry != pgs_.end();
+      if (is_known && entry->second.peered_epoch >= query.epoch()) continue;
+      const ActingSetState state =
+          is_known ? get_worst_state(entry->second.former_acting_sets, query) : ActingSetState::kMayServe;
+      answer.set_has_leased_pg(answer.has_leased_pg() || state == ActingSetState::kLeased);
+      if (state != ActingSetState::kMayServe) continue;
       answer.set_count(answer.count() + 1);
       if (answer.first_pgs_size() == kMaxNamedPgCount) continue;
       pb::ControllerAnswer::UnpeeredPgs::Pg& named = *answer.add_first_pgs();
