@@ -17,6 +17,10 @@ A stale relay answers with a page that has `error`, if the query has `accepts_er
 until its deadline, so nothing outlives the requester. A fresh relay still disconnects: its subscriber would otherwise
 never try a member that can read the epoch. Queries of a library of 0.4 behave as before.
 
+A model reading that change found that an agent or a relay of 0.4 merges queries that differ only in `accepts_error`, so a
+library of 0.4 could get the page and report `not_found`. Those nodes are disconnected as before
+(`AnAgentOfAnEarlierReleaseGetsNoPageWithAnError`; not reproduced on the programs of 0.4).
+
 ## Test
 
 `test_past_map_request_outlasts_an_outage_without_disconnecting_the_agent` in

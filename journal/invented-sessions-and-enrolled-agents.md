@@ -1,27 +1,35 @@
-# A rack's relay blocked features, and an enroller spoke for running daemons
+# A rack's relay blocked features, and an enroller's agent spoke for daemons
 
 Status: current. Found by a model reading the journal and the manual.
 
 ## Symptom
 
-A session of a client that the map does not list, or has revoked, blocked `feature.require`. An `enroller` token could
-add an agent for a host whose daemons connect directly, and that agent may send their notices.
+An `enroller` token added an agent under a storage host's name, and that agent shut down a daemon that connected directly.
+A rack's relay blocked `feature.require` for the whole cluster through its hello, an invented session or a boot notice.
 
 ## Cause
 
-Sessions of clients were checked only for their host. The enroller was limited only to hosts without an agent.
+A session report held only public fields, so relays took an agent's word for it. Declared features counted from anyone.
 
 ## Fix
 
-A session blocks a feature only while the map lists its client or daemon. Adding the first agent of a host on which a
-daemon has booted needs the role `admin`.
+The agent passes on the hello that each daemon has signed. Its challenge is a hash of its own key, so the signature is
+useless to another agent, and libraries since 0.2 need no change. The record of an agent whose key an enroller added has
+`needs_session_proofs`, and its relay then verifies that signature.
 
-Two limits remain. A relay can still block a feature by declaring that it lacks it, exactly as an honest old one must;
-the refusal names it, and `relay remove` ends it. An enroller can still claim the name of a host before its first daemon
-boots. Only a signature of the daemon in each session report would prevent that, and agents of 0.4 send none.
+Agents came with 0.2 and the relays of racks with 0.3, and 0.2 has all three features. A rack's relay, an enroller's agent,
+their sessions and their boot notices therefore count as having them. A rack's relay refuses a daemon that really lacks one.
+A future feature will need a signed declaration, because an honest relay can lack it.
+
+The first attempt ignored only sessions that the map does not list, and refused an enroller once a daemon of the host had
+booted. That missed a name that was claimed before the boot, and refused a procedure of 0.4's manual. It is removed.
+
+Cost: one signature check for each attachment of such a daemon. An enrolled agent of 0.4 is refused on a host with daemons,
+whose subscribers then connect directly. The map does not say who added an agent before the finalization of 0.5, so those
+agents keep their authority.
 
 ## Test
 
-`test_rack_relay_blocks_a_feature_only_for_its_own_subscribers` and `AnEnrollerCannotAddTheAgentOfABootedDaemon`. Two
-earlier limits now have tests too: `test_session_limit_of_a_rack_relay_covers_all_of_its_connections` and
+`tests/integration/test_restricted_authority.py`, and `AnAgentNeedsSessionProofsWhileItHasTheKeyThatAnEnrollerAdded`. Two
+earlier limits have tests too: `test_session_limit_of_a_rack_relay_covers_all_of_its_connections` and
 `ClaimsAtMostOneConnectionForEachDaemonOfTheRack`.

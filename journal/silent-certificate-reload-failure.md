@@ -7,9 +7,9 @@ so a retired CA stayed trusted.
 
 **Cause.** Health saw only the loaded context, and both files were loaded together or not at all.
 
-**Fix.** Health shows `certificate_reload_failed` for a member; a standalone relay only logs it. While the identity does not load, a changed `ca.pem`
+**Fix.** Health shows `certificate_reload_failed` for a member, and for a relay through a flag in its fleet status. While the identity does not load, a changed `ca.pem`
 is combined with the certificate in memory.
 
 **Cost.** None.
 
-**Tests.** `test_certificate_reload.py`.
+**Tests.** `test_certificate_reload.py` and `test_relay_certificate_reload.py`.

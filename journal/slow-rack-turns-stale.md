@@ -23,6 +23,14 @@ takes five times as long as the last, and the rate recovered between them.
 Cost: bulk writes run below the pace of the slowest rack. A rack that is slower than the floor, or one slow host, can
 still turn stale.
 
+## Why one slow link stays open
+
+A fresh daemon has every epoch that is 3 s old, and a grant's random key cannot be compressed. A link below the rate of
+admitted writes therefore forces either staleness or slower writers. In `test_slow_host.py` the link carries 10,000
+bytes/s, and the manual promises each flow 38,400 bytes/s (300 changes) without a wait, so no admission rule keeps both.
+For a faster link the leader could follow the slowest host, but that is the bug that
+[one host limits all writers](slow-host-limited-writers.md). No code was changed. Such a daemon correctly reports stale.
+
 ## Test
 
 `KeepsTheDaemonsOfASlowRackFresh` and `ARackThatNeverCatchesUpLeavesBulkWritersAFloor` in `publication_control_test.cc`.

@@ -8,6 +8,7 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 
+#include "feed/session_proof.h"
 #include "protocol/agent_handshake.h"
 #include "protocol/subscriber_handshake.h"
 
@@ -90,7 +91,9 @@ class LocalServer::Connection final : public net::LocalSocket::Owner {
     phase_ = Phase::kGreeted;
     start_handshake_timer();
     opening_time_ = server_.dispatcher_.handle_opening();
-    const std::string subscriber_challenge = std::exchange(challenge_, net::generate_challenge());
+    nonce_ = net::generate_challenge();
+    const std::string subscriber_challenge =
+        std::exchange(challenge_, feed::make_agent_challenge(server_.key_.get_public_key(), nonce_));
     pb::AttachmentEvent event;
     pb::AttachmentEvent::Greeting& greeting = *event.mutable_greeting();
     greeting.set_protocol_version(kAgentProtocolVersion);
@@ -186,6 +189,12 @@ class LocalServer::Connection final : public net::LocalSocket::Owner {
                             .opening_time = opening_time_,
                             .reads_split_buckets = message.reads_split_buckets()};
     feed::decode_identity(hello, application.reader.identity);
+    if (hello.has_daemon_id()) {
+      pb::SessionProof& proof = application.reader.proof;
+      proof.set_nonce(nonce_);
+      proof.set_socket_id(server_.listener_.socket_id);
+      *proof.mutable_signed_hello() = signed_hello;
+    }
     if (hello.sections() != 0) application.reader.requested_sections = hello.sections();
     if (message.source_address().empty()) return application;
     const Result<map::IpAddress> address = map::parse_ip_address(message.source_address());
@@ -203,6 +212,7 @@ class LocalServer::Connection final : public net::LocalSocket::Owner {
   bool has_suspension_event_ = false;
   feed::TimePoint opening_time_;
   std::string challenge_;  // The subscriber's until the greeting, and then the agent's.
+  std::string nonce_;
   std::string public_key_;
   TokenBucket request_limit_{kRequestsPerSecond, kRequestsPerSecond};
 };

@@ -16,6 +16,7 @@ struct Reader {
   SectionMask requested_sections = kPublishedSections;
   // Without an own address: every recent source address of the agent. A fence of any of them applies.
   std::vector<map::IpAddress> agent_addresses{};
+  pb::SessionProof proof{};  // Of a daemon.
 
   // `addresses` ends with the current one.
   void set_agent_addresses(const std::vector<map::IpAddress>& addresses) {

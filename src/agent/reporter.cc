@@ -14,6 +14,7 @@ void Reporter::report_attached(SubscriberId id, const Reader& reader, int64_t co
   if (identity.is_daemon()) {
     entry.set_daemon_id(identity.daemon_id);
     entry.set_public_key(identity.public_key);
+    *entry.mutable_proof() = reader.proof;
     entry.set_answers_beacon_requests(identity.answers_beacon_requests);
   } else {
     entry.set_client_name(identity.name);

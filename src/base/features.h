@@ -18,6 +18,8 @@ inline constexpr std::array<std::string_view, 3> kFeatureNames = {"acting_sets",
 
 using FeatureMask = uint64_t;
 inline constexpr FeatureMask kSupportedFeatures = (FeatureMask{1} << kFeatureNames.size()) - 1;
+// Those of release 0.2, which is the first with agents. Every agent, attached library and relay of a rack has them.
+inline constexpr FeatureMask kBaselineFeatures = 0b111;
 
 inline constexpr std::string_view kFeaturePrefix = "t/feature/";
 

@@ -32,6 +32,7 @@ pb::SubscriberHello make_hello(const SessionGroup::State& group, const SessionOp
     hello.set_daemon_id(*options.daemon_id);
   } else if (!options.agent_host.empty()) {
     hello.set_agent_host(options.agent_host);
+    hello.set_sends_session_proofs(true);
   } else if (!options.relay_name.empty()) {
     hello.set_relay_name(options.relay_name);
   } else {

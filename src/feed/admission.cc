@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "feed/session_proof.h"
 #include "map/access.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
@@ -60,6 +61,7 @@ void decode_identity(const pb::SubscriberHello& hello, Identity& identity) {
   identity.features = hello.features();
   identity.answers_beacon_requests = hello.answers_beacon_requests();
   identity.follows_permitted_sections = hello.follows_permitted_sections();
+  identity.sends_session_proofs = hello.sends_session_proofs();
 }
 
 SectionMask get_permitted_sections(const RecordReader& records, const Identity& identity) {
@@ -79,7 +81,7 @@ Status authorize_identity(const RecordReader& records, const Identity& identity,
     return check_features(records, identity.features, describe_identity(identity));
   }
   // An agent applies address fences to its subscribers, for which it must receive them.
-  if (identity.is_forwarder()) return {};
+  if (identity.is_forwarder()) return identity.kind == Kind::kAgent ? check_proof_support(records, identity) : Status();
   if (!identity.is_daemon() && map::is_instance_blocklisted(records, identity.name, identity.instance_id)) {
     return Error{ErrorCode::kBlocklisted,
                  fmt::format("instance {} of {} is blocklisted", identity.instance_id, describe_identity(identity))};

@@ -25,6 +25,7 @@ struct Identity {
   FeatureMask features = 0;
   bool answers_beacon_requests = false;
   bool follows_permitted_sections = false;
+  bool sends_session_proofs = false;
 
   bool is_daemon() const { return kind == Kind::kDaemon; }
   // An agent or a relay, which speaks for the subscribers below it.

@@ -35,6 +35,7 @@ void merge_unattached_subscribers(pb::FleetStatus& sum, const pb::FleetStatus& t
 void merge_relay_status(std::map<uint64_t, pb::FleetStatus::Relay>& relays, const pb::FleetStatus::Relay& process) {
   pb::FleetStatus::Relay& relay = relays.try_emplace(process.name_hash(), process).first->second;
   relay.set_stale(relay.stale() || process.stale());
+  relay.set_has_reload_error(relay.has_reload_error() || process.has_reload_error());
   if (is_earlier_release(process.release(), relay.release())) relay.set_release(process.release());
   relay.set_certificate_day_count(std::min(relay.certificate_day_count(), process.certificate_day_count()));
 }

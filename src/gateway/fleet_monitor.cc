@@ -109,6 +109,10 @@ void FleetMonitor::check_relays(const RecordReader& records, Answers answers) {
       check_expiry(entry->second.certificate_day_count(), fmt::format("the certificate of relay {}", name),
                    "run `clustermapd certificate issue` and replace its identity file; no restart is needed",
                    relay_warnings_);
+      if (entry->second.has_reload_error()) {
+        relay_warnings_.push_back(
+            make_reload_warning(fmt::format("relay {} cannot load a TLS file, which its log names", name)));
+      }
       if (!entry->second.stale()) return;
     }
     if (!record_failure(hash, previous_failures, relay_failures_)) return;

@@ -144,9 +144,14 @@ std::optional<Error> check_caller(Services& services, Exchange& exchange) {
     return Error{ErrorCode::kRecovering, "this member serves no records until it has caught up; use another member"};
   }
   if (authenticate_caller(services, exchange)) return std::nullopt;
-  return record_failed_authentication(services, exchange,
-                                      exchange.is_stale ? "the bearer token is not in this member's stale records"
-                                                        : "the bearer token is unknown, revoked or expired");
+  if (!exchange.is_stale) {
+    return record_failed_authentication(services, exchange, "the bearer token is unknown, revoked or expired");
+  }
+  // A later epoch may have the token, so the client must try another member.
+  Error error = record_failed_authentication(
+      services, exchange, "this member has no quorum, and the bearer token is not in its stale records");
+  error.code = ErrorCode::kNoQuorum;
+  return error;
 }
 
 void authorize_request(Services& services, const ExchangePtr& exchange, const Route& route) {

@@ -22,17 +22,22 @@ std::string_view find_daemon_rack(const RecordReader& records, DaemonId id) {
   return daemon == nullptr ? std::string_view() : to_view(daemon->rack());
 }
 
-std::string_view find_host_rack(const RecordReader& records, std::string_view host) {
-  const auto* agent = find_decoded<fb::Agent>(records, make_agent_key(host));
-  std::string_view rack = agent == nullptr ? std::string_view() : to_view(agent->rack());
+const fb::Daemon* scan_for_host_daemon(const RecordReader& records, std::string_view host) {
+  const fb::Daemon* host_daemon = nullptr;
   records.scan_records(kDaemonPrefix, {}, [&](std::string_view, std::string_view value) {
     // The search for the name costs a fraction of the record's verification.
     const auto* daemon = value.find(host) == std::string_view::npos ? nullptr : decode_record<fb::Daemon>(value);
     if (daemon == nullptr || to_view(daemon->host()) != host) return true;
-    rack = to_view(daemon->rack());
+    host_daemon = daemon;
     return false;
   });
-  return rack;
+  return host_daemon;
+}
+
+std::string_view find_host_rack(const RecordReader& records, std::string_view host) {
+  if (const fb::Daemon* daemon = scan_for_host_daemon(records, host)) return to_view(daemon->rack());
+  const auto* agent = find_decoded<fb::Agent>(records, make_agent_key(host));
+  return agent == nullptr ? std::string_view() : to_view(agent->rack());
 }
 
 }  // namespace clustermap::map

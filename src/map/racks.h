@@ -16,6 +16,8 @@ const fb::Relay* find_relay(const RecordReader& records, std::string_view name);
 // Also empty if the map does not list the relay.
 std::string_view find_relay_rack(const RecordReader& records, std::string_view name);
 std::string_view find_daemon_rack(const RecordReader& records, DaemonId id);
+// Returns any daemon of `host`, or nullptr.
+const fb::Daemon* scan_for_host_daemon(const RecordReader& records, std::string_view host);
 // The rack of the daemons of `host` or, if it has none, that of its agent. Scans the daemons.
 std::string_view find_host_rack(const RecordReader& records, std::string_view host);
 

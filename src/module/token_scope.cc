@@ -48,25 +48,12 @@ Status check_pools(const RecordReader& records, const fb::Token& token, const fb
   return {};
 }
 
-// An agent sends notices and confirms barriers for its host's daemons, without a proof that they have attached.
-Status check_host_is_new(const RecordReader& records, std::string_view host) {
-  bool has_booted = false;
-  records.scan_records(make_host_index_prefix(host), {}, [&](std::string_view, std::string_view key) {
-    const auto* daemon = map::find_decoded<fb::Daemon>(records, key);
-    has_booted = daemon != nullptr && daemon->up_from_epoch() != 0;
-    return !has_booted;
-  });
-  if (!has_booted) return {};
-  return make_error(kForbidden, "host", "a daemon of host ", host,
-                    " has booted, so adding its agent requires the role admin");
-}
-
 // Replacing a key would disconnect the host's agent, and let the caller speak for its daemons. The rack selects
 // the relays that may speak for the host.
 Status check_agent_is_new(const RecordReader& records, const JsonValue& fields) {
   const std::string_view host = fields.get_text("host");
   const auto* agent = map::find_decoded<fb::Agent>(records, map::make_agent_key(host));
-  if (agent == nullptr) return check_host_is_new(records, host);
+  if (agent == nullptr) return {};
   const std::string_view rack = to_view(agent->rack());
   if (to_view(agent->public_key()) == fields.get_text("public_key") && fields.get_text("rack", rack) == rack) return {};
   return make_error(kForbidden, "host", "host ", host,

@@ -22,6 +22,7 @@ struct Connection : feed::Downstream {
   Stage stage = Stage::kAccepted;
   FrameDecoder decoder{0};  // The limit is set before each frame.
   TokenBucket request_bucket{10'000, 20'000};
+  TokenBucket* shared_request_bucket = nullptr;  // Replaces `request_bucket` for the relay of a rack.
   feed::QueueHook timeout_hook;
   net::Clock::time_point timeout_start_time;
 };

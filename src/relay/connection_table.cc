@@ -10,6 +10,7 @@
 #include <cstring>
 #include <system_error>
 
+#include "map/racks.h"
 #include "net/connection.h"
 #include "net/local_peer.h"
 #include "net/retransmission_timeout.h"
@@ -107,7 +108,13 @@ void ConnectionTable::start_accepting() {
 void ConnectionTable::follow_phase(Connection& connection) {
   const bool is_admitted = connection.phase == Connection::Phase::kAdmitted;
   set_stage(connection, is_admitted ? Stage::kAdmitted : Stage::kClosing);
-  if (!is_admitted) start_timeout(closing_, connection);
+  if (!is_admitted) return start_timeout(closing_, connection);
+  const feed::Identity& identity = connection.identity;
+  if (identity.kind == feed::Identity::Kind::kRelay &&
+      !map::find_relay_rack(publisher_.get_records(), identity.name).empty()) {
+    connection.shared_request_bucket =
+        &rack_relay_buckets_.try_emplace(identity.name, connection.request_bucket).first->second;
+  }
 }
 
 void ConnectionTable::write_bytes(Connection& connection, std::string_view bytes) {
@@ -212,7 +219,9 @@ Status ConnectionTable::dispatch_requests(Connection& connection, std::string_vi
     if (!payload) return Error{ErrorCode::kMalformed, payload.error().message};
     if (!*payload) break;
     if (!parse_message(**payload, request)) return Error{ErrorCode::kMalformed, "a frame is not a SubscriberRequest"};
-    if (!connection.request_bucket.try_take_tokens(1, net::Clock::now())) {
+    TokenBucket& bucket =
+        connection.shared_request_bucket != nullptr ? *connection.shared_request_bucket : connection.request_bucket;
+    if (!bucket.try_take_tokens(1, net::Clock::now())) {
       return Error{ErrorCode::kOverloaded, "the connection exceeds the request rate limit"};
     }
     publisher_.handle_request(connection, request);

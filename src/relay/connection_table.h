@@ -73,6 +73,8 @@ class ConnectionTable {
   TimeoutQueue closing_;
   std::unordered_map<const Connection*, std::unique_ptr<Connection>> connections_;
   std::vector<std::unique_ptr<Connection>> closed_connections_;
+  // By name. An entry outlives its connections, because reconnecting must not refill it.
+  std::unordered_map<std::string, TokenBucket> rack_relay_buckets_;
   std::string input_buffer_;
   net::Timer timeout_timer_;
   net::Timer deletion_timer_;

@@ -89,6 +89,8 @@ class Relay final : public feed::PublisherHost {
     return net::count_remaining_days(SSL_CTX_get0_certificate(tls_context_.get_current()));
   }
 
+  bool has_reload_error() override { return !tls_context_.get_reload_error().empty(); }
+
   std::string issue_agent_credential(const feed::Identity& agent) override {
     return net::issue_agent_credential(tls_context_.get_current(), settings_.publisher.cluster_id, agent.name,
                                        agent.public_key, get_unix_time_ms());

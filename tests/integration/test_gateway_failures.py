@@ -9,6 +9,9 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from harness import wait_until
+from harness.agents import Host
+from harness.subscribers import grant_client, send_hello
+from harness.tokens import create_token
 
 COMMAND = {"type": "blocklist.add", "address": "192.0.2.1"}
 
@@ -34,12 +37,44 @@ def test_without_quorum_writes_are_refused_and_reads_are_stale(cluster):
         assert (read["epoch"], read["stale"]) == (epoch, True)
         assert member.get(f"{target}?consistency=linearizable").status == 503
     assert member.get(f"/v1/barrier?epoch={epoch}").status == 503
-    assert member.get("/v1/blocklist", token="wrong").status == 401
+    assert member.get("/v1/blocklist", token="wrong").json["error"]["code"] == "no_quorum"
     assert member.get("/livez", token="").status == 200
     assert b"\nclustermap_quorum 0\n" in member.get("/metrics", token="").body
 
     cluster.start()
     assert member.get("/v1/commands/refused").status == 404
+
+
+def test_nodes_without_quorum_do_not_deny_a_credential_of_a_later_epoch(cluster):
+    lagging, *others = cluster.members
+    with Host(cluster, "host0") as host:
+        host.attach_client("witness")
+        assert lagging.get("/v1/flags?consistency=linearizable").status == 200
+        host.agent.stop()
+        lagging.terminate()
+        cluster.wait_for_leader()
+        token, credentials = create_token(cluster, "later", "reader"), grant_client(cluster, "direct")
+        host.grant_client("attached")
+        cluster.kill_nodes(others)
+        lagging.start()
+        wait_until(lambda: lagging.get("/v1/flags").status == 200, "a stale read")
+
+        error = lagging.get("/v1/flags", token=token).json["error"]
+        assert (error["code"], error["retryable"]) == ("no_quorum", True)
+        with contextlib.closing(send_hello(cluster, lagging.subscriber_port, credentials)) as connection:
+            assert connection.receive_event().disconnect.code == "unavailable"
+        host.agent.start()
+        client = host.start_reader(client_name="attached")
+
+        def count_refusals():
+            assert not client.call_method("get_status")["is_denied"]
+            return host.agent.log_file.read_text().count("the agent's map is stale")
+
+        wait_until(lambda: count_refusals() >= 2, "two refusals by the agent")
+
+        cluster.start()
+        client.wait_until_attached()
+        wait_until(lambda: lagging.get("/v1/flags", token=token).status == 200, "a read with the token")
 
 
 def test_a_restarted_minority_refuses_writes_and_serves_stale_reads(create_cluster):

@@ -3,10 +3,8 @@
 import ssl
 
 from harness import wait_until
-from harness.known_issues import check_promise, is_reached_within, mark_known_issue
 
 
-@mark_known_issue("the status that a standalone relay reports has no field for a reload error")
 def test_health_reports_a_failed_certificate_reload_of_a_standalone_relay(create_cluster):
     cluster = create_cluster(member_count=1)
     relay = cluster.add_relay("edge")
@@ -23,4 +21,4 @@ def test_health_reports_a_failed_certificate_reload_of_a_standalone_relay(create
         return any(item["code"] == "certificate_reload_failed" and "edge" in item["message"] for item in warnings)
 
     wait_until(has_logged_failure, "the failure in the relay's log")
-    check_promise(is_reached_within(has_warning, 8), "health has no certificate_reload_failed warning for relay edge")
+    wait_until(has_warning, "the warning certificate_reload_failed for relay edge")

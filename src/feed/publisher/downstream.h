@@ -30,6 +30,9 @@ struct SessionRecord {
   EpochNumber claimed_epoch = 0;  // The newest that a daemon has said it holds.
   EpochNumber held_epoch = 0;     // The part of that claim which is known to be of the publisher's history.
   Downstream* downstream = nullptr;
+  // Set if the session needs a proof, and the map did not place the daemon on `agent_host` when it was reported.
+  mutable std::shared_ptr<const pb::SessionProof> unverified_proof{};
+  mutable bool has_invalid_proof = false;
 };
 
 // One connection of a publisher. It has a cursor into shared frames instead of a queue of its own.

@@ -58,6 +58,7 @@ class Publisher {
   void poll_barrier(EpochNumber epoch, const std::function<void(const SessionRecord&)>& on_confirmed);
   void request_beacon(DaemonId daemon_id);
   // The host counts its timeouts here.
+  const RecordReader& get_records() const { return context_.get_records(); }
   Counters& get_counters() { return context_.counters; }
   const SessionTable& get_sessions() const { return sessions_; }
   // Of the whole subtree.

@@ -55,6 +55,7 @@ pb::FleetStatus Publisher::collect_fleet_status() const {
     relay.set_stale(is_stale());
     relay.set_release(std::string(get_release()));
     relay.set_certificate_day_count(context_.host.count_certificate_days());
+    relay.set_has_reload_error(context_.host.has_reload_error());
     merge_relay_status(relays, relay);
   }
   for (const Downstream* child : list_responsive_downstreams(map::kRelayPrefix)) {

@@ -34,6 +34,8 @@ class PublisherHost {
   virtual std::string get_certificate_key() { return {}; }
   // Until its own certificate expires; see net::count_remaining_days().
   virtual int count_certificate_days() { return std::numeric_limits<int>::max(); }
+  // Whether the host uses the previous contents of a TLS file that no longer loads.
+  virtual bool has_reload_error() { return false; }
   virtual std::string issue_agent_credential(const Identity& agent) = 0;
 };
 

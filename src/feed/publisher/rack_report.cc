@@ -39,6 +39,7 @@ void copy_fleet_status(const std::string& relay_name, const pb::FleetStatus& sta
   const auto own = std::ranges::find(status.relays(), hash_name(relay_name), &pb::FleetStatus::Relay::name_hash);
   if (own != status.relays().end()) {
     pb::FleetStatus::Relay& relay = *limited.add_relays();
+    relay.set_has_reload_error(own->has_reload_error());
     relay.set_name_hash(own->name_hash());
     relay.set_stale(own->stale());
     relay.set_certificate_day_count(own->certificate_day_count());

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "feed/rack_authority.h"
+#include "feed/session_proof.h"
 #include "map/access.h"
 #include "map/keys.h"
 #include "map/racks.h"
@@ -15,6 +16,7 @@ using Kind = Identity::Kind;
 
 constexpr int kMaxListedSessions = 1000;
 constexpr size_t kMaxSessions = 1 << 20;
+constexpr size_t kMaxProofBytes = 1024;
 constexpr size_t kMaxAgentMetrics = 32;
 constexpr size_t kMaxRelayMetrics = 256;
 
@@ -135,12 +137,31 @@ Status SessionTable::add_attached_session(Downstream& forwarder, const pb::Downs
   const std::string& relay_name = is_agent        ? context_.settings.relay_name
                                   : is_rack_relay ? forwarder.identity.name
                                                   : attached.relay_name();
-  add_session(forwarder, attached.id(),
-              {.identity = std::move(identity),
-               .agent_host = is_agent ? forwarder.identity.name : attached.agent_host(),
-               .relay_name = relay_name.substr(0, map::kMaxNameBytes),
-               .connected_at_ms = attached.connected_at_ms()});
+  SessionRecord session{.identity = std::move(identity),
+                        .agent_host = is_agent ? forwarder.identity.name : attached.agent_host(),
+                        .relay_name = relay_name.substr(0, map::kMaxNameBytes),
+                        .connected_at_ms = attached.connected_at_ms()};
+  if (is_agent) {
+    if (Status status = check_proof(forwarder.identity, attached.proof(), session); !status) return status;
+  }
+  add_session(forwarder, attached.id(), std::move(session));
   return {};
+}
+
+Status SessionTable::check_proof(const Identity& agent, const pb::SessionProof& proof, SessionRecord& session) const {
+  const RecordReader& records = context_.get_records();
+  if (!session.identity.is_daemon() || !needs_session_proofs(records, agent.name)) return {};
+  if (proof.has_signed_hello() && proof.ByteSizeLong() <= kMaxProofBytes) {
+    // The agent may hold another epoch. Verifying now would let it occupy this process with signatures of its own keys.
+    if (!is_daemon_of_host(records, session.identity, agent.name)) {
+      session.unverified_proof = std::make_shared<pb::SessionProof>(proof);
+      return {};
+    }
+    if (is_valid_session_proof(proof, session.identity, agent.public_key)) return {};
+  }
+  return Error{ErrorCode::kForbidden,
+               fmt::format("{} was added by an enroller, and has no valid proof that {} has attached",
+                           describe_identity(agent), describe_identity(session.identity))};
 }
 
 void SessionTable::add_session(Downstream& downstream, uint64_t sender_id, SessionRecord session) {
@@ -196,7 +217,11 @@ void SessionTable::forward_notice(const SessionRecord& daemon, const pb::DaemonN
     ++context_.counters.dropped_notice_count;
   } else {
     ++context_.counters.forwarded_notice_count;
-    context_.upstream.forward_notice(daemon, notice);
+    if (!notice.has_boot()) return context_.upstream.forward_notice(daemon, notice);
+    pb::DaemonNotice boot_notice = notice;
+    boot_notice.mutable_boot()->set_features(notice.boot().features() |
+                                             get_implied_features(daemon.relay_name, daemon.agent_host));
+    context_.upstream.forward_notice(daemon, boot_notice);
   }
 }
 
@@ -207,8 +232,13 @@ bool SessionTable::is_authorized(const SessionRecord& session) const {
   const bool is_from_relay = session.downstream->identity.kind == Kind::kRelay;
   const std::string_view rack = is_from_relay ? map::find_relay_rack(records, session.relay_name) : "";
   if (!session.identity.is_daemon()) return rack.empty() || racks_.has_agent(rack, session.agent_host);
-  return (rack.empty() || map::find_daemon_rack(records, session.identity.daemon_id) == rack) &&
-         (session.agent_host.empty() || is_daemon_of_host(records, session.identity, session.agent_host));
+  if (!rack.empty() && map::find_daemon_rack(records, session.identity.daemon_id) != rack) return false;
+  if (!session.agent_host.empty() && !is_daemon_of_host(records, session.identity, session.agent_host)) return false;
+  if (const auto proof = std::exchange(session.unverified_proof, nullptr)) {
+    session.has_invalid_proof =
+        !is_valid_session_proof(*proof, session.identity, session.downstream->identity.public_key);
+  }
+  return !session.has_invalid_proof;
 }
 
 std::vector<Downstream*> SessionTable::list_foreign_downstreams() const {
@@ -245,6 +275,14 @@ void SessionTable::visit_daemons(const std::function<void(const SessionRecord&)>
   for (auto entry = find_first({.kind = Kind::kDaemon}); entry != index_.end(); ++entry) visitor(**entry);
 }
 
+// Neither a rack's relay nor an enroller's agent may block a feature for the whole cluster.
+FeatureMask SessionTable::get_implied_features(std::string_view relay_name, std::string_view agent_host) const {
+  const RecordReader& records = context_.get_records();
+  const bool is_restricted =
+      !map::find_relay_rack(records, relay_name).empty() || needs_session_proofs(records, agent_host);
+  return is_restricted ? kBaselineFeatures : 0;
+}
+
 std::string SessionTable::describe_feature_gap(FeatureMask features) const {
   const auto describe_gap = [features](const Identity& identity) {
     const auto feature = static_cast<size_t>(std::countr_zero(features & ~identity.features));
@@ -253,14 +291,20 @@ std::string SessionTable::describe_feature_gap(FeatureMask features) const {
   };
   for (const SessionRecord* session : index_) {
     if ((features & ~session->identity.features) == 0 || !is_authorized(*session)) continue;
+    if ((features & ~session->identity.features & ~get_implied_features(session->relay_name, session->agent_host)) == 0)
+      continue;
     // An agent or a rack's relay may invent a session, or keep one whose credential has been withdrawn.
     if (!context_.get_records().find_record(make_identity_key(session->identity))) continue;
     const std::string& relay_name = session->relay_name;
     return (relay_name.empty() ? "" : fmt::format("behind relay {}, ", relay_name)) + describe_gap(session->identity);
   }
   for (const auto& [id, downstream] : context_.downstreams) {
-    const bool has_gap = (features & ~downstream->identity.features) != 0;
-    if (has_gap && downstream->phase == Downstream::Phase::kAdmitted) return describe_gap(downstream->identity);
+    const Identity& identity = downstream->identity;
+    const FeatureMask missing_features = features & ~identity.features;
+    if (missing_features == 0 || downstream->phase != Downstream::Phase::kAdmitted) continue;
+    const FeatureMask implied_features = get_implied_features(identity.kind == Kind::kRelay ? identity.name : "",
+                                                              identity.kind == Kind::kAgent ? identity.name : "");
+    if ((missing_features & ~implied_features) != 0) return describe_gap(identity);
   }
   return "";
 }

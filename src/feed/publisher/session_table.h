@@ -16,7 +16,7 @@ class SessionTable {
 
   // For a daemon or a client that is itself the downstream.
   void add_direct_session(Downstream& downstream);
-  // Returns `malformed`, or `overloaded` if the sender exceeds its limit of sessions.
+  // Returns `malformed`, `forbidden` for an invalid proof, or `overloaded` if the sender exceeds its limit of sessions.
   Status apply_report(Downstream& forwarder, const pb::DownstreamReport& report);
   void remove_sessions(Downstream& downstream);
   // Does not count an epoch that may be of another history, or that the daemon's agent may not report.
@@ -50,7 +50,10 @@ class SessionTable {
   Status add_attached_session(Downstream& forwarder, const pb::DownstreamReport::Subscriber& attached);
   void add_session(Downstream& downstream, uint64_t sender_id, SessionRecord session);
   void remove_session(Downstream& downstream, uint64_t sender_id);
+  Status check_proof(const Identity& agent, const pb::SessionProof& proof, SessionRecord& session) const;
   bool is_authorized(const SessionRecord& session) const;
+  // The features that count as declared by whoever is, or is reported by, that relay or agent. Either may be empty.
+  FeatureMask get_implied_features(std::string_view relay_name, std::string_view agent_host) const;
   Index::const_iterator find_first(Identity identity) const;
 
   PublisherContext& context_;

@@ -12,6 +12,8 @@ Status add_agent(Transaction& transaction, const Command& command) {
   const std::string key = map::make_agent_key(agent.host);
   const auto* previous = map::find_decoded<fb::Agent>(transaction, key);
   agent.rack = command.fields.get_text("rack", previous == nullptr ? "" : map::to_view(previous->rack()));
+  const bool keeps_key = previous != nullptr && map::to_view(previous->public_key()) == public_key;
+  agent.needs_session_proofs = keeps_key ? previous->needs_session_proofs() : command.caller.role == Role::kEnroller;
   RETURN_IF_ERROR(check_record_version<fb::Agent>(transaction, command, key));
   RETURN_IF_ERROR(check_removal_condition(transaction, command, key));
   RETURN_IF_ERROR(check_spelling(command, "host"));

@@ -1,5 +1,7 @@
 // Replacing the secret of a token or the keys of a client, and the role that only adds agents.
 #include "fixture.h"
+#include "map/keys.h"
+#include "map/record_codec.h"
 
 namespace clustermap::module_support {
 namespace {
@@ -129,17 +131,22 @@ TEST_F(CredentialTest, EnrollerOnlyAddsAgents) {
   EXPECT_FALSE(map.migrate_records({3, 2}));
 }
 
-TEST_F(CredentialTest, AnEnrollerCannotAddTheAgentOfABootedDaemon) {
+TEST_F(CredentialTest, AnAgentNeedsSessionProofsWhileItHasTheKeyThatAnEnrollerAdded) {
   map.apply_valid_command({{"type", "token.create"},
                            {"name", "enroller"},
                            {"role", "enroller"},
                            {"token_sha256", make_token_hash("enroller")}});
   json addition{{"type", "agent.add"}, {"host", "host-1"}, {"public_key", make_public_key(1)}};
-  EXPECT_EQ(apply_json(addition, "enroller"), "forbidden host");
-  EXPECT_EQ(apply_json(addition), "applied");
-  map.apply_valid_command(make_daemon_creation(100, 100, 0));
-  addition["host"] = "host-100";
-  EXPECT_EQ(apply_json(addition, "enroller"), "applied");
+  const auto needs_proofs_after = [&](const char* principal) {
+    EXPECT_EQ(apply_json(addition, principal), "applied");
+    return clustermap::map::find_decoded<fb::Agent>(map.records, clustermap::map::make_agent_key("host-1"))
+        ->needs_session_proofs();
+  };
+  EXPECT_TRUE(needs_proofs_after("enroller"));
+  EXPECT_TRUE(needs_proofs_after("admin"));
+  addition["public_key"] = make_public_key(2);
+  EXPECT_FALSE(needs_proofs_after("admin"));
+  EXPECT_FALSE(needs_proofs_after("enroller"));
 }
 
 }  // namespace
