@@ -127,7 +127,10 @@ Status Attachment::handle_frame(std::string_view payload) {
     report_disconnect(refusal);
     return {};
   }
-  if (event.has_disconnect()) return Error{parse_error_code(event.disconnect().code()), event.disconnect().message()};
+  if (event.has_disconnect()) {
+    disconnect_epoch_ = event.disconnect().epoch();
+    return Error{parse_error_code(event.disconnect().code()), event.disconnect().message()};
+  }
   if (event.has_generation()) return handle_generation(event.generation());
   if (!is_connected()) return {};
   if (event.has_epoch()) {

@@ -79,6 +79,8 @@ class Attachment final : net::LocalSocket::Owner {
   bool is_connected() const { return link_.is_admitted; }
   // Why the last attempt or connection ended. Empty while connected, and if the host has no agent's socket.
   const std::string& get_error() const { return error_; }
+  // The agent's epoch when it last ended a connection, or 0 if it named none.
+  EpochNumber get_disconnect_epoch() const { return disconnect_epoch_; }
   // Added to a time of the agent, it gives a time of this process that is not later. Valid while is_connected(); it can
   // grow before a call of handle_store_change().
   feed::Duration get_clock_offset() const;
@@ -141,6 +143,7 @@ class Attachment final : net::LocalSocket::Owner {
     EpochRange indexed_epochs{};
   };
   Link link_;
+  EpochNumber disconnect_epoch_ = 0;
   std::optional<net::LocalSocket> socket_;
   // A child would keep the session of a dead parent.
   std::optional<os::CloseOnFork> close_on_fork_;

@@ -1,5 +1,7 @@
 #include "client/direct_connection.h"
 
+#include "feed/admission.h"
+
 namespace clustermap::client {
 
 DirectConnection::DirectConnection(Owner& owner, net::Poller& poller, const ClientConfig& config,
@@ -84,7 +86,9 @@ void DirectConnection::handle_feed_start(const feed::FeedStart& start) {
 }
 
 void DirectConnection::handle_disconnect(const Error& error) {
-  if (!is_replaced_) owner_.handle_direct_failure(error, std::exchange(relay_epoch_, 0));
+  const Error cause =
+      std::exchange(is_refusal_outdated_, false) ? feed::make_access_loss_error(error, /*is_current=*/false) : error;
+  if (!is_replaced_) owner_.handle_direct_failure(cause, std::exchange(relay_epoch_, 0));
   owner_.handle_direct_change();
 }
 
@@ -94,8 +98,8 @@ void DirectConnection::handle_relay_event(const pb::RelayEvent& event) {
   relay_epoch_ = event.disconnect().epoch();
   const SectionMask permitted_sections = event.disconnect().permitted_sections() & kPublishedSections;
   if (permitted_sections == 0 || !requests_all_sections_) return;
-  is_replaced_ = true;
-  owner_.handle_permitted_sections(permitted_sections);
+  is_refusal_outdated_ = !owner_.handle_permitted_sections(permitted_sections, relay_epoch_);
+  is_replaced_ |= !is_refusal_outdated_;
 }
 
 }  // namespace clustermap::client

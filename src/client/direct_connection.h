@@ -24,8 +24,9 @@ class DirectConnection final : private SessionListener {
     virtual void handle_history_page(const pb::HistoryPage& page) = 0;
     virtual void handle_revocations(const pb::Revocations& revocations) = 0;
     virtual const RecordSet& get_revocations() const = 0;
-    // The grant permits only `sections`, so the owner must replace this connection.
-    virtual void handle_permitted_sections(SectionMask sections) = 0;
+    // The grant in `relay_epoch` permits `sections`. Returns true if the owner will replace this connection, and false
+    // if it knows a later grant.
+    virtual bool handle_permitted_sections(SectionMask sections, EpochNumber relay_epoch) = 0;
     // See ReadScheduler.
     virtual bool check_idleness() = 0;
   };
@@ -76,6 +77,7 @@ class DirectConnection final : private SessionListener {
   EpochNumber relay_epoch_ = 0;
   std::string reported_agent_error_;
   bool is_replaced_ = false;
+  bool is_refusal_outdated_ = false;
   SessionGroup group_;
   Session session_;
   ReadScheduler reads_;

@@ -23,6 +23,8 @@ constexpr std::chrono::milliseconds kAgentRestartTime = 1s;
 constexpr auto kIdleTimeout = 100ms;
 // A daemon decides on many PGs after one epoch. The requests of this period share a notice.
 constexpr std::chrono::milliseconds kPeeringGatherDelay = 3ms;
+// An agent sends no event for a confirmation.
+constexpr feed::Duration kDeferredBootPollInterval = 20ms;
 
 std::atomic<uint64_t> process_fork_count = 0;
 
@@ -249,6 +251,13 @@ void Subscription::handle_revocations(const pb::Revocations& revocations) {
   if (cache_) cache_->store_revocations(revocations_);
 }
 
+bool Subscription::handle_permitted_sections(SectionMask sections, EpochNumber relay_epoch) {
+  if (relay_epoch < std::max<EpochNumber>(grant_epoch_, get_map().get_epoch())) return false;
+  grant_epoch_ = relay_epoch;
+  schedule_direct_connection({}, sections);
+  return true;
+}
+
 void Subscription::handle_direct_failure(const Error& error, EpochNumber epoch) {
   has_failed_directly_ = !is_denial(error.code);
   record_failure(error, epoch);
@@ -297,6 +306,11 @@ void Subscription::handle_disconnect(const Error& error) {
     // The attachment fails again every second, so a relay that starts to feed learns the cause too.
     direct_->report_agent_error(attachment_->get_error());
     return on_change_();
+  }
+  if (is_denial(cause.code)) {
+    // An agent of release 0.4 names no epoch, but has delivered those before its denial of an attached subscriber.
+    const EpochNumber next_epoch = previous_state == SourceState::kAttached ? get_map().get_epoch() + 1 : 0;
+    denial_epoch_ = std::max({denial_epoch_, attachment_->get_disconnect_epoch(), next_epoch});
   }
   if (state_ != SourceState::kAgentFailing || cause.code == ErrorCode::kIndexFailed) record_failure(cause, 0);
   if (state_ == SourceState::kAwaitingFallback && previous_state != state_) {
@@ -348,7 +362,10 @@ void Subscription::update_failure() {
   std::optional<Error> error;
   if (reader_ && reader_->is_writer_failing()) error = make_agent_failure();
   if (direct_ && direct_->find_index_error() != nullptr) error = *direct_->find_index_error();
-  if (!error && is_connected() && !is_denial_current()) failure_.error.reset();
+  if (!error && is_connected() && !is_denial_current()) {
+    failure_.error.reset();
+    denial_epoch_ = 0;
+  }
   if (error && (!failure_.error || failure_.error->code != error->code)) record_failure(*error, 0);
 }
 
@@ -357,15 +374,14 @@ bool Subscription::is_denial_current() const {
   if (!failure_.error || !is_denial(failure_.error->code)) return false;
   if (!direct_) return is_stale() && get_map().get_epoch() < denial_epoch_;
   return feed::is_stale(direct_->get_confirmation_time(), os::BootClock::now()) &&
-         direct_->get_session().get_relay_epoch() < denial_epoch_;
+         (denial_epoch_ == 0 || direct_->get_session().get_relay_epoch() < denial_epoch_);
 }
 
 void Subscription::record_failure(const Error& error, EpochNumber relay_epoch) {
   ++failure_.count;
   if (is_denial(error.code)) {
     ++failure_.denial_count;
-    // An agent names no epoch, but has delivered those before its denial.
-    denial_epoch_ = relay_epoch != 0 ? relay_epoch : EpochNumber{get_map().get_epoch() + 1};
+    denial_epoch_ = std::max(denial_epoch_, relay_epoch);
   } else if (failure_.error && is_denial(failure_.error->code)) {
     return;
   }
@@ -446,9 +462,12 @@ bool Subscription::has_caught_up() const {
 
 void Subscription::repeat_notices() {
   notice_state_ = get_notice_state();
-  if (notice_state_ == NoticeState::kRepeating)
-    notices_->repeat_notices(get_map().get_state().contents.records, os::BootClock::now());
-  notice_timer_.start_at(net::Clock::now() + feed::DaemonNotices::kRepeatInterval, [this] { repeat_notices(); });
+  const bool is_fresh = !is_stale() && get_confirmation_time() >= start_time_;
+  if (notice_state_ == NoticeState::kRepeating && (is_fresh || !notices_->is_boot_deferred()))
+    notices_->repeat_notices(get_map().get_state().contents.records, os::BootClock::now(), is_fresh);
+  const feed::Duration delay =
+      notices_->is_boot_deferred() ? kDeferredBootPollInterval : feed::DaemonNotices::kRepeatInterval;
+  notice_timer_.start_at(net::Clock::now() + delay, [this] { repeat_notices(); });
   publish_state();
 }
 

@@ -105,7 +105,7 @@ class Subscription final : private AttachmentListener, private DirectConnection:
   void handle_direct_map(const ClusterMap& map) override { past_maps_.record_map(map); }
   void handle_direct_change() override { publish_state(); }
   void handle_direct_failure(const Error& error, EpochNumber epoch) override;
-  void handle_permitted_sections(SectionMask sections) override { schedule_direct_connection({}, sections); }
+  bool handle_permitted_sections(SectionMask sections, EpochNumber relay_epoch) override;
   // Returns true if nothing would notice that an epoch is read late.
   bool check_idleness() override;
 
@@ -157,7 +157,8 @@ class Subscription final : private AttachmentListener, private DirectConnection:
   RecordSet revoked_records_;
   bool has_failed_directly_ = false;  // The last failure of `direct_` was no denial.
   Failure failure_;
-  EpochNumber denial_epoch_ = 0;
+  EpochNumber denial_epoch_ = 0;  // The latest in which the current denial is known to hold, or 0.
+  EpochNumber grant_epoch_ = 0;   // That of the last refusal which has changed the sections.
   bool is_waiting_ = false;
   net::Clock::time_point map_request_time_;
   NoticeState notice_state_ = NoticeState::kUnused;

@@ -69,7 +69,11 @@ class DaemonNotices {
 
   // Sends each notice whose effect `records` does not show. While the map has caught up, call it every kRepeatInterval
   // and after each of the first three functions above. `now` is on the clock of the confirmation time.
-  void repeat_notices(const RecordReader& records, TimePoint now);
+  // The first notice of a requested boot waits until `are_records_fresh`, because two earlier boots that `records` lack
+  // would later look like this process's own boot and its replacement.
+  void repeat_notices(const RecordReader& records, TimePoint now, bool are_records_fresh = true);
+  // Whether the last repeat_notices() has withheld that notice.
+  bool is_boot_deferred() const { return is_boot_deferred_; }
 
  private:
   enum class Goal { kNone, kUp, kDown };
@@ -83,7 +87,7 @@ class DaemonNotices {
   };
 
   DaemonState::BootBlocker find_boot_blocker(const RecordReader& records) const;
-  void repeat_own_state(const RecordReader& records, TimePoint now);
+  void repeat_own_state(const RecordReader& records, TimePoint now, bool are_records_fresh);
   void add_boot(pb::DaemonNotice& notice, EpochNumber previous_up_from_epoch, TimePoint now);
   void send_report(DaemonId target_id, const Report& report) const;
 
@@ -95,6 +99,7 @@ class DaemonNotices {
   bool serves_by_peering_ = false;
   bool is_boot_requested_ = false;  // By the application, and not yet seen in the map.
   bool has_sent_requested_boot_ = false;
+  bool is_boot_deferred_ = false;
   EpochNumber request_up_from_epoch_ = 0;  // The record's, at the first notice of the requested boot.
   // It applies for as long as the record keeps its `up_from_epoch`.
   std::optional<BootNotice> last_boot_notice_;

@@ -51,7 +51,7 @@ void Subscriber::handle_timer(TimePoint now) {
   send_confirmation_requests(now, now + kRequestSlack);
   if (notices_ && status_.has_caught_up && now >= notice_time_) {
     notice_time_ = now + DaemonNotices::kRepeatInterval;
-    notices_->repeat_notices(epoch_->state.records, now);
+    notices_->repeat_notices(epoch_->state.records, now, !is_stale(confirmation_time_, now));
   }
   update_state(now);
 }
@@ -132,7 +132,7 @@ void Subscriber::expedite_notices(TimePoint now) {
 Error Subscriber::handle_disconnect(const SubscriberLink& link, pb::RelayEvent event, TimePoint now) {
   Error error{parse_error_code(event.disconnect().code()), event.disconnect().message()};
   // As that of the feeding link, the denial closes both links and is reported.
-  if (is_overdue_denial(link, error, event.disconnect().epoch(), now)) std::swap(feeding_, standby_);
+  if (is_overdue_denial(link, error, event.disconnect(), now)) std::swap(feeding_, standby_);
   if (&link == feeding_.get()) effects_.emplace_back(effect::DeliverEvent{std::move(event)});
   return error;
 }

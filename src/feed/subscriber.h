@@ -103,7 +103,8 @@ class Subscriber {
   void start_attempt(TimePoint now);
   void switch_to_standby(std::string_view cause, TimePoint now);
   // Whether the standby has denied access in an epoch that the feeding relay fails to deliver.
-  bool is_overdue_denial(const SubscriberLink& link, const Error& error, EpochNumber relay_epoch, TimePoint now) const;
+  bool is_overdue_denial(const SubscriberLink& link, const Error& error, const pb::RelayEvent::Disconnect& disconnect,
+                         TimePoint now) const;
   void fail_link(SubscriberLink& link, const Error& cause, TimePoint now);
   void close_link(LinkPtr& link);
   void close_attempts();

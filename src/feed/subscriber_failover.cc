@@ -170,11 +170,12 @@ void Subscriber::switch_to_standby(std::string_view cause, TimePoint now) {
   start_feed(cause, now);
 }
 
-// `forbidden` may concern only that relay's rack.
-bool Subscriber::is_overdue_denial(const SubscriberLink& link, const Error& error, EpochNumber relay_epoch,
-                                   TimePoint now) const {
-  return &link == standby_.get() && is_denial(error) && error.code != ErrorCode::kForbidden &&
-         relay_epoch > get_held().epoch && is_feed_suspect(now);
+// `forbidden` may concern only that relay's rack, unless it names the grant's sections.
+bool Subscriber::is_overdue_denial(const SubscriberLink& link, const Error& error,
+                                   const pb::RelayEvent::Disconnect& disconnect, TimePoint now) const {
+  return &link == standby_.get() && is_denial(error) &&
+         (error.code != ErrorCode::kForbidden || disconnect.permitted_sections() != 0) &&
+         disconnect.epoch() > get_held().epoch && is_feed_suspect(now);
 }
 
 void Subscriber::fail_link(SubscriberLink& link, const Error& cause, TimePoint now) {

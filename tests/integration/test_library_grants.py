@@ -114,3 +114,33 @@ def test_denial_of_the_agent_ends_when_a_stale_relay_with_a_later_epoch_admits_t
         client.process.send_signal(signal.SIGCONT)
         client.wait_for_epoch(epoch)
         assert not client.call_method("get_status")["is_denied"]
+
+
+def test_denial_at_the_hello_to_the_agent_outlasts_the_admission_by_a_relay_without_the_fence(create_cluster):
+    cluster = create_cluster(member_count=3)
+    with Host(cluster, "host0") as host:
+        witness = host.attach_client("vm")
+        cluster.wait_for_convergence()
+        with pause_replica(cluster.members[2]):
+            witness.wait_for_epoch(add_fence(cluster, "vm", "old"))
+            client = host.start_reader(client_name="vm", instance_id="old")
+            client.wait_for_status(is_denied=True)
+            cluster.kill_nodes()
+            host.agent.stop()
+            client.wait_for_epoch(1)
+            assert client.call_method("get_status")["is_denied"]
+
+
+@pytest.mark.parametrize("section_counts", [(2, 3), (3, 2)], ids=["widened", "narrowed"])
+def test_client_leaves_a_stale_relay_after_its_sections_change(create_cluster, section_counts):
+    cluster = create_cluster(member_count=3)
+    with Host(cluster, "host0") as host:
+        host.agent.stop()
+        wait_until(lambda: not any(map(count_subscribers, cluster.members)), "the end of the agent's sessions")
+        host.grant_client("vm", sections=ALL_SECTIONS[: section_counts[0]])
+        client = host.start_reader(client_name="vm", socket_path=host.agent.directory / "absent")
+        client.wait_for_status(is_stale=False)
+        [member] = wait_until(lambda: list(filter(count_subscribers, cluster.members)), "the session")
+        with pause_replica(member):
+            client.wait_for_epoch(host.grant_client("vm", sections=ALL_SECTIONS[: section_counts[1]]))
+            client.wait_for_status(is_stale=False, is_denied=False)

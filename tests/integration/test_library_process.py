@@ -114,3 +114,21 @@ def test_process_that_missed_its_own_boot_does_not_take_the_id_back(cluster):
         first.process.send_signal(signal.SIGCONT)
         wait_until(lambda: get_instance_id() == "first" or first.call_method("get_status")["is_replaced"], "a result")
         assert get_instance_id() == "second"
+
+
+def test_boot_on_a_stale_map_that_lacks_two_earlier_boots_completes(cluster):
+    with Host(cluster, "host0") as host:
+        host.boot_daemon(1).process.kill()
+        host.agent.stop()
+        for _ in range(2):
+            with host.start_reader(daemon_id=1, socket_path=host.agent.directory / "absent") as reader:
+                reader.call_method("boot_daemon")
+                reader.wait_for_status(is_up=True)
+        cluster.kill_nodes()
+        host.agent.start()
+        reader = host.start_reader(daemon_id=1)
+        reader.wait_for_status(uses_agent=True)
+        reader.call_method("boot_daemon")
+        cluster.start()
+        wait_until(lambda: any(reader.call_method("get_status")[key] for key in ("is_up", "is_replaced")), "a result")
+        assert reader.call_method("get_status")["is_up"]
