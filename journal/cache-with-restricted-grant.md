@@ -14,7 +14,8 @@ The cache was written with the permitted sections and loaded with the requested 
 
 The cache directory records the permitted sections, and a client that requests all starts with those. Trying each subset
 of sections would need no file, but would hand a narrow map to a program that has just changed its own options to all
-sections. A cache of an earlier release gets the file at its next connection. No cost on the delivery path.
+sections. A cache of an earlier release has no such file, and was unusable at the first start after the upgrade,
+as another model found. Only there, the subsets are tried. No cost on the delivery path.
 
 ## Test
 

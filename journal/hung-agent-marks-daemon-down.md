@@ -22,6 +22,10 @@ until its direct connection was confirmed (milliseconds on loopback). The previo
 agent's confirmation would be unsafe, because the agent confirms barriers for a daemon that has left. Connecting directly
 before closing the attachment would be safe, and is not implemented.
 
+A model testing the library found another route: an agent that hangs for 1.6 s and then exits, as in a core dump. The
+daemon then waited a further 1 to 2 s for its restart. That wait now also ends 2.2 s after the last confirmation.
+
 ## Test
 
+`tests/unit/client/source_state_test.cc`, and
 `test_daemon_leaves_a_hung_agent_before_a_client_does` in `tests/integration/test_delivery_faults.py`.

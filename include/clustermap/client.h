@@ -154,7 +154,7 @@ class Client {
   // finalized records kFreshness.
   void set_serving_rule(ServingRule rule);
   // Call it for each request, and authorize the request by the result. Returns the newest map if that shows this
-  // process as up, and is fresh or the cluster has recorded kPeering. Takes no lock.
+  // process as up, and is fresh or the cluster has recorded kPeering and has not denied this daemon. Takes no lock.
   std::optional<ClusterMap> get_serving_map() const;
   // Reports the current boot of `target_id` until it is marked down or the report is withdrawn.
   void report_failure(DaemonId target_id);

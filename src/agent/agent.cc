@@ -152,7 +152,8 @@ class Agent final : Environment, client::SessionListener {
   // A subscriber that is refused for the agent's staleness would connect directly, and index the same epoch.
   void close_connection(SubscriberId id, const Error& reason) override {
     server_->close_connection(id,
-                              reason.code == ErrorCode::kUnavailable && is_failing() ? indexer_.get_error() : reason);
+                              reason.code == ErrorCode::kUnavailable && is_failing() ? indexer_.get_error() : reason,
+                              indexer_.get_map().get_epoch());
   }
 
   bool is_failing() const { return indexer_.get_state() == client::EpochIndexer::State::kFailed; }

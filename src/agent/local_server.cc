@@ -258,13 +258,14 @@ bool LocalServer::try_send_event(SubscriberId id, const pb::AttachmentEvent& eve
 bool LocalServer::is_peer_closed(SubscriberId id) const { return connections_.at(id)->get_socket().is_peer_closed(); }
 
 // If the socket is full, the subscriber learns the reason from its next attempt.
-void LocalServer::close_connection(SubscriberId id, const Error& reason) {
+void LocalServer::close_connection(SubscriberId id, const Error& reason, EpochNumber epoch) {
   if (reason.code != ErrorCode::kConnectionClosed) {
     if (log_limit_.try_take_tokens(1, net::Clock::now())) {
       spdlog::info("subscriber_disconnected code={} reason={}", get_name(reason.code), reason.message);
     }
     pb::AttachmentEvent event;
     encode_reason(reason, *event.mutable_disconnect());
+    event.mutable_disconnect()->set_epoch(epoch);
     try_send_event(id, event);
   }
   connections_.erase(id);

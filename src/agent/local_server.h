@@ -29,7 +29,8 @@ class LocalServer {
   bool try_send_event(SubscriberId id, const pb::AttachmentEvent& event, std::span<const int> descriptors = {});
   bool is_peer_closed(SubscriberId id) const;
   // Does not call the dispatcher.
-  void close_connection(SubscriberId id, const Error& reason);
+  // `epoch` is the one in which a denial holds.
+  void close_connection(SubscriberId id, const Error& reason, EpochNumber epoch = 0);
 
  private:
   class Connection;

@@ -1,5 +1,7 @@
 #include "client/cache_files.h"
 
+#include <bit>
+
 #include "os/files.h"
 #include "protocol/epoch_codec.h"
 #include "protocol/framing.h"
@@ -35,6 +37,18 @@ std::set<Path> list_files(const Path& directory, std::string_view prefix) {
     if (entry.path().filename().native().starts_with(prefix)) paths.insert(entry.path());
   }
   return paths;
+}
+
+SectionMask detect_snapshot_sections(const Path& directory) {
+  pb::SnapshotChunk last_chunk;
+  read_frames(directory / kSnapshotName, [&](std::string_view payload) { return parse_message(payload, last_chunk); });
+  for (SectionMask sections = 1; sections < kPublishedSections; ++sections) {
+    const int omitted_count = std::popcount<unsigned>(kPublishedSections & ~sections);
+    if (omitted_count == last_chunk.omitted_digests_size() && read_cached_epoch(directory, sections).state.epoch > 0) {
+      return sections;
+    }
+  }
+  return kPublishedSections;
 }
 
 CachedEpoch read_cached_epoch(const Path& directory, SectionMask sections) {

@@ -9,6 +9,7 @@ DirectConnection::DirectConnection(Owner& owner, net::Poller& poller, const Clie
                                    CacheWriter* cache)
     : owner_(owner),
       cache_(cache),
+      sections_(sections),
       requests_all_sections_(options.sections == kPublishedSections),
       indexer_(held_map),
       group_(config, sections, {.fixed_relays = options.fixed_relays}),

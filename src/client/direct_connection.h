@@ -36,6 +36,7 @@ class DirectConnection final : private SessionListener {
                    SectionMask sections, const ClusterMap& held_map, CacheWriter* cache);
 
   Session& get_session() { return session_; }
+  SectionMask get_sections() const { return sections_; }
   // The last one that has fed the session.
   const net::Endpoint& get_relay() const { return relay_; }
   // The newest that is indexed.
@@ -70,6 +71,7 @@ class DirectConnection final : private SessionListener {
 
   Owner& owner_;
   CacheWriter* cache_;
+  const SectionMask sections_;
   const bool requests_all_sections_;
   EpochIndexer indexer_;
   EpochNumber first_epoch_ = 0;  // The held or the cached one.

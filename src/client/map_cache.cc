@@ -107,12 +107,14 @@ VerifiedEpochPtr MapCache::load_epoch(SectionMask sections) {
 SectionMask MapCache::read_permitted_sections() const {
   unsigned sections = 0;
   std::ifstream(directory_ / kPermittedSectionsName) >> sections;
-  return sections > 0 && sections < kPublishedSections ? sections : kPublishedSections;
+  // Releases up to 0.4 did not write the file.
+  return sections > 0 && sections <= kPublishedSections ? sections : detect_snapshot_sections(directory_);
 }
 
 void MapCache::store_permitted_sections(SectionMask sections) try {
-  if (sections == read_permitted_sections()) return;
-  os::write_file(directory_ / kPermittedSectionsName, fmt::format("{}\n", sections));
+  const std::string contents = fmt::format("{}\n", sections);
+  const Path path = directory_ / kPermittedSectionsName;
+  if (read_optional_file(path) != contents) os::write_file(path, contents);
 } catch (const std::system_error& error) {
   record_error(error);
 }

@@ -57,7 +57,8 @@ void PastMaps::add_request(Request request) {
   continue_request(reconstructions_.emplace(reconstructions_.end(), std::move(request), checkpoints_), {});
 }
 
-void PastMaps::handle_page(const pb::HistoryPage& page, EpochRange safe_epochs) {
+void PastMaps::handle_page(const pb::HistoryPage& page, EpochRange safe_epochs, SectionMask permitted_sections,
+                           const ClusterMap& newest_map) {
   const auto now = std::chrono::steady_clock::now();
   for (auto next = reconstructions_.begin(); next != reconstructions_.end();) {
     const auto reconstruction = next++;
@@ -66,7 +67,9 @@ void PastMaps::handle_page(const pb::HistoryPage& page, EpochRange safe_epochs) 
       reconstructions_.erase(reconstruction);
     } else if (const pb::HistoryQuery query = reconstruction->make_query();
                HistoryQueryOrder::get_key(query) == HistoryQueryOrder::get_key(page.query())) {
-      const Status status = reconstruction->handle_page(page);
+      const Status status = (reconstruction->get_request().sections & ~permitted_sections) == 0
+                                ? reconstruction->handle_page(page)
+                                : restart_request(*reconstruction, permitted_sections, newest_map);
       if (!status && status.error().code == ErrorCode::kUnavailable &&
           now + 2 * kRetryDelay < reconstruction->get_request().deadline) {
         postponed_queries_.insert(reconstruction->make_query());
@@ -76,6 +79,18 @@ void PastMaps::handle_page(const pb::HistoryPage& page, EpochRange safe_epochs) 
                                                        : continue_request(reconstruction, status);
     }
   }
+}
+
+Status PastMaps::restart_request(Reconstruction& reconstruction, SectionMask permitted_sections,
+                                 const ClusterMap& newest_map) {
+  Request request = reconstruction.get_request();
+  if ((newest_map.get_state().contents.sections & ~permitted_sections) != 0 ||
+      (request.sections & permitted_sections) == 0) {
+    return Error{ErrorCode::kUnavailable, "the grant has lost a section that the request needs"};
+  }
+  request.first_visited_epoch = reconstruction.get_next_epoch();
+  reconstruction = Reconstruction(std::move(request), {checkpoints_.front(), newest_map});
+  return {};
 }
 
 void PastMaps::retry_requests() {

@@ -43,7 +43,10 @@ class PastMaps {
   void record_map(const ClusterMap& map);
   void add_request(Request request);
   // This code has already indexed `safe_epochs`, so they need no trial, whose cost grows with the application's memory.
-  void handle_page(const pb::HistoryPage& page, EpochRange safe_epochs = {});
+  // `page` has at most `permitted_sections`. A request that needs more restarts from `newest_map`, once that has no
+  // more either.
+  void handle_page(const pb::HistoryPage& page, EpochRange safe_epochs = {},
+                   SectionMask permitted_sections = kPublishedSections, const ClusterMap& newest_map = {});
   // A request is postponed, until shortly before its deadline, while its relay lags or has no upstream.
   bool has_postponed_requests() const { return !postponed_queries_.empty(); }
   void retry_requests();
@@ -89,6 +92,7 @@ class PastMaps {
 
   using Position = std::list<Reconstruction>::iterator;
 
+  Status restart_request(Reconstruction& reconstruction, SectionMask permitted_sections, const ClusterMap& newest_map);
   void index_epochs(Position reconstruction, EpochRange safe_epochs);
   // Sends the next query, or ends and erases the request.
   void continue_request(Position reconstruction, const Status& status);

@@ -19,8 +19,9 @@ std::optional<ClusterMap> ServingGate::get_serving_map(const Subscription& subsc
   if (daemon == nullptr || !daemon->up() || map::to_view(daemon->instance_id()) != subscription.get_instance_id()) {
     return std::nullopt;
   }
-  const bool serves_by_peering =
-      daemon->serves_by_peering() && daemon->up_from_epoch() >= min_peering_boot_epoch_ && !subscription.is_forked();
+  // The epoch that removes or replaces this daemon is withheld from it.
+  const bool serves_by_peering = daemon->serves_by_peering() && daemon->up_from_epoch() >= min_peering_boot_epoch_ &&
+                                 !subscription.is_forked() && !subscription.is_denied();
   return is_stale && !serves_by_peering ? std::nullopt : std::optional(std::move(map));
 }
 

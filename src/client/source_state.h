@@ -1,6 +1,9 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/error_code.h"
+#include "feed/freshness.h"
 
 namespace clustermap::client {
 
@@ -26,6 +29,14 @@ inline SourceState get_state_after_disconnect(SourceState state, ErrorCode code)
   // An agent that the epoch ends at each start cannot repeat its cause.
   if (code == ErrorCode::kIndexFailed || state == SourceState::kAgentFailing) return SourceState::kAgentFailing;
   return SourceState::kAwaitingFallback;
+}
+
+// Shortens a daemon's `delay` in kAwaitingFallback, because peers report one that lags for 3 s, and its agent may have
+// hung before it exited.
+inline feed::Duration limit_fallback_delay(feed::Duration delay, feed::TimePoint confirmation_time,
+                                           feed::TimePoint now) {
+  constexpr std::chrono::milliseconds kMaxConfirmationAge{2200};
+  return std::clamp(confirmation_time + kMaxConfirmationAge, now, now + delay) - now;
 }
 
 }  // namespace clustermap::client

@@ -301,24 +301,33 @@ void Subscription::handle_disconnect(const Error& error) {
   const bool is_agent_failing = reader_ && reader_->is_writer_failing() && !is_denial(error.code);
   const Error cause = is_agent_failing ? make_agent_failure() : error;
   const SourceState previous_state = state_;
+  const feed::TimePoint confirmation_time = get_confirmation_time();
   set_state(get_state_after_disconnect(state_, cause.code));
   if (direct_) {
     // The attachment fails again every second, so a relay that starts to feed learns the cause too.
     direct_->report_agent_error(attachment_->get_error());
+    if (is_denial(cause.code) && is_stale()) record_agent_denial(cause, /*was_attached=*/false);
     return on_change_();
   }
   if (is_denial(cause.code)) {
-    // An agent of release 0.4 names no epoch, but has delivered those before its denial of an attached subscriber.
-    const EpochNumber next_epoch = previous_state == SourceState::kAttached ? get_map().get_epoch() + 1 : 0;
-    denial_epoch_ = std::max({denial_epoch_, attachment_->get_disconnect_epoch(), next_epoch});
+    record_agent_denial(cause, previous_state == SourceState::kAttached);
+  } else if (state_ != SourceState::kAgentFailing || cause.code == ErrorCode::kIndexFailed) {
+    record_failure(cause, 0);
   }
-  if (state_ != SourceState::kAgentFailing || cause.code == ErrorCode::kIndexFailed) record_failure(cause, 0);
   if (state_ == SourceState::kAwaitingFallback && previous_state != state_) {
     const bool may_restart = previous_state == SourceState::kAttached && error.code != ErrorCode::kTimeout;
-    const auto delay = kAgentRestartTime + std::random_device()() % kAgentRestartTime.count() * 1ms;
+    feed::Duration delay = kAgentRestartTime + std::random_device()() % kAgentRestartTime.count() * 1ms;
+    if (options_.daemon_id) delay = limit_fallback_delay(delay, confirmation_time, os::BootClock::now());
     schedule_direct_connection(may_restart ? delay : 0ms, get_held_sections());
   }
   publish_state();
+}
+
+void Subscription::record_agent_denial(const Error& error, bool was_attached) {
+  // An agent of release 0.4 names no epoch, but has delivered those before its denial of an attached subscriber.
+  const EpochNumber next_epoch = was_attached ? get_map().get_epoch() + 1 : 0;
+  denial_epoch_ = std::max({denial_epoch_, attachment_->get_disconnect_epoch(), next_epoch});
+  record_failure(error, 0);
 }
 
 Error Subscription::make_agent_failure() const {
@@ -333,7 +342,8 @@ void Subscription::handle_history_page(const pb::HistoryPage& page) {
   // An agent computes no placement, so an epoch that precedes this process may still have ended its predecessor.
   safe_epochs.first = std::max(safe_epochs.first, first_attached_epoch_);
   const bool is_retry_scheduled = past_maps_.has_postponed_requests();
-  past_maps_.handle_page(page, safe_epochs);
+  const ClusterMap map = get_map();
+  past_maps_.handle_page(page, safe_epochs, direct_ ? direct_->get_sections() : map.get_state().contents.sections, map);
   if (is_retry_scheduled || !past_maps_.has_postponed_requests()) return;
   history_timer_.start_at(net::Clock::now() + PastMaps::kRetryDelay, [this] { past_maps_.retry_requests(); });
 }
@@ -365,6 +375,7 @@ void Subscription::update_failure() {
   if (!error && is_connected() && !is_denial_current()) {
     failure_.error.reset();
     denial_epoch_ = 0;
+    is_denied_ = false;
   }
   if (error && (!failure_.error || failure_.error->code != error->code)) record_failure(*error, 0);
 }
@@ -382,6 +393,7 @@ void Subscription::record_failure(const Error& error, EpochNumber relay_epoch) {
   if (is_denial(error.code)) {
     ++failure_.denial_count;
     denial_epoch_ = std::max(denial_epoch_, relay_epoch);
+    if (denial_epoch_ == 0 || denial_epoch_ >= get_map().get_epoch()) is_denied_ = true;
   } else if (failure_.error && is_denial(failure_.error->code)) {
     return;
   }

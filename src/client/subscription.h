@@ -56,6 +56,8 @@ class Subscription final : private AttachmentListener, private DirectConnection:
   const std::string& get_instance_id() const { return options_.instance_id; }
   // True in a child of fork(). It must call nothing else, and must not destroy this object.
   bool is_forked() const;
+  // Thread-safe. Whether the identity is denied, and not merely in an epoch before that of get_map().
+  bool is_denied() const { return is_denied_; }
   // Thread-safe. Throws ClientError `forked`.
   void require_own_process() const;
 
@@ -120,6 +122,7 @@ class Subscription final : private AttachmentListener, private DirectConnection:
   bool is_denial_current() const;
   Error make_agent_failure() const;
   void update_failure();
+  void record_agent_denial(const Error& error, bool was_attached);
   void record_failure(const Error& error, EpochNumber relay_epoch);
   bool is_connected() const;
   bool has_caught_up() const;
@@ -157,6 +160,7 @@ class Subscription final : private AttachmentListener, private DirectConnection:
   RecordSet revoked_records_;
   bool has_failed_directly_ = false;  // The last failure of `direct_` was no denial.
   Failure failure_;
+  std::atomic<bool> is_denied_ = false;
   EpochNumber denial_epoch_ = 0;  // The latest in which the current denial is known to hold, or 0.
   EpochNumber grant_epoch_ = 0;   // That of the last refusal which has changed the sections.
   bool is_waiting_ = false;

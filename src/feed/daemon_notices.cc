@@ -79,8 +79,8 @@ void DaemonNotices::withdraw_report(DaemonId target_id) {
 }
 
 void DaemonNotices::repeat_notices(const RecordReader& records, TimePoint now, bool are_records_fresh) {
-  is_boot_deferred_ = false;
-  repeat_own_state(records, now, are_records_fresh);
+  is_boot_deferred_ = goal_ == Goal::kUp && !has_sent_requested_boot_ && !are_records_fresh && !is_up(records);
+  repeat_own_state(records, now);
   std::erase_if(reports_, [&](const auto& entry) {
     return entry.second.withdrawal_count == kWithdrawalSendCount ||
            entry.second.target_up_from_epoch != get_current_boot(records, entry.first);
@@ -106,7 +106,7 @@ DaemonState::BootBlocker DaemonNotices::find_boot_blocker(const RecordReader& re
   return daemon->recent_down_count() >= map::kFlapCountThreshold ? kFlapDamping : kNone;
 }
 
-void DaemonNotices::repeat_own_state(const RecordReader& records, TimePoint now, bool are_records_fresh) {
+void DaemonNotices::repeat_own_state(const RecordReader& records, TimePoint now) {
   const fb::Daemon* daemon = find_daemon(records, daemon_id_);
   if (goal_ == Goal::kNone || daemon == nullptr) return;
   const bool is_own_boot = map::to_view(daemon->instance_id()) == instance_id_;
@@ -127,7 +127,6 @@ void DaemonNotices::repeat_own_state(const RecordReader& records, TimePoint now,
     repeats_since_beacon_ = (repeats_since_beacon_ + 1) % kRepeatsPerBeacon;
     if (repeats_since_beacon_ == 0) notice.set_beacon(true);
   } else if (phase == DaemonState::Phase::kBooting) {
-    is_boot_deferred_ = !has_sent_requested_boot_ && !are_records_fresh;
     // Without a notice under `noup`, a shutdown has nothing to wait for.
     if (!is_boot_deferred_ && blocker != DaemonState::BootBlocker::kNoupFlag)
       add_boot(notice, daemon->up_from_epoch(), now);

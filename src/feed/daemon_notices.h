@@ -87,7 +87,7 @@ class DaemonNotices {
   };
 
   DaemonState::BootBlocker find_boot_blocker(const RecordReader& records) const;
-  void repeat_own_state(const RecordReader& records, TimePoint now, bool are_records_fresh);
+  void repeat_own_state(const RecordReader& records, TimePoint now);
   void add_boot(pb::DaemonNotice& notice, EpochNumber previous_up_from_epoch, TimePoint now);
   void send_report(DaemonId target_id, const Report& report) const;
 

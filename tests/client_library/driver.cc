@@ -96,9 +96,10 @@ class Driver {
       const PgId pg{request.at("pool_id"), request.at("pg")};
       return describe_intervals(client_->fetch_past_intervals(pg, request.at("first_epoch"), epoch, timeout));
     }
-    if (method == "boot_daemon") return describe_map(client_->boot_daemon(request.at("addresses"), timeout));
+    if (method == "boot_daemon") return describe_map(boot_daemon(request, timeout));
     if (method == "shut_down_daemon") return describe_map(client_->shut_down_daemon(timeout));
     if (method == "set_automatic_boot") return client_->set_automatic_boot(request.at("is_enabled")), nullptr;
+    if (method == "has_serving_map") return client_->get_serving_map().has_value();
     if (method == "confirm_alive") return client_->confirm_alive(epoch), nullptr;
     if (method == "request_acting_set") {
       const std::vector<DaemonId> ids = request.at("daemons");
@@ -125,6 +126,11 @@ class Driver {
   }
 
  private:
+  ClusterMap boot_daemon(const nlohmann::json& request, Client::Timeout timeout) {
+    if (request.value("serves_by_peering", false)) client_->set_serving_rule(ServingRule::kPeering);
+    return client_->boot_daemon(request.at("addresses"), timeout);
+  }
+
   static Json generate_key(const std::string& key_file) {
     const PrivateKey key = PrivateKey::generate();
     key.save_file(key_file);

@@ -9,6 +9,7 @@ import pytest
 from clustermap.subscriber import Credentials, Subscriber, load_private_key
 from harness import wait_until
 from harness.agents import Host
+from harness.subscribers import create_daemon
 
 ALL_SECTIONS = ["topology", "pools", "access"]
 
@@ -34,7 +35,10 @@ def test_state_has_exactly_the_sections_of_the_current_grant(create_cluster, mon
             assert any(b"early" in key for key in subscriber.state.records) == ("access" in sections)
 
 
-def test_client_with_a_restricted_grant_loads_its_cache(create_cluster, start_program, key_file, public_key, tmp_path):
+@pytest.mark.parametrize("has_sections_file", [True, False], ids=["current", "release_0_4"])
+def test_client_with_a_restricted_grant_loads_its_cache(
+    create_cluster, start_program, key_file, public_key, tmp_path, has_sections_file
+):
     cluster = create_cluster(member_count=1)
     grant = {"type": "client.grant", "name": "vm", "public_keys": [public_key], "pools": {}}
     epoch = cluster.apply_command(grant | {"sections": ALL_SECTIONS[:2]})["epoch"]
@@ -43,6 +47,8 @@ def test_client_with_a_restricted_grant_loads_its_cache(create_cluster, start_pr
     first.call_method("open_client", client_name="vm", **options)
     expected = first.call_method("wait_for_epoch", epoch=epoch)
     first.expect_clean_exit()
+    if not has_sections_file:
+        (tmp_path / "cache" / cluster.cluster_id / "permitted-sections").unlink()
     cluster.members[0].kill()
     second.call_method("open_client", client_name="vm", **options)
     assert second.call_method("get_map") == expected
@@ -95,12 +101,16 @@ def test_denial_ends_when_the_agent_admits_the_client_without_quorum(create_clus
         assert not client.wait_for_status(uses_agent=True)["is_denied"]
 
 
-def test_denial_of_the_agent_ends_when_a_stale_relay_with_a_later_epoch_admits_the_client(create_cluster):
+@pytest.mark.parametrize("was_attached", [True, False])
+def test_denial_of_the_agent_ends_when_a_stale_relay_with_a_later_epoch_admits_the_client(create_cluster, was_attached):
     cluster = create_cluster(member_count=1)
     with Host(cluster, "host0") as host:
-        witness = host.attach_client("witness")
-        client = host.attach_client("vm", instance_id="old")
-        add_fence(cluster, "vm", "old")
+        witness = host.attach_client("vm")
+        if was_attached:
+            client = host.attach_client("vm", instance_id="old")
+        witness.wait_for_epoch(add_fence(cluster, "vm", "old"))
+        if not was_attached:
+            client = host.start_reader(client_name="vm", instance_id="old")
         client.wait_for_status(is_denied=True)
         client.process.send_signal(signal.SIGSTOP)
         removal = {"type": "blocklist.remove", "client": "vm", "instance_id": "old"}
@@ -144,3 +154,34 @@ def test_client_leaves_a_stale_relay_after_its_sections_change(create_cluster, s
         with pause_replica(member):
             client.wait_for_epoch(host.grant_client("vm", sections=ALL_SECTIONS[: section_counts[1]]))
             client.wait_for_status(is_stale=False, is_denied=False)
+
+
+@pytest.mark.parametrize("restarts_agent", [True, False], ids=["attached", "direct"])
+def test_past_map_arrives_although_the_grant_loses_a_section_meanwhile(create_cluster, restarts_agent):
+    with Host(create_cluster(member_count=1), "host0") as host:
+        past_epoch = host.grant_client("other")
+        client = host.attach_client("vm")
+        client.call_method("set_processing", is_enabled=False)
+        host.agent.stop()
+        assert client.call_method("fetch_past_map", epoch=past_epoch) is None
+        host.grant_client("vm", sections=ALL_SECTIONS[:2])
+        if restarts_agent:
+            host.agent.start()
+            host.attach_client("witness")
+        client.call_method("set_processing", is_enabled=True)
+        assert wait_until(lambda: client.call_method("fetch_past_map", epoch=past_epoch), "the map") == past_epoch
+
+
+@pytest.mark.parametrize("source", ["agent", "relay"])
+def test_removed_daemon_stops_serving_by_peering(create_cluster, start_program, source):
+    cluster = create_cluster(member_count=1)
+    with Host(cluster, "host0") as host:
+        create_daemon(cluster, 1, host="host0", public_key=host.public_key)
+        socket_path = host.agent.socket_path if source == "agent" else ""
+        driver = start_program("client-driver")
+        options = {"config_file": cluster.client_config_file, "key_file": host.key_file, "agent_socket": socket_path}
+        driver.call_method("open_client", daemon_id=1, **options)
+        driver.call_method("boot_daemon", addresses=["127.0.0.1:6800"], serves_by_peering=True)
+        assert driver.call_method("has_serving_map")
+        cluster.apply_command({"type": "daemon.remove", "id": 1, "force": True})
+        wait_until(lambda: not driver.call_method("has_serving_map"), "the daemon to stop serving")
