@@ -19,6 +19,10 @@ the file's prefix were rejected too: they need the same search for 0.4.0, and on
 **Cost.** A resumed import, or one with `--request-id`, makes up to about 4,000 reads for each batch size that was used, and
 4,000 more. A `--batch-size` above 1,000 is now refused instead of lowered.
 
-**Limit.** Without the local log, the progress of another principal, or one whose results are trimmed, is not found.
+**Other principals.** Without the local log, another principal's progress was still not found, and its delayed batch could not
+be cancelled. Each batch now replaces a checkpoint of its import in the map, by compare-and-swap: the number of applied commands
+and their digest. The rejection tells a run the stored checkpoint, and it plans again. A search of the whole audit trail was
+rejected: it takes up to 5,000 reads, and stops no delayed batch. This costs two system records for each of the last 10,000
+imports, and one rejected command for each resumption. The module of release 0.4 refuses the field, so the tool then omits it.
 
 **Tests.** `test_import_resumption.py`.

@@ -14,7 +14,8 @@ batch that a run finds is logged. Refusing another token was rejected: an expire
 the change.
 
 **Cost.** One more read for each import, and a read of the audit trail since the last submission for each repetition. A
-request that a stalled member delivers after the repetition is still applied, because only its principal can cancel it.
+request that a stalled member delivers after the repetition is rejected by the
+[checkpoint](import-applied-batches-again.md).
 
 **Test.** `tests/integration/test_import_resumption.py`:
 `test_rerun_with_another_token_finds_the_batch_that_was_in_flight`,

@@ -1,6 +1,6 @@
 # `undo` succeeded without restoring exactly its command
 
-**Found by** a model testing commands. The last three rows came from a model that looked for the same mistake elsewhere.
+**Found by** a model testing commands. Most rows came from models that looked for the same mistake elsewhere.
 
 | Symptom | Cause | Fix |
 | --- | --- | --- |
@@ -9,10 +9,13 @@
 | `mark_in_on_boot` was lost, and a split step stayed | No command restores them | `undo` fails |
 | A later attribute or override was deleted | Side effects of the restoring commands were not examined | A dry run must change only the records of the undone command |
 | A later command with a redacted body was ignored | It matched no record name | The changes of its epoch are used. Failing for every redacted command was rejected: each token rotation would block operators |
+| A dependent record that was created after that dry run was deleted | Nothing tied the dry run to the commit | The batch has `if_changes_hash`, a hash of the keys that the dry run wrote, which the module checks at apply |
+| A redacted batch that repeated the change was missed | Its epoch shows no change | The audit trail lists the batch's other commands as `unredacted_commands` |
+| A grant was restored on another pool, which took the name during the prompt | Commands name pools | The pools' ids are compared before the plan and after the dry run, and the hash covers the ids in grants |
+| `--force` on a batch that created a pool also deleted a daemon's later records | It skipped the dry run | It permits only what the pool's deletion changes |
 
-**Limits.** A dependent record that is created between the dry run and the commit is still deleted. A redacted batch that repeats
-the undone change without effect is not noticed.
+**Limit.** The module of release 0.4 has no `if_changes_hash`, so that check starts with the finalization.
 
-**Cost.** One more dry run.
+**Cost.** One more dry run, and two reads of the pools.
 
 **Tests.** `test_undo_exactness.py`.

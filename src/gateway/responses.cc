@@ -68,6 +68,12 @@ void add_command_body(Json& item, const std::string& body, const Caller& caller)
     return;
   }
   item["body"] = kRedacted;
+  if (const Json request = item.contains("error") ? Json() : Json::parse(body, nullptr, false); request.is_object()) {
+    Json& commands = item["unredacted_commands"] = Json::array();
+    for (const Json& command : request.value("commands", Json::array())) {
+      if (!may_contain_secret(serialize_json(command))) commands.push_back(command);
+    }
+  }
   if (item.contains("detail")) item["detail"] = kRedacted;
   if (item.contains("error")) item["error"]["message"] = kRedacted;
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "module/batch_conditions.h"
 #include "module/commands/change_guard.h"
 #include "module/commands/deleted_overrides.h"
 #include "module/commands/evidence_guard.h"
@@ -22,7 +23,8 @@ Status validate_command_list(JsonValue& value) {
 }
 
 constexpr ValueType kCommandList{.kind = ValueType::Kind::kList, .validate_value = validate_command_list};
-constexpr Field kBatchFields[] = {{"commands", kCommandList}};
+constexpr Field kBatchFields[] = {
+    {"commands", kCommandList}, kChangesCondition, kCheckpointField, kCheckpointCondition};
 
 Status authorize_command(Role role, const CommandType& type) {
   if (role == type.role || (role <= Role::kAdmin && role > type.role)) return {};
@@ -67,11 +69,14 @@ class Execution {
     return estimate.get_fuel();
   }
 
+  bool is_batch() const { return is_batch_; }
+
   bool is_priority() const {
     return std::ranges::all_of(commands_, [](const ValidCommand& command) { return command.type->is_priority; });
   }
 
   Status apply_commands() {
+    if (is_batch_) RETURN_IF_ERROR(replace_checkpoint(transaction_, document_));
     ChangeGuard guard(transaction_, is_batch_);
     for (size_t index = 0; index < commands_.size(); ++index) {
       const bool is_exempt = is_exempt_from_guard(commands_[index]);
@@ -175,8 +180,9 @@ Status run_command(const Request& request) {
   host_add_fuel(is_preview ? abi::kMaxFuel : execution.compute_fuel());
   transaction.evidence = request.evidence;
   RETURN_IF_ERROR(execution.apply_commands());
+  RETURN_IF_ERROR(check_changes_condition(transaction, *document));
   RETURN_IF_ERROR(check_preconditions(transaction));
-  if (is_preview) return write_preview(transaction);
+  if (is_preview) return write_preview(transaction, execution.is_batch());
   record_placement_change(transaction);
   report_deleted_overrides(transaction);
   return {};

@@ -8,6 +8,7 @@
 #include "map/placement.h"
 #include "map/placement_filter.h"
 #include "map/record_json.h"
+#include "module/batch_conditions.h"
 #include "module/commands/deleted_overrides.h"
 #include "module/errors.h"
 #include "module/indexes.h"
@@ -194,7 +195,7 @@ class MovementCounter {
 
 }  // namespace
 
-Status write_preview(const Transaction& transaction) {
+Status write_preview(const Transaction& transaction, bool is_batch) {
   const PreviousRecords previous_records(transaction);
   map::JsonWriter writer;
   writer.begin_object();
@@ -209,6 +210,7 @@ Status write_preview(const Transaction& transaction) {
   }
   writer.end_array();
   writer.write_field("change_count", change_count);
+  if (is_batch) writer.write_field("changes_hash", compute_changes_hash(transaction));
   write_deleted_overrides(writer, transaction);
   RETURN_IF_ERROR(MovementCounter(transaction, previous_records).write_counts(writer));
   writer.end_object();

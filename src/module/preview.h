@@ -5,6 +5,6 @@
 namespace clustermap::module {
 
 // Responds with the published changes of `transaction` and the number of PGs whose data they would move.
-Status write_preview(const Transaction& transaction);
+Status write_preview(const Transaction& transaction, bool is_batch);
 
 }  // namespace clustermap::module

@@ -170,3 +170,43 @@ def test_batch_that_a_rerun_found_by_its_result_is_skipped_with_another_token(ct
     environment["CLUSTERMAP_TOKEN"] = create_token(ctl.cluster, "third-run", "operator")
     ctl.run_command(command, 4, env=environment)
     assert list_values(ctl, prefix) == ["later"] * 2
+
+
+@pytest.mark.parametrize("batch_size", [1, 1000])
+def test_rerun_on_another_machine_with_another_token(ctl, tmp_path, prefix, batch_size):
+    commands = make_attributes(prefix, 3)
+    path = write_commands(tmp_path, [*commands, UNSAFE_COMMAND])
+    environment = {"CLUSTERMAP_TOKEN": create_token(ctl.cluster, prefix, "operator")}
+    ctl.run_command(f"import {path} --request-id {prefix} --batch-size 2", 4, env=environment)
+    overwrite_attributes(ctl, prefix, 2)
+    command = f"import {write_commands(tmp_path, commands)} --request-id {prefix} --batch-size {batch_size}"
+    assert ctl.get_json(command, env={"XDG_STATE_HOME": str(tmp_path)})["resumed_count"] == 2
+    assert list_values(ctl, prefix) == ["later"] * 2 + ["imported"]
+
+
+def test_delayed_batch_of_another_token_is_rejected_after_the_rerun(ctl, tmp_path, prefix):
+    command = f"import {write_commands(tmp_path, make_attributes(prefix, 2))}"
+    token = create_token(ctl.cluster, "delayed", "operator")
+    delayed_request = run_import_without_response(ctl, command, env={"CLUSTERMAP_TOKEN": token})
+    ctl.run_command(command)
+    overwrite_attributes(ctl, prefix, 2)
+    assert ctl.cluster.resolve_command(*delayed_request, token=token).status == 409
+    assert list_values(ctl, prefix) == ["later"] * 2
+
+
+def test_checkpoint_of_other_commands_skips_nothing(ctl, tmp_path, prefix):
+    for value in ("first", "second"):
+        ctl.run_command(f"import {write_commands(tmp_path, make_attributes(prefix, 2, value))} --request-id {prefix}")
+        assert list_values(ctl, prefix) == [value] * 2
+
+
+def test_no_repetition_of_an_incomplete_import_restores_a_credential(ctl, tmp_path):
+    key = ctl.get_json(f"key generate {tmp_path / 'key.pem'}")["public_key"]
+    grant = {"type": "client.grant", "name": "vm", "public_keys": [key], "pools": {}}
+    daemon = {"type": "daemon.create", "id": 50, "host": "h", "rack": "r", "weight": 1, "public_key": key}
+    ctl.run_command(f"import {write_commands(tmp_path, [grant, daemon, UNSAFE_COMMAND])} --batch-size 2", 4)
+    ctl.run_command("client revoke vm --yes")
+    ctl.run_command("daemon remove 50 --yes")
+    path = write_commands(tmp_path, [grant, daemon])
+    for _ in range(2):
+        assert ctl.get_json(f"import {path}", 11)["missing_records"] == ["daemon 50", "client vm"]

@@ -4,8 +4,9 @@ import json
 
 import pytest
 
-from clustermap import Client
-from clustermapctl import undo_plan
+from clustermap import Client, RejectedError
+from clustermapctl import undo, undo_plan, writes
+from clustermapctl.command_line import parse_command_line
 from harness.clustermapctl import Clustermapctl
 from harness.subscribers import boot_daemon, connect_daemon
 from harness.tokens import create_token, hash_token
@@ -130,3 +131,61 @@ def test_repeated_removal_of_a_host_returns_the_recorded_result(ctl):
     command = "daemon remove --host host7 --yes --request-id removal"
     assert ctl.get_json(command) == ctl.get_json(command)
     ctl.run_command("daemon remove --host host7 --yes --request-id other", 2)
+
+
+def test_redacted_batch_that_repeats_the_change_is_noticed(ctl):
+    environment = {"CLUSTERMAP_TOKEN": create_token(ctl.cluster, "undoer", "operator")}
+    repetition = {"type": "attribute.set", "scope": "cluster", "key": "repeated", "value": "1"}
+    log_index = apply_alone(ctl, "command submit -", input_text=json.dumps(repetition))
+    apply_alone(ctl, "attribute set cluster next_epoch 0")
+    token = {"type": "token.create", "name": "batched", "role": "reader", "token_sha256": hash_token("batched")}
+    batch_index = apply_alone(ctl, "command submit -", input_text=json.dumps([repetition, token]))
+    assert "the later command" in ctl.run_command(f"undo {log_index} --yes", 4, env=environment).stderr
+    entry = ctl.get_json(f"command list --since {batch_index}", env=environment)["items"][0]
+    assert entry["unredacted_commands"] == [repetition] and hash_token("batched") not in json.dumps(entry)
+
+
+def check_undo_is_rejected(ctl, monkeypatch, arguments, function_name, concurrent_commands):
+    """Runs `concurrent_commands` when the undo first calls that function of `writes`."""
+    function = getattr(writes, function_name)
+
+    def run_concurrent_commands(*function_arguments):
+        while concurrent_commands:
+            ctl.run_command(concurrent_commands.pop(0))
+        return function(*function_arguments)
+
+    monkeypatch.setattr(writes, function_name, run_concurrent_commands)
+    monkeypatch.setenv("CLUSTERMAP_CONFIG", str(ctl.cluster.client_config_file))
+    with pytest.raises(RejectedError) as error:
+        undo.undo_command(parse_command_line(f"undo {arguments} --yes".split()))
+    assert error.value.code == "version_mismatch" and not concurrent_commands
+
+
+def test_dependent_record_that_is_created_after_the_dry_run_is_kept(ctl, monkeypatch):
+    log_index = apply_alone(ctl, "daemon create 40 --host host40 --rack rack0 --weight 1")
+    check_undo_is_rejected(ctl, monkeypatch, log_index, "submit_and_wait", ["attribute set daemon:40 serial 7"])
+    assert ctl.get_json("attribute list --scope daemon:40")["items"]
+
+
+def test_forced_deletion_of_a_pool_keeps_the_later_record_of_a_daemon(ctl):
+    pool = {"type": "pool.create", "name": "forced", "pg_count": 8, "size": 2}
+    daemon = {"type": "daemon.create", "id": 41, "host": "host41", "rack": "rack0", "weight": 1}
+    log_index = apply_alone(ctl, "command submit -", input_text=json.dumps([pool, daemon]))
+    for scope in ("daemon:41", "pool:forced"):
+        ctl.run_command(f"attribute set {scope} serial 7")
+    assert "would also change" in ctl.run_command(f"undo {log_index} --yes --force", 4).stderr
+    ctl.run_command("attribute remove daemon:41 serial")
+    ctl.run_command(f"undo {log_index} --yes --force")
+
+
+@pytest.mark.parametrize("function_name", ["confirm_action", "submit_and_wait"])
+def test_pool_that_takes_the_name_during_the_undo_is_not_granted(ctl, monkeypatch, function_name):
+    name = function_name
+    creation = f"pool create {name} --pg-count 8 --size 2"
+    ctl.run_command(creation)
+    ctl.run_command(f"client grant {name} --public-key key.pem --pool {name}:rw")
+    log_index = apply_alone(ctl, f"client revoke {name} --yes")
+    commands = [f"pool update {name} --new-name {name}-old", creation]
+    check_undo_is_rejected(ctl, monkeypatch, log_index, function_name, commands)
+    ctl.run_command(f"undo {log_index} --yes")
+    assert ctl.get_json(f"client show {name}")["item"]["pools"] == {f"{name}-old": "rw"}

@@ -2,6 +2,7 @@
 #include <iostream>
 #include <nlohmann/json.hpp>
 
+#include "module/batch_conditions.h"
 #include "module/commands/table.h"
 #include "module/kinds/record_kind.h"
 
@@ -81,6 +82,7 @@ Json describe_module() {
   }
   return {{"commands", commands},
           {"common_fields", describe_fields(kCommonFields)},
+          {"batch_fields", describe_fields(std::array{kChangesCondition, kCheckpointField, kCheckpointCondition})},
           {"max_batch_size", kMaxBatchSize},
           {"routes", routes}};
 }

@@ -92,10 +92,11 @@ class _SchemaBuilder:
         references = [self.convert_command(command, common) for command in declarations.list_public_commands(module)]
         commands: Json = {"type": "array", "items": self.add_schema("Command", {"oneOf": references})}
         commands |= {"minItems": 1, "maxItems": module["max_batch_size"]}
+        conditions = {field["name"]: self.convert_field(field) for field in module["batch_fields"]}
         self.schemas["Batch"] = {
             "type": "object",
             "required": ["type", "commands"],
-            "properties": {"type": {"const": "batch"}, "commands": commands, "force": common["force"]},
+            "properties": {"type": {"const": "batch"}, "commands": commands, "force": common["force"]} | conditions,
             "additionalProperties": False,
             "examples": [{"type": "batch", "commands": self.schemas["DaemonMarkIn"]["examples"]}],
         }

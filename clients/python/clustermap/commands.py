@@ -397,3 +397,6 @@ class Batch(TypedDict):
     type: Literal["batch"]
     commands: list[Command]
     force: NotRequired[bool]
+    if_changes_hash: NotRequired[int]
+    checkpoint: NotRequired[str]
+    if_checkpoint: NotRequired[str]

@@ -215,6 +215,7 @@ class Preview(State):
     deleted_override_count: NotRequired[int]
     moved_pg_count: NotRequired[int]
     moved_pg_count_is_estimate: NotRequired[bool]
+    changes_hash: NotRequired[int]
     error: NotRequired[Error]
 
 
@@ -228,6 +229,7 @@ class AuditEntry(TypedDict):
     error: NotRequired[Error]
     principal: str
     timestamp_ms: int
+    unredacted_commands: NotRequired[list[dict[str, Any]]]
     has_published_writes: NotRequired[bool]
     body: str
 

@@ -3,6 +3,7 @@
 import_progress.py tells which batches are applied. The map may have changed since, so it decides what exists.
 """
 
+import contextlib
 import sys
 import time
 from typing import Any
@@ -10,6 +11,7 @@ from typing import Any
 from clustermapctl import output
 from clustermapctl.command_files import locate_errors, read_commands
 from clustermapctl.import_batches import Batch, BatchSplitter, build_command
+from clustermapctl.import_checkpoint import CheckpointChangedError
 from clustermapctl.import_log import open_import_log
 from clustermapctl.import_progress import ImportProgress
 from clustermapctl.import_state import DaemonInventory, list_missing_records
@@ -33,16 +35,19 @@ def import_file(invocation: Invocation) -> Any:
     with open_import_log(invocation) as log:
         invocation.recovery_hint = "the import is incomplete; run the same command again to resume it"
         progress = ImportProgress(invocation.client, splitter, log)
-        batches = progress.plan_batches(batch_size)
-        summary |= {"batch_count": len(batches), "request_id": log.import_id}
-        summary |= _apply_batches(invocation, batches, progress, DaemonInventory(invocation.client, commands))
+        while "resumed_count" not in summary:
+            batches = progress.plan_batches(batch_size)
+            summary |= {"batch_count": len(batches), "request_id": log.import_id}
+            with contextlib.suppress(CheckpointChangedError):
+                summary |= _apply_batches(invocation, batches, progress, DaemonInventory(invocation.client, commands))
         missing_records = list_missing_records(invocation.client, commands) if summary["resumed_count"] else []
+        log.is_complete = not missing_records
     if not missing_records:
         return summary
     # Restoring them could undo a revocation.
     output.print_diagnostic(
         f"{output.format_count(len(missing_records), 'record')} that an earlier run created no longer exist: "
-        f"{output.format_names(missing_records)}; to create them, import their commands without --request-id"
+        f"{output.format_names(missing_records)}; to create them, import their commands with a new --request-id"
     )
     invocation.exit_code = EXIT_MISSING_RECORDS
     return summary | {"status": "incomplete", "missing_records": missing_records}

@@ -22,6 +22,7 @@ class ImportLog:
         self._path = path
         self.import_id = import_id
         self.is_new = is_new
+        self.is_complete = False
         text = ""
         with contextlib.suppress(OSError), open(path, encoding="ascii", errors="replace") as file:
             text = file.read()
@@ -66,7 +67,8 @@ def open_import_log(invocation: Invocation) -> Iterator[ImportLog]:
         if link_path:
             output.print_diagnostic(f"warning: {directory}: {error.strerror}; to resume, pass --request-id {import_id}")
     log_path = make_path("progress", import_id)
-    yield ImportLog(log_path, import_id, is_new=import_id == new_id)
+    log = ImportLog(log_path, import_id, is_new=import_id == new_id)
+    yield log
     for path in (link_path, log_path):
-        if path and os.path.lexists(path):
+        if log.is_complete and path and os.path.lexists(path):
             os.remove(path)

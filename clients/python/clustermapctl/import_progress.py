@@ -17,6 +17,7 @@ from clustermap import Client, NotFoundError
 from clustermap.transport import encode_body
 from clustermapctl.epochs import iterate_results
 from clustermapctl.import_batches import Batch, BatchSplitter, build_command, make_next_batch
+from clustermapctl.import_checkpoint import ImportCheckpoint
 from clustermapctl.import_log import ImportLog
 from clustermapctl.operation import UsageError
 from clustermapctl.values import MAX_BATCH_SIZE
@@ -36,6 +37,7 @@ class ImportProgress:
         self.splitter = splitter
         self._log = log
         self._encoded_commands = [encode_body(entry.command) for entry in splitter.entries]
+        self._checkpoint = ImportCheckpoint(client, log.import_id, self._encoded_commands)
         self._non_creation_indexes = [
             index for index, entry in enumerate(splitter.entries) if entry.command["type"] != "daemon.create"
         ]
@@ -47,10 +49,12 @@ class ImportProgress:
         batches: list[Batch] = []
         if self._log.unresolved_request_id:
             self._resolve_request(self._log.unresolved_request_id, self._log.unresolved_since_index)
+            self._log.unresolved_request_id = None
         if not self._log.is_new:
             # Up to release 0.4.0, a run with another batch size started again at the first entry.
             sequences = map(self._extend_batches, self._find_continuations(None, _ALL_BATCH_SIZES))
             batches = max(sequences, key=_get_end, default=[])
+        self._add_checkpoint_batches(batches)
         return [*batches, *self.splitter.iterate_batches(batches[-1] if batches else None, batch_size)]
 
     def find_applied_epoch(self, batch: Batch) -> int | None:
@@ -70,10 +74,20 @@ class ImportProgress:
         if applied_epoch is not None and self.find_applied_epoch(batch) is None:
             return {"epoch": applied_epoch}  # A concurrent run, or a delayed request, has applied it.
         self._log.record_submission(request_id, self._last_log_index or self._read_last_log_index())
-        result = self._client.submit_command(command, request_id)
+        result = self._checkpoint.submit_batch(command, request_id, batch.end)
         self._last_log_index = result["log_index"]
         self._log.record_application(prefix, result["log_index"])
         return result
+
+    def _add_checkpoint_batches(self, batches: list[Batch]) -> None:
+        """Extends `batches` to the checkpoint, and takes all up to it as applied."""
+        if not (applied_count := self._checkpoint.applied_count):
+            return
+        for batch in self.splitter.iterate_batches(batches[-1] if batches else None, MAX_BATCH_SIZE):
+            if batch.start < applied_count:
+                batches.append(batch._replace(end=min(batch.end, applied_count)))
+        epoch = self._client.read_json("/v1/flags", {"limit": 1, "consistency": "linearizable"})["epoch"]
+        self._applied_epochs |= {batch: epoch for batch in batches if batch.end <= applied_count}
 
     def _read_last_log_index(self) -> int:
         with contextlib.suppress(NotFoundError):

@@ -58,7 +58,9 @@ class DaemonInventory:
         created_keys, deleted_keys = _list_keys(commands, "daemon")
         self._keys = created_keys - deleted_keys
         self._daemons = _read_records(client, "daemon") if self._keys else {}
-        self._missing_keys = self._keys - self._daemons.keys()
+        # A daemon with a public key is a credential, whose removal may have been a revocation.
+        keyed_commands = (command for command in flatten_commands(commands) if "public_key" in command)
+        self._missing_keys = self._keys - self._daemons.keys() - _list_keys(keyed_commands, "daemon")[0]
 
     def concerns_missing_daemon(self, command: Any) -> bool:
         return command["type"].startswith("daemon.") and _format_key(command.get("id")) in self._missing_keys

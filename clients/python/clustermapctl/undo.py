@@ -40,8 +40,8 @@ def _check_pools_empty(client: Client, commands: list[Any]) -> None:
 
 
 def _list_written_names(client: Client, result: Any) -> set[str]:
-    """For a body that is redacted or trimmed, returns the records that its epoch has changed."""
-    if (commands := parse_commands(result)) is not None:
+    """If the commands are unknown, returns the records that its epoch has changed."""
+    if (commands := result.get("unredacted_commands", parse_commands(result))) is not None:
         return list_targets(commands)
     changes = epochs.read_epochs(client, result["epoch"], result["epoch"])[0]["changes"]
     return {format_changed_name(change) for change in changes if change["kind"] in RECORD_KINDS}
@@ -63,25 +63,53 @@ def _check_no_later_command(client: Client, log_index: int, commands: list[Any])
     return log_index
 
 
-def _check_no_side_effect(client: Client, plan: UndoPlan) -> None:
-    """A restoration can delete dependent records that later commands have created, such as attributes and overrides."""
+def _preview_commands(client: Client, commands: list[Any]) -> Any:
     try:
         # The guards judge the submission, so they are disabled here.
-        preview: Any = client.preview_command({"type": "batch", "commands": plan.commands, "force": True})
-    except RejectedError:
-        return  # The submission then records the rejection.
-    changes = preview["changes"]
-    other_changes = [change for change in changes if change["kind"] in RECORD_KINDS and change["key"] not in plan.keys]
-    names = [format_changed_name(change) if change["item"] else change["key"] for change in other_changes]
+        return client.preview_command({"type": "batch", "commands": commands, "force": True})
+    except RejectedError as error:
+        raise RejectedError({"error": error.response["error"]}) from error
+
+
+def _check_no_side_effect(client: Client, plan: UndoPlan, is_forced: bool) -> Any:
+    """A restoration can delete dependent records that later commands have created. Returns the checked preview."""
+    preview = _preview_commands(client, plan.commands)
     # A long list of changes is truncated.
-    if preview["change_count"] - len(changes) > len(plan.keys - {change["key"] for change in changes}):
+    changes, permitted_keys = preview["changes"], set(plan.keys)
+    omitted_count = preview["change_count"] - len(changes)
+    # --force permits the deletion of a pool with all that it contains.
+    if is_forced and (deletions := [command for command in plan.commands if command["type"] == "pool.delete"]):
+        deletion_preview = _preview_commands(client, deletions)
+        permitted_keys |= {change["key"] for change in deletion_preview["changes"]}
+        omitted_count -= deletion_preview["change_count"] - len(deletion_preview["changes"])
+    other_changes = [item for item in changes if item["kind"] in RECORD_KINDS and item["key"] not in permitted_keys]
+    names = [format_changed_name(change) if change["item"] else change["key"] for change in other_changes]
+    if omitted_count > len(permitted_keys - {change["key"] for change in changes}):
         names.append("records that the preview omits")
     if names:
         message = f"undo would also change {output.format_names(names)}; change or remove those records first"
         raise _make_rejection("version_mismatch", message)
+    return preview
 
 
-def _check_plan(invocation: Invocation, plan: UndoPlan) -> None:
+def _read_pool_ids(client: Client) -> dict[str, int]:
+    pools = client.read_list("/v1/pools", {"consistency": "linearizable"})["items"]
+    return {pool["name"]: pool["id"] for pool in pools}
+
+
+def _check_pool_ids(client: Client, commands: list[Any], planned_ids: dict[str, int]) -> None:
+    """Commands name pools, so after a rename they could write to another pool than that of the plan."""
+    current_ids = _read_pool_ids(client)
+    for command in commands:
+        scope_kind, _, scope_name = command.get("scope", "").partition(":")
+        pool_name = command.get("name" if command["type"].startswith("pool.") else "pool")
+        for name in [scope_name if scope_kind == "pool" else pool_name, *command.get("pools", ())]:
+            if current_ids.get(name) != planned_ids.get(name):
+                raise _make_rejection("version_mismatch", f"pool {name} was renamed or deleted during the undo")
+
+
+def _check_plan(invocation: Invocation, plan: UndoPlan, pool_ids: dict[str, int]) -> Any:
+    """Returns the command, with the conditions under which the checks still hold when it is applied."""
     client, options = invocation.client, invocation.options
     checked_index = _check_no_later_command(client, options.log_index, plan.commands)
     for command in plan.commands:
@@ -89,9 +117,12 @@ def _check_plan(invocation: Invocation, plan: UndoPlan) -> None:
             command["if_not_removed_after"] = checked_index
     if not options.force:
         _check_pools_empty(client, plan.commands)
-    # --force permits the deletion of a pool with all that it contains.
-    if not (options.force and any(command["type"] == "pool.delete" for command in plan.commands)):
-        _check_no_side_effect(client, plan)
+    preview = _check_no_side_effect(client, plan, options.force)
+    _check_pool_ids(client, plan.commands, pool_ids)
+    # The module of release 0.4 has no such condition.
+    if "changes_hash" not in preview:
+        return writes.combine_commands(plan.commands)
+    return {"type": "batch", "commands": plan.commands, "if_changes_hash": preview["changes_hash"]}
 
 
 def _omit_variable_fields(commands: list[Any]) -> list[Any]:
@@ -109,6 +140,7 @@ def _report_earlier_run(invocation: Invocation, plan: UndoPlan, result: Any) -> 
 
 def undo_command(invocation: Invocation) -> Any:
     options = invocation.options
+    pool_ids = _read_pool_ids(invocation.client)
     plan = plan_undo(invocation.client, options.log_index)
     if result := writes.find_earlier_result(invocation):
         return _report_earlier_run(invocation, plan, result)
@@ -119,7 +151,7 @@ def undo_command(invocation: Invocation) -> Any:
         options.yes = True
     try:
         # After the confirmation, which can take any time.
-        _check_plan(invocation, plan)
+        command = _check_plan(invocation, plan, pool_ids)
     except RejectedError:
         if options.dry_run or not options.request_id:
             raise
@@ -128,4 +160,4 @@ def undo_command(invocation: Invocation) -> Any:
         if result["status"] == "rejected":
             raise
         return _report_earlier_run(invocation, plan, result)
-    return writes.submit_and_wait(invocation, writes.combine_commands(plan.commands)) | {"commands": plan.commands}
+    return writes.submit_and_wait(invocation, command) | {"commands": plan.commands}
