@@ -113,8 +113,9 @@ def check_barriers_hold_across_restores(history):
 def check_discarded_epochs_fail_barriers(history):
     """A barrier fails for an epoch that a restore has discarded, although every daemon holds a greater number."""
     for barrier in history.get_events("restored_barrier"):
+        has_verdict = barrier.is_reached or barrier.http_status in (200, 410, 504)
         for restore in select_events(history.get_events("restore"), 0, barrier.start_time):
-            if restore.source_epoch < barrier.epoch < restore.epoch and barrier.http_status in (200, 410, 504):
+            if has_verdict and restore.source_epoch < barrier.epoch < restore.epoch:
                 yield not barrier.is_reached and barrier.http_status == 410, (barrier, "was accepted after", restore)
 
 

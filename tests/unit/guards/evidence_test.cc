@@ -39,7 +39,8 @@ class EvidenceTest : public ModuleTest {
     if (const auto* query = std::get_if<Admission::QueryController>(&effect)) {
       controller::PgSurveyor surveyor;
       surveyor.set_inputs(map.records, table_);
-      const auto answer = controller::check_withdrawal(surveyor, query->query, {.epoch = map.epoch});
+      const auto answer = controller::check_withdrawal(
+          surveyor, query->query, {.epoch = map.epoch, .doubtful_ids = doubtful_ids, .awaited_ids = awaited_ids});
       if (answer) return admission.handle_controller_answer(*answer);
     }
     return effect;
@@ -58,6 +59,9 @@ class EvidenceTest : public ModuleTest {
     copy.apply_valid_command(change, principal);
     return describe_result(copy.run_operation(abi::Operation::kApply, command));
   }
+
+  std::set<DaemonId> doubtful_ids;
+  std::set<DaemonId> awaited_ids;
 
  private:
   StorageModel storage_;
@@ -93,6 +97,28 @@ TEST_F(EvidenceTest, WithdrawalOfACountedCopyMakesEvidenceStale) {
     EXPECT_EQ(apply_after_change(command, make_daemon_boot(id, get_boot_epoch(map.records, id)), kControllerPrincipal),
               "stale_evidence");
   }
+}
+
+TEST_F(EvidenceTest, WithdrawalOfACountedCopyOnAnOutDaemonMakesEvidenceStale) {
+  map.apply_valid_command(R"({"type": "feature.require", "feature": "acting_sets", "force": true})"_json);
+  map.apply_valid_command(make_daemon_command("mark_out", 4));
+  map.apply_valid_command(R"({"type": "pg.set_acting", "pool_id": 1, "changes": "0/0=0,4,8"})"_json, kPeeringPrincipal);
+  record_reports();
+  const pb::Command command = get_admitted_command(make_daemon_command("mark_down", 0));
+  EXPECT_EQ(apply_after_change(command, make_daemon_command("mark_down", 1, true)), "applied");
+  const json maintenance = R"({"type": "maintenance.enter", "scope": "rack:rack-1", "force": true})"_json;
+  EXPECT_EQ(apply_after_change(command, maintenance), "stale_evidence");
+  EXPECT_EQ(apply_after_change(command, make_daemon_boot(4, get_boot_epoch(map.records, 4)), kControllerPrincipal),
+            "stale_evidence");
+}
+
+TEST_F(EvidenceTest, ControllerDefersItsAnswerUntilTheFirstNoticeOfANeededDaemonIsOverdue) {
+  record_reports();
+  const json stop = make_daemon_command("mark_down", 0);
+  doubtful_ids = awaited_ids = {4};
+  EXPECT_TRUE(std::holds_alternative<Admission::QueryController>(admit_command(stop)));
+  awaited_ids.clear();
+  EXPECT_NE(get_refusal(stop).find("silent"), std::string::npos);
 }
 
 TEST_F(EvidenceTest, OrdinaryTrafficLeavesEvidenceValidUntilItsDeadline) {

@@ -163,6 +163,13 @@ TEST_F(PublicationControlTest, IgnoresAStalledRackAndAStalledHost) {
   EXPECT_GT(run_load(2s, 20).bulk_rate, 8500);
 }
 
+TEST_F(PublicationControlTest, IgnoresAStalledRackAndASlowHost) {
+  start_fleet(100'000);
+  for (size_t index = 0; index < kRackSize; ++index) set_capacity(index, 1);
+  set_capacity(kRackSize, 100);
+  EXPECT_GT(run_load(2s, 20).bulk_rate, 8500);
+}
+
 TEST_F(PublicationControlTest, KeepsTheDaemonsOfASlowRackFresh) {
   start_fleet(100'000);
   for (size_t index = 0; index < kRackSize; ++index) set_capacity(index, 2000);
