@@ -24,3 +24,5 @@ Nothing on the commit path. Until its download ends, such a member refuses a lis
 ## Tests
 
 `test_restarted_majority_writes_before_its_lagging_member_has_the_history` in `tests/integration/test_snapshot_transfer.py`.
+
+A model that did not write the change saw it fail without the barrier's fix, and without that of the list.

@@ -27,3 +27,5 @@ member or a leader of 0.4 neither sends nor reads it, so the wait starts again a
 
 `test_wait_of_a_bulk_write_does_not_start_again_at_a_new_leader` in `tests/integration/test_propagation.py` fails without the fix.
 `waiting_writes_time_out` has one limit again, with or without a change of leader.
+
+A model that did not write the change found that check and its corruption stricter than before.

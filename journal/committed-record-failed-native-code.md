@@ -39,3 +39,6 @@ same injected bug outside the workers. Code outside the steps, such as a relay's
 checked nor quarantined; `docs/poison.md` states that limit again.
 
 **Tests.** `test_write_check.py`, of which 14 cases fail on 0.4. Two strict expected failures there show what remains.
+
+A model that did not write the change found the fault test's hold as strict with `unchecked`: the same abort reaches the
+canary, under the same faults and checks.

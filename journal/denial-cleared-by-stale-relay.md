@@ -28,3 +28,6 @@ Cost: a client whose fence is lifted stays denied while it reaches only a relay 
 ## Test
 
 The four tests of denials in `tests/integration/test_library_grants.py`.
+
+A model that did not write the change saw the two tests with an agent fail on the versions that they correct. None had a
+slow link, so it added `test_denial_on_slow_link.py`, which fails if the denial waits for the client's own map.

@@ -30,3 +30,7 @@ gateway dies between two attempts, they wait the full 2 s. The fix takes effect 
 `test_guarded_commands_pass_while_placement_changes_without_pause` in `test_guard_copies.py`,
 `EvidenceTest.ChangeOfPlacementMakesEvidenceStale`, `EvidenceTest.ThirdAttemptOfAStopIsCheckedAgainAfterAPgHasMovedOntoItsDaemon`,
 `placement_hold_test.cc`, and the liveness check of `GuardSimulationTest`.
+
+A model that did not write the change saw `ChangeOfPlacementMakesEvidenceStale` fail when daemons, pools or overrides
+were ignored. No unit test of the guards failed without the check of counted copies on out daemons, so it added
+`WithdrawalOfACountedCopyOnAnOutDaemonMakesEvidenceStale`.

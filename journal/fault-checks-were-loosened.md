@@ -42,3 +42,20 @@ power losses took 90 to 150 s, in a file of their own.
 ## Tests
 
 Each stricter check has a corruption in `tests/faults`. The zeroed sector of `test_power_loss_scenario.py` fails on 0.4.0.
+
+## Review
+
+A model that did not write the change compared every modified line of the fault test and the simulations with 0.4.0.
+
+| Change | Verdict |
+| --- | --- |
+| The checks of exits, timeouts, elections and failure epochs, and the required namespaces | Stricter |
+| `find_earliest_time` and `find_next_sample` | Equivalent |
+| The election check accepts fewer than three losses as evidence | As strict, because the fault always makes three |
+| A barrier for a discarded epoch must get 410 | Stricter, but it skipped a reached barrier with a status other than 200, 410 or 504. That fails again |
+| A restored disk or host also loses its files in memory | As strict. 0.4.0 had no such files, and `revert_volume_with_lagging_members` keeps them |
+| The scenarios' corruptions may name a shared check | As strict, because each of their own checks still needs one |
+| The simulation retries poison, copies disks and restarts after a restore | Stricter. The new phases follow the existing ones |
+| [Deferred history in the simulation](history-download-delayed-quorum.md) and [the slow rack](slow-rack-turns-stale.md) | Narrower; see those entries |
+
+The object store's tests only gained files.

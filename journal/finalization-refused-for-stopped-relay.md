@@ -20,3 +20,7 @@ test's scripted relay now keeps reporting during the request, as a real one does
 ## Test
 
 `test_finalization_passes_just_after_an_outdated_relay_has_stopped` in `tests/integration/test_outdated_relay.py`.
+
+A model that did not write the change found the existing test as strict for a running relay, and its original version
+passed once on the fix. That version's relay was connected but silent. Its parent drops such a report after 5 s, as
+before, so a relay that was paused shortly before the request can now expire during the wait of 4 s.

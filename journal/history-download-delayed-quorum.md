@@ -43,3 +43,7 @@ serve old history.
 `test_restarted_majority_writes_before_its_lagging_member_has_the_history` in `tests/integration/test_snapshot_transfer.py`,
 `tests/unit/store/deferred_history_test.cc`, and `CatchUp.LeaderWithoutOldRequestIdsAppliesNoRetry`. Two thirds of the
 random simulation's seeds defer history at once.
+
+A model that did not write the change reviewed that setting. It narrows the simulation, because the seeds with a short
+`recovery_timeout` no longer use the default `history_deferral_delay`. It hid no failure: seeds 1 to 2,000 also passed
+with the defaults of that delay and of `max_unpublished_writes`.

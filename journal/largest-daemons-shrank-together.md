@@ -13,3 +13,5 @@ largest current weight of the others. When those shrank too, the peaks fell with
 cannot be told from a correction.
 
 **Test.** `GuardTest.CutsOfTheLargestDaemonsAddUpWhileTheyShrinkTogether`.
+
+A model that did not write the change saw it fail without either half of the fix.

@@ -15,3 +15,7 @@ the daemon gets no verdict rather than a refusal, which would invite `force`.
 **Cost.** That wait, and one scan of the daemon records for each survey.
 
 **Test.** `test_daemons_that_failed_before_a_failover_are_no_copies` in `test_guard_failover.py`.
+
+A model that did not write the change saw both cases erase the daemon without the fix. They still passed with a refusal
+instead of the wait, so it added `EvidenceTest.ControllerDefersItsAnswerUntilTheFirstNoticeOfANeededDaemonIsOverdue`,
+which then fails.

@@ -13,3 +13,7 @@ since only the programs that have this check would send it.
 **Cost.** None.
 
 **Test.** `test_member_neither_reloads_nor_starts_with_another_members_certificate`.
+
+A model that did not write the change reviewed the case of `test_setup.py` in which a member had a relay's certificate,
+with which it can no longer start. `test_peer_port_refuses_a_member_with_a_relays_certificate` is stricter: it keeps the
+assertions, covers both directions, and shows that the same proxy restores quorum with the right certificate.

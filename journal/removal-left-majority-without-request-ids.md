@@ -25,3 +25,5 @@ reported.
 ## Tests
 
 `RemovalDuringCatchUp.LeavesNoMajorityWithoutRequestIds` in `tests/simulation/scenarios`.
+
+A model that did not write the change saw it fail without the fix.

@@ -36,3 +36,7 @@ For a faster link the leader could follow the slowest host, but that is the bug 
 `KeepsTheDaemonsOfASlowRackFresh` and `ARackThatNeverCatchesUpLeavesBulkWritersAFloor` in `publication_control_test.cc`.
 The test that the worst rack is ignored used hosts that apply 100 changes/s, and so asserted this bug. Its hosts now
 stall.
+
+A model that did not write the change reviewed that test. The original workload now gets 1,310 changes/s where the test
+required 8,500, which is the cost above. The new workload had also lost the single slow host in another rack, which must
+still limit nobody. `IgnoresAStalledRackAndASlowHost` restores it with the original limit.
