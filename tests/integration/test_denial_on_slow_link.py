@@ -15,10 +15,10 @@ def test_denial_ends_at_the_admission_before_the_client_has_caught_up(create_clu
     (member,) = cluster.members
     port = cluster.ports.allocate_ports(MEMBER_PORT_COUNT)
     link = SlowLink(port + member.subscriber_port - member.port, member.subscriber_port, bytes_per_second=10_000)
+    # The library also uses the members' addresses in the map, so the relay's first snapshot must have this one.
+    assert member.send_request("POST", "/v1/members/1", {"address": f"127.0.0.1:{port}"}).status == 200
     with contextlib.closing(link), Host(cluster, "host0") as host:
         host.agent.stop()
-        # The library also uses the members' addresses in the map.
-        assert member.send_request("POST", "/v1/members/1", {"address": f"127.0.0.1:{port}"}).status == 200
         config_file = cluster.directory / "slow-client.toml"
         config_file.write_text(cluster.client_config_file.read_text().replace(member.address, f"127.0.0.1:{port}"))
         # The link needs 72 s for these values.
