@@ -1,6 +1,6 @@
 # A joining member keeps asking a source that refuses its snapshot
 
-Status: open. Found by a model that ran about 5,000 seeds of the simulation; only seed 2091 failed.
+Status: fixed. Found by a model that ran about 5,000 seeds of the simulation; only seed 2091 failed.
 
 ## Symptom
 
@@ -14,8 +14,10 @@ the refusal is only logged, so the receiver never tries another.
 
 ## Fix
 
-None has been tried. The refusal should reach the receiver, which should then prefer another peer.
+The sender answers with `transfer_refusal`. For 3 s, the receiver then asks the most advanced peer that has not refused,
+whichever source Paxos names. That also covers a leader with a gap. If all have refused, it starts again after that time. A
+voter that has met a refusal defers its history at once, which a sender with gaps can serve. Release 0.4 ignores the message.
 
 ## Test
 
-`simulation.known_issue_snapshot_source_with_a_gap` passes only while that seed fails in this way.
+`simulation.snapshot_source_with_a_gap` runs that seed.

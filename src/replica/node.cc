@@ -99,6 +99,8 @@ void Node::handle_peer_message(MemberId sender_id, pb::PeerMessage message) {
       return snapshots_.handle_request(sender_id, message.transfer_request());
     case pb::PeerMessage::kTransferKeepalive:
       return snapshots_.handle_keepalive(sender_id);
+    case pb::PeerMessage::kTransferRefusal:
+      return snapshots_.handle_refusal(sender_id);
     case pb::PeerMessage::kTransferChunk:
       if (auto completion = snapshots_.handle_chunk(std::move(*message.mutable_transfer_chunk()))) {
         install_snapshot(std::move(*completion));

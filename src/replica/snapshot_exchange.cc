@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kKeepaliveInterval = std::chrono::seconds(1);
 constexpr Duration kIdleTimeout = std::chrono::seconds(10);
+constexpr Duration kRefusalLifetime = std::chrono::seconds(3);
 constexpr size_t kMaxUnwrittenBytes = 16 << 20;
 // The log is in memory, so a receiver that is slower than the writes must not retain it without limit.
 constexpr uint64_t kMaxRetainedBytesPerUpload = 256 << 20;
@@ -36,10 +37,14 @@ void SnapshotExchange::handle_request(MemberId receiver_id, pb::TransferRequest 
   Upload& upload = uploads_.try_emplace(receiver_id, new_sender).first->second;
   upload.request_time = context_.now;
   auto chunk = make_chunk(upload.sender, request);
-  if (!chunk) return spdlog::error("snapshot_refused receiver_id={} reason={}", receiver_id, chunk.error().message);
-  if (chunk->has_state()) upload.snapshot_history_bytes = count_history_bytes();
   pb::PeerMessage message;
-  *message.mutable_transfer_chunk() = std::move(*chunk);
+  if (chunk) {
+    if (chunk->has_state()) upload.snapshot_history_bytes = count_history_bytes();
+    *message.mutable_transfer_chunk() = std::move(*chunk);
+  } else {
+    spdlog::error("snapshot_refused receiver_id={} reason={}", receiver_id, chunk.error().message);
+    message.set_transfer_refusal(true);
+  }
   context_.host.send_to_peer(receiver_id, message);
 }
 
@@ -56,7 +61,33 @@ paxos::LogIndex SnapshotExchange::get_releasable_index() const {
   return index;
 }
 
+MemberId SnapshotExchange::select_sender(MemberId preferred_id) const {
+  const auto has_refused = [this](MemberId peer_id) {
+    return refusal_times_.contains(peer_id) && context_.now - refusal_times_.at(peer_id) < kRefusalLifetime;
+  };
+  if (!has_refused(preferred_id)) return preferred_id;
+  MemberId sender_id = 0;
+  paxos::LogIndex highest_index = context_.core.get_commit_index();
+  for (const pb::PaxosMember& peer : context_.core.get_peers()) {
+    const paxos::LogIndex last_index = context_.core.get_peer_status(peer.id()).last_index;
+    if (has_refused(peer.id()) || !context_.is_reachable(peer.id()) || last_index <= highest_index) continue;
+    sender_id = peer.id();
+    highest_index = last_index;
+  }
+  return sender_id;
+}
+
+void SnapshotExchange::handle_refusal(MemberId sender_id) {
+  if (!download_ || download_->sender_id != sender_id) return;
+  refusal_times_[sender_id] = context_.now;
+  download_->sender_id = download_->next_sender_id = select_sender(sender_id);
+  download_->timer.cancel_request();
+  if (download_->sender_id == 0) download_.reset();
+}
+
 void SnapshotExchange::start_download(MemberId sender_id) {
+  sender_id = select_sender(sender_id);
+  if (sender_id == 0) return;
   if (!download_) {
     spdlog::info("snapshot_download_started sender_id={}", sender_id);
     download_ = {{store_.get_state(), random_() / 2 + 1}, sender_id, context_.now};
@@ -92,6 +123,7 @@ std::optional<store::TransferReceiver::Completion> SnapshotExchange::handle_chun
 void SnapshotExchange::continue_transfers(size_t unwritten_bytes, bool is_publication_backlogged) {
   std::erase_if(uploads_,
                 [&](const auto& upload) { return context_.now - upload.second.request_time >= kIdleTimeout; });
+  std::erase_if(refusal_times_, [&](const auto& refusal) { return context_.now - refusal.second >= kIdleTimeout; });
   if (download_ && context_.now - download_->activity_time >= kIdleTimeout) download_.reset();
   if (unwritten_bytes > kMaxUnwrittenBytes || is_publication_backlogged) return;
   if (!download_) {
@@ -115,8 +147,10 @@ void SnapshotExchange::request_chunk() {
   request.set_max_chunk_bytes(download_->timer.get_chunk_bytes());
   // A new member, or one that has lost data, must become a complete copy before it counts as one.
   const pb::PaxosMember* member = context_.find_member(context_.member_id);
-  request.set_may_defer_history(member != nullptr && !member->learner() && !context_.core.is_suspect() &&
-                                context_.now - download_->start_time >= context_.settings.history_deferral_delay);
+  // A sender with gaps refuses every request that does not defer.
+  const bool is_delayed =
+      context_.now - download_->start_time >= context_.settings.history_deferral_delay || !refusal_times_.empty();
+  request.set_may_defer_history(member != nullptr && !member->learner() && !context_.core.is_suspect() && is_delayed);
   context_.host.send_to_peer(download_->sender_id, message);
 }
 

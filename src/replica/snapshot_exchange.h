@@ -18,6 +18,8 @@ class SnapshotExchange {
   void start_download(MemberId sender_id);
   void handle_request(MemberId receiver_id, pb::TransferRequest request);
   void handle_keepalive(MemberId receiver_id);
+  // Continues the download from another peer.
+  void handle_refusal(MemberId sender_id);
   void handle_partial_message(MemberId sender_id);
   // Returns the snapshot after its last chunk.
   std::optional<store::TransferReceiver::Completion> handle_chunk(pb::TransferChunk chunk);
@@ -47,6 +49,8 @@ class SnapshotExchange {
     ChunkTimer timer{};
   };
 
+  // Returns `preferred_id` unless it has refused recently, and otherwise the most advanced peer that has not, or 0.
+  MemberId select_sender(MemberId preferred_id) const;
   void request_chunk();
   // All bytes that were ever appended to the commands and the epochs, which approximates those of the log.
   uint64_t count_history_bytes() const;
@@ -56,6 +60,7 @@ class SnapshotExchange {
   std::mt19937_64 random_;
   std::map<MemberId, Upload> uploads_;
   std::optional<Download> download_;
+  std::map<MemberId, Duration> refusal_times_;
   HistoryBackfill backfill_;  // Runs only between downloads.
   bool is_state_changed_ = false;
 };

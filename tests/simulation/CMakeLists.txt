@@ -9,10 +9,7 @@ target_link_libraries(simulate PRIVATE simulator feed_simulator CLI11::CLI11)
 foreach(first_seed RANGE 1 2000 100)
   add_test(NAME simulation.seeds_from_${first_seed} COMMAND simulate --first-seed ${first_seed} --seed-count 100)
 endforeach()
-# An expected failure; see journal/snapshot-source-with-a-gap.md.
-add_test(NAME simulation.known_issue_snapshot_source_with_a_gap COMMAND simulate --first-seed 2091 --seed-count 1)
-set_tests_properties(simulation.known_issue_snapshot_source_with_a_gap
-                     PROPERTIES PASS_REGULAR_EXPRESSION "failed: liveness: a member does not catch up")
+add_test(NAME simulation.snapshot_source_with_a_gap COMMAND simulate --first-seed 2091 --seed-count 1)
 foreach(first_seed RANGE 1 400 50)
   add_test(NAME simulation.feed_seeds_from_${first_seed} COMMAND simulate --feed --first-seed ${first_seed} --seed-count 50)
 endforeach()
