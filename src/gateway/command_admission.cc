@@ -222,7 +222,8 @@ Effect CommandAdmission::handle_recorded_result(const pb::CommandResult* result)
   CHECK_INVARIANT(state_ == State::kResultLookup);
   if (result == nullptr) return finish(std::move(refusal_));
   Finish outcome;
-  if (result->body_sha256().empty() || result->body_sha256() == to_view(compute_sha256({command_.body()}))) {
+  // The hash is empty in a cancellation, and shortened in a trimmed result.
+  if (to_view(compute_sha256({command_.body()})).starts_with(result->body_sha256())) {
     *outcome.answer.mutable_result() = *result;
   } else {
     // No copy of this command can be applied under that id.

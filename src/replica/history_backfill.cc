@@ -20,7 +20,8 @@ constexpr Duration kGapTimeout = std::chrono::minutes(5);
 }  // namespace
 
 std::optional<Series> HistoryBackfill::find_incomplete_series() const {
-  for (const Series series : {Series::kResults, Series::kEpochs, Series::kCommands, Series::kReproducers}) {
+  if (history_.lacks_request_ids()) return Series::kResults;
+  for (const Series series : {Series::kEpochs, Series::kCommands, Series::kReproducers}) {
     if (history_.has_gap(series)) return series;
   }
   return std::nullopt;

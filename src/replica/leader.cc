@@ -51,7 +51,7 @@ std::optional<Digest> compute_retry_hash(const pb::Command& command) {
 }
 
 void set_answer(pb::SubmitAnswer& answer, const pb::CommandResult& result, const std::optional<Digest>& retry_hash) {
-  if (retry_hash && result.kind() != pb::Command::CANCEL && result.body_sha256() != to_view(*retry_hash)) {
+  if (retry_hash && result.kind() != pb::Command::CANCEL && !to_view(*retry_hash).starts_with(result.body_sha256())) {
     *answer.mutable_refused() =
         make_error(ErrorCode::kRequestIdReused,
                    fmt::format("the request id belongs to another command, at log_index {}", result.command_index()));

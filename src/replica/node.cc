@@ -12,6 +12,7 @@ namespace {
 // This row exists while the stored state is at least as new as every epoch that this member has served.
 constexpr const char* kCaughtUpKey = "caught_up";
 constexpr Duration kTrimInterval = std::chrono::seconds(1);
+constexpr Duration kTrimStepInterval = std::chrono::milliseconds(5);
 constexpr Duration kLeaderTransferInterval = std::chrono::milliseconds(100);
 constexpr Duration kNeededEpochLifetime = std::chrono::minutes(10);
 // A member whose disk delays a seal for longer reports that its data is stale.
@@ -441,11 +442,11 @@ void Node::send_member_status() {
 void Node::submit_writes() {
   if (std::exchange(is_state_changed_, false)) {
     if (context_.now >= next_trim_time_) {
-      next_trim_time_ = context_.now + kTrimInterval;
       store::Retention retention = options_.settings.retention;
       if (context_.now < needed_epoch_time_ + kNeededEpochLifetime)
         retention.oldest_needed_epoch = oldest_needed_epoch_;
       store_.get_history().trim_rows(retention);
+      next_trim_time_ = context_.now + (store_.get_history().has_results_to_trim() ? kTrimStepInterval : kTrimInterval);
     }
     store_.write_state();
   }

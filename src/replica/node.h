@@ -91,7 +91,7 @@ class Node {
   void install_snapshot(store::TransferReceiver::Completion completion);
 
   void update_leader();
-  bool lacks_request_ids() const { return store_.get_history().has_gap(store::Series::kResults); }
+  bool lacks_request_ids() const { return store_.get_history().lacks_request_ids(); }
   void transfer_to_complete_member();
   bool is_publication_backlogged() const;
   void handle_paxos_message(MemberId sender_id, pb::PaxosMessage message);

@@ -114,9 +114,14 @@ std::pair<pb::PaxosConfiguration, int64_t> MemberRestore::import_backup(const fs
   }
   store::WriteBuffer& buffer = database_.emplace(staging_.path).get_buffer();
   store::StateStore store(buffer);
-  store::BackupContents contents =
-      store::read_backup(backup_file, [&](store::Series series, uint64_t row_number, std::string row) {
+  store::BackupContents contents = store::read_backup(
+      backup_file,
+      [&](store::Series series, uint64_t row_number, std::string row) {
         store.get_history().import_row(series, row_number, std::move(row));
+        buffer.submit_batch();
+      },
+      [&](const pb::ArchivePage& page) {
+        store.get_history().get_archive().import_page(page);
         buffer.submit_batch();
       });
   store.install_snapshot(std::move(contents.transfer.snapshot));

@@ -21,6 +21,7 @@ Settings parse_settings(const NodeConfig& config) {
   settings.page_time_limit = std::chrono::milliseconds(20);
   take_number("retained_log_bytes", settings.paxos.retained_bytes, 0, 1LL << 32);
   take_number("retained_results", settings.retention.result_count, 1, kUnlimited);
+  take_number("retained_request_id_days", settings.retention.archive_days, 1, kUnlimited);
   take_number("retained_command_bytes", settings.retention.command_bytes, 1, kUnlimited);
   take_number("retained_epochs", settings.retention.epoch_count, 1, kUnlimited);
   take_number("retained_epoch_bytes", settings.retention.epoch_bytes, 1, kUnlimited);

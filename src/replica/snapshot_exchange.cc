@@ -109,8 +109,10 @@ std::optional<store::TransferReceiver::Completion> SnapshotExchange::handle_chun
   if (!download_ || !download_->receiver.is_expected(chunk)) return std::nullopt;
   download_->timer.record_chunk(context_.now);
   download_->activity_time = context_.now;
-  auto completion = download_->receiver.add_chunk(std::move(chunk),
-                                                  std::bind_front(&store::History::import_row, &store_.get_history()));
+  store::History& history = store_.get_history();
+  auto completion =
+      download_->receiver.add_chunk(std::move(chunk), std::bind_front(&store::History::import_row, &history),
+                                    std::bind_front(&store::ResultArchive::import_page, &history.get_archive()));
   if (!completion) {
     spdlog::error("snapshot_download_failed sender_id={} reason={}", download_->sender_id, completion.error().message);
     download_.reset();

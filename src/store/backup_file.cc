@@ -89,12 +89,13 @@ void BackupWriter::finish_file() {
   os::sync_parent_directory(path_);
 }
 
-BackupContents read_backup(const std::filesystem::path& path, const TransferReceiver::RowHandler& on_row) {
+BackupContents read_backup(const std::filesystem::path& path, const TransferReceiver::RowHandler& on_row,
+                           const ArchivePageHandler& on_archive_page) {
   BackupReader reader(path);
   auto header = reader.read_frame<pb::BackupHeader>();
   TransferReceiver receiver({}, 1);
   while (true) {
-    auto completion = receiver.add_chunk(reader.read_frame<pb::TransferChunk>(), on_row);
+    auto completion = receiver.add_chunk(reader.read_frame<pb::TransferChunk>(), on_row, on_archive_page);
     if (!completion) throw std::runtime_error(fmt::format("{}: {}", path.string(), completion.error().message));
     if (*completion) return {std::move(header), std::move(**completion)};
   }

@@ -32,6 +32,7 @@ struct BackupContents {
 };
 
 // `on_row` may receive rows of a file that turns out to be damaged.
-BackupContents read_backup(const std::filesystem::path& path, const TransferReceiver::RowHandler& on_row);
+BackupContents read_backup(const std::filesystem::path& path, const TransferReceiver::RowHandler& on_row,
+                           const ArchivePageHandler& on_archive_page = {});
 
 }  // namespace clustermap::store

@@ -6,6 +6,7 @@
 //                paxos_state, paxos_checkpoint, replicated_state   PaxosState, PaxosCheckpoint, ReplicatedState
 //                "unsealed/", number                               A WriteSet installed since the last seal
 //                caught_up                                         Empty; absent while the member must serve nothing
+//                "~", digest of principal and request id           Unix day (2 bytes), abridged CommandResult
 //   log          Log index                                         PaxosEntry, whose payload is a LogPayload
 //   records      Record key                                        Its value at the last seal
 //   commands     Row number                                        Weight of all earlier rows, PaxosEntry
@@ -17,9 +18,10 @@
 //                "f" (a fault), row number                         That row number
 //
 // Records, results and the applied index change in one atomic write. The weight of a row is its result count in
-// `results`, and its size elsewhere. Trimming only advances a row number in `replicated_state`; whole files are deleted
-// later, and compaction drops the index rows. Only the leader looks up request ids, so members that trim at different
-// times cannot disagree. A series may have gaps, which `replicated_state` lists; see series_range.h.
+// `results`, and its size elsewhere. Trimming archives the results and advances a row number in `replicated_state`;
+// whole files are deleted later, and compaction drops the index rows. Only the leader looks up request ids, so members
+// that trim at different times cannot disagree. A series may have gaps, which `replicated_state` lists; see
+// series_range.h.
 #include "store/database.h"
 
 #include <fmt/format.h>

@@ -19,6 +19,10 @@ inline constexpr uint32_t kFormatVersion = 1;
 // Replaces it in a store whose history has gaps. Release 0.4.0 would take them for trimmed rows, and refuses this.
 inline constexpr uint32_t kGapFormatVersion = 1001;
 inline constexpr const char* kFormatVersionKey = "format_version";
+// Starts the keys of the ResultArchive. They are in Table::kState, because release 0.4 opens no store with another
+// table.
+inline constexpr std::string_view kArchiveKeyPrefix = "~";
+inline constexpr size_t kArchiveDayBytes = 2;
 
 enum class Table : uint8_t {
   kState,
@@ -59,6 +63,8 @@ struct WriteBatch {
   // Once this batch is durable, the database may delete each row of kRequests and kAuditIndex whose value starts with a
   // number below this one.
   uint64_t first_retained_block = 0;
+  // Unless empty: the database may delete each row of the archive whose value starts with lower bytes.
+  std::string first_archived_day;
   // Unless empty: once this batch is durable, record these bytes outside the database. They increase bytewise.
   std::string progress_mark;
   // Unless its epoch is 0: to record outside the database.

@@ -21,6 +21,7 @@ constexpr size_t kMaxScannedResults = 5000;
 constexpr uint32_t kMaxListedResults = 1000;
 constexpr uint64_t kMaxListedEpochs = 250;
 constexpr uint64_t kMaxTrimmedBlockCount = 2000;
+constexpr int kMaxArchivedResultCount = 1000;
 constexpr int64_t kResultProtectionMs = 3'600'000;
 
 Table get_table(Series series) {
@@ -28,6 +29,9 @@ Table get_table(Series series) {
 }
 
 std::string make_principal_prefix(std::string_view principal) { return "p" + make_request_key(principal, {}); }
+
+// A built-in principal never retries an id.
+bool is_built_in(std::string_view principal) { return principal.starts_with('@'); }
 
 std::string encode_sections(const pb::StoredEpoch& stored, SectionMask sections) {
   pb::EpochDelta digests;
@@ -123,7 +127,18 @@ void History::import_row(Series series, uint64_t row_number, std::string row) {
   buffer_.put_row(get_table(series), encode_number(row_number), std::move(row));
 }
 
-bool History::has_gaps() const { return std::ranges::any_of(state_.series(), store::has_gap); }
+bool History::has_gaps() const {
+  return state_.has_next_archive_digest() || std::ranges::any_of(state_.series(), store::has_gap);
+}
+
+std::optional<std::string> History::find_archive_gap() const {
+  return state_.has_next_archive_digest() ? std::optional(state_.next_archive_digest()) : std::nullopt;
+}
+
+void History::fill_archive_gap(const pb::ArchivePage& page) {
+  archive_.import_page(page);
+  page.has_next_digest() ? state_.set_next_archive_digest(page.next_digest()) : state_.clear_next_archive_digest();
+}
 
 uint64_t History::find_first_required_row(Series series, uint64_t result_count) const {
   const pb::SeriesRange& range = get_range(series);
@@ -205,8 +220,7 @@ std::set<std::string> History::find_dominant_principals(uint64_t result_count) c
   return principals;
 }
 
-// A flood of results must not displace the request ids that other principals may still retry. A built-in principal
-// never retries an id.
+// A flood of results must not displace the request ids that other principals may still retry.
 uint64_t History::find_first_retained_block(const Retention& retention) const {
   const pb::SeriesRange& range = get_range(Series::kResults);
   const uint64_t window_start = find_first_retained_row(Series::kResults, retention.result_count);
@@ -219,7 +233,7 @@ uint64_t History::find_first_retained_block(const Retention& retention) const {
 
   const std::set<std::string> dominant_principals = find_dominant_principals(retention.result_count);
   const auto is_protected = [&](const pb::CommandResult& result) {
-    return result.timestamp_ms() >= oldest_protected_ms && !result.principal().starts_with('@') &&
+    return result.timestamp_ms() >= oldest_protected_ms && !is_built_in(result.principal()) &&
            !dominant_principals.contains(result.principal());
   };
   uint64_t block_number =
@@ -245,9 +259,29 @@ uint64_t History::find_first_retained_epoch_row(const Retention& retention) cons
   return std::min(first_row, std::max(needed_row, find_first_row(2)));
 }
 
+uint64_t History::archive_blocks(uint64_t archive_days) {
+  const pb::SeriesRange& range = get_range(Series::kResults);
+  if (!has_results_to_trim()) return range.first();
+  const auto last_block = read_message<pb::ResultBlock>(Series::kResults, range.end() - 1);
+  archive_.expire_results(last_block.results(0).timestamp_ms(), archive_days);
+  const PageTimer timer = start_page_timer();
+  uint64_t block_number = range.first();
+  for (int result_count = 0; block_number < trim_end_block_ && result_count < kMaxArchivedResultCount;) {
+    const auto block = read_message<pb::ResultBlock>(Series::kResults, block_number++);
+    for (const pb::CommandResult& result : block.results()) {
+      if (result.request_id().empty() || is_built_in(result.principal())) continue;
+      archive_.add_result(make_request_key(result.principal(), result.request_id()), result);
+    }
+    result_count += block.results_size();
+    if (timer.has_expired()) break;
+  }
+  return block_number;
+}
+
 void History::trim_rows(const Retention& retention) {
   if (has_gaps()) return;
-  const uint64_t first_block = find_first_retained_block(retention);
+  if (!has_results_to_trim()) trim_end_block_ = find_first_retained_block(retention);
+  const uint64_t first_block = archive_blocks(retention.archive_days);
   uint64_t first_batch = find_first_retained_row(Series::kCommands, retention.command_bytes);
   if (first_block > get_range(Series::kResults).first()) {
     first_batch = std::max(first_batch, read_message<pb::ResultBlock>(Series::kResults, first_block).batch_numbers(0));
@@ -271,6 +305,18 @@ pb::PaxosEntry History::read_commands(uint64_t row_number) const {
 }
 
 std::optional<pb::CommandResult> History::find_result(std::string_view request_key) const {
+  auto result = find_retained_result(request_key);
+  if (result || request_key.empty() || count_archived_blocks() == 0) return result;
+  result = archive_.find_result(request_key);
+  if (result) {
+    const size_t principal_size = static_cast<uint8_t>(request_key[0]) * 256U + static_cast<uint8_t>(request_key[1]);
+    result->mutable_principal()->assign(request_key.substr(2, principal_size));
+    result->mutable_request_id()->assign(request_key.substr(2 + principal_size));
+  }
+  return result;
+}
+
+std::optional<pb::CommandResult> History::find_retained_result(std::string_view request_key) const {
   const auto row = buffer_.find_row(Table::kRequests, request_key);
   if (!row) return std::nullopt;
   const uint64_t block_number = decode_number(*row);

@@ -7,6 +7,7 @@
 #include "protocol/local.pb.h"
 #include "protocol/store.pb.h"
 #include "store/page_timer.h"
+#include "store/result_archive.h"
 #include "store/series_range.h"
 #include "store/write_buffer.h"
 
@@ -19,6 +20,7 @@ inline constexpr std::array kAllSeries = {Series::kCommands, Series::kResults, S
 
 struct Retention {
   uint64_t result_count = 5'000'000;
+  uint64_t archive_days = INT64_MAX;    // The age up to which trimmed results stay in the ResultArchive.
   uint64_t command_bytes = 2ULL << 30;  // An eighth of this is kept in addition for the reproducers of faults.
   uint64_t epoch_count = 2'500'000;
   uint64_t epoch_bytes = 2ULL << 30;
@@ -51,10 +53,12 @@ class History {
   void append_epoch(pb::StoredEpoch epoch, const pb::StoredEpoch& rewind);
   // Never trims a command that has no result. Does nothing while a series has a gap.
   void trim_rows(const Retention& retention);
+  // The last trim_rows() left results to archive, so that it would not occupy the event loop.
+  bool has_results_to_trim() const { return get_range(Series::kResults).first() < trim_end_block_; }
   void discard_rows_before(Series series, uint64_t row_number);
 
   pb::PaxosEntry read_commands(uint64_t row_number) const;
-  // The result has no body and no reproducer.
+  // The result has no body and no reproducer. A trimmed one is abridged, as ResultArchive describes.
   std::optional<pb::CommandResult> find_result(std::string_view request_key) const;
   // A result whose command is trimmed has no body.
   pb::ReplicaEvent::Results list_results(const pb::ReplicaRequest::ListResults& request) const;
@@ -76,7 +80,8 @@ class History {
 
   // Old rows are missing, and readers see only those after the last gap, as if the others were trimmed.
   bool has_gap(Series series) const { return store::has_gap(get_range(series)); }
-  bool has_gaps() const;
+  bool has_gaps() const;  // In a series or in the archive.
+  bool lacks_request_ids() const { return has_gap(Series::kResults) || state_.has_next_archive_digest(); }
   // The first row that a snapshot must include, if it is to have the latest `result_count` results.
   uint64_t find_first_required_row(Series series, uint64_t result_count) const;
   // Stores and indexes the first row of the first gap.
@@ -86,9 +91,20 @@ class History {
   // That after the first `block_count` result blocks, the last of which must be stored.
   std::string read_chain_hash(uint64_t block_count) const;
 
+  ResultArchive& get_archive() { return archive_; }
+  const ResultArchive& get_archive() const { return archive_; }
+  // A complete archive covers this many result blocks.
+  uint64_t count_archived_blocks() const { return get_oldest_row(get_range(Series::kResults)); }
+  // Where the download of the archive continues, or nullopt if it is complete.
+  std::optional<std::string> find_archive_gap() const;
+  void restart_archive_download() { state_.set_next_archive_digest(""); }
+  // `page` must start at find_archive_gap().
+  void fill_archive_gap(const pb::ArchivePage& page);
+
  private:
   pb::SeriesRange& get_mutable_range(Series series) { return *state_.mutable_series(static_cast<int>(series)); }
-  // A trimmed request id may have been used again, in a block that is already indexed.
+  std::optional<pb::CommandResult> find_retained_result(std::string_view request_key) const;
+  // An id that release 0.4 trimmed may have been used again, in a block that is already indexed.
   bool has_later_result(std::string_view request_key, uint64_t block_number) const;
   uint64_t append_row(Series series, const google::protobuf::MessageLite& message, std::optional<uint64_t> weight);
   void index_results(uint64_t block_number, const pb::ResultBlock& block);
@@ -104,11 +120,15 @@ class History {
                     const std::function<bool(const pb::StoredEpoch&)>& visitor) const;
   std::set<std::string> find_dominant_principals(uint64_t result_count) const;
   uint64_t find_first_retained_block(const Retention& retention) const;
+  // Archives the oldest blocks, up to trim_end_block_, and returns the first block that it has not archived.
+  uint64_t archive_blocks(uint64_t archive_days);
   void add_reproducer(const pb::ResultBlock& block, pb::CommandResult& result) const;
   std::optional<uint64_t> seek_block(const pb::ReplicaRequest::ListResults& request, uint64_t block_number) const;
 
   WriteBuffer& buffer_;
   pb::ReplicatedState& state_;
+  ResultArchive archive_{buffer_};
+  uint64_t trim_end_block_ = 0;
   PageTimer::Limit page_time_limit_;
 };
 

@@ -43,6 +43,25 @@ class TrimmedBlockFilter final : public rocksdb::CompactionFilter {
   std::atomic<uint64_t> first_retained_block = 0;
 };
 
+class ExpiredResultFilter final : public rocksdb::CompactionFilter {
+ public:
+  bool Filter(int /*level*/, const rocksdb::Slice& key, const rocksdb::Slice& value, std::string* /*new_value*/,
+              bool* /*value_changed*/) const override {
+    const std::lock_guard lock(mutex_);
+    return key.starts_with(kArchiveKeyPrefix) && value.ToStringView() < first_day_;
+  }
+  const char* Name() const override { return "ExpiredResultFilter"; }
+
+  void set_first_day(const std::string& day) {
+    const std::lock_guard lock(mutex_);
+    first_day_ = day;
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  std::string first_day_;
+};
+
 // SyncWAL() records a closed log in the MANIFEST without excluding flushes. If one deletes that log first and the
 // MANIFEST is replaced in between, RocksDB 7.8 reports "Missing WAL" at the next start. A flush syncs the closed logs
 // before it begins, so it has to wait only for the sync that is in progress then.
@@ -127,9 +146,16 @@ rocksdb::ColumnFamilyOptions make_table_options(Table table, const std::shared_p
     options.compaction_options_universal.max_size_amplification_percent = 100;
     options.level0_file_num_compaction_trigger = 6;
   }
-  if (table == Table::kRequests) {
+  if (table == Table::kState) {
+    // The archive grows without limit, so its indexes and filters are paged through the block cache.
+    file_options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+    file_options.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+    file_options.partition_filters = true;
+    options.target_file_size_multiplier = 2;
+  }
+  if (table == Table::kRequests) file_options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(14));
+  if (file_options.filter_policy) {
     // Almost every lookup is for a new request id.
-    file_options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(14));
     options.memtable_whole_key_filtering = true;
     options.memtable_prefix_bloom_size_ratio = 0.01;
   }
@@ -154,6 +180,7 @@ struct RocksTables::State {
   rocksdb::ColumnFamilyHandle* get_handle(Table table) const { return handles[static_cast<size_t>(table)].get(); }
 
   TrimmedBlockFilter filter;
+  ExpiredResultFilter archive_filter;
   std::shared_ptr<FlushGate> flush_gate = std::make_shared<FlushGate>();
   std::unique_ptr<rocksdb::Env> environment =
       rocksdb::NewCompositeEnv(add_manifest_recording(add_table_file_check(create_zero_filling_file_system())));
@@ -174,6 +201,7 @@ RocksTables::RocksTables(const std::filesystem::path& directory, Mode mode) : st
     descriptors.emplace_back(name,
                              make_table_options(static_cast<Table>(descriptors.size()), block_cache, state_->filter));
   }
+  descriptors[static_cast<size_t>(Table::kState)].options.compaction_filter = &state_->archive_filter;
   rocksdb::DBOptions options = make_database_options(mode, *state_->environment);
   options.listeners.push_back(state_->flush_gate);
   std::vector<rocksdb::ColumnFamilyHandle*> handles;
@@ -223,6 +251,7 @@ void RocksTables::write_batches(std::span<const std::shared_ptr<const WriteBatch
   rocksdb::SetPerfLevel(rocksdb::PerfLevel::kDisable);
   rocksdb::WriteBatch combined;
   for (const auto& batch : batches) {
+    if (!batch->first_archived_day.empty()) state_->archive_filter.set_first_day(batch->first_archived_day);
     for (const auto& [kind, table, key, value] : batch->mutations) {
       if (kind == Mutation::Kind::kPut) check_status(combined.Put(state_->get_handle(table), key, value));
       if (kind == Mutation::Kind::kDelete) check_status(combined.Delete(state_->get_handle(table), key));

@@ -45,9 +45,23 @@ class RowCopier {
   size_t row_count_ = 0;
 };
 
+Error make_incomplete_history_error() {
+  return {ErrorCode::kRecovering, "this member is still downloading its history from its peers"};
+}
+
+// Returns false if `history` lacks part of the archive that the receiver needs.
+bool add_archive_page(const pb::TransferRequest& request, std::string_view first_digest, const History& history,
+                      pb::TransferChunk& chunk) {
+  if (history.find_archive_gap() || history.count_archived_blocks() < request.archived_block_count()) return false;
+  *chunk.mutable_archive_page() =
+      history.get_archive().read_page(first_digest, get_max_chunk_bytes(request), history.start_page_timer());
+  return true;
+}
+
 void add_gap_rows(const pb::TransferRequest& request, const History& history, pb::TransferChunk& chunk) {
   // This store cannot tell yet whether it has the receiver's history.
   if (request.result_block_count() > history.get_range(Series::kResults).end()) return;
+  if (request.has_next_archive_digest()) add_archive_page(request, request.next_archive_digest(), history, chunk);
   RowCopier copier(request, history);
   for (const Series series : kAllSeries) {
     const auto index = static_cast<int>(series);
@@ -77,12 +91,16 @@ Result<bool> TransferSender::add_history_rows(const pb::TransferRequest& request
     pb::TransferChunk::Rows& rows = *chunk.add_series();
     rows.set_first_row(first_row);
     rows.set_follows_gap(first_row > std::max(get_oldest_row(range), request.next_rows(index)));
-    if (rows.follows_gap() && !request.may_defer_history()) {
-      return Error{ErrorCode::kRecovering, "this member is still downloading its history from its peers"};
-    }
+    if (rows.follows_gap() && !request.may_defer_history()) return make_incomplete_history_error();
+    rows.set_follows_archive(series == Series::kResults && !rows.follows_gap() && first_row > request.next_rows(index));
     if (!copier.copy_rows(series, range.end(), rows)) return false;
   }
-  return true;
+  const bool starts_archive = chunk.series(static_cast<int>(Series::kResults)).follows_archive();
+  if (!starts_archive && !request.has_next_archive_digest()) return true;
+  const bool has_page = add_archive_page(request, starts_archive ? "" : request.next_archive_digest(), history, chunk);
+  if (request.may_defer_history()) return true;
+  if (!has_page) return make_incomplete_history_error();
+  return !chunk.archive_page().has_next_digest();
 }
 
 bool TransferSender::is_repeated(const pb::TransferRequest& request) const {
@@ -125,6 +143,7 @@ Result<pb::TransferChunk> TransferSender::make_chunk(const pb::TransferRequest& 
     first_required_rows_.reset();
     StateSnapshot snapshot = store.take_snapshot();
     for (pb::SeriesRange& range : *snapshot.state.mutable_series()) range.clear_earlier_rows();
+    snapshot.state.clear_next_archive_digest();
     snapshot_id_ = request.request_number();
     snapshot_index_ = snapshot.state.applied_index();
     encoder_.emplace(std::move(snapshot.sealed), kAllSections);
@@ -159,10 +178,12 @@ TransferReceiver::TransferReceiver(const pb::ReplicatedState& own_state, uint64_
   }
   request_.set_result_block_count(request_.next_rows(static_cast<int>(Series::kResults)));
   request_.set_chain_hash(own_state.chain_hash());
+  if (own_state.has_next_archive_digest()) request_.set_next_archive_digest(own_state.next_archive_digest());
 }
 
 const pb::TransferRequest& TransferReceiver::make_request() {
   request_.set_request_number(request_.request_number() + 1);
+  request_.set_archived_block_count(get_oldest_row(ranges_.at(static_cast<int>(Series::kResults))));
   ++open_request_count_;
   return request_;
 }
@@ -172,6 +193,7 @@ void TransferReceiver::add_rows(Series series, pb::TransferChunk::Rows& rows, co
   uint64_t row_number = rows.first_row();
   pb::SeriesRange& range = ranges_.at(index);
   if (row_number > range.end()) rows.follows_gap() ? add_gap(range, row_number) : drop_rows_before(range, row_number);
+  if (rows.follows_archive()) request_.set_next_archive_digest("");
   for (std::string& row : *rows.mutable_rows()) on_row(series, row_number++, std::move(row));
   range.set_end(row_number);
   request_.set_next_rows(index, row_number);
@@ -190,11 +212,12 @@ bool TransferReceiver::adopt_ranges(pb::ReplicatedState& state) const {
     range.set_first(received.first());
     *range.mutable_earlier_rows() = received.earlier_rows();
   }
+  if (request_.has_next_archive_digest()) state.set_next_archive_digest(request_.next_archive_digest());
   return true;
 }
 
-Result<std::optional<TransferReceiver::Completion>> TransferReceiver::add_chunk(pb::TransferChunk chunk,
-                                                                                const RowHandler& on_row) {
+Result<std::optional<TransferReceiver::Completion>> TransferReceiver::add_chunk(
+    pb::TransferChunk chunk, const RowHandler& on_row, const ArchivePageHandler& on_archive_page) {
   if (chunk.format_version() != kFormatVersion) {
     return Error{ErrorCode::kUnsupportedVersion, fmt::format("the snapshot has store format version {}, expected {}",
                                                              chunk.format_version(), kFormatVersion)};
@@ -209,6 +232,12 @@ Result<std::optional<TransferReceiver::Completion>> TransferReceiver::add_chunk(
   open_request_count_ = 0;
   for (int index = 0; index < chunk.series_size(); ++index) {
     add_rows(kAllSeries.at(index), *chunk.mutable_series(index), on_row);
+  }
+  if (chunk.has_archive_page()) {
+    const pb::ArchivePage& page = chunk.archive_page();
+    if (on_archive_page) on_archive_page(page);
+    page.has_next_digest() ? request_.set_next_archive_digest(page.next_digest())
+                           : request_.clear_next_archive_digest();
   }
   request_.set_snapshot_id(chunk.snapshot_id());
   StateSnapshot& snapshot = completion_.snapshot;
@@ -238,9 +267,14 @@ pb::TransferRequest make_gap_request(const History& history, Series series) {
   // Release 0.4 ignores `end_rows`, and sends no row of the other series either.
   request.mutable_next_rows()->Resize(kAllSeries.size(), UINT64_MAX);
   request.mutable_end_rows()->Resize(kAllSeries.size(), 0);
-  const pb::RowRange gap = get_first_gap(history.get_range(series));
-  request.set_next_rows(static_cast<int>(series), gap.first());
-  request.set_end_rows(static_cast<int>(series), gap.end());
+  if (history.has_gap(series)) {
+    const pb::RowRange gap = get_first_gap(history.get_range(series));
+    request.set_next_rows(static_cast<int>(series), gap.first());
+    request.set_end_rows(static_cast<int>(series), gap.end());
+  } else if (const auto digest = history.find_archive_gap()) {
+    request.set_next_archive_digest(*digest);
+    request.set_archived_block_count(history.count_archived_blocks());
+  }
   // A peer that lags behind this member can still verify the first visible block.
   if (const pb::SeriesRange& results = history.get_range(Series::kResults); results.end() > results.first()) {
     request.set_result_block_count(results.first() + 1);
@@ -251,10 +285,15 @@ pb::TransferRequest make_gap_request(const History& history, Series series) {
 
 bool add_gap_chunk(History& history, Series series, pb::TransferChunk& chunk) {
   if (chunk.format_version() != kFormatVersion || chunk.series_size() <= static_cast<int>(series)) return false;
+  if (!history.has_gap(series)) {
+    if (chunk.has_archive_page()) history.fill_archive_gap(chunk.archive_page());
+    return chunk.has_archive_page();
+  }
   pb::TransferChunk::Rows& rows = *chunk.mutable_series(static_cast<int>(series));
   const pb::SeriesRange& range = history.get_range(series);
   const bool is_trimmed = rows.first_row() > get_first_gap(range).first();
   if (is_trimmed) history.abandon_gaps(series, rows.first_row());
+  if (is_trimmed && series == Series::kResults) history.restart_archive_download();
   uint64_t row_number = rows.first_row();
   for (std::string& row : *rows.mutable_rows()) {
     if (!has_gap(range) || row_number != get_first_gap(range).first()) break;

@@ -23,7 +23,7 @@ class TransferSender {
   std::optional<uint64_t> get_snapshot_index() const { return snapshot_index_; }
 
  private:
-  // Returns true if `chunk` now reaches the end of every series.
+  // Returns true if `chunk` now reaches the end of every series, and of the archive unless that is deferred.
   Result<bool> add_history_rows(const pb::TransferRequest& request, const History& history, pb::TransferChunk& chunk);
   bool is_repeated(const pb::TransferRequest& request) const;
 
@@ -38,6 +38,8 @@ class TransferSender {
   std::optional<SnapshotEncoder> encoder_;
   uint32_t next_record_chunk_ = 0;
 };
+
+using ArchivePageHandler = std::function<void(const pb::ArchivePage&)>;
 
 class TransferReceiver {
  public:
@@ -57,7 +59,8 @@ class TransferReceiver {
     return request_.request_number() - chunk.request_number() < open_request_count_;
   }
   // Returns the verified state after the last chunk. Errors: `unsupported_version` and those of SnapshotDecoder.
-  Result<std::optional<Completion>> add_chunk(pb::TransferChunk chunk, const RowHandler& on_row);
+  Result<std::optional<Completion>> add_chunk(pb::TransferChunk chunk, const RowHandler& on_row,
+                                              const ArchivePageHandler& on_archive_page = {});
 
  private:
   void add_rows(Series series, pb::TransferChunk::Rows& rows, const RowHandler& on_row);
@@ -71,7 +74,8 @@ class TransferReceiver {
   std::optional<SnapshotDecoder> decoder_;
 };
 
-// Requests the start of the first gap of `series`. The caller sets the request number.
+// Requests the start of the first gap of `series`, or that of the archive if Series::kResults has none. The caller sets
+// the request number.
 pb::TransferRequest make_gap_request(const History& history, Series series);
 // Takes the answer to that request. Returns false if it did not shorten the gap.
 bool add_gap_chunk(History& history, Series series, pb::TransferChunk& chunk);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <map>
 #include <utility>
 
 #include "protocol/framing.h"
@@ -10,7 +11,8 @@ namespace clustermap::store {
 namespace {
 
 bool is_indexed(const Mutation& mutation) {
-  return mutation.kind == Mutation::Kind::kPut && mutation.table >= Table::kCommands;
+  const bool is_archived = mutation.table == Table::kState && mutation.key.starts_with(kArchiveKeyPrefix);
+  return mutation.kind == Mutation::Kind::kPut && (mutation.table >= Table::kCommands || is_archived);
 }
 
 }  // namespace
@@ -72,6 +74,25 @@ std::optional<std::string> WriteBuffer::seek_audit_key(std::string_view key, Dir
     if (!stored_key || *row > *stored_key) return *row;
   }
   return stored_key;
+}
+
+void WriteBuffer::scan_archive_rows(std::string_view first_key, const RowVisitor& visitor) const {
+  std::map<std::string_view, std::string_view> unwritten;
+  for (const auto& [name, mutation] : unwritten_rows_) {
+    if (name.first == Table::kState && name.second >= first_key) unwritten.emplace(name.second, mutation->value);
+  }
+  auto next = unwritten.begin();
+  bool continues = true;
+  database_.scan_rows(Table::kState, first_key, Direction::kAscending,
+                      [&](std::string_view key, std::string_view value) {
+                        if (!key.starts_with(kArchiveKeyPrefix)) return false;
+                        for (; continues && next != unwritten.end() && next->first <= key; ++next) {
+                          continues = visitor(next->first, next->second);
+                        }
+                        continues = continues && (unwritten.contains(key) || visitor(key, value));
+                        return continues;
+                      });
+  for (; continues && next != unwritten.end(); ++next) continues = visitor(next->first, next->second);
 }
 
 void parse_row(std::string_view bytes, google::protobuf::MessageLite& message) {

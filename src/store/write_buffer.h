@@ -12,7 +12,7 @@
 namespace clustermap::store {
 
 // Collects mutations into atomic batches, and lets reads see rows that the database has not written yet.
-// That covers the history tables; kState, kLog and kRecords are read only at startup.
+// That covers the history tables and the archive; the other rows are read only at startup.
 class WriteBuffer {
  public:
   explicit WriteBuffer(Database& database) : database_(database) {}
@@ -21,6 +21,7 @@ class WriteBuffer {
   void add_mutation(Mutation mutation);
   void request_sync(Sync sync) { open_batch_.sync = std::max(open_batch_.sync, sync); }
   void set_first_retained_block(uint64_t block_number) { open_batch_.first_retained_block = block_number; }
+  void set_first_archived_day(std::string day) { open_batch_.first_archived_day = std::move(day); }
   void set_progress_mark(std::string mark) { open_batch_.progress_mark = std::move(mark); }
   void set_counters(const HistoryCounters& counters) { open_batch_.counters = counters; }
   // The sequence number of the batch that collects mutations now.
@@ -33,6 +34,7 @@ class WriteBuffer {
   std::optional<std::string> find_row(Table table, std::string_view key) const;
   // Returns the first key of kAuditIndex at or after `key` in `direction`.
   std::optional<std::string> seek_audit_key(std::string_view key, Direction direction) const;
+  void scan_archive_rows(std::string_view first_key, const RowVisitor& visitor) const;
   const Database& get_database() const { return database_; }
 
  private:

@@ -178,18 +178,22 @@ def test_cluster_that_lost_every_disk_does_not_start_again_at_epoch_one(create_c
         assert read_replica_status(member).epoch == 0
 
 
-def test_history_is_trimmed_and_a_trimmed_request_id_is_free(create_cluster):
+def test_history_is_trimmed_and_a_trimmed_request_id_stays_bound(create_cluster):
     retention = {"retained_results": 5, "retained_epochs": 5}
     cluster = create_cluster(member_count=3, settings={"replica": retention})
-    daemon_ids = iter(range(10_000))
+    answer = create_daemons(cluster, [0])
+    daemon_ids = iter(range(1, 10_000))
 
     def is_history_trimmed():
         create_daemons(cluster, [next(daemon_ids)])
-        targets = ["/v1/commands/create-0", "/v1/epochs/2"]
-        return all(member.get(target).status in (404, 410) for member in cluster.members for target in targets)
+        return all(
+            member.get("/v1/epochs/2").status == 410
+            and "create-0" not in [item["request_id"] for item in member.get("/v1/commands").json["items"]]
+            for member in cluster.members
+        )
 
     wait_until(is_history_trimmed, "trimming on every member")
-    answer = cluster.apply_command(make_daemon_command(20_000), request_id="create-0")
+    assert cluster.apply_command(make_daemon_command(0), request_id="create-0") == answer
     cluster.kill_nodes()
     cluster.start()
     for member in cluster.members:

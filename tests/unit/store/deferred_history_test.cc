@@ -20,9 +20,12 @@ Status copy_snapshot(TestStore& source, TestStore& destination, bool may_defer_h
   while (true) {
     pb::TransferRequest request = receiver.make_request();
     request.set_may_defer_history(may_defer_history);
+    request.set_max_chunk_bytes(1);
     auto chunk = sender.make_chunk(request, *source, [] { return pb::PaxosCheckpoint(); });
     if (!chunk) return chunk.error();
-    auto completion = receiver.add_chunk(*chunk, std::bind_front(&History::import_row, &destination->get_history()));
+    History& history = destination->get_history();
+    auto completion = receiver.add_chunk(*chunk, std::bind_front(&History::import_row, &history),
+                                         std::bind_front(&ResultArchive::import_page, &history.get_archive()));
     if (!completion) return completion.error();
     if (!*completion) continue;
     destination->install_snapshot(std::move((*completion)->snapshot));
@@ -34,7 +37,8 @@ Status copy_snapshot(TestStore& source, TestStore& destination, bool may_defer_h
 // Copies one row at a time, and restarts `destination` after each, until `source` has no more of them.
 void fill_gaps(TestStore& source, TestStore& destination) {
   for (const Series series : kAllSeries) {
-    while (destination->get_history().has_gap(series)) {
+    while (series == Series::kResults ? destination->get_history().lacks_request_ids()
+                                      : destination->get_history().has_gap(series)) {
       pb::TransferRequest request = make_gap_request(destination->get_history(), series);
       request.set_max_chunk_bytes(1);
       auto chunk = TransferSender().make_chunk(request, *source, {});
@@ -115,6 +119,45 @@ TEST_F(DeferredHistoryTest, RowsThatTheSenderHasTrimmedAreNotAwaited) {
   source->get_history().trim_rows({.result_count = 5, .epoch_count = 5});
   fill_gaps(source, destination);
   expect_equal_history(destination, source);
+}
+
+void expect_all_request_ids(TestStore& store) {
+  EXPECT_FALSE(store->get_history().has_gaps());
+  for (uint64_t index = 1; index <= store->get_state().installed_command_index(); ++index) {
+    const auto result = store->get_history().find_result(make_request_key("ann", "r" + std::to_string(index)));
+    EXPECT_EQ(result.value_or(pb::CommandResult()).command_index(), index);
+  }
+}
+
+TEST_F(DeferredHistoryTest, FullSnapshotHasWrittenAndUnwrittenArchiveRows) {
+  source->get_history().trim_rows({.result_count = 6});
+  source.submit_writes();
+  source->get_history().trim_rows({.result_count = 2});
+  TestStore empty;
+  ASSERT_TRUE(copy_snapshot(source, empty, /*may_defer_history=*/false));
+  expect_all_request_ids(empty);
+}
+
+TEST_F(DeferredHistoryTest, ResultsThatAreTrimmedInAGapComeFromTheArchive) {
+  source->get_history().trim_rows({.result_count = 4});
+  fill_gaps(source, destination);
+  expect_all_request_ids(destination);
+}
+
+TEST_F(DeferredHistoryTest, DeferredArchiveComesOnlyFromAStoreThatHasAllOfIt) {
+  TestStore less_trimmed;
+  append_epochs(less_trimmed, 10);
+  less_trimmed->get_history().trim_rows({.result_count = 8});
+  source->get_history().trim_rows({.result_count = 1});
+  TestStore lagging;
+  ASSERT_TRUE(copy_snapshot(source, lagging));
+  EXPECT_EQ(lagging.read_format_version(), kGapFormatVersion);
+  fill_gaps(less_trimmed, lagging);
+  EXPECT_TRUE(lagging->get_history().lacks_request_ids());
+  TestStore empty;
+  EXPECT_FALSE(copy_snapshot(lagging, empty, /*may_defer_history=*/false));
+  fill_gaps(source, lagging);
+  expect_all_request_ids(lagging);
 }
 
 TEST_F(DeferredHistoryTest, TakesNoRowsFromAnotherHistory) {

@@ -101,7 +101,8 @@ TEST(HistoryTest, TrimsBodiesBySizeAndResultsByCount) {
   EXPECT_EQ(page.results(0).command_index(), 51);
   EXPECT_EQ(page.results(29).body(), "");
   EXPECT_THAT(page.results(30).body(), testing::StartsWith("b81"));
-  EXPECT_FALSE(store->get_history().find_result(make_request_key("ann", "r50")));
+  EXPECT_TRUE(store->get_history().find_result(make_request_key("ann", "r50")));
+  EXPECT_FALSE(store->get_history().find_result(make_request_key("bob", "r50")));
   EXPECT_TRUE(store->get_history().find_result(make_request_key("ann", "r51")));
 }
 
