@@ -465,14 +465,18 @@ std::optional<Duration> Node::get_flush_delay() const {
 }
 
 pb::EncodedEpochsEvent::Epochs Node::read_epochs(Stage stage, const pb::HistoryQuery& query) const {
-  const EpochNumber end_epoch = get_published_state(stage).epoch + 1;
+  return read_epoch_page(store_.get_history(), query, get_published_state(stage).epoch);
+}
+
+pb::EncodedEpochsEvent::Epochs read_epoch_page(const store::History& history, const pb::HistoryQuery& query,
+                                               EpochNumber newest_epoch) {
+  const EpochNumber end_epoch = newest_epoch + 1;
   const EpochNumber first_epoch = query.first_epoch();
   const uint64_t limit = std::min<uint64_t>(query.limit(), end_epoch - std::min(end_epoch, first_epoch));
   const SectionMask sections = restrict_query(query, kPublishedSections).sections();
-  const store::History& history = store_.get_history();
   auto page = query.rewinds() ? history.read_previous_records(first_epoch, limit, sections)
                               : history.read_epochs(first_epoch, limit, sections);
-  page.set_newest_epoch(get_published_state(stage).epoch);
+  page.set_newest_epoch(newest_epoch);
   return page;
 }
 

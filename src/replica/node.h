@@ -176,6 +176,8 @@ class Node {
   } counters_;
 };
 
+pb::EncodedEpochsEvent::Epochs read_epoch_page(const store::History& history, const pb::HistoryQuery& query,
+                                               EpochNumber newest_epoch);
 void add_warning(pb::ReplicaStatus& status, const char* code, std::string message, std::string remedy);
 
 }  // namespace clustermap::replica

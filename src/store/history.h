@@ -41,6 +41,14 @@ class History {
   // Updates `state.series`, which the caller stores in the same batch.
   History(WriteBuffer& buffer, pb::ReplicatedState& state) : buffer_(buffer), state_(state) {}
 
+  // What another thread needs to read the present rows, until they are trimmed.
+  struct Snapshot {
+    WriteBuffer::Snapshot writes;
+    pb::ReplicatedState state;
+    PageTimer::Limit page_time_limit;
+  };
+  Snapshot take_snapshot() const { return {buffer_.take_snapshot(), state_, page_time_limit_}; }
+
   // A page of results, epochs or transferred rows ends early once it has waited this long for the disk.
   void set_page_time_limit(PageTimer::Limit limit) { page_time_limit_ = limit; }
   PageTimer start_page_timer() const { return PageTimer(page_time_limit_); }

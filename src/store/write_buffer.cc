@@ -17,13 +17,29 @@ bool is_indexed(const Mutation& mutation) {
 
 }  // namespace
 
+WriteBuffer::WriteBuffer(Snapshot snapshot)
+    : database_(snapshot.database), submitted_batches_(std::move(snapshot.batches)) {
+  for (const auto& batch : submitted_batches_) {
+    for (const Mutation& mutation : batch->mutations) index_mutation(mutation);
+  }
+}
+
+WriteBuffer::Snapshot WriteBuffer::take_snapshot() const {
+  Snapshot snapshot{database_, submitted_batches_};
+  snapshot.batches.push_back(std::make_shared<const WriteBatch>(open_batch_));
+  return snapshot;
+}
+
 void WriteBuffer::put_row(Table table, std::string key, std::string value) {
   add_mutation({Mutation::Kind::kPut, table, std::move(key), std::move(value)});
 }
 
 void WriteBuffer::add_mutation(Mutation mutation) {
   unwritten_bytes_ += mutation.key.size() + mutation.value.size();
-  const Mutation& added = open_batch_.mutations.emplace_back(std::move(mutation));
+  index_mutation(open_batch_.mutations.emplace_back(std::move(mutation)));
+}
+
+void WriteBuffer::index_mutation(const Mutation& added) {
   if (!is_indexed(added)) return;
   if (added.table == Table::kAuditIndex) unwritten_audit_keys_.insert(added.key);
   const RowName name(added.table, added.key);

@@ -15,7 +15,16 @@ namespace clustermap::store {
 // That covers the history tables and the archive; the other rows are read only at startup.
 class WriteBuffer {
  public:
+  struct Snapshot {
+    Database& database;
+    std::deque<std::shared_ptr<const WriteBatch>> batches;
+  };
+
   explicit WriteBuffer(Database& database) : database_(database) {}
+  // A buffer only for reading, which another thread may construct and use.
+  explicit WriteBuffer(Snapshot snapshot);
+
+  Snapshot take_snapshot() const;
 
   void put_row(Table table, std::string key, std::string value);
   void add_mutation(Mutation mutation);
@@ -39,6 +48,8 @@ class WriteBuffer {
 
  private:
   using RowName = std::pair<Table, std::string_view>;
+
+  void index_mutation(const Mutation& added);
 
   Database& database_;
   WriteBatch open_batch_{.sequence = 1};

@@ -4,12 +4,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import BINARY_DIRECTORY, wait_until
 from harness.floods import make_batch
-from harness.known_issues import check_promise, mark_known_issue
 from harness.replica_connection import make_daemon_command, read_replica_status
 from harness.upgrades import transfer_leadership
 
 
-@mark_known_issue("history is read on the replica's event loop, which then sends no heartbeat")
 def test_stalled_history_read_causes_no_election(create_cluster, tmp_path):
     cluster = create_cluster(member_count=3)
     leader, follower, _ = cluster.members
@@ -42,4 +40,5 @@ def test_stalled_history_read_causes_no_election(create_cluster, tmp_path):
         finally:
             for name in ("armed", "stalled"):
                 (tmp_path / name).unlink(missing_ok=True)
-    check_promise(new_ballot == ballot, f"the ballot changed from {ballot} to {new_ballot}")
+    assert new_ballot == ballot
+    assert read.result().status == 200

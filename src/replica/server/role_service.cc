@@ -51,6 +51,31 @@ pb::ReplicaEvent make_status_event(pb::ReplicaStatus status) {
   return event;
 }
 
+HistoryThread::Reply make_history_reply(MemberId member_id, EpochNumber newest_epoch, const Request& request,
+                                        const store::History& history) {
+  pb::ReplicaEvent event;
+  if (history.needs_missing_rows(request)) {
+    event = make_error_event(make_error(
+        ErrorCode::kRecovering, fmt::format("member {} is still downloading its history from its peers", member_id)));
+  } else if (request.has_get_epochs()) {
+    auto reply = std::make_shared<pb::EncodedEpochsEvent>();
+    reply->set_tag(request.tag());
+    *reply->mutable_epochs() = read_epoch_page(history, request.get_epochs(), newest_epoch);
+    return reply;
+  } else if (request.has_list_results()) {
+    *event.mutable_results() = history.list_results(request.list_results());
+  } else if (request.has_get_result()) {
+    pb::ReplicaEvent::Results& results = *event.mutable_results();
+    const std::string key =
+        store::make_request_key(request.get_result().principal(), request.get_result().request_id());
+    if (auto result = history.find_result(key)) *results.add_results() = std::move(*result);
+  } else {
+    event = make_error_event(make_error(ErrorCode::kUnsupportedRequest, "the ReplicaRequest has no known body"));
+  }
+  event.set_tag(request.tag());
+  return std::make_shared<pb::ReplicaEvent>(std::move(event));
+}
+
 }  // namespace
 
 RoleService::RoleService(net::EventLoop& loop, MemberId member_id, Node& node, PeerNetwork& peers,
@@ -63,7 +88,9 @@ RoleService::RoleService(net::EventLoop& loop, MemberId member_id, Node& node, P
       // A message for a connection of an earlier process must reach nobody.
       last_role_connection_id_(SessionId{std::random_device()()} << 20),
       feed_timer_(loop),
-      relay_reads_(loop) {}
+      relay_reads_(loop),
+      relay_history_thread_(loop, node.get_store().get_history()),
+      history_thread_(loop, node.get_store().get_history()) {}
 
 void RoleService::adopt_channel(pb::ProcessRole role, std::unique_ptr<Channel> channel, pb::ReplicaStatus status) {
   const SessionId id = ++last_role_connection_id_;
@@ -112,60 +139,45 @@ void RoleService::handle_request(SessionId id, RoleConnection& role_connection, 
       return node_.set_oldest_needed_epoch(request.oldest_needed_epoch());
     default:
       if (request.has_get_epochs()) return queue_epoch_read(id, role_connection.role, request);
-      return send_reply(id, tag, read_history(role_connection, request));
+      return read_history(id, request);
   }
 }
 
 // Relays ask on behalf of any number of subscribers, which must not slow down commits.
 void RoleService::queue_epoch_read(SessionId id, pb::ProcessRole role, const Request& request) {
-  if (role != pb::ROLE_RELAY) return send_epochs(id, request);
-  if (relay_reads_.get_size() >= kMaxQueuedRelayReads) {
+  if (role != pb::ROLE_RELAY) return read_history(id, request);
+  if (relay_reads_.get_size() + relay_history_thread_.get_read_count() >= kMaxQueuedRelayReads) {
     const std::string message =
         fmt::format("member {} has {} unanswered reads of epochs", member_id_, kMaxQueuedRelayReads);
     return send_reply(id, request.tag(), make_error_event(make_error(ErrorCode::kOverloaded, message)));
   }
-  relay_reads_.add_task([this, id, request] { send_epochs(id, request); });
+  relay_reads_.add_task([this, id, request] { read_history(id, request); });
 }
 
-void RoleService::send_epochs(SessionId id, const Request& request) {
+void RoleService::read_history(SessionId id, const Request& request) {
   if (!role_connections_.contains(id)) return;
   RoleConnection& role_connection = role_connections_.at(id);
-  if (node_.is_suspect() || node_.get_store().get_history().needs_missing_rows(request)) {
-    return send_reply(id, request.tag(), read_history(role_connection, request));
-  }
-  pb::EncodedEpochsEvent event;
-  event.set_tag(request.tag());
-  *event.mutable_epochs() = node_.read_epochs(role_connection.get_stage(), request.get_epochs());
-  role_connection.channel->connection->send_message(event);
-}
-
-pb::ReplicaEvent RoleService::read_history(RoleConnection& role_connection, const Request& request) const {
+  const auto send_error = [&](ErrorCode code, std::string message) {
+    send_reply(id, request.tag(), make_error_event(make_error(code, std::move(message))));
+  };
   if (node_.is_suspect()) {
-    return make_error_event(
-        make_error(ErrorCode::kRecovering,
-                   fmt::format("member {} serves no data until it has recovered from its peers", member_id_)));
+    return send_error(ErrorCode::kRecovering,
+                      fmt::format("member {} serves no data until it has recovered from its peers", member_id_));
   }
-  const store::History& history = node_.get_store().get_history();
-  if (history.needs_missing_rows(request)) {
-    return make_error_event(make_error(
-        ErrorCode::kRecovering, fmt::format("member {} is still downloading its history from its peers", member_id_)));
-  }
-  pb::ReplicaEvent event;
-  if (request.has_list_results()) {
-    *event.mutable_results() = history.list_results(request.list_results());
-  } else if (request.has_get_result()) {
-    pb::ReplicaEvent::Results& results = *event.mutable_results();
-    const std::string key =
-        store::make_request_key(request.get_result().principal(), request.get_result().request_id());
-    if (auto result = history.find_result(key)) *results.add_results() = std::move(*result);
-  } else if (request.has_backup()) {
+  if (request.has_backup()) {
     auto chunk = node_.get_snapshot_exchange().make_chunk(role_connection.backup_sender, request.backup());
-    if (!chunk) return make_error_event(make_error(chunk.error().code, chunk.error().message));
+    if (!chunk) return send_error(chunk.error().code, chunk.error().message);
+    pb::ReplicaEvent event;
     *event.mutable_backup_chunk() = std::move(*chunk);
-  } else {
-    return make_error_event(make_error(ErrorCode::kUnsupportedRequest, "the ReplicaRequest has no known body"));
+    return send_reply(id, request.tag(), std::move(event));
   }
-  return event;
+  const EpochNumber newest_epoch = node_.get_published_state(role_connection.get_stage()).epoch;
+  HistoryThread& thread = role_connection.role == pb::ROLE_RELAY ? relay_history_thread_ : history_thread_;
+  thread.add_read(std::bind_front(make_history_reply, member_id_, newest_epoch, request),
+                  [this, id](const google::protobuf::MessageLite& reply) {
+                    if (role_connections_.contains(id))
+                      role_connections_.at(id).channel->connection->send_message(reply);
+                  });
 }
 
 void RoleService::finish_barrier(SessionId id, uint64_t tag, bool is_passed) {

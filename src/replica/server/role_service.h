@@ -1,6 +1,7 @@
 #pragma once
 
 #include "replica/server/feed.h"
+#include "replica/server/history_thread.h"
 #include "replica/server/paced_queue.h"
 #include "replica/server/peer_network.h"
 
@@ -36,8 +37,7 @@ class RoleService {
   void handle_frame(SessionId id, std::string_view payload);
   void handle_request(SessionId id, RoleConnection& role_connection, pb::ReplicaRequest& request);
   void queue_epoch_read(SessionId id, pb::ProcessRole role, const pb::ReplicaRequest& request);
-  void send_epochs(SessionId id, const pb::ReplicaRequest& request);
-  pb::ReplicaEvent read_history(RoleConnection& role_connection, const pb::ReplicaRequest& request) const;
+  void read_history(SessionId id, const pb::ReplicaRequest& request);
   void finish_barrier(SessionId id, uint64_t tag, bool is_passed);
   void send_status(const RoleConnection& role_connection);
   void route_message(SessionId id, pb::RoutedMessage message);
@@ -56,6 +56,9 @@ class RoleService {
   pb::ReplicaEvent status_event_;
   net::Timer feed_timer_;
   PacedQueue relay_reads_;
+  // Subscribers must not delay the reads of the other roles.
+  HistoryThread relay_history_thread_;
+  HistoryThread history_thread_;
 };
 
 }  // namespace clustermap::replica
