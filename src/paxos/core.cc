@@ -14,7 +14,11 @@ Core::Core(const StartOptions& options, StoredState stored)
       state_(std::in_place_type<Recovery>, context_) {}
 
 void Core::handle_message(MemberId sender_id, pb::PaxosMessage message) {
-  if (get_state() == State::kHalted || sender_id == context_.member_id) return;
+  if (get_state() == State::kHalted) return;
+  if (sender_id == context_.member_id) {
+    merge_marks(sender_id, message);  // From make_mark_notice() of this member's successor.
+    return;
+  }
   if (!check_history(sender_id, message) || !merge_marks(sender_id, message)) return;
   context_.record_contact(sender_id, message);
   adopt_promise(message.promised_ballot(), message.elected_ballot());
@@ -340,10 +344,16 @@ PeerStatus Core::get_peer_status(MemberId peer_id) const {
           peer->second.last_position.index()};
 }
 
-pb::PaxosMessage Core::make_mark_notice() const {
+pb::PaxosMessage Core::make_mark_notice(MemberId receiver_id) const {
   pb::PaxosMessage message;
   message.set_recovering(true);
   context_.acceptor.fill_marks(message);
+  if (receiver_id == context_.member_id && context_.get_log().get_last_index() > 0) {
+    // The old copy may have restarted more often than this one, so the true mark need not be ahead of its own.
+    pb::ProgressMark& own_mark = *message.mutable_marks()->rbegin();
+    own_mark.set_incarnation(own_mark.incarnation() + 1000 * kSuspectIncarnationIncrement);
+    own_mark.set_write_sequence(1);
+  }
   return message;
 }
 

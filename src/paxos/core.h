@@ -109,7 +109,7 @@ class Core {
   std::vector<pb::PaxosMember> get_peers() const { return context_.get_peers(); }
   PeerStatus get_peer_status(MemberId peer_id) const;
   // A message without a vote or a log position, from which an old copy of a member learns that its disk is outdated.
-  pb::PaxosMessage make_mark_notice() const;
+  pb::PaxosMessage make_mark_notice(MemberId receiver_id) const;
 
  private:
   struct Halted {};

@@ -142,7 +142,8 @@ bool Recovery::advance_rounds() {
     phase_ = Phase::kAnnouncing;
     start_round();
   }
-  if (phase_ == Phase::kAnnouncing) {
+  const bool is_delayed = context_.now < context_.settings.restart_delay && context_.get_log().get_last_index() > 0;
+  if (phase_ == Phase::kAnnouncing && (!is_delayed || has_voting_majority())) {
     // Replies from suspect members are complete only if no member lost its disk while the round collected them.
     if (has_voting_majority() || (has_complete_replies() && !has_peer_restarted())) {
       context_.acceptor.record_full_round(/*is_second_round=*/true);

@@ -30,6 +30,9 @@ struct Settings {
   Duration election_timeout = std::chrono::milliseconds(400);
   // How long a starting member waits for all peers before it settles for a bare majority.
   Duration recovery_timeout = std::chrono::milliseconds(2000);
+  // How long a restarted member waits before it votes without a voting majority of peers. In that time, the successor
+  // of a moved member reaches its old copy. Only parse_settings() sets it.
+  Duration restart_delay{};
   // A leader whose own disk lacks an entry this long after it was chosen transfers leadership. Commits do not need that
   // disk, but the roles that run on the leader read only durable state.
   Duration max_disk_lag = std::chrono::milliseconds(1500);

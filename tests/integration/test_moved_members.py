@@ -18,7 +18,7 @@ from harness.replica_connection import (
 SUSPECT_FIELD = "suspect=true"
 
 
-def move_by_copy(cluster, members):
+def copy_members(cluster, members):
     """Returns the stopped sources, which the cluster kills at its end."""
     sources = []
     for member in members:
@@ -35,6 +35,11 @@ def move_by_copy(cluster, members):
         member.https_port, member.address = member.port + 1, f"127.0.0.1:{member.port}"
         options = ["--id", str(member.id), "--address", member.address]
         cluster.run_program("move-member", "--dir", cluster.directory, *options)
+    return sources
+
+
+def move_by_copy(cluster, members):
+    sources = copy_members(cluster, members)
     leader = cluster.start()
     for member in members:
         target, body = f"/v1/members/{member.id}", {"address": member.address}
@@ -68,3 +73,36 @@ def test_old_copies_neither_serve_nor_disturb_their_successors(create_cluster, g
     for source in sources:
         source.start()
         assert wait_until(lambda: read_replica_status(source), "a status").suspect
+
+
+@pytest.mark.parametrize("member_count", [1, 3])
+def test_old_copies_that_all_start_at_once_acknowledge_nothing(create_cluster, member_count):
+    cluster = create_cluster(member_count=member_count)
+    create_daemons(cluster, [0])
+    cluster.wait_for_convergence()
+    sources = move_by_copy(cluster, cluster.members)
+    for source in sources:
+        source.start()
+    for source in sources:
+        wait_for_warning(source, "disk_suspect")
+        assert wait_until(lambda: source.send_command(make_daemon_command(9)), "an answer").status == 503
+        assert "quorum=true" not in source.log_file.read_text()
+    create_daemons(cluster, [1])
+
+
+@pytest.mark.parametrize("has_source_quorum", [False, True], ids=["simultaneously", "sources_first"])
+def test_successors_stop_old_copies_that_started_no_later(create_cluster, has_source_quorum):
+    cluster = create_cluster(member_count=3)
+    create_daemons(cluster, [0])
+    cluster.wait_for_convergence()
+    sources = copy_members(cluster, cluster.members)
+    for source in sources:
+        source.start()
+    if has_source_quorum:
+        wait_until(lambda: all(read_replica_status(source).quorum for source in sources), "a quorum of the sources")
+    cluster.start()
+    for source in sources:
+        wait_for_warning(source, "data_lost")
+        assert wait_until(lambda: source.send_command(make_daemon_command(9)), "an answer").status == 503
+    create_daemons(cluster, [1])
+    assert list_daemon_ids(cluster.wait_for_leader()) == [0, 1]

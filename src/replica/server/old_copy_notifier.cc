@@ -9,7 +9,7 @@
 namespace clustermap::replica {
 namespace {
 
-// Far below the time for which a bare majority waits before it votes.
+// Far below paxos::Settings::restart_delay.
 constexpr std::chrono::milliseconds kNotificationInterval{200};
 constexpr std::chrono::seconds kReusedAddressDelay{10};
 
@@ -36,26 +36,31 @@ void OldCopyNotifier::reload_addresses() try {
 
 void OldCopyNotifier::notify_targets() {
   for (auto& [address, target] : targets_) {
-    if (target.is_old_copy) send_marks(target);
+    if (target.connection) send_marks(target);
     if (target.connection || net::Clock::now() < target.next_connect_time) continue;
     connect_to_target(*net::parse_endpoint(address), target);
   }
 }
 
 void OldCopyNotifier::connect_to_target(const net::Endpoint& endpoint, Target& target) {
-  target.connection = net::connect_tls(loop_, tls_context_, endpoint);
-  target.connection->start({
+  const auto attempt = target.attempts.insert(target.attempts.end(), net::connect_tls(loop_, tls_context_, endpoint));
+  (*attempt)->start({
       .on_frame = [](std::string_view) {},
-      .on_close = [&target](const std::string&) { target = Target(); },
+      .on_close =
+          [&target, attempt, connection = attempt->get()](const std::string&) {
+            if (connection == target.connection.get()) return target.connection.reset();
+            target.attempts.erase(attempt);
+          },
       .on_open =
-          [this, &target] {
+          [this, &target, attempt] {
+            target.connection = std::move(*attempt);
+            target.attempts.clear();
             const net::PeerIdentity& peer = target.connection->get_peer();
             if (parse_member_name(peer.name) == 0 || check_peer_(peer)) {
               target.next_connect_time = net::Clock::now() + kReusedAddressDelay;
               return target.connection.reset();
             }
             spdlog::warn("old_copy_found certificate={} key_sha256={}", peer.name, peer.key_sha256);
-            target.is_old_copy = true;
             target.connection->send_message(make_hello(config_.cluster_id, pb::ROLE_REPLICA));
             send_marks(target);
           },
@@ -66,7 +71,7 @@ void OldCopyNotifier::send_marks(Target& target) const {
   constexpr size_t kMaxQueuedBytes = 4 << 10;
   if (target.connection->get_queued_bytes() > kMaxQueuedBytes) return;
   pb::PeerMessage message;
-  *message.mutable_paxos() = core_.make_mark_notice();
+  *message.mutable_paxos() = core_.make_mark_notice(parse_member_name(target.connection->get_peer_name()));
   target.connection->send_message(message);
 }
 

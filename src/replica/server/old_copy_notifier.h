@@ -1,5 +1,7 @@
 #pragma once
 
+#include <list>
+
 #include "paxos/core.h"
 #include "replica/server/handshake.h"
 
@@ -15,8 +17,9 @@ class OldCopyNotifier {
 
  private:
   struct Target {
-    net::ConnectionPtr connection;
-    bool is_old_copy = false;
+    // They overlap, because an attempt that began while the machine was off repeats its SYN only after a second.
+    std::list<net::ConnectionPtr> attempts;
+    net::ConnectionPtr connection;  // Open, to an old copy.
     net::Clock::time_point next_connect_time;
   };
 
