@@ -104,8 +104,15 @@ void Checker::check_epoch(MemberId member_id, const EpochState& state) {
 
 void Checker::check_acknowledgement(const pb::Command& command, const pb::CommandResult& result) const {
   if (allows_history_loss_) return;
+  const auto matches_result = [&](const pb::CommandResult& expected) {
+    const bool is_abridged = !result.has_has_published_writes();
+    return is_abridged
+               ? result.request_id() == expected.request_id() && result.epoch() == expected.epoch() &&
+                     result.error().code() == expected.error().code() && result.response() == expected.response()
+               : result.SerializeAsString() == expected.SerializeAsString();
+  };
   check_invariant(result.request_id() == command.request_id() && result.command_index() <= results_.size() &&
-                      result.SerializeAsString() == results_.at(result.command_index() - 1).SerializeAsString(),
+                      matches_result(results_.at(result.command_index() - 1)),
                   "acknowledgement: the answer to request {} is not its committed result", command.request_id());
 }
 

@@ -75,9 +75,11 @@ void Client::handle_answer(Request& request, const pb::SubmitAnswer& answer) {
   scheduler_.record_event(result.has_error() ? "answer_rejected" : "answer_applied", "request={} epoch={} {}",
                           request_id, result.epoch(), result.error().message());
   cluster_.get_checker().check_acknowledgement(request.command, result);
-  check_invariant(!request.is_single_epoch || result.has_error() || result.epoch() == result.input_epoch(),
-                  "epochs: request {} was executed for epoch {} but sealed into epoch {}", request_id,
-                  result.input_epoch(), result.epoch());
+  const bool is_abridged = !result.has_has_published_writes();
+  check_invariant(
+      !request.is_single_epoch || is_abridged || result.has_error() || result.epoch() == result.input_epoch(),
+      "epochs: request {} was executed for epoch {} but sealed into epoch {}", request_id, result.input_epoch(),
+      result.epoch());
   acknowledged_epoch_ = std::max<EpochNumber>(acknowledged_epoch_, result.epoch());
   if (!result.has_error()) newest_applied_number_ = std::max(newest_applied_number_, std::stoul(request_id));
 }

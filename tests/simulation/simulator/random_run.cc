@@ -11,7 +11,8 @@ namespace {
 constexpr Duration kLivenessTimeout = 20s;
 
 // Small limits make trimming, snapshots, paging and flow control frequent.
-ClusterOptions draw_cluster_options(Scheduler& scheduler) {
+ClusterOptions draw_cluster_options(Scheduler& scheduler, uint64_t seed) {
+  constexpr uint64_t kFirstSeedThatTrimsResults = 1'000'000;
   ClusterOptions options{.member_count = scheduler.draw_element<MemberId>({1, 2, 3, 3, 3, 4, 5, 5, 5, 5, 5, 6}),
                          .tick_interval = 25ms,
                          .max_step_delay = scheduler.draw_element<Duration>({200us, 5ms})};
@@ -29,13 +30,14 @@ ClusterOptions draw_cluster_options(Scheduler& scheduler) {
   if (paxos.recovery_timeout < 1s) options.settings.history_deferral_delay = 0s;
   if (paxos.max_message_bytes == 500) options.settings.max_unpublished_writes = 5;
   options.previous_release_probability = scheduler.draw_element<double>({0, 0, 0, 0.3});
+  if (seed >= kFirstSeedThatTrimsResults) options.settings.retention.result_count = 100;
   return options;
 }
 
 class RandomRun {
  public:
   explicit RandomRun(uint64_t seed)
-      : scheduler_(seed), cluster_(scheduler_, draw_cluster_options(scheduler_)), client_(cluster_) {}
+      : scheduler_(seed), cluster_(scheduler_, draw_cluster_options(scheduler_, seed)), client_(cluster_) {}
 
   EventCounts run_phases() {
     if (scheduler_.draw_chance(0.8)) check_write(cluster_.get_machine(1));
