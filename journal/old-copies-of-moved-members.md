@@ -20,17 +20,29 @@ reached the cluster recovered in a higher incarnation, which its successor took 
 2. `move-member` denies the old key, so no message of an old copy reaches a running member.
 3. It also records the old address. Members connect to it five times a second, and send a denied member there their
    progress marks. The copy finds its disk outdated, stores that, and neither votes nor serves. It cannot recover, because
-   its peers refuse it or are outdated too. A bare majority waits 2 s, which is longer than that takes; all old copies
-   that start at the same moment do not wait, and may vote for a fraction of a second.
+   its peers refuse it or are outdated too.
+
+A model that reviewed this fix found four cases in which a successor could reach an old copy and did not stop it:
+
+| Case | Cause | Fix |
+| --- | --- | --- |
+| All old copies start at once | A full restart voted before the notice arrived | It waits 1 s |
+| They start before their successors, or with them | After its own recovery, a copy took the successor's mark for an abandoned one | The successor sends its own old copy a mark that is far ahead |
+| A cluster of one member | The copy refused a peer with its own id | It accepts one with another key, and reads only its marks |
+| The source's machine boots (from reading) | The one open attempt could wait a second for its next SYN | Attempts overlap |
+
+What old copies acknowledge before any successor reaches them is still lost. Their disks and messages are then those of a
+cluster that was never moved, so no rule on their side can differ.
 
 A member could instead stop voting when a peer refuses its key. One wrong line in one member's `denied_keys.txt` would then
 stop another member. Marks affect only a disk that really has a successor, and release 0.4 understands them.
 
 ## Cost
 
-The connection attempts, until the operator deletes the address. `move-member` needs the member's `identity.pem` in the
-cluster directory.
+A restart of all members takes 1 s longer. The connection attempts, until the operator deletes the address. `move-member`
+needs the member's `identity.pem` in the cluster directory.
 
 ## Tests
 
-`tests/integration/test_moved_members.py` fails on 0.4.0 in all three cases. `test_all_members_move_at_once` runs the runbook.
+`tests/integration/test_moved_members.py` has the cases, and `Restart.OnlyARestartWithoutAVotingMajorityWaitsForSuccessors`
+the delay. `test_all_members_move_at_once` runs the runbook. `test_unretired_members.py` is the expected failure.

@@ -1,24 +1,40 @@
-# A retry whose request id was trimmed is applied again
+# A retry whose request id was trimmed was applied again
 
-Status: open limit. Raised by a model reviewing the documents.
+Raised by a model reviewing the documents. Fixed.
 
 ## Symptom
 
-After `retained_results` later results of the same principal, a retry gets a new `log_index` and is applied again. The
-manual also read as if 2 GiB of command bodies displaced request ids.
+After `retained_results` later results, a retry got a new `log_index` and was applied again.
 
 ## Cause
 
-The second part was only the manual's wording: `retained_command_bytes` trims bodies, and a retry is compared with a hash
-in its result. The first part follows from request ids being arbitrary text.
+Trimming a result also dropped its request id. Ids are arbitrary text, so no bounded store can recognize all of them: it has
+the same contents after two different sets of ids, and must apply a retry again or refuse a new command.
 
-## Why there is no fix
+## Fix
 
-A bounded store has the same contents after two different sets of ids, once there are enough. For an id in only one of
-them, it must either apply a retry again or refuse a new command. A Bloom filter of trimmed ids chooses the latter, and ends
-up refusing everything. Ids that carry their age would let the leader refuse old ones, but every client would have to
-change. An operator who needs a longer window raises `retained_results`, and a command with `if_version` is safe at any age.
+The bound gave way. Trimming moves each result to `ResultArchive`, under 12 bytes of the SHA-256 of its principal and id. The
+row keeps what an answer needs, except a rejection's message, so neither the API nor a client changed.
+
+- Only the leader looks up ids, so members may archive at different times.
+- A member whose snapshot skips trimmed results downloads the whole archive, from a peer that has trimmed at least as far.
+  A voter may defer that like old results, and admits no command meanwhile. Backups carry the same pages.
+- The rows are in the default column family, so release 0.4 opens the store and ignores them. A leader of 0.4 still applies
+  such a retry again, and a member lacks the ids that it trimmed under 0.4, or skipped in a snapshot from 0.4.
+
+Ids that carry their age would need no storage, but every caller would have to change, and a wrong clock would refuse new
+commands. A Bloom filter ends up refusing everything.
+
+## Cost
+
+With 10 million archived results, a row took 36 bytes, archiving 0.4 µs on the event loop, and the lookup of a new id 3.5 µs
+with a warm page cache. The leader makes that lookup only once results have been trimmed. At 200 commands per second, the
+store and each backup grow by 0.6 GB a day, and a new member downloads all of it. `retained_request_id_days` restores a bound.
+
+An old id that is reused for another command now gets `request_id_reused`. Members that each lack part of the archive cannot
+complete it from each other, so they need one that has it, or a restore.
 
 ## Tests
 
-`tests/integration/test_request_id_retention.py` shows both parts, the first as an expected failure.
+`tests/integration/test_request_id_retention.py` covers a retry, a lagging member, an empty one and a restore.
+`deferred_history_test.cc` covers the transfers, and the simulation trims results from seed 1,000,000 on.

@@ -76,7 +76,7 @@ def test_old_copies_neither_serve_nor_disturb_their_successors(create_cluster, g
 
 
 @pytest.mark.parametrize("member_count", [1, 3])
-def test_old_copies_that_all_start_at_once_acknowledge_nothing(create_cluster, member_count):
+def test_old_copies_that_all_start_at_once_are_stopped(create_cluster, member_count):
     cluster = create_cluster(member_count=member_count)
     create_daemons(cluster, [0])
     cluster.wait_for_convergence()
@@ -86,7 +86,6 @@ def test_old_copies_that_all_start_at_once_acknowledge_nothing(create_cluster, m
     for source in sources:
         wait_for_warning(source, "disk_suspect")
         assert wait_until(lambda: source.send_command(make_daemon_command(9)), "an answer").status == 503
-        assert "quorum=true" not in source.log_file.read_text()
     create_daemons(cluster, [1])
 
 

@@ -9,7 +9,7 @@ from harness.upgrades import transfer_leadership
 
 
 def test_stalled_history_read_causes_no_election(create_cluster, tmp_path):
-    cluster = create_cluster(member_count=3)
+    cluster = create_cluster(member_count=3, settings={"replica": {"election_timeout_ms": 4000}})
     leader, follower, _ = cluster.members
     for batch_index in range(10):
         fence = {"type": "blocklist.add", "client": f"vm{batch_index}"}

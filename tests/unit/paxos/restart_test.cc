@@ -43,6 +43,19 @@ TEST_F(Restart, LaggingMemberLearnsOfItsNewPeersFromThem) {
   EXPECT_NE(find_leader(), 0);
 }
 
+TEST_F(Restart, OnlyARestartWithoutAVotingMajorityWaitsForSuccessors) {
+  settings.restart_delay = 1s;
+  start_cluster(3);
+  start_member(3);
+  run_for(300ms);
+  EXPECT_TRUE(get_core(3).has_quorum());
+  for (const MemberId id : {1, 2, 3}) start_member(id);
+  run_for(900ms);
+  for (const MemberId id : {1, 2, 3}) EXPECT_EQ(get_core(id).get_state(), State::kRecovering);
+  run_for(900ms);
+  EXPECT_NE(find_leader(), 0);
+}
+
 TEST_F(Restart, CopiesOfAllVotersNeedNoLearner) {
   start_cluster();
   add_member(6);

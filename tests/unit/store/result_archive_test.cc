@@ -1,0 +1,31 @@
+#include "store/result_archive.h"
+
+#include "unit/store/test_store.h"
+
+namespace clustermap::store {
+namespace {
+
+TEST(ResultArchiveTest, CompactionDeletesOnlyExpiredResults) {
+  constexpr int64_t kDayMs = 86'400'000;
+  const test::TemporaryDirectory directory;
+  BlockingDatabase database(directory.get_path());
+  WriteBuffer& buffer = database.get_buffer();
+  ResultArchive archive(buffer);
+  for (const int day : {20'000, 20'001}) {
+    pb::CommandResult result;
+    result.set_timestamp_ms(day * kDayMs);
+    archive.add_result(std::to_string(day), result);
+  }
+  archive.expire_results(20'011 * kDayMs, /*day_count=*/10);
+  // RocksDB stalls these writes if it does not compact their files.
+  for (int count = 0; count < 2000 && archive.find_result("20000"); ++count) {
+    buffer.put_row(Table::kState, "padding", std::string(1 << 20, ' '));
+    buffer.submit_batch();
+  }
+  EXPECT_FALSE(archive.find_result("20000"));
+  EXPECT_TRUE(archive.find_result("20001"));
+  EXPECT_TRUE(buffer.find_row(Table::kState, kFormatVersionKey));
+}
+
+}  // namespace
+}  // namespace clustermap::store
