@@ -14,4 +14,8 @@ Requiring that more than half of the voters keep their data would need no second
 then not replace one disk. The cost of the chosen rule is `data_lost` when half of the voters and a learner that was never
 promoted lose their disks together.
 
-The three tests `Restart.LossOfAMajorityIsJudgedBy...` fail without it.
+A model that reviewed this showed in the simulation that a lost removal stayed unnoticed if `members.bin` was lost too. The
+removal's command is chosen by the old majority, so a survivor has it. With such a command in the log, half of the voters now
+count as a majority, unless the departing one is among them.
+
+The three tests `Restart.LossOfAMajorityIsJudgedBy...` and the scenario `LostRemoval` fail without these rules.

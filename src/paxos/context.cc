@@ -53,6 +53,8 @@ bool Context::has_majority_lost_data(const std::function<bool(MemberId)>& has_lo
     return member.learner() && has_lost_data(member.id());
   };
   if (has_half_lost_data && std::ranges::any_of(configuration.members(), is_lost_learner)) return true;
+  if (has_half_lost_data && is_voter(configuration, departing_member_id) && !has_lost_data(departing_member_id))
+    return true;
   if (!acceptor.has_lost_data() || !has_majority(seed_configuration, has_lost_data)) return false;
   // Ids increase, so a lost addition shows as a higher id.
   const auto get_last_id = [](const pb::PaxosConfiguration& members) {

@@ -55,6 +55,7 @@ struct Context {
   Duration now{};  // The sum of the ticks.
   bool is_recovering = true;
   bool is_publication_backlogged = false;  // See Core::set_publication_backlogged().
+  MemberId departing_member_id = 0;        // See Core::set_departing_member().
   Ballot elected_ballot = 0;               // As in PaxosMessage.
   Acceptor acceptor;
   std::map<MemberId, PeerState> peers;

@@ -29,6 +29,8 @@ class Core {
   void handle_message(MemberId sender_id, pb::PaxosMessage message);
   // While `is_backlogged`, an Accept counts only as a heartbeat. The leader repeats its entries afterwards.
   void set_publication_backlogged(bool is_backlogged) { context_.is_publication_backlogged = is_backlogged; }
+  // The member whose removal the payloads in the log request, or 0. The entry that removes it may have been lost.
+  void set_departing_member(MemberId member_id) { context_.departing_member_id = member_id; }
   // Call about every 10 ms. At most one heartbeat interval counts per call, so the time for which this process was
   // descheduled is not taken for a peer's silence.
   void advance_time(Duration elapsed_time);

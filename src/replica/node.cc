@@ -267,6 +267,7 @@ void Node::update_leader() {
 }
 
 void Node::handle_core_effects() {
+  core_->set_departing_member(core_->has_quorum() ? MemberId{} : sequencer_.find_departing_member());
   paxos::Effects effects = core_->take_effects();
   update_leader();
   if (effects.chosen_entries.empty()) send_messages(effects.messages);

@@ -31,6 +31,15 @@ std::string_view Sequencer::get_active_module() const {
   return store_.get_installed_reader().find_record(kModuleHashKey).value_or("");
 }
 
+MemberId Sequencer::find_departing_member() const {
+  const pb::Command& change = store_.get_state().membership_change();
+  if (change.kind() == pb::Command::REMOVE_MEMBER) return change.member_id();
+  for (const auto& [batch, command] : unresolved_) {
+    if (command->kind() == pb::Command::REMOVE_MEMBER) return command->member_id();
+  }
+  return 0;
+}
+
 void Sequencer::reload_state() {
   const pb::ReplicatedState& state = store_.get_state();
   chain_hash_ = {};

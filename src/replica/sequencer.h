@@ -67,6 +67,8 @@ class Sequencer {
   // Covers all installed commands and results.
   const Digest& get_chain_hash() const { return chain_hash_; }
   std::string_view get_active_module() const;
+  // The member that an applied or unresolved command removes, until the configuration follows. Otherwise 0.
+  MemberId find_departing_member() const;
   const store::StateStore& get_store() const { return store_; }
 
   static bool holds_commands(const pb::PaxosEntry& entry);

@@ -29,7 +29,7 @@ struct Settings {
   // A member takes no entries while the epochs that wait for its stalled disk have this many writes. Each write retains
   // the tree nodes that it replaced, which take a few KiB.
   uint64_t max_unpublished_writes = 50'000;
-  // History is read on the event loop. Only parse_settings() sets this, because a simulation must not use real time.
+  // A page of history delays other work. Only parse_settings() sets this, because a simulation must not use real time.
   store::PageTimer::Limit page_time_limit;
   // Tokens of a principal for commands that fault after commit. The table [gateway] sets it.
   int64_t fault_burst = 64;

@@ -14,7 +14,7 @@ namespace {
 using ListRequest = pb::ReplicaRequest::ListResults;
 
 constexpr std::string_view kFaultPrefix = "f";
-// These limits bound the time for which one read occupies the event loop.
+// These limits bound the time for which one read delays the others.
 constexpr size_t kMaxReplyBytes = 512 << 10;
 constexpr size_t kMaxParsedCommandBytes = 16 << 20;
 constexpr size_t kMaxScannedResults = 5000;

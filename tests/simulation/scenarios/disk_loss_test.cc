@@ -91,5 +91,31 @@ TEST_P(DiskLoss, UnnoticedRollbackHaltsTheOldHistoryWithoutOverwritingIt) {
   }
 }
 
+TEST(LostRemoval, TwoOfThreeRemainingVotersAreAMajorityThatLostData) {
+  spdlog::set_level(spdlog::level::off);
+  Scheduler scheduler(1);
+  Cluster cluster(scheduler, {.member_count = 4});
+  Client client(cluster);
+  ASSERT_TRUE(client.wait_for_write(cluster.get_machines(), 1s));
+  scheduler.run_for(500ms);
+  // A replaced disk now gets all four members as its seed configuration, as from config.toml.
+  cluster.get_checker().allow_history_loss();
+  Machine& leader = *cluster.find_leader();
+  Machine& partner = cluster.get_machine(leader.get_id() % 4 + 1);
+  Machine& witness = cluster.get_machine(partner.get_id() % 4 + 1);
+  Machine& removed = cluster.get_machine(witness.get_id() % 4 + 1);
+  removed.crash_process(/*closes_connections=*/true);
+  client.submit_command(leader, make_member_command(pb::Command::REMOVE_MEMBER, removed.get_id()));
+  ASSERT_TRUE(
+      scheduler.run_until([&] { return leader.get_node()->get_core().get_configuration().members_size() == 3; }, 5s));
+  witness.crash_process(/*closes_connections=*/true);
+  ASSERT_TRUE(client.wait_for_write({&leader}, 5s));
+  for (Machine* machine : {&leader, &partner}) machine->replace_disk({});
+  scheduler.run_for(100ms);
+  for (Machine* machine : cluster.get_machines()) machine->start_process();
+  EXPECT_FALSE(client.wait_for_write(cluster.get_machines(), 20s));
+  EXPECT_TRUE(witness.get_node()->get_core().has_majority_lost_data());
+}
+
 }  // namespace
 }  // namespace clustermap::simulation
