@@ -35,10 +35,13 @@ One executor runs all commands of a member, so the peak rate of single commands 
 
 **What remains.** The check misses a bug that needs the records of several commands, a deletion or a process's state, and records
 that no command wrote. The canary and the quarantine handle those as before. Their tests now use `unchecked.STEP.KIND`, which is the
-same injected bug outside the workers. Code outside the steps, such as a relay's reading of a client's grant, is still neither
-checked nor quarantined; `docs/poison.md` states that limit again.
+same injected bug outside the workers. Code outside the steps has no quarantine. Of that code, the check now runs the
+admission of each written client, daemon and agent, and the list of relays, at a cost that is linear in the writes.
 
-**Tests.** `test_write_check.py`, of which 14 cases fail on 0.4. Two strict expected failures there show what remains.
+Checking deletions was rejected: a bug that depends on a key would then forbid the deletion that repairs it.
+
+**Tests.** `test_write_check.py`, of which 14 cases fail on 0.4 and one more failed before the check of admissions.
+Three strict expected failures there show what remains, one of them a relay's crash loop outside the steps.
 
 A model that did not write the change found the fault test's hold as strict with `unchecked`: the same abort reaches the
 canary, under the same faults and checks.

@@ -8,7 +8,9 @@
 #include "controller/blocklist_expiry.h"
 #include "controller/guarded_records.h"
 #include "controller/liveness_tracker.h"
+#include "feed/admission.h"
 #include "feed/publisher/epoch_history.h"
+#include "feed/relay_directory.h"
 #include "gateway/record_namer.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
@@ -84,6 +86,43 @@ void check_timers(const RecordSet& records) {
   controller::LivenessTracker(guarded_records, {}).scan_daemons({});
 }
 
+// What a relay or an agent does for the hello of each written identity.
+void check_admissions(const RecordSet& records, const Writes& writes) {
+  using Kind = feed::Identity::Kind;
+  for (const pb::Write& write : writes) {
+    const auto select_key = [&](std::string_view prefix) {
+      return write.key().starts_with(prefix) ? write.key() : std::string_view();
+    };
+    feed::Identity identity{.instance_id = "placeholder", .features = kSupportedFeatures};
+    if (const auto* client = map::find_decoded<fb::Client>(records, select_key(map::kClientPrefix))) {
+      identity.name = map::to_view(client->name());
+      identity.public_key = map::to_view(client->public_keys()).substr(0, map::kPublicKeySize);
+    } else if (const auto* daemon = map::find_decoded<fb::Daemon>(records, select_key(map::kDaemonPrefix))) {
+      identity.kind = Kind::kDaemon;
+      identity.daemon_id = daemon->id();
+      identity.public_key = map::to_view(daemon->public_key());
+    } else if (const auto* agent = map::find_decoded<fb::Agent>(records, select_key(map::kAgentPrefix))) {
+      identity.kind = Kind::kAgent;
+      identity.name = map::to_view(agent->host());
+      identity.public_key = map::to_view(agent->public_key());
+    } else {
+      continue;
+    }
+    std::ignore = feed::authorize_identity(records, identity, feed::get_permitted_sections(records, identity));
+  }
+}
+
+// How every subscriber finds its relays.
+void check_relay_directory(const EpochState& state) {
+  if (!has_key_with_prefix(state.records, map::kRelayPrefix) &&
+      !has_key_with_prefix(state.records, map::kMemberPrefix)) {
+    return;
+  }
+  feed::RelayDirectory directory(std::vector<net::Endpoint>{});
+  directory.update_from_map(state);
+  std::ignore = directory.get_order(/*seed=*/0);
+}
+
 // A ClientError is an answer to the application, and no failure.
 void check_placements(const ClusterMap& cluster_map) try {
   std::ignore = cluster_map.list_daemons();
@@ -123,6 +162,8 @@ void check_writes(const Writes& writes) {
   if (delta.writes().empty()) return;
   check_responses(state.records, delta.writes());
   check_timers(state.records);
+  check_admissions(state.records, delta.writes());
+  check_relay_directory(state);
   add_placeholders(state.records, *delta.mutable_writes());
   check_subscriber(state.records, delta);
 }

@@ -23,6 +23,7 @@ class CacheWriter {
   void store_epoch(VerifiedEpochPtr epoch);
   void store_permitted_sections(SectionMask sections);
   void store_revocations(const pb::Revocations& revocations);
+  void store_first_index_mark(bool is_set);
   // These two have no timeout for the first update of the mark, or if its copy is not authoritative.
   bool try_raise_mark(EpochNumber epoch, bool is_stale);
   bool try_defer_mark_to_agent(EpochNumber epoch, bool is_stale, bool was_confirmed);
@@ -39,6 +40,7 @@ class CacheWriter {
     EpochBatch epochs;
     std::optional<SectionMask> permitted_sections;
     std::optional<pb::Revocations> revocations;
+    std::optional<bool> has_first_index_mark;
   };
 
   void queue_write(const std::function<void()>& update_batch);

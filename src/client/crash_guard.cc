@@ -118,14 +118,14 @@ Status CrashGuard::reap_child(const Child& child) {
   return Error{ErrorCode::kIndexFailed, "this library crashes or loops on it"};
 }
 
-Status run_trial(const std::function<void()>& step) {
+Status run_trial(const std::function<void()>& step, bool passes_without_fork) {
   net::Poller poller;
   CrashGuard guard(poller);
   std::optional<Status> result;
   guard.add_trial({.run_step = [&] { return step(), false; },
                    .deadline = net::Clock::now() + kMaxTrialDuration,
                    .on_result = [&](const Status& status) { result = status; },
-                   .passes_without_fork = false});
+                   .passes_without_fork = passes_without_fork});
   while (!result.has_value()) {
     pollfd descriptor{poller.get_descriptor(), POLLIN, 0};
     poll(&descriptor, 1, -1);

@@ -48,7 +48,7 @@ class CrashGuard {
   std::list<Child> children_;
 };
 
-// Runs `step` as a trial, and waits for its result. That is `unavailable` if a seccomp filter forbids fork().
-Status run_trial(const std::function<void()>& step);
+// Runs `step` as a trial, and waits for its result.
+Status run_trial(const std::function<void()>& step, bool passes_without_fork);
 
 }  // namespace clustermap::client

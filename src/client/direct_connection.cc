@@ -6,12 +6,12 @@ namespace clustermap::client {
 
 DirectConnection::DirectConnection(Owner& owner, net::Poller& poller, const ClientConfig& config,
                                    const SubscriptionOptions& options, SectionMask sections, const ClusterMap& held_map,
-                                   CacheWriter* cache)
+                                   CacheWriter* cache, FirstIndexGuard* index_guard)
     : owner_(owner),
       cache_(cache),
       sections_(sections),
       requests_all_sections_(options.sections == kPublishedSections),
-      indexer_(held_map),
+      indexer_(held_map, {}, index_guard),
       group_(config, sections, {.fixed_relays = options.fixed_relays}),
       session_(group_,
                {.daemon_id = options.daemon_id,

@@ -31,9 +31,9 @@ class DirectConnection final : private SessionListener {
     virtual bool check_idleness() = 0;
   };
 
-  // Resumes from `held_map`, or from `cache` if that map has epoch 0. `cache` may be null.
+  // Resumes from `held_map`, or from `cache` if that map has epoch 0. `cache` and `index_guard` may be null.
   DirectConnection(Owner& owner, net::Poller& poller, const ClientConfig& config, const SubscriptionOptions& options,
-                   SectionMask sections, const ClusterMap& held_map, CacheWriter* cache);
+                   SectionMask sections, const ClusterMap& held_map, CacheWriter* cache, FirstIndexGuard* index_guard);
 
   Session& get_session() { return session_; }
   SectionMask get_sections() const { return sections_; }

@@ -41,10 +41,11 @@ class DeferredTermination {
 bool try_index_in_child(const VerifiedEpochPtr& epoch, const MapCache& cache) {
   // A seccomp filter may answer fork() by ending the process.
   if (!cache.try_mark_failed_trial()) return false;
-  const Status status = run_trial([&] {
+  const auto index_epoch = [&] {
     cache.clear_failed_trial_mark();
     advance_map({}, epoch);
-  });
+  };
+  const Status status = run_trial(index_epoch, /*passes_without_fork=*/false);
   if (!status && status.error().code == ErrorCode::kIndexFailed) {
     cache.try_mark_failed_trial();
   } else {
@@ -55,9 +56,10 @@ bool try_index_in_child(const VerifiedEpochPtr& epoch, const MapCache& cache) {
 
 }  // namespace
 
-EpochIndexer::EpochIndexer(ClusterMap map, std::function<void()> on_failure)
+EpochIndexer::EpochIndexer(ClusterMap map, std::function<void()> on_failure, FirstIndexGuard* guard)
     : state_(map.get_epoch() > 0 ? State::kFollowing : State::kSkipping),
       on_failure_(std::move(on_failure)),
+      guard_(guard),
       map_(std::move(map)) {}
 
 bool EpochIndexer::try_index_cached_epoch(VerifiedEpochPtr epoch, const MapCache& cache, feed::TimePoint now) {
@@ -98,7 +100,7 @@ void EpochIndexer::add_epoch(VerifiedEpochPtr epoch) {
 bool EpochIndexer::try_advance(bool has_caught_up, feed::TimePoint now) {
   if (state_ != State::kFollowing && !has_caught_up) return false;
   if (state_ == State::kFailed && now < retry_time_) return false;
-  const bool is_advanced = newest_epoch_ && try_index_epoch(newest_epoch_, now);
+  const bool is_advanced = newest_epoch_ && try_index_epoch(newest_epoch_, now, guard_);
   if (is_current()) state_ = State::kFollowing;
   return is_advanced;
 }
@@ -110,9 +112,11 @@ bool EpochIndexer::try_merge_buckets() {
   return true;
 }
 
-bool EpochIndexer::try_index_epoch(VerifiedEpochPtr epoch, feed::TimePoint now) try {
+bool EpochIndexer::try_index_epoch(VerifiedEpochPtr epoch, feed::TimePoint now, FirstIndexGuard* guard) try {
   if (state_ != State::kFollowing) epoch = remove_delta(epoch);
-  run_index_step([&] { map_ = advance_map(map_, epoch, {}, bucket_layout_); }, kCpuLimit, on_failure_);
+  const auto index_epoch = [&] { map_ = advance_map(map_, epoch, {}, bucket_layout_); };
+  guard != nullptr ? guard->run_indexing(epoch->state.epoch, index_epoch)
+                   : run_index_step(index_epoch, kCpuLimit, on_failure_);
   if (!epoch->delta || map_.get_epoch() != indexed_epochs_.last + 1) indexed_epochs_.first = map_.get_epoch();
   indexed_epochs_.last = map_.get_epoch();
   epoch_ = std::move(epoch);

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "client/map_cache.h"
+#include "client/first_index_guard.h"
 #include "client/map_state.h"
 #include "feed/freshness.h"
 
@@ -21,7 +21,8 @@ class EpochIndexer {
   };
 
   // Starts in kSkipping if `map` has epoch 0. `on_failure` is that of run_index_step().
-  explicit EpochIndexer(ClusterMap map, std::function<void()> on_failure = {});
+  // A library passes `guard` instead, or neither.
+  explicit EpochIndexer(ClusterMap map, std::function<void()> on_failure = {}, FirstIndexGuard* guard = nullptr);
 
   // Starts from `epoch`, which is that of `cache`, and returns true if it is now get_map(). It is not indexed if that
   // has ended an earlier process. `cache` must outlive this object.
@@ -58,11 +59,12 @@ class EpochIndexer {
   }
 
  private:
-  bool try_index_epoch(VerifiedEpochPtr epoch, feed::TimePoint now);
+  bool try_index_epoch(VerifiedEpochPtr epoch, feed::TimePoint now, FirstIndexGuard* guard = nullptr);
 
   State state_;
   BucketLayout bucket_layout_ = BucketLayout::kSplit;
   std::function<void()> on_failure_;
+  FirstIndexGuard* guard_;
   ClusterMap map_;
   EpochRange indexed_epochs_;
   VerifiedEpochPtr epoch_;

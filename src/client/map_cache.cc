@@ -19,6 +19,7 @@ using Path = std::filesystem::path;
 constexpr std::string_view kPartialSnapshotPrefix = "snapshot.";
 constexpr std::string_view kIndexingMarkName = "indexing";
 constexpr std::string_view kFailedTrialMarkName = "failed-trial";
+constexpr std::string_view kFirstIndexMarkName = "indexing-newest";
 constexpr std::string_view kPermittedSectionsName = "permitted-sections";
 constexpr std::string_view kIndexedEpochName = "indexed";
 constexpr std::string_view kRevocationsName = "revocations";
@@ -160,6 +161,13 @@ void MapCache::clear_indexing_mark() const {
   clear_failed_trial_mark();
   std::error_code error;
   std::filesystem::remove(indexing_mark_path_, error);
+}
+
+bool MapCache::has_first_index_mark() const { return access((directory_ / kFirstIndexMarkName).c_str(), F_OK) == 0; }
+
+void MapCache::store_first_index_mark(bool is_set) const {
+  const Path path = directory_ / kFirstIndexMarkName;
+  is_set ? mkdir(path.c_str(), 0700) : rmdir(path.c_str());
 }
 
 void MapCache::store_epoch(const VerifiedEpoch& epoch) {

@@ -53,6 +53,9 @@ class MapCache {
   // Whether this code has already indexed the epoch with `hash` at a start, so that it needs no mark.
   bool was_indexed(std::string_view hash) const;
   void record_indexed_epoch(std::string_view hash) const;
+  // See FirstIndexGuard.
+  bool has_first_index_mark() const;
+  void store_first_index_mark(bool is_set) const;
   // Appends the delta of `epoch`, which must follow the last loaded or stored epoch. Starts a snapshot on another
   // thread if `epoch` has no delta, or the deltas have outgrown the last snapshot.
   void store_epoch(const VerifiedEpoch& epoch);

@@ -361,7 +361,7 @@ void Subscription::connect_directly(SectionMask sections) {
   if (cache_) cache_->store_permitted_sections(options_.sections == kPublishedSections ? sections : kPublishedSections);
   has_failed_directly_ = false;
   direct_ = std::make_unique<DirectConnection>(static_cast<DirectConnection::Owner&>(*this), poller_, config_, options_,
-                                               sections, get_map(), cache_.get());
+                                               sections, get_map(), cache_.get(), index_guard_.get());
   set_state(SourceState::kDirect);
   if (direct_->get_map().get_epoch() > get_map().get_epoch()) past_maps_.record_map(direct_->get_map());
   for (const pb::HistoryQuery& query : unanswered_queries_) direct_->get_session().request_history(query);

@@ -147,6 +147,7 @@ class Subscription final : private AttachmentListener, private DirectConnection:
   std::function<void()> on_change_ = [] {};
   net::Poller poller_;
   std::unique_ptr<CacheWriter> cache_;
+  std::unique_ptr<FirstIndexGuard> index_guard_ = cache_ ? std::make_unique<FirstIndexGuard>(*cache_) : nullptr;
   MapSource source_;
   SourceState state_ = SourceState::kAttaching;
   EpochNumber announced_epoch_ = 0;

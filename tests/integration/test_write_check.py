@@ -6,8 +6,9 @@ import subprocess
 import pytest
 
 from clustermap.subscriber import Subscriber
-from harness import BINARY_DIRECTORY
+from harness import BINARY_DIRECTORY, wait_until
 from harness.floods import PUBLIC_KEY
+from harness.known_issues import check_promise, mark_known_issue
 from harness.load import list_items
 from harness.pools import create_pool
 from harness.stability import expect_stable_cluster
@@ -67,6 +68,11 @@ def test_a_daemon_is_checked(cluster, credentials, step):
     expect_rejection(cluster, credentials, command)
 
 
+def test_a_grant_that_would_end_the_relays_at_its_admission_is_rejected(cluster, credentials):
+    command = {"type": "client.grant", "name": "inject.admission.abort", "public_keys": [PUBLIC_KEY], "pools": {}}
+    expect_rejection(cluster, credentials, command)
+
+
 def test_the_fault_can_be_replayed(cluster, credentials, tmp_path):
     answer = expect_rejection(cluster, credentials, make_batch("inject.index.abort"))
     bundle = tmp_path / "bundle"
@@ -111,3 +117,22 @@ def test_a_valid_batch_of_many_daemons_and_pools_is_no_fault(create_cluster):
 def test_a_bug_that_only_occurs_outside_the_workers_rejects_the_command(create_cluster, bug):
     cluster = create_cluster("clustermapd-faults", member_count=1)
     assert cluster.resolve_command(make_fence(f"unchecked.{bug}")).json["status"] == "rejected"
+
+
+@mark_known_issue("native code outside the steps has no quarantine")
+def test_a_bug_outside_the_steps_does_not_crash_loop_a_relay(create_cluster, start_program, key_file, public_key):
+    cluster = create_cluster("clustermapd-faults", member_count=1)
+    name = "unchecked.admission.abort"
+    cluster.apply_command({"type": "client.grant", "name": name, "public_keys": [public_key], "pools": {}})
+    (member,) = cluster.members
+    driver = start_program("client-driver")
+    driver.call_method("open_client", config_file=cluster.client_config_file, key_file=key_file, client_name=name)
+    process_ids = set()
+
+    def is_crash_looping():
+        """A quarantine would begin with the third process."""
+        process_ids.update(member.find_process_ids("relay"))
+        return len(process_ids) > 3
+
+    wait_until(lambda: is_crash_looping() or "record_quarantined" in get_warning_codes(member), "a result", 120)
+    check_promise(not is_crash_looping(), f"the relay has had the process ids {process_ids}")

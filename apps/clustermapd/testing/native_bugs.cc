@@ -1,5 +1,6 @@
 // Only the test builds link this file. A record whose key or value contains "inject.STEP.KIND" triggers a bug.
 // With "unchecked.STEP.KIND", the workers' check of the writes misses that bug, so the record is committed.
+// STEP may also be "admission", for the name of a client whose key is compared.
 #include <cstdlib>
 #include <stdexcept>
 
@@ -16,13 +17,13 @@ namespace {
 
 bool is_worker = false;
 
-void run_requested_bug(NativeStep step, std::string_view key, std::string_view value) {
+void run_requested_bug(std::string_view step_name, std::string_view key, std::string_view value) {
   const auto contains_text = [&](std::string_view text) {
     return key.find(text) != std::string_view::npos || value.find(text) != std::string_view::npos;
   };
   if (!contains_text("inject.") && !contains_text("unchecked.")) return;
   const auto is_requested = [&](const char* kind) {
-    const std::string bug = std::string(get_name(step)) + "." + kind;
+    const std::string bug = std::string(step_name) + "." + kind;
     return contains_text("inject." + bug) || (!is_worker && contains_text("unchecked." + bug));
   };
   volatile char zero = 0;
@@ -43,8 +44,22 @@ void run_requested_bug(NativeStep step, std::string_view key, std::string_view v
 // glibc passes a constructor the arguments of main().
 [[gnu::constructor]] void install_hook(int argument_count, char** arguments) {
   is_worker = argument_count > 1 && std::string_view(arguments[1]) == "worker";
-  inject_native_bug = run_requested_bug;
+  inject_native_bug = [](NativeStep step, std::string_view key, std::string_view value) {
+    run_requested_bug(get_name(step), key, value);
+  };
 }
 
 }  // namespace
+
+bool call_is_client_key(const RecordReader& records, std::string_view name,
+                        std::string_view public_key) asm("__real_" WRAPPED_SYMBOL);
+bool wrap_is_client_key(const RecordReader& records, std::string_view name,
+                        std::string_view public_key) asm("__wrap_" WRAPPED_SYMBOL);
+
+bool wrap_is_client_key(const RecordReader& records, std::string_view name, std::string_view public_key) {
+  const bool is_listed = call_is_client_key(records, name, public_key);
+  if (is_listed) run_requested_bug("admission", name, "");
+  return is_listed;
+}
+
 }  // namespace clustermap
