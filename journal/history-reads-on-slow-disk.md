@@ -29,4 +29,5 @@ Shorter pages from a slow disk, and one `getrusage` for each page. Two thread wa
 
 ## Test
 
-`tests/unit/store/history_page_test.cc`, and `tests/integration/test_stalled_history_read.py`.
+`tests/unit/store/history_page_test.cc`, and `tests/integration/test_stalled_history_read.py`, whose case of a backup is an
+expected failure.

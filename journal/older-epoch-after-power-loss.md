@@ -18,4 +18,12 @@ Neither change would help that subscriber. It may equally restart against a memb
 member can prevent. Only its own state can order its two runs: with a `cache_directory`, it waits for a confirmed map. One
 without a cache sees that the map is stale, and can wait until it is not. So the third row stays.
 
+A model that reviewed this built the first change, and ran it on three real members:
+
+- While one member's disk stalled, its subscriber got no new epoch for 10 s and turned stale. Without the change it got it.
+- A subscriber that had seen epoch 3 restarted without a cache against a member that had stopped earlier, and still got epoch 2.
+
+So it broke a promise and left the symptom, and was reverted. The second change was not built. A SIGKILL also drops the
+batches that wait for the disk, and the fault test requires a member that was killed under load to serve stale subscribers.
+
 `test_relay_offers_no_older_epoch_after_a_power_loss` shows it, and is marked as expected to fail.

@@ -2,13 +2,28 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from harness import BINARY_DIRECTORY, wait_until
 from harness.floods import make_batch
+from harness.known_issues import check_promise, mark_known_issue
 from harness.replica_connection import make_daemon_command, read_replica_status
 from harness.upgrades import transfer_leadership
 
 
-def test_stalled_history_read_causes_no_election(create_cluster, tmp_path):
+def read_audit_trail(member):
+    assert member.get("/v1/commands?limit=100").status == 200
+
+
+def save_backup(member):
+    member.cluster.run_program("backup", "save", "--config", member.config_file, member.cluster.directory / "backup")
+
+
+@pytest.mark.parametrize(
+    "read_history",
+    [read_audit_trail, pytest.param(save_backup, marks=mark_known_issue("a backup is read on the event loop"))],
+)
+def test_stalled_history_read_causes_no_election(create_cluster, tmp_path, read_history):
     cluster = create_cluster(member_count=3, settings={"replica": {"election_timeout_ms": 4000}})
     leader, follower, _ = cluster.members
     for batch_index in range(10):
@@ -31,14 +46,13 @@ def test_stalled_history_read_causes_no_election(create_cluster, tmp_path):
     (tmp_path / "armed").touch()
     with ThreadPoolExecutor(1) as executor:
         try:
-            read = executor.submit(leader.get, "/v1/commands?limit=100")
+            read = executor.submit(read_history, leader)
             wait_until(lambda: (tmp_path / "stalled").exists() or read.done(), "the stall or the end of the read")
-            assert (tmp_path / "stalled").exists() or read.result().status == 200
             command = make_daemon_command(0)
             wait_until(lambda: follower.send_command(command, request_id="write").status == 200, "a write")
             new_ballot = read_replica_status(follower).ballot
         finally:
             for name in ("armed", "stalled"):
                 (tmp_path / name).unlink(missing_ok=True)
-    assert new_ballot == ballot
-    assert read.result().status == 200
+    read.result()
+    check_promise(new_ballot == ballot, f"the ballot changed from {ballot} to {new_ballot}")
