@@ -59,3 +59,6 @@ A model that did not write the change compared every modified line of the fault 
 | [Deferred history in the simulation](history-download-delayed-quorum.md) and [the slow rack](slow-rack-turns-stale.md) | Narrower; see those entries |
 
 The object store's tests only gained files.
+
+The simulation again runs 2,000 seeds, from 500,000 on, with the default settings for catching up. Its checker had also begun to
+accept [an abridged result](retry-after-trimming.md) for every seed, and now does so only in a run that trims results.

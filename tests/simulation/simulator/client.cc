@@ -76,6 +76,10 @@ void Client::handle_answer(Request& request, const pb::SubmitAnswer& answer) {
                           request_id, result.epoch(), result.error().message());
   cluster_.get_checker().check_acknowledgement(request.command, result);
   const bool is_abridged = !result.has_has_published_writes();
+  check_invariant(!is_abridged || cluster_.get_options().settings.retention.result_count <
+                                      replica::Settings().retention.result_count,
+                  "acknowledgement: the answer to request {} is abridged, although this run trims no result",
+                  request_id);
   check_invariant(
       !request.is_single_epoch || is_abridged || result.has_error() || result.epoch() == result.input_epoch(),
       "epochs: request {} was executed for epoch {} but sealed into epoch {}", request_id, result.input_epoch(),

@@ -12,6 +12,7 @@ constexpr Duration kLivenessTimeout = 20s;
 
 // Small limits make trimming, snapshots, paging and flow control frequent.
 ClusterOptions draw_cluster_options(Scheduler& scheduler, uint64_t seed) {
+  constexpr uint64_t kFirstSeedWithDefaultCatchUp = 500'000;
   constexpr uint64_t kFirstSeedThatTrimsResults = 1'000'000;
   ClusterOptions options{.member_count = scheduler.draw_element<MemberId>({1, 2, 3, 3, 3, 4, 5, 5, 5, 5, 5, 6}),
                          .tick_interval = 25ms,
@@ -27,8 +28,10 @@ ClusterOptions draw_cluster_options(Scheduler& scheduler, uint64_t seed) {
   options.settings.result_timeout = scheduler.draw_element<Duration>({1s, options.settings.result_timeout});
   options.settings.max_unresolved_commands = scheduler.draw_element<uint64_t>({32, 1000});
   options.settings.apply_at_accept = scheduler.draw_chance(0.8);
-  if (paxos.recovery_timeout < 1s) options.settings.history_deferral_delay = 0s;
-  if (paxos.max_message_bytes == 500) options.settings.max_unpublished_writes = 5;
+  if (seed < kFirstSeedWithDefaultCatchUp || seed >= kFirstSeedThatTrimsResults) {
+    if (paxos.recovery_timeout < 1s) options.settings.history_deferral_delay = 0s;
+    if (paxos.max_message_bytes == 500) options.settings.max_unpublished_writes = 5;
+  }
   options.previous_release_probability = scheduler.draw_element<double>({0, 0, 0, 0.3});
   if (seed >= kFirstSeedThatTrimsResults) options.settings.retention.result_count = 100;
   return options;
