@@ -1,7 +1,7 @@
 #include "gateway/barrier.h"
 
 #include "map/keys.h"
-#include "map/record_codec.h"
+#include "map/withdrawal.h"
 
 namespace clustermap::gateway {
 
@@ -63,7 +63,7 @@ pb::ControllerQuery::Peering Barrier::make_peering_query(const RecordReader& rec
   std::set<std::string_view> device_classes{""};  // A pool without one uses every daemon.
   for (const auto& [id, process] : processes_.get_latest()) {
     if (!process.may_serve_stale_map) continue;
-    device_classes.insert(process.device_class);
+    device_classes.insert(process.device_classes.begin(), process.device_classes.end());
     if (process.is_up || confirmed_ids_.contains({id, process.instance_id})) continue;
     query.set_epoch(std::max<uint64_t>(query.epoch(), process.down_epoch));
     query.add_unconfirmed_ids(id);
@@ -72,7 +72,9 @@ pb::ControllerQuery::Peering Barrier::make_peering_query(const RecordReader& rec
   for (const DaemonId id : confirmed_pending_ids_) query.add_confirmed_ids(id);
   records.scan_records(map::kPoolPrefix, {}, [&](std::string_view, std::string_view value) {
     const auto* pool = map::decode_record<fb::Pool>(value);
-    if (pool != nullptr && device_classes.contains(map::to_view(pool->device_class()))) query.add_pool_ids(pool->id());
+    if (pool != nullptr &&
+        std::ranges::any_of(map::list_data_classes(*pool), [&](auto name) { return device_classes.contains(name); }))
+      query.add_pool_ids(pool->id());
     return true;
   });
   return query;

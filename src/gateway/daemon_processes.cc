@@ -6,6 +6,7 @@
 
 #include "map/keys.h"
 #include "map/serving.h"
+#include "map/withdrawal.h"
 
 namespace clustermap::gateway {
 namespace {
@@ -59,7 +60,8 @@ void DaemonProcesses::update_daemon(const EpochState& state, DaemonId id, feed::
   process.instance_id = map::to_view(daemon->instance_id());
   process.is_up = daemon->up();
   process.may_serve_stale_map = map::may_serve_stale_map(*daemon);
-  process.device_class = map::to_view(daemon->device_class());
+  const std::vector<std::string_view> device_classes = map::list_data_classes(*daemon);
+  process.device_classes.assign(device_classes.begin(), device_classes.end());
 }
 
 }  // namespace clustermap::gateway

@@ -21,8 +21,8 @@ class DaemonProcesses {
     std::string instance_id{};
     bool is_up = false;
     bool may_serve_stale_map = false;
-    std::string device_class{};
-    EpochNumber down_epoch = 0;  // Not before the one that marked it down.
+    std::vector<std::string> device_classes{};  // Includes the former ones.
+    EpochNumber down_epoch = 0;                 // Not before the one that marked it down.
     feed::TimePoint down_time{};
     bool is_declared_stopped = false;  // It could serve a stale map until `down_time`.
   };

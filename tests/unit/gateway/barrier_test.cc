@@ -152,5 +152,22 @@ TEST_F(BarrierTest, ChecksThePoolsForAsLongAsADownDaemonMayServeByPeering) {
   EXPECT_THAT(list_pools(), IsEmpty());
 }
 
+TEST_F(BarrierTest, ChecksAPoolAfterItOrItsDaemonsHaveChangedTheirClass) {
+  boot_daemon(0, "a", /*serves_by_peering=*/true);
+  change_daemon(0, [](fb::DaemonT& daemon) {
+    daemon.device_class = "hdd";
+    daemon.former_classes = {"ssd"};
+  });
+  mark_down(0);
+  put_pool(3, "nvme");
+  fb::PoolT pool;
+  pool.id = 4;
+  pool.name = "moved";
+  pool.device_class = "nvme";
+  pool.former_classes = {"hdd"};
+  state.records.put_record(map::make_pool_key(pool.id), map::encode_record(pool));
+  EXPECT_THAT(Barrier(processes, now).make_peering_query(state.records).pool_ids(), ElementsAre(1, 2, 4));
+}
+
 }  // namespace
 }  // namespace clustermap::gateway
