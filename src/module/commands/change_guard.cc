@@ -60,8 +60,9 @@ class NetEffect {
     }
     if (daemons_.empty()) return {};
     RETURN_IF_ERROR(check_raised_weights());
-    RETURN_IF_ERROR(check_in_weight());
-    RETURN_IF_ERROR(check_up_weight());
+    const fb::TotalsT totals = read_totals(records_);
+    RETURN_IF_ERROR(check_in_weight(totals));
+    RETURN_IF_ERROR(check_up_weight(totals));
     RETURN_IF_ERROR(check_acting_daemons());
     return check_vacated_domains();
   }
@@ -152,11 +153,22 @@ class NetEffect {
     return {};
   }
 
+  fb::TotalsT compute_previous_totals(fb::TotalsT totals) const {
+    for (const auto& [key, daemon] : daemons_) {
+      if (daemon.current != nullptr) add_weights(totals, *daemon.current, -1);
+      if (daemon.previous != nullptr) add_weights(totals, *daemon.previous, 1);
+    }
+    return totals;
+  }
+
   // A ratio that is already low forbids only the changes that withdraw more weight than they return.
-  Status check_in_weight() {
+  Status check_in_weight(const fb::TotalsT& totals) {
+    if (!has_low_in_ratio(totals)) return {};
     int64_t withdrawn_weight = 0;
     std::optional<size_t> out_index;
+    size_t last_index = 0;
     for (const auto& [key, daemon] : daemons_) {
+      last_index = std::max(last_index, daemon.last_change_index);
       if (daemon.previous == nullptr || daemon.current == nullptr) continue;
       const bool was_serving = is_serving(*daemon.previous);
       if (was_serving == is_serving(*daemon.current)) continue;
@@ -164,24 +176,21 @@ class NetEffect {
           static_cast<int64_t>(get_withdrawn_weight(*daemon.current) - get_withdrawn_weight(*daemon.previous));
       if (was_serving) out_index = std::max(out_index.value_or(0), daemon.last_change_index);
     }
-    if (!out_index || withdrawn_weight <= 0) return {};
-    unsafe_change_index_ = *out_index;
+    if ((!out_index || withdrawn_weight <= 0) && has_low_in_ratio(compute_previous_totals(totals))) return {};
+    unsafe_change_index_ = out_index.value_or(last_index);
     return check_in_ratio(records_);
   }
 
   // A ratio that is already low forbids only the changes that withdraw an up daemon and do not raise it.
-  Status check_up_weight() {
-    const fb::TotalsT totals = read_totals(records_);
+  Status check_up_weight(const fb::TotalsT& totals) {
     if (!has_low_up_ratio(totals)) return {};
-    fb::TotalsT previous = totals;
+    const fb::TotalsT previous = compute_previous_totals(totals);
     std::optional<size_t> down_index;
     size_t last_index = 0;
     const auto counts_as_up = [](const fb::Daemon* daemon) {
       return daemon != nullptr && daemon->up() && is_serving(*daemon);
     };
     for (const auto& [key, daemon] : daemons_) {
-      if (daemon.current != nullptr) add_weights(previous, *daemon.current, -1);
-      if (daemon.previous != nullptr) add_weights(previous, *daemon.previous, 1);
       last_index = std::max(last_index, daemon.last_change_index);
       if (counts_as_up(daemon.previous) && !counts_as_up(daemon.current))
         down_index = std::max(down_index.value_or(0), daemon.last_change_index);

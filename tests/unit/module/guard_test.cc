@@ -93,6 +93,15 @@ TEST_F(GuardTest, CutsOfTheLargestDaemonsAddUpWhileTheyShrinkTogether) {
   EXPECT_EQ(apply_json(make_reweight(0, 0.5)), "unsafe_change id");
 }
 
+TEST_F(GuardTest, CutThatLeavesTooLittleInNeedsForce) {
+  ASSERT_EQ(apply_json(make_reweight(23, 60)), "applied");
+  for (DaemonId id = 0; id < 7; ++id) ASSERT_EQ(apply_json(make_mark("out", id * 3)), "applied");
+  EXPECT_EQ(apply_json(make_reweight(23, 50)), "applied");
+  EXPECT_EQ(apply_json(make_reweight(23, 6.82)), "unsafe_change id");
+  map.apply_valid_command(add_force(make_reweight(23, 6.82)));
+  EXPECT_EQ(apply_json(make_reweight(23, 6)), "applied");
+}
+
 TEST_F(GuardTest, CorrectedWeightDoesNotCountLater) {
   for (const json& command : {make_reweight(0, 68.2), make_reweight(0, 6.82), make_mark("out", 0)})
     EXPECT_EQ(apply_json(command), "applied") << command;
