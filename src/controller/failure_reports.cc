@@ -38,6 +38,7 @@ class FailureReports::ReportGraph {
     size_t reported_count = 0;  // Its daemons that other racks report.
     size_t target_count = 0;    // The daemons of other racks that it reports.
     size_t split_count = 0;     // Its daemons that both report and are reported by its other hosts.
+    absl::flat_hash_set<std::string_view> reporting_hosts;  // Outside of it.
     absl::flat_hash_set<const Rack*> reporting_racks;
     absl::flat_hash_set<const Rack*> reported_racks;
     absl::flat_hash_set<std::string_view> solely_reported_hosts;  // Of the daemons whose `sole_reporting_rack` it is.
@@ -98,6 +99,7 @@ class FailureReports::ReportGraph {
       if (reporter->host != target.host) reporter->host_domain->reported_hosts.insert(target.host);
       if (reporter->rack != target.rack) {
         other_racks.insert(reporter->rack);
+        target.rack->reporting_hosts.insert(reporter->host);
       } else if (reporter->host != target.host) {
         reporter->reports_own_rack = target.is_reported_by_own_rack = true;
       }
@@ -180,6 +182,15 @@ class FailureReports::ReportGraph {
            target.rack->get_suspicion() <= 1 && !target.reported_racks.contains(reporter.rack);
   }
 
+  // A host that is cut off reports most daemons of every other rack, while most of its own rack stays unreported.
+  static bool is_more_suspect(const Rack& source, const Daemon& target) {
+    const size_t host_count = source.reporting_hosts.size();
+    const bool has_fewer_reporters =
+        source.get_suspicion() < target.reporting_rack_count ||
+        (host_count < target.reporting_host_count && source.reported_hosts.size() <= host_count);
+    return source.get_suspicion() > target.rack->get_suspicion() && !has_fewer_reporters;
+  }
+
   static void update_suspicions(auto& domains, SuspicionTimes& times, ServiceTime now, const auto& is_suspect) {
     const SuspicionTimes previous_times = std::exchange(times, {});
     for (auto& [name, domain] : domains) {
@@ -196,7 +207,7 @@ class FailureReports::ReportGraph {
     const Rack& source = *reporter.rack;
     const Rack& destination = *target.rack;
     if (&source != &destination) {
-      if (source.get_suspicion() > destination.get_suspicion()) return std::nullopt;
+      if (is_more_suspect(source, target)) return std::nullopt;
       if (source.get_suspicion() > 0 && source.get_suspicion() == destination.get_suspicion()) {
         if (source.is_split() != destination.is_split()) return break_tie(destination.is_split());
         if (source.reaches_peer_rack() != destination.reaches_peer_rack()) return break_tie(source.reaches_peer_rack());

@@ -1,5 +1,6 @@
 // Daemons on both sides of a partition of the data network report each other, and all of them reach the service.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <nlohmann/json.hpp>
 #include <random>
@@ -155,6 +156,9 @@ INSTANTIATE_TEST_SUITE_P(
         Partition{"SwitchesOfTwoRacksOfFourReportFirst", 4, 3, 1, 6, 0, 12s, true, true},
         Partition{"TwoHostsOfOneRackReportFirst", 1, 8, 2, 2, 0, 12s},
         Partition{"TwoHostsOfThreeRacksReportFirst", 3, 5, 2, 2, 0, 12s},
+        Partition{"OneHostOfFourRacksOfTwoReportsFirst", 4, 2, 1, 1, 0, 3s},
+        Partition{"OneHostOfThreeRacksOfTwoReportsFirst", 3, 2, 3, 1, 0, 12s},
+        Partition{"OneHostOfTwoRacksOfTwoReportsFirst", 2, 2, 2, 1, 0, 3s},
         Partition{"RackWithFiveOfNineHosts", 3, 2, 1, 5, 0, 0s, false, false, 3},
         Partition{"RackWithThreeOfFiveHosts", 3, 1, 2, 3, 0, 0s, false, false, 2},
         Partition{"RackWithFiveOfNineHostsReportsFirst", 3, 2, 1, 5, 0, 12s, false, false, 3},
@@ -166,6 +170,18 @@ INSTANTIATE_TEST_SUITE_P(
         Partition{"UplinkOfLargerRackWithOnePeerRack", 7, 2, 2, 4, 0, 0s, false, false, 2, 2, true},
         Partition{"UplinkOfLargerRackWithOnePeerRackReportsFirst", 7, 2, 2, 4, 0, 60s, false, false, 2, 2, true}),
     [](const auto& parameter) { return parameter.param.name; });
+
+using SymmetricPartitionTest = PartitionTest;
+
+// Expected failure: if two racks are each other's only peers, the reports do not show which uplink has failed.
+TEST_P(SymmetricPartitionTest, TheRackWithoutAnUplinkGoesDown) {
+  run_for(30s);
+  ASSERT_FALSE(down_counts.empty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_isolated(down_counts.begin()->first)), "is_isolated");
+}
+
+INSTANTIATE_TEST_SUITE_P(Shapes, SymmetricPartitionTest,
+                         testing::Values(Partition{"LargerRack", 7, 2, 2, 4, 0, 0s, false, false, 2, 2}));
 
 }  // namespace
 }  // namespace clustermap::controller
