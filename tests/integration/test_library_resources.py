@@ -19,6 +19,10 @@ from harness.known_issues import check_promise, mark_known_issue
 from harness.library import list_mark_copies
 from harness.power_loss import mount_loop_disk, requires_root
 
+requires_initial_ipc_namespace = pytest.mark.skipif(
+    Path("/proc/self/ns/ipc").stat().st_ino != 0xEFFFFFFF, reason="in a container, epochs wait for the cache's disk"
+)
+
 
 @pytest.fixture
 def host(create_cluster):
@@ -115,6 +119,7 @@ def test_status_names_a_stalled_cache(host, open_driver, tmp_path):
 
 
 @requires_root
+@requires_initial_ipc_namespace
 def test_epochs_arrive_while_the_cache_is_stalled(host, open_driver, tmp_path):
     with stall_cache(host, open_driver, tmp_path) as (driver, epoch):
         wait_until(lambda: driver.call_method("get_map")["epoch"] >= epoch, "the epoch", 5)
@@ -122,6 +127,7 @@ def test_epochs_arrive_while_the_cache_is_stalled(host, open_driver, tmp_path):
 
 @requires_root
 @pytest.mark.parametrize("keeps_shared_memory", [True, False])
+@requires_initial_ipc_namespace
 def test_epoch_does_not_decrease_after_a_crash_during_a_stall(host, open_driver, tmp_path, keeps_shared_memory):
     with mount_loop_disk(tmp_path / "disk", tmp_path / "disk.img") as disk, contextlib.ExitStack() as stack:
         directory = disk.mount_point / "cache"
@@ -156,6 +162,7 @@ def test_epoch_does_not_decrease_after_a_crash_during_a_stall(host, open_driver,
 
 
 @requires_root
+@requires_initial_ipc_namespace
 def test_cache_catches_up_after_a_stall(host, open_driver, tmp_path):
     with mount_loop_disk(tmp_path / "disk", tmp_path / "disk.img") as disk:
         with open_driver(agent_socket="", cache_directory=disk.mount_point) as driver:
