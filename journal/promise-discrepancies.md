@@ -18,7 +18,7 @@ Status: current. Found by a model that listed every promise of 0.4.
 | Replacing binaries changes no accepted command, except from 0.2 | The page names the exception, which is a known issue |
 | "The cluster stays available throughout" | The runbook names the delay |
 | "No command crashes a replica" | As for the held feed |
-| "A subscriber with a valid key is never denied" | Fixed for [the agent](expired-agent-credential.md) and [a former address](former-agent-address.md). A node without the grant cannot know the key, and the page says so |
+| "A subscriber with a valid key is never denied" | Fixed for [the agent](expired-agent-credential.md) and [a former address](former-agent-address.md). A node that may lack the grant [gives a retryable error](stale-node-denied-a-credential.md) |
 | A restore keeps later fences, without a condition | The changelog was wrong |
 | Exit codes 3 to 5 and earlier batches | The table already names the stepwise commands |
 | `daemon.fail` and the 30% minimum | The reference was wrong, and now says that the hold ends after 4 beacon timeouts. Without that end, dead daemons would stay up and fail every barrier |

@@ -3,6 +3,7 @@
 #include <charconv>
 #include <cstring>
 
+#include "base/rollback_markers.h"
 #include "module/dependent_records.h"
 #include "module/errors.h"
 #include "module/host_summary.h"
@@ -188,6 +189,16 @@ std::string_view read_formats(Step& step, std::string_view body) {
   return body.substr(sizeof step.formats);
 }
 
+void reset_rollback_markers(Step& step) {
+  for (const std::string_view key : {kUpgradedFromFormat2Key, kNeedsRollbackKey}) {
+    if (key == kUpgradedFromFormat2Key && step.formats.source_format == 2 && step.formats.target_format > 2) {
+      step.transaction.send_write(key, "1");
+    } else if (step.transaction.find_record(key)) {
+      step.transaction.send_write(key, std::nullopt);
+    }
+  }
+}
+
 Status run_passes(Step& step, const StepPlan& plan, std::string_view cursor) {
   for (read_cursor(step, cursor); step.pass_index < plan.pass_count; ++step.pass_index, step.next_key.clear()) {
     const Pass& pass = kPasses[step.pass_index];
@@ -205,7 +216,11 @@ Status run_passes(Step& step, const StepPlan& plan, std::string_view cursor) {
       if (plan.checks && pass.is_checked) RETURN_IF_ERROR(check_stored_record(step.transaction, *key));
     }
   }
-  if (step.pass_index < std::size(kPasses)) write_cursor(step);
+  if (step.pass_index < std::size(kPasses)) {
+    write_cursor(step);
+  } else if (plan.migrates) {
+    reset_rollback_markers(step);
+  }
   return {};
 }
 

@@ -18,6 +18,8 @@ namespace clustermap::store {
 inline constexpr uint32_t kFormatVersion = 1;
 // Replaces it in a store whose history has gaps. Release 0.4.0 would take them for trimmed rows, and refuses this.
 inline constexpr uint32_t kGapFormatVersion = 1001;
+// Replaces it in a store that has kNeedsRollbackKey.
+inline constexpr uint32_t kNeedsRollbackFormatVersion = 1002;
 inline constexpr const char* kFormatVersionKey = "format_version";
 // Starts the keys of the ResultArchive. They are in Table::kState, because release 0.4 opens no store with another
 // table.

@@ -213,7 +213,8 @@ RocksTables::RocksTables(const std::filesystem::path& directory, Mode mode) : st
   for (rocksdb::ColumnFamilyHandle* handle : handles) state_->handles.emplace_back(handle);
 
   const auto version = find_row(Table::kState, kFormatVersionKey);
-  if (version && decode_number(*version) != kFormatVersion && decode_number(*version) != kGapFormatVersion) {
+  if (version && decode_number(*version) != kFormatVersion && decode_number(*version) != kGapFormatVersion &&
+      decode_number(*version) != kNeedsRollbackFormatVersion) {
     throw std::runtime_error(fmt::format("{} has store format version {}, and this program supports only version {}",
                                          directory.string(), decode_number(*version), kFormatVersion));
   }

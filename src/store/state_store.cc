@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "base/rollback_markers.h"
 #include "protocol/quarantine.h"
 #include "store/rewind.h"
 
@@ -20,7 +21,7 @@ std::string make_unsealed_key(uint64_t row_number) { return "unsealed/" + encode
 StateStore::StateStore(WriteBuffer& buffer) : buffer_(buffer), history_(buffer, state_) {
   parse_row(buffer_.find_row(Table::kState, kStateKey).value_or(""), state_);
   while (std::cmp_less(state_.series_size(), kAllSeries.size())) state_.add_series();
-  has_stored_gaps_ = history_.has_gaps();
+  if (const auto row = buffer_.find_row(Table::kState, kFormatVersionKey)) stored_format_version_ = decode_number(*row);
   load_sealed_records();
   installed_records_.replace_records(sealed_.records);
   while (const auto row = buffer_.find_row(Table::kState, make_unsealed_key(unsealed_row_count_))) {
@@ -124,9 +125,11 @@ void StateStore::write_state() {
                     unsealed_writes_.substr(stored_unsealed_bytes_));
     stored_unsealed_bytes_ = unsealed_writes_.size();
   }
-  if (const bool has_gaps = history_.has_gaps(); std::exchange(has_stored_gaps_, has_gaps) != has_gaps) {
-    buffer_.put_row(Table::kState, kFormatVersionKey, encode_number(has_gaps ? kGapFormatVersion : kFormatVersion));
-  }
+  const uint64_t format_version = sealed_.records.find_record(kNeedsRollbackKey) ? kNeedsRollbackFormatVersion
+                                  : history_.has_gaps()                          ? kGapFormatVersion
+                                                                                 : kFormatVersion;
+  if (std::exchange(stored_format_version_, format_version) != format_version)
+    buffer_.put_row(Table::kState, kFormatVersionKey, encode_number(format_version));
   buffer_.put_row(Table::kState, kStateKey, state_.SerializeAsString());
   buffer_.set_counters(get_counters());
 }

@@ -60,7 +60,7 @@ class StateStore {
   std::string unsealed_writes_;  // An encoded WriteSet, in the order of installation.
   size_t stored_unsealed_bytes_ = 0;
   bool has_unsealed_published_writes_ = false;
-  bool has_stored_gaps_ = false;
+  uint64_t stored_format_version_ = kFormatVersion;
   uint64_t unsealed_row_count_ = 0;
   std::optional<std::string> next_sampled_key_;  // That of the newest stored epoch, once it has been read.
 };

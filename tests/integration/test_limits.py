@@ -149,7 +149,6 @@ def test_a_fault_is_charged_on_every_member_although_nobody_waits_for_it(create_
     assert int(response.headers["Retry-After"]) > 3
 
 
-@pytest.mark.xfail(strict=True, reason="fault tokens exist only in the memory of the leader")
 def test_a_new_leader_keeps_the_fault_limit_of_a_principal(create_cluster):
     cluster = create_cluster("clustermapd-faults", member_count=3)
     token = create_token(cluster, "sender", "operator")
