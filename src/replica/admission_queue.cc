@@ -28,27 +28,6 @@ constexpr uint64_t kInitialWindowSize = 32;
 constexpr Duration kSweepInterval = 1s;
 
 constexpr Duration kMaxFaultDelay = 3s;
-constexpr double kTokensPerSecond = 6;
-constexpr double kTokensPerAppliedCommand = 0.1;
-// The first applied commands of each second earn a whole token more, which pays for some faults with different bodies.
-const TokenBucket kBonusTokens{24, 24};
-constexpr double kSandboxFailureTokens = 16;
-constexpr double kDivergenceTokens = 8;
-constexpr double kMemoryExhaustionTokens = 4;  // Page faults use no fuel.
-constexpr double kFuelPerToken = 500'000;
-constexpr double kMaxExhaustionTokens = 500;
-
-// Approximates the time for which the failure delayed the log. A sandbox failure restarts every worker twice, and a
-// divergence once.
-// An ordinary trap takes no longer than a valid command.
-double get_token_cost(const pb::CommandError& error, uint64_t fuel) {
-  const std::string& kind = error.fault().kind();
-  if (kind == kSandboxFailure) return kSandboxFailureTokens;
-  if (kind == "divergent") return kDivergenceTokens;
-  const double fuel_tokens = std::min(static_cast<double>(fuel) / kFuelPerToken, kMaxExhaustionTokens);
-  if (kind == "memory_exhausted") return kMemoryExhaustionTokens + fuel_tokens;
-  return kind == "fuel_exhausted" || error.code() == ErrorCode::kTimeout ? fuel_tokens : 0;
-}
 
 Duration get_fault_delay(const TokenBucket& tokens, Duration now) {
   const TokenBucket::Clock::time_point time(now);
@@ -79,13 +58,22 @@ AdmissionQueue::Flow& AdmissionQueue::get_flow(const std::string& principal, boo
   const std::tuple key(principal, is_priority, is_repetition);
   auto entry = flows_.find(key);
   if (entry == flows_.end()) {
-    const TokenBucket fault_tokens(kTokensPerSecond, static_cast<double>(settings_.fault_burst));
+    const FaultBudget budget(static_cast<double>(settings_.fault_burst));
     const uint64_t window_size = is_repetition ? 1 : kInitialWindowSize;
     entry =
-        flows_.emplace(key, Flow{principal, is_priority, is_repetition, fault_tokens, kBonusTokens, window_size}).first;
+        flows_.emplace(key, Flow{principal, is_priority, is_repetition, budget, window_size}).first;
   }
   entry->second.is_recently_used = true;
   return entry->second;
+}
+
+void AdmissionQueue::inherit_spent_tokens(const std::map<FlowKey, double>& spent_tokens, Duration now) {
+  for (const auto& [key, token_count] : spent_tokens) {
+    const auto& [principal, is_priority, is_repetition] = key;
+    Flow& flow = get_flow(principal, is_priority, is_repetition);
+    flow.fault_budget.tokens.take_tokens(token_count, FaultBudget::TimePoint(now));
+    flow.window_size = 1;
+  }
 }
 
 // A command whose limit exceeds the share of its flow counts as that share.
@@ -104,7 +92,7 @@ bool AdmissionQueue::is_within_limits(const Work& work, const Ticket& ticket, ui
 std::optional<pb::CommandError> AdmissionQueue::push_command(const pb::Command& command, Ticket& ticket, Duration now,
                                                              bool is_repetition) {
   Flow& flow = get_flow(command.principal(), command.is_priority(), is_repetition);
-  const Duration delay = get_fault_delay(flow.fault_tokens, now);
+  const Duration delay = get_fault_delay(flow.fault_budget.tokens, now);
   if (delay > kMaxFaultDelay || (delay > 0s && flow.queue.size() + flow.unresolved.command_count > 0)) {
     return make_fault_refusal(flow.principal, delay);
   }
@@ -163,7 +151,7 @@ AdmissionQueue::Ticket* AdmissionQueue::take_command(Duration now, bool is_place
     if (position == flow->queue.end()) continue;
     Ticket& ticket = **position;
     const Work& unresolved = flow->unresolved;
-    if (unresolved.command_count >= flow->window_size || get_fault_delay(flow->fault_tokens, now) > 0s) continue;
+    if (unresolved.command_count >= flow->window_size || get_fault_delay(flow->fault_budget.tokens, now) > 0s) continue;
     if (unresolved.command_count > 0 && !is_within_limits(unresolved, ticket, kFlowPercent)) continue;
     if (!can_publish(ticket)) continue;
     if (next == nullptr || get_finish_fuel(&ticket) < get_finish_fuel(next)) next = &ticket;
@@ -200,7 +188,7 @@ std::vector<std::pair<AdmissionQueue::Ticket*, pb::CommandError>> AdmissionQueue
   publication_limiter_.advance_time(now);
   std::vector<std::pair<Ticket*, pb::CommandError>> expired;
   for (Flow* flow : std::vector(waiting_flows_)) {
-    const Duration delay = get_fault_delay(flow->fault_tokens, now);
+    const Duration delay = get_fault_delay(flow->fault_budget.tokens, now);
     while (!flow->queue.empty()) {
       if (delay > kMaxFaultDelay || (delay > 0s && flow->queue.size() > 1)) {
         expired.emplace_back(pop_ticket(flow->queue.front()), make_fault_refusal(flow->principal, delay));
@@ -223,7 +211,7 @@ void AdmissionQueue::remove_idle_flows(Duration now) {
     const Flow& flow = entry.second;
     return !flow.is_recently_used &&
            flow.queue.size() + flow.unresolved.command_count + flow.exempt.command_count == 0 &&
-           flow.fault_tokens.get_ready_time(static_cast<double>(settings_.fault_burst)) <=
+           flow.fault_budget.tokens.get_ready_time(static_cast<double>(settings_.fault_burst)) <=
                TokenBucket::Clock::time_point(now);
   });
   for (auto& [key, flow] : flows_) flow.is_recently_used = false;
@@ -267,12 +255,9 @@ bool AdmissionQueue::charge_result(const Ticket& ticket, const pb::CommandResult
     return false;
   }
   const TokenBucket::Clock::time_point time(now);
-  const double cost = result.has_error()
-                          ? get_token_cost(result.error(), fuel_used == 0 ? ticket.fuel_limit_ : fuel_used)
-                          : -kTokensPerAppliedCommand - (flow.bonus_tokens.try_take_tokens(1, time) ? 1 : 0);
-  flow.fault_tokens.take_tokens(cost, time);
+  const double cost = flow.fault_budget.charge_result(result, fuel_used == 0 ? ticket.fuel_limit_ : fuel_used, time);
   // The window of a flow that fills it doubles with each round trip.
-  if (cost > 1 || get_fault_delay(flow.fault_tokens, now) > 0s) {
+  if (cost > 1 || get_fault_delay(flow.fault_budget.tokens, now) > 0s) {
     flow.window_size = 1;
   } else if (flow.window_size < std::max(kInitialWindowSize, 2 * (flow.unresolved.command_count + flow.queue.size()))) {
     ++flow.window_size;
@@ -280,9 +265,7 @@ bool AdmissionQueue::charge_result(const Ticket& ticket, const pb::CommandResult
   count_unresolved(ticket, -1);
   const bool is_costly_fault = cost > 1 && result.error().has_fault();
   if (is_costly_fault && !flow.is_repetition) {
-    // The first repetition waits as it would in `flow`. A debt does not grow, or other bodies could prevent each retry.
-    TokenBucket& tokens = get_flow(flow.principal, flow.is_priority, /*is_repetition=*/true).fault_tokens;
-    if (get_fault_delay(tokens, now) == 0s) tokens.take_tokens(cost, time);
+    get_flow(flow.principal, flow.is_priority, /*is_repetition=*/true).fault_budget.charge_first_repetition(cost, time);
   }
   return is_costly_fault;
 }

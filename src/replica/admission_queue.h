@@ -2,9 +2,9 @@
 
 #include <deque>
 #include <map>
-#include <tuple>
 
 #include "base/token_bucket.h"
+#include "replica/fault_budget.h"
 #include "replica/outcome.h"
 #include "replica/publication_limiter.h"
 #include "replica/settings.h"
@@ -48,6 +48,8 @@ class AdmissionQueue {
 
   explicit AdmissionQueue(const Settings& settings) : settings_(settings) {}
 
+  // Charges what the flows have spent under earlier leaders.
+  void inherit_spent_tokens(const std::map<FlowKey, double>& spent_tokens, paxos::Duration now);
   // Returns the refusal if the command cannot wait.
   std::optional<pb::CommandError> push_command(const pb::Command& command, Ticket& ticket, paxos::Duration now,
                                                bool is_repetition = false);
@@ -81,8 +83,7 @@ class AdmissionQueue {
     std::string principal;
     bool is_priority;
     bool is_repetition;
-    TokenBucket fault_tokens;
-    TokenBucket bonus_tokens;
+    FaultBudget fault_budget;
     uint64_t window_size;  // Unresolved commands. No fuel limit bounds the cost of a command that crashes workers.
     TokenBucket publication_tokens = PublicationLimiter::make_flow_bucket();
     std::deque<Ticket*> queue{};
@@ -111,7 +112,7 @@ class AdmissionQueue {
 
   const Settings& settings_;
   PublicationLimiter publication_limiter_;
-  std::map<std::tuple<std::string, bool, bool>, Flow> flows_;
+  std::map<FlowKey, Flow> flows_;
   std::vector<Flow*> waiting_flows_;
   std::array<Work, 2> queued_{};  // Indexed by Flow::is_priority.
   Work unresolved_;

@@ -175,6 +175,8 @@ void Sequencer::add_result(const pb::Execution& execution, EpochNumber& installe
     const Digest body_hash = compute_sha256({store::get_audit_body(command)});
     result.mutable_body_sha256()->assign(to_view(body_hash));
   }
+  if (command.kind() == pb::Command::MAP && !batch.entry.single_epoch())
+    fault_ledger_.record_result(command, result, execution.fault_fuel_used());
 
   store_.get_mutable_state().set_installed_command_index(result.command_index());
   unresolved_.pop_front();

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "paxos/types.h"
+#include "replica/fault_budget.h"
 #include "replica/outcome.h"
 #include "store/state_store.h"
 
@@ -57,6 +58,7 @@ class Sequencer {
       const pb::PaxosEntry& entry,
       const std::function<void(const Installation&)>& on_results = [](const Installation&) {});
 
+  const FaultLedger& get_fault_ledger() const { return fault_ledger_; }
   CommandIndex get_installed_index() const { return store_.get_state().installed_command_index(); }
   CommandIndex get_committed_index() const { return get_installed_index() + committed_count_; }
   CommandIndex get_accepted_index() const { return get_installed_index() + unresolved_.size(); }
@@ -87,6 +89,7 @@ class Sequencer {
   size_t committed_count_ = 0;
   // Members only so that their memory is reused.
   Installation installation_;
+  FaultLedger fault_ledger_;
   pb::Outcome outcome_;
   size_t last_entry_bytes_ = 0;
 };
