@@ -15,8 +15,8 @@ The manual said that nothing then checks for ignored restrictions. Each of the t
 
 A record that 0.2 finds invalid would not be enough, because its gateway answers barriers without any finalization. The only check
 that precedes those is the store's format version. The migration from 0.2 therefore leaves a marker, the first boot that serves by
-peering adds a second one, and a store with that one has the version 1002, which earlier releases refuse. The next migration deletes
-both, and a rollback's migration checks the daemons. Clusters that came from 0.3 or 0.4 get no marker.
+peering adds a second one, and a store with that one has the version 1002, which earlier releases refuse. A rollback checks the
+daemons, and deletes both. Clusters that came from 0.3 or 0.4 get no marker.
 
 Cost: from that boot on, the programs of 0.2 start only after `finalize --rollback`. Each write of the store's state has one more lookup.
 

@@ -1,6 +1,6 @@
 # A member without quorum denied a valid token
 
-Status: current. Found by a model that compared the guarantees with those of 0.4.
+Status: current. Found by a model that compared the guarantees with those of 0.4, and by one testing commands.
 
 ## Symptom
 

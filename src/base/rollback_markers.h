@@ -3,7 +3,7 @@
 #include <string_view>
 
 // The barrier of release 0.2 ignores daemons that serve by peering, and its finalization cannot run a later module's
-// check for them. The module writes these records, and the next migration deletes them. Their values mean nothing.
+// check for them. The module writes these records, and a rollback deletes them. Their values mean nothing.
 namespace clustermap {
 
 // The active module has replaced that of release 0.2.

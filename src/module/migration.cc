@@ -190,6 +190,7 @@ std::string_view read_formats(Step& step, std::string_view body) {
 }
 
 void reset_rollback_markers(Step& step) {
+  if (step.formats.source_format > 2 && step.formats.target_format > 2) return;
   for (const std::string_view key : {kUpgradedFromFormat2Key, kNeedsRollbackKey}) {
     if (key == kUpgradedFromFormat2Key && step.formats.source_format == 2 && step.formats.target_format > 2) {
       step.transaction.send_write(key, "1");

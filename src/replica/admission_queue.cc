@@ -60,8 +60,7 @@ AdmissionQueue::Flow& AdmissionQueue::get_flow(const std::string& principal, boo
   if (entry == flows_.end()) {
     const FaultBudget budget(static_cast<double>(settings_.fault_burst));
     const uint64_t window_size = is_repetition ? 1 : kInitialWindowSize;
-    entry =
-        flows_.emplace(key, Flow{principal, is_priority, is_repetition, budget, window_size}).first;
+    entry = flows_.emplace(key, Flow{principal, is_priority, is_repetition, budget, window_size}).first;
   }
   entry->second.is_recently_used = true;
   return entry->second;

@@ -71,7 +71,8 @@ Leader::Leader(const Context& context, ReplyHandler on_reply)
       activations_(context) {
   const FaultLedger& ledger = context.sequencer.get_fault_ledger();
   const auto timestamp_ms = context.clock.get_timestamp_ms(context.core.get_configuration());
-  queue_.inherit_spent_tokens(ledger.list_spent_tokens(timestamp_ms.value_or(context.host.get_unix_time_ms())), context.now);
+  queue_.inherit_spent_tokens(ledger.list_spent_tokens(timestamp_ms.value_or(context.host.get_unix_time_ms())),
+                              context.now);
   faulted_commands_ = ledger.get_faulted_commands();
   for (CommandIndex index = installed_index_ + 1; index <= context.sequencer.get_accepted_index(); ++index) {
     const auto& [batch, command] = context.sequencer.get_command(index);
