@@ -102,7 +102,15 @@ pb::CommandError encode_error(const Error& error) {
   return encoded;
 }
 
+Response make_lookup_error_response(const Error& error, bool is_stale) {
+  return make_json_response({{"stale", is_stale}, {"error", describe_error(encode_error(error))}},
+                            get_http_status(error.code));
+}
+
 Response make_error_response(const Exchange& exchange, const Error& error) {
+  if (exchange.method == "GET" && error.code == ErrorCode::kNotFound) {
+    return make_lookup_error_response(error, exchange.is_stale);
+  }
   return make_error_response(exchange, get_http_status(error.code), encode_error(error));
 }
 

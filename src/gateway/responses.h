@@ -31,6 +31,8 @@ void add_command_body(Json& item, const std::string& body, const Caller& caller)
 // The response to a write also has its `request_id` and the status `refused`, or `unknown` with HTTP status 504.
 Response make_error_response(const Exchange& exchange, int status, const pb::CommandError& error);
 Response make_error_response(const Exchange& exchange, const Error& error);
+// For an error that describes this member's data. With `is_stale`, a client asks the other members too.
+Response make_lookup_error_response(const Error& error, bool is_stale);
 pb::CommandError encode_error(const Error& error);
 void send_error(const Exchange& exchange, const Error& error);
 

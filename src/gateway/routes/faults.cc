@@ -105,9 +105,11 @@ void handle_list_faults(Services& services, const ExchangePtr& exchange) {
 }
 
 void handle_get_fault(Services& services, const ExchangePtr& exchange) {
-  render_fault(services, exchange, [caller = exchange->caller](const std::string& id, const pb::CommandResult& result) {
-    return make_json_response({{"item", describe_fault(id, result, caller)}});
-  });
+  render_fault(services, exchange,
+               [caller = exchange->caller, is_stale = exchange->is_stale](const std::string& id,
+                                                                          const pb::CommandResult& result) {
+                 return make_json_response({{"stale", is_stale}, {"item", describe_fault(id, result, caller)}});
+               });
 }
 
 void handle_get_fault_bundle(Services& services, const ExchangePtr& exchange) {

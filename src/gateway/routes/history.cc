@@ -126,12 +126,19 @@ std::optional<pb::ReplicaRequest> make_rewind_request(EpochNumber first_epoch, c
   return request;
 }
 
+Error make_trimmed_error(EpochNumber epoch, EpochNumber oldest_epoch) {
+  return {ErrorCode::kEpochTrimmed,
+          fmt::format("epoch {} is no longer retained; the oldest on this member is {}", epoch, oldest_epoch)};
+}
+
 // Sets `resume_epoch` to the next epoch if the page has no item.
 Response render_epochs(const EpochState& state, bool is_stale, EpochNumber first_epoch, const EpochQuery& query,
                        const std::shared_ptr<std::optional<EpochNumber>>& resume_epoch, PastPools& pools,
                        const pb::ReplicaEvent& reply) {
   const EpochNumber oldest_epoch = reply.epochs().oldest_epoch();
-  if (first_epoch < oldest_epoch) return make_trimmed_response(first_epoch, oldest_epoch);
+  if (first_epoch < oldest_epoch) {
+    return make_lookup_error_response(make_trimmed_error(first_epoch, oldest_epoch), is_stale);
+  }
   std::vector<std::string> items;
   EpochWriter writer(state.records, pools, query, reply.epochs());
   uint64_t count = 0;
@@ -231,9 +238,7 @@ pb::ReplicaRequest make_epochs_request(EpochNumber first_epoch, uint32_t limit) 
 }
 
 Response make_trimmed_response(EpochNumber epoch, EpochNumber oldest_epoch) {
-  return make_error_response(
-      {}, {ErrorCode::kEpochTrimmed,
-           fmt::format("epoch {} is no longer retained; the oldest on this member is {}", epoch, oldest_epoch)});
+  return make_lookup_error_response(make_trimmed_error(epoch, oldest_epoch), /*is_stale=*/false);
 }
 
 Json make_page(Json state_fields, Json::array_t items, uint64_t next_index) {
@@ -270,11 +275,14 @@ void handle_get_epoch(Services& services, const ExchangePtr& exchange) {
   read_epochs(
       services, exchange, EpochQuery(), epoch,
       [epoch, is_stale = exchange->is_stale](const EpochState& state, PastPools& pools, const pb::ReplicaEvent& reply) {
-        if (epoch < reply.epochs().oldest_epoch()) return make_trimmed_response(epoch, reply.epochs().oldest_epoch());
+        if (epoch < reply.epochs().oldest_epoch()) {
+          return make_lookup_error_response(make_trimmed_error(epoch, reply.epochs().oldest_epoch()), is_stale);
+        }
         if (reply.epochs().deltas().empty() || epoch > state.epoch) {
-          return make_error_response(
-              {}, {ErrorCode::kNotFound,
-                   fmt::format("epoch {} does not exist yet; this member has epoch {}", epoch, state.epoch)});
+          return make_lookup_error_response(
+              {ErrorCode::kNotFound,
+               fmt::format("epoch {} does not exist yet; this member has epoch {}", epoch, state.epoch)},
+              is_stale);
         }
         const EpochQuery query;
         EpochWriter writer(state.records, pools, query, reply.epochs());
