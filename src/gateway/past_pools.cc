@@ -23,6 +23,10 @@ std::string decode_pool_name(std::optional<std::string_view> value) {
 void PastPools::enter_epoch(const pb::EpochDelta& delta) {
   epoch_ = delta.epoch();
   values_.clear();
+  deleted_keys_.clear();
+  for (const pb::Write& write : delta.writes()) {
+    if (!write.has_value() && write.key().starts_with(map::kPoolPrefix)) deleted_keys_.insert(write.key());
+  }
   if (epoch_ >= first_known_epoch_) return;
   for (const pb::Write& write : delta.writes()) {
     newest_version_ = std::max({newest_version_, decode_version<fb::Client>(write, map::kClientPrefix),
@@ -40,6 +44,8 @@ std::string PastPools::find_replaced_name(std::string_view key) const {
 }
 
 std::string PastPools::find_name(const std::string& key) const {
+  // A later pool may have the same id.
+  if (deleted_keys_.contains(key)) return find_replaced_name(key);
   const auto* current = map::find_decoded<fb::Pool>(records_, key);
   // Most pools have not been written since, which saves the scan of the history.
   if (current != nullptr && current->version() <= newest_version_) return current->name()->str();

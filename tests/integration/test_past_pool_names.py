@@ -69,3 +69,14 @@ def test_renames_and_deletions_do_not_change_past_epochs(create_cluster, restart
     query = f"since={grant_epoch}&limit=1&previous_items=true"
     assert list_changes(member, query)[0]["item"]["pools"]["volumes"] == "rw"
     assert list_changes(member, query + "&pool_names=epoch")[0]["item"]["pools"] == pools
+
+
+def test_pool_with_a_reused_id_does_not_change_the_epoch_of_the_deletion(create_cluster):
+    member = create_cluster(member_count=1).members[0]
+    creation = {"type": "pool.create", "name": "volumes", "pg_count": 8, "size": 3, "force": True}
+    apply_in_own_epoch(member, creation)
+    apply_in_own_epoch(member, {"type": "attribute.set", "scope": "pool:volumes", "key": "a", "value": "1"})
+    epoch = apply_in_own_epoch(member, {"type": "pool.delete", "name": "volumes", "confirm": "volumes", "force": True})
+    apply_in_own_epoch(member, creation | {"name": "recovered", "id": 1})
+    changes = member.get(f"/v1/epochs/{epoch}").json["changes"]
+    assert {change["name"] for change in changes} == {"pool:volumes a", "volumes"}
