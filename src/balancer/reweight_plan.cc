@@ -1,9 +1,11 @@
 #include "balancer/reweight_plan.h"
 
 #include <algorithm>
+#include <set>
 
 #include "balancer/pg_table.h"
 #include "map/keys.h"
+#include "map/placement.h"
 #include "map/record_codec.h"
 #include "map/withdrawal.h"
 
@@ -12,19 +14,74 @@ namespace {
 
 constexpr int64_t kFractionCount = 4096;
 
+// Returns the placement in `records` of each PG of `pool` whose override names one of `ids`, unless it is too short.
+std::vector<OverrideChange> list_pool_overrides(const RecordReader& records, const fb::Pool& pool,
+                                                const std::set<uint32_t>& ids) {
+  std::vector<OverrideChange> changes;
+  const map::Topology topology(records, map::to_view(pool.device_class()));
+  records.scan_records(map::make_override_prefix(pool.id()), {}, [&](std::string_view, std::string_view value) {
+    const auto* entry = map::decode_record<fb::Override>(value);
+    const auto is_drained = [&ids](uint32_t id) { return ids.contains(id); };
+    if (entry == nullptr || std::none_of(entry->daemons()->begin(), entry->daemons()->end(), is_drained)) return true;
+    const auto placement = map::locate_pg(records, topology, pool, entry->pg());
+    if (!placement) return true;
+    OverrideChange change{pool.name()->str(), pool.id(), entry->pg(), {}, entry->version()};
+    for (const std::optional<DaemonId> id : placement->daemons) {
+      if (id) change.daemons.push_back(*id);
+    }
+    if (change.daemons.size() == pool.size()) changes.push_back(std::move(change));
+    return true;
+  });
+  return changes;
+}
+
+// Interleaves the pools, because each has a step limit of its own.
+std::vector<OverrideChange> list_released_overrides(const RecordReader& records, const std::set<uint32_t>& ids) {
+  std::multimap<double, OverrideChange> changes_by_ratio;
+  records.scan_records(map::kPoolPrefix, {}, [&](std::string_view, std::string_view value) {
+    const auto* pool = map::decode_record<fb::Pool>(value);
+    if (pool == nullptr) return true;
+    for (double count = 0; OverrideChange& change : list_pool_overrides(records, *pool, ids)) {
+      changes_by_ratio.emplace(++count / pool->pg_count() / pool->size(), std::move(change));
+    }
+    return true;
+  });
+  std::vector<OverrideChange> changes;
+  changes.reserve(changes_by_ratio.size());
+  for (auto& [ratio, change] : changes_by_ratio) changes.push_back(std::move(change));
+  return changes;
+}
+
 // The weights between the current ones, at index 0, and the final one. All daemons change in proportion, so that none
-// receives data that it must pass on. Then they reach the final weight one by one, because an override holds a PG on
-// its daemon until the weight is 0.
+// receives data that it must pass on. An override holds a PG on its daemon until the weight is 0, so a drain then
+// changes those overrides one by one. Last, the daemons reach the final weight one by one.
 class WeightPath {
  public:
   WeightPath(const RecordReader& records, std::vector<const fb::Daemon*> daemons, uint64_t weight)
       : records_(records), daemons_(std::move(daemons)), weight_(weight) {}
 
-  int64_t get_last_index() const { return kFractionCount - 1 + std::ssize(daemons_); }
+  int64_t get_last_index() const { return get_first_final_index() - 1 + std::ssize(daemons_); }
+
+  // Gives each override that names one of the daemons the placement that its PG has at the final weights.
+  void add_override_changes() {
+    const ChangedRecords final_records = apply_changes(get_last_index());
+    std::set<uint32_t> ids;
+    for (const fb::Daemon* daemon : daemons_) {
+      if (daemon->is_in()) ids.insert(daemon->id());
+    }
+    override_changes_ = list_released_overrides(final_records, ids);
+  }
+
+  // The last step needs none, because placement ignores a daemon of weight 0 in an override.
+  std::vector<OverrideChange> list_override_changes(int64_t index) const {
+    if (index == get_last_index()) return {};
+    const auto count = std::clamp<int64_t>(index + 1 - kFractionCount, 0, std::ssize(override_changes_));
+    return {override_changes_.begin(), override_changes_.begin() + count};
+  }
 
   std::vector<WeightChange> list_changes(int64_t index) const {
     std::vector<WeightChange> changes;
-    for (int64_t final_index = kFractionCount; const fb::Daemon* daemon : daemons_) {
+    for (int64_t final_index = get_first_final_index(); const fb::Daemon* daemon : daemons_) {
       const auto distance = static_cast<int64_t>(weight_ - daemon->weight());
       const int64_t fraction = index >= final_index++ ? kFractionCount : std::min(index, kFractionCount - 1);
       const int64_t change = distance * fraction / kFractionCount;
@@ -33,7 +90,12 @@ class WeightPath {
     return changes;
   }
 
-  std::vector<PoolMovement> measure_step(int64_t index) const {
+  std::vector<PoolMovement> measure_step(int64_t index) const { return compute_movement(apply_changes(index)); }
+
+ private:
+  int64_t get_first_final_index() const { return kFractionCount + std::ssize(override_changes_); }
+
+  ChangedRecords apply_changes(int64_t index) const {
     ChangedRecords changed_records(records_);
     for (const WeightChange& change : list_changes(index)) {
       const std::string key = map::make_daemon_key(change.id);
@@ -41,13 +103,18 @@ class WeightPath {
       daemon.weight = change.weight;
       changed_records.set_record(key, map::encode_record(daemon));
     }
-    return compute_movement(changed_records);
+    for (const OverrideChange& change : list_override_changes(index)) {
+      fb::OverrideT entry;
+      entry.daemons.assign(change.daemons.begin(), change.daemons.end());
+      changed_records.set_record(map::make_override_key(change.pool_id, change.pg), map::encode_record(entry));
+    }
+    return changed_records;
   }
 
- private:
   const RecordReader& records_;
   std::vector<const fb::Daemon*> daemons_;
   uint64_t weight_;
+  std::vector<OverrideChange> override_changes_;
 };
 
 // Bisects the path between a step that is within the limits and one that exceeds them.
@@ -68,6 +135,7 @@ void plan_step(const WeightPath& path, double step_ratio, ReweightPlan& plan) {
   }
   const bool has_progress = std::ranges::any_of(low_movement, [](const auto& pool) { return pool.moved_count > 0; });
   plan.step_changes = path.list_changes(has_progress ? low_index : high_index);
+  plan.step_override_changes = path.list_override_changes(has_progress ? low_index : high_index);
   plan.step_movement = std::move(has_progress ? low_movement : high_movement);
 }
 
@@ -92,9 +160,10 @@ Result<ReweightPlan> plan_reweight(const RecordReader& records, std::span<const 
     const bool is_in_maintenance = daemon->is_in() && !map::find_maintenance_scope(records, *daemon).empty();
     if (daemon->weight() > weight && has_failed(*daemon) && !is_in_maintenance) failed_daemons.push_back(daemon);
   }
-  const WeightPath path(records, std::move(daemons), weight);
+  WeightPath path(records, std::move(daemons), weight);
   ReweightPlan plan{.movement = path.measure_step(path.get_last_index())};
   if (failed_daemons.empty()) {
+    if (weight == 0) path.add_override_changes();
     plan_step(path, step_ratio, plan);
     plan.is_repair = std::ranges::any_of(plan.step_movement, adds_copies);
     return plan;

@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "balancer/balancer.h"
 #include "balancer/movement.h"
 #include "base/result.h"
 
@@ -18,7 +19,8 @@ struct WeightChange {
 struct ReweightPlan {
   std::vector<PoolMovement> movement;  // Of all steps.
   std::vector<PoolMovement> step_movement{};
-  std::vector<WeightChange> step_changes{};  // Empty if every daemon has the weight.
+  std::vector<WeightChange> step_changes{};
+  std::vector<OverrideChange> step_override_changes{};  // They release PGs from the drained daemons.
   // The step takes PGs off failed daemons or gives short placements more daemons, so no recovery can precede it.
   bool is_repair = false;
 };

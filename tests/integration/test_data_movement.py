@@ -52,6 +52,17 @@ def test_no_step_moves_more_than_its_share_of_any_pool(ctl, command, percent):
     assert step_count > 1
 
 
+def test_drain_releases_overridden_pgs_in_steps(ctl):
+    commands = [
+        {"type": "override.set", "pool": pool, "pg": pg, "daemons": [0, 4, 8, 12, 16][:POOL_SIZES[pool][1]]}
+        for pool in ("bulk", "cold")
+        for pg in range(POOL_SIZES[pool][0])
+    ]
+    ctl.cluster.apply_command({"type": "batch", "commands": commands})
+    test_no_step_moves_more_than_its_share_of_any_pool(ctl, "daemon drain 0", 10)
+    assert not any(copy[2] == 0 for copy in list_copies(ctl))
+
+
 def test_drained_daemons_count_for_the_next_drain(ctl):
     assert ctl.get_json("daemon drain --host host0 --step 1 --yes")["step_count"] > 10
     assert "75%" in ctl.run_command("daemon drain 6 10 --yes", 4).stderr

@@ -27,6 +27,16 @@ Json describe_movement(std::span<const balancer::PoolMovement> pools) {
   return items;
 }
 
+void append_override_commands(Json::array_t& commands, std::span<const balancer::OverrideChange> changes) {
+  for (const balancer::OverrideChange& change : changes) {
+    Json& command = commands.emplace_back(Json{{"type", change.daemons.empty() ? "override.remove" : "override.set"},
+                                               {"pool", change.pool_name},
+                                               {"pg", change.pg},
+                                               {"if_version", change.previous_version}});
+    if (!change.daemons.empty()) command["daemons"] = change.daemons;
+  }
+}
+
 Json describe_plan(const balancer::ReweightPlan& plan) {
   Json::array_t commands;
   for (const balancer::WeightChange& change : plan.step_changes) {
@@ -36,6 +46,7 @@ Json describe_plan(const balancer::ReweightPlan& plan) {
                                    {"weight", static_cast<double>(change.weight) / module::kWeightUnitsPerTib}});
     if (change.is_draining) command["draining"] = true;
   }
+  append_override_commands(commands, plan.step_override_changes);
   return {{"movement", describe_movement(plan.movement)},
           {"step_movement", describe_movement(plan.step_movement)},
           {"is_repair", plan.is_repair},
@@ -44,13 +55,7 @@ Json describe_plan(const balancer::ReweightPlan& plan) {
 
 Json describe_plan(const balancer::BalancePlan& plan) {
   Json::array_t commands;
-  for (const balancer::OverrideChange& change : plan.step_changes) {
-    Json& command = commands.emplace_back(Json{{"type", change.daemons.empty() ? "override.remove" : "override.set"},
-                                               {"pool", change.pool_name},
-                                               {"pg", change.pg},
-                                               {"if_version", change.previous_version}});
-    if (!change.daemons.empty()) command["daemons"] = change.daemons;
-  }
+  append_override_commands(commands, plan.step_changes);
   const auto round_deviation = [](double deviation) { return std::round(deviation * 100) / 100; };
   return {{"copy_count", plan.copy_count},
           {"move_count", plan.move_count},
