@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
 
 // The interface between the module and its host. A fresh instance handles exactly one call of module_invoke.
 // Static constructors run beforehand, see no records and are not charged to that call.
@@ -89,6 +90,11 @@ struct InputHeader {
   uint32_t credential_size;  // SHA-256 of the caller's token; empty for a principal that starts with '@'.
   uint32_t body_size;
 };
+
+// The key of a removal mark ends in a decimal number below kRemovalMarkCount, and its value is a decimal command index.
+// The map's budget admits these writes, because a removal must succeed on a full map.
+inline constexpr std::string_view kRemovalMarkPrefix = "s/removal/";
+inline constexpr uint64_t kRemovalMarkCount = 64;
 
 // Host limits. Exceeding one is a trap, so a handler returns an error before a valid command can reach it.
 inline constexpr uint32_t kMaxKeyBytes = 1024;

@@ -8,10 +8,8 @@ namespace clustermap::module {
 namespace {
 
 // A collision only makes the caller repeat its command with a later index.
-constexpr uint64_t kRemovalMarkCount = 64;
-
 std::string make_removal_mark_key(std::string_view key) {
-  return concatenate_text("s/removal/", map::hash_name(key) % kRemovalMarkCount);
+  return concatenate_text(abi::kRemovalMarkPrefix, map::hash_name(key) % abi::kRemovalMarkCount);
 }
 
 }  // namespace
