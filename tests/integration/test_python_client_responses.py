@@ -2,11 +2,13 @@
 
 import itertools
 import multiprocessing
+import os
+import resource
 import threading
 
 import pytest
 
-from clustermap import Client, NotFoundError, UnavailableError, UnknownOutcomeError
+from clustermap import Client, NotFoundError, UnavailableError, UnknownOutcomeError, workers
 from clustermap.gateway_connection import Gateway
 from harness.scripted_gateway import serve_responses
 
@@ -117,3 +119,44 @@ def test_epoch_is_trimmed_only_if_no_member_retains_it(stopped_cluster):
         assert client.get_epoch(2) == CURRENT_PAGE[1]
         with pytest.raises(NotFoundError):
             client.get_epoch(2)
+
+
+def test_stale_absence_is_final_only_if_no_member_has_the_epoch(stopped_cluster):
+    absence = (404, {"stale": True, "error": {"code": "not_found", "message": "the epoch does not exist yet"}})
+    responses = iter([absence, CURRENT_PAGE])
+    with (
+        serve_responses(stopped_cluster, lambda *_: next(responses)) as first_address,
+        serve_responses(stopped_cluster, lambda *_: next(responses)) as second_address,
+    ):
+        client = Client(stopped_cluster.client_config_file, members=[first_address, second_address])
+        assert client.get_epoch(2) == CURRENT_PAGE[1]
+
+
+def test_idle_connection_is_usable_without_a_free_descriptor(create_cluster):
+    cluster = create_cluster(member_count=1)
+
+    def run_child():
+        with Client(cluster.client_config_file) as client:
+            client.submit_command(COMMAND)
+            resource.setrlimit(resource.RLIMIT_NOFILE, (1, 1))
+            os.dup2(1, 0)  # multiprocessing may have closed the only permitted descriptor.
+            assert client.submit_command(COMMAND)["status"] == "applied"
+
+    child = multiprocessing.get_context("fork").Process(target=run_child)
+    child.start()
+    child.join()
+    assert child.exitcode == 0
+
+
+def test_thread_limit_after_a_sent_write_leaves_its_outcome_unknown(stopped_cluster, monkeypatch):
+    def fail_start(_):
+        raise RuntimeError("can't start new thread")
+
+    def exhaust_threads(*_):
+        monkeypatch.setattr(threading.Thread, "start", fail_start)
+        monkeypatch.setattr(workers, "_pool", workers._WorkerPool())
+
+    with serve_responses(stopped_cluster, exhaust_threads) as address:
+        client = Client(stopped_cluster.client_config_file, members=[address], timeout_s=2)
+        with pytest.raises(UnknownOutcomeError):
+            client.submit_command(COMMAND)

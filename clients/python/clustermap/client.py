@@ -5,10 +5,10 @@ from typing import Literal, cast
 
 from clustermap import responses
 from clustermap.commands import Batch, Command
-from clustermap.errors import RejectedError
+from clustermap.errors import NotFoundError, RejectedError
 from clustermap.gateway_connection import Request
 from clustermap.responses import Item, Page, Result
-from clustermap.transport import Transport, encode_body, quote_segment
+from clustermap.transport import MAX_HISTORY_PAGE_SIZE, Transport, encode_body, quote_segment
 
 # Short, because a member that loses quorum reports that only at the end of a poll.
 _REPORT_WAIT_S = 10
@@ -136,7 +136,19 @@ class Client(Transport):
         self, *, since: int | None = None, changes: bool = False, limit: int = 100
     ) -> Page[responses.Epoch]:
         """Returns epochs in ascending order from `since`, by default the latest."""
-        return cast(Page[responses.Epoch], self.read_list("/v1/epochs", {"since": since, "changes": changes}, limit))
+        page = self.read_list("/v1/epochs", {"since": since, "changes": changes}, limit)
+        # Without `since`, the first page is the latest one, so the remaining epochs precede it.
+        page_size = MAX_HISTORY_PAGE_SIZE
+        while since is None and len(page["items"]) >= MAX_HISTORY_PAGE_SIZE:
+            first_epoch = page["items"][0]["epoch"]
+            if (count := min(page_size, limit - len(page["items"]), first_epoch - page.get("oldest_epoch", 1))) <= 0:
+                break
+            parameters = {"since": first_epoch - count, "changes": changes, "min_epoch": first_epoch}
+            try:
+                page["items"][:0] = self.read_list("/v1/epochs", parameters, count)["items"]
+            except NotFoundError:
+                page_size = count // 2  # Trimming has advanced meanwhile.
+        return cast(Page[responses.Epoch], page)
 
     def poll_epochs(self, since: int, *, kinds: Sequence[str] = (), name: str | None = None) -> Page[responses.Epoch]:
         """Returns epochs from `since` with their changes, or no items if none appears within 2 s.

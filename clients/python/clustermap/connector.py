@@ -9,6 +9,8 @@ import threading
 import time
 from typing import Any
 
+from clustermap.workers import start_thread
+
 _REFRESH_INTERVAL_S = 5.0
 _NEXT_ADDRESS_DELAY_S = 0.2
 
@@ -46,9 +48,7 @@ class Connector:
     def _get_targets(self, timeout_s: float) -> list[_Target]:
         lookup = self._lookup
         if lookup is None or (not lookup.is_alive() and time.monotonic() >= self._refresh_time):
-            lookup = threading.Thread(target=self._look_up_host, daemon=True)
-            lookup.start()
-            self._lookup = lookup
+            lookup = self._lookup = start_thread(self._look_up_host, "clustermap-lookup")
         if not self._targets:
             lookup.join(timeout_s)
         if not self._targets:

@@ -142,9 +142,14 @@ class Failover:
             connection = gateway.take_connection(min(self._connect_timeout_s, remaining_s))
         except AttemptError as error:
             self._record_failure(gateway, error)
-        else:
-            self._open_attempts.add(gateway)
+            return
+        try:
             workers.start_task(functools.partial(send_request, connection))
+        except BlockingIOError as error:
+            connection.close()
+            self._record_failure(gateway, AttemptError(error, may_be_sent=False))
+            return
+        self._open_attempts.add(gateway)
 
     def _record_failure(self, gateway: Gateway, error: AttemptError) -> None:
         self._causes[gateway] = str(error)

@@ -64,7 +64,8 @@ def _describe_failure(error: Exception, is_connected: bool) -> str:
 
 
 def _is_closed_by_peer(connection: http.client.HTTPSConnection) -> bool:
-    with selectors.DefaultSelector() as selector:
+    # Unlike epoll, poll needs no descriptor, of which the process may have none left.
+    with selectors.PollSelector() as selector:
         selector.register(connection.sock, selectors.EVENT_READ)
         return bool(selector.select(0))
 

@@ -4,12 +4,23 @@ They never exit. An exiting thread holds a global lock of OpenSSL after `Thread.
 is forked at that moment blocks forever in its first TLS call of a new thread.
 """
 
+import errno
 import os
 import queue
 import threading
 from collections.abc import Callable
 
 _Task = Callable[[], None]
+
+
+def start_thread(task: _Task, name: str) -> threading.Thread:
+    """Raises BlockingIOError at the process's limit on threads, so that only one attempt fails."""
+    thread = threading.Thread(target=task, name=name, daemon=True)
+    try:
+        thread.start()
+    except RuntimeError as error:
+        raise BlockingIOError(errno.EAGAIN, str(error)) from error
+    return thread
 
 
 class _WorkerPool:
@@ -22,7 +33,7 @@ class _WorkerPool:
             tasks = self._idle_queues.pop()
         except IndexError:
             tasks = queue.SimpleQueue()
-            threading.Thread(target=self._run_tasks, args=(tasks,), name="clustermap-request", daemon=True).start()
+            start_thread(lambda: self._run_tasks(tasks), "clustermap-request")
         tasks.put(task)
 
     def _run_tasks(self, tasks: queue.SimpleQueue[_Task]) -> None:
