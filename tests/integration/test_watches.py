@@ -85,12 +85,14 @@ def test_openapi_types_the_items_of_changes(ctl):
 
 @pytest.mark.parametrize("kind, name, operation", [("client", "vm-1", "delete"), ("pool", "images", "put")])
 def test_history_shows_a_deletion_or_a_rename_without_previous_items(ctl, monkeypatch, kind, name, operation):
-    def read_first_release_epochs(client, first_epoch, last_epoch):
+    def read_first_release_epochs(client, first_epoch, last_epoch, **_):
         parameters = {"since": first_epoch, "changes": True}
         return client.read_list("/v1/epochs", parameters, last_epoch + 1 - first_epoch)["items"]
 
     monkeypatch.setattr(epochs, "read_epochs", read_first_release_epochs)
     with Client(ctl.cluster.client_config_file) as client:
-        changes = list(record_history._iterate_changes(client, kind, {"name": name}, epochs.DEFAULT_LOOKBACK))
+        epoch = client.get_status()["epoch"]
+        search = record_history._HistorySearch(client, kind, f"{kind} {name}", epoch, epochs.DEFAULT_LOOKBACK)
+        changes = list(search.iterate_rows(None))
     assert [change["operation"] for change in changes] == [operation, "put"]
     assert changes[0]["log_index"] > changes[1]["log_index"]

@@ -12,25 +12,43 @@ _RESULT_PAGE_SIZE = 100
 _PROBED_RESULT_COUNT = 10
 
 
-def read_epochs(client: Client, first_epoch: int, last_epoch: int) -> list[Any]:
-    """Returns the inclusive range. A change has `previous_item` unless release 0.1 stored its epoch."""
-    parameters = {"since": first_epoch, "changes": True, "min_epoch": last_epoch}
-    count = last_epoch + 1 - first_epoch
-    try:
-        return list(client.read_list("/v1/epochs", parameters | {"previous_items": True}, count)["items"])
-    except RefusedError as error:
-        if error.code != "invalid_parameter":
-            raise
-        return list(client.read_list("/v1/epochs", parameters, count)["items"])
+def read_epochs(client: Client, first_epoch: int, last_epoch: int, **options: str | None) -> list[Any]:
+    """Returns the inclusive range. A change has `previous_item` unless release 0.1 stored its epoch.
+
+    `options` are `kind`, `name` and `pool_names` of /v1/epochs. They are omitted if the member's release lacks them.
+    """
+    items: list[Any] = []
+    parameter_sets: list[dict[str, Any]] = [{"previous_items": True, **options}, {"previous_items": True}, {}]
+    while first_epoch <= last_epoch:
+        limit = min(_WINDOW_SIZE, last_epoch + 1 - first_epoch)
+        parameters = {"since": first_epoch, "limit": limit, "changes": True, "min_epoch": last_epoch}
+        try:
+            page = client.read_json("/v1/epochs", parameters | parameter_sets[0])
+        except RefusedError as error:
+            del parameter_sets[0]
+            if error.code != "invalid_parameter" or not parameter_sets:
+                raise
+            continue
+        if int(page["next_cursor"]) == first_epoch:
+            break
+        items += page["items"]
+        first_epoch = int(page["next_cursor"])
+    return items
 
 
-def iterate_changes_backwards(client: Client, last_epoch: int, lookback: int) -> Iterator[tuple[int, Any]]:
+def find_first_searched_epoch(client: Client, last_epoch: int, lookback: int) -> int:
+    return max(last_epoch + 1 - lookback, _get_oldest_epoch(client))
+
+
+def iterate_changes_backwards(
+    client: Client, last_epoch: int, lookback: int, **options: str | None
+) -> Iterator[tuple[int, Any]]:
     """Yields the epoch and each change of the retained ones among the `lookback` epochs up to `last_epoch`."""
-    oldest_epoch = max(last_epoch + 1 - lookback, _get_oldest_epoch(client))
+    oldest_epoch = find_first_searched_epoch(client, last_epoch, lookback)
     for window_end in range(last_epoch, oldest_epoch - 1, -_WINDOW_SIZE):
         while True:
             try:
-                epochs = read_epochs(client, max(oldest_epoch, window_end + 1 - _WINDOW_SIZE), window_end)
+                epochs = read_epochs(client, max(oldest_epoch, window_end + 1 - _WINDOW_SIZE), window_end, **options)
                 break
             except NotFoundError:
                 # Trimming has advanced meanwhile.
@@ -97,8 +115,11 @@ def iterate_results(client: Client, first_log_index: int) -> Iterator[Any]:
         parameters["since"] = page["next_cursor"]
 
 
-def list_epoch_results(client: Client, epoch: int, earlier_log_index: int) -> list[Any]:
-    """Returns the retained commands that were applied in `epoch`. None of them precedes `earlier_log_index`."""
+def list_epoch_results(client: Client, epoch: int, earlier_log_index: int, later_log_index: int = 0) -> list[Any]:
+    """Returns the retained commands that were applied in `epoch`. None of them precedes `earlier_log_index`.
+
+    `later_log_index`, if known, is in `epoch` or later, and shortens the search.
+    """
 
     def read_applied_results(since: int, limit: int) -> tuple[list[Any], int | None]:
         page = client.list_commands(since=since, limit=limit)
@@ -106,7 +127,8 @@ def list_epoch_results(client: Client, epoch: int, earlier_log_index: int) -> li
         return [entry for entry in page["items"] if entry["status"] == "applied"], next_index
 
     # A binary search that keeps every applied command before `low` in an earlier epoch.
-    low, high = earlier_log_index, client.list_commands(order="desc", limit=1)["items"][0]["log_index"]
+    low = earlier_log_index
+    high = later_log_index or client.list_commands(order="desc", limit=1)["items"][0]["log_index"]
     while high - low > _RESULT_PAGE_SIZE:
         middle = (low + high) // 2
         results, _ = read_applied_results(middle, _PROBED_RESULT_COUNT)

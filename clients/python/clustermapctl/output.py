@@ -47,6 +47,9 @@ def format_names(names: Sequence[str]) -> str:
 
 
 def format_value(value: Any, name: str = "") -> str:
+    if name == "instance_ids" and not value:
+        # A client without the field permits every instance, and one with an empty list permits none.
+        return "<all>" if value is None else "<none>"
     if isinstance(value, str):
         return value or "-"
     if value is None:

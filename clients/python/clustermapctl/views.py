@@ -151,10 +151,22 @@ def render_diff(diff: Any) -> list[str]:
     return [header, *map(_render_change, diff["changes"])]
 
 
+def _make_history_row(item: Any) -> Any:
+    row = item | {"change": _render_change(item).strip()}
+    if commands := item.get("commands"):
+        row["log_index"] = [command["log_index"] for command in commands]
+        row["principal"] = sorted({command["principal"] for command in commands})
+    return row
+
+
 def render_history(history: Any) -> list[str]:
-    rows = [item | {"change": _render_change(item).strip()} for item in history["items"]]
+    rows = [_make_history_row(item) for item in history["items"]]
     lines = format_table(rows, "epoch log_index timestamp_ms principal change")
-    return lines + ([] if history["complete"] else ["earlier changes are beyond --limit or the retained history"])
+    if not history["complete"]:
+        lines.append("earlier changes are beyond --limit or the retained history")
+    elif (first_epoch := history["first_searched_epoch"]) > 1:
+        lines.append(f"a record of this name that was deleted before epoch {first_epoch} is not shown (--lookback)")
+    return lines
 
 
 def _render_preview(preview: Any) -> list[str]:
@@ -192,7 +204,7 @@ def _render_change(change: Any) -> str:
         if previous_item and previous_item.get(name) != value:
             previous_text = format_value(previous_item.get(name), name)
             fields.append(f"{get_label(name)}=({previous_text} -> {format_value(value, name)})")
-        elif value not in (None, []) and (not previous_item or name in _IDENTITY_FIELDS):
+        elif (value not in (None, []) or name == "instance_ids") and (not previous_item or name in _IDENTITY_FIELDS):
             fields.append(f"{get_label(name)}={format_value(value, name)}")
     return f"  {operation} {change['kind']} {' '.join(fields)}"
 
