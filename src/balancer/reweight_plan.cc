@@ -41,7 +41,7 @@ std::vector<OverrideChange> list_released_overrides(const RecordReader& records,
   records.scan_records(map::kPoolPrefix, {}, [&](std::string_view, std::string_view value) {
     const auto* pool = map::decode_record<fb::Pool>(value);
     if (pool == nullptr) return true;
-    for (double count = 0; OverrideChange& change : list_pool_overrides(records, *pool, ids)) {
+    for (double count = 0; OverrideChange & change : list_pool_overrides(records, *pool, ids)) {
       changes_by_ratio.emplace(++count / pool->pg_count() / pool->size(), std::move(change));
     }
     return true;

@@ -42,7 +42,7 @@ class PastPools final : public RecordReader {
   std::shared_ptr<const FormerPoolNames> former_names_;
   EpochNumber first_known_epoch_;
   EpochNumber epoch_ = 0;
-  uint64_t newest_version_ = 0;  // The commands up to this index are in the selected epoch.
+  uint64_t newest_version_ = 0;         // The commands up to this index are in the selected epoch.
   std::set<std::string> deleted_keys_;  // Of the pools that the selected epoch deleted.
   mutable std::map<std::string, std::string, std::less<>> values_;  // In the selected epoch. Empty for an absent pool.
   mutable bool is_incomplete_ = false;

@@ -60,7 +60,7 @@ def _describe_change(client: Client, epoch: int, change: Any) -> Any:
     """`commands` is present if several commands can have contributed, and `principal` if they all have the same."""
     results = _list_authors(client, epoch, change)
     authors = [{name: result[name] for name in ("log_index", "timestamp_ms", "principal")} for result in results]
-    row = {"epoch": epoch, **(authors[-1] if authors else {}), **change}
+    row: dict[str, Any] = {"epoch": epoch, **(authors[-1] if authors else {}), **change}
     if len(authors) > 1:
         row["commands"] = authors
     if len({author["principal"] for author in authors}) > 1:
