@@ -10,6 +10,7 @@
 #include <system_error>
 
 #include "clustermap/error.h"
+#include "os/file_size_limit.h"
 
 namespace clustermap::client {
 namespace {
@@ -171,7 +172,8 @@ void HighWaterMark::flush_update() {
     }
   } catch (const std::system_error& exception) {
     // The previous record must not remain valid.
-    const bool is_invalidated = ftruncate(file_.get_descriptor(), 1) == 0;
+    const bool can_truncate = !os::exceeds_file_size_limit(1) || lseek(file_.get_descriptor(), 0, SEEK_END) > 0;
+    const bool is_invalidated = can_truncate && ftruncate(file_.get_descriptor(), 1) == 0;
     error = std::string(exception.what()) + (is_invalidated ? "" : "; cannot invalidate it either");
   }
   lock.lock();
@@ -186,7 +188,7 @@ std::string HighWaterMark::get_error() const {
 
 void HighWaterMark::write_record(const Update& update) const {
   const Record record = make_record(update.epoch, update.boot_id_hash);
-  file_.check_result(pwrite(file_.get_descriptor(), &record, sizeof(record), 0), "cannot write ");
+  file_.check_result(os::write_within_limit(file_.get_descriptor(), &record, sizeof(record), 0), "cannot write ");
 }
 
 }  // namespace clustermap::client

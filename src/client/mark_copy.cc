@@ -10,6 +10,7 @@
 
 #include "base/encoding.h"
 #include "client/cache_files.h"
+#include "os/file_size_limit.h"
 #include "records/sha256.h"
 
 namespace clustermap::client {
@@ -56,10 +57,10 @@ bool MarkCopy::try_write_contents(std::span<const std::byte> contents) {
     open_file(O_CREAT);
     if (get_descriptor() < 0) return false;
     // Shows an operator which cache the file belongs to.
-    std::ignore = pwrite(get_descriptor(), mark_path_.data(), mark_path_.size(), std::ssize(contents));
+    std::ignore = os::write_within_limit(get_descriptor(), mark_path_.data(), mark_path_.size(), std::ssize(contents));
     evict_unused_copies();
   }
-  return pwrite(get_descriptor(), contents.data(), contents.size(), 0) == std::ssize(contents);
+  return os::write_within_limit(get_descriptor(), contents.data(), contents.size(), 0) == std::ssize(contents);
 }
 
 void MarkCopy::remove_file() const {

@@ -6,6 +6,8 @@
 #include <cerrno>
 #include <system_error>
 
+#include "os/file_size_limit.h"
+
 namespace clustermap::os {
 
 File::File(std::filesystem::path path, int flags, mode_t permissions)
@@ -26,7 +28,8 @@ std::string File::read_all() const {
 
 void File::write_all(std::string_view contents) const {
   while (!contents.empty()) {
-    contents.remove_prefix(check_result(write(descriptor_, contents.data(), contents.size()), "cannot write "));
+    const ssize_t result = write_within_limit(descriptor_, contents.data(), contents.size());
+    contents.remove_prefix(check_result(result, "cannot write "));
   }
 }
 
