@@ -464,6 +464,7 @@ class Health(State):
 
 
 class FaultItem(TypedDict):
+    stale: NotRequired[bool]
     item: Fault
 
 
