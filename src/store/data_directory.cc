@@ -47,7 +47,11 @@ void copy_store(const fs::path& source, const fs::path& destination) {
   for (const fs::path& file : fs::directory_iterator(source)) {
     fs::copy(file, destination / file.filename(),
              file.extension() == ".sst" ? fs::copy_options::create_hard_links : fs::copy_options::none);
+    // RocksDB takes existing files for durable. It would replace an empty IDENTITY, which makes the store suspect.
+    os::File(destination / file.filename(), O_RDONLY).sync_to_disk();
   }
+  os::File(destination, O_RDONLY | O_DIRECTORY).sync_to_disk();
+  os::sync_parent_directory(destination);
 }
 
 DataDirectory::DataDirectory(fs::path path, const fs::path& progress_file, std::string memory_file_prefix)

@@ -9,7 +9,7 @@ namespace clustermap::store {
 
 inline constexpr std::string_view kCountersFileName = "counters.bin";
 
-// Copies a closed store. Its table files are immutable, so they become hard links.
+// Copies a closed store durably. Its table files are immutable, so they become hard links.
 void copy_store(const std::filesystem::path& source, const std::filesystem::path& destination);
 
 // The files of one member's store. Methods throw std::system_error, or as RocksTables does.

@@ -1,6 +1,7 @@
 """A member that lacks synced writes after a power loss or a rollback neither votes nor serves reads."""
 
 import contextlib
+import shutil
 
 import pytest
 
@@ -59,6 +60,24 @@ def test_power_loss_of_all_members_leaves_a_majority_intact(create_cluster, moun
     for member in cluster.members[1:]:
         assert not read_start_status(member).suspect
     assert list_daemon_ids(cluster.wait_for_leader()) == list(range(DAEMON_COUNT))
+
+
+def test_restored_member_is_intact_after_a_power_loss(create_cluster, mount_disk):
+    cluster = create_cluster(member_count=3, start=False)
+    restored, empty, _ = cluster.members
+    disk = mount_disk(restored.directory)
+    cluster.start()
+    create_daemons(cluster, [0])
+    cluster.wait_for_convergence()
+    cluster.kill_nodes()
+    shutil.rmtree(empty.data_directory)
+    cluster.run_program("backup", "restore", "--config", restored.config_file, "--from-survivor")
+    restored.start()
+    empty.start()
+    create_daemons(cluster, [1])
+    cut_power([restored], [disk])
+    assert not read_start_status(restored).suspect
+    assert list_daemon_ids(cluster.wait_for_leader()) == [0, 1]
 
 
 def test_zeroed_log_sector_is_detected_after_a_power_loss(create_cluster, mount_disk):
