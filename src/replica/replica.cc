@@ -23,7 +23,7 @@ int run_replica(const NodeConfig& config, const std::string& offered_module_hash
     // A cluster that has lost all its disks must not start again at epoch 1.
     const bool may_bootstrap = !recorded_members && !config.joins_cluster;
     NodeOptions options{.member_id = config.member_id,
-                        .seed_configuration = recorded_members.value_or(get_configured_members(config)),
+                        .seed_configuration = select_seed_members(config, recorded_members),
                         .random_seed = std::uniform_int_distribution<uint64_t>()(random),
                         .offered_module_hash = offered_module_hash,
                         .bootstrap_writes = may_bootstrap ? bootstrap_writes : pb::WriteSet(),

@@ -2,10 +2,12 @@
 
 import errno
 import shutil
+import subprocess
 
 import pytest
 
 from harness import wait_until
+from harness.cluster import BINARY_DIRECTORY
 from harness.clustermapctl import Clustermapctl
 from harness.power_loss import mount_loop_disk, requires_root
 from harness.replica_connection import create_daemons, list_daemon_ids, list_warning_codes, wait_for_warning
@@ -26,6 +28,34 @@ def test_member_with_a_damaged_members_file_recovers(create_cluster, damage):
     cluster.start()
     assert list_daemon_ids(member) == [0]
     wait_until(lambda: members_file.read_bytes() == contents, "the repair of members.bin")
+
+
+def test_empty_member_recovers_from_the_replacements_in_its_updated_config(create_cluster):
+    cluster = create_cluster(member_count=3)
+    *replaced_members, failed = cluster.members
+    create_daemons(cluster, [0])
+    wait_until((failed.directory / "members.bin").exists, "the recorded members")
+    failed.kill()
+    shutil.rmtree(failed.data_directory)
+    for replaced in replaced_members:
+        added = cluster.create_member()
+        added.start()
+        body = {"id": added.id, "address": added.address}
+        wait_until(
+            lambda: replaced.send_request("POST", "/v1/members", body, request_id=f"add-{added.id}").status == 200,
+            f"the addition of member {added.id}",
+        )
+        path = f"/v1/members/{replaced.id}"
+        wait_until(lambda: added.send_request("DELETE", path).status in (200, 404), f"DELETE {path}")
+        wait_until(lambda: len(added.get_status()["members"]) == 3, "the configuration after the removal")
+        cluster.wait_for_leader(member for member in cluster.get_running_members() if member is not replaced)
+        replaced.kill()
+    cluster.wait_for_leader()
+    command = [BINARY_DIRECTORY / "clustermapd", "update-members", "--dir", cluster.directory]
+    subprocess.run(command, input=added.get("/v1/status").body, check=True)
+    failed.start()
+    cluster.wait_for_leader()
+    assert list_daemon_ids(failed) == [0]
 
 
 def test_reinstalled_first_member_of_a_grown_cluster_starts_no_second_history(create_cluster):

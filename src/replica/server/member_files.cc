@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "os/files.h"
 #include "records/sha256.h"
 
@@ -62,6 +64,21 @@ std::optional<pb::PaxosConfiguration> read_recorded_members(const NodeConfig& co
   if (auto configuration = parse_members_file(contents.value_or(""))) return configuration;
   spdlog::warn("members_file_damaged file={}", file.string());
   return get_configured_members(config);
+}
+
+pb::PaxosConfiguration select_seed_members(const NodeConfig& config,
+                                           const std::optional<pb::PaxosConfiguration>& recorded_members) {
+  if (!recorded_members) return get_configured_members(config);
+  // Ids increase, so a list with a higher id was written after every recorded member's addition. If it lacks one, it
+  // follows a removal that the record precedes. A higher id alone may be that of a removed member, which can offer the
+  // history from before a restore.
+  const auto is_older = [&](const pb::PaxosMember& member) {
+    return config.members.upper_bound(member.id()) != config.members.end();
+  };
+  const auto is_removed = [&](const pb::PaxosMember& member) { return !config.members.contains(member.id()); };
+  const auto& members = recorded_members->members();
+  const bool is_outdated = std::ranges::all_of(members, is_older) && std::ranges::any_of(members, is_removed);
+  return is_outdated ? get_configured_members(config) : *recorded_members;
 }
 
 void record_members(const NodeConfig& config, const pb::PaxosConfiguration& members) {

@@ -13,6 +13,9 @@ store::DataDirectory get_data_directory(const NodeConfig& config);
 pb::PaxosConfiguration get_configured_members(const NodeConfig& config);
 // Returns nullopt if this member has never held an epoch, and the configured members if the record is damaged.
 std::optional<pb::PaxosConfiguration> read_recorded_members(const NodeConfig& config);
+// Returns the members to recover from: `recorded_members`, unless the configuration file shows a later replacement.
+pb::PaxosConfiguration select_seed_members(const NodeConfig& config,
+                                           const std::optional<pb::PaxosConfiguration>& recorded_members);
 void record_members(const NodeConfig& config, const pb::PaxosConfiguration& members);
 
 }  // namespace clustermap::replica
