@@ -25,18 +25,26 @@ class ChunkTimer {
       timeout_ = std::min(2 * timeout_, kMaxTimeout);
     } else {
       first_request_time_ = now;
+      latency_.reset();
     }
     request_time_ = activity_time_ = now;
   }
 
   // Part of a message from the sender has arrived. It may be the chunk, or precede it.
-  void record_partial_message(Duration now) { activity_time_ = now; }
+  void record_partial_message(Duration now) {
+    activity_time_ = now;
+    if (!latency_) latency_ = now - first_request_time_;
+  }
 
   // Returns the time since the first request for the chunk.
   Duration record_chunk(Duration now) {
     const Duration elapsed_time = now - first_request_time_;
-    if (elapsed_time > kTargetChunkTime) chunk_bytes_ = std::max(chunk_bytes_ / 2, kMinChunkBytes);
-    if (elapsed_time < kTargetChunkTime / 2) chunk_bytes_ = std::min(chunk_bytes_ * 2, kMaxChunkBytes);
+    // A smaller chunk does not shorten the latency, during which the link is idle.
+    const Duration latency = std::min(latency_.value_or(elapsed_time), kMaxLatency);
+    const Duration transmission_time = elapsed_time - latency;
+    const Duration target_time = std::max(kTargetChunkTime, 2 * latency);
+    if (transmission_time > target_time) chunk_bytes_ = std::max(chunk_bytes_ / 2, kMinChunkBytes);
+    if (transmission_time < target_time / 2) chunk_bytes_ = std::min(chunk_bytes_ * 2, kMaxChunkBytes);
     if (request_time_ == first_request_time_) timeout_ = std::max(timeout_ / 2, kMinTimeout);
     request_time_.reset();
     return elapsed_time;
@@ -51,11 +59,14 @@ class ChunkTimer {
   static constexpr Duration kMaxRequestAge = std::chrono::seconds(20);
   // Log entries wait behind a chunk, and a broken connection loses it.
   static constexpr Duration kTargetChunkTime = std::chrono::milliseconds(500);
+  // A longer silence indicates a lost message.
+  static constexpr Duration kMaxLatency = std::chrono::seconds(2);
   static constexpr uint32_t kMinChunkBytes = 64 << 10;
   static constexpr uint32_t kMaxChunkBytes = 2 << 20;
 
   std::optional<Duration> request_time_;
-  Duration first_request_time_{};  // For the awaited chunk.
+  Duration first_request_time_{};    // For the awaited chunk.
+  std::optional<Duration> latency_;  // From first_request_time_ to the first bytes after it.
   Duration activity_time_{};
   Duration timeout_ = kMinTimeout;
   uint32_t chunk_bytes_ = 256 << 10;

@@ -1,0 +1,15 @@
+# A snapshot never finished on a link with a high latency
+
+Found by a model testing catch-up. The [fix for slow links](snapshot-restarted-on-slow-link.md) caused it.
+
+**Symptom.** With a round trip of 520 ms, no rate limit and 200 commands per second, a member had not installed its snapshot
+after 100 s. Release 0.4 needed 56 s.
+
+**Cause.** `ChunkTimer` halved each chunk that took over 500 ms, down to 64 KiB, which is 125 kB/s with one open request. The
+sender adds the state only to a chunk that reaches the end of the history.
+
+**Fix.** Only the time from the first bytes to the last counts. Its target is 500 ms, or twice the latency if that is more.
+
+**Cost.** On such a link, a log entry can wait for two round trips behind a chunk.
+
+**Test.** `ChunkTimerTest.LatencyDoesNotShrinkChunks`.

@@ -1,0 +1,43 @@
+#include "replica/chunk_timer.h"
+
+#include <gtest/gtest.h>
+
+namespace clustermap::replica {
+namespace {
+
+using namespace std::chrono_literals;
+using Duration = ChunkTimer::Duration;
+
+constexpr int64_t kTlsRecordBytes = 16 << 10;
+
+// Returns the chunk size after 20 chunks on a lossless link.
+uint32_t measure_chunk_bytes(Duration round_trip_time, int64_t bytes_per_second) {
+  ChunkTimer timer;
+  Duration now{};
+  const auto compute_arrival_time = [&](int64_t byte_count) {
+    return now + round_trip_time + Duration(1s) * byte_count / bytes_per_second;
+  };
+  for (int count = 0; count < 20; ++count) {
+    timer.record_request(now);
+    timer.record_partial_message(compute_arrival_time(kTlsRecordBytes));
+    timer.record_partial_message(compute_arrival_time(timer.get_chunk_bytes() - kTlsRecordBytes));
+    now = compute_arrival_time(timer.get_chunk_bytes());
+    timer.record_chunk(now);
+  }
+  return timer.get_chunk_bytes();
+}
+
+TEST(ChunkTimerTest, LatencyDoesNotShrinkChunks) {
+  for (const Duration round_trip_time : {1ms, 300ms, 520ms, 1500ms}) {
+    EXPECT_EQ(measure_chunk_bytes(round_trip_time, 100'000'000), 2 << 20) << round_trip_time;
+  }
+}
+
+TEST(ChunkTimerTest, LowBandwidthShrinksChunks) {
+  for (const int64_t bytes_per_second : {12'500, 125'000}) {
+    EXPECT_EQ(measure_chunk_bytes(1ms, bytes_per_second), 64 << 10) << bytes_per_second;
+  }
+}
+
+}  // namespace
+}  // namespace clustermap::replica
