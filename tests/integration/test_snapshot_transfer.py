@@ -5,10 +5,14 @@ import contextlib
 import os
 import shutil
 import socket
+from concurrent.futures import ThreadPoolExecutor
 
 from harness import wait_until
+from harness.load import CommandSender
 from harness.replica_connection import list_warning_codes
 from harness.slow_link import SlowLink
+from harness.subscribers import grant_client
+from harness.tokens import hash_token
 
 
 def start_behind_links(cluster, stack, bytes_per_second):
@@ -67,6 +71,48 @@ def test_restarted_majority_writes_before_its_lagging_member_has_the_history(cre
         assert lagging.get(paths[0]).json["changes"] == current.get(paths[0]).json["changes"]
         assert lagging.get(paths[1]).json["items"] == current.get(paths[1]).json["items"]
         assert [lagging.get(path).status for path in deferred_paths] == [200, 200]
+
+
+def test_member_without_old_results_gives_a_retry_no_final_refusal(create_cluster):
+    settings = {"retained_log_bytes": 2000, "max_unresolved_commands": 16}
+    cluster = create_cluster(member_count=3, settings={"replica": settings})
+    lagging, current = cluster.members[:2]
+    for name in ("first", "second"):
+        cluster.apply_command({"type": "pool.create", "name": name, "pg_count": 1, "size": 3})
+    token_fields = {"name": "scoped", "role": "orchestrator", "pools": ["first"], "token_sha256": hash_token("secret")}
+    cluster.apply_command({"type": "token.create"} | token_fields)
+    grant_client(cluster, "vm", {"first": "rw"})
+    cluster.wait_for_convergence()
+    lagging.terminate()
+
+    def send_revocation(member):
+        return member.send_command({"type": "client.revoke", "name": "vm"}, token="secret", request_id="revoke-vm")
+
+    def append_results(key):
+        with CommandSender(cluster, 1, cluster.admin_token) as sender:
+            for index in range(1500):
+                sender.resolve_command(make_attribute_command(key, str(index)))
+
+    wait_until(lambda: send_revocation(current).status == 200, "the revocation")
+    # The dry run of a retry now finds the client outside the token's scope.
+    grant_client(cluster, "vm", {"second": "rw"})
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(append_results, "abcdefgh"))
+    with contextlib.ExitStack() as stack:
+        links = start_behind_links(cluster, stack, 100_000)
+        wait_until(lambda: "history_incomplete" in list_warning_codes(lagging), "the installation of the snapshot")
+
+        def find_refusal_with_quorum():
+            response = send_revocation(lagging)
+            return response if "outside" in response.json["error"]["message"] else None
+
+        response = wait_until(find_refusal_with_quorum, "a dry run of the retry")
+        assert (response.status, response.json["error"]["code"]) == (503, "recovering"), response.body
+        assert response.json["error"]["retryable"]
+        for link in links:
+            link.bytes_per_second = None
+        wait_until(lambda: "history_incomplete" not in list_warning_codes(lagging), "the download of the history")
+        assert send_revocation(lagging).json == send_revocation(current).json
 
 
 def test_snapshot_finishes_on_a_link_that_needs_seconds_for_each_megabyte(create_cluster):

@@ -1,5 +1,6 @@
 // The routes that run the module: commands, dry runs and queries.
 #include <absl/random/random.h>
+#include <fmt/core.h>
 
 #include "gateway/command_admission.h"
 #include "gateway/feature_check.h"
@@ -139,7 +140,12 @@ class AdmissionDriver : public std::enable_shared_from_this<AdmissionDriver> {
           exchange_->caller.principal, make_result_request(exchange_->caller.principal, exchange_->request_id),
           [this, owner](const pb::ReplicaEvent& reply) {
             const auto& results = reply.results().results();
-            dispatch_effect(admission_.handle_recorded_result(results.empty() ? nullptr : &results.Get(0)));
+            auto outcome = std::get<CommandAdmission::Finish>(
+                admission_.handle_recorded_result(results.empty() ? nullptr : &results.Get(0)));
+            if (reply.has_error() && outcome.answer.has_refused() && !outcome.answer.refused().retryable()) {
+              return send_lookup_error(*exchange_, reply.error(), outcome.answer.refused().message());
+            }
+            perform_effect(outcome);
           });
     };
     exchange_->is_stale ? services_.quorum_gate.wait_for_read_barrier(request_result) : request_result(true);
@@ -184,6 +190,14 @@ void submit_command(Services& services, const ExchangePtr& exchange, pb::Command
                                       send_answer(*exchange, answer);
                                       record_if_fault(services, answer);
                                     });
+}
+
+void send_lookup_error(const Exchange& exchange, pb::CommandError lookup_error, std::string_view refusal_message) {
+  lookup_error.set_message(
+      fmt::format("cannot look up the request id: {}; retry on another member. Without a recorded result, the request "
+                  "is refused: {}",
+                  lookup_error.message(), refusal_message));
+  exchange.send_response(make_error_response(exchange, 503, lookup_error));
 }
 
 void handle_command(Services& services, const ExchangePtr& exchange) {

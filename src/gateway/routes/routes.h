@@ -12,6 +12,8 @@ namespace clustermap::gateway {
 RouteHandler handle_command, handle_cancel, handle_query;
 // Submits `command` for the caller of `exchange` under its request id, and responds with the answer.
 void submit_command(Services& services, const ExchangePtr& exchange, pb::Command command);
+// Replaces a final refusal if the lookup of the request id has failed, because the request may have a recorded result.
+void send_lookup_error(const Exchange& exchange, pb::CommandError lookup_error, std::string_view refusal_message);
 
 // cluster_operations.cc
 // Returns the messages of the warnings about relays that block a finalization.
