@@ -9,7 +9,10 @@ after 100 s. Release 0.4 needed 56 s.
 sender adds the state only to a chunk that reaches the end of the history.
 
 **Fix.** Only the time from the first bytes to the last counts. Its target is 500 ms, or twice the latency if that is more.
+The limit of 1,000 rows had the same effect at higher rates, so it now grows by twice the rows appended since the last chunk.
+A chunk still has at most 2 MiB, so the history must grow by less than that in a round trip.
 
 **Cost.** On such a link, a log entry can wait for two round trips behind a chunk.
 
-**Test.** `ChunkTimerTest.LatencyDoesNotShrinkChunks`.
+**Tests.** `ChunkTimerTest.LatencyDoesNotShrinkChunks` and
+`DeferredHistoryTest.SnapshotFinishesWithThousandsOfNewRowsInEachRoundTrip`.

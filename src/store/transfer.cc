@@ -21,14 +21,14 @@ size_t get_max_chunk_bytes(const pb::TransferRequest& request) {
 // Copies rows into one chunk, up to its limits.
 class RowCopier {
  public:
-  RowCopier(const pb::TransferRequest& request, const History& history)
-      : history_(history), max_bytes_(get_max_chunk_bytes(request)) {}
+  RowCopier(const pb::TransferRequest& request, const History& history, size_t max_row_count = kMaxChunkRowCount)
+      : history_(history), max_bytes_(get_max_chunk_bytes(request)), max_row_count_(max_row_count) {}
 
   // Copies the stored rows from rows.first_row() to `end_row` or to a gap. Returns false if they do not all fit.
   bool copy_rows(Series series, uint64_t end_row, pb::TransferChunk::Rows& rows) {
     const pb::SeriesRange& range = history_.get_range(series);
     for (uint64_t number = rows.first_row(); number < end_row && contains_row(range, number); ++number) {
-      if (row_bytes_ >= max_bytes_ || row_count_ == kMaxChunkRowCount || (row_count_ > 0 && timer_.has_expired())) {
+      if (row_bytes_ >= max_bytes_ || row_count_ == max_row_count_ || (row_count_ > 0 && timer_.has_expired())) {
         return false;
       }
       ++row_count_;
@@ -41,6 +41,7 @@ class RowCopier {
   const History& history_;
   PageTimer timer_ = history_.start_page_timer();
   size_t max_bytes_;
+  size_t max_row_count_;
   size_t row_bytes_ = 0;
   size_t row_count_ = 0;
 };
@@ -82,7 +83,12 @@ Result<bool> TransferSender::add_history_rows(const pb::TransferRequest& request
       return history.find_first_required_row(series, required_result_count_);
     });
   }
-  RowCopier copier(request, history);
+  // The receiver reaches the end only if a chunk has more rows than were appended since the previous one.
+  uint64_t total_row_count = 0;
+  for (const Series series : kAllSeries) total_row_count += history.get_range(series).end();
+  const uint64_t appended_row_count =
+      total_row_count - std::min(total_row_count, std::exchange(total_row_count_, total_row_count));
+  RowCopier copier(request, history, kMaxChunkRowCount + 2 * appended_row_count);
   for (const Series series : kAllSeries) {
     const auto index = static_cast<int>(series);
     const pb::SeriesRange& range = history.get_range(series);

@@ -30,6 +30,7 @@ class TransferSender {
   uint64_t required_result_count_ = UINT64_MAX;
   // For each series, the end of the rows that the next snapshot defers. It stays fixed, or each chunk could add a gap.
   std::optional<std::array<uint64_t, kAllSeries.size()>> first_required_rows_;
+  uint64_t total_row_count_ = UINT64_MAX;  // The sum of the ends of all series at the previous chunk.
   // The latest request that advanced the snapshot, and its answer.
   pb::TransferRequest last_request_;
   pb::TransferChunk last_chunk_;

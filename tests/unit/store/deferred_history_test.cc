@@ -121,6 +121,21 @@ TEST_F(DeferredHistoryTest, RowsThatTheSenderHasTrimmedAreNotAwaited) {
   expect_equal_history(destination, source);
 }
 
+TEST_F(DeferredHistoryTest, SnapshotFinishesWithThousandsOfNewRowsInEachRoundTrip) {
+  TransferSender sender;
+  TransferReceiver receiver(destination->get_state(), 1);
+  bool is_complete = false;
+  for (int count = 0; count < 4 && !is_complete; ++count) {
+    append_epochs(source, 1000);
+    const auto chunk = sender.make_chunk(receiver.make_request(), *source, [] { return pb::PaxosCheckpoint(); });
+    ASSERT_TRUE(chunk);
+    const auto completion = receiver.add_chunk(*chunk, [](auto&&...) {});
+    ASSERT_TRUE(completion);
+    is_complete = completion->has_value();
+  }
+  EXPECT_TRUE(is_complete);
+}
+
 void expect_all_request_ids(TestStore& store) {
   EXPECT_FALSE(store->get_history().has_gaps());
   for (uint64_t index = 1; index <= store->get_state().installed_command_index(); ++index) {
