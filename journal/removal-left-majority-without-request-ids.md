@@ -17,13 +17,18 @@ makes majorities smaller, and its check ignored which members lack results.
 The leader refuses the unforced removal of a voter as `unsafe_change` if a majority of the remaining voters report that they
 lack request ids. Other removals proceed, so that a failed member can be replaced during a download.
 
+That first fix counted a stopped voter as complete, although it defers the results when it returns. Another model testing
+catch-up found this: after two removals and the loss of one disk, no member had the rows, and health was not critical. A voter
+that is unreachable or needs a snapshot now counts as incomplete. A quorum in which nobody can admit commands shows the
+critical warning `request_ids_missing`.
+
 ## Cost
 
-Such a removal waits for the download. The check uses each member's latest status, so it misses a gap that is not yet
-reported.
+Such a removal waits for the download, or for the stopped voter.
+The check uses each member's latest status, so it misses a gap that is not yet reported.
 
 ## Tests
 
-`RemovalDuringCatchUp.LeavesNoMajorityWithoutRequestIds` in `tests/simulation/scenarios`.
+`RemovalDuringCatchUp` in `tests/simulation/scenarios`.
 
 A model that did not write the change saw it fail without the fix.

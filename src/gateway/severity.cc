@@ -18,6 +18,7 @@ constexpr std::string_view kCriticalCodes[] = {
     "pgs_below_min_size",   // They serve no writes.
     "pgs_inactive",         // They serve no requests.
     "record_quarantined",   // Snapshots may be unavailable.
+    "request_ids_missing",  // Writes fail.
     "result_diverged",      // This member computes other results than the committed ones.
     "storage_failed",       // This member cannot vote.
     "subscriber_diverged",  // A subscriber holds an epoch of another history.

@@ -27,6 +27,15 @@ bool affects_quorum(const pb::Command& command) {
   return is_membership_command(command) || !list_denied_keys(command).empty();
 }
 
+// A member that is stopped or lags behind the log may defer the results of its next snapshot.
+bool may_lack_request_ids(const Context& context, MemberId member_id) {
+  if (member_id == context.member_id) return false;
+  const paxos::LogIndex last_index = context.core.get_peer_status(member_id).last_index;
+  const bool needs_snapshot = last_index < context.core.get_last_index() && !context.core.get_entry(last_index + 1);
+  return needs_snapshot || !context.is_reachable(member_id) ||
+         context.members.get_status(member_id).lacks_request_ids();
+}
+
 // A leader without all request ids admits no command, so every majority needs a voter that has them.
 std::optional<pb::CommandError> check_remaining_request_ids(const Context& context, MemberId removed_id) {
   if (context.find_member(removed_id)->learner()) return std::nullopt;
@@ -35,12 +44,13 @@ std::optional<pb::CommandError> check_remaining_request_ids(const Context& conte
   for (const pb::PaxosMember& member : context.core.get_configuration().members()) {
     if (member.learner() || member.id() == removed_id) continue;
     ++voter_count;
-    if (context.members.get_status(member.id()).lacks_request_ids()) ++incomplete_count;
+    if (may_lack_request_ids(context, member.id())) ++incomplete_count;
   }
   if (incomplete_count <= voter_count / 2) return std::nullopt;
   return make_error(ErrorCode::kUnsafeChange,
-                    fmt::format("without member {}, {} of {} voters would lack old request ids; wait until health no "
-                                "longer shows history_incomplete, or set \"force\": true to proceed",
+                    fmt::format("without member {}, {} of {} voters may lack old request ids; wait until health no "
+                                "longer shows member_unreachable, catching_up or history_incomplete, "
+                                "or set \"force\": true to proceed",
                                 removed_id, incomplete_count, voter_count));
 }
 

@@ -126,6 +126,17 @@ void Node::add_warnings(pb::ReplicaStatus& status) const {
                 "this member votes, and is downloading the results and epochs that it missed",
                 "wait; if the warning stays, start the members that are down");
   }
+  const auto can_admit_commands = [this](const pb::PaxosMember& member) {
+    const pb::MemberStatus& reported = members_.get_status(member.id());
+    return !member.learner() && context_.is_reachable(member.id()) && reported.executes_commands() &&
+           !reported.lacks_request_ids();
+  };
+  if (members_.get_status(core_->get_leader_id()).lacks_request_ids() &&
+      std::ranges::none_of(core_->get_configuration().members(), can_admit_commands)) {
+    add_warning(status, "request_ids_missing", "no reachable voter has all request ids, so no write is accepted",
+                "start the members that are down; if their disks are lost, restore a survivor with `clustermapd backup "
+                "restore`");
+  }
   if (context_.find_member(options_.member_id) == nullptr) {
     add_warning(status, "not_a_member", fmt::format("member {} is not in the configuration", options_.member_id),
                 "add the member, or stop it if it was removed");

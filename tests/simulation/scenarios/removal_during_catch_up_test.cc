@@ -64,5 +64,38 @@ TEST_P(RemovalDuringCatchUp, LeavesNoMajorityWithoutRequestIds) {
   EXPECT_TRUE(remove_member(followers[1]));
 }
 
+TEST_P(RemovalDuringCatchUp, CountsAStoppedVoterAsIncompleteAndReportsAForcedLoss) {
+  Machine& leader = *cluster.find_leader();
+  std::vector<Machine*> followers = cluster.get_machines();
+  std::erase(followers, &leader);
+  Machine& lagging = *followers[2];
+  Machine& stopped = *followers[3];
+  for (Machine* member : {&lagging, &stopped}) member->crash_process(/*closes_connections=*/true);
+  for (int count = 0; count < 24000; ++count) ASSERT_TRUE(apply_command(leader, make_map_command("t/0")));
+  cluster.get_network().set_conditions({.latency = 50ms});
+  lagging.start_process();
+  ASSERT_TRUE(scheduler.run_until([&] { return lacks_request_ids(&lagging); }, 5s));
+  scheduler.run_for(300ms);
+  ASSERT_TRUE(apply_command(leader, make_member_command(pb::Command::REMOVE_MEMBER, followers[0]->get_id())));
+  scheduler.run_for(300ms);
+  pb::Command removal = make_member_command(pb::Command::REMOVE_MEMBER, followers[1]->get_id());
+  ASSERT_FALSE(apply_command(leader, removal));
+
+  const auto has_warning = [](const Machine& member) {
+    return std::ranges::count(member.get_node()->get_status().warnings(), "request_ids_missing",
+                              &pb::ReplicaStatus::Warning::code) > 0;
+  };
+  removal.set_is_forced(true);
+  ASSERT_TRUE(apply_command(leader, removal));
+  scheduler.run_for(300ms);
+  EXPECT_FALSE(has_warning(lagging));
+  for (Machine* member : {&leader, followers[0], followers[1]}) member->crash_process(/*closes_connections=*/true);
+  stopped.start_process();
+  EXPECT_TRUE(scheduler.run_until([&] { return has_warning(lagging) && has_warning(stopped); }, 30s));
+  leader.start_process();
+  ASSERT_TRUE(client.wait_for_write({&lagging}, 30s));
+  EXPECT_FALSE(has_warning(lagging));
+}
+
 }  // namespace
 }  // namespace clustermap::simulation
