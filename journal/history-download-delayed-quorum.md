@@ -21,7 +21,8 @@ a member refuses. The reasons:
   and transfers leadership. Barring it from elections would have failed if it has the only complete log or link.
 - A gap must never look like trimmed rows, or its holder's successors would apply retries again. So a sender marks it,
   and refuses receivers that cannot defer. Release 0.4.0 would misread a gap on its own disk, so such a store has a format
-  version that it refuses, and no gap is made before the upgrade is finalized.
+  version that it refuses, and before the finalization only a [sender without quorum](pending-upgrade-delayed-quorum.md)
+  makes a gap.
 - Some member of every majority must have each result. A majority has applied all but the unresolved commands, but a
   member that had only accepted one drops it with its log. Every snapshot therefore includes twice
   `max_unresolved_commands` results. Members with different gaps complete each other.

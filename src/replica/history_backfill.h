@@ -19,6 +19,8 @@ class HistoryBackfill {
   void handle_partial_message(MemberId sender_id);
   // Ignores the replies to all earlier requests.
   void cancel_request();
+  // Time in which this member sends no request does not show that its peers lack the rows.
+  void restart_gap_timeout() { progress_time_ = context_.now; }
 
  private:
   std::optional<store::Series> find_incomplete_series() const;

@@ -27,8 +27,10 @@ uint64_t SnapshotExchange::count_history_bytes() const {
 }
 
 void SnapshotExchange::handle_request(MemberId receiver_id, pb::TransferRequest request) {
-  // Before the upgrade is finalized, the receiver may return to a release that refuses a store with gaps.
-  if (context_.sequencer.get_active_module() != context_.members.get_status(context_.member_id).offered_module()) {
+  // Before the upgrade is finalized, the receiver may return to a release that refuses a store with gaps. Without
+  // quorum, its vote is more urgent.
+  if (context_.core.has_quorum() &&
+      context_.sequencer.get_active_module() != context_.members.get_status(context_.member_id).offered_module()) {
     request.clear_may_defer_history();
   }
   // A majority has applied every result but the latest ones, which may therefore exist on too few other members.
@@ -127,7 +129,7 @@ void SnapshotExchange::continue_transfers(size_t unwritten_bytes, bool is_public
                 [&](const auto& upload) { return context_.now - upload.second.request_time >= kIdleTimeout; });
   std::erase_if(refusal_times_, [&](const auto& refusal) { return context_.now - refusal.second >= kIdleTimeout; });
   if (download_ && context_.now - download_->activity_time >= kIdleTimeout) download_.reset();
-  if (unwritten_bytes > kMaxUnwrittenBytes || is_publication_backlogged) return;
+  if (unwritten_bytes > kMaxUnwrittenBytes || is_publication_backlogged) return backfill_.restart_gap_timeout();
   if (!download_) {
     is_state_changed_ |= backfill_.send_request();
   } else if (download_->timer.is_request_due(context_.now)) {

@@ -7,12 +7,15 @@ import shutil
 import socket
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from harness import wait_until
 from harness.load import CommandSender
 from harness.replica_connection import list_warning_codes
 from harness.slow_link import SlowLink
 from harness.subscribers import grant_client
 from harness.tokens import hash_token
+from harness.upgrades import replace_program
 
 
 def start_behind_links(cluster, stack, bytes_per_second):
@@ -36,9 +39,13 @@ def set_attributes(cluster, values, request_id):
     return cluster.apply_command({"type": "batch", "commands": commands}, request_id=request_id)
 
 
-def test_restarted_majority_writes_before_its_lagging_member_has_the_history(create_cluster):
+@pytest.mark.parametrize("is_upgrade_pending", [False, True])
+def test_restarted_majority_writes_before_its_lagging_member_has_the_history(create_cluster, is_upgrade_pending):
     cluster = create_cluster(member_count=3, settings={"replica": {"retained_log_bytes": 2000}})
     lagging, current = cluster.members[:2]
+    if is_upgrade_pending:
+        for member in cluster.members:
+            replace_program(member, "clustermapd-next")
     cluster.wait_for_convergence()
     lagging.terminate()
 
@@ -58,6 +65,7 @@ def test_restarted_majority_writes_before_its_lagging_member_has_the_history(cre
         set_attributes(cluster, {"after": "restart"}, "after-restart")
         assert send_batch(100)["log_index"] == answers[100]["log_index"]
         assert "history_incomplete" in list_warning_codes(lagging)
+        assert ("upgrade_pending" in list_warning_codes(lagging)) == is_upgrade_pending
         paths = [f"/v1/epochs/{answers[140]['epoch']}", "/v1/commands?limit=3"]
         assert [lagging.get(path).status for path in paths] == [503, 503]
         deferred_paths = [f"/v1/barrier?epoch={answers[140]['epoch']}", "/v1/epochs?limit=20"]

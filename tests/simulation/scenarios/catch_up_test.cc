@@ -92,5 +92,38 @@ TEST_P(CatchUp, StalledDiskQueuesABoundedNumberOfStates) {
   EXPECT_TRUE(scheduler.run_until([&] { return follower.get_node()->get_published_state().epoch == epoch; }, 20s));
 }
 
+class DeferredEpochs : public CatchUp {
+ protected:
+  void SetUp() override {
+    CatchUp::SetUp();
+    lagging.crash_process(/*closes_connections=*/true);
+    ASSERT_TRUE(client.wait_for_write({&current}, 1s));
+    // The download of these epochs takes over a second.
+    for (int count = 0; count < 8000; ++count) apply_command(current);
+    cluster.get_network().set_conditions({.latency = 50ms});
+    lagging.start_process();
+    ASSERT_TRUE(scheduler.run_until([&] { return get_history(lagging).has_gap(store::Series::kEpochs); }, 5s));
+    ASSERT_TRUE(scheduler.run_until([&] { return !get_history(lagging).lacks_request_ids(); }, 20s));
+  }
+
+  Machine& lagging = cluster.get_machine(1);
+  Machine& current = cluster.get_machine(2);
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, DeferredEpochs, testing::Values(0));
+
+TEST_P(DeferredEpochs, SurviveAStallOfTheOwnDisk) {
+  lagging.set_sync_latency(6min);
+  for (int count = 0; count < 20; ++count) {
+    client.submit_command(current, make_map_command("t/0"));
+    scheduler.run_for(20ms);
+  }
+  scheduler.run_for(1min);
+  ASSERT_TRUE(get_history(lagging).has_gap(store::Series::kEpochs));
+  lagging.set_sync_latency(1ms);
+  ASSERT_TRUE(scheduler.run_until([&] { return !get_history(lagging).has_gaps(); }, 10min));
+  EXPECT_EQ(get_history(lagging).get_range(store::Series::kEpochs).first(),
+            get_history(current).get_range(store::Series::kEpochs).first());
+}
+
 }  // namespace
 }  // namespace clustermap::simulation
