@@ -118,6 +118,9 @@ TEST_F(GuardTest, EveryChangeThatLeavesTooLittleUpNeedsForce) {
   for (const DaemonId id : {0, 3, 6}) map.apply_valid_command(add_force(make_mark("down", id)));
   EXPECT_EQ(apply_json(make_mark("out", 9)), "unsafe_change id");
   EXPECT_EQ(apply_json(make_mark("out", 1)), "applied");
+  // Both batches leave the ratio below 30%, but the second raises it.
+  EXPECT_EQ(apply_json(make_batch({make_reweight(12, 10), make_mark("out", 9)})), "unsafe_change id");
+  EXPECT_EQ(apply_json(make_batch({make_reweight(12, 16), make_mark("out", 9)})), "applied");
 }
 
 TEST_F(GuardTest, SizeAboveTheFailureDomainCountNeedsForce) {
