@@ -16,7 +16,7 @@ class ChunkTimer {
   bool is_silent(Duration now) const { return is_waiting() && now - activity_time_ >= timeout_; }
   // No request is open, or the open one has timed out.
   bool is_request_due(Duration now) const {
-    return !is_waiting() || is_silent(now) || now - *request_time_ >= kMaxRequestAge;
+    return !is_waiting() || is_silent(now) || now - *request_time_ >= max_request_age_;
   }
   uint32_t get_chunk_bytes() const { return chunk_bytes_; }
 
@@ -46,6 +46,9 @@ class ChunkTimer {
     if (transmission_time > target_time) chunk_bytes_ = std::max(chunk_bytes_ / 2, kMinChunkBytes);
     if (transmission_time < target_time / 2) chunk_bytes_ = std::min(chunk_bytes_ * 2, kMaxChunkBytes);
     if (request_time_ == first_request_time_) timeout_ = std::max(timeout_ / 2, kMinTimeout);
+    // Each repeated request would put another copy of the chunk on a slow link.
+    timeout_ = std::max(timeout_, std::min(elapsed_time / 2, kMaxTimeout));
+    max_request_age_ = std::clamp(4 * elapsed_time, kMaxRequestAge, 6 * kMaxRequestAge);
     request_time_.reset();
     return elapsed_time;
   }
@@ -69,6 +72,7 @@ class ChunkTimer {
   std::optional<Duration> latency_;  // From first_request_time_ to the first bytes after it.
   Duration activity_time_{};
   Duration timeout_ = kMinTimeout;
+  Duration max_request_age_ = kMaxRequestAge;
   uint32_t chunk_bytes_ = 256 << 10;
 };
 

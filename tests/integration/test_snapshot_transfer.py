@@ -11,6 +11,7 @@ import pytest
 
 from harness import wait_until
 from harness.load import CommandSender
+from harness.known_issues import check_promise, is_reached_within, mark_known_issue
 from harness.replica_connection import list_warning_codes
 from harness.slow_link import SlowLink
 from harness.subscribers import grant_client
@@ -39,8 +40,13 @@ def set_attributes(cluster, values, request_id):
     return cluster.apply_command({"type": "batch", "commands": commands}, request_id=request_id)
 
 
-@pytest.mark.parametrize("is_upgrade_pending", [False, True])
-def test_restarted_majority_writes_before_its_lagging_member_has_the_history(create_cluster, is_upgrade_pending):
+def send_batch(cluster, number):
+    values = {f"key-{index}": str(number).ljust(4000, "x") for index in range(25)}
+    return set_attributes(cluster, values, f"batch-{number}")
+
+
+def create_lagging_cluster(create_cluster, is_upgrade_pending=False):
+    """Returns a cluster of which only member 2 runs, and the answers to the batches that member 1 has missed."""
     cluster = create_cluster(member_count=3, settings={"replica": {"retained_log_bytes": 2000}})
     lagging, current = cluster.members[:2]
     if is_upgrade_pending:
@@ -49,21 +55,34 @@ def test_restarted_majority_writes_before_its_lagging_member_has_the_history(cre
     cluster.wait_for_convergence()
     lagging.terminate()
 
-    def send_batch(number):
-        values = {f"key-{index}": str(number).ljust(4000, "x") for index in range(25)}
-        return set_attributes(cluster, values, f"batch-{number}")
-
-    # The history has 45 MB, for which the link needs 150 s.
-    answers = [send_batch(number) for number in range(150)]
+    # The history has 45 MB, which take 150 s at 300 kB/s.
+    answers = [send_batch(cluster, number) for number in range(150)]
     cluster.wait_for_convergence(cluster.members[1:])
     cluster.kill_nodes()
     current.start()
     # After a failed connection through the link, member 1 would try the address in the log.
     wait_until(lambda: socket.create_connection(("127.0.0.1", current.port)), "the peer port of member 2").close()
+    return cluster, answers
+
+
+@mark_known_issue("a snapshot's chunks are several times the map, and each blocks the Paxos messages")
+def test_restarted_majority_writes_over_a_link_that_needs_seconds_for_the_map(create_cluster):
+    cluster, _ = create_lagging_cluster(create_cluster)
+    command = make_attribute_command("after", "restart")
+    with contextlib.ExitStack() as stack:
+        start_behind_links(cluster, stack, 30_000)
+        is_applied = is_reached_within(lambda: cluster.members[1].send_command(command).status == 200, 30)
+    check_promise(is_applied, "no command was applied within 30 s")
+
+
+@pytest.mark.parametrize("is_upgrade_pending", [False, True])
+def test_restarted_majority_writes_before_its_lagging_member_has_the_history(create_cluster, is_upgrade_pending):
+    cluster, answers = create_lagging_cluster(create_cluster, is_upgrade_pending)
+    lagging, current = cluster.members[:2]
     with contextlib.ExitStack() as stack:
         links = start_behind_links(cluster, stack, 300_000)
         set_attributes(cluster, {"after": "restart"}, "after-restart")
-        assert send_batch(100)["log_index"] == answers[100]["log_index"]
+        assert send_batch(cluster, 100)["log_index"] == answers[100]["log_index"]
         assert "history_incomplete" in list_warning_codes(lagging)
         assert ("upgrade_pending" in list_warning_codes(lagging)) == is_upgrade_pending
         paths = [f"/v1/epochs/{answers[140]['epoch']}", "/v1/commands?limit=3"]

@@ -39,5 +39,17 @@ TEST(ChunkTimerTest, LowBandwidthShrinksChunks) {
   }
 }
 
+TEST(ChunkTimerTest, RepeatsARequestLaterAfterASlowChunk) {
+  ChunkTimer timer;
+  timer.record_request(0s);
+  timer.record_chunk(10s);
+  timer.record_request(10s);
+  EXPECT_FALSE(timer.is_request_due(14s));
+  EXPECT_TRUE(timer.is_request_due(15s));
+  timer.record_partial_message(49s);
+  EXPECT_FALSE(timer.is_request_due(49s));
+  EXPECT_TRUE(timer.is_request_due(50s));
+}
+
 }  // namespace
 }  // namespace clustermap::replica
