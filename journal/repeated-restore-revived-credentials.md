@@ -18,8 +18,8 @@ other had withdrawn, so such a client is revoked and named. The fences no longer
 hidden a fence in the backup's unsealed epoch; that case was found by reading and has no test of its own.
 
 A cache of another branch replaces the source's records without revoking them, so the restore also records which commands
-it replaced (`test_restore_with_the_cache_of_another_branch_revokes_nothing_in_the_next`). That needs a store of the cache's
-history. Without one, nothing shows whether the cache ever had such a record, and its absence counts as a revocation.
+it replaced (`test_restore_with_the_cache_of_another_branch_revokes_nothing_in_the_next`). The cache's
+[lineage](restore-misjudged-the-history-of-a-cache.md) shows them.
 
 **Cost.** One system record for each restore, and one for each credential that a restore copies. A credential that one
 history revoked and a parallel one created again stays revoked. Restores by release 0.4 or earlier recorded no inputs,

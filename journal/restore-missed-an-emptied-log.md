@@ -10,8 +10,9 @@ restore did not compare them.
 
 **Fix.** A current store whose epoch is below that of its member's `epoch.bin` or `counters.bin` counts as damaged: the
 restore uses what it has, and prints both epochs. The runbook also copies `epoch.bin`, which is current after a power
-loss. As for other damage to the log, the restore continues, because the only alternative is to omit the store.
+loss. The restore then stops, as for [other damage](restore-skipped-a-damaged-store.md).
 
-**Cost.** After a power loss, `counters.bin` may be ahead of an intact store, which then gets the warning too.
+**Cost.** After a power loss, `counters.bin` may be ahead of an intact store, which then gets the warning too. It stops
+the restore only if `epoch.bin` is missing.
 
 **Test.** `tests/integration/test_restore_branches.py`: `test_store_whose_log_reads_as_empty_is_reported_as_damaged`.

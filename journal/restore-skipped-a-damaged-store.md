@@ -11,7 +11,10 @@ and a revocation that preceded that byte.
 cannot read stops it before anything changes. The exception is a `damaged-*` archive beside a store that has since
 recovered.
 
-**Cost.** The operator must move an unreadable store away to restore without it.
+At first, a salvaged store only caused a warning, and a revocation after the damage was lost with exit code 0. It now stops
+the restore too, unless an undamaged input of its history has reached the last epoch of its member.
+
+**Cost.** The operator must move an unreadable store away, or pass `--accept-damaged-store` for a salvaged one.
 
 **Test.** `tests/integration/test_restore_histories.py`:
 `test_damaged_store_is_salvaged_and_an_unreadable_one_stops_the_restore`.

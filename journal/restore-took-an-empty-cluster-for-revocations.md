@@ -15,8 +15,10 @@ bootstraps by release 0.4 or earlier have no id, and are told apart by the chain
 the source's history must have had and lacks. Ignoring only survivors that are behind the source was not enough: the
 empty cluster can have more commands than a backup made by a few imports.
 
-**Cost.** One system record. A `tokens.bin` of a second bootstrap by release 0.4 or earlier still cannot be recognized
-if its store is gone and the source has no id.
+**Cost.** One system record. A `tokens.bin` of a second bootstrap by release 0.4 or earlier whose store is gone
+is recognized only by a token that is older than the source, which lacks it. No more is possible: that file has only an index and
+the tokens, so it otherwise equals the file that the source's history writes after it has revoked the missing tokens. The restore
+then revokes and names them, since an operator can create a token again.
 
 **Test.** `tests/integration/test_restore_histories.py`:
 `test_cluster_that_was_started_on_the_replacements_revokes_nothing`.

@@ -15,10 +15,11 @@ constexpr uint64_t kInitialVersion = 1;
 
 }  // namespace
 
-std::string encode_member(MemberId id, const net::Endpoint& endpoint, uint64_t version) {
+std::string encode_member(MemberId id, const net::Endpoint& endpoint, uint64_t version, std::string_view lineage) {
   fb::MemberT member;
   member.version = version;
   member.id = id;
+  member.lineage = lineage;
   member.address = net::format_endpoint(endpoint);
   return map::encode_record(member);
 }

@@ -78,6 +78,11 @@ struct State : SurvivingRecords {
     return (contains_index(lineage.ranges, version) && !contains_index(lineage.inputs.replaced, version)) ||
            contains_index(lineage.inputs.cached, version);
   }
+  IndexRanges list_published_ranges() const {
+    IndexRanges ranges = subtract_ranges(lineage.ranges, lineage.inputs.replaced);
+    ranges.insert(lineage.inputs.cached.begin(), lineage.inputs.cached.end());
+    return ranges;
+  }
 
   Lineage lineage;
   Tokens tokens;
@@ -141,9 +146,10 @@ class RestrictionFinder {
   RestrictionFinder(const RestoredState& restored, std::span<const SurvivingRecords> survivors,
                     CommandIndex first_index)
       : source_(restored.source), records_(restored.records), first_index_(first_index) {
-    const std::vector<State> states(survivors.begin(), survivors.end());
+    std::vector<State> states(survivors.begin(), survivors.end());
     if (restored.cache_epoch) {
-      cache_range_ = find_version_range(records_);
+      const CacheLineage cache = read_cache_lineage(records_, source_.lineage);
+      cache_range_ = cache.range;
       // A deletion leaves no version, but the cache has every chosen command of an earlier epoch of its history.
       for (const State& state : states) {
         if (state.has_published_sections && state.epoch < *restored.cache_epoch &&
@@ -151,7 +157,14 @@ class RestrictionFinder {
           cache_range_->second = std::max<uint64_t>(cache_range_->second, state.chosen_index);
       }
       continues_source_ = contains_index({*source_.lineage.ranges.rbegin()}, cache_range_->first);
+      inputs_.cached = cache.earlier_ranges.value_or(IndexRanges());
       inputs_.cached.insert(*cache_range_);
+      if (cache.earlier_ranges) earlier_ranges_ = inputs_.cached;
+      if (!continues_source_) find_replaced_ranges(states);
+      // The cache lacks the source's last fences and revocations.
+      if (!inputs_.replaced.empty()) states.push_back(source_);
+    } else if (source_.lineage.unrecorded_input_end == 0) {
+      earlier_ranges_ = source_.list_published_ranges();
     }
     for (const State& state : states) {
       if (state.has_published_sections) add_input(state);
@@ -270,6 +283,28 @@ class RestrictionFinder {
     }
   }
 
+  // Only its owner may lift the fences of an absent client. A cache does not name that owner.
+  void keep_fence_owners() {
+    RecordSet result = records_;
+    apply_writes(result, writes_);
+    std::map<uint64_t, const RecordSet*, std::greater<>> newest_records{{source_.command_index, &source_.records}};
+    if (cache_range_) newest_records.emplace(cache_range_->second, &records_);
+    for (const State& survivor : survivors_) {
+      if (survivor.has_published_sections) newest_records[survivor.command_index] = &survivor.records;
+    }
+    visit_tables<fb::BlocklistEntry>(result, map::kBlocklistPrefix, [&](auto, auto, const fb::BlocklistEntry& entry) {
+      const std::string_view name = map::to_view(entry.client());
+      if (name.empty() || result.find_record(map::make_client_key(name))) return;
+      const std::string key = map::join_parts({map::kFenceOwnerPrefix, name});
+      for (const auto& [command_index, records] : newest_records) {
+        const auto* client = map::find_decoded<fb::Client>(*records, map::make_client_key(name));
+        const auto owner = client != nullptr ? map::to_view(client->owner()) : records->find_record(key);
+        if (owner && !owner->empty()) add_write(writes_, key, owner);
+        if (owner) return;
+      }
+    });
+  }
+
   void record_start_states() {
     RecordSet result = records_;
     apply_writes(result, writes_);
@@ -292,7 +327,8 @@ class RestrictionFinder {
   }
 
   LaterRestrictions take_restrictions() {
-    LaterRestrictions restrictions{std::move(writes_), {}, std::move(inputs_), std::move(start_state_writes_)};
+    LaterRestrictions restrictions{
+        std::move(writes_), {}, std::move(inputs_), std::move(start_state_writes_), earlier_ranges_};
     for (const auto& [title, names] : names_) {
       restrictions.descriptions.push_back(
           fmt::format("{} ({}): {}{}", title, names.size(),
@@ -303,14 +339,24 @@ class RestrictionFinder {
   }
 
  private:
-  void add_input(const State& state) {
-    if (!continues_source_ && contains_index(state.lineage.ranges, cache_range_->second)) {
+  // Finds the commands of the source that a cache of another history lacks.
+  void find_replaced_ranges(const std::vector<State>& states) {
+    if (earlier_ranges_) {
+      inputs_.replaced =
+          subtract_ranges(subtract_ranges(source_.lineage.ranges, source_.lineage.inputs.replaced), inputs_.cached);
+      return;
+    }
+    for (const State& state : states) {
+      if (!contains_index(state.lineage.ranges, cache_range_->second)) continue;
       const uint64_t shared_index = state.find_last_shared_index(source_);
       for (const auto& [first, last] : source_.lineage.ranges) {
         // 0 means that the point of divergence is unknown.
         if (shared_index != 0 && last > shared_index) inputs_.replaced.emplace(std::max(first, shared_index + 1), last);
       }
     }
+  }
+
+  void add_input(const State& state) {
     const Lineage lineage = read_lineage(state.records, state.command_index);
     for (const IndexRanges& ranges : {lineage.ranges, lineage.inputs.cached, lineage.inputs.surviving})
       inputs_.surviving.insert(ranges.begin(), ranges.end());
@@ -350,7 +396,11 @@ class RestrictionFinder {
   bool had_source_version(const State& survivor, const Subject& subject, uint64_t version) const {
     if (subject.is_published && contains_index(survivor.lineage.inputs.replaced, version))
       return had_version(survivor, subject, version);
-    if (version <= survivor.find_last_shared_index(source_)) return true;
+    // A version from a survivor or a cache is of another branch, however low it is.
+    const bool is_copied = !contains_index(source_.lineage.ranges, version) &&
+                           (version >= source_.lineage.unrecorded_input_end ||
+                            read_origin(source_.records, subject.origin_key).version == version);
+    if (!is_copied && version <= survivor.find_last_shared_index(source_)) return true;
     // With a slow clock, another branch may have used the source's indexes for other commands.
     if (contains_index(source_.lineage.ranges, version)) {
       return (subject.is_published && contains_index(survivor.lineage.inputs.cached, version)) ||
@@ -366,7 +416,7 @@ class RestrictionFinder {
     };
     if (has_read_version(source_)) return true;
     if (!subject.is_published || !cache_range_) return false;
-    return contains_index({*cache_range_}, version) || std::ranges::any_of(survivors_, [&](const State& state) {
+    return contains_index(inputs_.cached, version) || std::ranges::any_of(survivors_, [&](const State& state) {
              return contains_index(state.lineage.ranges, cache_range_->second) && has_read_version(state);
            });
   }
@@ -496,7 +546,7 @@ class RestrictionFinder {
   }
 
   bool had_restored_map_fence(uint64_t version) const {
-    if (cache_range_ && contains_index({*cache_range_}, version)) return true;
+    if (contains_index(inputs_.cached, version)) return true;
     return continues_source_ && (had_fence(source_, version) || version < source_.lineage.unrecorded_input_end);
   }
 
@@ -512,7 +562,8 @@ class RestrictionFinder {
   const RecordSet& records_;
   const uint64_t first_index_;
   std::optional<IndexRange> cache_range_;
-  bool continues_source_ = true;  // False if the cache is of another history than the source.
+  std::optional<IndexRanges> earlier_ranges_;  // The commands from which `records_` descend, if all are known.
+  bool continues_source_ = true;               // False if the cache is of another history than the source.
   std::vector<State> survivors_;
   RestoreInputs inputs_;
   Writes writes_;
@@ -531,6 +582,7 @@ LaterRestrictions find_later_restrictions(const RestoredState& restored, std::sp
   finder.restrict_agents();
   finder.restrict_daemons(time_ms);
   finder.add_fences(unrelated_maps);
+  finder.keep_fence_owners();
   finder.record_start_states();
   return finder.take_restrictions();
 }

@@ -29,7 +29,8 @@ struct LaterRestrictions {
   Writes writes;
   std::vector<std::string> descriptions;  // Of each kind of record that `writes` change, for the operator.
   RestoreInputs inputs;
-  Writes start_state_writes;  // System records that only a later restore reads.
+  Writes start_state_writes;                  // System records that only a later restore reads.
+  std::optional<IndexRanges> earlier_ranges;  // Of the CacheLineage of the new history.
 };
 
 // Returns the writes that give each token, client and agent of `restored` its newest surviving state, add the later

@@ -11,6 +11,9 @@
 namespace clustermap::server {
 namespace {
 
+// A restore starts at 1,000 times the Unix time in milliseconds, which has exceeded this since 2001.
+constexpr uint64_t kMinRestoredIndex = 1'000'000'000'000'000;
+
 using VersionVisitor = std::function<void(std::string_view key, uint64_t version)>;
 
 // Visits the key number of each restore, oldest first.
@@ -52,6 +55,19 @@ bool contains_index(const IndexRanges& ranges, uint64_t command_index) {
       ranges, [&](const IndexRange& range) { return range.first <= command_index && command_index <= range.second; });
 }
 
+IndexRanges subtract_ranges(const IndexRanges& ranges, const IndexRanges& excluded_ranges) {
+  IndexRanges difference;
+  for (auto [first, last] : ranges) {
+    for (const auto& [first_excluded, last_excluded] : excluded_ranges) {
+      if (first_excluded > last) break;
+      if (first_excluded > first) difference.emplace(first, first_excluded - 1);
+      first = std::max(first, last_excluded + 1);
+    }
+    if (first <= last) difference.emplace(first, last);
+  }
+  return difference;
+}
+
 std::string encode_restore_inputs(uint64_t first_index, const RestoreInputs& inputs) {
   return nlohmann::json{{"first_index", first_index},
                         {"cached", inputs.cached},
@@ -88,6 +104,29 @@ IndexRange find_version_range(const RecordSet& records) {
   visit_versions(records,
                  [&](std::string_view, uint64_t version) { newest_version = std::max(newest_version, version); });
   return {find_oldest_member_version(records).value_or(newest_version), newest_version};
+}
+
+std::string encode_cache_lineage(uint64_t first_index, const std::optional<IndexRanges>& earlier_ranges) {
+  nlohmann::json lineage{{"first_index", first_index}};
+  if (earlier_ranges) lineage["earlier"] = *earlier_ranges;
+  return lineage.dump();
+}
+
+CacheLineage read_cache_lineage(const RecordSet& records, const Lineage& source) {
+  CacheLineage lineage{find_version_range(records), std::nullopt};
+  // Once every member has moved or was replaced, no version shows the start of the history.
+  uint64_t& first_index = lineage.range.first;
+  if (first_index < kMinRestoredIndex) first_index = std::min(first_index, source.ranges.rbegin()->first);
+  if (first_index == 1) lineage.earlier_ranges.emplace();
+  records.scan_records(map::kMemberPrefix, {}, [&](std::string_view, std::string_view value) {
+    const auto* member = map::decode_record<fb::Member>(value);
+    if (member == nullptr || map::to_view(member->lineage()).empty()) return true;
+    const auto fields = nlohmann::json::parse(map::to_view(member->lineage()));
+    first_index = fields.at("first_index");
+    if (fields.contains("earlier")) lineage.earlier_ranges = fields.at("earlier").get<IndexRanges>();
+    return false;
+  });
+  return lineage;
 }
 
 void visit_versions(const RecordSet& records, const VersionVisitor& visitor) {

@@ -15,6 +15,8 @@ using IndexRanges = std::set<IndexRange>;
 
 bool contains_index(const IndexRanges& ranges, uint64_t command_index);
 
+IndexRanges subtract_ranges(const IndexRanges& ranges, const IndexRanges& excluded_ranges);
+
 // What restores have read beside their sources.
 struct RestoreInputs {
   IndexRanges cached;     // The published records were those of a cache that had these commands.
@@ -38,6 +40,16 @@ Lineage read_lineage(const RecordSet& records, uint64_t command_index);
 
 // Returns a range that the history of a map with these published records contains. It ends at the newest version.
 IndexRange find_version_range(const RecordSet& records);
+
+// The commands from which a cached map descends.
+struct CacheLineage {
+  IndexRange range;                           // In its own history.
+  std::optional<IndexRanges> earlier_ranges;  // Unknown after a restore by release 0.4 or earlier.
+};
+
+// Returns the `lineage` of the members' records, in a history that starts at `first_index`.
+std::string encode_cache_lineage(uint64_t first_index, const std::optional<IndexRanges>& earlier_ranges);
+CacheLineage read_cache_lineage(const RecordSet& records, const Lineage& source);
 
 // Visits the version of each member, daemon, agent, pool, client and blocklist entry.
 void visit_versions(const RecordSet& records,

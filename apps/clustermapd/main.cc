@@ -190,6 +190,10 @@ class CommandLine {
         ->check(CLI::ExistingDirectory);
     restore->add_option("--min-epoch", restore_options_.min_epoch, "An epoch that the new one must exceed")
         ->check(CLI::Range(uint64_t{0}, kMaxMinEpoch));
+    restore->add_flag("--accept-damaged-store", restore_options_.accepts_damaged_store,
+                      "Continue without the fences and revocations that a damaged store has lost");
+    restore->add_flag("--prefer-cache", restore_options_.prefers_cache,
+                      "Use a cache of another history although it lacks commands of the source");
   }
 
   // An empty group hides these from --help.

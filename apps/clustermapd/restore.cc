@@ -15,11 +15,13 @@
 #include "module/indexes.h"
 #include "net/event_loop.h"
 #include "node.h"
+#include "protocol/map_budget.h"
 #include "replica/history_keys.h"
 #include "replica/restore.h"
 #include "replica/server/handshake.h"
 #include "restored_members.h"
 #include "sandbox/activation.h"
+#include "sandbox/budget_check.h"
 #include "sandbox/embedded_module.h"
 #include "surviving_files.h"
 
@@ -86,12 +88,16 @@ PoolId find_last_pool_id(const RecordSet& records) {
 class RestorePlan {
  public:
   RestorePlan(const NodeConfig& config, const replica::MemberRestore& restore, const SurvivingFiles& files,
-              EpochNumber min_epoch)
-      : config_(config), source_(restore.get_source()), summary_(restore.get_summary()), files_(files) {
+              const RestoreOptions& options)
+      : config_(config),
+        options_(options),
+        source_(restore.get_source()),
+        summary_(restore.get_summary()),
+        files_(files) {
     history_.time_ms = net::get_unix_time_ms();
-    if (min_epoch == 0) check_clock();
+    if (options.min_epoch == 0) check_clock();
     observations_ = files.get_observations();
-    observations_.push_back({{.epoch = min_epoch}, history_.time_ms});
+    observations_.push_back({{.epoch = options.min_epoch}, history_.time_ms});
     add_store(summary_);
     observations_.back().is_source = true;
     for (const replica::StoreSummary& store : files.get_stores()) {
@@ -129,6 +135,7 @@ class RestorePlan {
     replace_members();
     restore_revocations();
     skip_pool_ids();
+    raise_budget();
     history_.description = describe_restore({{"type", "cluster.restore"}}).dump();
     return history_;
   }
@@ -163,18 +170,24 @@ class RestorePlan {
  private:
   // The lost history may have used any number up to the true time, and no file need show that.
   void check_clock() const {
-    const int64_t lag_ms = std::max(summary_.change_time_ms, summary_.last_command_time_ms) - history_.time_ms;
+    int64_t time_ms = std::max(summary_.change_time_ms, summary_.last_command_time_ms);
+    for (const replica::StoreSummary& store : files_.get_stores())
+      time_ms = std::max(time_ms, store.last_command_time_ms);
+    const int64_t lag_ms = time_ms - history_.time_ms;
     if (lag_ms <= kMaxClockLagMs) return;
     throw std::runtime_error(fmt::format(
-        "this machine's clock is {} s behind the time of the source, so the restore could reuse epochs and pool ids; "
-        "set the clock, or if the source's was wrong, pass --min-epoch with the highest epoch that any subscriber has",
+        "this machine's clock is {} s behind the time of the source or of a surviving store, so the restore could "
+        "reuse epochs and pool ids; set the clock, or if that time was wrong, pass --min-epoch with the highest epoch "
+        "that any subscriber has",
         lag_ms / 1000));
   }
 
   // A cache does not name its bootstrap. In the source's history, it has the source's version of every earlier record.
   void check_cache_history(const Cache& cache) const {
-    const IndexRange range = *read_lineage(summary_.records, summary_.chosen_index).ranges.rbegin();
-    if (cache.state.epoch <= source_epoch_ || !contains_index({range}, find_version_range(cache.state.records).first))
+    const Lineage lineage = read_lineage(summary_.records, summary_.chosen_index);
+    const IndexRange range = *lineage.ranges.rbegin();
+    if (cache.state.epoch <= source_epoch_ ||
+        !contains_index({range}, read_cache_lineage(cache.state.records, lineage).range.first))
       return;
     std::map<std::string, uint64_t, std::less<>> source_versions;
     visit_versions(summary_.records, [&](auto key, uint64_t version) { source_versions.emplace(key, version); });
@@ -262,8 +275,18 @@ class RestorePlan {
     const LaterRestrictions restrictions =
         find_later_restrictions(restored, files_.list_survivors(), files_.list_later_unrelated_maps(),
                                 history_.counters.command_index, history_.time_ms);
+    if (!restrictions.inputs.replaced.empty() && !options_.prefers_cache) {
+      throw std::runtime_error(fmt::format(
+          "the newest --cache is of another history, which lacks the source's commands from log index {}; to keep "
+          "those, replace --cache with --min-epoch {}; to keep the cached map, with only the source's fences and "
+          "revocations, pass --prefer-cache",
+          restrictions.inputs.replaced.begin()->first, cache_epoch_.value_or(0)));
+    }
+    cache_lineage_ = encode_cache_lineage(history_.counters.command_index, restrictions.earlier_ranges);
     write_record(map::join_parts({replica::kRestoreInputsKeyPrefix, map::format_key_number(history_.counters.pool_id)}),
                  encode_restore_inputs(history_.counters.command_index, restrictions.inputs));
+    for (const pb::Write& write : restrictions.start_state_writes)
+      start_state_size_.replace_record(write.key(), records_.find_record(write.key()), get_written_value(write));
     add_writes(restrictions.start_state_writes);
     std::ranges::copy(restrictions.descriptions, std::back_inserter(restriction_descriptions_));
     if (restrictions.writes.empty()) return;
@@ -283,6 +306,11 @@ class RestorePlan {
       const auto* client = map::decode_record<fb::Client>(value);
       if (client == nullptr || summary_.records.find_record(key) == value) return true;
       if (const std::string_view name = map::to_view(client->owner()); token_names.contains(name))
+        owner_keys.insert(map::join_parts({map::kOwnerPrefix, name}));
+      return true;
+    });
+    records_.scan_records(map::kFenceOwnerPrefix, {}, [&](std::string_view key, std::string_view name) {
+      if (summary_.records.find_record(key) != name && token_names.contains(name))
         owner_keys.insert(map::join_parts({map::kOwnerPrefix, name}));
       return true;
     });
@@ -315,7 +343,8 @@ class RestorePlan {
   void replace_members() {
     for (const auto& [id, address] : read_member_addresses(records_)) write_record(map::make_member_key(id), {});
     for (const auto& [id, endpoint] : members_) {
-      write_record(map::make_member_key(id), encode_member(id, endpoint, history_.counters.command_index));
+      write_record(map::make_member_key(id),
+                   encode_member(id, endpoint, history_.counters.command_index, cache_lineage_));
     }
   }
 
@@ -351,7 +380,21 @@ class RestorePlan {
                  std::to_string(source_index_));
   }
 
+  // The records that only later restores read must not take the space of the source's budget, or of its reserves.
+  void raise_budget() {
+    pb::MapBudget budget = decode_map_budget(records_.find_record(kMapBudgetKey));
+    const MapSize size{static_cast<int64_t>(records_.get_record_count()),
+                       static_cast<int64_t>(records_.get_byte_count())};
+    if (size.record_count <= budget.max_records() && size.byte_count <= budget.max_bytes()) return;
+    budget.set_max_records(budget.max_records() + start_state_size_.record_count);
+    budget.set_max_bytes(budget.max_bytes() + start_state_size_.byte_count);
+    write_record(kMapBudgetKey, sandbox::encode_map_budget(budget, size));
+    restriction_descriptions_.push_back(fmt::format("the budget of the map is raised to {} records and {} bytes",
+                                                    budget.max_records(), budget.max_bytes()));
+  }
+
   const NodeConfig& config_;
+  const RestoreOptions& options_;
   const store::StateStore& source_;       // Valid until the restore finishes.
   const replica::StoreSummary& summary_;  // Of the source.
   const SurvivingFiles& files_;
@@ -364,6 +407,8 @@ class RestorePlan {
   std::map<MemberId, net::Endpoint> members_;
   std::vector<std::string> restriction_descriptions_;
   std::optional<uint64_t> cache_epoch_;
+  std::string cache_lineage_;
+  MapSize start_state_size_{};
   replica::NewHistory history_;
 };
 
@@ -382,7 +427,8 @@ void restore_cluster(const NodeConfig& config, const RestoreOptions& options) {
   SurvivingFiles files(restore);
   files.add_directory(config.file.parent_path());
   for (const fs::path& directory : options.member_directories) files.add_directory(directory);
-  RestorePlan plan(config, restore, files, options.min_epoch);
+  if (!options.accepts_damaged_store) files.check_damaged_stores();
+  RestorePlan plan(config, restore, files, options);
   plan.add_caches(caches);
   replica::NewHistory history = plan.make_history();
   restore.finish_restore(std::move(history), plan.get_members());

@@ -3,8 +3,9 @@
 #include <fmt/core.h>
 
 #include "base/revocation.h"
+#include "map/keys.h"
+#include "map/record_codec.h"
 #include "replica/history_keys.h"
-#include "replica/server/recorded_tokens.h"
 #include "replica/server/revocations.h"
 
 namespace clustermap::server {
@@ -36,6 +37,11 @@ uint64_t read_synced_epoch(const fs::path& directory) {
   return value.empty() ? 0 : store::decode_number(value);
 }
 
+std::string describe_damage(const StoreSummary& store) {
+  return fmt::format("the store {} is damaged, and readable only up to epoch {}: {}", store.path.string(),
+                     uint64_t{store.installed_epoch}, store.damage);
+}
+
 }  // namespace
 
 void SurvivingFiles::check_member_directory(const fs::path& directory, std::string_view cluster_id) {
@@ -56,12 +62,15 @@ void SurvivingFiles::add_directory(const fs::path& directory) {
   const size_t earlier_store_count = stores_.size();
   const auto observation = replica::read_counter_observation(directory);
   if (observation) observations_.push_back(*observation);
-  add_stores(directory / "data",
-             std::max<uint64_t>(read_synced_epoch(directory), observation ? uint64_t{observation->counters.epoch} : 0));
+  const uint64_t synced_epoch = read_synced_epoch(directory);
+  add_stores(directory / "data", std::max(synced_epoch, observation ? uint64_t{observation->counters.epoch} : 0),
+             synced_epoch);
   const auto stores = std::span(stores_).subspan(earlier_store_count);
   const bool has_unrelated_store =
       !stores.empty() && stores.front().path.filename() == "store" && !is_related(stores.front());
-  const bool is_unrelated = !try_add_token_file(directory, stores) || has_unrelated_store;
+  bool is_unrelated = has_unrelated_store;
+  for (const replica::RecordedTokens& tokens : replica::read_recorded_tokens(directory))
+    is_unrelated = !try_add_token_file(directory, tokens, stores) || has_unrelated_store;
   // The names of members and relays are those of another cluster, but a denied key is denied everywhere.
   const pb::WriteSet revocations = replica::read_recorded_revocations(directory);
   for (const pb::Write& write : revocations.writes()) {
@@ -69,39 +78,77 @@ void SurvivingFiles::add_directory(const fs::path& directory) {
   }
 }
 
-bool SurvivingFiles::try_add_token_file(const fs::path& directory, std::span<const StoreSummary> stores) {
-  auto [command_index, records] = replica::read_recorded_tokens(directory);
-  if (command_index == 0) return true;
+void SurvivingFiles::check_damaged_stores() const {
+  for (const DamagedStore& damaged : damaged_stores_) {
+    const auto has_lost_commands = [&](const StoreSummary& other) {
+      if (!other.damage.empty() || !is_related(other) ||
+          other.counters.command_index < damaged.store.counters.command_index)
+        return false;
+      if (damaged.store.installed_epoch != 0 &&
+          find_divergence_index(other.records, damaged.store.records) != UINT64_MAX)
+        return false;
+      // The source may be a copy of the damaged store, or a backup from before the damage.
+      const bool is_peer = &other != &source_ && damaged.recorded_epoch != 0;
+      return other.installed_epoch >= damaged.recorded_epoch &&
+             (is_peer || other.counters.command_index > damaged.store.counters.command_index);
+    };
+    if (has_lost_commands(source_) || std::ranges::any_of(stores_, has_lost_commands)) continue;
+    throw std::runtime_error(describe_damage(damaged.store) +
+                             "; add the --member-dir of an intact store, or pass --accept-damaged-store and repeat "
+                             "the later fences and revocations");
+  }
+}
+
+bool SurvivingFiles::has_foreign_token(const RecordSet& records) const {
+  if (find_divergence_index(records, source_.records) != UINT64_MAX) return false;
+  bool is_foreign = false;
+  records.scan_records(map::kTokenPrefix, {}, [&](std::string_view key, std::string_view value) {
+    const auto* token = map::decode_record<fb::Token>(value);
+    is_foreign = token != nullptr && token->version() != 0 && token->version() <= source_.chosen_index &&
+                 !source_.records.find_record(key);
+    return !is_foreign;
+  });
+  return is_foreign;
+}
+
+bool SurvivingFiles::try_add_token_file(const fs::path& directory, const replica::RecordedTokens& tokens,
+                                        std::span<const StoreSummary> stores) {
+  const auto& [command_index, records] = tokens;
   // Without a bootstrap id, only the store beside the file can tell. A member replaces a file with a lower index.
   const auto may_have_written_file = [&, command_index = command_index](const StoreSummary& store) {
     return !is_related(store) && store.counters.command_index >= command_index &&
            !store.records.find_record(replica::kBootstrapIdKey);
   };
   if (!has_source_bootstrap_id(records) ||
-      (!records.find_record(replica::kBootstrapIdKey) && std::ranges::any_of(stores, may_have_written_file))) {
+      (!records.find_record(replica::kBootstrapIdKey) &&
+       (std::ranges::any_of(stores, may_have_written_file) ||
+        (command_index >= source_.counters.command_index && has_foreign_token(records))))) {
     warnings_.push_back(fmt::format("{} is of another bootstrap than the source, so it revokes nothing",
                                     (directory / "tokens.bin").string()));
     return false;
   }
-  token_files_.push_back({std::move(records), command_index, command_index, false});
+  token_files_.push_back({records, command_index, command_index, false});
   return true;
 }
 
-void SurvivingFiles::add_stores(const fs::path& data_directory, uint64_t recorded_epoch) {
+void SurvivingFiles::add_stores(const fs::path& data_directory, uint64_t recorded_epoch, uint64_t synced_epoch) {
   bool has_recovered = false;
   for (const fs::path& path : list_stores(data_directory)) {
+    const bool is_superseded = has_recovered && path.filename().string().starts_with("damaged-");
     StoreSummary store;
     try {
       store = restore_.read_surviving_store(path);
     } catch (const std::runtime_error& error) {
       const std::string problem = fmt::format("cannot read the store {}: {}", path.string(), error.what());
-      if (!has_recovered || !path.filename().string().starts_with("damaged-")) {
+      if (!is_superseded) {
         throw std::runtime_error(problem + "; it may hold later fences and revocations. Repair it, or move it out of " +
                                  data_directory.string() + " to restore without them");
       }
       warnings_.push_back(problem + "; the member has since recovered from its peers");
       continue;
     }
+    // After a power loss, counters.bin may be ahead of an intact store.
+    const bool has_synced_epoch = store.damage.empty() && synced_epoch != 0 && store.installed_epoch >= synced_epoch;
     // RocksDB reads a write-ahead log that is missing, truncated or starts with a zeroed sector without an error.
     if (path.filename() == "store" && store.damage.empty() && store.installed_epoch < recorded_epoch &&
         (store.installed_epoch == 0 || is_related(store))) {
@@ -109,8 +156,9 @@ void SurvivingFiles::add_stores(const fs::path& data_directory, uint64_t recorde
           fmt::format("its member had reached epoch {}, so it may lack fences and revocations", recorded_epoch);
     }
     if (!store.damage.empty()) {
-      warnings_.push_back(fmt::format("the store {} is damaged, and readable only up to epoch {}: {}", path.string(),
-                                      uint64_t{store.installed_epoch}, store.damage));
+      warnings_.push_back(describe_damage(store));
+      if (!has_synced_epoch && !is_superseded && (store.installed_epoch == 0 || is_related(store)))
+        damaged_stores_.push_back({store, path.filename() == "store" ? recorded_epoch : 0});
     }
     if (store.installed_epoch == 0) continue;
     has_recovered |= path.filename() == "store" && store.is_intact && store.damage.empty() && is_related(store);

@@ -2,6 +2,7 @@
 
 #include "later_restrictions.h"
 #include "replica/restore.h"
+#include "replica/server/recorded_tokens.h"
 
 namespace clustermap::server {
 
@@ -14,6 +15,8 @@ class SurvivingFiles {
   static void check_member_directory(const std::filesystem::path& directory, std::string_view cluster_id);
   // Throws std::runtime_error if a store or a file is unreadable.
   void add_directory(const std::filesystem::path& directory);
+  // Throws std::runtime_error if a damaged store has lost commands that no other input has.
+  void check_damaged_stores() const;
 
   // Every store that holds an epoch, and those among them that descend from the source's bootstrap.
   const std::vector<replica::StoreSummary>& get_stores() const { return stores_; }
@@ -27,15 +30,25 @@ class SurvivingFiles {
   const std::vector<std::string>& get_warnings() const { return warnings_; }
 
  private:
-  // `recorded_epoch` is the last one that the member's current store has held.
-  void add_stores(const std::filesystem::path& data_directory, uint64_t recorded_epoch);
+  struct DamagedStore {
+    replica::StoreSummary store;
+    uint64_t recorded_epoch;  // 0 if it is unknown.
+  };
+
+  // `recorded_epoch` is the last one that the member's current store has held, and `synced_epoch` is 0 or the last that
+  // it has synced.
+  void add_stores(const std::filesystem::path& data_directory, uint64_t recorded_epoch, uint64_t synced_epoch);
   // Returns false if the file is of another bootstrap. `stores` are those of `directory`.
-  bool try_add_token_file(const std::filesystem::path& directory, std::span<const replica::StoreSummary> stores);
+  bool try_add_token_file(const std::filesystem::path& directory, const replica::RecordedTokens& tokens,
+                          std::span<const replica::StoreSummary> stores);
+  // Whether `records` have a token that the source would have too, if both were of one history.
+  bool has_foreign_token(const RecordSet& records) const;
   bool has_source_bootstrap_id(const RecordSet& records) const;
 
   const replica::MemberRestore& restore_;
   const replica::StoreSummary& source_;
   std::vector<replica::StoreSummary> stores_;
+  std::vector<DamagedStore> damaged_stores_;
   std::vector<SurvivingRecords> token_files_;
   std::vector<replica::CounterObservation> observations_;
   Writes revocations_;

@@ -22,6 +22,7 @@ inline constexpr std::string_view kOverridePrefix = "p/override/";
 inline constexpr std::string_view kClientPrefix = "a/client/";
 inline constexpr std::string_view kBlocklistPrefix = "a/block/";
 inline constexpr std::string_view kOwnerPrefix = "s/owner/";
+inline constexpr std::string_view kFenceOwnerPrefix = "s/fence-owner/";
 inline constexpr std::string_view kDaemonSourcePrefix = "s/source/";
 inline constexpr std::string_view kTokenPrefix = kTokenKeyPrefix;
 inline constexpr std::string_view kLostPoolIdsPrefix = kLostPoolIdsKeyPrefix;

@@ -11,7 +11,7 @@ std::string make_owner_key(std::string_view token_name) { return concatenate_tex
 
 // The value is a token's name. The record exists only while the client is absent and has fences.
 std::string make_fence_owner_key(std::string_view client_name) {
-  return concatenate_text("s/fence-owner/", client_name);
+  return concatenate_text(map::kFenceOwnerPrefix, client_name);
 }
 
 bool is_live_owner(const RecordReader& records, std::string_view token_name) {

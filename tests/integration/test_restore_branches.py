@@ -1,11 +1,14 @@
 """A restore keeps a withdrawal of access although another history has changed the same record."""
 
+import shutil
+
 import pytest
 
 from harness.agents import create_key_file
+from harness.clustermapctl import Clustermapctl
 from harness.subscribers import fill_cache
 from harness.tokens import create_token, hash_token
-from test_restore import list_items, save_backup, write_cache
+from test_restore import list_items, run_backup_command, save_backup, write_cache
 from test_restore_histories import FENCE, copy_member, erase_machine, list_names, restore_member
 
 
@@ -152,6 +155,7 @@ def test_store_whose_log_reads_as_empty_is_reported_as_damaged(cluster, tmp_path
     arguments = ["--file", backup_file, "--member-dir", directory]
     assert "damaged" not in restore_member(cluster, *arguments).stderr.replace(str(tmp_path), "")
 
+    intact_directory = shutil.copytree(directory, tmp_path / "intact")
     for name in {"counters.bin", "epoch.bin"} - {counter_name}:
         (directory / name).unlink()
     log_file = max((directory / "data/store").glob("*.log"))
@@ -159,4 +163,34 @@ def test_store_whose_log_reads_as_empty_is_reported_as_damaged(cluster, tmp_path
         log_file.write_bytes(bytes(512) + log_file.read_bytes()[512:])
     else:
         log_file.unlink()
-    assert f"{directory / 'data/store'} is damaged" in restore_member(cluster, *arguments).stderr
+    error = run_backup_command(member, "restore", *arguments, exit_code=1).stderr
+    assert f"{directory / 'data/store'} is damaged" in error
+    restore_member(cluster, *arguments, "--member-dir", intact_directory)
+
+
+def test_archived_store_does_not_revert_a_key_that_a_later_restore_copied(cluster, tmp_path, keys):
+    grant_key(cluster, "vm", keys[0])
+    first_file = save_backup(cluster, tmp_path / "first")
+    grant_key(cluster, "vm", keys[1])
+    missed_directory = copy_member(cluster.members[0], tmp_path / "missed")
+    erase_machine(cluster.members[0])
+    restore_member(cluster, "--file", first_file)
+    cluster.start()
+    second_file = save_backup(cluster, tmp_path / "second")
+    cluster.apply_command(FENCE)
+    restore_member(cluster, "--file", second_file, "--member-dir", missed_directory)
+    cluster.start()
+    restore_member(cluster, "--file", save_backup(cluster, tmp_path / "third"))
+    cluster.start()
+    assert list_items(cluster, "clients")[0]["public_keys"] == [keys[1]]
+
+
+def test_records_of_the_restore_leave_the_budget_as_much_space_as_before(cluster, tmp_path, keys):
+    grants = [{"type": "client.grant", "name": f"vm{i}", "public_keys": keys[:1], "pools": {}} for i in range(1000)]
+    cluster.apply_command({"type": "batch", "commands": grants})
+    ctl = Clustermapctl(cluster)
+    ctl.run_command(f"budget set --max-records {ctl.get_json('budget show')['records'] + 100}")
+    restore_member(cluster, "--file", save_backup(cluster, tmp_path / "backup"))
+    cluster.start()
+    cluster.apply_command(FENCE)
+    grant_key(cluster, "later", keys[1])

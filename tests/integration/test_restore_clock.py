@@ -3,6 +3,7 @@
 import hashlib
 import json
 
+from test_clock_skew import shift_clock
 from test_restore import create_pool, get_time_ms, restore_cluster, run_backup_command, save_backup, write_cache
 
 SIGNATURE = b"clustermap backup\n"
@@ -34,6 +35,16 @@ def test_clock_that_is_behind_the_backup_stops_the_restore(create_cluster, tmp_p
     assert "s behind" in run_backup_command(cluster.members[0], "restore", "--file", backup_file, exit_code=1).stderr
     assert not list(cluster.members[0].data_directory.glob("before-restore*"))
     assert json.loads(restore_cluster(cluster, "--file", backup_file, "--min-epoch", 1000).stdout)["epoch"] > 1000
+
+
+def test_clock_that_is_behind_a_surviving_store_stops_the_restore(create_cluster, tmp_path):
+    cluster = create_cluster(member_count=1)
+    backup_file = save_backup(cluster, tmp_path / "backup")
+    shift_clock(cluster.members[0], 7200)
+    cluster.wait_for_leader()
+    create_pool(cluster, "later")
+    cluster.kill_nodes()
+    assert "s behind" in run_backup_command(cluster.members[0], "restore", "--file", backup_file, exit_code=1).stderr
 
 
 def test_epoch_of_a_later_clock_also_raises_versions_and_pool_ids(create_cluster, tmp_path):

@@ -187,7 +187,7 @@ def test_restore_with_the_cache_of_another_branch_revokes_nothing_in_the_next(cr
     cluster.apply_command({"type": "client.revoke", "name": "revoked"})
     write_cache(cluster, tmp_path / "cache")
 
-    restore_member(cluster, "--file", newer_file, "--cache", tmp_path / "cache")
+    restore_member(cluster, "--file", newer_file, "--cache", tmp_path / "cache", "--prefer-cache")
     restore_member(cluster, "--file", newer_file)
     cluster.start()
     assert list_names(cluster, "clients") == ["vm"]
@@ -256,7 +256,9 @@ def test_damaged_store_is_salvaged_and_an_unreadable_one_stops_the_restore(creat
     log_file = max(store.glob("*.log"))
     damaged_log = log_file.read_bytes().replace(b"damaged-value", b"Damaged-value", 1)
     log_file.write_bytes(damaged_log)
-    assert f"{store} is damaged" in restore_member(cluster, *arguments).stderr
+    assert f"{store} is damaged" in run_backup_command(member, "restore", *arguments, exit_code=1).stderr
+    assert not list(member.directory.glob("*.bin")) and not list(member.data_directory.iterdir())
+    assert f"{store} is damaged" in restore_member(cluster, *arguments, "--accept-damaged-store").stderr
     assert log_file.read_bytes() == damaged_log
     cluster.start()
     assert (len(list_items(cluster, "clients")), len(list_items(cluster, "blocklist"))) == (0, 1)

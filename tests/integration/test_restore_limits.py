@@ -13,7 +13,7 @@ from harness import wait_until
 from harness.agents import create_key_file
 from harness.known_issues import check_promise, mark_known_issue
 from harness.tokens import create_token
-from test_restore import get_time_ms, run_backup_command, save_backup, write_cache
+from test_restore import get_time_ms, run_backup_command, save_backup
 from test_restore_branches import assign_client, grant_key
 from test_restore_clock import DAY_MS
 from test_restore_histories import FENCE, copy_member, erase_machine, list_names, restore_member
@@ -74,8 +74,11 @@ def test_acknowledged_revocation_survives_the_loss_of_every_store(cluster, tmp_p
 
 
 @requires_release
-@mark_known_issue("the tokens.bin of a bootstrap by release 0.4 does not identify that bootstrap")
-def test_token_file_of_another_bootstrap_of_an_earlier_release_revokes_nothing(cluster, tmp_path):
+@pytest.mark.parametrize(
+    "has_early_token",
+    [True, pytest.param(False, marks=mark_known_issue("the file equals that of the source after a revocation"))],
+)
+def test_token_file_of_another_bootstrap_of_an_earlier_release_revokes_nothing(cluster, tmp_path, has_early_token):
     member = cluster.members[0]
     select_release(member)
     cluster.start()
@@ -83,6 +86,8 @@ def test_token_file_of_another_bootstrap_of_an_earlier_release_revokes_nothing(c
     run_own_program(member, "save", tmp_path / "backup")
     erase_machine(member)
     cluster.start()
+    if has_early_token:
+        create_token(cluster, "early", "reader")
     for index in range(4):
         cluster.apply_command(FENCE | {"instance_id": str(index)})
     create_token(cluster, "marker", "reader")
@@ -121,20 +126,3 @@ def test_store_that_a_restore_of_an_earlier_release_missed_is_ambiguous(cluster,
     member.program = "clustermapd"
     cluster.start()
     assert list_names(cluster, "clients") == []
-
-
-@mark_known_issue("without a store of its branch, nothing shows whether a cache ever had a record that it lacks")
-def test_cache_of_a_branch_without_a_store_revokes_nothing_in_the_next_restore(cluster, tmp_path):
-    member = cluster.start()
-    older_file = save_backup(cluster, tmp_path / "older")
-    grant_key(cluster, "vm", create_key_file(tmp_path / "key.pem"))
-    newer_file = save_backup(cluster, tmp_path / "newer")
-    restore_member(cluster, "--file", older_file)
-    cluster.start()
-    write_cache(cluster, tmp_path / "cache")
-    erase_machine(member)
-
-    restore_member(cluster, "--file", newer_file, "--cache", tmp_path / "cache")
-    restore_member(cluster, "--file", newer_file)
-    cluster.start()
-    check_promise(list_names(cluster, "clients") == ["vm"], "a client that nobody revoked is absent")

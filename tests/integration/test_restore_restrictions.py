@@ -3,7 +3,9 @@
 import shutil
 
 from harness import wait_until
+from harness.agents import create_key_file
 from harness.clustermapctl import Clustermapctl
+from harness.tokens import create_token
 from test_restore import list_items, restore_cluster, run_backup_command, save_backup
 
 
@@ -22,12 +24,12 @@ def test_revoked_and_rotated_tokens_stay_invalid_without_any_store(create_cluste
     ctl.run_command("token create marker --role reader")
     wait_until(lambda: b"marker" in tokens_file.read_bytes(), "the recorded tokens")
 
-    # The second restore has only the file of the first one's history.
+    # The second restore has the file that the first one's history wrote.
     for _ in range(2):
         assert "stay revoked (1): revoked" in restore_cluster(cluster, "--file", backup_file).stderr
         for name, exit_code in [("revoked", 3), ("rotated", 3), ("successor", 0)]:
             ctl.run_command("flag list", exit_code, env={"CLUSTERMAP_TOKEN": secrets[name]})
-        wait_until(lambda: b"marker" not in tokens_file.read_bytes(), "the tokens of the new history")
+        wait_until(lambda: b"s/restore_inputs/" in tokens_file.read_bytes(), "the tokens of the new history")
 
 
 def test_store_of_another_member_supplies_revocations_and_fences(create_cluster, tmp_path):
@@ -91,3 +93,47 @@ def test_failure_to_record_revocations_is_reported_and_spares_the_tokens(create_
     wait_until(has_warning, "the warning")
     (member.directory / "revocations.bin").rmdir()
     wait_until(lambda: not has_warning(), "the end of the warning")
+
+
+def test_restore_from_an_older_backup_keeps_the_record_of_a_revocation(create_cluster, tmp_path):
+    cluster = create_cluster(member_count=1)
+    ctl, tokens_file = Clustermapctl(cluster), cluster.members[0].directory / "tokens.bin"
+    older_file = save_backup(cluster, tmp_path / "older")
+    ctl.run_command("token create leaked --role admin")
+    newer_file = save_backup(cluster, tmp_path / "newer")
+    run_commands(ctl, "token revoke leaked --yes", "token create marker --role reader")
+    wait_until(lambda: b"marker" in tokens_file.read_bytes(), "the recorded tokens")
+    restore_cluster(cluster, "--file", older_file)
+    wait_until(lambda: b"s/restore_inputs/" in tokens_file.read_bytes(), "the tokens of the new history")
+    restore_cluster(cluster, "--file", newer_file)
+    assert [token["name"] for token in list_items(cluster, "tokens")] == ["admin"]
+
+
+def test_member_that_missed_the_creation_of_a_token_records_its_revocation(create_cluster, tmp_path):
+    cluster = create_cluster(member_count=3)
+    ctl, member = Clustermapctl(cluster), cluster.members[2]
+    tokens_file = member.directory / "tokens.bin"
+    wait_until(tokens_file.exists, "the recorded tokens")
+    member.terminate()
+    ctl.run_command("token create leaked --role admin")
+    backup_file = save_backup(cluster, tmp_path / "backup")
+    log_index = ctl.get_json("token revoke leaked --yes")["log_index"]
+    cluster.start()
+    wait_until(lambda: int.from_bytes(tokens_file.read_bytes()[32:40], "big") >= log_index, "the index in tokens.bin")
+    restore_cluster(cluster, "--file", backup_file, "--member-dir", member.directory)
+    assert [token["name"] for token in list_items(cluster, "tokens")] == ["admin"]
+
+
+def test_fence_of_a_revoked_client_keeps_its_owner(create_cluster, tmp_path):
+    cluster = create_cluster(member_count=1)
+    owner_token, other_token = (create_token(cluster, name, "orchestrator") for name in ("owner", "other"))
+    backup_file = save_backup(cluster, tmp_path / "backup")
+    grant = {"type": "client.grant", "name": "vm", "public_keys": [create_key_file(tmp_path / "key.pem")], "pools": {}}
+    removal = {"type": "blocklist.remove", "client": "vm", "instance_id": "1"}
+    for command in (grant, removal | {"type": "blocklist.add"}, {"type": "client.revoke", "name": "vm"}):
+        cluster.apply_command(command, token=owner_token)
+    cluster.kill_nodes()
+    run_backup_command(cluster.members[0], "restore", "--file", backup_file)
+    cluster.start()
+    assert cluster.resolve_command(removal, token=other_token).status == 403
+    cluster.apply_command(removal, token=owner_token)

@@ -129,6 +129,7 @@ class AliveGroup(Record):
 class Member(Record):
     id: _UInt32
     address: _String
+    lineage: _OptionalString = None
 
 
 @dataclass(frozen=True)

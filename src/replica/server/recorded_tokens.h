@@ -8,13 +8,16 @@
 namespace clustermap::replica {
 
 struct RecordedTokens {
-  CommandIndex command_index = 0;  // At which `records` were current. 0 if the member has recorded none.
+  CommandIndex command_index = 0;  // At which `records` were current.
   RecordSet records;               // The tokens, and the records that identify their history.
 };
 
-// Writes the file if `records` has other tokens and `command_index` is not older. Throws std::system_error.
-void record_tokens(const std::filesystem::path& member_directory, const RecordSet& records, CommandIndex command_index);
-// Throws std::runtime_error if the file is damaged.
-RecordedTokens read_recorded_tokens(const std::filesystem::path& member_directory);
+// Writes the file if `records` has other tokens, or if a token has changed since the file's index, at `change_index`.
+// Does nothing if `command_index` is older. The last tokens of each other history stay in the file. Throws
+// std::system_error.
+void record_tokens(const std::filesystem::path& member_directory, const RecordSet& records, CommandIndex command_index,
+                   CommandIndex change_index = 0);
+// Returns the tokens of each history, with the current one last. Throws std::runtime_error if the file is damaged.
+std::vector<RecordedTokens> read_recorded_tokens(const std::filesystem::path& member_directory);
 
 }  // namespace clustermap::replica

@@ -30,7 +30,7 @@ void write_revocations(const std::filesystem::path& member_directory, const Reco
 
 // Returns the message of a failure, or an empty string. A failure of one file does not affect the other.
 std::string write_files(const std::filesystem::path& member_directory, const RecordSet& records,
-                        CommandIndex command_index) {
+                        CommandIndex command_index, CommandIndex change_index) {
   std::string message;
   const auto try_write = [&message](const auto& write_file) {
     try {
@@ -40,7 +40,7 @@ std::string write_files(const std::filesystem::path& member_directory, const Rec
     }
   };
   try_write([&] { write_revocations(member_directory, records); });
-  try_write([&] { record_tokens(member_directory, records, command_index); });
+  try_write([&] { record_tokens(member_directory, records, command_index, change_index); });
   return message;
 }
 
@@ -59,17 +59,25 @@ Status Revocations::check_peer(const net::PeerIdentity& peer) const {
   return tls_context_.check_peer(peer, &store.get_installed_reader());
 }
 
+void Revocations::record_if_required() {
+  if (get_recorded_index() < required_index_ && write_error_.empty() &&
+      required_index_ <= node_.get_store().get_state().installed_command_index())
+    record_revocations();
+}
+
 void Revocations::record_revocations() {
   const CommandIndex installed_index = node_.get_store().get_state().installed_command_index();
   if (!node_.has_quorum() || recorded_index_ == installed_index || std::exchange(is_recording_, true)) return;
-  writer_thread_.run_task([directory = config_.file.parent_path(), records = node_.get_store().get_installed_records(),
-                           installed_index] { return write_files(directory, records, installed_index); },
-                          [this, installed_index](const std::string& error) {
-                            is_recording_ = false;
-                            if (error.empty()) recorded_index_ = installed_index;
-                            if (std::exchange(write_error_, error).empty() && !error.empty())
-                              spdlog::error("revocations_not_recorded error={}", error);
-                          });
+  if (!recorded_index_) require_installed_index();
+  writer_thread_.run_task(
+      [directory = config_.file.parent_path(), records = node_.get_store().get_installed_records(), installed_index,
+       change_index = required_index_] { return write_files(directory, records, installed_index, change_index); },
+      [this, installed_index](const std::string& error) {
+        is_recording_ = false;
+        if (error.empty()) recorded_index_ = installed_index;
+        if (std::exchange(write_error_, error).empty() && !error.empty())
+          spdlog::error("revocations_not_recorded error={}", error);
+      });
 }
 
 pb::WriteSet read_recorded_revocations(const std::filesystem::path& member_directory) {

@@ -18,6 +18,13 @@ class Revocations {
   // Copies the revocations and the tokens to files beside config.toml, where a restore from an older backup finds them.
   // A thread writes and syncs them.
   void record_revocations();
+  // The files must show `command_index`, even if they have the same records at an earlier one: a backup between the two
+  // may have a token that both lack.
+  void require_index(CommandIndex command_index) { required_index_ = std::max(required_index_, command_index); }
+  void require_installed_index() { require_index(node_.get_store().get_state().installed_command_index()); }
+  // Calls record_revocations() if a required index is installed and not recorded, unless the last write has failed.
+  void record_if_required();
+  CommandIndex get_recorded_index() const { return recorded_index_.value_or(0); }
   // Empty unless the latest write has failed. Each call of record_revocations() repeats that write.
   const std::string& get_write_error() const { return write_error_; }
 
@@ -26,6 +33,7 @@ class Revocations {
   net::TlsContext& tls_context_;
   const Node& node_;
   std::optional<CommandIndex> recorded_index_;
+  CommandIndex required_index_ = 0;
   bool is_recording_ = false;
   std::string write_error_;
   net::BackgroundThread writer_thread_;

@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "base/system_keys.h"
 #include "replica/server/member_files.h"
 
 namespace clustermap::replica {
@@ -113,6 +114,18 @@ void Server::handle_storage_failure(const std::exception_ptr& failure) {
   }
 }
 
+void Server::publish_update(Stage stage, const pb::StateUpdate& update) {
+  roles_.publish_update(stage, update);
+  const auto is_token = [](const pb::Write& write) { return write.key().starts_with(kTokenKeyPrefix); };
+  if (stage == Stage::kChosen && std::ranges::any_of(update.system_writes(), is_token))
+    revocations_.require_installed_index();
+}
+
+void Server::publish_snapshot(Stage stage) {
+  roles_.publish_snapshot(stage);
+  revocations_.require_installed_index();
+}
+
 void Server::schedule_flush() {
   if (!std::exchange(is_flush_scheduled_, true)) loop_.post([this] { flush_node(); });
 }
@@ -123,6 +136,7 @@ void Server::flush_node() {
   node_time_ += elapsed_time;
   node_.advance_time(elapsed_time);
   node_.flush_effects();
+  revocations_.record_if_required();
   if (checked_access_version_ != node_.get_access_version()) close_revoked_connections();
   const bool expects_input = node_.has_open_submissions() || node_.has_unresolved_commands();
   poll_deadline_ = node_time_ + (expects_input ? busy_poll_time_ : Duration());

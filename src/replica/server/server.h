@@ -32,8 +32,8 @@ class Server final : private Host {
   void discard_speculative_writes() override { worker_.discard_speculative_writes(); }
   void reload_records() override { worker_.reload_records(); }
   void restart_executor() override { worker_.restart_executor(); }
-  void publish_update(Stage stage, const pb::StateUpdate& update) override { roles_.publish_update(stage, update); }
-  void publish_snapshot(Stage stage) override { roles_.publish_snapshot(stage); }
+  void publish_update(Stage stage, const pb::StateUpdate& update) override;
+  void publish_snapshot(Stage stage) override;
 
   store::DiskDatabase::Handlers make_database_handlers();
   WorkerClient::Handlers make_worker_handlers();
