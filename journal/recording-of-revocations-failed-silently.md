@@ -8,9 +8,7 @@ later restore without a store revived revoked tokens.
 **Cause.** One exception handler covered both files, and the status had no warning for it.
 
 **Fix.** Each file is written on its own, and health shows `revocations_not_recorded` until a repeated write succeeds.
-The files are still written in the background, normally within 200 ms of the command. Until then the revocation is in
-the stores of a majority, whose logs a restore reads, so only the loss of every such store in that time loses it. A
-write before the acknowledgement would put a second disk on the path of every revocation.
+An acknowledgement [waits for the files](revocation-acknowledged-before-recording.md).
 
 **Cost.** None.
 

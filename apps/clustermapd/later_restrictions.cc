@@ -432,11 +432,15 @@ class RestrictionFinder {
       // The credential of an earlier restore may have been deleted before the divergence.
       if (state.source_index >= divergence_index && (!shared || state.version > shared->version)) shared = state;
     };
+    // The source's credential was created after each of these had ended.
+    std::set<uint64_t> deleted_versions;
     for (const StartState& state : read_start_states(source_.records, subject.start_key)) {
+      if (state.is_deleted && !in_source.records.empty()) deleted_versions.insert(state.version);
       if (!state.is_deleted && had_source_version(survivor, subject, state.version)) add_state(state);
     }
     for (const StartState& state : read_start_states(survivor.records, subject.start_key)) {
       const bool is_replaced = subject.is_published && contains_index(survivor.lineage.inputs.replaced, state.version);
+      if (state.is_deleted && deleted_versions.contains(state.version) && !cache_range_) continue;
       if (!is_replaced && had_version(source_, subject, state.version)) add_state(state);
     }
     return shared;

@@ -1,32 +1,17 @@
 #include "module/batch_conditions.h"
 
-#include <charconv>
-
 #include "base/section.h"
 #include "map/keys.h"
 #include "map/placement_score.h"
+#include "module/bounded_records.h"
 
 namespace clustermap::module {
 namespace {
 
-// The slots are a ring of the keys of the checkpoints, in the order of their creation.
-constexpr uint64_t kCheckpointSlotCount = 10'000;
-constexpr std::string_view kNextCheckpointSlotKey = "s/checkpoint-next-slot";
+constexpr std::string_view kCheckpointCollection = "checkpoint";
 // Every JSON parser represents such a number exactly.
 constexpr int kChangesHashBits = 53;
 constexpr uint64_t kChangesHashMultiplier = 0x9E37'79B9'7F4A'7C15;
-
-// Deletes the oldest checkpoint if all slots are in use.
-void allocate_checkpoint_slot(Transaction& transaction, std::string_view key) {
-  const std::string_view text = transaction.find_record(kNextCheckpointSlotKey).value_or("0");
-  uint64_t slot_index = 0;
-  std::from_chars(text.data(), text.data() + text.size(), slot_index);
-  const std::string slot_key = concatenate_text("s/checkpoint-slot/", slot_index);
-  if (const auto oldest_key = transaction.find_record(slot_key))
-    transaction.send_write(std::string(*oldest_key), std::nullopt);
-  transaction.send_write(slot_key, key);
-  transaction.send_write(kNextCheckpointSlotKey, concatenate_text((slot_index + 1) % kCheckpointSlotCount));
-}
 
 }  // namespace
 
@@ -59,13 +44,12 @@ Status replace_checkpoint(Transaction& transaction, const JsonValue& batch) {
     if (!batch.has_member(kCheckpointCondition.name)) return {};
     return make_error(kInvalidArgument, kCheckpointField.name, "if_checkpoint requires checkpoint");
   }
-  const std::string key = concatenate_text("s/checkpoint/", checkpoint.substr(0, checkpoint.find(':')));
-  const std::string stored(transaction.find_record(key).value_or(""));
+  const std::string_view name = checkpoint.substr(0, checkpoint.find(':'));
+  const std::string stored(transaction.find_record(make_bounded_key(kCheckpointCollection, name)).value_or(""));
   // clustermapctl reads the text between the quotes.
   if (stored != batch.get_text(kCheckpointCondition.name))
     return make_error(kVersionMismatch, kCheckpointCondition.name, "the stored checkpoint is '", stored, "'");
-  if (stored.empty()) allocate_checkpoint_slot(transaction, key);
-  transaction.send_write(key, checkpoint);
+  put_bounded_record(transaction, kCheckpointCollection, name, checkpoint);
   return {};
 }
 

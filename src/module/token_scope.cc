@@ -2,10 +2,15 @@
 
 #include <algorithm>
 
+#include "module/bounded_records.h"
+
 namespace clustermap::module {
 namespace {
 
 using map::to_view;
+
+// The owners of lifted fences, by client, for an operator who adds such a fence again.
+constexpr std::string_view kFormerOwnerCollection = "former-fence-owner";
 
 std::string make_owner_key(std::string_view token_name) { return concatenate_text(map::kOwnerPrefix, token_name); }
 
@@ -113,16 +118,19 @@ void keep_fence_owner(Transaction& transaction, std::string_view client_name) {
 }
 
 void assign_fence_owner(Transaction& transaction, const Caller& caller, std::string_view client_name) {
-  if (caller.role != Role::kOrchestrator || transaction.find_record(map::make_client_key(client_name)) ||
-      has_fences(transaction, client_name)) {
-    return;
-  }
-  transaction.send_write(make_fence_owner_key(client_name), caller.token->name()->str());
+  if (transaction.find_record(map::make_client_key(client_name)) || has_fences(transaction, client_name)) return;
+  const auto owner = caller.role == Role::kOrchestrator
+                         ? to_view(caller.token->name())
+                         : transaction.find_record(make_bounded_key(kFormerOwnerCollection, client_name));
+  if (owner) transaction.send_write(make_fence_owner_key(client_name), std::string(*owner));
 }
 
 void release_fence_owner(Transaction& transaction, std::string_view client_name) {
   const std::string key = make_fence_owner_key(client_name);
-  if (transaction.find_record(key) && !has_fences(transaction, client_name)) transaction.send_write(key, std::nullopt);
+  const std::string owner(transaction.find_record(key).value_or(""));
+  if (owner.empty() || has_fences(transaction, client_name)) return;
+  transaction.send_write(key, std::nullopt);
+  put_bounded_record(transaction, kFormerOwnerCollection, client_name, owner);
 }
 
 Status register_owner(Transaction& transaction, std::string_view name) {

@@ -153,11 +153,18 @@ void MemberRestore::finish_restore(NewHistory history, const std::map<MemberId, 
 
   store::CountersFile(directory_.get_counters_file()).raise_counters(history.counters);
   record_members(config_, history.members);
-  if (fs::exists(directory_.get_store_path())) directory_.archive_store("before-restore");
-  fs::rename(staging_.path, directory_.get_store_path());
-  os::sync_parent_directory(directory_.get_store_path());
-  // Only this store, and no copy of it, may start the history without all members.
-  directory_.record_progress(first_mark);
+  const fs::path store_path = directory_.get_store_path();
+  const fs::path archive_path = fs::exists(store_path) ? directory_.archive_store("before-restore") : fs::path();
+  try {
+    fs::rename(staging_.path, store_path);
+    os::sync_parent_directory(store_path);
+    // Only this store, and no copy of it, may start the history without all members.
+    directory_.record_progress(first_mark);
+  } catch (const std::system_error&) {
+    if (fs::exists(store_path)) fs::rename(store_path, staging_.path);
+    if (!archive_path.empty()) fs::rename(archive_path, store_path);
+    throw;
+  }
 }
 
 }  // namespace clustermap::replica

@@ -194,3 +194,20 @@ def test_records_of_the_restore_leave_the_budget_as_much_space_as_before(cluster
     cluster.start()
     cluster.apply_command(FENCE)
     grant_key(cluster, "later", keys[1])
+
+
+def test_revocation_that_two_restores_kept_spares_the_client_that_was_granted_again(cluster, tmp_path, keys):
+    member = cluster.members[0]
+    grant_key(cluster, "vm", keys[0])
+    backup_file = save_backup(cluster, tmp_path / "backup")
+    cluster.apply_command({"type": "client.revoke", "name": "vm"})
+    arguments = ["--file", backup_file, "--member-dir", copy_member(member, tmp_path / "original")]
+    restore_member(cluster, *arguments)
+    first_directory = copy_member(member, tmp_path / "first")
+    erase_machine(member)
+    restore_member(cluster, *arguments)
+    cluster.start()
+    grant_key(cluster, "vm", keys[1])
+    restore_member(cluster, "--from-survivor", "--member-dir", first_directory)
+    cluster.start()
+    assert list_names(cluster, "clients") == ["vm"]

@@ -52,27 +52,6 @@ def test_restore_with_an_earlier_clock_than_a_lost_restore_reuses_no_epoch(clust
     check_promise(epoch > lost_epoch, f"epoch {epoch} is below the lost history's {lost_epoch}")
 
 
-@mark_known_issue("a revocation is acknowledged before tokens.bin and revocations.bin have it")
-def test_acknowledged_revocation_survives_the_loss_of_every_store(cluster, tmp_path):
-    member = cluster.start()
-    create_token(cluster, "automation", "admin")
-    backup_file = save_backup(cluster, tmp_path / "backup")
-    wait_for_recorded_token(member, "automation")
-    # A directory in its place delays the file's replacement until after the crash.
-    token_file = member.directory / "tokens.bin"
-    token_file.rename(tmp_path / "tokens.bin")
-    token_file.mkdir()
-    cluster.apply_command({"type": "token.revoke", "name": "automation"})
-    member.kill()
-    token_file.rmdir()
-    shutil.move(tmp_path / "tokens.bin", token_file)
-    shutil.rmtree(member.data_directory)
-
-    restore_member(cluster, "--file", backup_file)
-    cluster.start()
-    check_promise(list_names(cluster, "tokens") == ["admin"], "the revoked token exists")
-
-
 @requires_release
 @pytest.mark.parametrize(
     "has_early_token",

@@ -137,3 +137,19 @@ def test_fence_of_a_revoked_client_keeps_its_owner(create_cluster, tmp_path):
     cluster.start()
     assert cluster.resolve_command(removal, token=other_token).status == 403
     cluster.apply_command(removal, token=owner_token)
+
+
+def test_revocation_is_acknowledged_only_after_a_majority_has_recorded_it(create_cluster):
+    cluster = create_cluster(member_count=3)
+    create_token(cluster, "leaked", "admin")
+    files = [member.directory / "tokens.bin" for member in cluster.members]
+    wait_until(lambda: all(file.exists() and b"leaked" in file.read_bytes() for file in files), "the recorded token")
+    # A directory in its place makes each write of the file fail.
+    for file in files[1:]:
+        file.unlink()
+        file.mkdir()
+    revocation = {"type": "token.revoke", "name": "leaked"}
+    assert cluster.members[0].send_command(revocation, request_id="revocation").status == 504
+    files[1].rmdir()
+    cluster.apply_command(revocation, request_id="revocation")
+    assert not any(b"leaked" in file.read_bytes() for file in files[:2])

@@ -11,7 +11,7 @@ from harness.agents import create_key_file
 from harness.power_loss import mount_loop_disk, requires_root
 from harness.replica_connection import create_daemons, list_daemon_ids
 from harness.tokens import create_token
-from test_restore import save_backup
+from test_restore import run_backup_command, save_backup
 from test_restore_histories import FENCE, erase_machine, list_names, restore_member
 
 
@@ -36,6 +36,22 @@ def test_restore_that_fills_the_disk_keeps_the_previous_store(create_cluster, tm
             filler_file.unlink()
         assert list_daemon_ids(cluster.start()) == [1]
         cluster.kill_nodes()
+
+
+@requires_root
+def test_restore_that_cannot_write_the_progress_file_keeps_the_previous_store(create_cluster, tmp_path):
+    cluster = create_cluster(member_count=1)
+    member = cluster.members[0]
+    backup_file = save_backup(cluster, tmp_path / "backup")
+    create_daemons(cluster, [1])
+    member.terminate()
+    progress_file = member.directory / "progress.bin"
+    subprocess.run(["mount", "--bind", "-o", "ro", progress_file, progress_file], check=True)
+    try:
+        assert "progress.bin" in run_backup_command(member, "restore", "--file", backup_file, exit_code=1).stderr
+    finally:
+        subprocess.run(["umount", progress_file], check=True)
+    assert list_daemon_ids(cluster.start()) == [1]
 
 
 @pytest.mark.skipif("CLUSTERMAP_RELEASE_DIRECTORY" not in os.environ, reason="needs the programs of an earlier release")

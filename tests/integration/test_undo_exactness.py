@@ -189,3 +189,12 @@ def test_pool_that_takes_the_name_during_the_undo_is_not_granted(ctl, monkeypatc
     check_undo_is_rejected(ctl, monkeypatch, log_index, function_name, commands)
     ctl.run_command(f"undo {log_index} --yes")
     assert ctl.get_json(f"client show {name}")["item"]["pools"] == {f"{name}-old": "rw"}
+
+
+def test_restored_fence_of_an_absent_client_keeps_its_owner(ctl):
+    owner_token, other_token = (create_token(ctl.cluster, name, "orchestrator") for name in ("fencer", "lifter"))
+    removal = {"type": "blocklist.remove", "client": "absent", "instance_id": "1"}
+    ctl.cluster.apply_command(removal | {"type": "blocklist.add"}, token=owner_token)
+    ctl.run_command(f"undo {apply_alone(ctl, 'command submit -', input_text=json.dumps(removal))} --yes")
+    assert ctl.cluster.resolve_command(removal, token=other_token).status == 403
+    ctl.cluster.apply_command(removal, token=owner_token)

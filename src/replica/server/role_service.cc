@@ -79,10 +79,11 @@ HistoryThread::Reply make_history_reply(MemberId member_id, EpochNumber newest_e
 }  // namespace
 
 RoleService::RoleService(net::EventLoop& loop, MemberId member_id, Node& node, PeerNetwork& peers,
-                         net::Callback on_node_input, net::Callback on_barrier_passed)
+                         RevocationGate& revocation_gate, net::Callback on_node_input, net::Callback on_barrier_passed)
     : member_id_(member_id),
       node_(node),
       peers_(peers),
+      revocation_gate_(revocation_gate),
       on_node_input_(std::move(on_node_input)),
       on_barrier_passed_(std::move(on_barrier_passed)),
       // A message for a connection of an earlier process must reach nobody.
@@ -124,11 +125,12 @@ void RoleService::handle_request(SessionId id, RoleConnection& role_connection, 
     case Request::kRoutedMessage:
       return route_message(id, std::move(*request.mutable_routed_message()));
     case Request::kSubmit:
-      node_.submit_commands(std::move(*request.mutable_submit()), [this, id, tag](pb::ReplicaEvent::SubmitReply reply) {
-        pb::ReplicaEvent event;
-        *event.mutable_submit_reply() = std::move(reply);
-        send_reply(id, tag, std::move(event));
-      });
+      revocation_gate_.submit_commands(std::move(*request.mutable_submit()),
+                                       [this, id, tag](pb::ReplicaEvent::SubmitReply reply) {
+                                         pb::ReplicaEvent event;
+                                         *event.mutable_submit_reply() = std::move(reply);
+                                         send_reply(id, tag, std::move(event));
+                                       });
       return on_node_input_();
     case Request::kReadBarrier:
       node_.wait_for_read_barrier(role_connection.get_stage(),

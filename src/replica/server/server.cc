@@ -34,7 +34,7 @@ Server::Server(const NodeConfig& config, NodeOptions options)
       worker_(loop_, config.module_directory, make_worker_handlers()),
       peers_(loop_, tls_context_, config, make_peer_handlers()),
       roles_(
-          loop_, config.member_id, node_, peers_, [this] { schedule_flush(); },
+          loop_, config.member_id, node_, peers_, revocation_gate_, [this] { schedule_flush(); },
           [this] { publish_status_if_reconfigured(); }),
       listener_(loop_, tls_context_, config, check_peer_, std::bind_front(&Server::adopt_channel, this)) {}
 
@@ -83,6 +83,7 @@ PeerNetwork::Handlers Server::make_peer_handlers() {
                 if (message.has_routed_message()) {
                   return roles_.deliver_routed_message(std::move(*message.mutable_routed_message()));
                 }
+                if (revocation_gate_.try_handle_message(sender_id, message)) return schedule_flush();
                 node_.handle_peer_message(sender_id, std::move(message));
                 // The reply leaves before the flush, which installs and seals the results that arrived with it.
                 node_.deliver_replies();
@@ -137,6 +138,7 @@ void Server::flush_node() {
   node_.advance_time(elapsed_time);
   node_.flush_effects();
   revocations_.record_if_required();
+  revocation_gate_.send_due_messages();
   if (checked_access_version_ != node_.get_access_version()) close_revoked_connections();
   const bool expects_input = node_.has_open_submissions() || node_.has_unresolved_commands();
   poll_deadline_ = node_time_ + (expects_input ? busy_poll_time_ : Duration());
@@ -179,7 +181,9 @@ void Server::handle_tick() {
   if (!shutdown_deadline_) return;
   const bool is_leader = node_.get_leader_id() == config_.member_id;
   const bool awaits_successor = is_transferring_ && (is_leader || node_.get_leader_id() == 0);
-  if ((!awaits_successor && !node_.has_open_submissions()) || net::Clock::now() >= *shutdown_deadline_) loop_.stop();
+  if ((!awaits_successor && !node_.has_open_submissions() && revocation_gate_.is_idle()) ||
+      net::Clock::now() >= *shutdown_deadline_)
+    loop_.stop();
 }
 
 void Server::begin_shutdown() {

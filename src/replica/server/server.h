@@ -65,6 +65,7 @@ class Server final : private Host {
   WorkerClient worker_;
   PeerNetwork peers_;
   OldCopyNotifier old_copy_notifier_{loop_, tls_context_, config_, node_.get_core(), check_peer_};
+  RevocationGate revocation_gate_{config_.member_id, node_, peers_, revocations_};
   RoleService roles_;
   HandshakeListener listener_;
   net::Timer tick_timer_{loop_};

@@ -1,0 +1,103 @@
+#include "replica/server/revocation_gate.h"
+
+#include <fmt/core.h>
+
+#include "paxos/configuration.h"
+
+namespace clustermap::replica {
+namespace {
+
+constexpr std::chrono::seconds kRecordingTimeout{5};
+constexpr std::chrono::milliseconds kRequestInterval{100};
+
+// Only the module parses a body, so this also accepts one with an escape that could hide the command's type.
+bool may_revoke_credential(const pb::Command& command, MemberId own_id) {
+  // The peers of a removed member close its connections, and record the removal in members.bin.
+  if (command.kind() == pb::Command::REMOVE_MEMBER) return command.member_id() != own_id;
+  if (command.kind() != pb::Command::MAP)
+    return command.kind() == pb::Command::REPAIR || command.kind() == pb::Command::CANCEL;
+  return std::ranges::any_of(std::array{"token.r", "relay.remove", "\\u00"},
+                             [&](const char* text) { return command.body().find(text) != std::string::npos; });
+}
+
+bool is_applied(const pb::SubmitAnswer& answer) { return answer.has_result() && !answer.result().has_error(); }
+
+}  // namespace
+
+void RevocationGate::submit_commands(pb::ReplicaRequest::Submit submit, SubmitHandler on_reply) {
+  if (std::ranges::any_of(submit.commands(),
+                          [&](const auto& command) { return may_revoke_credential(command, member_id_); }))
+    on_reply = std::bind_front(&RevocationGate::delay_reply, this, std::move(on_reply));
+  node_.submit_commands(std::move(submit), std::move(on_reply));
+}
+
+void RevocationGate::delay_reply(const SubmitHandler& on_reply, pb::ReplicaEvent::SubmitReply reply) {
+  uint64_t command_index = 0;
+  for (const pb::SubmitAnswer& answer : reply.answers()) {
+    if (is_applied(answer)) command_index = std::max(command_index, answer.result().command_index());
+  }
+  if (command_index == 0) return on_reply(std::move(reply));
+  // A member of release 0.4 records within 200 ms, and confirms nothing.
+  std::set<MemberId> other_release_ids;
+  const pb::ReplicaStatus status = node_.get_status();
+  const auto own_status = std::ranges::find(status.members(), member_id_, &pb::ReplicaStatus::Member::id);
+  const std::string own_module = own_status == status.members().end() ? "" : own_status->offered_module();
+  for (const auto& member : status.members()) {
+    if (member.reachable() && !member.offered_module().empty() && member.offered_module() != own_module)
+      other_release_ids.insert(member.id());
+  }
+  revocations_.require_index(command_index);
+  delayed_replies_.push_back(
+      {std::move(reply), on_reply, command_index, std::move(other_release_ids), net::Clock::now() + kRecordingTimeout});
+}
+
+bool RevocationGate::try_handle_message(MemberId sender_id, const pb::PeerMessage& message) {
+  if (message.has_index_to_record()) {
+    requested_indexes_[sender_id] = std::max<CommandIndex>(requested_indexes_[sender_id], message.index_to_record());
+    revocations_.require_index(message.index_to_record());
+    return true;
+  }
+  if (!message.has_recorded_index()) return false;
+  for (DelayedReply& delayed : delayed_replies_) {
+    if (delayed.command_index <= message.recorded_index()) delayed.confirmed_ids.insert(sender_id);
+  }
+  return true;
+}
+
+void RevocationGate::send_due_messages() {
+  std::erase_if(requested_indexes_, [this](const auto& request) {
+    if (revocations_.get_recorded_index() < request.second) return false;
+    pb::PeerMessage message;
+    message.set_recorded_index(revocations_.get_recorded_index());
+    peers_.send_message(request.first, message);
+    return true;
+  });
+  delayed_replies_.remove_if([this](DelayedReply& delayed) { return try_send_reply(delayed); });
+}
+
+bool RevocationGate::try_send_reply(DelayedReply& delayed) {
+  if (revocations_.get_recorded_index() >= delayed.command_index) delayed.confirmed_ids.insert(member_id_);
+  const auto is_confirmed = [&](MemberId id) { return delayed.confirmed_ids.contains(id); };
+  const bool is_recorded = paxos::has_majority(node_.get_core().get_configuration(), is_confirmed);
+  if (const auto now = net::Clock::now(); !is_recorded && now < delayed.deadline) {
+    if (now < delayed.next_request_time) return false;
+    delayed.next_request_time = now + kRequestInterval;
+    pb::PeerMessage message;
+    message.set_index_to_record(delayed.command_index);
+    for (const pb::PaxosMember& peer : node_.get_core().get_peers()) {
+      if (!is_confirmed(peer.id())) peers_.send_message(peer.id(), message);
+    }
+    return false;
+  }
+  for (pb::SubmitAnswer& answer : *delayed.reply.mutable_answers()) {
+    if (is_recorded || !is_applied(answer)) continue;
+    *answer.mutable_unknown() =
+        make_error(ErrorCode::kTimeout, fmt::format("the command is in effect, but no majority of the members has "
+                                                    "written tokens.bin and revocations.bin within {} s",
+                                                    kRecordingTimeout.count()));
+  }
+  delayed.on_reply(std::move(delayed.reply));
+  return true;
+}
+
+}  // namespace clustermap::replica

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <list>
+
+#include "replica/server/peer_network.h"
+#include "replica/server/revocations.h"
+
+namespace clustermap::replica {
+
+// Delays the answer to a revocation until a majority of the members has it in the files that outlive their stores.
+class RevocationGate {
+ public:
+  RevocationGate(MemberId member_id, Node& node, PeerNetwork& peers, Revocations& revocations)
+      : member_id_(member_id), node_(node), peers_(peers), revocations_(revocations) {}
+
+  // As Node::submit_commands(). The outcome of an applied revocation that no majority records in time is unknown.
+  void submit_commands(pb::ReplicaRequest::Submit submit, SubmitHandler on_reply);
+  // Returns false if `message` is not for this class.
+  bool try_handle_message(MemberId sender_id, const pb::PeerMessage& message);
+  // Sends the requests, confirmations and replies that are due.
+  void send_due_messages();
+  bool is_idle() const { return delayed_replies_.empty(); }
+
+ private:
+  struct DelayedReply {
+    pb::ReplicaEvent::SubmitReply reply;
+    SubmitHandler on_reply;
+    CommandIndex command_index;
+    std::set<MemberId> confirmed_ids;
+    net::Clock::time_point deadline;
+    net::Clock::time_point next_request_time{};
+  };
+
+  void delay_reply(const SubmitHandler& on_reply, pb::ReplicaEvent::SubmitReply reply);
+  // Returns true once it has called the handler.
+  bool try_send_reply(DelayedReply& delayed);
+
+  MemberId member_id_;
+  Node& node_;
+  PeerNetwork& peers_;
+  Revocations& revocations_;
+  std::list<DelayedReply> delayed_replies_;
+  std::map<MemberId, CommandIndex> requested_indexes_;  // By the peer that waits for the confirmation.
+};
+
+}  // namespace clustermap::replica
