@@ -131,6 +131,23 @@ bool SurvivingFiles::try_add_token_file(const fs::path& directory, const replica
   return true;
 }
 
+void SurvivingFiles::record_damage(StoreSummary& store, uint64_t recorded_epoch, uint64_t synced_epoch,
+                                   bool is_superseded) {
+  // After a power loss, counters.bin may be ahead of an intact store.
+  const bool has_synced_epoch = store.damage.empty() && synced_epoch != 0 && store.installed_epoch >= synced_epoch;
+  // RocksDB reads a write-ahead log that is missing, truncated or starts with a zeroed sector without an error.
+  if (store.path.filename() == "store" && store.damage.empty() && store.installed_epoch < recorded_epoch &&
+      (store.installed_epoch == 0 || is_related(store))) {
+    store.damage =
+        fmt::format("its member had reached epoch {}, so it may lack fences and revocations", recorded_epoch);
+  }
+  if (!store.damage.empty()) {
+    warnings_.push_back(describe_damage(store));
+    if (!has_synced_epoch && !is_superseded && (store.installed_epoch == 0 || is_related(store)))
+      damaged_stores_.push_back({store, store.path.filename() == "store" ? recorded_epoch : 0});
+  }
+}
+
 void SurvivingFiles::add_stores(const fs::path& data_directory, uint64_t recorded_epoch, uint64_t synced_epoch) {
   bool has_recovered = false;
   for (const fs::path& path : list_stores(data_directory)) {
@@ -147,19 +164,7 @@ void SurvivingFiles::add_stores(const fs::path& data_directory, uint64_t recorde
       warnings_.push_back(problem + "; the member has since recovered from its peers");
       continue;
     }
-    // After a power loss, counters.bin may be ahead of an intact store.
-    const bool has_synced_epoch = store.damage.empty() && synced_epoch != 0 && store.installed_epoch >= synced_epoch;
-    // RocksDB reads a write-ahead log that is missing, truncated or starts with a zeroed sector without an error.
-    if (path.filename() == "store" && store.damage.empty() && store.installed_epoch < recorded_epoch &&
-        (store.installed_epoch == 0 || is_related(store))) {
-      store.damage =
-          fmt::format("its member had reached epoch {}, so it may lack fences and revocations", recorded_epoch);
-    }
-    if (!store.damage.empty()) {
-      warnings_.push_back(describe_damage(store));
-      if (!has_synced_epoch && !is_superseded && (store.installed_epoch == 0 || is_related(store)))
-        damaged_stores_.push_back({store, path.filename() == "store" ? recorded_epoch : 0});
-    }
+    record_damage(store, recorded_epoch, synced_epoch, is_superseded);
     if (store.installed_epoch == 0) continue;
     has_recovered |= path.filename() == "store" && store.is_intact && store.damage.empty() && is_related(store);
     if (!is_related(store)) {

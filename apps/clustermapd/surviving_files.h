@@ -38,6 +38,8 @@ class SurvivingFiles {
   // `recorded_epoch` is the last one that the member's current store has held, and `synced_epoch` is 0 or the last that
   // it has synced.
   void add_stores(const std::filesystem::path& data_directory, uint64_t recorded_epoch, uint64_t synced_epoch);
+  // `is_superseded` means that the member has since recovered on another store.
+  void record_damage(replica::StoreSummary& store, uint64_t recorded_epoch, uint64_t synced_epoch, bool is_superseded);
   // Returns false if the file is of another bootstrap. `stores` are those of `directory`.
   bool try_add_token_file(const std::filesystem::path& directory, const replica::RecordedTokens& tokens,
                           std::span<const replica::StoreSummary> stores);

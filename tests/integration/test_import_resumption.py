@@ -10,6 +10,8 @@ from clustermap.transport import encode_body
 from harness.clustermapctl import Clustermapctl
 from harness.scripted_gateway import serve_responses
 from harness.tokens import create_token
+from test_restore_limits import requires_release, select_release
+from test_undo_exactness import apply_alone
 
 # Fails without `force`.
 UNSAFE_COMMAND = {"type": "blocklist.add", "address": "10.0.0.0/8"}
@@ -210,3 +212,15 @@ def test_no_repetition_of_an_incomplete_import_restores_a_credential(ctl, tmp_pa
     path = write_commands(tmp_path, [grant, daemon])
     for _ in range(2):
         assert ctl.get_json(f"import {path}", 11)["missing_records"] == ["daemon 50", "client vm"]
+
+
+@requires_release
+def test_import_and_undo_work_with_the_module_of_an_earlier_release(create_cluster, tmp_path, prefix):
+    cluster = create_cluster(member_count=1, start=False)
+    select_release(cluster.members[0])
+    cluster.start()
+    ctl = Clustermapctl(cluster)
+    ctl.run_command(f"import {write_commands(tmp_path, make_attributes(prefix, 2))} --batch-size 1")
+    log_index = apply_alone(ctl, f"attribute set cluster {prefix}/0 later")
+    ctl.run_command(f"undo {log_index} --yes")
+    assert list_values(ctl, prefix) == ["imported"] * 2

@@ -147,6 +147,7 @@ class Agent(Record):
     host: _String
     public_key: Annotated[bytes, _read_bytes]
     rack: _OptionalString = None
+    needs_session_proofs: _Bool = False
 
 
 @dataclass(frozen=True)
