@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "module/bounded_records.h"
+#include "module/instance_fences.h"
 
 namespace clustermap::module {
 namespace {
@@ -21,15 +22,6 @@ std::string make_fence_owner_key(std::string_view client_name) {
 
 bool is_live_owner(const RecordReader& records, std::string_view token_name) {
   return !token_name.empty() && records.find_record(make_owner_key(token_name));
-}
-
-bool has_fences(const Transaction& transaction, std::string_view client_name) {
-  return transaction.seek_key(map::make_instance_blocklist_key(client_name, "")).has_value();
-}
-
-bool is_pool_in_scope(const fb::Token& token, PoolId pool_id) {
-  const auto* ids = token.pool_ids();
-  return ids == nullptr || std::binary_search(ids->data(), ids->data() + ids->size(), pool_id);
 }
 
 Status check_pools(const RecordReader& records, const fb::Token& token, const fb::Client* client,
@@ -66,6 +58,11 @@ Status check_agent_is_new(const RecordReader& records, const JsonValue& fields) 
 }
 
 }  // namespace
+
+bool is_pool_in_scope(const fb::Token& token, PoolId pool_id) {
+  const auto* ids = token.pool_ids();
+  return ids == nullptr || std::binary_search(ids->data(), ids->data() + ids->size(), pool_id);
+}
 
 Status check_token_scope(const RecordReader& records, const Caller& caller, std::string_view type_name,
                          const JsonValue& fields) {
@@ -113,12 +110,13 @@ Status assign_client_owner(Transaction& transaction, const Caller& caller, const
 
 void keep_fence_owner(Transaction& transaction, std::string_view client_name) {
   const auto* client = map::find_decoded<fb::Client>(transaction, map::make_client_key(client_name));
-  if (client == nullptr || to_view(client->owner()).empty() || !has_fences(transaction, client_name)) return;
+  if (client == nullptr || to_view(client->owner()).empty() || !has_instance_fences(transaction, client_name)) return;
   transaction.send_write(make_fence_owner_key(client_name), client->owner()->str());
 }
 
 void assign_fence_owner(Transaction& transaction, const Caller& caller, std::string_view client_name) {
-  if (transaction.find_record(map::make_client_key(client_name)) || has_fences(transaction, client_name)) return;
+  if (transaction.find_record(map::make_client_key(client_name)) || has_instance_fences(transaction, client_name))
+    return;
   const auto owner = caller.role == Role::kOrchestrator
                          ? to_view(caller.token->name())
                          : transaction.find_record(make_bounded_key(kFormerOwnerCollection, client_name));
@@ -128,7 +126,7 @@ void assign_fence_owner(Transaction& transaction, const Caller& caller, std::str
 void release_fence_owner(Transaction& transaction, std::string_view client_name) {
   const std::string key = make_fence_owner_key(client_name);
   const std::string owner(transaction.find_record(key).value_or(""));
-  if (owner.empty() || has_fences(transaction, client_name)) return;
+  if (owner.empty() || has_instance_fences(transaction, client_name)) return;
   transaction.send_write(key, std::nullopt);
   put_bounded_record(transaction, kFormerOwnerCollection, client_name, owner);
 }

@@ -5,6 +5,8 @@
 // Which clients an orchestrator may change.
 namespace clustermap::module {
 
+bool is_pool_in_scope(const fb::Token& token, PoolId pool_id);
+
 // Returns `forbidden` if the command `type_name` with the validated `fields` is outside the scope of the caller's
 // token, or does anything but add a fence to a client of another orchestrator.
 Status check_token_scope(const RecordReader& records, const Caller& caller, std::string_view type_name,

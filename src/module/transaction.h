@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -56,6 +57,8 @@ class Transaction : public HostRecords {
   // See module/evidence.h. The handlers add the preconditions.
   abi::Claims preconditions;
   std::string_view evidence;
+  // See module/instance_fences.h. By client, a lower bound of the keys of its fences, or nullopt if it has none.
+  std::map<std::string, std::optional<std::string>, std::less<>> fence_key_bounds;
 
  private:
   const abi::InputHeader& header_;

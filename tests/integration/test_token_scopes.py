@@ -48,3 +48,34 @@ def test_expired_token_neither_reads_nor_writes(cluster):
     token = Clustermapctl(cluster).get_json("token create brief --role operator --ttl 1s")["token"]
     wait_until(lambda: cluster.members[0].get("/v1/status", token=token).status == 401, "the expiry")
     assert grant_client(cluster, token, "vm-2").status == 401
+
+
+@pytest.mark.parametrize("creator", ["admin", "orchestrator"])
+def test_fences_of_a_revoked_client_stay_in_the_scope_of_its_pools(cluster, creator):
+    own_token, shared_token, foreign_token = (
+        Clustermapctl(cluster).get_json(
+            f"token create {creator}-{index} --role orchestrator --client-prefix vm- --pool {pool}"
+        )["token"]
+        for index, pool in enumerate(["volumes", "volumes", "images"])
+    )
+    fence = {"type": "blocklist.add", "client": f"vm-{creator}", "instance_id": "old"}
+    removal = fence | {"type": "blocklist.remove"}
+    assert grant_client(cluster, None if creator == "admin" else own_token, fence["client"]).status == 200
+    cluster.apply_command(fence)
+    cluster.apply_command({"type": "client.revoke", "name": fence["client"]})
+    for command in (removal, fence | {"ttl_seconds": 3600, "force": True}):
+        assert cluster.resolve_command(command, token=foreign_token).json.get("error", {}).get("code") == "forbidden"
+    cluster.apply_command(removal, token=shared_token)
+    # The first fence of an absent client belongs to the token that adds it.
+    cluster.apply_command(fence, token=foreign_token)
+    assert cluster.resolve_command(removal, token=shared_token).json["error"]["code"] == "forbidden"
+    cluster.apply_command(removal, token=foreign_token)
+
+
+@pytest.mark.parametrize("direction", [1, -1])
+def test_full_batch_lifts_the_fences_of_one_absent_client(cluster, direction):
+    token = create_token(cluster, f"fencer{direction}", "orchestrator")
+    fences = [{"client": f"absent{direction}", "instance_id": f"{index:04}"} for index in range(1000)][::direction]
+    for command_type in ("blocklist.add", "blocklist.remove"):
+        batch = {"type": "batch", "commands": [{"type": command_type} | fence for fence in fences]}
+        assert cluster.resolve_command(batch, token=token).status == 200

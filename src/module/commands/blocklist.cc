@@ -1,4 +1,5 @@
 #include "module/commands/table.h"
+#include "module/instance_fences.h"
 #include "module/token_scope.h"
 
 namespace clustermap::module {
@@ -78,19 +79,25 @@ Status add_entry(Transaction& transaction, const Command& command) {
     if (!command.is_forced) entry.expires_at_ms = later_expiry_ms;
     if (entry.expires_at_ms != later_expiry_ms) {
       RETURN_IF_ERROR(check_token_scope(transaction, command.caller, "blocklist.remove", command.fields));
+      RETURN_IF_ERROR(check_fence_pools(transaction, command.caller, entry.client));
     }
   }
   if (!entry.address.empty()) RETURN_IF_ERROR(check_range_safety(transaction, command, entry.address));
   if (!entry.client.empty()) assign_fence_owner(transaction, command.caller, entry.client);
+  register_instance_fence(transaction, entry.client, key);
   return transaction.put_record(key, entry);
 }
 
 Status remove_entry(Transaction& transaction, const Command& command) {
   const std::string key = make_entry_key(command.fields);
+  const std::string_view client_name = command.fields.get_text("client");
+  if (transaction.find_record(key)) RETURN_IF_ERROR(check_fence_pools(transaction, command.caller, client_name));
   RETURN_IF_ERROR(delete_existing_record<fb::BlocklistEntry>(
       transaction, command, key, command.fields.has_member("address") ? "address" : "instance_id", "blocklist entry ",
       std::string_view(key).substr(map::kBlocklistPrefix.size())));
-  if (command.fields.has_member("client")) release_fence_owner(transaction, command.fields.get_text("client"));
+  if (client_name.empty() || has_instance_fences(transaction, client_name)) return {};
+  release_fence_pools(transaction, client_name);
+  release_fence_owner(transaction, client_name);
   return {};
 }
 

@@ -3,6 +3,7 @@
 #include "module/commands/feature.h"
 #include "module/commands/removal_marks.h"
 #include "module/commands/table.h"
+#include "module/instance_fences.h"
 #include "module/token_scope.h"
 
 namespace clustermap::module {
@@ -74,6 +75,7 @@ Status grant_client(Transaction& transaction, const Command& command) {
     client.is_assigned = true;
     client.instance_ids = map::unpack_record(*previous).instance_ids;
   }
+  if (previous == nullptr) release_fence_pools(transaction, client.name);
   RETURN_IF_ERROR(assign_client_owner(transaction, command.caller, previous, client));
   if (const std::string_view owner = command.fields.get_text("owner", client.owner); owner != client.owner) {
     if (command.caller.role == Role::kOrchestrator)
@@ -120,6 +122,7 @@ Status revoke_client(Transaction& transaction, const Command& command) {
   const std::string_view name = command.fields.get_text("name");
   mark_removal(transaction, map::make_client_key(name));
   keep_fence_owner(transaction, name);
+  keep_fence_pools(transaction, name);
   return delete_existing_record<fb::Client>(transaction, command, map::make_client_key(name), "name", "client ", name);
 }
 
