@@ -134,6 +134,9 @@ void submit_if_permitted(Services& services, const ExchangePtr& exchange, const 
   const std::string& principal = exchange->caller.principal;
   services.history.send_lookup(principal, make_result_request(principal, exchange->request_id),
                                [&services, exchange, command, status](const pb::ReplicaEvent& reply) {
+                                 if (reply.has_error() && !is_retryable(status.error().code)) {
+                                   return send_lookup_error(*exchange, reply.error(), status.error().message);
+                                 }
                                  if (reply.results().results().empty()) return send_error(*exchange, status.error());
                                  submit_command(services, exchange, command);
                                });
