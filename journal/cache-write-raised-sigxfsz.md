@@ -10,6 +10,9 @@
 cache's own thread, which blocks signals, was not enough: the application's thread writes the mark, and can start the
 thread of a snapshot.
 
+A model testing the library then found one more such write: the file `indexed`, at a start on an existing cache.
+
 **Cost.** One `getrlimit` for each write to a file.
 
-**Test.** `tests/integration/test_library_file_size_limit.py`.
+**Test.** `tests/integration/test_library_file_size_limit.py`, and `test_cached_start_survives_a_file_size_limit` in
+`tests/integration/test_library_cache_files.py`.

@@ -18,10 +18,14 @@ tries each newest map in a forked child until one passes, and meanwhile keeps it
 an agent, a record thus causes at most two crashes. Cost: one `mkdir` and one `rmdir` for each process. After a crash,
 the event loop waits for the trials, for at most a fifth of its time.
 
+A model testing the library found that the first version retried a failing `fork()` without end. After a mere SIGKILL, an
+application without memory for a child never got a map again. The third trial without a result now counts as passed,
+unless an earlier one of that process has crashed.
+
 ## What remains
 
-The first two crashes, every crash without a cache or where `fork()` is forbidden, and a crash in placement. None of
-these options was built:
+The first two crashes, every crash without a cache or where `fork()` is forbidden or keeps failing, and a crash in
+placement. None of these options was built:
 
 | Option | Objection |
 | --- | --- |
@@ -32,4 +36,5 @@ these options was built:
 ## Test
 
 `test_newest_map_does_not_end_a_restarted_application_again`, and the expected failure beside it, in
-`tests/integration/test_library_crashes.py`.
+`tests/integration/test_library_crashes.py`. `TheNewestMapIsIndexedIfForkKeepsFailing` in
+`tests/unit/client/crash_guard_test.cc`.

@@ -19,7 +19,8 @@ find exactly that copy treats the mark as unknown. Reserving epochs ahead, or tr
 would leave every crashed process without a map during an outage.
 
 Cost: a thread for each client with a cache, which wakes for each direct epoch and once a second. If someone deletes the
-copy of a crashed process, its successor has no map until a quorum confirms one.
+copy of a crashed process, its successor has no map until a quorum confirms one. The same holds for a successor with
+another `/dev/shm`, or with the library of 0.4, to which the reference is an unknown mark.
 
 ## What remains
 

@@ -39,16 +39,20 @@ std::set<Path> list_files(const Path& directory, std::string_view prefix) {
   return paths;
 }
 
-SectionMask detect_snapshot_sections(const Path& directory) {
+SectionMask detect_snapshot_sections(const Path& directory, SectionMask expected_sections) {
   pb::SnapshotChunk last_chunk;
   read_frames(directory / kSnapshotName, [&](std::string_view payload) { return parse_message(payload, last_chunk); });
-  for (SectionMask sections = 1; sections < kPublishedSections; ++sections) {
+  if (last_chunk.is_last() && last_chunk.omitted_digests().empty()) return kPublishedSections;
+  const auto is_verified = [&](SectionMask sections) {
     const int omitted_count = std::popcount<unsigned>(kPublishedSections & ~sections);
-    if (omitted_count == last_chunk.omitted_digests_size() && read_cached_epoch(directory, sections).state.epoch > 0) {
-      return sections;
-    }
+    return last_chunk.is_last() && omitted_count == last_chunk.omitted_digests_size() &&
+           read_cached_epoch(directory, sections).state.epoch > 0;
+  };
+  if (is_verified(expected_sections)) return expected_sections;
+  for (SectionMask sections = 1; sections < kPublishedSections; ++sections) {
+    if (sections != expected_sections && is_verified(sections)) return sections;
   }
-  return kPublishedSections;
+  return expected_sections;
 }
 
 CachedEpoch read_cached_epoch(const Path& directory, SectionMask sections) {

@@ -19,8 +19,8 @@ struct CachedEpoch {
 };
 
 std::set<std::filesystem::path> list_files(const std::filesystem::path& directory, std::string_view prefix);
-// The sections for which the snapshot verifies. All if there is none.
-SectionMask detect_snapshot_sections(const std::filesystem::path& directory);
+// The sections for which the snapshot verifies. `expected_sections` are preferred, and are the default.
+SectionMask detect_snapshot_sections(const std::filesystem::path& directory, SectionMask expected_sections);
 // Verifies every epoch hash.
 CachedEpoch read_cached_epoch(const std::filesystem::path& directory, SectionMask sections);
 

@@ -7,6 +7,8 @@ namespace {
 
 // The event loop waits for a trial, so the next one is delayed by this multiple of its duration.
 constexpr int kTrialDelayFactor = 4;
+// The mark may be due to a mere SIGKILL, and fork() may always lack resources, as under strict overcommit.
+constexpr int kMaxInconclusiveTrialCount = 3;
 
 }  // namespace
 
@@ -31,10 +33,13 @@ void FirstIndexGuard::require_trial(EpochNumber epoch, const std::function<void(
   cache_.store_first_index_mark(false);
   const Status status = run_trial(index_epoch, /*passes_without_fork=*/true);
   if (status) return;
+  const bool has_crashed = status.error().code == ErrorCode::kIndexFailed;
+  // A process that has seen a trial crash never omits one.
+  if (!has_crashed && crashing_epoch_ == 0 && ++inconclusive_trial_count_ >= kMaxInconclusiveTrialCount) return;
   cache_.store_first_index_mark(true);
   const auto now = std::chrono::steady_clock::now();
   next_trial_time_ = now + kTrialDelayFactor * (now - start_time);
-  if (status.error().code == ErrorCode::kIndexFailed) {
+  if (has_crashed) {
     crashing_epoch_ = epoch;
     trial_error_ = std::make_exception_ptr(std::runtime_error(status.error().message));
   } else {

@@ -6,7 +6,7 @@ namespace clustermap::client {
 
 // Keeps a newest map that this library crashes on from ending the application at every start. The cache has a mark
 // while a process indexes its first map from the cluster. A process that finds the mark tries maps in a forked child,
-// until one passes. Not thread-safe.
+// until one passes or three have no result. Not thread-safe.
 class FirstIndexGuard {
  public:
   explicit FirstIndexGuard(CacheWriter& cache)
@@ -21,6 +21,7 @@ class FirstIndexGuard {
   CacheWriter& cache_;
   bool needs_trial_;
   bool has_indexed_ = false;
+  int inconclusive_trial_count_ = 0;
   std::exception_ptr trial_error_;
   EpochNumber crashing_epoch_ = 0;
   std::chrono::steady_clock::time_point next_trial_time_;

@@ -88,6 +88,7 @@ MapCache::MapCache(const Path& directory, std::string_view boot_id, double compa
 MapCache::~MapCache() {
   if (pending_snapshot_.valid()) pending_snapshot_.wait();
   try {
+    write_small_files();
     collect_snapshot();
     if (!error_.empty() && unwritten_epoch_) rewrite_files();
   } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the next start downloads the map.
@@ -106,18 +107,15 @@ VerifiedEpochPtr MapCache::load_epoch(SectionMask sections) {
 }
 
 SectionMask MapCache::read_permitted_sections() const {
-  unsigned sections = 0;
+  unsigned sections = kPublishedSections;
   std::ifstream(directory_ / kPermittedSectionsName) >> sections;
-  // Releases up to 0.4 did not write the file.
-  return sections > 0 && sections <= kPublishedSections ? sections : detect_snapshot_sections(directory_);
+  if (sections == kUnknownSections || sections > kPublishedSections) return kPublishedSections;
+  // Releases up to 0.4 do not write the file, and a process may end before it has replaced the snapshot.
+  return detect_snapshot_sections(directory_, sections);
 }
 
-void MapCache::store_permitted_sections(SectionMask sections) try {
-  const std::string contents = fmt::format("{}\n", sections);
-  const Path path = directory_ / kPermittedSectionsName;
-  if (read_optional_file(path) != contents) os::write_file(path, contents);
-} catch (const std::system_error& error) {
-  record_error(error);
+void MapCache::store_permitted_sections(SectionMask sections) {
+  store_file(kPermittedSectionsName, fmt::format("{}\n", sections));
 }
 
 pb::Revocations MapCache::read_revocations() const {
@@ -126,10 +124,27 @@ pb::Revocations MapCache::read_revocations() const {
   return revocations;
 }
 
-void MapCache::store_revocations(const pb::Revocations& revocations) try {
-  os::write_file(directory_ / kRevocationsName, revocations.SerializeAsString());
-} catch (const std::system_error& error) {
-  record_error(error);
+void MapCache::store_revocations(const pb::Revocations& revocations) {
+  store_file(kRevocationsName, revocations.SerializeAsString());
+}
+
+void MapCache::store_file(std::string_view name, std::string contents) {
+  unwritten_files_[directory_ / name] = std::move(contents);
+  write_small_files();
+}
+
+void MapCache::write_small_files() {
+  small_file_error_.clear();
+  std::erase_if(unwritten_files_, [this](const auto& entry) {
+    try {
+      if (read_optional_file(entry.first) != entry.second) os::write_file(entry.first, entry.second);
+      return true;
+    } catch (const std::system_error& error) {
+      small_file_error_ = error.what();
+      return false;
+    }
+  });
+  small_file_retry_time_ = std::chrono::steady_clock::now() + kRetryInterval;
 }
 
 bool MapCache::try_mark_indexing() const { return try_create_mark(indexing_mark_path_); }
@@ -153,8 +168,10 @@ bool MapCache::was_indexed(std::string_view hash) const {
 }
 
 // Losing the file is harmless, so it is not synced.
-void MapCache::record_indexed_epoch(std::string_view hash) const {
-  std::ofstream(directory_ / kIndexedEpochName) << get_code_hash() << hash;
+void MapCache::record_indexed_epoch(std::string_view hash) const try {
+  os::File(directory_ / kIndexedEpochName, O_WRONLY | O_CREAT | O_TRUNC, 0600).write_all(get_code_hash().append(hash));
+} catch (const std::system_error&) {
+  return;
 }
 
 void MapCache::clear_indexing_mark() const {
@@ -224,8 +241,14 @@ bool MapCache::try_defer_mark_to_agent(EpochNumber epoch, bool is_stale, bool wa
   return true;
 }
 
+std::string MapCache::get_error() const {
+  if (!error_.empty()) return error_;
+  return small_file_error_.empty() ? mark_.get_error() : small_file_error_;
+}
+
 void MapCache::poll_snapshot() {
   mark_.flush_update();
+  if (std::chrono::steady_clock::now() >= small_file_retry_time_) write_small_files();
   collect_snapshot();
   if (!error_.empty() && unwritten_epoch_ && std::chrono::steady_clock::now() >= retry_time_) rewrite_files();
 }
@@ -244,8 +267,10 @@ void MapCache::collect_snapshot() {
 
 void MapCache::append_deltas(EpochNumber first_epoch, std::string_view frames) {
   if (!segment_) {
-    segment_.emplace(directory_ / fmt::format("{}{:020}", kSegmentPrefix, first_epoch), O_WRONLY | O_CREAT | O_TRUNC,
-                     0600);
+    const Path path = directory_ / fmt::format("{}{:020}", kSegmentPrefix, first_epoch);
+    // The snapshot's thread deletes an obsolete segment of the same name.
+    if (pending_snapshot_.valid() && std::filesystem::exists(path)) pending_snapshot_.wait();
+    segment_.emplace(path, O_WRONLY | O_CREAT | O_TRUNC, 0600);
   }
   segment_->write_all(frames);
   delta_bytes_ += frames.size();

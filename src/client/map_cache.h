@@ -2,11 +2,15 @@
 
 #include <chrono>
 #include <future>
+#include <map>
 
 #include "client/high_water_mark.h"
 #include "client/session_epochs.h"
 
 namespace clustermap::client {
+
+// Is stored as the permitted sections of a client that does not request all.
+inline constexpr SectionMask kUnknownSections = 0;
 
 // Consecutive epochs that have not been written. It holds at most two, because each one pins memory of the store.
 struct EpochBatch {
@@ -29,12 +33,13 @@ class MapCache {
   // Throws ClientError `cache_locked`, or std::system_error.
   MapCache(const std::filesystem::path& directory, std::string_view boot_id, double compaction_ratio = 1,
            const std::optional<MarkCopyOptions>& copy_options = std::nullopt);
-  // Tries once more to write an epoch that an error has left unwritten.
+  // Tries once more to write what an error has left unwritten.
   ~MapCache();
 
   // Returns the newest intact epoch, or nullptr. Call it before store_epoch().
   VerifiedEpochPtr load_epoch(SectionMask sections);
-  // The sections that the client's grant permitted when it last requested all. By default, all.
+  // The sections with which a client that requests all starts: those of the snapshot, or else the stored ones. All by
+  // default, and after kUnknownSections.
   SectionMask read_permitted_sections() const;
   void store_permitted_sections(SectionMask sections);
   // For a client without the topology section. By default, none.
@@ -74,13 +79,15 @@ class MapCache {
   EpochNumber get_mark_lower_bound() const { return mark_.get_epoch_before_agent().value_or(0); }
 
   // The last I/O error, until writing is retried; otherwise empty.
-  std::string get_error() const { return error_.empty() ? mark_.get_error() : error_; }
+  std::string get_error() const;
   std::string describe_indexing_mark() const;
-  // Collects the result of a finished snapshot, without waiting. Some time after an error, it writes the last epoch
-  // again. It also flushes the mark.
+  // Collects the result of a finished snapshot, without waiting. Some time after an error, it repeats the failed
+  // write. It also flushes the mark.
   void poll_snapshot();
 
  private:
+  void store_file(std::string_view name, std::string contents);
+  void write_small_files();
   void collect_snapshot();
   void write_epochs(EpochNumber first_epoch, std::string_view delta_frames, const VerifiedEpoch& last_epoch);
   void rewrite_files();
@@ -99,6 +106,9 @@ class MapCache {
   size_t snapshot_bytes_ = 0;
   std::string error_;
   std::chrono::steady_clock::time_point retry_time_;
+  std::map<std::filesystem::path, std::string> unwritten_files_;  // The contents from store_file().
+  std::string small_file_error_;
+  std::chrono::steady_clock::time_point small_file_retry_time_;
   std::future<size_t> pending_snapshot_;  // Yields its size. Declared last, so it finishes before the lock is released.
 };
 

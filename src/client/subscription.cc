@@ -114,7 +114,8 @@ void Subscription::start_connections() {
 
 SectionMask Subscription::get_held_sections() const {
   const ClusterMap map = get_map();
-  const bool is_cached = map.get_epoch() == 0 && cache_ && options_.sections == kPublishedSections;
+  const bool is_cached =
+      map.get_epoch() == 0 && cache_ && options_.sections == kPublishedSections && !options_.daemon_id;
   return is_cached ? cache_->get_cache().read_permitted_sections() : map.get_state().contents.sections;
 }
 
@@ -358,7 +359,7 @@ void Subscription::connect_directly(SectionMask sections) {
     return;
   }
   set_state(SourceState::kAwaitingFallback);
-  if (cache_) cache_->store_permitted_sections(options_.sections == kPublishedSections ? sections : kPublishedSections);
+  if (cache_) cache_->store_permitted_sections(options_.sections == kPublishedSections ? sections : kUnknownSections);
   has_failed_directly_ = false;
   direct_ = std::make_unique<DirectConnection>(static_cast<DirectConnection::Owner&>(*this), poller_, config_, options_,
                                                sections, get_map(), cache_.get(), index_guard_.get());
@@ -407,9 +408,13 @@ bool Subscription::is_connected() const {
 
 void Subscription::publish_direct_map() {
   const ClusterMap& map = direct_->get_map();
-  const EpochNumber published_epoch = get_map().get_epoch();
+  const ClusterMap published_map = get_map();
+  const EpochNumber published_epoch = published_map.get_epoch();
   const bool is_released = map.get_epoch() == published_epoch || direct_->try_release_map(published_epoch, start_time_);
-  if (is_released && map.get_epoch() > published_epoch) source_.publish_map(map);
+  // A cached map may have fewer sections than the grant of its own epoch permits.
+  const bool has_other_sections = map.get_epoch() == published_epoch &&
+                                  map.get_state().contents.sections != published_map.get_state().contents.sections;
+  if (has_other_sections || (is_released && map.get_epoch() > published_epoch)) source_.publish_map(map);
   source_.set_confirmation_time(is_released ? direct_->get_confirmation_time() : feed::kNeverConfirmed);
   if (is_released) announce_map(map);
 }

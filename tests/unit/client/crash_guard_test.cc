@@ -7,6 +7,9 @@
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 
+#include "client/first_index_guard.h"
+#include "temporary_directory.h"
+
 namespace clustermap::client {
 namespace {
 
@@ -38,6 +41,28 @@ void make_fork_fail(uint32_t error_number) {
 TEST(CrashGuardDeathTest, SkipsTheTrialOnlyIfTheProcessMayNeverFork) {
   EXPECT_EXIT(run_trial_without_fork(EPERM), testing::ExitedWithCode(0), "");
   EXPECT_EXIT(run_trial_without_fork(EAGAIN), testing::ExitedWithCode(1), "");
+}
+
+// Exits with 0 once this process indexes the epoch, or with 1 after 30 s.
+[[noreturn]] void index_marked_cache_without_fork(const std::filesystem::path& directory) {
+  CacheWriter cache(directory);
+  cache.get_cache().store_first_index_mark(true);
+  FirstIndexGuard guard(cache);
+  make_fork_fail(ENOMEM);
+  for (int attempt = 0; attempt < 3000; ++attempt) {
+    try {
+      guard.run_indexing(1, [] { _exit(0); });
+    } catch (const std::system_error&) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    }
+  }
+  _exit(1);
+}
+
+TEST(CrashGuardDeathTest, TheNewestMapIsIndexedIfForkKeepsFailing) {
+  const test::TemporaryDirectory directory;
+  EXPECT_EXIT(index_marked_cache_without_fork(directory.get_path()), testing::ExitedWithCode(0), "");
+  const CacheWriter cache(directory.get_path());  // Its destructor removes the mark's copy from /dev/shm.
 }
 
 }  // namespace
