@@ -27,9 +27,17 @@ A model that reviewed this fix found four cases in which a successor could reach
 | Case | Cause | Fix |
 | --- | --- | --- |
 | All old copies start at once | A full restart voted before the notice arrived | It waits 1 s |
-| They start before their successors, or with them | After its own recovery, a copy took the successor's mark for an abandoned one | The successor sends its own old copy a mark that is far ahead |
-| A cluster of one member | The copy refused a peer with its own id | It accepts one with another key, and reads only its marks |
+| They start before their successors, or with them | After its own recovery, a copy took the successor's mark for an abandoned one | A notice from its own successor counts without a comparison |
+| A cluster of one member | The copy refused a peer with its own id | It accepts one with another key, and reads only its notice |
 | The source's machine boots (from reading) | The one open attempt could wait a second for its next SYN | Attempts overlap |
+
+The second fix was first a mark far ahead of the true one. A model that tested it found two faults:
+
+- Successors started a second apart. Each old copy recovered from the others, above that mark, and they went on acknowledging writes.
+- A member without the new `denied_keys.txt` admitted the old copies and passed their marks to the successors, which left the
+  moved cluster in `data_lost`.
+
+The copy now stores only that it has lost data, and its process never finishes a recovery.
 
 What old copies acknowledge before any successor reaches them is still lost. Their disks and messages are then those of a
 cluster that was never moved, so no rule on their side can differ.

@@ -225,7 +225,11 @@ bool Acceptor::merge_own_mark(const pb::ProgressMark& mark, const pb::ProgressMa
   const bool is_data_lost = lacks_writes ? evidence->write_sequence() > 0 : has_lost_data();
   const bool is_rollback = is_ahead(mark, state_.mark()) || is_data_lost != has_lost_data();
   merge_mark(*state_.mutable_mark(), *state_.mutable_replaced_marks(), mark, replaced_mark);
-  if (!is_rollback) return false;
+  if (is_rollback) record_rollback(is_data_lost);
+  return is_rollback;
+}
+
+void Acceptor::record_rollback(bool is_data_lost) {
   state_.set_intact(false);
   state_.clear_restored_index();
   state_.set_lost_data(is_data_lost);
@@ -233,7 +237,6 @@ bool Acceptor::merge_own_mark(const pb::ProgressMark& mark, const pb::ProgressMa
   ++incarnation_version_;
   drop_tentative_entries();
   schedule_write();
-  return true;
 }
 
 bool Acceptor::merge_peer_mark(const pb::ProgressMark& mark, const pb::ProgressMark* replaced_mark) {

@@ -74,6 +74,7 @@ class Acceptor {
   void start_incarnation();
   // The arguments are a peer's marks of this member. Returns whether they show a rollback, which needs a new recovery.
   bool merge_own_mark(const pb::ProgressMark& mark, const pb::ProgressMark* replaced_mark);
+  void record_rollback(bool is_data_lost);
   // Returns whether the peer's incarnation increased.
   bool merge_peer_mark(const pb::ProgressMark& mark, const pb::ProgressMark* replaced_mark);
 

@@ -15,10 +15,7 @@ Core::Core(const StartOptions& options, StoredState stored)
 
 void Core::handle_message(MemberId sender_id, pb::PaxosMessage message) {
   if (get_state() == State::kHalted) return;
-  if (sender_id == context_.member_id) {
-    merge_marks(sender_id, message);  // From make_mark_notice() of this member's successor.
-    return;
-  }
+  if (sender_id == context_.member_id) return handle_successor_notice(message);
   if (!check_history(sender_id, message) || !merge_marks(sender_id, message)) return;
   context_.record_contact(sender_id, message);
   adopt_promise(message.promised_ballot(), message.elected_ballot());
@@ -28,6 +25,14 @@ void Core::handle_message(MemberId sender_id, pb::PaxosMessage message) {
   }
   dispatch_message(sender_id, message);
   if (message.promised_ballot() == get_ballot()) dispatch_ballot_message(sender_id, message);
+}
+
+// This changes no mark, because a peer that admits this copy would pass it to the successor as proof of a rollback.
+void Core::handle_successor_notice(const pb::PaxosMessage& message) {
+  if (message.last_position().index() == 0 || std::exchange(context_.has_successor, true)) return;
+  context_.acceptor.record_rollback(/*is_data_lost=*/true);
+  context_.is_recovering = true;
+  state_.emplace<Recovery>(context_);
 }
 
 bool Core::check_history(MemberId sender_id, const pb::PaxosMessage& message) {
@@ -348,12 +353,7 @@ pb::PaxosMessage Core::make_mark_notice(MemberId receiver_id) const {
   pb::PaxosMessage message;
   message.set_recovering(true);
   context_.acceptor.fill_marks(message);
-  if (receiver_id == context_.member_id && context_.get_log().get_last_index() > 0) {
-    // The old copy may have restarted more often than this one, so the true mark need not be ahead of its own.
-    pb::ProgressMark& own_mark = *message.mutable_marks()->rbegin();
-    own_mark.set_incarnation(own_mark.incarnation() + 1000 * kSuspectIncarnationIncrement);
-    own_mark.set_write_sequence(1);
-  }
+  if (receiver_id == context_.member_id) *message.mutable_last_position() = context_.get_log().get_last_position();
   return message;
 }
 

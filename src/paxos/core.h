@@ -110,7 +110,8 @@ class Core {
   // The other members to keep connections to.
   std::vector<pb::PaxosMember> get_peers() const { return context_.get_peers(); }
   PeerStatus get_peer_status(MemberId peer_id) const;
-  // A message without a vote or a log position, from which an old copy of a member learns that its disk is outdated.
+  // A message without a vote, from which an old copy of a member learns that its disk is outdated. Only that for this
+  // member's own copy has a log position, which shows that the copy has a successor with data.
   pb::PaxosMessage make_mark_notice(MemberId receiver_id) const;
 
  private:
@@ -132,6 +133,7 @@ class Core {
   void start_phase_one();
   // There is no leader, or this member is in phase 1 of a renewal.
   bool lacks_active_leader() const { return get_leader_id() == 0 || get_state() == State::kCandidate; }
+  void handle_successor_notice(const pb::PaxosMessage& message);
   void halt(MemberId peer_id);
   // Sends the role's due messages and makes the transitions that have become possible.
   void advance_role();

@@ -124,6 +124,10 @@ bool Recovery::poll_bare_majority() {
 }
 
 bool Recovery::advance_rounds() {
+  if (context_.has_successor) {
+    send_requests();  // The replies only feed the health warnings.
+    return false;
+  }
   if (phase_ == Phase::kSyncingMark) {
     // The first round makes the peers sync the mark that the next incarnation is derived from.
     if (!context_.acceptor.are_incarnations_durable()) return false;

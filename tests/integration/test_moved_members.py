@@ -7,6 +7,7 @@ import pytest
 
 from harness import wait_until
 from harness.cluster import MEMBER_PORT_COUNT
+from harness.known_issues import is_reached_within
 from harness.replica_connection import (
     create_daemons,
     list_daemon_ids,
@@ -105,3 +106,45 @@ def test_successors_stop_old_copies_that_started_no_later(create_cluster, has_so
         assert wait_until(lambda: source.send_command(make_daemon_command(9)), "an answer").status == 503
     create_daemons(cluster, [1])
     assert list_daemon_ids(cluster.wait_for_leader()) == [0, 1]
+
+
+def test_old_copy_does_not_recover_from_the_other_old_copies(create_cluster):
+    cluster = create_cluster(member_count=3)
+    create_daemons(cluster, [0])
+    cluster.wait_for_convergence()
+    sources = copy_members(cluster, cluster.members)
+    for source in sources:
+        source.start()
+    cluster.wait_for_leader(sources)
+    for member, source in zip(cluster.members, sources):
+        member.start()
+        wait_until(lambda: SUSPECT_FIELD in source.log_file.read_text(), f"the notice to source {source.id}")
+        assert not is_reached_within(lambda: not read_replica_status(source).suspect, timeout_s=1)
+    create_daemons(cluster, [1])
+    for source in sources:
+        assert source.send_command(make_daemon_command(9)).status == 503
+
+
+def test_member_that_admits_old_copies_does_not_make_their_successors_suspect(create_cluster):
+    cluster = create_cluster(member_count=3)
+    create_daemons(cluster, [0])
+    cluster.wait_for_convergence()
+    unmoved, *successors = cluster.members
+    sources = move_by_copy(cluster, successors)
+    unmoved.terminate()
+    (unmoved.directory / "denied_keys.txt").unlink()
+    log_sizes = [member.log_file.stat().st_size for member in successors]
+    for source in sources:
+        source.start()
+    for member in successors:
+        wait_until(lambda: member.log_file.read_text().count("old_copy_found") >= len(sources), "the notices")
+    for source in sources:
+        wait_for_warning(source, "data_lost")
+    unmoved.start()
+    wait_until(lambda: read_replica_status(unmoved), "a status of the unmoved member")
+    assert not is_reached_within(
+        lambda: any(SUSPECT_FIELD in member.log_file.read_text()[size:] for member, size in zip(successors, log_sizes)),
+        timeout_s=2,
+    )
+    cluster.kill_nodes(sources)
+    create_daemons(cluster, [1])
