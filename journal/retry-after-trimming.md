@@ -19,6 +19,8 @@ row keeps what an answer needs, except a rejection's message, so neither the API
 - Only the leader looks up ids, so members may archive at different times.
 - A member whose snapshot skips trimmed results downloads the whole archive, from a peer that has trimmed at least as far.
   A voter may defer that like old results, and admits no command meanwhile. Backups carry the same pages.
+  A model testing this found that such a voter answered 404 for an applied command, and refused its retry as final. A lookup
+  that misses now gives `recovering` there.
 - The rows are in the default column family, so release 0.4 opens the store and ignores them. A leader of 0.4 still applies
   such a retry again, and a member lacks the ids that it trimmed under 0.4, or skipped in a snapshot from 0.4.
 

@@ -460,7 +460,7 @@ bool History::needs_missing_rows(const pb::ReplicaRequest& request) const {
     return has_gap(Series::kEpochs) && request.get_epochs().first_epoch() < get_oldest_epoch();
   }
   if (request.has_get_result()) {
-    return has_gap(Series::kResults) &&
+    return lacks_request_ids() &&
            !find_result(make_request_key(request.get_result().principal(), request.get_result().request_id()));
   }
   return request.has_list_results() && has_gaps();

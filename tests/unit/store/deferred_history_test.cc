@@ -175,6 +175,25 @@ TEST_F(DeferredHistoryTest, DeferredArchiveComesOnlyFromAStoreThatHasAllOfIt) {
   expect_all_request_ids(lagging);
 }
 
+TEST_F(DeferredHistoryTest, LookupFailsUnlessTheDeferredArchiveHasTheResult) {
+  source->get_history().trim_rows({.result_count = 1});
+  TestStore lagging;
+  ASSERT_TRUE(copy_snapshot(source, lagging));
+  ASSERT_FALSE(lagging->get_history().has_gap(Series::kResults));
+  pb::ReplicaRequest request;
+  request.mutable_get_result()->set_principal("ann");
+  for (uint64_t index = 1; index <= lagging->get_state().installed_command_index(); ++index) {
+    const std::string request_id = "r" + std::to_string(index);
+    request.mutable_get_result()->set_request_id(request_id);
+    EXPECT_NE(lagging->get_history().needs_missing_rows(request),
+              lagging->get_history().find_result(make_request_key("ann", request_id)).has_value());
+  }
+  request.mutable_get_result()->set_request_id("absent");
+  EXPECT_TRUE(lagging->get_history().needs_missing_rows(request));
+  fill_gaps(source, lagging);
+  EXPECT_FALSE(lagging->get_history().needs_missing_rows(request));
+}
+
 TEST_F(DeferredHistoryTest, TakesNoRowsFromAnotherHistory) {
   for (const int block_count : {6, 12}) {
     TestStore other;
