@@ -21,8 +21,8 @@ std::vector<OverrideChange> list_pool_overrides(const RecordReader& records, con
   const map::Topology topology(records, map::to_view(pool.device_class()));
   records.scan_records(map::make_override_prefix(pool.id()), {}, [&](std::string_view, std::string_view value) {
     const auto* entry = map::decode_record<fb::Override>(value);
-    const auto is_drained = [&ids](uint32_t id) { return ids.contains(id); };
-    if (entry == nullptr || std::none_of(entry->daemons()->begin(), entry->daemons()->end(), is_drained)) return true;
+    const auto is_selected = [&ids](uint32_t id) { return ids.contains(id); };
+    if (entry == nullptr || std::none_of(entry->daemons()->begin(), entry->daemons()->end(), is_selected)) return true;
     const auto placement = map::locate_pg(records, topology, pool, entry->pg());
     if (!placement) return true;
     OverrideChange change{pool.name()->str(), pool.id(), entry->pg(), {}, entry->version()};
@@ -72,8 +72,20 @@ class WeightPath {
     override_changes_ = list_released_overrides(final_records, ids);
   }
 
-  // The last step needs none, because placement ignores a daemon of weight 0 in an override.
+  // Any weight above 0 returns every overridden PG to its daemon. This gives those overrides their current placement.
+  void keep_overridden_placements() {
+    std::set<uint32_t> ids;
+    for (const fb::Daemon* daemon : daemons_) {
+      if (daemon->is_in() && daemon->weight() == 0) ids.insert(daemon->id());
+    }
+    if (!ids.empty()) kept_placements_ = list_released_overrides(records_, ids);
+  }
+
+  bool has_kept_placements() const { return !kept_placements_.empty(); }
+
   std::vector<OverrideChange> list_override_changes(int64_t index) const {
+    if (has_kept_placements()) return kept_placements_;
+    // The last step of a drain needs none, because placement ignores a daemon of weight 0 in an override.
     if (index == get_last_index()) return {};
     const auto count = std::clamp<int64_t>(index + 1 - kFractionCount, 0, std::ssize(override_changes_));
     return {override_changes_.begin(), override_changes_.begin() + count};
@@ -115,21 +127,25 @@ class WeightPath {
   std::vector<const fb::Daemon*> daemons_;
   uint64_t weight_;
   std::vector<OverrideChange> override_changes_;
+  std::vector<OverrideChange> kept_placements_;  // They apply at every index.
 };
+
+bool exceeds_step_limit(std::span<const PoolMovement> movement, double step_ratio) {
+  return std::ranges::any_of(movement, [step_ratio](const PoolMovement& pool) {
+    return pool.moved_count > compute_step_limit(pool.copy_count, step_ratio);
+  });
+}
 
 // Bisects the path between a step that is within the limits and one that exceeds them.
 void plan_step(const WeightPath& path, double step_ratio, ReweightPlan& plan) {
-  const auto exceeds_limit = [step_ratio](const PoolMovement& pool) {
-    return pool.moved_count > compute_step_limit(pool.copy_count, step_ratio);
-  };
   int64_t low_index = 0;
   int64_t high_index = path.get_last_index();
   std::vector<PoolMovement> low_movement;
   std::vector<PoolMovement> high_movement = plan.movement;
-  while (high_index - low_index > 1 && std::ranges::any_of(high_movement, exceeds_limit)) {
+  while (high_index - low_index > 1 && exceeds_step_limit(high_movement, step_ratio)) {
     const int64_t index = (low_index + high_index) / 2;
     std::vector<PoolMovement> movement = path.measure_step(index);
-    const bool is_high = std::ranges::any_of(movement, exceeds_limit);
+    const bool is_high = exceeds_step_limit(movement, step_ratio);
     (is_high ? high_index : low_index) = index;
     (is_high ? high_movement : low_movement) = std::move(movement);
   }
@@ -165,6 +181,11 @@ Result<ReweightPlan> plan_reweight(const RecordReader& records, std::span<const 
   if (failed_daemons.empty()) {
     if (weight == 0) path.add_override_changes();
     plan_step(path, step_ratio, plan);
+    if (exceeds_step_limit(plan.step_movement, step_ratio)) path.keep_overridden_placements();
+    if (path.has_kept_placements()) {
+      plan.movement = path.measure_step(path.get_last_index());
+      plan_step(path, step_ratio, plan);
+    }
     plan.is_repair = std::ranges::any_of(plan.step_movement, adds_copies);
     return plan;
   }

@@ -20,7 +20,7 @@ struct ReweightPlan {
   std::vector<PoolMovement> movement;  // Of all steps.
   std::vector<PoolMovement> step_movement{};
   std::vector<WeightChange> step_changes{};
-  std::vector<OverrideChange> step_override_changes{};  // They release PGs from the drained daemons.
+  std::vector<OverrideChange> step_override_changes{};  // They no longer name the daemons.
   // The step takes PGs off failed daemons or gives short placements more daemons, so no recovery can precede it.
   bool is_repair = false;
 };

@@ -52,15 +52,29 @@ def test_no_step_moves_more_than_its_share_of_any_pool(ctl, command, percent):
     assert step_count > 1
 
 
-def test_drain_releases_overridden_pgs_in_steps(ctl):
+def override_pgs_with_daemon_0(ctl, pg_stride=1):
     commands = [
         {"type": "override.set", "pool": pool, "pg": pg, "daemons": [0, 4, 8, 12, 16][:POOL_SIZES[pool][1]]}
         for pool in ("bulk", "cold")
-        for pg in range(POOL_SIZES[pool][0])
+        for pg in range(0, POOL_SIZES[pool][0], pg_stride)
     ]
     ctl.cluster.apply_command({"type": "batch", "commands": commands})
+
+
+def test_drain_releases_overridden_pgs_in_steps(ctl):
+    override_pgs_with_daemon_0(ctl)
     test_no_step_moves_more_than_its_share_of_any_pool(ctl, "daemon drain 0", 10)
     assert not any(copy[2] == 0 for copy in list_copies(ctl))
+
+
+def test_fill_returns_overridden_pgs_only_within_the_step_limit(ctl):
+    override_pgs_with_daemon_0(ctl, pg_stride=4)
+    initial_copies = list_copies(ctl)
+    ctl.run_command("daemon drain 0 --step 100 --yes")
+    ctl.run_command("daemon fill 0 --weight 4 --step 50 --yes")
+    assert list_copies(ctl) == initial_copies
+    ctl.run_command("daemon drain 0 --step 100 --yes")
+    test_no_step_moves_more_than_its_share_of_any_pool(ctl, "daemon fill 0 --weight 16", 5)
 
 
 def test_drained_daemons_count_for_the_next_drain(ctl):

@@ -39,6 +39,8 @@ void append_override_commands(Json::array_t& commands, std::span<const balancer:
 
 Json describe_plan(const balancer::ReweightPlan& plan) {
   Json::array_t commands;
+  // A large step takes several batches, and a new weight would return the PGs of the unchanged overrides.
+  append_override_commands(commands, plan.step_override_changes);
   for (const balancer::WeightChange& change : plan.step_changes) {
     Json& command =
         commands.emplace_back(Json{{"type", "daemon.reweight"},
@@ -46,7 +48,6 @@ Json describe_plan(const balancer::ReweightPlan& plan) {
                                    {"weight", static_cast<double>(change.weight) / module::kWeightUnitsPerTib}});
     if (change.is_draining) command["draining"] = true;
   }
-  append_override_commands(commands, plan.step_override_changes);
   return {{"movement", describe_movement(plan.movement)},
           {"step_movement", describe_movement(plan.step_movement)},
           {"is_repair", plan.is_repair},
