@@ -79,6 +79,16 @@ def test_history_finds_an_attribute_of_a_renamed_or_deleted_pool(ctl):
     assert list_operations("kept") == ["delete", "put"]
 
 
+def test_history_shows_the_deletion_of_a_record_whose_name_a_renamed_pool_has_taken(ctl):
+    for pool in ("live", "next"):
+        apply_in_own_epoch(ctl, {"type": "pool.create", "name": pool, "pg_count": 8, "size": 3})
+        apply_in_own_epoch(ctl, make_attribute("key", 1, f"pool:{pool}"))
+    apply_in_own_epoch(ctl, {"type": "pool.delete", "name": "live", "confirm": "live"})
+    apply_in_own_epoch(ctl, {"type": "pool.update", "name": "next", "new_name": "live"})
+    rows = [(row["operation"], row["name"]) for row in ctl.get_json("history attribute pool:live key")["items"]]
+    assert rows == [("put", "pool:next key"), ("delete", "pool:live key"), ("put", "pool:live key")]
+
+
 def test_output_distinguishes_no_permitted_instance_from_all(ctl):
     apply_in_own_epoch(ctl, {"type": "feature.require", "feature": "client_assignment", "force": True})
     apply_in_own_epoch(ctl, {"type": "client.grant", "name": "vm", "public_keys": [PUBLIC_KEY], "pools": {}})

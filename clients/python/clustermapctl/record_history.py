@@ -133,7 +133,8 @@ class _HistorySearch:
             row = None
             for row in rows:
                 self._visited_changes.add((row["epoch"], row["key"]))
-                if self._kind != "pool" or format_changed_name(row) == self._record_name:
+                # While a renamed pool had its former name, another record can have had this one.
+                if format_changed_name(row) == self._record_name:
                     self._last_epoch = row["epoch"]
                 if self._kind not in _POOL_NAMED_KINDS:
                     self._name_filter = row.get("name")
