@@ -22,7 +22,8 @@ struct Connection : feed::Downstream {
   Stage stage = Stage::kAccepted;
   FrameDecoder decoder{0};  // The limit is set before each frame.
   TokenBucket request_bucket{10'000, 20'000};
-  TokenBucket* shared_request_bucket = nullptr;  // Replaces `request_bucket` for the relay of a rack.
+  TokenBucket* shared_request_bucket = nullptr;  // Of all connections of a rack's relay.
+  std::string deferred_input;                    // Waits for that bucket. The socket is not polled for input meanwhile.
   feed::QueueHook timeout_hook;
   net::Clock::time_point timeout_start_time;
 };

@@ -27,6 +27,7 @@ constexpr size_t kAcceptsPerEvent = 512;
 constexpr auto kPollBudget = 500us;
 constexpr auto kTimeoutCheckInterval = 100ms;
 constexpr auto kClosingTimeout = 2s;
+constexpr auto kThrottleInterval = 2ms;
 // While other connections wait, the handshake timeout is this many times shorter.
 constexpr int kCongestedTimeoutDivisor = 2;
 // Connections wait here instead of in the kernel, so that daemons can pass and abandoned ones cost no handshake.
@@ -88,7 +89,8 @@ ConnectionTable::ConnectionTable(net::EventLoop& loop, const NodeConfig& config,
       listener_descriptor_(open_listener(config, settings)),
       epoll_descriptor_(::epoll_create1(EPOLL_CLOEXEC)),
       timeout_timer_(loop),
-      deletion_timer_(loop) {
+      deletion_timer_(loop),
+      throttle_timer_(loop) {
   watch_descriptor(EPOLL_CTL_ADD, listener_descriptor_, 0, nullptr);
   epoll_watcher_.emplace(loop, epoll_descriptor_, [this] { poll_sockets(); });
   timeout_timer_.start_periodic(kTimeoutCheckInterval, [this] { enforce_timeouts(); });
@@ -141,7 +143,10 @@ void ConnectionTable::handle_event(const epoll_event& event) {
     if (!connection->socket.flush_output()) return close_connection(*connection);
     update_blocked_state(*connection);
   }
-  if (event.events != EPOLLOUT) read_requests(*connection);
+  if (event.events == EPOLLOUT) return;
+  // Only a hangup or an error raises another event for a throttled connection.
+  if (!connection->deferred_input.empty()) return close_connection(*connection);
+  read_requests(*connection);
 }
 
 // The listener gets one turn among all readable sockets, so it accepts several connections in each.
@@ -213,27 +218,63 @@ void ConnectionTable::read_requests(Connection& connection) {
 Status ConnectionTable::dispatch_requests(Connection& connection, std::string_view input) {
   pb::SubscriberRequest request;
   while (connection.stage < Stage::kClosing) {
+    // The processes of a rack's relay cannot know their total rate, so only a connection's own excess closes it.
+    const net::Clock::time_point now = net::Clock::now();
+    TokenBucket* shared_bucket = connection.shared_request_bucket;
+    if (!input.empty() && shared_bucket != nullptr && shared_bucket->get_ready_time(1) > now &&
+        connection.request_bucket.get_ready_time(1) <= now) {
+      defer_input(connection, input);
+      break;
+    }
     const bool may_report = connection.stage == Stage::kAdmitted && connection.identity.is_forwarder();
     connection.decoder.set_max_payload_bytes(may_report ? kMaxDownstreamReportBytes : kMaxSubscriberRequestBytes);
     const auto payload = connection.decoder.take_frame(input);
     if (!payload) return Error{ErrorCode::kMalformed, payload.error().message};
     if (!*payload) break;
     if (!parse_message(**payload, request)) return Error{ErrorCode::kMalformed, "a frame is not a SubscriberRequest"};
-    TokenBucket& bucket =
-        connection.shared_request_bucket != nullptr ? *connection.shared_request_bucket : connection.request_bucket;
-    if (!bucket.try_take_tokens(1, net::Clock::now())) {
+    if (!connection.request_bucket.try_take_tokens(1, now)) {
       return Error{ErrorCode::kOverloaded, "the connection exceeds the request rate limit"};
     }
+    if (shared_bucket != nullptr) shared_bucket->take_tokens(1, now);
     publisher_.handle_request(connection, request);
   }
   return {};
 }
 
+void ConnectionTable::defer_input(Connection& connection, std::string_view input) {
+  connection.deferred_input = input;
+  throttled_connections_.push_back(&connection);
+  update_watched_events(connection);
+  if (!throttle_timer_.is_pending()) {
+    throttle_timer_.start_periodic(kThrottleInterval, [this] { dispatch_deferred_input(); });
+  }
+}
+
+// A connection that gets no token keeps its position before those that got some.
+void ConnectionTable::dispatch_deferred_input() {
+  for (Connection* connection : std::deque(throttled_connections_)) {
+    if (connection->deferred_input.empty()) continue;  // An earlier iteration has closed it.
+    if (connection->shared_request_bucket->get_ready_time(1) > net::Clock::now()) continue;
+    std::erase(throttled_connections_, connection);
+    const std::string input = std::exchange(connection->deferred_input, {});
+    update_watched_events(*connection);
+    if (const Status status = dispatch_requests(*connection, input); !status) {
+      publisher_.disconnect_downstream(*connection, status.error());
+    }
+  }
+  if (throttled_connections_.empty()) throttle_timer_.cancel();
+}
+
+void ConnectionTable::update_watched_events(Connection& connection) const {
+  uint32_t events = connection.is_blocked ? uint32_t{EPOLLOUT} : 0;
+  if (connection.deferred_input.empty()) events |= EPOLLIN;
+  watch_descriptor(EPOLL_CTL_MOD, connection.socket.get_descriptor(), events, &connection);
+}
+
 void ConnectionTable::update_blocked_state(Connection& connection) {
   if (connection.is_blocked == connection.socket.needs_flush()) return;
   connection.is_blocked = !connection.is_blocked;
-  watch_descriptor(EPOLL_CTL_MOD, connection.socket.get_descriptor(),
-                   connection.is_blocked ? EPOLLIN | EPOLLOUT : EPOLLIN, &connection);
+  update_watched_events(connection);
   if (connection.stage == Stage::kAdmitted) {
     connection.timeout_hook.unlink();
     if (connection.is_blocked) start_timeout(blocked_, connection);
@@ -278,6 +319,7 @@ void ConnectionTable::close_connection(Connection& connection) {
   closed_connections_.push_back(std::move(connections_.extract(&connection).mapped()));
   if (connection.stage >= Stage::kEstablished) publisher_.remove_downstream(connection);
   set_stage(connection, Stage::kClosed);
+  if (!std::exchange(connection.deferred_input, {}).empty()) std::erase(throttled_connections_, &connection);
   watch_descriptor(EPOLL_CTL_DEL, connection.socket.get_descriptor(), 0, nullptr);
   if (closed_connections_.size() == 1) deletion_timer_.start_once(0s, [this] { closed_connections_.clear(); });
 }

@@ -2,6 +2,7 @@
 
 #include <sys/epoll.h>
 
+#include <deque>
 #include <memory>
 #include <optional>
 #include <unordered_map>
@@ -48,6 +49,9 @@ class ConnectionTable {
   void start_queued_handshakes();
   void read_requests(Connection& connection);
   Status dispatch_requests(Connection& connection, std::string_view input);
+  void defer_input(Connection& connection, std::string_view input);
+  void dispatch_deferred_input();
+  void update_watched_events(Connection& connection) const;
   void update_blocked_state(Connection& connection);
   void update_listener();
   void watch_descriptor(int operation, int descriptor, uint32_t events, Connection* connection) const;
@@ -75,9 +79,11 @@ class ConnectionTable {
   std::vector<std::unique_ptr<Connection>> closed_connections_;
   // By name. An entry outlives its connections, because reconnecting must not refill it.
   std::unordered_map<std::string, TokenBucket> rack_relay_buckets_;
+  std::deque<Connection*> throttled_connections_;  // Those with `deferred_input`.
   std::string input_buffer_;
   net::Timer timeout_timer_;
   net::Timer deletion_timer_;
+  net::Timer throttle_timer_;
   std::optional<net::ReadWatcher> epoll_watcher_;
 };
 
